@@ -1,0 +1,125 @@
+// Package topology describes where the nodes of a fleet are: sites, racks and
+// the links between sites. A Fleet is immutable, so goroutines share it freely.
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Location identifies a rack. An empty Rack is the core of the site, which no
+// rack uplink separates from the site links.
+type Location struct {
+	Site string
+	Rack string
+}
+
+// IsCore reports whether the location is the core of its site.
+func (l Location) IsCore() bool { return l.Rack == "" }
+
+// String returns "site/rack", or "site" for a core.
+func (l Location) String() string {
+	if l.IsCore() {
+		return l.Site
+	}
+	return l.Site + "/" + l.Rack
+}
+
+// Compare orders locations by site, then rack.
+func (l Location) Compare(other Location) int {
+	return cmp.Or(cmp.Compare(l.Site, other.Site), cmp.Compare(l.Rack, other.Rack))
+}
+
+// Member is an agent or an origin.
+type Member struct {
+	Location
+
+	Name     string
+	Address  string // HOST:PORT that peers dial
+	IsOrigin bool
+}
+
+// SiteLink is a direct, bidirectional link between two sites.
+type SiteLink struct {
+	A, B string
+}
+
+// ParseSiteLink parses "A:B".
+func ParseSiteLink(text string) (SiteLink, error) {
+	a, b, _ := strings.Cut(text, ":")
+	a, b = strings.TrimSpace(a), strings.TrimSpace(b)
+	if a == "" || b == "" || a == b || strings.Contains(b, ":") {
+		return SiteLink{}, fmt.Errorf("site link %q: expected two different site names as A:B", text)
+	}
+	return SiteLink{A: a, B: b}, nil
+}
+
+// Fleet is an indexed snapshot of the membership. Callers must not modify the
+// slices that its methods return.
+type Fleet struct {
+	members   []Member
+	links     []SiteLink
+	sites     []string
+	byName    map[string]int
+	byRack    map[Location][]Member
+	siteRacks map[string][]Location
+}
+
+// NewFleet indexes members, whose names must be unique. Without links, every
+// pair of sites is linked.
+func NewFleet(members []Member, links []SiteLink) *Fleet {
+	fleet := &Fleet{
+		members:   slices.Clone(members),
+		links:     slices.Clone(links),
+		byName:    make(map[string]int, len(members)),
+		byRack:    map[Location][]Member{},
+		siteRacks: map[string][]Location{},
+	}
+	slices.SortFunc(fleet.members, func(a, b Member) int {
+		return cmp.Or(a.Compare(b.Location), cmp.Compare(a.Name, b.Name))
+	})
+	for index, member := range fleet.members {
+		fleet.byName[member.Name] = index
+		rackSize := len(fleet.byRack[member.Location])
+		fleet.byRack[member.Location] = fleet.members[index-rackSize : index+1 : index+1]
+		if rackSize > 0 {
+			continue
+		}
+		if len(fleet.siteRacks[member.Site]) == 0 {
+			fleet.sites = append(fleet.sites, member.Site)
+		}
+		fleet.siteRacks[member.Site] = append(fleet.siteRacks[member.Site], member.Location)
+	}
+	return fleet
+}
+
+// Members returns every member, ordered by location, then name.
+func (f *Fleet) Members() []Member { return f.members }
+
+// SiteLinks returns the declared links. It is empty for a full mesh.
+func (f *Fleet) SiteLinks() []SiteLink { return f.links }
+
+// Sites returns the sorted names of the sites that have members.
+func (f *Fleet) Sites() []string { return f.sites }
+
+// FindMember returns the member called name.
+func (f *Fleet) FindMember(name string) (Member, bool) {
+	index, isKnown := f.byName[name]
+	if !isKnown {
+		return Member{}, false
+	}
+	return f.members[index], true
+}
+
+// ListRacks returns the sorted locations of site that have members, the core included.
+func (f *Fleet) ListRacks(site string) []Location { return f.siteRacks[site] }
+
+// ListRackMembers returns the members at location, ordered by name.
+func (f *Fleet) ListRackMembers(location Location) []Member { return f.byRack[location] }
+
+// AreLinked reports whether a direct link joins the different sites a and b.
+func (f *Fleet) AreLinked(a, b string) bool {
+	return len(f.links) == 0 || slices.Contains(f.links, SiteLink{a, b}) || slices.Contains(f.links, SiteLink{b, a})
+}
