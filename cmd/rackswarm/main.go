@@ -1,0 +1,12 @@
+// Command rackswarm distributes signed releases to a fleet of servers.
+package main
+
+import (
+	"os"
+
+	"rackswarm/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.Main())
+}

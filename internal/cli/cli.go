@@ -1,0 +1,100 @@
+// Package cli is the command line of rackswarm: it parses flags, environment
+// variables and the configuration file, runs one command and maps its error to
+// an exit code. Results go to stdout; logs, progress and errors go to stderr.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+const programName = "rackswarm"
+
+// Exit codes are part of the command-line contract.
+const (
+	exitSuccess     = 0
+	exitFailure     = 1
+	exitUsage       = 2
+	exitIncomplete  = 3
+	exitInterrupted = 130
+)
+
+// environment is what a command receives from the process.
+type environment struct {
+	stdout io.Writer
+	stderr io.Writer
+	logger *slog.Logger
+}
+
+// exitError is an error with an exit code other than exitFailure.
+type exitError struct {
+	error
+
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// Main runs the command in os.Args and returns its exit code. The first SIGINT
+// or SIGTERM cancels the command, and a second one terminates the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr)
+}
+
+// runCommand runs one command and returns its exit code. A command that runs a
+// node returns nil when ctx is cancelled, so that a clean shutdown exits with 0.
+func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	var root rootCommand
+	isAnswered := false // by --help, --version or shell completion
+	parser := kong.Must(&root,
+		kong.Name(programName),
+		kong.Description("Distributes signed releases to a fleet of servers, sending each piece over each link once."),
+		kong.Vars{"version": programName + " " + getVersion()},
+		kong.DefaultEnvars("RACKSWARM"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { isAnswered = true }),
+	)
+	if completeCommandLine(parser); isAnswered {
+		return exitSuccess
+	}
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if isAnswered {
+		return exitSuccess
+	}
+	if err != nil {
+		fmt.Fprintf(stderr, "%s: %v\nRun \"%s --help\" for usage.\n", programName, err, programName)
+		return exitUsage
+	}
+
+	command.BindTo(ctx, (*context.Context)(nil))
+	if err := command.Run(&environment{stdout: stdout, stderr: stderr, logger: root.newLogger(stderr)}); err != nil {
+		fmt.Fprintf(stderr, "%s: %v\n", programName, err)
+		return selectExitCode(ctx, err)
+	}
+	return exitSuccess
+}
+
+func selectExitCode(ctx context.Context, err error) int {
+	if ctx.Err() != nil {
+		return exitInterrupted
+	}
+	if coded, hasCode := errors.AsType[exitError](err); hasCode {
+		return coded.code
+	}
+	return exitFailure
+}

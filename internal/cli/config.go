@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// maxConfigSize is the size limit of a configuration file, in bytes.
+const maxConfigSize = 1 << 20
+
+// scopedTag marks a flag that only the table of its own command may set, because
+// a flag of the same name means something else to another command.
+const scopedTag = "scoped"
+
+// configFile resolves flags from a TOML document. A top-level key applies to
+// every command that has the flag, and a table named after a command overrides
+// it. Environment variables and the command line take precedence over both.
+type configFile struct {
+	path   string
+	tables map[*kong.Node]map[string]any // the application's node holds the top-level keys
+}
+
+// BeforeResolve is the kong hook that loads the file named by --config.
+func (r *rootCommand) BeforeResolve(command *kong.Context) error {
+	flags := command.Flags()
+	configFlag := flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]
+	path, _ := command.FlagValue(configFlag).(string)
+	if path == "" {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("--config: %w", err)
+	}
+	defer file.Close()
+	config, err := parseConfig(path, file, command.Model.Node)
+	if err != nil {
+		return fmt.Errorf("configuration file %s: %w", path, err)
+	}
+	command.AddResolver(config)
+	return nil
+}
+
+func parseConfig(path string, reader io.Reader, application *kong.Node) (*configFile, error) {
+	decoder := unicode.BOMOverride(transform.Nop)
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, decoder), maxConfigSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxConfigSize {
+		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxConfigSize)
+	}
+	var document map[string]any
+	if err := toml.Unmarshal(text, &document); err != nil {
+		if syntaxError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
+			line, column := syntaxError.Position()
+			return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
+		}
+		return nil, err
+	}
+	config := &configFile{path: path, tables: map[*kong.Node]map[string]any{}}
+	return config, config.addTable(application, document)
+}
+
+// addTable stores the keys of table, which belongs to the command node.
+func (c *configFile) addTable(node *kong.Node, table map[string]any) error {
+	c.tables[node] = map[string]any{}
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
+		if subtable, isTable := table[key].(map[string]any); isTable {
+			index := slices.IndexFunc(node.Children, func(child *kong.Node) bool { return child.Name == name })
+			if index < 0 {
+				return fmt.Errorf("unknown table [%s]: expected the name of a command", key)
+			}
+			if err := c.addTable(node.Children[index], subtable); err != nil {
+				return fmt.Errorf("table [%s]: %w", key, err)
+			}
+			continue
+		}
+		if !acceptsKey(node, name) {
+			return fmt.Errorf("unknown key %q (value %v)", key, table[key])
+		}
+		if _, isDuplicate := c.tables[node][name]; isDuplicate {
+			return fmt.Errorf("key %q is set twice", name)
+		}
+		c.tables[node][name] = convertToText(table[key])
+	}
+	return nil
+}
+
+// acceptsKey reports whether the table of node may set the flag called name.
+func acceptsKey(node *kong.Node, name string) bool {
+	isMatch := func(flag *kong.Flag) bool { return flag.Name == name }
+	if name == "config" || name == "help" || name == "version" {
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(node.AllFlags(false)...), isMatch) ||
+		slices.ContainsFunc(node.Leaves(false), func(leaf *kong.Node) bool {
+			return slices.ContainsFunc(leaf.Flags, func(flag *kong.Flag) bool { return isMatch(flag) && !flag.Tag.Has(scopedTag) })
+		})
+}
+
+// convertToText makes a TOML value parse exactly as it does on the command
+// line. For example, timeout = 40 is refused instead of meaning 40 nanoseconds.
+func convertToText(value any) any {
+	elements, isArray := value.([]any)
+	if !isArray {
+		return strings.TrimSpace(fmt.Sprint(value))
+	}
+	converted := make([]any, len(elements))
+	for index, element := range elements {
+		converted[index] = convertToText(element)
+	}
+	return converted
+}
+
+// Validate implements kong.Resolver. parseConfig has already checked the keys.
+func (c *configFile) Validate(*kong.Application) error { return nil }
+
+// Resolve implements kong.Resolver.
+func (c *configFile) Resolve(command *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+		return nil, nil //nolint:nilnil // kong's contract for a flag without a value
+	}
+	for node := command.Selected(); node != nil; node = node.Parent {
+		if value, isSet := c.tables[node][flag.Name]; isSet {
+			return value, nil
+		}
+		if flag.Tag.Has(scopedTag) {
+			break
+		}
+	}
+	return nil, nil //nolint:nilnil // kong's contract for a flag without a value
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strconv"
+
+	"github.com/alecthomas/kong"
+)
+
+// logFlags apply to every command.
+type logFlags struct {
+	LogLevel  slog.Level `default:"info" help:"Lowest level to log: debug, info, warn or error." placeholder:"LEVEL"`
+	LogFormat string     `default:"text" enum:"text,json" help:"Log format: text or json."`
+}
+
+func (f logFlags) newLogger(stderr io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(stderr, options))
+}
+
+// credentialsFlags are embedded by commands that read a credentials directory.
+type credentialsFlags struct {
+	Credentials string `help:"Credentials directory written by init: DIR/operator for operator commands, DIR/node for nodes." placeholder:"DIR" required:""`
+}
+
+// dataDirectoryFlags are embedded by commands that use the data directory of a node.
+type dataDirectoryFlags struct {
+	DataDir string `help:"Data directory of the node." placeholder:"DIR" required:""`
+}
+
+// trackerFlags are embedded by commands that contact the trackers.
+type trackerFlags struct {
+	Tracker addressList `help:"Tracker address. Repeatable; any one reachable tracker is enough." placeholder:"HOST:PORT" required:""`
+}
+
+// addressList is a repeatable flag of HOST:PORT values.
+type addressList []string
+
+// Validate is called by kong after it has applied the flag.
+func (l addressList) Validate(*kong.Context) error {
+	for _, address := range l {
+		_, port, err := net.SplitHostPort(address)
+		if err == nil {
+			_, err = strconv.ParseUint(port, 10, 16)
+		}
+		if err != nil {
+			return fmt.Errorf("address %q: expected HOST:PORT", address)
+		}
+	}
+	return nil
+}
+
+// operatorFlags are embedded by commands that act on the fleet with operator credentials.
+type operatorFlags struct {
+	credentialsFlags
+	trackerFlags
+}
