@@ -1,0 +1,54 @@
+// Package e2e runs fleets of real rackswarm processes on loopback for tests. It
+// needs no root and observes only what users can: exit codes, output and files.
+//
+// Each Fleet has its own credentials, ports and directories, so tests may run in
+// parallel. A test package that uses it calls Main from TestMain.
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// buildDirectory is created by Main and holds the binary.
+var buildDirectory string
+
+// buildBinary builds rackswarm once, with the race detector if the test has it.
+var buildBinary = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(buildDirectory, "rackswarm")
+	args := []string{"build", "-buildvcs=false", "-o", path}
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		args = append(args, "-race")
+	}
+	if output, err := exec.Command("go", append(args, "rackswarm/cmd/rackswarm")...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build rackswarm: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Main runs the tests of a package, and removes the binary afterwards.
+func Main(m *testing.M) {
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "rackswarm-e2e-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
+	m.Run()
+}
+
+// GetBinaryPath returns the path of the rackswarm binary, building it on first use.
+func GetBinaryPath(t testing.TB) string {
+	t.Helper()
+	require.NotEmpty(t, buildDirectory, "TestMain must call e2e.Main")
+	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}

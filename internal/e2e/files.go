@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// CreateDirectory is t.TempDir for trees that may contain read-only directories.
+func CreateDirectory(t testing.TB) string {
+	t.Helper()
+	directory := t.TempDir()
+	t.Cleanup(func() { removeTree(t, directory) })
+	return directory
+}
+
+func removeTree(t testing.TB, directory string) {
+	t.Helper()
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		return os.Chmod(path, 0o700)
+	}))
+	require.NoError(t, os.RemoveAll(directory))
+}
+
+// GenerateBytes returns size incompressible bytes that depend only on seed.
+func GenerateBytes(seed byte, size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data) // never fails
+	return data
+}
+
+// WriteFiles returns a new directory that holds files, keyed by slash-separated path.
+func WriteFiles(t testing.TB, files map[string][]byte) string {
+	t.Helper()
+	directory := t.TempDir()
+	for name, content := range files {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, content, 0o644))
+	}
+	return directory
+}
+
+// WriteRelease returns a new directory with a model.bin of size bytes and a small
+// config.json. Releases with different seeds share no piece.
+func WriteRelease(t testing.TB, seed byte, size int) string {
+	t.Helper()
+	return WriteFiles(t, map[string][]byte{
+		"model.bin":   GenerateBytes(seed, size),
+		"config.json": fmt.Appendf(nil, `{"seed": %d}`, seed),
+	})
+}
+
+// DescribeTree maps the path of each file under directory to its hash and its
+// executable bit. It follows symlinks to files.
+func DescribeTree(directory string) (map[string]string, error) {
+	tree, descriptions := os.DirFS(directory), map[string]string{}
+	return descriptions, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		info, err := fs.Stat(tree, path)
+		if err != nil {
+			return err
+		}
+		content, err := fs.ReadFile(tree, path)
+		descriptions[path] = fmt.Sprintf("sha256=%x executable=%t", sha256.Sum256(content), info.Mode()&0o100 != 0)
+		return err
+	})
+}

@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// DefaultTimeout bounds every wait of the harness. It detects hangs, not slowness.
+const DefaultTimeout = 90 * time.Second
+
+const pollInterval = 20 * time.Millisecond
+
+// Result is the outcome of a process. ExitCode is -1 after a fatal signal.
+type Result struct {
+	ExitCode int
+	Stdout   string
+	Stderr   string
+}
+
+// Process is a running rackswarm command. It is killed when the test ends, and
+// its stderr is logged if the test has failed.
+type Process struct {
+	t              testing.TB
+	command        *exec.Cmd
+	stdout, stderr lockedBuffer
+	exited         chan struct{}
+}
+
+// Start starts rackswarm with args.
+func Start(t testing.TB, args ...string) *Process {
+	t.Helper()
+	process := &Process{t: t, command: exec.Command(GetBinaryPath(t), args...), exited: make(chan struct{})}
+	process.command.Stdout, process.command.Stderr = &process.stdout, &process.stderr
+	process.command.Env = buildEnvironment()
+	process.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	process.command.WaitDelay = time.Second // a hook may keep the pipes open
+	require.NoError(t, process.command.Start())
+	go func() {
+		defer close(process.exited)
+		_ = process.command.Wait() // Wait reports the exit code
+	}()
+	t.Cleanup(func() {
+		process.Kill()
+		if strings.Contains(process.ReadStderr(), "WARNING: DATA RACE") {
+			t.Errorf("data race in rackswarm %s", args[0])
+		}
+		if t.Failed() {
+			t.Logf("stderr of rackswarm %s:\n%s", strings.Join(args, " "), process.ReadStderr())
+		}
+	})
+	return process
+}
+
+// buildEnvironment returns the environment of the test without RACKSWARM_* variables.
+func buildEnvironment() []string {
+	variables := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RACKSWARM_") })
+	return append(variables, "GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0")
+}
+
+// Run runs rackswarm with args until it exits.
+func Run(t testing.TB, args ...string) Result {
+	t.Helper()
+	return Start(t, args...).Wait()
+}
+
+// Wait returns the result once the process has exited.
+func (p *Process) Wait() Result {
+	p.t.Helper()
+	select {
+	case <-p.exited:
+	case <-time.After(DefaultTimeout):
+		p.SendSignal(syscall.SIGQUIT) // prints the goroutines
+		p.t.Fatalf("%s did not exit within %s", p.command, DefaultTimeout)
+	}
+	return Result{ExitCode: p.command.ProcessState.ExitCode(), Stdout: p.stdout.String(), Stderr: p.ReadStderr()}
+}
+
+// IsRunning reports whether the process has not exited yet.
+func (p *Process) IsRunning() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// SendSignal sends signal to the process, unless it has exited.
+func (p *Process) SendSignal(signal syscall.Signal) {
+	if err := p.command.Process.Signal(signal); err != nil {
+		require.ErrorIs(p.t, err, os.ErrProcessDone)
+	}
+}
+
+// Kill sends SIGKILL and returns once the process has exited.
+func (p *Process) Kill() {
+	p.SendSignal(syscall.SIGKILL)
+	<-p.exited
+}
+
+// Stop sends SIGTERM and requires a clean exit.
+func (p *Process) Stop() {
+	p.t.Helper()
+	p.SendSignal(syscall.SIGTERM)
+	p.Wait().RequireSuccess(p.t)
+}
+
+// ReadStderr returns what the process has written to stderr so far.
+func (p *Process) ReadStderr() string { return p.stderr.String() }
+
+// WaitForStderr returns once stderr contains text.
+func (p *Process) WaitForStderr(text string) {
+	p.t.Helper()
+	WaitUntil(p.t, "stderr contains "+text, func() bool { return !p.IsRunning() || strings.Contains(p.ReadStderr(), text) })
+	require.Contains(p.t, p.ReadStderr(), text)
+}
+
+// RequireSuccess fails the test unless the exit code is 0.
+func (r Result) RequireSuccess(t testing.TB) Result {
+	t.Helper()
+	require.Zero(t, r.ExitCode, "exit code; stderr:\n%s", r.Stderr)
+	return r
+}
+
+// RequireFailure fails the test unless the exit code is exitCode and stderr contains every text.
+func (r Result) RequireFailure(t testing.TB, exitCode int, texts ...string) {
+	t.Helper()
+	require.Equal(t, exitCode, r.ExitCode, "exit code; stderr:\n%s", r.Stderr)
+	for _, text := range texts {
+		require.Contains(t, r.Stderr, text)
+	}
+}
+
+// WaitUntil polls condition until it holds, and fails the test after DefaultTimeout.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(DefaultTimeout); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout of %s expired while waiting until %s", DefaultTimeout, description)
+		}
+	}
+}
+
+// lockedBuffer is a buffer that a process writes while the test reads it.
+type lockedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(data)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.String()
+}
