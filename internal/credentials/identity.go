@@ -1,0 +1,84 @@
+package credentials
+
+import (
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// ExpiryWarningPeriod is how long before its expiry a certificate is reported.
+const ExpiryWarningPeriod = 30 * 24 * time.Hour
+
+// Role states what the holder of a certificate may do.
+type Role string
+
+const (
+	// RoleNode runs a tracker, an origin or an agent.
+	RoleNode Role = "node"
+	// RoleOperator also signs records and uploads releases.
+	RoleOperator Role = "operator"
+)
+
+// Identity is what the fleet authority states about the holder of a certificate.
+type Identity struct {
+	Role Role
+	// Name is the node or the operator. It is empty in a certificate that nodes share.
+	Name string
+	// Generation counts signing key rotations, starting at 1. It is 0 for a node.
+	Generation uint64
+	// Serial is the certificate's serial number in lowercase hexadecimal.
+	Serial    string
+	ExpiresAt time.Time
+}
+
+// IsOperator reports whether the holder may change the state of the fleet.
+func (i Identity) IsOperator() bool { return i.Role == RoleOperator }
+
+// CheckNodeName returns an error if the certificate is bound to a node other than nodeName.
+func (i Identity) CheckNodeName(nodeName string) error {
+	if i.Role == RoleNode && i.Name != "" && i.Name != nodeName {
+		return fmt.Errorf("certificate %s was issued to node %q, not to %q", i.Serial, i.Name, nodeName)
+	}
+	return nil
+}
+
+// IsNearExpiry reports whether a certificate that expires at expiresAt is due for renewal.
+func IsNearExpiry(expiresAt, now time.Time) bool {
+	return expiresAt.Sub(now) < ExpiryWarningPeriod
+}
+
+// buildSubject encodes the role, name and generation as an X.509 subject.
+func (i Identity) buildSubject() pkix.Name {
+	subject := pkix.Name{OrganizationalUnit: []string{string(i.Role)}, CommonName: i.Name}
+	if i.IsOperator() {
+		subject.SerialNumber = strconv.FormatUint(i.Generation, 10)
+	}
+	return subject
+}
+
+// ParseIdentity decodes the subject of certificate. It does not verify the certificate.
+func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
+	subject := certificate.Subject
+	identity := Identity{
+		Role:      RoleNode,
+		Name:      subject.CommonName,
+		Serial:    formatSerial(certificate.SerialNumber),
+		ExpiresAt: certificate.NotAfter,
+	}
+	switch {
+	case slices.Equal(subject.OrganizationalUnit, []string{string(RoleNode)}):
+		return identity, nil
+	case slices.Equal(subject.OrganizationalUnit, []string{string(RoleOperator)}):
+		generation, err := strconv.ParseUint(subject.SerialNumber, 10, 64)
+		if err != nil {
+			return Identity{}, fmt.Errorf("parse key generation of certificate %s: %w", identity.Serial, err)
+		}
+		identity.Role, identity.Generation = RoleOperator, generation
+		return identity, nil
+	default:
+		return Identity{}, fmt.Errorf("certificate %s has unknown role %q", identity.Serial, subject.OrganizationalUnit)
+	}
+}

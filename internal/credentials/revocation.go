@@ -1,0 +1,145 @@
+package credentials
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// maxSerialSizeBytes is the limit of RFC 5280, section 4.1.2.2.
+const maxSerialSizeBytes = 20
+
+// ErrRevoked means that a certificate is on the revocation list, or that its
+// signing key was replaced by a rotation.
+var ErrRevoked = errors.New("certificate is revoked")
+
+// revocationSet only grows, so the order in which records arrive is irrelevant.
+type revocationSet struct {
+	mutex         sync.Mutex
+	minGeneration uint64
+	serials       map[string]bool
+	watchers      map[*revocationWatcher]struct{}
+}
+
+type revocationWatcher struct {
+	identity  Identity
+	onRevoked func()
+}
+
+// check requires the mutex.
+func (s *revocationSet) check(identity Identity) error {
+	if s.serials[identity.Serial] {
+		return fmt.Errorf("%w: serial %s", ErrRevoked, identity.Serial)
+	}
+	if identity.IsOperator() && identity.Generation < s.minGeneration {
+		return fmt.Errorf("%w: signing key generation %d was replaced by generation %d",
+			ErrRevoked, identity.Generation, s.minGeneration)
+	}
+	return nil
+}
+
+// CheckNotRevoked returns an error that wraps ErrRevoked if identity is revoked.
+func (c *Credentials) CheckNotRevoked(identity Identity) error {
+	c.revocations.mutex.Lock()
+	defer c.revocations.mutex.Unlock()
+	return c.revocations.check(identity)
+}
+
+// Revoke makes this process refuse the certificates with the given serials, and
+// operator certificates of a generation below minGeneration.
+func (c *Credentials) Revoke(minGeneration uint64, serials []string) {
+	set := &c.revocations
+	set.mutex.Lock()
+	set.minGeneration = max(set.minGeneration, minGeneration)
+	if set.serials == nil {
+		set.serials = map[string]bool{}
+	}
+	for _, serial := range serials {
+		set.serials[serial] = true
+	}
+	var revoked []*revocationWatcher
+	for watcher := range set.watchers {
+		if set.check(watcher.identity) != nil {
+			revoked = append(revoked, watcher)
+			delete(set.watchers, watcher)
+		}
+	}
+	set.mutex.Unlock()
+
+	for _, watcher := range revoked {
+		watcher.onRevoked()
+	}
+}
+
+// WatchRevocation arranges for Revoke to call onRevoked, which must not block,
+// when it revokes identity. It fails if identity is revoked already.
+func (c *Credentials) WatchRevocation(identity Identity, onRevoked func()) (stopWatching func(), err error) {
+	set := &c.revocations
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if err := set.check(identity); err != nil {
+		return nil, err
+	}
+	if set.watchers == nil {
+		set.watchers = map[*revocationWatcher]struct{}{}
+	}
+	watcher := &revocationWatcher{identity: identity, onRevoked: onRevoked}
+	set.watchers[watcher] = struct{}{}
+	return func() {
+		set.mutex.Lock()
+		defer set.mutex.Unlock()
+		delete(set.watchers, watcher)
+	}, nil
+}
+
+// VerifyRevocationList returns the serials in a DER revocation list that the
+// fleet's authority signed. An empty list revokes nothing.
+func (c *Credentials) VerifyRevocationList(encoded []byte) ([]string, error) {
+	return verifyRevocationList(encoded, c.authority)
+}
+
+func verifyRevocationList(encoded []byte, authority *x509.Certificate) ([]string, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	list, err := x509.ParseRevocationList(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("parse revocation list: %w", err)
+	}
+	if err := list.CheckSignatureFrom(authority); err != nil {
+		return nil, fmt.Errorf("revocation list is not signed by the fleet authority: %w", err)
+	}
+	serials := make([]string, len(list.RevokedCertificateEntries))
+	for index, entry := range list.RevokedCertificateEntries {
+		serials[index] = formatSerial(entry.SerialNumber)
+	}
+	return serials, nil
+}
+
+// readRevokedSerials reads the optional RevocationListFile of directory.
+func readRevokedSerials(directory string, authority *x509.Certificate) ([]string, error) {
+	encoded, err := readPEMFile(filepath.Join(directory, RevocationListFile), pemRevocationList)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return verifyRevocationList(encoded, authority)
+}
+
+func formatSerial(serial *big.Int) string { return serial.Text(16) }
+
+// parseSerial also accepts the upper case and the colons that OpenSSL prints.
+func parseSerial(text string) (*big.Int, error) {
+	serial, isValid := new(big.Int).SetString(strings.ReplaceAll(strings.TrimSpace(text), ":", ""), 16)
+	if !isValid || serial.Sign() <= 0 || len(serial.Bytes()) > maxSerialSizeBytes {
+		return nil, fmt.Errorf("certificate serial %q: expected a hexadecimal number of at most %d bytes", text, maxSerialSizeBytes)
+	}
+	return serial, nil
+}

@@ -1,0 +1,60 @@
+package credentials
+
+import (
+	"crypto/tls"
+	"errors"
+	"time"
+)
+
+// ServerTLSConfig returns a new configuration that accepts only clients of this fleet.
+func (c *Credentials) ServerTLSConfig() *tls.Config {
+	config := c.buildTLSConfig()
+	config.ClientAuth = tls.RequireAnyClientCert // verifyPeer checks it
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return c.getTLSCertificate(), nil
+	}
+	return config
+}
+
+// ClientTLSConfig returns a new configuration that accepts only servers of this fleet.
+func (c *Credentials) ClientTLSConfig() *tls.Config {
+	config := c.buildTLSConfig()
+	// Certificates name no host, so verifyPeer replaces the default verification.
+	config.InsecureSkipVerify = true
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return c.getTLSCertificate(), nil
+	}
+	return config
+}
+
+func (c *Credentials) buildTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		VerifyConnection: c.verifyPeer,
+		// Connections are long-lived, and a resumed session would keep the
+		// certificate from before a renewal.
+		SessionTicketsDisabled: true,
+		// Small initial records help a browser render early, and only cost CPU here.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func (c *Credentials) getTLSCertificate() *tls.Certificate {
+	pair := c.getKeyPair()
+	return &tls.Certificate{Certificate: [][]byte{pair.certificate.Raw}, PrivateKey: pair.privateKey, Leaf: pair.certificate}
+}
+
+func (c *Credentials) verifyPeer(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 {
+		return errors.New("peer sent no certificate")
+	}
+	certificate := state.PeerCertificates[0]
+	identity, err := c.verifyIssuer(certificate)
+	if err != nil {
+		return err
+	}
+	if err := checkValidity(certificate, time.Now()); err != nil {
+		return err
+	}
+	return c.CheckNotRevoked(identity)
+}

@@ -1,0 +1,175 @@
+// Package record signs, verifies, orders and stores the desired state of a fleet.
+//
+// A record is a DSSE envelope around a State and the signer's certificate, so
+// it is verifiable with the authority certificate alone, and the newest record
+// is all that a node needs. Positions order records totally; clocks order
+// nothing. A Record is immutable, and a Ledger is safe for concurrent use.
+package record
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/secure-systems-lab/go-securesystemslib/dsse"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/credentials"
+	"rackswarm/internal/record/recordpb"
+)
+
+// PayloadType identifies the format and version of a record's payload.
+const PayloadType = "application/vnd.rackswarm.record.v1+protobuf"
+
+// ErrInvalid is wrapped by every error that the contents of an envelope cause.
+var ErrInvalid = errors.New("invalid record")
+
+// Record is a verified State. Callers must not modify it; see State.Clone.
+type Record struct {
+	State    State
+	Envelope []byte
+	Signer   credentials.Identity
+	// RevokedSerials are the contents of State.RevocationList.
+	RevokedSerials []string
+}
+
+// Sign returns a record of state. It sets FleetID and, if they are zero,
+// CreatedAt and Position.Generation. ComputeNextPosition supplies
+// state.Position.
+func Sign(operator *credentials.Credentials, state State) (*Record, error) {
+	key, err := operator.GetSigningKey()
+	if err != nil {
+		return nil, err
+	}
+	state.FleetID = operator.FleetID()
+	if state.CreatedAt.IsZero() {
+		state.CreatedAt = time.Now()
+	}
+	if state.Position.Generation == 0 {
+		state.Position.Generation = key.Identity.Generation
+	}
+	if err := state.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	envelope, err := signPayload(key.PrivateKey, encodeState(state, key.Certificate))
+	if err != nil {
+		return nil, fmt.Errorf("sign record %s: %w", state.Position, err)
+	}
+	return Verify(operator, envelope)
+}
+
+func signPayload(privateKey ed25519.PrivateKey, message *recordpb.State) ([]byte, error) {
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := dsse.NewEnvelopeSigner(envelopeSigner(privateKey))
+	if err != nil {
+		return nil, err
+	}
+	envelope, err := signer.SignPayload(context.Background(), PayloadType, payload)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(envelope)
+}
+
+// Verify checks that an operator of the fleet signed envelope. The result does
+// not depend on the time or on other records: a record of a replaced key is
+// valid, and is below every record of the new key.
+func Verify(trusted *credentials.Credentials, envelope []byte) (*Record, error) {
+	verified, err := verifyEnvelope(trusted, envelope)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return verified, nil
+}
+
+func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, error) {
+	envelope, message, err := parseEnvelope(encoded)
+	if err != nil {
+		return nil, err
+	}
+	publicKey, signer, err := trusted.VerifySigner(message.GetSignerCertificate())
+	if err != nil {
+		return nil, err
+	}
+	verifier, err := dsse.NewEnvelopeVerifier(envelopeVerifier(publicKey))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := verifier.Verify(context.Background(), envelope); err != nil {
+		return nil, fmt.Errorf("verify signature: %w", err)
+	}
+
+	state, err := decodeState(message)
+	if err != nil {
+		return nil, err
+	}
+	if state.FleetID != trusted.FleetID() {
+		return nil, fmt.Errorf("fleet ID is %q, expected %q", state.FleetID, trusted.FleetID())
+	}
+	if state.Position.Generation != signer.Generation {
+		return nil, fmt.Errorf("position %s is signed by a key of generation %d", state.Position, signer.Generation)
+	}
+	if err := state.validate(); err != nil {
+		return nil, err
+	}
+	revokedSerials, err := trusted.VerifyRevocationList(state.RevocationList)
+	if err != nil {
+		return nil, err
+	}
+	return &Record{State: state, Envelope: bytes.Clone(encoded), Signer: signer, RevokedSerials: revokedSerials}, nil
+}
+
+// parseEnvelope decodes without verifying, since the payload holds the signer's certificate.
+func parseEnvelope(encoded []byte) (*dsse.Envelope, *recordpb.State, error) {
+	if len(encoded) > MaxEnvelopeSize {
+		return nil, nil, fmt.Errorf("envelope of %d bytes exceeds the limit of %d", len(encoded), MaxEnvelopeSize)
+	}
+	var envelope dsse.Envelope
+	if err := json.Unmarshal(encoded, &envelope); err != nil {
+		return nil, nil, fmt.Errorf("parse envelope: %w", err)
+	}
+	if envelope.PayloadType != PayloadType {
+		return nil, nil, fmt.Errorf("unsupported payload type %.100q, expected %q", envelope.PayloadType, PayloadType)
+	}
+	if len(envelope.Signatures) != 1 {
+		return nil, nil, fmt.Errorf("envelope has %d signatures, expected 1", len(envelope.Signatures))
+	}
+	payload, err := envelope.DecodeB64Payload()
+	if err != nil {
+		return nil, nil, err
+	}
+	var message recordpb.State
+	if err := proto.Unmarshal(payload, &message); err != nil {
+		return nil, nil, fmt.Errorf("parse payload: %w", err)
+	}
+	return &envelope, &message, nil
+}
+
+// envelopeSigner implements dsse.Signer. The key ID is empty because the
+// payload identifies the key.
+type envelopeSigner ed25519.PrivateKey
+
+func (envelopeSigner) KeyID() (string, error) { return "", nil }
+
+func (s envelopeSigner) Sign(_ context.Context, data []byte) ([]byte, error) {
+	return ed25519.Sign(ed25519.PrivateKey(s), data), nil
+}
+
+// envelopeVerifier implements dsse.Verifier.
+type envelopeVerifier ed25519.PublicKey
+
+func (envelopeVerifier) KeyID() (string, error) { return "", nil }
+
+func (v envelopeVerifier) Public() crypto.PublicKey { return ed25519.PublicKey(v) }
+
+func (v envelopeVerifier) Verify(_ context.Context, data, signature []byte) error {
+	return ed25519.VerifyWithOptions(ed25519.PublicKey(v), data, signature, &ed25519.Options{})
+}

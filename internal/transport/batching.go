@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"net"
+	"sync"
+)
+
+// maxBatchSize bounds the ciphertext that one blocked writer holds in memory.
+const maxBatchSize = 256 << 10
+
+// batchPool keeps idle connections free of write buffers.
+var batchPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// batchingConn sits below TLS and joins its records into large socket writes.
+type batchingConn struct {
+	net.Conn
+
+	// mutex is needed because TLS also writes while it reads: alerts and key updates.
+	mutex    sync.Mutex
+	batch    *[]byte // nil outside batchWrites
+	writeErr error
+}
+
+func (c *batchingConn) Write(record []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.batch == nil {
+		c.send(record)
+	} else {
+		if len(*c.batch)+len(record) > maxBatchSize {
+			c.flush()
+		}
+		*c.batch = append(*c.batch, record...)
+	}
+	if c.writeErr != nil {
+		return 0, c.writeErr
+	}
+	return len(record), nil
+}
+
+// batchWrites buffers what writeRecords writes, then sends it. Calls must not overlap.
+func (c *batchingConn) batchWrites(writeRecords func() error) error {
+	c.mutex.Lock()
+	c.batch, _ = batchPool.Get().(*[]byte)
+	c.mutex.Unlock()
+
+	err := writeRecords()
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.flush()
+	batchPool.Put(c.batch)
+	c.batch = nil
+	if err != nil {
+		return err
+	}
+	return c.writeErr
+}
+
+func (c *batchingConn) flush() {
+	c.send(*c.batch)
+	*c.batch = (*c.batch)[:0]
+}
+
+// send keeps the first error, since a partly written record corrupts the TLS stream.
+func (c *batchingConn) send(data []byte) {
+	if c.writeErr == nil && len(data) > 0 {
+		_, c.writeErr = c.Conn.Write(data)
+	}
+}

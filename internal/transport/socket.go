@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// MaxDSCP is the highest value of the six-bit Differentiated Services field.
+const MaxDSCP = 63
+
+// Options configure the sockets of a Dialer or of Listen.
+type Options struct {
+	// DSCP marks every packet sent, so that switches can prioritize other
+	// traffic. 0 is best effort; 8 (CS1) and 1 (LE) are the usual lower classes.
+	DSCP int
+}
+
+// Listen opens a TCP listener whose accepted connections inherit options. The
+// accepting side sends most piece data, so it needs the mark as a Dialer does.
+func Listen(ctx context.Context, address string, options Options) (net.Listener, error) {
+	config := net.ListenConfig{Control: options.configureSocket}
+	// Go listens with Multipath TCP by default, which no Dialer uses and which
+	// supports only some socket options.
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
+}
+
+func (o Options) configureSocket(network, _ string, socket syscall.RawConn) error {
+	if o.DSCP == 0 {
+		return nil
+	}
+	if o.DSCP < 0 || o.DSCP > MaxDSCP {
+		return fmt.Errorf("DSCP %d is outside 0 to %d", o.DSCP, MaxDSCP)
+	}
+	trafficClass := o.DSCP << 2 // the low two bits belong to ECN
+	var optionErr error
+	controlErr := socket.Control(func(descriptor uintptr) {
+		// An IPv6 socket also carries IPv4 connections, which use IP_TOS.
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, trafficClass)
+		if optionErr == nil && network == "tcp6" {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass)
+		}
+	})
+	if err := errors.Join(controlErr, optionErr); err != nil {
+		return fmt.Errorf("set DSCP %d: %w", o.DSCP, err)
+	}
+	return nil
+}
