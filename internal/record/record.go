@@ -8,10 +8,7 @@ package record
 
 import (
 	"bytes"
-	"context"
-	"crypto"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -68,15 +65,8 @@ func signPayload(privateKey ed25519.PrivateKey, message *recordpb.State) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	signer, err := dsse.NewEnvelopeSigner(envelopeSigner(privateKey))
-	if err != nil {
-		return nil, err
-	}
-	envelope, err := signer.SignPayload(context.Background(), PayloadType, payload)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(envelope)
+	signature := ed25519.Sign(privateKey, dsse.PAE(PayloadType, payload))
+	return proto.Marshal(&recordpb.Envelope{Payload: payload, PayloadType: PayloadType, Signatures: []*recordpb.Signature{{Sig: signature}}})
 }
 
 // Verify checks that an operator of the fleet signed envelope. The result does
@@ -99,12 +89,8 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 	if err != nil {
 		return nil, err
 	}
-	verifier, err := dsse.NewEnvelopeVerifier(envelopeVerifier(publicKey))
-	if err != nil {
-		return nil, err
-	}
-	if _, err := verifier.Verify(context.Background(), envelope); err != nil {
-		return nil, fmt.Errorf("verify signature: %w", err)
+	if !ed25519.Verify(publicKey, dsse.PAE(PayloadType, envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) {
+		return nil, errors.New("signature does not match the payload")
 	}
 
 	state, err := decodeState(message)
@@ -128,48 +114,23 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 }
 
 // parseEnvelope decodes without verifying, since the payload holds the signer's certificate.
-func parseEnvelope(encoded []byte) (*dsse.Envelope, *recordpb.State, error) {
+func parseEnvelope(encoded []byte) (*recordpb.Envelope, *recordpb.State, error) {
 	if len(encoded) > MaxEnvelopeSize {
 		return nil, nil, fmt.Errorf("envelope of %d bytes exceeds the limit of %d", len(encoded), MaxEnvelopeSize)
 	}
-	var envelope dsse.Envelope
-	if err := json.Unmarshal(encoded, &envelope); err != nil {
+	var envelope recordpb.Envelope
+	if err := proto.Unmarshal(encoded, &envelope); err != nil {
 		return nil, nil, fmt.Errorf("parse envelope: %w", err)
 	}
-	if envelope.PayloadType != PayloadType {
-		return nil, nil, fmt.Errorf("unsupported payload type %.100q, expected %q", envelope.PayloadType, PayloadType)
+	if envelope.GetPayloadType() != PayloadType {
+		return nil, nil, fmt.Errorf("unsupported payload type %.100q, expected %q", envelope.GetPayloadType(), PayloadType)
 	}
-	if len(envelope.Signatures) != 1 {
-		return nil, nil, fmt.Errorf("envelope has %d signatures, expected 1", len(envelope.Signatures))
-	}
-	payload, err := envelope.DecodeB64Payload()
-	if err != nil {
-		return nil, nil, err
+	if len(envelope.GetSignatures()) != 1 {
+		return nil, nil, fmt.Errorf("envelope has %d signatures, expected 1", len(envelope.GetSignatures()))
 	}
 	var message recordpb.State
-	if err := proto.Unmarshal(payload, &message); err != nil {
+	if err := proto.Unmarshal(envelope.GetPayload(), &message); err != nil {
 		return nil, nil, fmt.Errorf("parse payload: %w", err)
 	}
 	return &envelope, &message, nil
-}
-
-// envelopeSigner implements dsse.Signer. The key ID is empty because the
-// payload identifies the key.
-type envelopeSigner ed25519.PrivateKey
-
-func (envelopeSigner) KeyID() (string, error) { return "", nil }
-
-func (s envelopeSigner) Sign(_ context.Context, data []byte) ([]byte, error) {
-	return ed25519.Sign(ed25519.PrivateKey(s), data), nil
-}
-
-// envelopeVerifier implements dsse.Verifier.
-type envelopeVerifier ed25519.PublicKey
-
-func (envelopeVerifier) KeyID() (string, error) { return "", nil }
-
-func (v envelopeVerifier) Public() crypto.PublicKey { return ed25519.PublicKey(v) }
-
-func (v envelopeVerifier) Verify(_ context.Context, data, signature []byte) error {
-	return ed25519.VerifyWithOptions(ed25519.PublicKey(v), data, signature, &ed25519.Options{})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,16 +39,35 @@ func (o Options) configureSocket(network, _ string, socket syscall.RawConn) erro
 		return fmt.Errorf("DSCP %d is outside 0 to %d", o.DSCP, MaxDSCP)
 	}
 	trafficClass := o.DSCP << 2 // the low two bits belong to ECN
-	var optionErr error
-	controlErr := socket.Control(func(descriptor uintptr) {
-		// An IPv6 socket also carries IPv4 connections, which use IP_TOS.
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, trafficClass)
-		if optionErr == nil && network == "tcp6" {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass)
-		}
-	})
-	if err := errors.Join(controlErr, optionErr); err != nil {
+	// An IPv6 socket also carries IPv4 connections, which use IP_TOS.
+	err := setSocketOption(socket, unix.IPPROTO_IP, unix.IP_TOS, trafficClass)
+	if err == nil && network == "tcp6" {
+		err = setSocketOption(socket, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass)
+	}
+	if err != nil {
 		return fmt.Errorf("set DSCP %d: %w", o.DSCP, err)
 	}
 	return nil
+}
+
+// SetUserTimeout makes the kernel fail the connection once sent data has been
+// unacknowledged for timeout (TCP_USER_TIMEOUT), which detects a partition.
+func (c *Conn) SetUserTimeout(timeout time.Duration) error {
+	socket, isSocket := c.Socket().(syscall.Conn)
+	if !isSocket {
+		return fmt.Errorf("set user timeout on %T: %w", c.Socket(), errors.ErrUnsupported)
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return setSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+func setSocketOption(socket syscall.RawConn, level, option, value int) error {
+	var optionErr error
+	controlErr := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), level, option, value)
+	})
+	return errors.Join(controlErr, optionErr)
 }
