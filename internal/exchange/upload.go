@@ -1,0 +1,270 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+var errUploaderReplaced = errors.New("peer opened a new data connection")
+
+// uploadQuota is the free upload capacity of one traffic class or connection.
+type uploadQuota struct {
+	freeSlots int
+	freeBytes int
+}
+
+func (q *uploadQuota) isExhausted() bool { return q.freeSlots <= 0 || q.freeBytes <= 0 }
+
+func (q *uploadQuota) reservePiece(sizeBytes int) {
+	q.freeSlots--
+	q.freeBytes -= sizeBytes
+}
+
+func (q *uploadQuota) releasePiece(sizeBytes int) {
+	q.freeSlots++
+	q.freeBytes += sizeBytes
+}
+
+// upload is a request that has not been answered.
+type upload struct {
+	request header
+	piece   *cachedPiece // referenced and charged to the quotas; nil if refused
+	refusal frameKind
+}
+
+// uploader answers the requests on one accepted data connection. Its reader
+// admits or refuses each request on arrival, and its writer sends the answers
+// in order. Fields are guarded by Exchange.mutex.
+type uploader struct {
+	exchange *Exchange
+	peer     string
+	conn     *connection
+	cancel   context.CancelCauseFunc
+	wakeups  chan struct{}
+
+	queue []upload
+	quota uploadQuota
+}
+
+// serveData serves an accepted data connection until it fails.
+func (e *Exchange) serveData(peer string, conn *connection) {
+	ctx, cancel := context.WithCancelCause(e.lifetime)
+	defer cancel(nil)
+	conn.closeWhenDone(ctx)
+	u := &uploader{
+		exchange: e,
+		peer:     peer,
+		conn:     conn,
+		cancel:   cancel,
+		wakeups:  make(chan struct{}, 1),
+		quota:    uploadQuota{freeSlots: maxPipelinedRequests, freeBytes: maxPipelinedBytes},
+	}
+	if !e.registerUploader(u) {
+		e.config.Logger.Warn("data connection refused", "peer", peer, "limit", maxUploadConnections)
+		return
+	}
+	e.goroutines.Go(func() { cancel(u.writeResponses(ctx)) })
+	cancel(u.readRequests())
+	e.config.Logger.Debug("upload connection closed", "peer", peer, "error", context.Cause(ctx))
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.uploaders[peer] == u {
+		delete(e.uploaders, peer)
+	}
+	for index := range u.queue {
+		u.releaseUpload(&u.queue[index])
+	}
+	u.queue = nil
+}
+
+// registerUploader makes u the only uploader for its peer, unless the limit is reached.
+func (e *Exchange) registerUploader(u *uploader) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if previous := e.uploaders[u.peer]; previous != nil {
+		previous.cancel(errUploaderReplaced)
+	} else if len(e.uploaders) >= maxUploadConnections {
+		return false
+	}
+	e.uploaders[u.peer] = u
+	return true
+}
+
+func (u *uploader) readRequests() error {
+	for {
+		request, err := readHeader(u.conn.reader)
+		if err != nil {
+			return err
+		}
+		if err := request.validateRequest(); err != nil {
+			return err
+		}
+		if err := u.handleRequest(request); err != nil {
+			return err
+		}
+	}
+}
+
+func (u *uploader) handleRequest(request header) error {
+	e := u.exchange
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if request.kind == kindCancel {
+		u.cancelUpload(request.key)
+		return nil
+	}
+	if len(u.queue) >= maxPipelinedRequests {
+		return fmt.Errorf("more than %d requests are unanswered", maxPipelinedRequests)
+	}
+	upload := u.admitRequest(request)
+	if piece := upload.piece; piece != nil && piece.sizeBytes > maxInlineBytes && len(u.queue) > 0 {
+		// Read and encode while earlier pieces are on the wire.
+		piece.referenceCount++
+		e.goroutines.Go(func() {
+			_, _ = e.prepareFrame(piece, request.kind) // The writer gets the same error.
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			piece.release()
+		})
+	}
+	u.queue = append(u.queue, upload)
+	wakeWriter(u.wakeups)
+	return nil
+}
+
+func (u *uploader) getClassQuota(kind frameKind) *uploadQuota {
+	if kind == kindRequestInRack {
+		return &u.exchange.inRackUploads
+	}
+	return &u.exchange.crossRackUploads
+}
+
+// admitRequest reserves quota and the piece for request, or refuses it.
+func (u *uploader) admitRequest(request header) upload {
+	e, key := u.exchange, request.key
+	content := e.contents[key.content]
+	if content == nil || key.index >= content.pieceCount || !content.held.Test(uint(key.index)) {
+		return upload{request: request, refusal: kindMissing}
+	}
+	classQuota := u.getClassQuota(request.kind)
+	if classQuota.isExhausted() || u.quota.isExhausted() {
+		e.statistics.RefusedRequests++
+		return upload{request: request, refusal: kindBusy}
+	}
+	piece := e.cache.findPiece(key)
+	if piece != nil {
+		e.statistics.CacheHits++
+	} else {
+		e.statistics.CacheMisses++
+		piece = &cachedPiece{key: key, content: content, sizeBytes: content.PieceSize(key.index)}
+		e.cache.insertPiece(piece)
+		e.scheduleMaintenance()
+	}
+	piece.referenceCount++
+	classQuota.reservePiece(piece.sizeBytes)
+	u.quota.reservePiece(piece.sizeBytes)
+	return upload{request: request, piece: piece}
+}
+
+// releaseUpload undoes admitRequest.
+func (u *uploader) releaseUpload(upload *upload) {
+	if upload.piece == nil {
+		return
+	}
+	u.getClassQuota(upload.request.kind).releasePiece(upload.piece.sizeBytes)
+	u.quota.releasePiece(upload.piece.sizeBytes)
+	upload.piece.release()
+	upload.piece = nil
+}
+
+// cancelUpload turns the queued request for key into a refusal. A piece that is
+// being written is sent in full.
+func (u *uploader) cancelUpload(key pieceKey) {
+	index := slices.IndexFunc(u.queue, func(upload upload) bool { return upload.request.key == key && upload.piece != nil })
+	if index >= 0 {
+		u.releaseUpload(&u.queue[index])
+		u.queue[index].refusal = kindCancelled
+	}
+}
+
+func (u *uploader) writeResponses(ctx context.Context) error {
+	for {
+		upload, isQueued := u.takeUpload()
+		if isQueued {
+			if err := u.writeResponse(upload); err != nil {
+				return fmt.Errorf("send piece %d: %w", upload.request.key.index, err)
+			}
+			continue
+		}
+		select {
+		case <-u.wakeups:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (u *uploader) takeUpload() (_ upload, isQueued bool) {
+	u.exchange.mutex.Lock()
+	defer u.exchange.mutex.Unlock()
+	if len(u.queue) == 0 {
+		return upload{}, false
+	}
+	first := u.queue[0]
+	u.queue = slices.Delete(u.queue, 0, 1)
+	return first, true
+}
+
+// writeResponse answers upload and releases it.
+func (u *uploader) writeResponse(upload upload) error {
+	e, piece := u.exchange, upload.piece
+	if piece == nil {
+		return u.writeRefusal(upload.request, upload.refusal)
+	}
+	frame, err := e.prepareFrame(piece, upload.request.kind)
+	// The peer may send its next request before the write returns.
+	e.mutex.Lock()
+	u.quota.releasePiece(piece.sizeBytes)
+	e.mutex.Unlock()
+
+	sentBytes := 0
+	if err != nil {
+		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)
+		err = u.writeRefusal(upload.request, kindMissing)
+	} else if err = u.writeFrame(frame.bytes, upload.request.kind); err == nil {
+		sentBytes = len(frame.getPayload())
+	}
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if sentBytes > 0 {
+		e.statistics.UploadedBytes += int64(piece.sizeBytes)
+		e.addTraffic(u.peer, Traffic{SentBytes: int64(sentBytes)})
+	}
+	u.getClassQuota(upload.request.kind).releasePiece(piece.sizeBytes)
+	piece.release()
+	return err
+}
+
+func (u *uploader) writeRefusal(request header, refusal frameKind) error {
+	return u.writeFrame(header{kind: refusal, key: request.key}.appendTo(nil), request.kind)
+}
+
+// writeFrame fails if the peer reads frame, and the socket's backlog before it,
+// slower than the minimum rate for requestKind.
+func (u *uploader) writeFrame(frame []byte, requestKind frameKind) error {
+	minRate := minCrossRackUploadRate
+	if requestKind == kindRequestInRack {
+		minRate = minInRackUploadRate
+	}
+	transferTime := time.Duration(len(frame)+maxUnsentSocketBytes) * time.Second / time.Duration(minRate)
+	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.timeouts.stall + transferTime)); err != nil {
+		return err
+	}
+	_, err := u.conn.Write(frame)
+	return err
+}
