@@ -19,6 +19,8 @@ type rootCommand struct {
 	// Commands that inspect the fleet.
 
 	// Commands that manage credentials.
+	Init        initCommand        `cmd:"" group:"Credentials:" help:"Create the credentials of a new fleet."`
+	Certificate certificateCommand `cmd:"" group:"Credentials:" help:"Issue, renew, revoke or describe certificates."`
 
 	// Other commands.
 	Completion completionCommand `cmd:"" group:"Other:" help:"Print the completion script for a shell."`
