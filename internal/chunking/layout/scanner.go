@@ -1,0 +1,73 @@
+package layout
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+)
+
+// scanner reads a file forwards through a small buffer, and skips tensor data
+// without reading it. After the first error every method returns a zero value.
+type scanner struct {
+	file   *io.SectionReader
+	buffer *bufio.Reader
+	offset int64
+	err    error
+}
+
+func newScanner(file *io.SectionReader) *scanner {
+	return &scanner{file: file, buffer: bufio.NewReader(io.NewSectionReader(file, 0, file.Size()))}
+}
+
+// checkRemaining reports whether count bytes can be consumed, and fails the scanner otherwise.
+func (s *scanner) checkRemaining(count uint64) bool {
+	if s.err == nil && count > uint64(s.file.Size()-s.offset) {
+		s.err = io.ErrUnexpectedEOF
+	}
+	return s.err == nil
+}
+
+// readBytes allocates count bytes, so the caller bounds count.
+func (s *scanner) readBytes(count uint64) []byte {
+	if !s.checkRemaining(count) {
+		return nil
+	}
+	data := make([]byte, count)
+	_, s.err = io.ReadFull(s.buffer, data)
+	s.offset += int64(count)
+	return data
+}
+
+// readUint reads a little-endian integer of at most 8 bytes.
+func (s *scanner) readUint(size uint64) uint64 {
+	var padded [8]byte
+	copy(padded[:], s.readBytes(size))
+	return binary.LittleEndian.Uint64(padded[:])
+}
+
+func (s *scanner) readUvarint() uint64 {
+	if !s.checkRemaining(1) {
+		return 0
+	}
+	// Peek fails near the end of the file, where a short varint is still valid.
+	data, _ := s.buffer.Peek(binary.MaxVarintLen64)
+	value, size := binary.Uvarint(data)
+	if size <= 0 {
+		s.err = errMalformed
+		return 0
+	}
+	s.skipBytes(uint64(size))
+	return value
+}
+
+func (s *scanner) skipBytes(count uint64) {
+	if !s.checkRemaining(count) {
+		return
+	}
+	s.offset += int64(count)
+	if count <= uint64(s.buffer.Buffered()) {
+		_, s.err = s.buffer.Discard(int(count))
+		return
+	}
+	s.buffer.Reset(io.NewSectionReader(s.file, s.offset, s.file.Size()-s.offset))
+}
