@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
+
+	"rackswarm/internal/credentials"
 )
 
 const (
@@ -33,6 +35,8 @@ type Config struct {
 	Address string
 	// Collectors are exported at /metrics, with the Go and process collectors.
 	Collectors []prometheus.Collector
+	// Credentials supply the expiry of the process's certificate to /metrics.
+	Credentials *credentials.Credentials
 	// CheckReadiness returns the reason why /readyz fails, or nil.
 	CheckReadiness func() error
 	Logger         *slog.Logger
@@ -79,6 +83,9 @@ func newHandler(config Config) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(config.Collectors...)
+	registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "rackswarm_certificate_expiry_timestamp_seconds", Help: "Expiry of this process's certificate."},
+		func() float64 { return float64(config.Credentials.GetIdentity().ExpiresAt.Unix()) }))
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -12,6 +12,7 @@ package trackerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	recordpb "rackswarm/internal/record/recordpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -73,60 +74,7 @@ func (x RemoveNodeResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RemoveNodeResponse_Outcome.Descriptor instead.
 func (RemoveNodeResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{19, 0}
-}
-
-// Position is the position of a record in the total order. Zero means no record.
-type Position struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Position) Reset() {
-	*x = Position{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Position) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Position) ProtoMessage() {}
-
-func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Position.ProtoReflect.Descriptor instead.
-func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Position) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Position) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Member is the replicated entry of one node name. The higher generation wins.
@@ -146,7 +94,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[1]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +106,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[1]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +119,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{1}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Member) GetName() string {
@@ -233,7 +181,7 @@ type SiteLink struct {
 
 func (x *SiteLink) Reset() {
 	*x = SiteLink{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[2]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +193,7 @@ func (x *SiteLink) String() string {
 func (*SiteLink) ProtoMessage() {}
 
 func (x *SiteLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[2]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +206,7 @@ func (x *SiteLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteLink.ProtoReflect.Descriptor instead.
 func (*SiteLink) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{2}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SiteLink) GetA() string {
@@ -285,7 +233,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[3]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +245,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[3]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +258,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{3}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Membership) GetMembers() []*Member {
@@ -330,7 +278,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[4]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +290,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[4]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +303,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Topology) GetSiteLinks() []*SiteLink {
@@ -372,19 +320,20 @@ type Details struct {
 	Reason                       string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	IsReady                      bool                   `protobuf:"varint,3,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	IsScheduler                  bool                   `protobuf:"varint,4,opt,name=is_scheduler,json=isScheduler,proto3" json:"is_scheduler,omitempty"`
-	RecordPosition               *Position              `protobuf:"bytes,5,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
+	RecordPosition               *recordpb.Position     `protobuf:"bytes,5,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	TargetRelease                string                 `protobuf:"bytes,6,opt,name=target_release,json=targetRelease,proto3" json:"target_release,omitempty"`
 	ActiveRelease                string                 `protobuf:"bytes,7,opt,name=active_release,json=activeRelease,proto3" json:"active_release,omitempty"`
-	ActivePosition               *Position              `protobuf:"bytes,8,opt,name=active_position,json=activePosition,proto3" json:"active_position,omitempty"`
+	ActivePosition               *recordpb.Position     `protobuf:"bytes,8,opt,name=active_position,json=activePosition,proto3" json:"active_position,omitempty"`
 	HookState                    string                 `protobuf:"bytes,9,opt,name=hook_state,json=hookState,proto3" json:"hook_state,omitempty"`
 	CertificateExpiryUnixSeconds int64                  `protobuf:"varint,10,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
+	CertificateSerial            string                 `protobuf:"bytes,11,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[5]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +345,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[5]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +358,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Details) GetState() string {
@@ -440,7 +389,7 @@ func (x *Details) GetIsScheduler() bool {
 	return false
 }
 
-func (x *Details) GetRecordPosition() *Position {
+func (x *Details) GetRecordPosition() *recordpb.Position {
 	if x != nil {
 		return x.RecordPosition
 	}
@@ -461,7 +410,7 @@ func (x *Details) GetActiveRelease() string {
 	return ""
 }
 
-func (x *Details) GetActivePosition() *Position {
+func (x *Details) GetActivePosition() *recordpb.Position {
 	if x != nil {
 		return x.ActivePosition
 	}
@@ -482,6 +431,13 @@ func (x *Details) GetCertificateExpiryUnixSeconds() int64 {
 	return 0
 }
 
+func (x *Details) GetCertificateSerial() string {
+	if x != nil {
+		return x.CertificateSerial
+	}
+	return ""
+}
+
 // Progress is the part of a node's status that changes throughout a download.
 type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +449,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[6]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +461,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[6]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +474,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetVerifiedBytes() int64 {
@@ -547,7 +503,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +515,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +528,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Traffic) GetSite() string {
@@ -599,7 +555,7 @@ func (x *Traffic) GetByteCount() int64 {
 // Inventory identifies the replicated state that a node holds.
 type Inventory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	RecordPosition *Position              `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
+	RecordPosition *recordpb.Position     `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	// The XOR of the hashes of the entries in the node's membership table.
 	MembershipDigest uint64 `protobuf:"fixed64,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -608,7 +564,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +576,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,10 +589,10 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Inventory) GetRecordPosition() *Position {
+func (x *Inventory) GetRecordPosition() *recordpb.Position {
 	if x != nil {
 		return x.RecordPosition
 	}
@@ -662,7 +618,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +630,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +643,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hello) GetMember() *Member {
@@ -724,7 +680,7 @@ type NodeMessage struct {
 
 func (x *NodeMessage) Reset() {
 	*x = NodeMessage{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +692,7 @@ func (x *NodeMessage) String() string {
 func (*NodeMessage) ProtoMessage() {}
 
 func (x *NodeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +705,7 @@ func (x *NodeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMessage.ProtoReflect.Descriptor instead.
 func (*NodeMessage) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeMessage) GetHello() *Hello {
@@ -815,7 +771,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +783,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +796,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetReportIntervalMilliseconds() uint32 {
@@ -882,8 +838,8 @@ type TrackerMessage struct {
 	// The entries that changed after the version that the node holds.
 	Membership *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Requests the node's records above this position.
-	RecordsRequest        *Position `protobuf:"bytes,4,opt,name=records_request,json=recordsRequest,proto3" json:"records_request,omitempty"`
-	IsMembershipRequested bool      `protobuf:"varint,5,opt,name=is_membership_requested,json=isMembershipRequested,proto3" json:"is_membership_requested,omitempty"`
+	RecordsRequest        *recordpb.Position `protobuf:"bytes,4,opt,name=records_request,json=recordsRequest,proto3" json:"records_request,omitempty"`
+	IsMembershipRequested bool               `protobuf:"varint,5,opt,name=is_membership_requested,json=isMembershipRequested,proto3" json:"is_membership_requested,omitempty"`
 	// Requests a message at once, as evidence that the node is alive.
 	IsProbe       bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -892,7 +848,7 @@ type TrackerMessage struct {
 
 func (x *TrackerMessage) Reset() {
 	*x = TrackerMessage{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +860,7 @@ func (x *TrackerMessage) String() string {
 func (*TrackerMessage) ProtoMessage() {}
 
 func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +873,7 @@ func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerMessage.ProtoReflect.Descriptor instead.
 func (*TrackerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TrackerMessage) GetSettings() *Settings {
@@ -941,7 +897,7 @@ func (x *TrackerMessage) GetMembership() *Membership {
 	return nil
 }
 
-func (x *TrackerMessage) GetRecordsRequest() *Position {
+func (x *TrackerMessage) GetRecordsRequest() *recordpb.Position {
 	if x != nil {
 		return x.RecordsRequest
 	}
@@ -971,7 +927,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +939,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +952,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
 }
 
 // Origin is an origin that the tracker knows.
@@ -1011,7 +967,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +979,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +992,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Origin) GetMember() *Member {
@@ -1072,7 +1028,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1040,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1053,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Head) GetEnvelope() []byte {
@@ -1124,7 +1080,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1092,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1105,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Records) GetEnvelopes() [][]byte {
@@ -1168,7 +1124,7 @@ type SubmitRecordRequest struct {
 
 func (x *SubmitRecordRequest) Reset() {
 	*x = SubmitRecordRequest{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1136,7 @@ func (x *SubmitRecordRequest) String() string {
 func (*SubmitRecordRequest) ProtoMessage() {}
 
 func (x *SubmitRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1149,7 @@ func (x *SubmitRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRecordRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRecordRequest) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitRecordRequest) GetEnvelope() []byte {
@@ -1212,7 +1168,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1180,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1193,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1256,7 +1212,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[19]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1224,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[19]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1237,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{19}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveNodeResponse) GetOutcome() RemoveNodeResponse_Outcome {
@@ -1303,7 +1259,7 @@ type PeerFile struct {
 
 func (x *PeerFile) Reset() {
 	*x = PeerFile{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[20]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1271,7 @@ func (x *PeerFile) String() string {
 func (*PeerFile) ProtoMessage() {}
 
 func (x *PeerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[20]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1284,7 @@ func (x *PeerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFile.ProtoReflect.Descriptor instead.
 func (*PeerFile) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{20}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeerFile) GetFormatVersion() uint32 {
@@ -1364,7 +1320,7 @@ type LastReport struct {
 
 func (x *LastReport) Reset() {
 	*x = LastReport{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[21]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1332,7 @@ func (x *LastReport) String() string {
 func (*LastReport) ProtoMessage() {}
 
 func (x *LastReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[21]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1345,7 @@ func (x *LastReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastReport.ProtoReflect.Descriptor instead.
 func (*LastReport) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{21}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LastReport) GetName() string {
@@ -1427,7 +1383,7 @@ type LinkCounter struct {
 
 func (x *LinkCounter) Reset() {
 	*x = LinkCounter{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[22]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1395,7 @@ func (x *LinkCounter) String() string {
 func (*LinkCounter) ProtoMessage() {}
 
 func (x *LinkCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[22]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1408,7 @@ func (x *LinkCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCounter.ProtoReflect.Descriptor instead.
 func (*LinkCounter) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{22}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkCounter) GetKind() string {
@@ -1505,7 +1461,7 @@ type TrackerFile struct {
 
 func (x *TrackerFile) Reset() {
 	*x = TrackerFile{}
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[23]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1473,7 @@ func (x *TrackerFile) String() string {
 func (*TrackerFile) ProtoMessage() {}
 
 func (x *TrackerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[23]
+	mi := &file_internal_tracker_trackerpb_tracker_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1486,7 @@ func (x *TrackerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerFile.ProtoReflect.Descriptor instead.
 func (*TrackerFile) Descriptor() ([]byte, []int) {
-	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{23}
+	return file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TrackerFile) GetFormatVersion() uint32 {
@@ -1572,10 +1528,7 @@ var File_internal_tracker_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_internal_tracker_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"(internal/tracker/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\"<\n" +
-	"\bPosition\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xba\x01\n" +
+	"(internal/tracker/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a%internal/record/recordpb/record.proto\"\xba\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -1595,20 +1548,21 @@ const file_internal_tracker_trackerpb_tracker_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\amembers\"I\n" +
 	"\bTopology\x12=\n" +
 	"\n" +
-	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\xbb\x03\n" +
+	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\xe8\x03\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
-	"\fis_scheduler\x18\x04 \x01(\bR\visScheduler\x12G\n" +
-	"\x0frecord_position\x18\x05 \x01(\v2\x1e.rackswarm.tracker.v1.PositionR\x0erecordPosition\x12%\n" +
+	"\fis_scheduler\x18\x04 \x01(\bR\visScheduler\x12F\n" +
+	"\x0frecord_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12%\n" +
 	"\x0etarget_release\x18\x06 \x01(\tR\rtargetRelease\x12%\n" +
-	"\x0eactive_release\x18\a \x01(\tR\ractiveRelease\x12G\n" +
-	"\x0factive_position\x18\b \x01(\v2\x1e.rackswarm.tracker.v1.PositionR\x0eactivePosition\x12\x1d\n" +
+	"\x0eactive_release\x18\a \x01(\tR\ractiveRelease\x12F\n" +
+	"\x0factive_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eactivePosition\x12\x1d\n" +
 	"\n" +
 	"hook_state\x18\t \x01(\tR\thookState\x12E\n" +
 	"\x1fcertificate_expiry_unix_seconds\x18\n" +
-	" \x01(\x03R\x1ccertificateExpiryUnixSeconds\"\\\n" +
+	" \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12-\n" +
+	"\x12certificate_serial\x18\v \x01(\tR\x11certificateSerial\"\\\n" +
 	"\bProgress\x12%\n" +
 	"\x0everified_bytes\x18\x01 \x01(\x03R\rverifiedBytes\x12)\n" +
 	"\x10downloaded_bytes\x18\x02 \x01(\x03R\x0fdownloadedBytes\"P\n" +
@@ -1616,9 +1570,9 @@ const file_internal_tracker_trackerpb_tracker_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x03R\tbyteCount\"\x81\x01\n" +
-	"\tInventory\x12G\n" +
-	"\x0frecord_position\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.PositionR\x0erecordPosition\x12+\n" +
+	"byte_count\x18\x03 \x01(\x03R\tbyteCount\"\x80\x01\n" +
+	"\tInventory\x12F\n" +
+	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"^\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
@@ -1639,14 +1593,14 @@ const file_internal_tracker_trackerpb_tracker_proto_rawDesc = "" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
 	"isCaughtUp\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12,\n" +
-	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\"\xdb\x02\n" +
+	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\"\xda\x02\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12@\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
-	"membership\x12G\n" +
-	"\x0frecords_request\x18\x04 \x01(\v2\x1e.rackswarm.tracker.v1.PositionR\x0erecordsRequest\x126\n" +
+	"membership\x12F\n" +
+	"\x0frecords_request\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordsRequest\x126\n" +
 	"\x17is_membership_requested\x18\x05 \x01(\bR\x15isMembershipRequested\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\a\n" +
 	"\x05Empty\"q\n" +
@@ -1710,61 +1664,61 @@ func file_internal_tracker_trackerpb_tracker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_tracker_trackerpb_tracker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_tracker_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_tracker_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_tracker_trackerpb_tracker_proto_goTypes = []any{
 	(RemoveNodeResponse_Outcome)(0), // 0: rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	(*Position)(nil),                // 1: rackswarm.tracker.v1.Position
-	(*Member)(nil),                  // 2: rackswarm.tracker.v1.Member
-	(*SiteLink)(nil),                // 3: rackswarm.tracker.v1.SiteLink
-	(*Membership)(nil),              // 4: rackswarm.tracker.v1.Membership
-	(*Topology)(nil),                // 5: rackswarm.tracker.v1.Topology
-	(*Details)(nil),                 // 6: rackswarm.tracker.v1.Details
-	(*Progress)(nil),                // 7: rackswarm.tracker.v1.Progress
-	(*Traffic)(nil),                 // 8: rackswarm.tracker.v1.Traffic
-	(*Inventory)(nil),               // 9: rackswarm.tracker.v1.Inventory
-	(*Hello)(nil),                   // 10: rackswarm.tracker.v1.Hello
-	(*NodeMessage)(nil),             // 11: rackswarm.tracker.v1.NodeMessage
-	(*Settings)(nil),                // 12: rackswarm.tracker.v1.Settings
-	(*TrackerMessage)(nil),          // 13: rackswarm.tracker.v1.TrackerMessage
-	(*Empty)(nil),                   // 14: rackswarm.tracker.v1.Empty
-	(*Origin)(nil),                  // 15: rackswarm.tracker.v1.Origin
-	(*Head)(nil),                    // 16: rackswarm.tracker.v1.Head
-	(*Records)(nil),                 // 17: rackswarm.tracker.v1.Records
-	(*SubmitRecordRequest)(nil),     // 18: rackswarm.tracker.v1.SubmitRecordRequest
-	(*RemoveNodeRequest)(nil),       // 19: rackswarm.tracker.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 20: rackswarm.tracker.v1.RemoveNodeResponse
-	(*PeerFile)(nil),                // 21: rackswarm.tracker.v1.PeerFile
-	(*LastReport)(nil),              // 22: rackswarm.tracker.v1.LastReport
-	(*LinkCounter)(nil),             // 23: rackswarm.tracker.v1.LinkCounter
-	(*TrackerFile)(nil),             // 24: rackswarm.tracker.v1.TrackerFile
+	(*Member)(nil),                  // 1: rackswarm.tracker.v1.Member
+	(*SiteLink)(nil),                // 2: rackswarm.tracker.v1.SiteLink
+	(*Membership)(nil),              // 3: rackswarm.tracker.v1.Membership
+	(*Topology)(nil),                // 4: rackswarm.tracker.v1.Topology
+	(*Details)(nil),                 // 5: rackswarm.tracker.v1.Details
+	(*Progress)(nil),                // 6: rackswarm.tracker.v1.Progress
+	(*Traffic)(nil),                 // 7: rackswarm.tracker.v1.Traffic
+	(*Inventory)(nil),               // 8: rackswarm.tracker.v1.Inventory
+	(*Hello)(nil),                   // 9: rackswarm.tracker.v1.Hello
+	(*NodeMessage)(nil),             // 10: rackswarm.tracker.v1.NodeMessage
+	(*Settings)(nil),                // 11: rackswarm.tracker.v1.Settings
+	(*TrackerMessage)(nil),          // 12: rackswarm.tracker.v1.TrackerMessage
+	(*Empty)(nil),                   // 13: rackswarm.tracker.v1.Empty
+	(*Origin)(nil),                  // 14: rackswarm.tracker.v1.Origin
+	(*Head)(nil),                    // 15: rackswarm.tracker.v1.Head
+	(*Records)(nil),                 // 16: rackswarm.tracker.v1.Records
+	(*SubmitRecordRequest)(nil),     // 17: rackswarm.tracker.v1.SubmitRecordRequest
+	(*RemoveNodeRequest)(nil),       // 18: rackswarm.tracker.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 19: rackswarm.tracker.v1.RemoveNodeResponse
+	(*PeerFile)(nil),                // 20: rackswarm.tracker.v1.PeerFile
+	(*LastReport)(nil),              // 21: rackswarm.tracker.v1.LastReport
+	(*LinkCounter)(nil),             // 22: rackswarm.tracker.v1.LinkCounter
+	(*TrackerFile)(nil),             // 23: rackswarm.tracker.v1.TrackerFile
+	(*recordpb.Position)(nil),       // 24: rackswarm.record.v1.Position
 }
 var file_internal_tracker_trackerpb_tracker_proto_depIdxs = []int32{
-	2,  // 0: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
-	3,  // 1: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
-	1,  // 2: rackswarm.tracker.v1.Details.record_position:type_name -> rackswarm.tracker.v1.Position
-	1,  // 3: rackswarm.tracker.v1.Details.active_position:type_name -> rackswarm.tracker.v1.Position
-	1,  // 4: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.tracker.v1.Position
-	2,  // 5: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
-	10, // 6: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
-	9,  // 7: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	6,  // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	7,  // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	8,  // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
-	4,  // 11: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	5,  // 12: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
-	12, // 13: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
-	4,  // 14: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	1,  // 15: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.tracker.v1.Position
-	2,  // 16: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
-	15, // 17: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
+	1,  // 0: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
+	2,  // 1: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
+	24, // 2: rackswarm.tracker.v1.Details.record_position:type_name -> rackswarm.record.v1.Position
+	24, // 3: rackswarm.tracker.v1.Details.active_position:type_name -> rackswarm.record.v1.Position
+	24, // 4: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
+	1,  // 5: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
+	9,  // 6: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
+	8,  // 7: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
+	5,  // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	6,  // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	7,  // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	3,  // 11: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 12: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
+	11, // 13: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
+	3,  // 14: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	24, // 15: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	1,  // 16: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
+	14, // 17: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
 	0,  // 18: rackswarm.tracker.v1.RemoveNodeResponse.outcome:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	4,  // 19: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	5,  // 20: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	6,  // 21: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	7,  // 22: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	4,  // 23: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	22, // 24: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	23, // 25: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	3,  // 19: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 20: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	5,  // 21: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	6,  // 22: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 23: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	21, // 24: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	22, // 25: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
@@ -1783,7 +1737,7 @@ func file_internal_tracker_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_tracker_trackerpb_tracker_proto_rawDesc), len(file_internal_tracker_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,223 @@
+package tracker
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/record"
+	"rackswarm/internal/topology"
+	"rackswarm/internal/tracker/trackerpb"
+)
+
+const (
+	// maxReconcileInterval is the resolution of the timeouts in this file.
+	maxReconcileInterval = 500 * time.Millisecond
+	// batchDelayPerSession separates two passes, and so batches membership
+	// deltas: the tracker writes at most 2,000 of them per second.
+	batchDelayPerSession = 500 * time.Microsecond
+	// sessionsPerInterval sets the report interval: idle nodes send the tracker
+	// at most this many reports per MinReportInterval.
+	sessionsPerInterval = 250
+	// sessionTimeout is the time, after the report timeout, until a silent session is closed.
+	sessionTimeout = 30 * time.Second
+
+	// requestTimeout is the time after which another node is asked for the same state.
+	requestTimeout = 2 * time.Second
+	// requestRetryDelay is the time after which the same node is asked again.
+	requestRetryDelay = 5 * time.Second
+	// maxTableRequestCount limits concurrent uploads of membership tables.
+	maxTableRequestCount = 8
+
+	// minCatchUpTime covers a node's report interval, reconnection delay and handshake.
+	minCatchUpTime = 2500 * time.Millisecond
+	// maxCatchUpTime is when a tracker stops waiting for absent nodes.
+	maxCatchUpTime = 6 * time.Second
+)
+
+func (t *Tracker) runReconciler(ctx context.Context) {
+	ticker := time.NewTicker(maxReconcileInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-t.reconcileRequests:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(t.reconcile(time.Now())):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reconcile makes one pass over the sessions, and returns the delay until the next may start.
+func (t *Tracker) reconcile(now time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var sources []*session // of state that the tracker lacks
+	for _, known := range t.nodes {
+		t.reconcileNode(known, now)
+		for _, open := range known.sessions {
+			if t.resolveDigest(open); open.isLive(now) && t.hasNewerState(open) {
+				sources = append(sources, open)
+			}
+		}
+	}
+	t.requestState(sources, now)
+
+	isCaughtUp := t.settings.GetIsCaughtUp()
+	if !isCaughtUp && t.hasCaughtUp(len(sources) > 0, now) {
+		isCaughtUp = true
+		close(t.caughtUp)
+		t.logger.Info("caught up", "connected_count", t.sessionCount, "known_count", len(t.replica.ListMembers()))
+	}
+	t.updateSettings(isCaughtUp)
+	for _, known := range t.nodes {
+		for _, open := range known.sessions {
+			if t.needsMembership(open) || open.settings != t.selectSettings(open) {
+				sendSignal(open.wake)
+			}
+		}
+	}
+	t.links.sampleRates(now)
+	return min(time.Duration(t.sessionCount)*batchDelayPerSession, maxReconcileInterval)
+}
+
+// reconcileNode elects the owner of a name, and makes the membership agree with it.
+func (t *Tracker) reconcileNode(known *node, now time.Time) {
+	for _, open := range known.sessions {
+		if now.Sub(open.report.receivedAt) > open.settings.GetReportTimeout()+sessionTimeout {
+			open.close()
+		}
+	}
+	known.electOwner(now)
+	if !known.isReachable(now) {
+		return
+	}
+	owner := known.owner
+	if member, isKnown := t.replica.FindMember(owner.member.Name); isKnown && member == owner.member || !owner.claimLimiter.AllowN(now, 1) {
+		return
+	}
+	if err := t.addMember(owner.member); err != nil {
+		t.logger.Warn("membership not updated", "node_name", owner.member.Name, "error", err)
+	}
+}
+
+func (t *Tracker) addMember(member topology.Member) error {
+	if err := t.replica.Add(member); err != nil {
+		return err
+	}
+	t.replica.rememberVersion()
+	t.isDirty = true
+	t.logger.Debug("node added", "node_name", member.Name, "location", member.Location, "address", member.Address)
+	return nil
+}
+
+func (t *Tracker) getOrCreateNode(name string) *node {
+	if t.nodes[name] == nil {
+		t.nodes[name] = &node{lastReport: &report{}}
+	}
+	return t.nodes[name]
+}
+
+// resolveDigest sets the base of a session once the tracker includes the node's table.
+func (t *Tracker) resolveDigest(current *session) {
+	if !current.isDigestUnknown {
+		return
+	}
+	found, isKnown := t.replica.findBase(current.digest)
+	if !isKnown {
+		return
+	}
+	current.isDigestUnknown = false
+	if current.base == nil || found.version > current.base.version {
+		current.base = &found
+	}
+}
+
+// hasNewerState reports whether the node holds a record or an entry that the tracker may lack.
+func (t *Tracker) hasNewerState(current *session) bool {
+	return current.isDigestUnknown || current.position.Compare(trackerpb.GetNewestPosition(t.ledger)) > 0
+}
+
+// requestState asks one node per distinct table and per distinct record to upload it.
+func (t *Tracker) requestState(sources []*session, now time.Time) {
+	requestedDigests := map[uint64]bool{}
+	requestedPositions := map[record.Position]bool{}
+	for _, source := range sources {
+		if now.Sub(source.requestedAt) < requestTimeout {
+			requestedDigests[source.digest], requestedPositions[source.position] = true, true
+		}
+	}
+	newest := trackerpb.GetNewestPosition(t.ledger)
+	for _, source := range sources {
+		isTableNeeded := source.isDigestUnknown && !requestedDigests[source.digest] && len(requestedDigests) < maxTableRequestCount
+		isRecordNeeded := source.position.Compare(newest) > 0 && !requestedPositions[source.position]
+		if !isTableNeeded && !isRecordNeeded || now.Sub(source.requestedAt) < requestRetryDelay {
+			continue
+		}
+		if isTableNeeded {
+			source.outbox.IsMembershipRequested, requestedDigests[source.digest] = true, true
+		}
+		if isRecordNeeded {
+			source.outbox.RecordsRequest, requestedPositions[source.position] = record.EncodePosition(newest), true
+		}
+		source.requestedAt = now
+		sendSignal(source.wake)
+	}
+}
+
+// hasCaughtUp decides when the nodes' answers suffice. A tracker cannot tell a
+// new fleet from one whose nodes have yet to reconnect, so it always waits for
+// minCatchUpTime. It waits longer if most of the known nodes are absent.
+func (t *Tracker) hasCaughtUp(isStatePending bool, now time.Time) bool {
+	elapsed := now.Sub(t.startedAt)
+	if elapsed < minCatchUpTime {
+		return false
+	}
+	members := t.replica.ListMembers()
+	reachableCount := 0
+	for _, member := range members {
+		if t.getOrCreateNode(member.Name).isReachable(now) {
+			reachableCount++
+		}
+	}
+	hasMajority := len(members) == 0 || 2*reachableCount > len(members)
+	if isStatePending {
+		// A node that announces state and never uploads it must not block the tracker.
+		return elapsed >= 2*maxCatchUpTime
+	}
+	return hasMajority || elapsed >= maxCatchUpTime
+}
+
+// updateSettings replaces t.settings only on a change, so that sessions can compare pointers.
+func (t *Tracker) updateSettings(isCaughtUp bool) {
+	interval := trackerpb.MinReportInterval * time.Duration(1+max(t.sessionCount-1, 0)/sessionsPerInterval)
+	settings := &trackerpb.Settings{ReportIntervalMilliseconds: uint32(interval.Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology}
+	if !proto.Equal(settings, t.settings) {
+		t.settings = settings
+	}
+}
+
+// notifyIfSettled wakes the status streams when changed was the last busy node.
+// They then report the end of a rollout without waiting for their interval.
+func (t *Tracker) notifyIfSettled(changed *session, now time.Time) {
+	newest := trackerpb.GetNewestPosition(t.ledger)
+	isUnsettled := func(status *report) bool {
+		return status.isBusy() || record.DecodePosition(status.details.GetRecordPosition()) != newest
+	}
+	if isUnsettled(changed.report) {
+		return
+	}
+	for _, known := range t.nodes {
+		if known.isReachable(now) && isUnsettled(known.lastReport) {
+			return
+		}
+	}
+	close(t.settled)
+	t.settled = make(chan struct{})
+}

@@ -1,0 +1,157 @@
+package trackerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/record"
+	"rackswarm/internal/topology"
+	"rackswarm/internal/tracker/trackerpb"
+	"rackswarm/internal/transport"
+)
+
+// removalTimeout is how long RemoveNode waits for a node to become unreachable.
+// It exceeds the report timeout of a fleet of 1,000 nodes.
+const removalTimeout = 12 * time.Second
+
+// Client makes the calls of an operator command. Each call goes to every
+// tracker and needs one answer. A tracker answers only once it has caught up.
+type Client struct {
+	addresses []string
+	dialer    *transport.Dialer
+}
+
+// NewClient returns a client of the trackers at addresses. dialer must hold operator credentials.
+func NewClient(addresses []string, dialer *transport.Dialer) *Client {
+	return &Client{addresses: addresses, dialer: dialer}
+}
+
+// Origin is an origin that a tracker knows.
+type Origin struct {
+	topology.Member
+
+	IsReady bool
+	Reason  string // why it is not ready, if known
+}
+
+// Head is what a command needs before it signs a record.
+type Head struct {
+	Newest  *record.Record // verified; nil if the fleet has no record
+	Origins []Origin       // the ready ones first
+}
+
+// GetHead returns the highest record and all origins that the trackers know.
+func (c *Client) GetHead(ctx context.Context) (*Head, error) {
+	heads, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (*Head, error) {
+		var response trackerpb.Head
+		if err := c.call(ctx, address, trackerpb.PathHead, &trackerpb.Empty{}, &response); err != nil {
+			return nil, err
+		}
+		return c.decodeHead(&response)
+	})
+	if err != nil {
+		return nil, err
+	}
+	merged := &Head{}
+	for _, head := range heads {
+		if merged.Newest == nil || head.Newest != nil && compareRecords(head.Newest, merged.Newest) > 0 {
+			merged.Newest = head.Newest
+		}
+	}
+	for _, isReady := range []bool{true, false} {
+		for _, head := range heads {
+			for _, origin := range head.Origins {
+				if origin.IsReady == isReady && !slices.ContainsFunc(merged.Origins, func(other Origin) bool { return other.Member == origin.Member }) {
+					merged.Origins = append(merged.Origins, origin)
+				}
+			}
+		}
+	}
+	return merged, nil
+}
+
+func (c *Client) decodeHead(response *trackerpb.Head) (head *Head, err error) {
+	head = &Head{}
+	for _, origin := range response.GetOrigins() {
+		member := origin.GetMember().ToTopologyMember()
+		member.IsOrigin = true
+		head.Origins = append(head.Origins, Origin{Member: member, IsReady: origin.GetIsReady(), Reason: origin.GetReason()})
+	}
+	if envelope := response.GetEnvelope(); len(envelope) > 0 {
+		head.Newest, err = record.Verify(c.dialer.Credentials(), envelope)
+	}
+	return head, err
+}
+
+// SubmitRecord returns once a tracker has stored envelope or holds a higher
+// record. The tracker then pushes it to every node.
+func (c *Client) SubmitRecord(ctx context.Context, envelope []byte) error {
+	_, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (struct{}, error) {
+		return struct{}{}, c.call(ctx, address, trackerpb.PathSubmit, &trackerpb.SubmitRecordRequest{Envelope: envelope}, &trackerpb.Empty{})
+	})
+	return err
+}
+
+// ListRecords returns the verified records that the trackers retain, oldest first.
+func (c *Client) ListRecords(ctx context.Context) ([]*record.Record, error) {
+	histories, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) ([]*record.Record, error) {
+		var response trackerpb.Records
+		if err := c.call(ctx, address, trackerpb.PathRecords, &trackerpb.Empty{}, &response); err != nil {
+			return nil, err
+		}
+		var history []*record.Record
+		for _, envelope := range response.GetEnvelopes() {
+			verified, err := record.Verify(c.dialer.Credentials(), envelope)
+			if err != nil {
+				return nil, err
+			}
+			history = append(history, verified)
+		}
+		return history, nil
+	})
+	records := slices.Concat(histories...)
+	slices.SortFunc(records, compareRecords)
+	return slices.CompactFunc(records, func(a, b *record.Record) bool { return compareRecords(a, b) == 0 }), err
+}
+
+// Errors of RemoveNode.
+var (
+	ErrUnknownNode    = errors.New("no node has this name")
+	ErrStillReporting = errors.New("the node is still reporting, and would be added again; stop it first")
+)
+
+// RemoveNode removes an unreachable node from the fleet. It is idempotent. The
+// node is added again if it reconnects.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	for deadline := time.Now().Add(removalTimeout); ; {
+		outcomes, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (trackerpb.RemoveNodeResponse_Outcome, error) {
+			var response trackerpb.RemoveNodeResponse
+			err := c.call(ctx, address, trackerpb.PathRemoveNode, &trackerpb.RemoveNodeRequest{Name: name}, &response)
+			return response.GetOutcome(), err
+		})
+		switch {
+		case err != nil:
+		case slices.Contains(outcomes, trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING):
+			if time.Now().Before(deadline) && waitForRetry(ctx) {
+				continue
+			}
+			err = ErrStillReporting
+		case slices.Contains(outcomes, trackerpb.RemoveNodeResponse_OUTCOME_REMOVED):
+			return nil
+		default:
+			err = ErrUnknownNode
+		}
+		return fmt.Errorf("remove node %q: %w", name, err)
+	}
+}
+
+func (c *Client) call(ctx context.Context, address, path string, request, response proto.Message) error {
+	return c.dialer.Call(ctx, address, path, request, response, trackerpb.MaxMessageSize)
+}
+
+func compareRecords(a, b *record.Record) int { return a.State.Position.Compare(b.State.Position) }
