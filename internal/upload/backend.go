@@ -1,10 +1,9 @@
-// Package upload is the origin's publication API: the HTTP handler that the
-// origin mounts, and the client that operator commands call it with.
+// Package upload is the origin's publication protocol: the Server that the
+// origin runs, and the Client that operator commands call it with.
 //
 // The origin serializes publications: it accepts a record only as the direct
 // successor of the newest record that it knows, and a record that names a new
 // release as active or staged only once that release is durable in its store.
-// All types are safe for concurrent use.
 package upload
 
 import (
@@ -13,7 +12,7 @@ import (
 	"rackswarm/internal/manifest"
 )
 
-// Backend is the origin's store and swarm, as seen by the handler.
+// Backend is the origin's store and swarm, as seen by the Server.
 type Backend interface {
 	// WaitCaughtUp returns nil once the origin has learned the fleet's newest
 	// record, so that an origin with an old or empty disk accepts no publication.
