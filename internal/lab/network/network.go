@@ -1,0 +1,296 @@
+// Package network builds a shaped network of sites, racks and hosts from Linux
+// network namespaces. It needs root, and has no route to the machine's own network.
+//
+// Every host is a namespace attached to a bridge. Every rack is a router with
+// one bridge and a shaped uplink to the router of its site, which has a bridge
+// for the hosts at its core. Host h of rack r in site s has the address 10.s.r.h,
+// where rack 0 is the core.
+//
+// A Network is changed by one goroutine at a time; counters may be read concurrently.
+package network
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
+)
+
+// Limits of the addressing scheme.
+const (
+	MaxSiteCount      = 32
+	MaxRacksPerSite   = 64
+	MaxHostsPerSwitch = 250
+)
+
+const gatewayOctet = 254
+
+var defaultRoute = netip.MustParsePrefix("0.0.0.0/0")
+
+// Config holds the rates, in bits per second, and the behavior of all links.
+type Config struct {
+	UplinkRate, SiteLinkRate, PortRate int64
+
+	IsPortShaped      bool  // unshaped ports cost no CPU, and can still be throttled later
+	RackPoolRate      int64 // shared by everything that the hosts of a rack send; 0 for none
+	Queue             time.Duration
+	CongestionControl string
+}
+
+// Network is a set of sites.
+type Network struct {
+	Sites     []*Switch // the core of each site
+	Racks     []*Switch
+	SiteLinks []*SiteLink
+
+	config     Config
+	namespaces []*Namespace
+	linkCount  int
+}
+
+// Switch is a router with a bridge: a rack, or the core of a site.
+type Switch struct {
+	Name   string
+	Site   *Switch // the switch itself for a core
+	Uplink *Link   // nil for a core
+	Hosts  []*Host
+
+	bridge    *device
+	pool      *device
+	subnet    [2]byte // the second and third octets
+	rackCount int
+}
+
+// SiteLink is a link from site A to site B.
+type SiteLink struct {
+	*Link
+
+	A, B *Switch
+}
+
+// Host is a namespace with one address.
+type Host struct {
+	*Namespace
+
+	Address netip.Addr
+	Port    *Link // named after the host
+	Switch  *Switch
+}
+
+// New returns an empty network. The caller must close it.
+func New(config Config) *Network {
+	return &Network{config: config}
+}
+
+// Close releases every namespace.
+func (n *Network) Close() error {
+	var err error
+	for _, namespace := range n.namespaces {
+		err = errors.Join(err, namespace.close())
+	}
+	return err
+}
+
+func (n *Network) addNamespace(isRouter bool) (*Namespace, error) {
+	namespace, err := createNamespace(isRouter)
+	if err == nil {
+		n.namespaces = append(n.namespaces, namespace)
+	}
+	return namespace, err
+}
+
+func (s *Switch) getPrefix(hostOctet byte) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{10, s.subnet[0], s.subnet[1], hostOctet}), 24)
+}
+
+func (n *Network) createSwitch(name string, subnet [2]byte) (*Switch, error) {
+	router, err := n.addNamespace(true)
+	if err != nil {
+		return nil, err
+	}
+	created := &Switch{Name: name, subnet: subnet}
+	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "bridge"}, MulticastSnooping: new(false)}
+	if created.bridge, err = createDevice(router, bridge); err != nil {
+		return nil, err
+	}
+	return created, created.bridge.assignAddress(created.getPrefix(gatewayOctet), n.config.CongestionControl)
+}
+
+// AddSite adds a site without links or hosts.
+func (n *Network) AddSite(name string) (*Switch, error) {
+	site, err := n.createSwitch(name, [2]byte{byte(len(n.Sites) + 1), 0})
+	if err != nil {
+		return nil, fmt.Errorf("add site %s: %w", name, err)
+	}
+	site.Site = site
+	n.Sites = append(n.Sites, site)
+	return site, nil
+}
+
+// AddRack adds a rack and its uplink to site.
+func (n *Network) AddRack(site *Switch, name string) (*Switch, error) {
+	site.rackCount++
+	rack, err := n.createSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
+	if err == nil {
+		rack.Site = site
+		err = n.connectRack(rack)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("add rack %s: %w", name, err)
+	}
+	n.Racks = append(n.Racks, rack)
+	return rack, nil
+}
+
+func (n *Network) connectRack(rack *Switch) (err error) {
+	if rack.Uplink, err = n.joinRouters(rack.Name, rack.Site, rack, n.config.UplinkRate); err != nil {
+		return err
+	}
+	siteEnd, rackEnd := rack.Uplink.a, rack.Uplink.b
+	err = errors.Join(
+		siteEnd.replaceRoute(rack.getPrefix(0), rackEnd.address, ""),
+		rackEnd.replaceRoute(defaultRoute, siteEnd.address, ""),
+	)
+	if err != nil || n.config.RackPoolRate == 0 {
+		return err
+	}
+	pool := &netlink.Ifb{LinkAttrs: netlink.LinkAttrs{Name: "pool", TxQLen: 1000}}
+	if rack.pool, err = createDevice(rack.bridge.namespace, pool); err != nil {
+		return err
+	}
+	return rack.pool.shape(n.config.RackPoolRate, n.config.Queue)
+}
+
+// AddSiteLink joins two sites. Call UpdateRoutes after adding the last link.
+func (n *Network) AddSiteLink(a, b *Switch) error {
+	link, err := n.joinRouters(a.Name+":"+b.Name, a, b, n.config.SiteLinkRate)
+	if err != nil {
+		return fmt.Errorf("link sites %s and %s: %w", a.Name, b.Name, err)
+	}
+	n.SiteLinks = append(n.SiteLinks, &SiteLink{Link: link, A: a, B: b})
+	return nil
+}
+
+// joinRouters creates a shaped point-to-point link with a /31 from 10.255.0.0/16.
+func (n *Network) joinRouters(name string, a, b *Switch, bitsPerSecond int64) (*Link, error) {
+	n.linkCount++
+	deviceName := strings.ReplaceAll(name, ":", "_")
+	endA, endB, err := createVethPair(a.bridge.namespace, deviceName, b.bridge.namespace, deviceName)
+	if err != nil {
+		return nil, err
+	}
+	addressA := netip.AddrFrom4([4]byte{10, 255, byte(n.linkCount >> 7), byte(n.linkCount << 1)})
+	link := &Link{Name: name, BitsPerSecond: bitsPerSecond, a: endA, b: endB, queue: n.config.Queue}
+	return link, errors.Join(
+		endA.assignAddress(netip.PrefixFrom(addressA, 31), n.config.CongestionControl),
+		endB.assignAddress(netip.PrefixFrom(addressA.Next(), 31), n.config.CongestionControl),
+		endA.addNeighbor(endB.address),
+		endB.addNeighbor(endA.address),
+		link.SetRateShare(1),
+	)
+}
+
+// AddHost attaches a new host to a switch. The name has at most 15 bytes.
+// Call InstallNeighbors after adding the last host.
+func (n *Network) AddHost(parent *Switch, name string) (*Host, error) {
+	namespace, err := n.addNamespace(false)
+	if err != nil {
+		return nil, err
+	}
+	port, hostEnd, err := createVethPair(parent.bridge.namespace, name, namespace, "eth0")
+	if err != nil {
+		return nil, err
+	}
+	prefix := parent.getPrefix(byte(len(parent.Hosts) + 1))
+	host := &Host{
+		Namespace: namespace, Address: prefix.Addr(), Switch: parent,
+		Port: &Link{Name: name, BitsPerSecond: n.config.PortRate, a: port, b: hostEnd, queue: n.config.Queue},
+	}
+	err = errors.Join(
+		port.namespace.netlink.LinkSetMaster(port.link, parent.bridge.link),
+		hostEnd.assignAddress(prefix, n.config.CongestionControl),
+		hostEnd.replaceRoute(defaultRoute, parent.bridge.address, n.config.CongestionControl),
+	)
+	if err == nil && n.config.IsPortShaped {
+		err = host.Port.SetRateShare(1)
+	}
+	if err == nil && parent.pool != nil {
+		err = port.redirectIngress(parent.pool)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("add host %s: %w", name, err)
+	}
+	parent.Hosts = append(parent.Hosts, host)
+	return host, nil
+}
+
+func (n *Network) listSwitches() []*Switch {
+	return append(n.Sites[:len(n.Sites):len(n.Sites)], n.Racks...)
+}
+
+// InstallNeighbors gives every device on a bridge a static ARP entry for every other.
+func (n *Network) InstallNeighbors() error {
+	var group errgroup.Group
+	for _, parent := range n.listSwitches() {
+		devices := []*device{parent.bridge}
+		for _, host := range parent.Hosts {
+			devices = append(devices, host.Port.b)
+		}
+		group.Go(func() error {
+			for _, local := range devices {
+				for _, remote := range devices {
+					if local == remote {
+						continue
+					}
+					if err := local.addNeighbor(remote.address); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// UpdateRoutes routes between sites along the shortest paths that avoid cut links.
+// Routes to unreachable sites are left as they are. Nothing else changes a route.
+func (n *Network) UpdateRoutes() error {
+	for _, destination := range n.Sites {
+		prefix := netip.PrefixFrom(destination.getPrefix(0).Addr(), 16)
+		isRouted := map[*Switch]bool{destination: true}
+		for queue := []*Switch{destination}; len(queue) > 0; queue = queue[1:] {
+			for _, link := range n.SiteLinks {
+				near, far, nearEnd, farEnd := link.A, link.B, link.a, link.b
+				if far == queue[0] {
+					near, far, nearEnd, farEnd = far, near, farEnd, nearEnd
+				}
+				if near != queue[0] || isRouted[far] || link.isCut {
+					continue
+				}
+				if err := farEnd.replaceRoute(prefix, nearEnd.address, ""); err != nil {
+					return err
+				}
+				isRouted[far] = true
+				queue = append(queue, far)
+			}
+		}
+	}
+	return nil
+}
+
+// ListLinks returns the uplinks, then the site links.
+func (n *Network) ListLinks() []*Link {
+	var links []*Link
+	for _, rack := range n.Racks {
+		links = append(links, rack.Uplink)
+	}
+	for _, siteLink := range n.SiteLinks {
+		links = append(links, siteLink.Link)
+	}
+	return links
+}

@@ -1,0 +1,211 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"rackswarm/internal/lab/testbed"
+)
+
+const (
+	trackerPort = 7070
+	peerPort    = 7071
+
+	statusInterval = 200 * time.Millisecond
+)
+
+// rackswarm drives the product through its command line only.
+type rackswarm struct {
+	bed    *testbed.Testbed
+	binary string
+}
+
+// fleetStatus is the part of `rackswarm status --json` that the lab reads.
+type fleetStatus struct {
+	Origins []struct {
+		IsReady bool `json:"is_ready"`
+	} `json:"origins"`
+	Servers []serverStatus `json:"servers"`
+}
+
+type serverStatus struct {
+	Name          string `json:"name"`
+	State         string `json:"state"`
+	VerifiedBytes int64  `json:"verified_bytes"`
+	IsScheduler   bool   `json:"is_scheduler"`
+	Reason        string `json:"reason"`
+}
+
+func newRackswarm(ctx context.Context, bed *testbed.Testbed, options Options) (Distributor, error) {
+	product := &rackswarm{bed: bed, binary: options.Binary}
+	if hasSkew := len(bed.Scenario.Fleet.ClockOffsets) > 0; hasSkew || product.binary == "" {
+		product.binary = filepath.Join(bed.Directory, "rackswarm")
+		if err := BuildProduct(ctx, product.binary, hasSkew); err != nil {
+			return nil, err
+		}
+	}
+	for _, fleet := range []string{"fleet", "other-fleet"} {
+		if _, err := product.runOnOperator(ctx, "init", filepath.Join(bed.Directory, fleet)); err != nil {
+			return nil, err
+		}
+	}
+	return product, nil
+}
+
+// expandArgs replaces ${lab} in args with the testbed's directory, which holds
+// the credentials in fleet/ and those of an unrelated fleet in other-fleet/.
+func (r *rackswarm) expandArgs(args []string) []string {
+	expanded := make([]string, len(args))
+	for index, arg := range args {
+		expanded[index] = strings.ReplaceAll(arg, "${lab}", r.bed.Directory)
+	}
+	return expanded
+}
+
+func (r *rackswarm) listTrackerArgs() []string {
+	var args []string
+	for _, tracker := range r.bed.Trackers {
+		args = append(args, "--tracker", netip.AddrPortFrom(tracker.Address, trackerPort).String())
+	}
+	return args
+}
+
+func (r *rackswarm) buildEnvironment(node *testbed.Node) []string {
+	environment := os.Environ()
+	if node.Role == testbed.RoleServer {
+		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(r.bed.Scenario.Fleet.AgentThreads))
+	}
+	for pattern, offset := range r.bed.Scenario.Fleet.ClockOffsets {
+		if testbed.MatchName([]string{pattern}, node.Name) {
+			environment = append(environment, clockOffsetVariable+"="+offset.String())
+		}
+	}
+	return environment
+}
+
+func (r *rackswarm) BuildCommand(node *testbed.Node, extraArgs []string) *exec.Cmd {
+	fleet := r.bed.Scenario.Fleet
+	var args []string
+	switch node.Role {
+	case testbed.RoleOperator:
+		return nil
+	case testbed.RoleTracker:
+		args = []string{"tracker", "--listen", fmt.Sprintf("0.0.0.0:%d", trackerPort)}
+		for _, link := range r.bed.Network.SiteLinks {
+			args = append(args, "--site-link", link.Name)
+		}
+	case testbed.RoleOrigin:
+		args = slices.Concat([]string{"origin"}, r.listPeerArgs(node), fleet.OriginArgs)
+	case testbed.RoleServer:
+		args = slices.Concat([]string{"agent"}, r.listPeerArgs(node), fleet.AgentArgs)
+	}
+	args = append(args, "--data-dir", node.DataDirectory, "--credentials", "${lab}/fleet/node")
+	command := exec.Command(r.binary, r.expandArgs(append(args, extraArgs...))...) //nolint:noctx // The testbed kills it.
+	command.Env = r.buildEnvironment(node)
+	return command
+}
+
+func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
+	args := append(r.listTrackerArgs(), "--listen", fmt.Sprintf("0.0.0.0:%d", peerPort), "--node-name", node.Name, "--site", node.GetSite())
+	if rack := node.GetRack(); rack != "" {
+		args = append(args, "--rack", rack)
+	}
+	if policy := r.bed.Scenario.Fleet.Policy; policy != "" {
+		args = append(args, "--policy", policy)
+	}
+	return args
+}
+
+// WaitReady waits until the tracker lists every running server and a ready origin.
+func (r *rackswarm) WaitReady(ctx context.Context) error {
+	return r.waitForStatus(ctx, func(status *fleetStatus) error {
+		if r.bed.Origin.IsRunning() && (len(status.Origins) == 0 || !status.Origins[0].IsReady) {
+			return errors.New("the origin is not ready")
+		}
+		for _, server := range r.bed.Servers {
+			if state := status.findServer(server.Name).State; server.IsRunning() && (state == "" || state == "unreachable") {
+				return fmt.Errorf("%s has not reported to the tracker", server.Name)
+			}
+		}
+		return nil
+	})
+}
+
+func (r *rackswarm) Publish(ctx context.Context, release *Release, extraArgs []string) error {
+	args := []string{release.Directory, "--name", release.Name}
+	if pieceSize := r.bed.Scenario.Release.PieceSize; pieceSize > 0 {
+		args = append(args, "--piece-size", fmt.Sprintf("%dKiB", pieceSize>>10))
+	}
+	_, err := r.runOperatorCommand(ctx, "publish", append(args, extraArgs...)...)
+	return err
+}
+
+// runOperatorCommand runs a command with the operator's credentials, which args may override.
+func (r *rackswarm) runOperatorCommand(ctx context.Context, name string, args ...string) ([]byte, error) {
+	common := append([]string{name, "--credentials", "${lab}/fleet/operator"}, r.listTrackerArgs()...)
+	return r.runOnOperator(ctx, r.expandArgs(append(common, args...))...)
+}
+
+// runOnOperator runs the binary on the operator's host and returns its standard
+// output. Ending ctx kills it with SIGKILL.
+func (r *rackswarm) runOnOperator(ctx context.Context, args ...string) ([]byte, error) {
+	log, err := r.bed.Operator.OpenLog()
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, r.binary, args...)
+	command.Env, command.Stdout, command.Stderr = r.buildEnvironment(r.bed.Operator), &stdout, io.MultiWriter(&stderr, log)
+	if err := r.bed.Operator.StartCommand(command); err != nil {
+		return nil, err
+	}
+	if err := command.Wait(); err != nil {
+		output := strings.TrimSpace(stderr.String())
+		return nil, fmt.Errorf("rackswarm %s: %w: %s", args[0], err, output[strings.LastIndex(output, "\n")+1:])
+	}
+	return stdout.Bytes(), nil
+}
+
+func (r *rackswarm) getStatus(ctx context.Context) (*fleetStatus, error) {
+	output, err := r.runOperatorCommand(ctx, "status", "--json")
+	if err != nil {
+		return nil, err
+	}
+	var status fleetStatus
+	if err := json.Unmarshal(output, &status); err != nil {
+		return nil, fmt.Errorf("parse the output of rackswarm status --json: %w", err)
+	}
+	return &status, nil
+}
+
+// waitForStatus polls the status until check returns nil.
+func (r *rackswarm) waitForStatus(ctx context.Context, check func(*fleetStatus) error) error {
+	return waitUntil(ctx, statusInterval, func() error {
+		status, err := r.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return check(status)
+	})
+}
+
+// findServer returns the zero value for a server that is not listed.
+func (s *fleetStatus) findServer(name string) serverStatus {
+	if index := slices.IndexFunc(s.Servers, func(server serverStatus) bool { return server.Name == name }); index >= 0 {
+		return s.Servers[index]
+	}
+	return serverStatus{}
+}
