@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	checkWarmUp   = 200 * time.Millisecond
-	checkDuration = 500 * time.Millisecond
+	checkWarmUp   = 500 * time.Millisecond
+	checkDuration = time.Second
 )
 
 // CheckLinks saturates every uplink and site link with one plain TCP connection,
