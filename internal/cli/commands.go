@@ -13,15 +13,19 @@ type rootCommand struct {
 	Version kong.VersionFlag `env:"-" help:"Print the version and exit."`
 
 	// Commands that run a node.
+	Tracker trackerCommand `cmd:"" group:"Nodes:" help:"Run a tracker: membership, the newest record, status and the dashboard."`
 
 	// Commands that change the desired state of the fleet.
 
 	// Commands that inspect the fleet.
+	Status   statusCommand   `cmd:"" group:"Inspection:" help:"Show the progress of the fleet by site and rack, and the stragglers."`
+	Releases releasesCommand `cmd:"" group:"Inspection:" help:"Show who published, activated or rolled back what, and when."`
 
 	// Commands that manage credentials.
 	Init        initCommand        `cmd:"" group:"Credentials:" help:"Create the credentials of a new fleet."`
 	Certificate certificateCommand `cmd:"" group:"Credentials:" help:"Issue, renew, revoke or describe certificates."`
 
 	// Other commands.
+	RemoveNode removeNodeCommand `cmd:"" group:"Other:" help:"Remove a node that no longer reports from the fleet."`
 	Completion completionCommand `cmd:"" group:"Other:" help:"Print the completion script for a shell."`
 }

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"rackswarm/internal/credentials"
 	"rackswarm/internal/topology"
 )
 
@@ -42,12 +40,10 @@ type Summary struct {
 	Group
 
 	Stragglers []Straggler // failed first, then unreachable, then by progress
-	// ExpiringNodes have a certificate that is due for renewal, earliest first.
-	ExpiringNodes []*Node
 }
 
 // Summarize aggregates fleet. The result points into fleet.
-func Summarize(fleet *Fleet, now time.Time) *Summary {
+func Summarize(fleet *Fleet) *Summary {
 	servers := listPointers(fleet.Servers)
 	slices.SortStableFunc(servers, compareNodes)
 	summary := &Summary{Group: *newGroup(topology.Location{}, servers)}
@@ -64,10 +60,6 @@ func Summarize(fleet *Fleet, now time.Time) *Summary {
 
 	nodes := slices.Concat(listPointers(fleet.Origins), servers)
 	summary.Stragglers = findStragglers(nodes, computeMedianFraction(servers))
-	summary.ExpiringNodes = slices.DeleteFunc(nodes, func(node *Node) bool {
-		return node.CertificateExpiresAt.IsZero() || !credentials.IsNearExpiry(node.CertificateExpiresAt, now)
-	})
-	slices.SortStableFunc(summary.ExpiringNodes, func(a, b *Node) int { return a.CertificateExpiresAt.Compare(b.CertificateExpiresAt) })
 	return summary
 }
 
@@ -177,21 +169,4 @@ func listPointers(nodes []Node) []*Node {
 		pointers[index] = &nodes[index]
 	}
 	return pointers
-}
-
-// FormatPercentage rounds fraction down, so that only a complete download reads "100%".
-func FormatPercentage(fraction float64) string { return strconv.Itoa(int(fraction*100)) + "%" }
-
-// EscapeText replaces the non-printable runes of text with Go escape
-// sequences, so that a name or reason cannot control a terminal.
-func EscapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if strconv.IsGraphic(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return escaped.String()
 }

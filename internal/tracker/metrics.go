@@ -2,7 +2,6 @@ package tracker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -74,7 +73,7 @@ func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 		earliest := slices.MinFunc(nodes, func(a, b fleetstatus.Node) int { return a.CertificateExpiresAt.Compare(b.CertificateExpiresAt) })
 		sendGauge(expiryMetric, earliest.CertificateExpiresAt.Unix())
 	}
-	for _, site := range fleetstatus.Summarize(fleet, time.Now()).Children {
+	for _, site := range fleetstatus.Summarize(fleet).Children {
 		for _, rack := range site.Children {
 			for _, state := range fleetstatus.States {
 				sendGauge(serversMetric, int64(rack.StateCounts[state]), rack.Site, rack.Rack, string(state))

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+)
+
+type removeNodeCommand struct {
+	operatorFlags
+
+	NodeName string `arg:"" help:"Name of a server or origin that no longer reports." name:"name"`
+}
+
+func (c *removeNodeCommand) Run(ctx context.Context, environment *environment) error {
+	client, err := c.newTrackerClient(environment)
+	if err != nil {
+		return err
+	}
+	if err := client.RemoveNode(ctx, c.NodeName); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(environment.stdout, "Removed node %q.\n", c.NodeName)
+	return err
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+
+	"rackswarm/internal/credentials"
+	"rackswarm/internal/fleetstatus"
+	"rackswarm/internal/trackerclient"
+	"rackswarm/internal/transport"
+)
+
+// pipedWatchInterval is the shortest time between two outputs of --watch to a pipe or file.
+const pipedWatchInterval = time.Second
+
+type statusCommand struct {
+	operatorFlags
+
+	JSON  bool `help:"Print a JSON document; with --watch, one per line."`
+	Watch bool `help:"Print updates until interrupted."`
+	All   bool `help:"List every server and every straggler."`
+}
+
+func (c *statusCommand) Run(ctx context.Context, environment *environment) error {
+	client, err := c.newTrackerClient(environment)
+	if err != nil {
+		return err
+	}
+	if c.Watch {
+		return client.WatchStatus(ctx, c.newWatchHandler(environment.stdout))
+	}
+	fleet, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return writeIndentedJSON(environment.stdout, fleet)
+	}
+	_, err = io.WriteString(environment.stdout, c.formatStatus(fleet, getTerminalHeight(environment.stdout) > 0))
+	return err
+}
+
+func (c *statusCommand) formatStatus(fleet *fleetstatus.Fleet, isTerminal bool) string {
+	return fleetstatus.FormatStatus(fleet, fleetstatus.TextOptions{Now: time.Now(), HasProgressBars: isTerminal, ListsAllServers: c.All})
+}
+
+// newWatchHandler redraws a terminal, and appends plain text or JSON lines to anything else.
+func (c *statusCommand) newWatchHandler(stdout io.Writer) func(*fleetstatus.Fleet) (bool, error) {
+	var previousText string
+	var writtenAt time.Time
+	return func(fleet *fleetstatus.Fleet) (isDone bool, err error) {
+		height := getTerminalHeight(stdout)
+		switch {
+		case height > 0 && !c.JSON:
+			_, err = io.WriteString(stdout, formatScreen(c.formatStatus(fleet, true), height))
+		case time.Since(writtenAt) < pipedWatchInterval:
+		case c.JSON:
+			writtenAt, err = time.Now(), json.NewEncoder(stdout).Encode(fleet)
+		default:
+			if text := c.formatStatus(fleet, false); text != previousText {
+				writtenAt, previousText = time.Now(), text
+				_, err = fmt.Fprintf(stdout, "--- %s\n%s\n", fleetstatus.FormatTime(writtenAt), text)
+			}
+		}
+		return false, err
+	}
+}
+
+// formatScreen overwrites the screen with the lines of text that fit. Clearing it first would flicker.
+func formatScreen(text string, height int) string {
+	const moveHome, eraseLine, eraseBelow, disableWrap, enableWrap = "\x1b[H", "\x1b[K", "\x1b[J", "\x1b[?7l", "\x1b[?7h"
+	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
+	if visibleCount := max(height-2, 0); len(lines) > visibleCount+1 {
+		lines = append(lines[:visibleCount], fmt.Sprintf("(%d more lines)", len(lines)-visibleCount))
+	}
+	return moveHome + disableWrap + strings.Join(lines, eraseLine+"\n") + eraseLine + "\n" + enableWrap + eraseBelow
+}
+
+// getTerminalHeight returns the number of rows of output, or 0 if it is not a terminal.
+func getTerminalHeight(output io.Writer) int {
+	file, isFile := output.(*os.File)
+	if !isFile || os.Getenv("TERM") == "dumb" {
+		return 0
+	}
+	_, height, err := term.GetSize(int(file.Fd()))
+	if err != nil {
+		return 0
+	}
+	return height
+}
+
+func writeIndentedJSON(output io.Writer, document any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(document)
+}
+
+// newTrackerClient loads the operator's credentials, and warns if they are due for renewal.
+func (f operatorFlags) newTrackerClient(environment *environment) (*trackerclient.Client, error) {
+	operator, err := credentials.Load(f.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if !operator.IsOperator() {
+		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrNotOperator)
+	}
+	if expiresAt := operator.GetIdentity().ExpiresAt; credentials.IsNearExpiry(expiresAt, time.Now()) {
+		environment.logger.Warn("operator certificate is due for renewal", "expires_at", expiresAt)
+	}
+	return trackerclient.NewClient(f.Tracker, transport.NewDialer(operator, transport.Options{})), nil
+}

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+
+	"rackswarm/internal/credentials"
+	"rackswarm/internal/topology"
+	"rackswarm/internal/tracker"
+)
+
+type trackerCommand struct {
+	dataDirectoryFlags
+	credentialsFlags
+	metricsFlags
+
+	Listen          string   `default:"0.0.0.0:7070" help:"Address for nodes and operator commands." placeholder:"HOST:PORT" scoped:""`
+	SiteLink        []string `help:"Direct link between two sites. Repeatable. Without any, every pair of sites is linked." placeholder:"A:B"`
+	DashboardListen string   `default:"127.0.0.1:0" help:"Address of the read-only web dashboard, which has no authentication; 'off' disables it. The default is a free loopback port, which status prints." placeholder:"HOST:PORT"`
+}
+
+func (c *trackerCommand) Run(ctx context.Context, environment *environment) error {
+	config := tracker.ServiceConfig{
+		ListenAddress: c.Listen, MetricsAddress: c.MetricsListen, DataDirectory: c.DataDir, Logger: environment.logger,
+	}
+	if c.DashboardListen != "off" {
+		config.DashboardAddress = c.DashboardListen
+	}
+	for _, text := range c.SiteLink {
+		link, err := topology.ParseSiteLink(text)
+		if err != nil {
+			return exitError{err, exitUsage}
+		}
+		config.SiteLinks = append(config.SiteLinks, link)
+	}
+	var err error
+	if config.Credentials, err = credentials.Load(c.Credentials); err != nil {
+		return err
+	}
+	return tracker.RunService(ctx, config)
+}
+
+// metricsFlags are embedded by commands that run a node.
+type metricsFlags struct {
+	MetricsListen string `help:"Serve /metrics, /healthz, /readyz and, to loopback clients, /debug/pprof/ at this address, over plain HTTP." placeholder:"HOST:PORT" scoped:""`
+}
