@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ type Rate int64
 func (r *Rate) UnmarshalText(text []byte) error {
 	number, hasUnit := strings.CutSuffix(strings.ToLower(strings.TrimSpace(string(text))), "bit")
 	bitsPerSecond, err := humanize.ParseBytes(number)
-	if !hasUnit || err != nil {
+	if !hasUnit || err != nil || bitsPerSecond > math.MaxInt64 {
 		return fmt.Errorf("rate %q: expected a number and a unit, such as 20Mbit", text)
 	}
 	*r = Rate(bitsPerSecond)
