@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
@@ -26,5 +27,7 @@ func (c *completionCommand) Run(environment *environment) error {
 // completeCommandLine prints the candidates for COMP_LINE and calls parser.Exit.
 // It does nothing unless a shell has set that variable.
 func completeCommandLine(parser *kong.Kong) {
-	kongplete.Complete(parser)
+	if os.Getenv("COMP_LINE") != "" {
+		kongplete.Complete(parser)
+	}
 }

@@ -1,0 +1,162 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"rackswarm/internal/record"
+	"rackswarm/internal/upload"
+)
+
+const (
+	// optionalCallTimeout bounds a call to a party that the command can do without.
+	optionalCallTimeout = 2 * time.Second
+
+	// fallbackSequenceGap is added to the sequence number of a record that bypasses
+	// the origin. The origin may hold records that no tracker has seen, and they
+	// must not outrank this later one when the origin returns.
+	fallbackSequenceGap = 100
+)
+
+// Change turns next, a copy of the newest state at the next position, into the
+// desired state, and sets its Action. It is called again after each conflict.
+type Change func(next *record.State) error
+
+// IssueRecord applies change to the newest state and returns the fleet's newest
+// record, which has the effect of change. It works without an origin.
+func (o *Operator) IssueRecord(ctx context.Context, change Change) (*record.Record, error) {
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	newest := head.Newest
+	if len(head.Origins) > 0 && head.Origins[0].IsReady {
+		origin := head.Origins[0]
+		originCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+		defer cancel()
+		newest, err = o.issueAtOrigin(originCtx, origin.Address, newest, change)
+		if err == nil {
+			return o.confirmRecord(ctx, newest, change)
+		}
+		if ctx.Err() != nil || !isRetryable(err) {
+			return nil, err
+		}
+		o.progress.printLinef("Continuing without origin %s at %s: %v", origin.Name, origin.Address, errors.Unwrap(err))
+	}
+	return o.issueAtTrackers(ctx, newest, change)
+}
+
+// issueAtOrigin returns the newest record that it has seen, also with an error.
+func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *record.Record, change Change) (*record.Record, error) {
+	client, _, err := o.dialOrigin(ctx, address, 0, "")
+	if err != nil {
+		return parent, err
+	}
+	defer client.Close()
+	committed, err := o.commitChange(ctx, client, parent, change)
+	if err != nil {
+		return selectNewer(parent, client.GetNewest()), err
+	}
+	return committed, nil
+}
+
+// commitChange commits change at the origin, on top of parent or any newer record.
+func (o *Operator) commitChange(ctx context.Context, client *upload.Client, parent *record.Record, change Change) (*record.Record, error) {
+	for {
+		parent = selectNewer(parent, client.GetNewest())
+		next, err := o.signChange(parent, change, 0)
+		if err != nil || next == parent {
+			return next, err
+		}
+		isCommitted, err := client.CommitRecord(ctx, parent, next)
+		switch {
+		case err != nil:
+			return nil, wrapOriginError(err)
+		case isCommitted:
+			return next, nil
+		case selectNewer(parent, client.GetNewest()) == parent:
+			return nil, fmt.Errorf("the origin refused record %s without holding a newer one", next.State.Position)
+		}
+	}
+}
+
+// issueAtTrackers has no compare-and-swap, so it checks afterwards that no
+// concurrent record has replaced the change.
+func (o *Operator) issueAtTrackers(ctx context.Context, parent *record.Record, change Change) (*record.Record, error) {
+	next, err := o.signChange(parent, change, fallbackSequenceGap)
+	if err != nil {
+		return nil, err
+	}
+	newest, err := o.submitRecord(ctx, next)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return o.checkEffect(next, newest, change)
+}
+
+// confirmRecord passes a record that the origin has committed to the trackers.
+// The origin spreads it too, so an unreachable tracker is no failure.
+func (o *Operator) confirmRecord(ctx context.Context, committed *record.Record, change Change) (*record.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	newest, err := o.submitRecord(ctx, committed)
+	if err != nil {
+		o.progress.printLinef("The origin has committed record %s, but no tracker has confirmed it: %v", committed.State.Position, err)
+		return committed, nil
+	}
+	return o.checkEffect(committed, newest, change)
+}
+
+// submitRecord returns the newest record after the trackers have received issued.
+func (o *Operator) submitRecord(ctx context.Context, issued *record.Record) (*record.Record, error) {
+	if err := o.trackers.SubmitRecord(ctx, issued.Envelope); err != nil {
+		return nil, err
+	}
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return selectNewer(issued, head.Newest), nil
+}
+
+// checkEffect returns newest if it is issued, or a later record that keeps the effect of change.
+func (o *Operator) checkEffect(issued, newest *record.Record, change Change) (*record.Record, error) {
+	if newest == issued {
+		return newest, nil
+	}
+	if next, err := o.signChange(newest, change, 0); err == nil && next == newest {
+		return newest, nil
+	}
+	return nil, fmt.Errorf("record %s was %w by record %s (%s by %q)",
+		issued.State.Position, ErrSuperseded, newest.State.Position, newest.State.Action, newest.State.Operator)
+}
+
+// signChange returns the successor of parent, or parent itself if change has no effect on it.
+func (o *Operator) signChange(parent *record.Record, change Change, sequenceGap uint64) (*record.Record, error) {
+	previous := getState(parent)
+	position, err := record.ComputeNextPosition(o.credentials, previous.Position)
+	if err != nil {
+		return nil, err
+	}
+	position.Sequence = max(position.Sequence, position.Sequence+sequenceGap) // never wraps around
+	next := previous.Clone()
+	next.Position = position
+	if err := change(&next); err != nil {
+		return nil, err
+	}
+	if parent != nil && !hasEffect(previous, next) {
+		return parent, nil
+	}
+	next.Operator, next.CreatedAt = describeOperator(), time.Now()
+	return record.Sign(o.credentials, next)
+}
+
+// hasEffect reports whether nodes would act differently on next than on previous.
+func hasEffect(previous, next record.State) bool {
+	isKeyRotated := next.Position.Generation != previous.Position.Generation
+	next.Position, next.Action = previous.Position, previous.Action
+	return isKeyRotated || !reflect.DeepEqual(previous, next)
+}

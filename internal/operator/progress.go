@@ -1,0 +1,105 @@
+package operator
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"golang.org/x/term"
+
+	"rackswarm/internal/fleetstatus"
+)
+
+const (
+	terminalRedrawInterval = 200 * time.Millisecond
+	plainLineInterval      = 5 * time.Second
+
+	eraseLine       = "\r\x1b[K"
+	disableWrapping = "\x1b[?7l"
+	enableWrapping  = "\x1b[?7h"
+)
+
+// progressPrinter writes permanent lines and one status line. A terminal has its
+// status line redrawn; any other writer receives it periodically as plain text.
+// It is safe for concurrent use. Write errors are ignored.
+type progressPrinter struct {
+	mutex      sync.Mutex
+	writer     io.Writer
+	isTerminal bool
+}
+
+func newProgressPrinter(writer io.Writer) *progressPrinter {
+	file, isFile := writer.(*os.File)
+	return &progressPrinter{writer: writer, isTerminal: isFile && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb"}
+}
+
+// printLinef writes a permanent line.
+func (p *progressPrinter) printLinef(format string, args ...any) {
+	p.eraseStatus()
+	p.writeText(fleetstatus.EscapeText(fmt.Sprintf(format, args...)) + "\n")
+}
+
+// showStatus shows the result of describe, unless it is empty, until stop is called.
+func (p *progressPrinter) showStatus(describe func() string) (stop func()) {
+	interval := plainLineInterval
+	if p.isTerminal {
+		interval = terminalRedrawInterval
+	}
+	stopped := make(chan struct{})
+	var drawing sync.WaitGroup
+	drawing.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				p.drawStatus(fleetstatus.EscapeText(describe()))
+			case <-stopped:
+				p.eraseStatus()
+				return
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		drawing.Wait()
+	}
+}
+
+func (p *progressPrinter) drawStatus(status string) {
+	if p.isTerminal {
+		p.writeText(eraseLine + disableWrapping + status + enableWrapping)
+	} else if status != "" {
+		p.writeText(status + "\n")
+	}
+}
+
+func (p *progressPrinter) eraseStatus() {
+	if p.isTerminal {
+		p.writeText(eraseLine)
+	}
+}
+
+func (p *progressPrinter) writeText(text string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, _ = io.WriteString(p.writer, text)
+}
+
+// describeTransfer returns, for example, "1.2 GB of 5.0 GB (24%), 610 MB/s".
+func describeTransfer(doneBytes, totalBytes int64, startTime time.Time) string {
+	return fmt.Sprintf("%s of %s (%d%%), %s/s", formatBytes(doneBytes), formatBytes(totalBytes),
+		doneBytes*100/max(totalBytes, 1), formatBytes(int64(float64(doneBytes)/time.Since(startTime).Seconds())))
+}
+
+func formatBytes(byteCount int64) string { return humanize.Bytes(uint64(byteCount)) }
+
+func formatCount(count int, noun string) string { return english.Plural(count, noun, "") }
+
+func formatElapsed(startTime time.Time) string {
+	return time.Since(startTime).Round(time.Millisecond).String()
+}

@@ -1,0 +1,104 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"rackswarm/internal/record"
+)
+
+const (
+	// An upload of at most smallUploadBytes is announced only if it is not durable
+	// after smallUploadDelay, which usually saves one record on every link.
+	smallUploadBytes = 256 << 10
+	smallUploadDelay = 50 * time.Millisecond
+
+	supersessionCheckInterval = time.Second
+)
+
+// uploadAndCommit makes the release durable at the connected origin and commits it.
+func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error) {
+	client, startTime := p.connector.client, time.Now()
+	if err := p.checkNotSuperseded(); err != nil {
+		return nil, err
+	}
+	missing, err := client.OpenUpload(ctx, p.encodedManifest, p.source.Manifest)
+	if err != nil {
+		return nil, wrapOriginError(err)
+	}
+	var missingBytes int64
+	for _, index := range missing {
+		missingBytes += int64(p.source.Manifest.Pieces[index].Size)
+	}
+	if missingBytes < p.remainingBytes {
+		p.remainingBytes = missingBytes
+		p.operator.progress.printLinef("%s of %s is new to the origin (%.1f%%).",
+			formatBytes(missingBytes), formatBytes(p.release.SizeBytes), 100*float64(missingBytes)/float64(max(p.release.SizeBytes, 1)))
+	}
+	if err := p.uploadPieces(ctx, missing, missingBytes); err != nil {
+		return nil, err
+	}
+	if err := p.source.CheckUnchanged(); err != nil {
+		return nil, err
+	}
+	p.operator.progress.printLinef("Uploaded %s in %s.", formatBytes(missingBytes), formatElapsed(startTime))
+	p.isCommitSent = true
+	return p.operator.commitChange(ctx, client, p.connector.newest, p.commitRelease)
+}
+
+// uploadPieces returns once the release is durable. It announces the upload
+// meanwhile, so that the swarm starts with the first piece.
+func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingBytes int64) error {
+	var sentBytes atomic.Int64
+	startTime := time.Now()
+	defer p.operator.progress.showStatus(func() string {
+		if sentBytes.Load() == missingBytes {
+			return "Waiting for the origin to make the release durable"
+		}
+		return "Uploading: " + describeTransfer(sentBytes.Load(), missingBytes, startTime)
+	})()
+
+	durable := make(chan struct{})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := p.connector.client.SendPieces(ctx, missing, p.source.ReadPiece, &sentBytes); err != nil {
+			return wrapOriginError(fmt.Errorf("send pieces: %w", err))
+		}
+		if err := p.connector.client.WaitDurable(ctx); err != nil {
+			return wrapOriginError(err)
+		}
+		close(durable)
+		return nil
+	})
+	group.Go(func() error {
+		if missingBytes <= smallUploadBytes && !waitForTimeout(ctx, durable, smallUploadDelay) {
+			return nil
+		}
+		_, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload)
+		for err == nil && waitForTimeout(ctx, durable, supersessionCheckInterval) {
+			err = p.checkNotSuperseded() // frees the link for the release that superseded this one
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+func (p *publisher) checkNotSuperseded() error {
+	return p.checkAllowed(getState(selectNewer(p.connector.newest, p.connector.client.GetNewest())))
+}
+
+// waitForTimeout returns true after timeout, or false once done is closed or ctx ends.
+func waitForTimeout(ctx context.Context, done <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-time.After(timeout):
+		return true
+	case <-done:
+		return false
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,78 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"rackswarm/internal/fleetstatus"
+)
+
+// The numbers of servers that a status line and an error name.
+const (
+	statusNameCount = 5
+	errorNameCount  = 50
+)
+
+// WaitForRollout returns the number of servers once every known server that the
+// rollout concerns, and at least one, has completed it. It fails if an activation
+// hook fails or the release is superseded. Its errors name the pending servers.
+func (o *Operator) WaitForRollout(ctx context.Context, rollout *Rollout) (serverCount int, err error) {
+	var status atomic.Pointer[string]
+	status.Store(new("Waiting for a tracker"))
+	defer o.progress.showStatus(func() string { return *status.Load() })()
+
+	var progress *rolloutProgress
+	err = o.trackers.WatchStatus(ctx, func(fleet *fleetstatus.Fleet) (isDone bool, err error) {
+		isFirst := progress == nil
+		if err := o.refreshRollout(ctx, rollout, fleet); err != nil {
+			return false, err
+		}
+		progress = new(rollout.measureProgress(fleet))
+		if len(progress.failedHooks) > 0 {
+			return false, fmt.Errorf("the activation hook failed on %s", describeServers(progress.failedHooks, errorNameCount))
+		}
+		status.Store(new(describeRollout(fleet, *progress)))
+		if isFirst && !progress.isComplete() {
+			o.progress.printLinef("Waiting for %s", progress.describePending(statusNameCount))
+		}
+		return progress.isComplete(), nil
+	})
+	if err == nil {
+		return progress.serverCount, nil
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if progress != nil && len(progress.failedHooks) == 0 {
+		err = fmt.Errorf("%w; was waiting for %s", err, progress.describePending(errorNameCount))
+	}
+	return 0, fmt.Errorf("rollout of release %q is incomplete: %w", rollout.Release.Name, err)
+}
+
+// refreshRollout fetches the record that fleet reports, if it is newer than the rollout's.
+func (o *Operator) refreshRollout(ctx context.Context, rollout *Rollout, fleet *fleetstatus.Fleet) error {
+	if fleet.RecordPosition.Compare(rollout.position) <= 0 {
+		return nil
+	}
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return err
+	}
+	if state := getState(head.Newest); state.Position.Compare(rollout.position) > 0 {
+		return rollout.applyState(state)
+	}
+	return nil
+}
+
+func describeRollout(fleet *fleetstatus.Fleet, progress rolloutProgress) string {
+	prefix := ""
+	switch summary := fleetstatus.Summarize(fleet); {
+	case fleet.IsPaused:
+		prefix = "Paused. "
+	case summary.TimeRemaining > 0:
+		prefix = fmt.Sprintf("%s verified, %s/s per server, about %s left. ",
+			fleetstatus.FormatPercentage(summary.GetFraction()), formatBytes(summary.BytesPerSecond), summary.TimeRemaining)
+	}
+	return prefix + "Waiting for " + progress.describePending(statusNameCount)
+}
