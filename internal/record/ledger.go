@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/google/renameio/v2"
+	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
 	"rackswarm/internal/credentials"
 )
@@ -74,16 +76,32 @@ func readHistory(directory string, trusted *credentials.Credentials) ([]*Record,
 		stored, err := Verify(trusted, envelope)
 		if err == nil {
 			history = append(history, stored)
-		} else if errors.Is(err, credentials.ErrForeignFleet) {
+		} else if errors.Is(err, credentials.ErrForeignFleet) && isIntact(envelope) {
 			foreignErr = fmt.Errorf("the data directory was used with other credentials: %s: %w", entry.Name(), err)
 		}
 	}
 	if len(history) == 0 {
 		return nil, foreignErr
 	}
-	slices.SortFunc(history, func(a, b *Record) int { return a.State.Position.Compare(b.State.Position) })
+	slices.SortFunc(history, compareRecords)
 	return history, nil
 }
+
+// isIntact reports whether an envelope matches the key in its own certificate,
+// which distinguishes another fleet's record from a damaged one.
+func isIntact(encoded []byte) bool {
+	envelope, message, err := parseEnvelope(encoded)
+	if err != nil {
+		return false
+	}
+	certificate, err := x509.ParseCertificate(message.GetSignerCertificate())
+	if err != nil {
+		return false
+	}
+	return certificate.CheckSignature(x509.PureEd25519, dsse.PAE(PayloadType, envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) == nil
+}
+
+func compareRecords(a, b *Record) int { return a.State.Position.Compare(b.State.Position) }
 
 // Accept verifies envelope and, if it is above the newest record, makes it
 // durable and then the newest. An error wraps ErrInvalid if the envelope is at
@@ -99,7 +117,7 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
-	if newest := l.GetNewest(); newest != nil && candidate.State.Position.Compare(newest.State.Position) <= 0 {
+	if newest := l.GetNewest(); newest != nil && compareRecords(candidate, newest) <= 0 {
 		return false, nil
 	}
 	// A full disk must not keep a revoked peer connected.

@@ -7,7 +7,6 @@
 package record
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -66,6 +65,10 @@ func signPayload(privateKey ed25519.PrivateKey, message *recordpb.State) ([]byte
 		return nil, err
 	}
 	signature := ed25519.Sign(privateKey, dsse.PAE(PayloadType, payload))
+	return encodeEnvelope(payload, signature)
+}
+
+func encodeEnvelope(payload, signature []byte) ([]byte, error) {
 	return proto.Marshal(&recordpb.Envelope{Payload: payload, PayloadType: PayloadType, Signatures: []*recordpb.Signature{{Sig: signature}}})
 }
 
@@ -89,7 +92,8 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 	if err != nil {
 		return nil, err
 	}
-	if !ed25519.Verify(publicKey, dsse.PAE(PayloadType, envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) {
+	signature := envelope.GetSignatures()[0].GetSig()
+	if !ed25519.Verify(publicKey, dsse.PAE(PayloadType, envelope.GetPayload()), signature) {
 		return nil, errors.New("signature does not match the payload")
 	}
 
@@ -110,7 +114,12 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 	if err != nil {
 		return nil, err
 	}
-	return &Record{State: state, Envelope: bytes.Clone(encoded), Signer: signer, RevokedSerials: revokedSerials}, nil
+	// The envelope's own fields are unsigned, so a relaying node could pad them.
+	canonical, err := encodeEnvelope(envelope.GetPayload(), signature)
+	if err != nil {
+		return nil, err
+	}
+	return &Record{State: state, Envelope: canonical, Signer: signer, RevokedSerials: revokedSerials}, nil
 }
 
 // parseEnvelope decodes without verifying, since the payload holds the signer's certificate.

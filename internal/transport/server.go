@@ -93,7 +93,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
 		default: // such as EMFILE, which ends when connections close
-			s.logWarning("accept failed", "error", err)
+			s.warnings.Do(func() { s.logger.Warn("accept failed", "error", err) })
 			time.Sleep(acceptRetryDelay)
 		}
 	}
@@ -103,7 +103,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 // reserveSlots takes a connection slot and a handshake slot, or closes socket.
 func (s *Server) reserveSlots(ctx context.Context, socket net.Conn) (isReserved bool) {
 	if !s.connectionSlots.TryAcquire(1) {
-		s.logWarning("connection limit reached", "remote_address", socket.RemoteAddr().String())
+		s.warnings.Do(func() { s.logger.Warn("connection limit reached", "remote_address", socket.RemoteAddr().String()) })
 		socket.Close()
 		return false
 	}
@@ -122,7 +122,7 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *t
 	if err != nil {
 		// A client that disconnects is a port probe or a cancelled dial.
 		if ctx.Err() == nil && !errors.Is(err, io.EOF) {
-			s.logWarning("TLS handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+			s.warnings.Do(func() { s.logger.Warn("TLS handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err) })
 		}
 		return
 	}
@@ -139,8 +139,4 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *t
 	if handler, isRegistered := s.handlers[protocol]; isRegistered {
 		handler(ctx, conn)
 	}
-}
-
-func (s *Server) logWarning(message string, attributes ...any) {
-	s.warnings.Do(func() { s.logger.Warn(message, attributes...) })
 }
