@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+)
+
+var (
+	// ErrLocked reports that another process uses the data directory.
+	ErrLocked = errors.New("already in use by another process")
+	// ErrClosed reports a call on a closed release.
+	ErrClosed = errors.New("release is closed")
+	// ErrPieceNotHeld reports a read of a piece that is absent or was found damaged.
+	ErrPieceNotHeld = errors.New("piece is not held")
+	// ErrNotSealed reports that a release is incomplete or changed after it was sealed.
+	ErrNotSealed = errors.New("release is not sealed")
+	// ErrNoActiveRelease reports that no release was ever activated.
+	ErrNoActiveRelease = errors.New("no release is active")
+)
+
+// Every disk fault matches exactly one of these errors.
+var (
+	ErrDiskFull     = errors.New("disk is full")
+	ErrDiskReadOnly = errors.New("disk is read-only")
+	ErrDiskSlow     = errors.New("disk is slow")
+	ErrDiskFailed   = errors.New("disk operation failed")
+)
+
+// SpaceError reports that a release does not fit. It matches ErrDiskFull.
+type SpaceError struct {
+	NeededBytes    int64 // still to be allocated for the release
+	AvailableBytes int64
+}
+
+func (e *SpaceError) Error() string {
+	return fmt.Sprintf("%v: the release needs %s (%d bytes) of free space, %s available", ErrDiskFull,
+		humanize.Bytes(uint64(e.NeededBytes)), e.NeededBytes, humanize.Bytes(uint64(e.AvailableBytes)))
+}
+
+func (e *SpaceError) Unwrap() error { return ErrDiskFull }
+
+// newDiskError classifies the error of a failed disk operation.
+func newDiskError(err error) error {
+	kind := ErrDiskFailed
+	switch {
+	case errors.Is(err, ErrDiskFull):
+		return err
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+		kind = ErrDiskFull
+	case errors.Is(err, syscall.EROFS), errors.Is(err, syscall.EACCES), errors.Is(err, syscall.EPERM):
+		kind = ErrDiskReadOnly
+	}
+	return fmt.Errorf("%w: %w", kind, err)
+}
+
+// isResourceExhausted reports whether a read failed for a reason that says nothing
+// about the stored bytes.
+func isResourceExhausted(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}

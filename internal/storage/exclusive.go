@@ -1,0 +1,111 @@
+package storage
+
+// A file that only this process has opened since its watch began contains exactly what
+// was written or read during that time. Such extents are marked in Release.checked, and
+// sealing does not read them again. Without a watch, or after any foreign access, sealing
+// reads the whole file.
+
+const (
+	// minWatchedFileSize excludes files that are cheaper to read back than to watch.
+	minWatchedFileSize = 256 << 10
+	maxWatchedFiles    = 64
+)
+
+// watchFile starts to watch a staging file through h, if that is possible and useful.
+func (r *Release) watchFile(file int, h *handle) {
+	// Others may have a sealed file open from before the watch.
+	if r.store.isWatchDisabled || r.getFileSize(file) < minWatchedFileSize || h.opened.mode != privateFileMode {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.files[file].isWatchUsed || len(r.watched) == maxWatchedFiles {
+		return
+	}
+	r.files[file].isWatchUsed = true
+	var err error
+	if r.watcher == nil {
+		r.watcher, err = newWatcher()
+	}
+	if err == nil {
+		err = r.watcher.addFile(h.file)
+	}
+	if err != nil {
+		r.logger.Debug("file is not watched; sealing will read it back", "path", r.manifest.Files[file].Path, "error", err)
+		return
+	}
+	h.references.Add(1)
+	r.watched[file] = h
+	if r.countFileExtents(r.written, file) > 0 {
+		r.sealSignal.notify() // The sealer checks resumed extents during the download.
+	}
+}
+
+func (r *Release) unwatchFileLocked(file int) {
+	h, isWatched := r.watched[file]
+	if !isWatched {
+		return
+	}
+	delete(r.watched, file)
+	r.watcher.removeFile(h.file)
+	h.release()
+	for index := range r.listFileExtents(file) {
+		r.checked.Clear(uint(index))
+	}
+}
+
+// pollWatcherLocked ends every watch if any watched file was accessed from outside.
+func (r *Release) pollWatcherLocked() {
+	if r.watcher == nil || !r.watcher.detectForeignAccess() {
+		return
+	}
+	for file := range r.watched {
+		r.unwatchFileLocked(file)
+	}
+}
+
+// stopWatching ends every watch and closes the fanotify group, which takes the kernel
+// an RCU grace period.
+func (r *Release) stopWatching() {
+	r.mutex.Lock()
+	for file := range r.watched {
+		r.unwatchFileLocked(file)
+	}
+	w := r.watcher
+	r.watcher = nil
+	r.mutex.Unlock()
+	if w != nil {
+		w.close()
+	}
+}
+
+// checkResumedExtents hashes the extents that watched files contained before their
+// watch began, so that sealing has nothing left to read.
+func (r *Release) checkResumedExtents() error {
+	var extents []int32
+	r.mutex.Lock()
+	for file := range r.watched {
+		for index := range r.listFileExtents(file) {
+			if r.written.Test(uint(index)) && !r.checked.Test(uint(index)) {
+				extents = append(extents, int32(index))
+			}
+		}
+	}
+	r.mutex.Unlock()
+	return r.processExtents(r.ctx, extents, func(index int, buffer []byte) error {
+		file := int(r.extents[index].file)
+		r.mutex.Lock()
+		h := r.watched[file]
+		r.mutex.Unlock()
+		if h == nil {
+			return nil
+		}
+		isIntact, err := r.verifyExtent(index, h.opened.inode, buffer)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if isIntact && r.watched[file] == h {
+			r.checked.Set(uint(index))
+		}
+		return err
+	})
+}

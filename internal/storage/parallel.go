@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxBufferBytes bounds the piece buffers of one parallel pass.
+	maxBufferBytes = 32 << 20
+	// minWorkerCount overlaps disk reads with hashing even on one core.
+	minWorkerCount = 2
+)
+
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// processExtents calls process for each extent on all cores, with a buffer that holds
+// any piece of the release. It stops at the first error.
+func (l *layout) processExtents(ctx context.Context, extents []int32, process func(index int, buffer []byte) error) error {
+	workerCount := max(minWorkerCount, min(runtime.GOMAXPROCS(0), maxBufferBytes/max(1, l.largestPieceSize)))
+	return runParallel(ctx, workerCount, extents, func(index int32) error {
+		buffer := bufferPool.Get().(*[]byte)
+		defer bufferPool.Put(buffer)
+		*buffer = slices.Grow((*buffer)[:0], l.largestPieceSize)[:l.largestPieceSize]
+		return process(int(index), *buffer)
+	})
+}
+
+// runParallel calls process for each item, roughly in order, on at most workerCount
+// goroutines. It stops at the first error.
+func runParallel[T any](ctx context.Context, workerCount int, items []T, process func(T) error) error {
+	var startedCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(workerCount, len(items)) {
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				index := startedCount.Add(1) - 1
+				if index >= int64(len(items)) {
+					return nil
+				}
+				if err := process(items[index]); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+// signal wakes one goroutine. Notifications coalesce and never block.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports whether a notification arrived before ctx was cancelled.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
