@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"rackswarm/internal/codec"
 )
 
 // cacheIdleChecks is the number of maintenance runs without a use that empties the cache.
@@ -160,7 +162,7 @@ func (e *Exchange) loadPiece(piece *cachedPiece) error {
 // encodePiece sets piece.encoded if encoding makes the piece smaller.
 func (e *Exchange) encodePiece(piece *cachedPiece) {
 	frame := allocateFrame(header{kindEncodedPiece, piece.key, piece.sizeBytes})
-	encoded, isSmaller := encodePending(frame.getPayload()[:0], piece.raw.getPayload())
+	encoded, isSmaller := codec.Encode(frame.getPayload()[:0], piece.raw.getPayload())
 	if !isSmaller {
 		frame.release()
 		return

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"rackswarm/internal/codec"
 	"rackswarm/internal/manifest"
 	"rackswarm/internal/swarm"
 )
@@ -156,7 +157,7 @@ func (e *Exchange) storePiece(fetch *fetch, response header, frame *frameBuffer)
 
 func decodeAndWritePiece(piece *cachedPiece) (swarm.Outcome, error) {
 	if piece.encoded != nil {
-		if err := decodePending(piece.raw.getPayload(), piece.encoded.getPayload()); err != nil {
+		if err := codec.Decode(piece.raw.getPayload(), piece.encoded.getPayload()); err != nil {
 			return swarm.OutcomeCorrupt, err
 		}
 	}

@@ -54,7 +54,19 @@ func (e *Exchange) serveData(peer string, conn *connection) {
 	ctx, cancel := context.WithCancelCause(e.lifetime)
 	defer cancel(nil)
 	conn.closeWhenDone(ctx)
-	u := &uploader{
+	u := e.newUploader(peer, conn, cancel)
+	if !e.registerUploader(u) {
+		e.config.Logger.Warn("data connection refused", "peer", peer, "limit", maxUploadConnections)
+		return
+	}
+	defer e.removeUploader(u)
+	e.goroutines.Go(func() { cancel(u.writeResponses(ctx)) })
+	cancel(u.readRequests())
+	e.config.Logger.Debug("upload connection closed", "peer", peer, "error", context.Cause(ctx))
+}
+
+func (e *Exchange) newUploader(peer string, conn *connection, cancel context.CancelCauseFunc) *uploader {
+	return &uploader{
 		exchange: e,
 		peer:     peer,
 		conn:     conn,
@@ -62,18 +74,14 @@ func (e *Exchange) serveData(peer string, conn *connection) {
 		wakeups:  make(chan struct{}, 1),
 		quota:    uploadQuota{freeSlots: maxPipelinedRequests, freeBytes: maxPipelinedBytes},
 	}
-	if !e.registerUploader(u) {
-		e.config.Logger.Warn("data connection refused", "peer", peer, "limit", maxUploadConnections)
-		return
-	}
-	e.goroutines.Go(func() { cancel(u.writeResponses(ctx)) })
-	cancel(u.readRequests())
-	e.config.Logger.Debug("upload connection closed", "peer", peer, "error", context.Cause(ctx))
+}
 
+// removeUploader releases the queued requests of u.
+func (e *Exchange) removeUploader(u *uploader) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.uploaders[peer] == u {
-		delete(e.uploaders, peer)
+	if e.uploaders[u.peer] == u {
+		delete(e.uploaders, u.peer)
 	}
 	for index := range u.queue {
 		u.releaseUpload(&u.queue[index])
