@@ -188,7 +188,7 @@ func (e *Exchange) dispatchEvent(event swarm.Event) {
 		return
 	}
 	now := time.Now()
-	for index := 0; index < len(e.pendingEvents); index++ {
+	for index := 0; index < len(e.pendingEvents); index++ { //nolint:intrange // The slice grows.
 		for _, action := range e.node.HandleEvent(now, e.pendingEvents[index]) {
 			e.performAction(now, action)
 		}
