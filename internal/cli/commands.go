@@ -32,6 +32,7 @@ type rootCommand struct {
 	Certificate certificateCommand `cmd:"" group:"Credentials:" help:"Issue, renew, revoke or describe certificates."`
 
 	// Other commands.
+	Demo       demoCommand       `cmd:"" group:"Other:" help:"Roll out a release to a small fleet of processes on this machine, and verify it."`
 	RemoveNode removeNodeCommand `cmd:"" group:"Other:" help:"Remove a node that no longer reports from the fleet."`
 	Completion completionCommand `cmd:"" group:"Other:" help:"Print the completion script for a shell."`
 }
