@@ -71,13 +71,17 @@ func (n *node) electOwner(now time.Time) {
 			n.owner = candidate
 		}
 	}
-	if n.owner != nil {
+	if n.owner != nil && n.owner.base != nil {
 		n.lastReport = n.owner.report
 	}
 }
 
-// isReachable reports whether the owner of the name is reporting.
-func (n *node) isReachable(now time.Time) bool { return n.owner != nil && n.owner.isLive(now) }
+// isReachable reports whether the owner of the name is reporting, and the
+// tracker includes its membership table. Without the second condition, the first
+// node to reach an emptied tracker would appear to be the whole fleet.
+func (n *node) isReachable(now time.Time) bool {
+	return n.owner != nil && n.owner.base != nil && n.owner.isLive(now)
+}
 
 // isDuplicate reports whether other and the owner are both known to be running.
 func (n *node) isDuplicate(other *session, now time.Time) bool {

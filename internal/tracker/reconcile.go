@@ -2,12 +2,12 @@ package tracker
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/record"
-	"rackswarm/internal/topology"
 	"rackswarm/internal/tracker/trackerpb"
 )
 
@@ -34,6 +34,8 @@ const (
 	minCatchUpTime = 2500 * time.Millisecond
 	// maxCatchUpTime is when a tracker stops waiting for absent nodes.
 	maxCatchUpTime = 6 * time.Second
+	// maxUploadWaitTime is when it stops waiting for state that a node announced but has not uploaded.
+	maxUploadWaitTime = 12 * time.Second
 )
 
 func (t *Tracker) runReconciler(ctx context.Context) {
@@ -60,17 +62,17 @@ func (t *Tracker) reconcile(now time.Time) time.Duration {
 	defer t.mutex.Unlock()
 	var sources []*session // of state that the tracker lacks
 	for _, known := range t.nodes {
-		t.reconcileNode(known, now)
 		for _, open := range known.sessions {
 			if t.resolveDigest(open); open.isLive(now) && t.hasNewerState(open) {
 				sources = append(sources, open)
 			}
 		}
+		t.reconcileNode(known, now)
 	}
 	t.requestState(sources, now)
 
 	isCaughtUp := t.settings.GetIsCaughtUp()
-	if !isCaughtUp && t.hasCaughtUp(len(sources) > 0, now) {
+	if !isCaughtUp && t.hasCaughtUp(sources, now) {
 		isCaughtUp = true
 		close(t.caughtUp)
 		t.logger.Info("caught up", "connected_count", t.sessionCount, "known_count", len(t.replica.ListMembers()))
@@ -90,7 +92,7 @@ func (t *Tracker) reconcile(now time.Time) time.Duration {
 // reconcileNode elects the owner of a name, and makes the membership agree with it.
 func (t *Tracker) reconcileNode(known *node, now time.Time) {
 	for _, open := range known.sessions {
-		if now.Sub(open.report.receivedAt) > open.settings.GetReportTimeout()+sessionTimeout {
+		if now.Sub(open.reportDeadline) > sessionTimeout {
 			open.close()
 		}
 	}
@@ -102,19 +104,13 @@ func (t *Tracker) reconcileNode(known *node, now time.Time) {
 	if member, isKnown := t.replica.FindMember(owner.member.Name); isKnown && member == owner.member || !owner.claimLimiter.AllowN(now, 1) {
 		return
 	}
-	if err := t.addMember(owner.member); err != nil {
+	if err := t.replica.Add(owner.member); err != nil {
 		t.logger.Warn("membership not updated", "node_name", owner.member.Name, "error", err)
-	}
-}
-
-func (t *Tracker) addMember(member topology.Member) error {
-	if err := t.replica.Add(member); err != nil {
-		return err
+		return
 	}
 	t.replica.rememberVersion()
 	t.isDirty = true
-	t.logger.Debug("node added", "node_name", member.Name, "location", member.Location, "address", member.Address)
-	return nil
+	t.logger.Debug("node added", "node_name", owner.member.Name, "location", owner.member.Location, "address", owner.member.Address)
 }
 
 func (t *Tracker) getOrCreateNode(name string) *node {
@@ -141,7 +137,11 @@ func (t *Tracker) resolveDigest(current *session) {
 
 // hasNewerState reports whether the node holds a record or an entry that the tracker may lack.
 func (t *Tracker) hasNewerState(current *session) bool {
-	return current.isDigestUnknown || current.position.Compare(trackerpb.GetNewestPosition(t.ledger)) > 0
+	return current.isDigestUnknown || t.hasNewerRecord(current)
+}
+
+func (t *Tracker) hasNewerRecord(current *session) bool {
+	return current.position.Compare(trackerpb.GetNewestPosition(t.ledger)) > 0
 }
 
 // requestState asks one node per distinct table and per distinct record to upload it.
@@ -156,7 +156,7 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 	newest := trackerpb.GetNewestPosition(t.ledger)
 	for _, source := range sources {
 		isTableNeeded := source.isDigestUnknown && !requestedDigests[source.digest] && len(requestedDigests) < maxTableRequestCount
-		isRecordNeeded := source.position.Compare(newest) > 0 && !requestedPositions[source.position]
+		isRecordNeeded := t.hasNewerRecord(source) && !requestedPositions[source.position]
 		if !isTableNeeded && !isRecordNeeded || now.Sub(source.requestedAt) < requestRetryDelay {
 			continue
 		}
@@ -174,10 +174,14 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 // hasCaughtUp decides when the nodes' answers suffice. A tracker cannot tell a
 // new fleet from one whose nodes have yet to reconnect, so it always waits for
 // minCatchUpTime. It waits longer if most of the known nodes are absent.
-func (t *Tracker) hasCaughtUp(isStatePending bool, now time.Time) bool {
+func (t *Tracker) hasCaughtUp(sources []*session, now time.Time) bool {
 	elapsed := now.Sub(t.startedAt)
 	if elapsed < minCatchUpTime {
 		return false
+	}
+	// Only first tables count: while nodes join through another tracker, some digest is always new.
+	if slices.ContainsFunc(sources, func(source *session) bool { return source.base == nil || t.hasNewerRecord(source) }) {
+		return elapsed >= maxUploadWaitTime
 	}
 	members := t.replica.ListMembers()
 	reachableCount := 0
@@ -187,10 +191,6 @@ func (t *Tracker) hasCaughtUp(isStatePending bool, now time.Time) bool {
 		}
 	}
 	hasMajority := len(members) == 0 || 2*reachableCount > len(members)
-	if isStatePending {
-		// A node that announces state and never uploads it must not block the tracker.
-		return elapsed >= 2*maxCatchUpTime
-	}
 	return hasMajority || elapsed >= maxCatchUpTime
 }
 

@@ -39,9 +39,10 @@ type session struct {
 	close      context.CancelFunc
 	wake       chan struct{} // signals the writer
 
-	report       *report
-	probedAt     time.Time // zero unless a probe is unanswered
-	claimLimiter *rate.Limiter
+	report         *report
+	reportDeadline time.Time // when the node becomes unreachable
+	probedAt       time.Time // zero unless a probe is unanswered
+	claimLimiter   *rate.Limiter
 
 	// What the node holds, as far as the tracker knows.
 	position record.Position
@@ -58,7 +59,7 @@ type session struct {
 }
 
 func (s *session) isLive(now time.Time) bool {
-	return now.Sub(s.report.receivedAt) < s.settings.GetReportTimeout() && (s.probedAt.IsZero() || now.Sub(s.probedAt) < probeTimeout)
+	return now.Before(s.reportDeadline) && (s.probedAt.IsZero() || now.Sub(s.probedAt) < probeTimeout)
 }
 
 // serveSession serves the stream of one node until it fails or ctx is cancelled.
@@ -115,10 +116,8 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if _, isKnown := t.replica.FindMember(opened.member.Name); !isKnown {
-		if err := t.addMember(opened.member); err != nil {
-			return nil, err
-		}
+	if t.nodes[opened.member.Name] == nil && len(t.nodes) >= membership.MaxEntryCount {
+		return nil, fmt.Errorf("node %q: the fleet has reached the limit of %d node names", opened.member.Name, membership.MaxEntryCount)
 	}
 	opened.node = t.getOrCreateNode(opened.member.Name)
 	if err := opened.node.addSession(opened, now); err != nil {
@@ -174,6 +173,7 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	}
 	t.applyReport(current, message, now)
 	if message.GetMembership() != nil || len(message.GetEnvelopes()) > 0 || t.hasNewerState(current) {
+		t.reconcileNode(current.node, now)
 		sendSignal(t.reconcileRequests)
 	}
 	return nil
@@ -196,6 +196,7 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 	t.counters.reports.Inc()
 	status := current.report
 	status.receivedAt, current.probedAt = now, time.Time{}
+	current.reportDeadline = now.Add(current.settings.GetReportTimeout())
 	if inventory := message.GetInventory(); inventory != nil {
 		if position := record.DecodePosition(inventory.GetRecordPosition()); position.Compare(current.position) > 0 {
 			current.position = position

@@ -79,6 +79,8 @@ func explainUnreachable(known *node, now time.Time) string {
 		return "no report since the tracker started"
 	case known.owner == nil:
 		return fmt.Sprintf("disconnected; last report %s ago", silence)
+	case known.owner.base == nil:
+		return "connected, but its peer list has not arrived"
 	default:
 		return fmt.Sprintf("connected, but no report for %s", silence)
 	}

@@ -199,6 +199,9 @@ func (c *connection) applySettings(settings *trackerpb.Settings) error {
 		c.logger.Error("node name is in use by another live node; set a unique --node-name",
 			"node_name", c.session.config.Self.Name, "other_address", owner)
 	}
+	if settings.GetReportInterval() < c.settings.GetReportInterval() {
+		c.reportTimer.Reset(rand.N(settings.GetReportInterval()))
+	}
 	c.settings = settings
 	// Trackers send no heartbeats. Unacknowledged reports reveal a partition instead.
 	return c.conn.SetUserTimeout(settings.GetReportTimeout())
