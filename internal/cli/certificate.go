@@ -18,9 +18,10 @@ import (
 const maxLifetimeDays = 36500
 
 type certificateCommand struct {
-	Issue certificateIssueCommand `cmd:"" help:"Write a credentials directory for each named node or operator."`
-	Renew certificateRenewCommand `cmd:"" help:"Replace the key and certificate in credentials directories."`
-	Show  certificateShowCommand  `cmd:"" help:"Describe the certificate in a credentials directory."`
+	Issue  certificateIssueCommand  `cmd:"" help:"Write a credentials directory for each named node or operator."`
+	Renew  certificateRenewCommand  `cmd:"" help:"Replace the key and certificate in credentials directories."`
+	Revoke certificateRevokeCommand `cmd:"" help:"Make the fleet refuse node certificates, permanently."`
+	Show   certificateShowCommand   `cmd:"" help:"Describe the certificate in a credentials directory."`
 }
 
 // authorityFlags are embedded, beside credentialsFlags, by commands that use the authority key.

@@ -30,6 +30,7 @@ type rootCommand struct {
 	// Commands that manage credentials.
 	Init        initCommand        `cmd:"" group:"Credentials:" help:"Create the credentials of a new fleet."`
 	Certificate certificateCommand `cmd:"" group:"Credentials:" help:"Issue, renew, revoke or describe certificates."`
+	RotateKey   rotateKeyCommand   `cmd:"" group:"Credentials:" help:"Replace the signing key, and revoke every earlier one."`
 
 	// Other commands.
 	Demo       demoCommand       `cmd:"" group:"Other:" help:"Roll out a release to a small fleet of processes on this machine, and verify it."`

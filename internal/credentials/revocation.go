@@ -135,7 +135,16 @@ func readRevokedSerials(directory string, authority *x509.Certificate) ([]string
 
 func formatSerial(serial *big.Int) string { return serial.Text(16) }
 
-// parseSerial also accepts the upper case and the colons that OpenSSL prints.
+// NormalizeSerial converts a serial number to the form of Identity.Serial. It
+// accepts the upper case, leading zeros and colons that OpenSSL prints.
+func NormalizeSerial(text string) (string, error) {
+	serial, err := parseSerial(text)
+	if err != nil {
+		return "", err
+	}
+	return formatSerial(serial), nil
+}
+
 func parseSerial(text string) (*big.Int, error) {
 	serial, isValid := new(big.Int).SetString(strings.ReplaceAll(strings.TrimSpace(text), ":", ""), 16)
 	if !isValid || serial.Sign() <= 0 || len(serial.Bytes()) > maxSerialSizeBytes {

@@ -1,5 +1,5 @@
 // Package operator implements the commands that change the desired state of a
-// fleet: publish, activate, rollback, limit, pause and resume.
+// fleet: publish, activate, rollback, limit, pause, resume and key management.
 //
 // Each command derives a state from the newest record, signs it, and commits it
 // by compare-and-swap at the origin; after a conflict it derives the state again.
@@ -36,10 +36,11 @@ type Config struct {
 
 // Operator runs commands against one fleet.
 type Operator struct {
-	credentials *credentials.Credentials
-	dialer      *transport.Dialer
-	trackers    *trackerclient.Client
-	progress    *progressPrinter
+	credentials      *credentials.Credentials
+	dialer           *transport.Dialer
+	trackers         *trackerclient.Client
+	trackerAddresses []string
+	progress         *progressPrinter
 }
 
 // New returns an Operator, or an error if the credentials cannot sign.
@@ -49,10 +50,11 @@ func New(config Config) (*Operator, error) {
 	}
 	dialer := transport.NewDialer(config.Credentials, transport.Options{})
 	return &Operator{
-		credentials: config.Credentials,
-		dialer:      dialer,
-		trackers:    trackerclient.NewClient(config.Trackers, dialer),
-		progress:    newProgressPrinter(config.Progress),
+		credentials:      config.Credentials,
+		dialer:           dialer,
+		trackers:         trackerclient.NewClient(config.Trackers, dialer),
+		trackerAddresses: config.Trackers,
+		progress:         newProgressPrinter(config.Progress),
 	}, nil
 }
 

@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Builds a tarball and a Debian package with the same files.
+#
+# Usage: [GOARCH=arm64] packaging/build.sh [VERSION [OUTPUT_DIRECTORY]]
+set -euo pipefail
+umask 022
+
+readonly nfpm=github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
+
+repository=$(realpath "$(dirname "$0")/..")
+output_directory=$(realpath -m "${2:-$repository/dist}")
+cd "$repository"
+version=${1:-0.0.0+git$(git log -1 --format=%cd.%h --date=format:%Y%m%d%H%M%S)}
+version=${version#v}
+if [[ ! $version =~ ^[0-9][0-9A-Za-z.+~-]*$ ]]; then
+	echo "version '$version': expected a Debian version, such as 1.2.0" >&2
+	exit 2
+fi
+architecture=$(go env GOARCH)
+unset GOARCH GOOS # the tools below run on this host
+
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+root=$staging_directory/root
+share=$root/usr/share
+
+CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath \
+	-ldflags "-s -w -X rackswarm/internal/cli.version=$version" -o "$root/usr/bin/rackswarm" ./cmd/rackswarm
+install -Dm644 -t "$root/etc/rackswarm" packaging/rackswarm.toml
+install -Dm644 -t "$root/lib/systemd/system" packaging/systemd/*.service
+install -Dm644 packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/rackswarm.conf"
+install -Dm644 -t "$share/doc/rackswarm" README.md CHANGELOG.md LICENSE
+install -Dm644 -t "$share/doc/rackswarm/examples" packaging/prometheus/alerts.yml
+cp -r --no-preserve=mode docs "$share/doc/rackswarm/"
+
+install_completion() {
+	go run ./cmd/rackswarm completion "$1" | install -Dm644 /dev/stdin "$share/$2"
+}
+install_completion bash bash-completion/completions/rackswarm
+install_completion fish fish/vendor_completions.d/rackswarm.fish
+
+mkdir -p "$output_directory"
+name=rackswarm_${version}_$architecture
+tar --create --gzip --file "$output_directory/$name.tar.gz" --directory "$staging_directory" \
+	--sort=name --owner=0 --group=0 --numeric-owner --transform "s,^root,$name," root
+cp -r packaging/debian "$staging_directory/"
+(
+	cd "$staging_directory"
+	PACKAGE_VERSION=$version PACKAGE_ARCHITECTURE=$architecture \
+		go run "$nfpm" package --config debian/nfpm.yaml --target "$output_directory/$name.deb" >&2
+)
+printf '%s\n' "$output_directory/$name".{tar.gz,deb}

@@ -1,0 +1,26 @@
+# build.sh runs nfpm in the directory that holds the staged files.
+name: rackswarm
+version: ${PACKAGE_VERSION}
+version_schema: none
+arch: ${PACKAGE_ARCHITECTURE}
+section: net
+maintainer: rackswarm maintainers <root@localhost>
+license: Apache-2.0
+description: |
+  topology-aware distribution of signed releases to server fleets
+  Each piece of a release crosses each site link and each rack uplink about once.
+depends:
+  - systemd | systemd-sysusers
+contents:
+  - src: root/usr
+    dst: /usr
+    type: tree
+  - src: root/lib
+    dst: /lib
+    type: tree
+  - src: root/etc/rackswarm/rackswarm.toml
+    dst: /etc/rackswarm/rackswarm.toml
+    type: config|noreplace
+scripts:
+  postinstall: debian/postinst
+  preremove: debian/prerm

@@ -1,0 +1,79 @@
+# Example alert rules. They expect that Prometheus scrapes the metrics-listen
+# address of each tracker as job "rackswarm-tracker". Every tracker reports the
+# whole fleet, so the rules aggregate over trackers.
+groups:
+  - name: rackswarm
+    rules:
+      - alert: RackswarmNoTracker
+        expr: absent(rackswarm_tracker_caught_up == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: No tracker is ready. Rollouts continue, but operator commands fail.
+
+      - alert: RackswarmTrackerDown
+        expr: up{job="rackswarm-tracker"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Tracker {{ $labels.instance }} is down.
+
+      - alert: RackswarmNoOrigin
+        expr: max(rackswarm_fleet_ready_origins) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: No origin is ready, so publish fails.
+
+      - alert: RackswarmRolloutStalled
+        expr: |
+          max by (site, rack) (rackswarm_fleet_servers{state=~"downloading|verifying"}) > 0
+          and max by (site, rack) (changes(rackswarm_fleet_verified_bytes[10m])) == 0
+          unless on () max(rackswarm_fleet_paused) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Rack {{ $labels.site }}/{{ $labels.rack }} makes no progress. rackswarm status gives the reason.
+
+      - alert: RackswarmServersFailed
+        expr: max by (site, rack) (rackswarm_fleet_servers{state="failed"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }} have failed."
+
+      - alert: RackswarmServersUnreachable
+        expr: min by (site, rack) (rackswarm_fleet_servers{state="unreachable"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }} report to no tracker."
+
+      - alert: RackswarmHookFailed
+        expr: max by (site, rack) (rackswarm_fleet_failed_hooks) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The activation hook failed on {{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }}.
+
+      - alert: RackswarmDuplicateNodeName
+        expr: max(rackswarm_fleet_duplicate_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Two live nodes have the same name.
+
+      - alert: RackswarmPaused
+        expr: max(rackswarm_fleet_paused) == 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Transfers have been paused for six hours.
+
+      - alert: RackswarmCertificateNearExpiry
+        expr: |
+          min(rackswarm_fleet_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+          or min(rackswarm_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate expires in {{ $value | humanizeDuration }}. rackswarm status names its holders.

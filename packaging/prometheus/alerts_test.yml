@@ -1,0 +1,50 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: only a rack without progress is stalled, and not during a pause
+    interval: 1m
+    input_series:
+      - {series: 'rackswarm_fleet_servers{site="ams",rack="r1",state="downloading"}', values: 3x40}
+      - {series: 'rackswarm_fleet_servers{site="ams",rack="r2",state="downloading"}', values: 3x40}
+      - {series: 'rackswarm_fleet_verified_bytes{site="ams",rack="r1"}', values: 100x40}
+      - {series: 'rackswarm_fleet_verified_bytes{site="ams",rack="r2"}', values: 0+100x40}
+      - {series: rackswarm_fleet_paused, values: 0x25 1x15}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: RackswarmRolloutStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, site: ams, rack: r1}
+            exp_annotations:
+              summary: Rack ams/r1 makes no progress. rackswarm status gives the reason.
+      - eval_time: 35m
+        alertname: RackswarmRolloutStalled
+
+  - name: one ready tracker is enough
+    interval: 1m
+    input_series:
+      - {series: 'rackswarm_tracker_caught_up{instance="a"}', values: 0x30}
+      - {series: 'rackswarm_tracker_caught_up{instance="b"}', values: 1x10 0x20}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RackswarmNoTracker
+      - eval_time: 20m
+        alertname: RackswarmNoTracker
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No tracker is ready. Rollouts continue, but operator commands fail.
+
+  - name: a certificate is reported 30 days before it expires
+    interval: 1m
+    input_series:
+      - {series: rackswarm_fleet_certificate_expiry_timestamp_seconds, values: 2592300x10}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: RackswarmCertificateNearExpiry
+      - eval_time: 6m
+        alertname: RackswarmCertificateNearExpiry
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A certificate expires in 29d 23h 59m 0s. rackswarm status names its holders.
