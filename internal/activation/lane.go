@@ -54,13 +54,13 @@ type Lane struct {
 func NewLane(config LaneConfig) *Lane { return &Lane{config: config} }
 
 // HandleRequest answers a rack mate.
-func (l *Lane) HandleRequest(request *activationpb.ReloadRequest) *activationpb.ReloadResponse {
+func (l *Lane) HandleRequest(_ context.Context, request *activationpb.ReloadRequest) (*activationpb.ReloadResponse, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return &activationpb.ReloadResponse{
 		IsClaimingLane: l.isClaiming,
 		HasHookFailed:  l.failedPosition == record.DecodePosition(request.GetPosition()),
-	}
+	}, nil
 }
 
 // GetWaitReason returns why this server waits for its turn, or "".

@@ -52,7 +52,7 @@ func (r *testRack) queryMate(ctx context.Context, address string, request *activ
 	}
 	r.sleepRandomly()
 	defer r.sleepRandomly()
-	return r.lanes[index].HandleRequest(request), nil
+	return r.lanes[index].HandleRequest(ctx, request)
 }
 
 func (r *testRack) sleepRandomly() {

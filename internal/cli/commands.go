@@ -14,6 +14,8 @@ type rootCommand struct {
 
 	// Commands that run a node.
 	Tracker trackerCommand `cmd:"" group:"Nodes:" help:"Run a tracker: membership, the newest record, status and the dashboard."`
+	Origin  originCommand  `cmd:"" group:"Nodes:" help:"Run an origin: accept publications, seed them and retain releases."`
+	Agent   agentCommand   `cmd:"" group:"Nodes:" help:"Run an agent: download, verify, serve and activate releases."`
 
 	// Commands that change the desired state of the fleet.
 	Publish  publishCommand  `cmd:"" group:"Releases:" help:"Sign a directory as a release, upload it and roll it out."`
@@ -26,6 +28,7 @@ type rootCommand struct {
 	// Commands that inspect the fleet.
 	Status   statusCommand   `cmd:"" group:"Inspection:" help:"Show the progress of the fleet by site and rack, and the stragglers."`
 	Releases releasesCommand `cmd:"" group:"Inspection:" help:"Show who published, activated or rolled back what, and when."`
+	Verify   verifyCommand   `cmd:"" group:"Inspection:" help:"Rehash the active release of a data directory, offline."`
 
 	// Commands that manage credentials.
 	Init        initCommand        `cmd:"" group:"Credentials:" help:"Create the credentials of a new fleet."`

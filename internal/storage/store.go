@@ -191,7 +191,10 @@ func (s *Store) Close() error {
 }
 
 // GetStateDirectory returns the private directory for the files of other packages.
-func (s *Store) GetStateDirectory() string { return s.getPath(stateName) }
+func (s *Store) GetStateDirectory() string { return GetStateDirectory(s.directory) }
+
+// GetStateDirectory is Store.GetStateDirectory for a reader that does not lock dataDirectory.
+func GetStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, stateName) }
 
 // GetReleasePath returns the absolute path of the directory that holds a release's files.
 func (s *Store) GetReleasePath(digest manifest.Digest) string {

@@ -1,0 +1,153 @@
+package agent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"rackswarm/internal/agent/agentpb"
+	"rackswarm/internal/membership"
+	"rackswarm/internal/topology"
+)
+
+const (
+	// sampleSize is the number of random rack mates, and of peers in other
+	// racks, that a node offers a record to or catches up with.
+	sampleSize = 3
+	// rackOfferCount is the mean number of offers of one record that a rack makes to other racks.
+	rackOfferCount = 24
+	// rackExchangeCount is the mean number of periodic exchanges per interval that a rack makes with other racks.
+	rackExchangeCount = 3
+)
+
+// peerDirectory holds the current membership and selects gossip peers. Each
+// rack makes a bounded number of calls to other racks, whatever its size.
+type peerDirectory struct {
+	selfName string
+	onFleet  func(*topology.Fleet)
+
+	mutex sync.Mutex // serializes writers
+	fleet atomic.Pointer[topology.Fleet]
+}
+
+func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peerDirectory {
+	directory := &peerDirectory{selfName: self.Name, onFleet: onFleet}
+	directory.fleet.Store(topology.NewFleet([]topology.Member{self}, nil))
+	return directory
+}
+
+// setFleet replaces the membership with fleet, which contains this node.
+func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.fleet.Store(fleet)
+	d.onFleet(fleet)
+}
+
+func (d *peerDirectory) getFleet() *topology.Fleet { return d.fleet.Load() }
+
+func (d *peerDirectory) getSelf() topology.Member {
+	self, _ := d.getFleet().FindMember(d.selfName)
+	return self
+}
+
+// isAlone reports whether the node knows no peer, as with an empty disk and no tracker.
+func (d *peerDirectory) isAlone() bool { return len(d.getFleet().Members()) == 1 }
+
+func (d *peerDirectory) encodeMembers(response *agentpb.GossipResponse) {
+	fleet := d.getFleet()
+	for _, member := range fleet.Members() {
+		response.Members = append(response.Members, &agentpb.Member{
+			Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address, IsOrigin: member.IsOrigin,
+		})
+	}
+	for _, link := range fleet.SiteLinks() {
+		response.SiteLinks = append(response.SiteLinks, &agentpb.SiteLink{A: link.A, B: link.B})
+	}
+}
+
+// adoptMembers uses a peer's member list, in memory, until a tracker supplies one.
+func (d *peerDirectory) adoptMembers(response *agentpb.GossipResponse) error {
+	var table membership.Table
+	for _, member := range response.GetMembers() {
+		if err := table.Add(topology.Member{
+			Location: topology.Location{Site: member.GetSite(), Rack: member.GetRack()},
+			Name:     member.GetName(), Address: member.GetAddress(), IsOrigin: member.GetIsOrigin(),
+		}); err != nil {
+			return fmt.Errorf("member list of peer: %w", err)
+		}
+	}
+	var links []topology.SiteLink
+	for _, link := range response.GetSiteLinks() {
+		links = append(links, topology.SiteLink{A: link.GetA(), B: link.GetB()})
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isAlone() {
+		fleet := topology.NewFleet(append(slices.DeleteFunc(table.ListMembers(), d.isSelf), d.getSelf()), links)
+		d.fleet.Store(fleet)
+		d.onFleet(fleet)
+	}
+	return nil
+}
+
+// selectOfferTargets returns the peers to offer a new record to. The successor
+// by name completes the coverage that random rack mates only make likely.
+func (d *peerDirectory) selectOfferTargets() []topology.Member {
+	mates, remotePeers := d.listPeers()
+	var targets []topology.Member
+	if len(mates) > 0 {
+		successor := max(0, slices.IndexFunc(mates, func(mate topology.Member) bool { return mate.Name > d.selfName }))
+		targets = append(targets, mates[successor])
+		mates = slices.Delete(mates, successor, successor+1)
+	}
+	remoteCount := divideRandomly(rackOfferCount, len(mates)+len(targets)+1)
+	return slices.Concat(targets, samplePeers(mates, sampleSize), samplePeers(remotePeers, remoteCount))
+}
+
+// selectPeriodicTargets returns one rack mate, and this node's share of the rack's remote exchanges.
+func (d *peerDirectory) selectPeriodicTargets() []topology.Member {
+	mates, remotePeers := d.listPeers()
+	return slices.Concat(samplePeers(mates, 1), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(mates)+1)))
+}
+
+// selectCatchUpSample returns the origins, some rack mates and some agents in other racks.
+func (d *peerDirectory) selectCatchUpSample() []topology.Member {
+	mates, remotePeers := d.listPeers()
+	isOrigin := func(peer topology.Member) bool { return peer.IsOrigin }
+	origins := slices.DeleteFunc(slices.Concat(mates, remotePeers), func(peer topology.Member) bool { return !peer.IsOrigin })
+	return slices.Concat(origins,
+		samplePeers(slices.DeleteFunc(mates, isOrigin), sampleSize), samplePeers(slices.DeleteFunc(remotePeers, isOrigin), sampleSize))
+}
+
+// hasRemoteRack reports whether one of peers is outside this node's rack.
+func (d *peerDirectory) hasRemoteRack(peers []topology.Member) bool {
+	location := d.getSelf().Location
+	return slices.ContainsFunc(peers, func(peer topology.Member) bool { return peer.Location != location })
+}
+
+// listPeers returns the other members of this rack, ordered by name, and the members of other racks.
+func (d *peerDirectory) listPeers() (mates, remotePeers []topology.Member) {
+	location := d.getSelf().Location
+	for _, member := range d.getFleet().Members() {
+		if member.Location != location {
+			remotePeers = append(remotePeers, member)
+		} else if !d.isSelf(member) {
+			mates = append(mates, member)
+		}
+	}
+	return mates, remotePeers
+}
+
+func (d *peerDirectory) isSelf(member topology.Member) bool { return member.Name == d.selfName }
+
+// samplePeers reorders peers and returns up to count random ones.
+func samplePeers(peers []topology.Member, count int) []topology.Member {
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:min(count, len(peers))]
+}
+
+// divideRandomly returns an integer whose mean is dividend / divisor.
+func divideRandomly(dividend, divisor int) int { return (dividend + rand.N(divisor)) / divisor }
