@@ -154,7 +154,7 @@ func (r *run) expectAnonymousRefused(ctx context.Context, _ scenario.Step, nodes
 			return err
 		}
 		deadline, _ := ctx.Deadline()
-		client := tls.Client(connection, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}}) //nolint:gosec // The client has no credentials at all.
+		client := tls.Client(connection, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}}) // The client has no credentials at all.
 		if err := client.SetDeadline(deadline); err != nil {
 			return err
 		}

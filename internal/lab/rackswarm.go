@@ -112,7 +112,7 @@ func (r *rackswarm) BuildCommand(node *testbed.Node, extraArgs []string) *exec.C
 		args = slices.Concat([]string{"agent"}, r.listPeerArgs(node), fleet.AgentArgs)
 	}
 	args = append(args, "--data-dir", node.DataDirectory, "--credentials", "${lab}/fleet/node")
-	command := exec.Command(r.binary, r.expandArgs(append(args, extraArgs...))...) //nolint:noctx // The testbed kills it.
+	command := exec.Command(r.binary, r.expandArgs(append(args, extraArgs...))...) // The testbed kills it.
 	command.Env = r.buildEnvironment(node)
 	return command
 }

@@ -91,7 +91,7 @@ func (r *run) executeStep(ctx context.Context, step scenario.Step) error {
 	}
 	description := describeStep(step, nodes)
 	r.result.Events = append(r.result.Events, Event{Seconds: time.Since(r.sampler.start).Seconds(), Description: description})
-	r.options.Logger.Info(description, "clock", time.Since(r.clock.time).Round(time.Millisecond))
+	r.options.Logger.Info("starting a step", "step", description, "clock", time.Since(r.clock.time).Round(time.Millisecond))
 	return actions[step.Action].execute(r, ctx, step, nodes)
 }
 

@@ -83,7 +83,7 @@ func measureGoodput(ctx context.Context, from, to *device) (bitsPerSecond float6
 	group.Go(func() error {
 		for buffer := make([]byte, 256<<10); ; {
 			if _, err := sender.Write(buffer); err != nil {
-				return nil //nolint:nilerr // The transfer ends when the connection is closed.
+				return nil // The transfer ends when the connection is closed.
 			}
 		}
 	})

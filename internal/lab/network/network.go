@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -229,7 +230,7 @@ func (n *Network) AddHost(parent *Switch, name string) (*Host, error) {
 }
 
 func (n *Network) listSwitches() []*Switch {
-	return append(n.Sites[:len(n.Sites):len(n.Sites)], n.Racks...)
+	return slices.Concat(n.Sites, n.Racks)
 }
 
 // InstallNeighbors gives every device on a bridge a static ARP entry for every other.
