@@ -29,6 +29,8 @@ var errMissedLimit = errors.New("a metric is outside its limit")
 type commandLine struct {
 	Run  runCommand  `cmd:"" help:"Run a scenario. Needs root."`
 	List listCommand `cmd:"" help:"List the built-in scenarios."`
+
+	MockPeer mockPeerCommand `cmd:"" hidden:""`
 }
 
 func main() {

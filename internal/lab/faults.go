@@ -26,6 +26,19 @@ func (r *run) startProcesses(_ context.Context, step scenario.Step, nodes []*tes
 	return r.startNodes(nodes, step.Args)
 }
 
+func (r *run) startMockPeers(_ context.Context, step scenario.Step, nodes []*testbed.Node) error {
+	product, err := r.getProduct()
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if err := node.Start(product.buildMockPeerCommand(node, step.Mode), r.buildExitHandler(node)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *run) killProcesses(ctx context.Context, step scenario.Step, nodes []*testbed.Node) error {
 	if step.ChecksResume {
 		return r.killAtResumePoint(ctx, nodes)
@@ -63,7 +76,7 @@ func (r *run) setDiskFault(_ context.Context, step scenario.Step, nodes []*testb
 	return nil
 }
 
-// damageFiles damages the files whose names match the step's pattern. Without
+// damageFiles damages the files whose relative paths match the step's pattern. Without
 // one it damages the release's files, which it recognizes by their sizes.
 func (r *run) damageFiles(_ context.Context, step scenario.Step, nodes []*testbed.Node) error {
 	isReleaseSize := map[int64]bool{}
@@ -81,7 +94,7 @@ func (r *run) damageFiles(_ context.Context, step scenario.Step, nodes []*testbe
 			if err != nil || !info.Mode().IsRegular() {
 				return err
 			}
-			if step.Pattern == "" && isReleaseSize[info.Size()] || testbed.MatchName([]string{step.Pattern}, info.Name()) {
+			if step.Pattern == "" && isReleaseSize[info.Size()] || testbed.MatchName([]string{filepath.Join(node.BackingDirectory, step.Pattern)}, path) {
 				damagedCount++
 				return damageFile(path, info.Size(), step.Mode)
 			}

@@ -21,7 +21,7 @@ const bytesPerMiB = 1 << 20
 var metricNames = []string{
 	"seconds", "floors", "p50_seconds", "p99_seconds", "added_seconds", "slowdown", "fill_gbit_per_second",
 	"rack_ingress_copies", "rack_egress_copies", "site_ingress_copies", "server_ingress_copies", "progress_spread",
-	"rack_ingress_share", "rack_egress_share", "drops", "latency_p50_ms", "latency_p99_ms",
+	"rack_ingress_share", "rack_egress_share", "site_link_share", "drops", "latency_p50_ms", "latency_p99_ms",
 	"machine_cores", "fleet_cores", "agent_mean_cores", "agent_max_cores", "origin_cores", "tracker_cores", "lab_cores",
 	"agent_peak_mib", "origin_peak_mib", "tracker_peak_mib", "tracker_bytes_per_server",
 }
@@ -113,12 +113,14 @@ func (r *run) addLinkMetrics(measurement *Measurement, traffic network.Counters,
 			Name: link.Name, ForwardCopies: r.countCopies(carried.Forward), ReverseCopies: r.countCopies(carried.Reverse), Drops: drops,
 		})
 	}
+	elapsedFloors := measurement.Metrics["seconds"] / measurement.FloorSeconds
 	siteCopies := map[*network.Switch]float64{}
 	for _, link := range r.bed.Network.SiteLinks {
-		siteCopies[link.B] += r.countCopies(traffic[link.Name].Forward)
-		siteCopies[link.A] += r.countCopies(traffic[link.Name].Reverse)
+		forward, reverse := r.countCopies(traffic[link.Name].Forward), r.countCopies(traffic[link.Name].Reverse)
+		siteCopies[link.B] += forward
+		siteCopies[link.A] += reverse
+		measurement.raiseMetric("site_link_share", max(forward, reverse)/elapsedFloors)
 	}
-	elapsedFloors := measurement.Metrics["seconds"] / measurement.FloorSeconds
 	for _, node := range nodes {
 		measurement.raiseMetric("site_ingress_copies", siteCopies[node.Switch.Site])
 		if uplink := node.Switch.Uplink; uplink != nil {

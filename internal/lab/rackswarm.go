@@ -117,6 +117,16 @@ func (r *rackswarm) BuildCommand(node *testbed.Node, extraArgs []string) *exec.C
 	return command
 }
 
+// buildMockPeerCommand returns a process of the lab's own binary that stands in for the agent of node.
+func (r *rackswarm) buildMockPeerCommand(node *testbed.Node, mode string) *exec.Cmd {
+	args := slices.Concat([]string{"mock-peer", mode}, r.listPeerArgs(node), []string{
+		"--listen", netip.AddrPortFrom(node.Address, peerPort).String(), "--data-dir", node.DataDirectory, "--credentials", "${lab}/fleet/node",
+	})
+	command := exec.Command("/proc/self/exe", r.expandArgs(args)...)
+	command.Env = r.buildEnvironment(node)
+	return command
+}
+
 func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
 	args := append(r.listTrackerArgs(), "--listen", fmt.Sprintf("0.0.0.0:%d", peerPort), "--node-name", node.Name, "--site", node.GetSite())
 	if rack := node.GetRack(); rack != "" {

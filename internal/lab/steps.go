@@ -35,6 +35,7 @@ var actions = map[string]action{
 	"kill":         {execute: (*run).killProcesses},
 	"pause":        {execute: buildSignalAction(syscall.SIGSTOP)},
 	"resume":       {execute: buildSignalAction(syscall.SIGCONT)},
+	"start-mock-peer": {execute: (*run).startMockPeers, modes: []string{"wrong-bytes", "stall", "false-holdings", "replay"}},
 	"set-rate":     {execute: (*run).setRate},
 	"set-disk":     {execute: (*run).setDiskFault, modes: []string{"healthy", "full", "read-only", "slow"}},
 	"damage":       {execute: (*run).damageFiles, modes: []string{"flip", "truncate", "delete"}},

@@ -90,9 +90,9 @@ func (f *faultyFileSystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out
 	return status
 }
 
-func (f *faultyFileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (written uint32, status fuse.Status) {
+func (f *faultyFileSystem) Writev(cancel <-chan struct{}, in *fuse.WriteIn, data [][]byte) (written uint32, status fuse.Status) {
 	status = f.modify(true, func() (status fuse.Status) {
-		written, status = f.RawFileSystem.Write(cancel, in, data)
+		written, status = f.RawFileSystem.Writev(cancel, in, data)
 		return status
 	})
 	return written, status

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"rackswarm/internal/lab/mockpeer"
+	"rackswarm/internal/swarm"
+	"rackswarm/internal/topology"
+)
+
+// mockPeerCommand is the process that the step start-mock-peer starts in a node's namespace.
+type mockPeerCommand struct {
+	Mode        mockpeer.Mode `arg:""`
+	Policy      swarm.Policy  `default:"leases"`
+	Tracker     []string      `required:""`
+	Listen      string        `required:""`
+	NodeName    string        `required:""`
+	Site        string        `required:""`
+	Rack        string
+	Credentials string `required:""`
+	DataDir     string `required:""`
+}
+
+func (c *mockPeerCommand) Run(ctx context.Context) error {
+	return mockpeer.Run(ctx, mockpeer.Config{
+		Mode: c.Mode, Policy: c.Policy, Trackers: c.Tracker,
+		Self:                 topology.Member{Location: topology.Location{Site: c.Site, Rack: c.Rack}, Name: c.NodeName, Address: c.Listen},
+		CredentialsDirectory: c.Credentials, DataDirectory: c.DataDir,
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	})
+}
