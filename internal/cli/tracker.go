@@ -13,7 +13,7 @@ type trackerCommand struct {
 	credentialsFlags
 	metricsFlags
 
-	Listen          string   `default:"0.0.0.0:7070" help:"Address for nodes and operator commands." placeholder:"HOST:PORT" scoped:""`
+	Listen          string   `default:"0.0.0.0:7070" help:"Address for nodes and operator commands." placeholder:"HOST:PORT"`
 	SiteLink        []string `help:"Direct link between two sites. Repeatable. Without any, every pair of sites is linked." placeholder:"A:B"`
 	DashboardListen string   `default:"127.0.0.1:0" help:"Address of the read-only web dashboard, which has no authentication; 'off' disables it. The default is a free loopback port, which status prints." placeholder:"HOST:PORT"`
 }
@@ -41,5 +41,5 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 
 // metricsFlags are embedded by commands that run a node.
 type metricsFlags struct {
-	MetricsListen string `help:"Serve /metrics, /healthz, /readyz and, to loopback clients, /debug/pprof/ at this address, over plain HTTP." placeholder:"HOST:PORT" scoped:""`
+	MetricsListen string `help:"Serve /metrics, /healthz, /readyz and, to loopback clients, /debug/pprof/ at this address, over plain HTTP." placeholder:"HOST:PORT"`
 }
