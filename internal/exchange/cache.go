@@ -47,22 +47,22 @@ func (p *cachedPiece) release() {
 // through a release in one direction, so eviction is first in, first out. It is
 // guarded by Exchange.mutex.
 type pieceCache struct {
-	pieces         map[pieceKey]*cachedPiece
-	order          list.List // of *cachedPiece, oldest first
-	sizeBytes      int
-	idleCheckCount int
+	pieces          map[pieceKey]*cachedPiece
+	order           list.List // of *cachedPiece, oldest first
+	sizeBytes       int
+	checksUntilIdle int // zero while the cache is unused
 }
 
 // findPiece returns the piece at key, or nil.
 func (c *pieceCache) findPiece(key pieceKey) *cachedPiece {
-	c.idleCheckCount = 0
+	c.checksUntilIdle = cacheIdleChecks
 	return c.pieces[key]
 }
 
 // insertPiece adds piece and evicts older ones down to the limits.
 func (c *pieceCache) insertPiece(piece *cachedPiece) {
 	c.evictPiece(piece.key)
-	c.idleCheckCount = 0
+	c.checksUntilIdle = cacheIdleChecks
 	c.pieces[piece.key] = piece
 	piece.element = c.order.PushBack(piece)
 	piece.referenceCount++
@@ -103,10 +103,13 @@ func (c *pieceCache) evictMatching(isMatch func(pieceKey) bool) {
 	}
 }
 
-// evictAllIfIdle counts one maintenance run, and reports whether it emptied the cache.
+// evictAllIfIdle counts one maintenance run, and reports whether that run ended
+// a period of use.
 func (c *pieceCache) evictAllIfIdle() bool {
-	c.idleCheckCount++
-	if c.idleCheckCount < cacheIdleChecks || len(c.pieces) == 0 {
+	if c.checksUntilIdle == 0 {
+		return false
+	}
+	if c.checksUntilIdle--; c.checksUntilIdle > 0 {
 		return false
 	}
 	c.evictMatching(func(pieceKey) bool { return true })

@@ -250,7 +250,7 @@ func (e *Exchange) runMaintenance() {
 	}
 	isCacheReleased := e.cache.evictAllIfIdle()
 	e.isMaintenanceScheduled = false
-	if len(e.downloaders) > 0 || len(e.cache.pieces) > 0 {
+	if len(e.downloaders) > 0 || e.cache.checksUntilIdle > 0 {
 		e.scheduleMaintenance()
 	}
 	e.mutex.Unlock()
