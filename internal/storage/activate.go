@@ -27,6 +27,8 @@ func (s *Store) Activate(r *Release) (string, error) {
 	if !r.checkSeals(0, len(r.files)) {
 		return "", fmt.Errorf("activate release %s: %w", r.digest, ErrNotSealed)
 	}
+	// A descriptor open for writing would keep a file from being executed.
+	s.handles.evictDirectory(r.directory)
 	err := s.disk.replaceSymlink(filepath.Join(releasesName, r.digest.String()), s.getPath(currentName))
 	if err == nil {
 		s.pages.setLiveDirectory(r.directory)

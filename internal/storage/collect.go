@@ -15,22 +15,40 @@ import (
 func (s *Store) Collect(keep []manifest.Digest) error {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
-	inUse := s.listReleasesInUse()
-	var errs []error
+	keep = append(s.listReleasesInUse(), keep...)
+	var paths []string
 	// Indexes go first: what an interrupted collection leaves is then hashed, not trusted.
 	for _, directoryName := range []string{indexesName, releasesName, manifestsName} {
 		digests, err := s.listDigests(directoryName)
-		errs = append(errs, err)
+		if err != nil {
+			return fmt.Errorf("collect releases: %w", err)
+		}
 		for _, digest := range digests {
-			if !slices.Contains(keep, digest) && !slices.Contains(inUse, digest) {
-				errs = append(errs, s.removeTree(s.getPath(directoryName, digest.String())))
+			if !slices.Contains(keep, digest) {
+				paths = append(paths, s.getPath(directoryName, digest.String()))
 			}
 		}
 	}
-	if err := errors.Join(errs...); err != nil {
+	if err := s.removeTrees(paths); err != nil {
 		return fmt.Errorf("collect releases: %w", newDiskError(err))
 	}
 	return nil
+}
+
+func (s *Store) removeTrees(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	// If a process died between the symlink's rename and its sync, a power loss could
+	// still bring back the previous target.
+	if err := s.disk.syncPath(s.directory); err != nil {
+		return err
+	}
+	var errs []error
+	for _, path := range paths {
+		errs = append(errs, s.removeTree(path))
+	}
+	return errors.Join(errs...)
 }
 
 func (s *Store) listReleasesInUse() []manifest.Digest {

@@ -12,15 +12,16 @@ const (
 )
 
 // watchFile starts to watch a staging file through h, if that is possible and useful.
-func (r *Release) watchFile(file int, h *handle) {
+// It reports whether the file is watched through h.
+func (r *Release) watchFile(file int, h *handle) bool {
 	// Others may have a sealed file open from before the watch.
 	if r.store.isWatchDisabled || r.getFileSize(file) < minWatchedFileSize || h.opened.mode != privateFileMode {
-		return
+		return false
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.files[file].isWatchUsed || len(r.watched) == maxWatchedFiles {
-		return
+		return r.watched[file] == h
 	}
 	r.files[file].isWatchUsed = true
 	var err error
@@ -32,13 +33,14 @@ func (r *Release) watchFile(file int, h *handle) {
 	}
 	if err != nil {
 		r.logger.Debug("file is not watched; sealing will read it back", "path", r.manifest.Files[file].Path, "error", err)
-		return
+		return false
 	}
 	h.references.Add(1)
 	r.watched[file] = h
 	if r.countFileExtents(r.written, file) > 0 {
 		r.sealSignal.notify() // The sealer checks resumed extents during the download.
 	}
+	return true
 }
 
 func (r *Release) unwatchFileLocked(file int) {

@@ -48,10 +48,20 @@ func (r *Release) reportSlowCommit() {
 	r.broadcastProgressLocked()
 }
 
-// recordFault notes a failed disk operation and returns the current fault.
-func (r *Release) recordFault(cause error) error {
+// failedWrite is the write that began a fault. The fault lasts until it succeeds, so a
+// cause that affects only the release's files does not make the agent download in a loop.
+type failedWrite struct {
+	extent int
+	data   []byte
+}
+
+// recordFailedWrite returns the current fault.
+func (r *Release) recordFailedWrite(extent int, data []byte, cause error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.failedWrite == nil {
+		r.failedWrite = &failedWrite{extent, slices.Clone(data)}
+	}
 	r.recordFaultLocked(cause)
 	return r.fault
 }
@@ -71,7 +81,9 @@ func (r *Release) waitForRecovery(cause error) {
 		return
 	}
 	if !errors.Is(cause, ErrDiskSlow) {
-		_ = r.recordFault(cause) // Err reports it.
+		r.mutex.Lock()
+		r.recordFaultLocked(cause)
+		r.mutex.Unlock()
 	}
 	_ = r.waitUntil(r.ctx, func() bool { return r.getFaultLocked() == nil }) // The worker's loop notices Close.
 }
@@ -123,14 +135,31 @@ func (r *Release) attemptRecovery() {
 	if err == nil {
 		err = r.probeDisk()
 	}
+	if err == nil {
+		err = r.repeatFailedWrite()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
-		r.fault = nil
+		r.fault, r.failedWrite = nil, nil
 		r.broadcastProgressLocked()
 	} else if fault := newDiskError(err); fault.Error() != r.fault.Error() {
 		r.fault = fault
 	}
+}
+
+func (r *Release) repeatFailedWrite() error {
+	r.mutex.Lock()
+	write := r.failedWrite
+	if write == nil || !r.isWriteNeededLocked(write.extent) {
+		r.mutex.Unlock()
+		return nil
+	}
+	generation := r.files[r.extents[write.extent].file].generation
+	r.mutex.Unlock()
+	_, err := r.attemptWrite(write.extent, write.data, generation)
+	r.copySignal.notify() // The piece is held now, and may have further extents.
+	return err
 }
 
 // probeDisk writes, syncs and removes one page.

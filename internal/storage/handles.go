@@ -79,8 +79,8 @@ func (c *handleCache) insert(path string, h *handle) {
 	c.mutex.Lock()
 	if _, isCached := c.handles.get(path); !isCached || h.isWritable {
 		displaced, _ = c.handles.remove(path)
-		if len(c.handles.elements) == maxCachedHandles {
-			_, displaced = c.handles.removeOldest()
+		if len(c.handles.elements) >= maxCachedHandles && displaced == nil {
+			displaced = c.removeIdleLocked()
 		}
 		h.references.Add(1)
 		c.handles.add(path, h)
@@ -89,6 +89,19 @@ func (c *handleCache) insert(path string, h *handle) {
 	if displaced != nil {
 		displaced.release()
 	}
+}
+
+// removeIdleLocked removes the least recently used handle that only the cache refers to.
+// Reopening a watched file would count as a foreign access.
+func (c *handleCache) removeIdleLocked() *handle {
+	for range len(c.handles.elements) {
+		path, h := c.handles.removeOldest()
+		if h.references.Load() == 1 {
+			return h
+		}
+		c.handles.add(path, h)
+	}
+	return nil
 }
 
 func (c *handleCache) evict(path string) {

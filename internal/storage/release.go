@@ -74,10 +74,11 @@ type Release struct {
 	sources []source       // by piece; nil while there is nothing to copy from donors
 	links   map[int]source // by file: an identical file to link instead of writing
 
-	fault      error
-	isSlow     bool
-	retryDelay time.Duration
-	lost       map[int]struct{} // pieces to report through OnPiecesLost
+	fault       error
+	failedWrite *failedWrite
+	isSlow      bool
+	retryDelay  time.Duration
+	lost        map[int]struct{} // pieces to report through OnPiecesLost
 }
 
 // OpenRelease resumes or starts the release with the given manifest, which must match

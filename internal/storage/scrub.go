@@ -25,7 +25,7 @@ type scrubCursor struct {
 	startSeal   seal
 }
 
-// Scrub looks for damage in the sealed files of the open releases until ctx is
+// Scrub looks for damage in the files of the open releases until ctx is
 // cancelled. It notices a changed, truncated or deleted file from its status, and bit
 // rot by hashing bytesPerSecond. Damage is reported through OnPiecesLost.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
@@ -54,9 +54,25 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
 func (r *Release) scrubStatuses(cursor *scrubCursor) {
 	end := min(cursor.statFile+maxScrubStatCount, len(r.files))
 	r.checkSeals(cursor.statFile, end)
+	for file := cursor.statFile; file < end; file++ {
+		if writtenSize := r.getWrittenSize(file); writtenSize > 0 && getStoredSize(r.getFilePath(file)) < writtenSize {
+			r.invalidateFile(file)
+		}
+	}
 	if cursor.statFile = end; end == len(r.files) {
 		cursor.statFile = 0
 	}
+}
+
+// getWrittenSize returns the end of the last written extent of a file that is not sealed.
+func (r *Release) getWrittenSize(file int) int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.files[file].isSealed || r.countFileExtents(r.written, file) == 0 {
+		return 0
+	}
+	last, _ := r.written.PreviousSet(uint(r.fileStarts[file+1] - 1))
+	return r.getExtentEnd(int(last))
 }
 
 // scrubContent hashes files that were last verified at least minAge ago, until

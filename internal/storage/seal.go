@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -211,9 +212,11 @@ func (r *Release) freezeFile(file int) (status fileStatus, isReady bool, err err
 		r.mutex.Lock()
 		r.markFileDirtyLocked(file)
 		r.mutex.Unlock()
-		status, err = statFile(path)
+		if status, err = statFile(path); err == nil && status.mode != mode {
+			return status, false, fmt.Errorf("%s has mode %s after a change to %s", path, status.mode, mode)
+		}
 	}
-	return status, err == nil && status.mode == mode && status.size == size, nil
+	return status, err == nil && status.size == size, nil
 }
 
 // listUncheckedExtents ends the watches of the files, whose status now shows any change,
@@ -260,7 +263,7 @@ func (r *Release) verifyExtent(index int, inode uint64, buffer []byte) (isIntact
 
 // markSealed completes an attempt, unless damage to the file was found meanwhile.
 func (r *Release) markSealed(attempt sealAttempt) {
-	// A descriptor open for writing would keep the file from being executed.
+	// A descriptor open for writing would keep a repaired file from being executed.
 	path := r.getFilePath(attempt.file)
 	if h := r.store.handles.getCached(path); h != nil {
 		if h.isWritable {

@@ -54,7 +54,7 @@ func (r *Release) writeExtent(index int, data []byte) error {
 		}
 		isStored, err := r.attemptWrite(index, data, generation)
 		if err != nil {
-			return r.recordFault(err)
+			return r.recordFailedWrite(index, data, err)
 		}
 		if isStored {
 			return nil
@@ -79,7 +79,7 @@ func (r *Release) attemptWrite(index int, data []byte, generation uint32) (bool,
 		return false, err
 	}
 	defer h.release()
-	r.watchFile(file, h)
+	isWatched := r.watchFile(file, h)
 	// A write past the end of a truncated file would hide the truncation.
 	if size, err := h.file.Seek(0, io.SeekEnd); err != nil {
 		return false, err
@@ -97,7 +97,7 @@ func (r *Release) attemptWrite(index int, data []byte, generation uint32) (bool,
 		return false, nil
 	}
 	r.markWrittenLocked(index)
-	if r.watched[file] == h {
+	if isWatched && r.watched[file] == h {
 		r.checked.Set(uint(index))
 	}
 	return true, nil
@@ -135,9 +135,10 @@ func (r *Release) acquireWritable(file int) (*handle, error) {
 	r.mutex.Lock()
 	r.markEntryDirtyLocked(file)
 	r.mutex.Unlock()
-	if size := r.getFileSize(file); getStoredSize(path) != size {
+	if size, storedSize := r.getFileSize(file), getStoredSize(path); storedSize != size {
 		if err := r.store.disk.allocate(opened, size); err != nil {
-			return nil, errors.Join(err, opened.Close())
+			// A failed fallocate keeps the blocks that it got, and would leave the disk full.
+			return nil, errors.Join(err, opened.Truncate(storedSize), opened.Close())
 		}
 	}
 	h, err := newHandle(opened, true)

@@ -1,0 +1,250 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// damageCase changes a file within its first two pieces.
+type damageCase struct {
+	apply func(t *testing.T, path string)
+	// isTotal is set if pieces other than one of the first two are lost as well.
+	isTotal bool
+}
+
+var damageCases = map[string]damageCase{
+	"flipped byte": {apply: func(t *testing.T, path string) { flipByte(t, path, testPieceSize+1) }},
+	"store through a mapping": {apply: func(t *testing.T, path string) {
+		modifyFile(t, path, func(file *os.File) error {
+			data, err := unix.Mmap(int(file.Fd()), 0, 2*testPieceSize, unix.PROT_WRITE, unix.MAP_SHARED)
+			require.NoError(t, err)
+			data[testPieceSize] ^= 1
+			return unix.Munmap(data)
+		})
+	}},
+	"write by another process": {apply: func(t *testing.T, path string) {
+		require.NoError(t, os.Chmod(path, mustStatFile(t, path).mode|0o200))
+		output, err := exec.CommandContext(t.Context(), "dd", "if=/dev/zero", "of="+path, "conv=notrunc", "count=1", "seek=1",
+			"bs="+strconv.Itoa(testPieceSize)).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}},
+	"replaced by a changed copy": {apply: func(t *testing.T, path string) {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		data[testPieceSize] ^= 1
+		require.NoError(t, os.WriteFile(path+".copy", data, 0o644))
+		require.NoError(t, os.Rename(path+".copy", path))
+	}, isTotal: true},
+	"truncated": {apply: func(t *testing.T, path string) {
+		require.NoError(t, os.Chmod(path, mustStatFile(t, path).mode|0o200))
+		require.NoError(t, os.Truncate(path, testPieceSize+1))
+	}, isTotal: true},
+	"truncated and extended": {apply: func(t *testing.T, path string) {
+		size := mustStatFile(t, path).size
+		truncateFile(t, path, testPieceSize)
+		truncateFile(t, path, size)
+	}, isTotal: true},
+	"deleted": {apply: func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) }, isTotal: true},
+	"directory replaced by a file": {apply: func(t *testing.T, path string) {
+		require.NoError(t, os.Rename(filepath.Dir(path), filepath.Join(t.TempDir(), "moved")))
+		require.NoError(t, os.WriteFile(filepath.Dir(path), nil, 0o644))
+	}, isTotal: true},
+	"replaced by a symlink": {apply: func(t *testing.T, path string) {
+		target := filepath.Join(t.TempDir(), "target")
+		require.NoError(t, os.WriteFile(target, []byte("unrelated"), 0o644))
+		require.NoError(t, errors.Join(os.Remove(path), os.Symlink(target, path)))
+		t.Cleanup(func() { require.Equal(t, int64(len("unrelated")), mustStatFile(t, target).size) })
+	}, isTotal: true},
+	"replaced by a FIFO": {apply: func(t *testing.T, path string) {
+		require.NoError(t, errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o644)))
+	}, isTotal: true},
+}
+
+const watchedPath = "weights/model.bin"
+
+func newWatchedFixture() *fixture {
+	return newFixture(content{watchedPath: generateBytes(1, minWatchedFileSize)})
+}
+
+func TestDamageDuringDownloadIsNeverActivated(t *testing.T) {
+	f := newWatchedFixture()
+	for name, damage := range damageCases {
+		for mode, isWatchDisabled := range map[string]bool{"watched": false, "unwatched": true} {
+			t.Run(name+"/"+mode, func(t *testing.T) {
+				d := openDownload(t, openStore(t, t.TempDir(), Options{intercept: skipSyncs, isWatchDisabled: isWatchDisabled}), f)
+				d.writePieces(0, 10)
+				d.commitNow()
+				damage.apply(t, d.getPath(watchedPath))
+				d.activate()
+				require.Positive(t, d.GetDamagedPieceCount())
+				if !damage.isTotal {
+					require.Equal(t, len(f.pieces)+1, d.writtenCount)
+				}
+			})
+		}
+	}
+}
+
+func TestDamageAfterSealingIsNeverActivated(t *testing.T) {
+	f := newWatchedFixture()
+	for name, damage := range damageCases {
+		t.Run(name, func(t *testing.T) {
+			store := openTemporaryStore(t)
+			d := openDownload(t, store, f)
+			d.complete()
+			damage.apply(t, d.getPath(watchedPath))
+			_, err := store.Activate(d.Release)
+			require.ErrorIs(t, err, ErrNotSealed)
+			d.activate()
+		})
+	}
+}
+
+func TestDamageWhileStoppedIsNeverActivated(t *testing.T) {
+	f := newWatchedFixture()
+	for name, damage := range damageCases {
+		t.Run(name, func(t *testing.T) {
+			store := openTemporaryStore(t)
+			d := openDownload(t, store, f)
+			d.writePieces(0, 10)
+			require.NoError(t, store.Close())
+			damage.apply(t, d.getPath(watchedPath))
+			installRelease(t, openStore(t, store.directory, Options{intercept: skipSyncs}), f)
+		})
+	}
+}
+
+func TestDamagedActiveReleaseIsNeverServedAndIsRepaired(t *testing.T) {
+	f := newWatchedFixture()
+	for name, damage := range damageCases {
+		t.Run(name, func(t *testing.T) {
+			d := installRelease(t, openTemporaryStore(t), f)
+			damage.apply(t, d.getPath(watchedPath))
+			_, err := d.ReadPiece(1, nil)
+			require.ErrorIs(t, err, ErrPieceNotHeld)
+			d.waitForLoss(1)
+			require.False(t, d.Held().Test(1))
+			require.Less(t, d.DurableBytes(), f.manifest.SizeBytes())
+
+			d.complete()
+			requireCurrent(t, d.store.directory, f)
+			require.Equal(t, f.manifest.SizeBytes(), d.DurableBytes())
+			if !damage.isTotal {
+				require.Equal(t, len(f.pieces)+1, d.writtenCount)
+			}
+		})
+	}
+}
+
+func TestRepairsThatNeedNoDownload(t *testing.T) {
+	f := newMixedFixture()
+	d := installRelease(t, openTemporaryStore(t), f)
+	flipByte(t, d.getPath("zeros.bin"), 1)
+	truncateFile(t, d.getPath("model.bin"), 1<<20)
+	require.NoError(t, os.Remove(d.getPath("nested/empty")))
+	require.NoError(t, os.Remove(d.getPath("nested/duplicate é.json")))
+	require.NoError(t, os.Chmod(d.getPath("run.sh"), 0o666))
+	d.complete()
+	requireCurrent(t, d.store.directory, f)
+	require.Equal(t, len(f.pieces), d.writtenCount)
+}
+
+func TestSealingReadsNothingBackFromAWatchedFile(t *testing.T) {
+	w, err := newWatcher()
+	if err != nil {
+		t.Skipf("fanotify is unavailable: %v", err)
+	}
+	w.close()
+	files := content{"a.bin": generateBytes(1, minWatchedFileSize)}
+	for index := range 2 * maxCachedHandles {
+		files["b/"+strconv.Itoa(index)] = []byte(strconv.Itoa(index))
+	}
+	f, store := newFixture(files), openTemporaryStore(t)
+	lastPiece := minWatchedFileSize/testPieceSize - 1
+	first := openDownload(t, store, f)
+	first.writePieces(0, 10)
+	require.NoError(t, first.Close())
+
+	d := openDownload(t, store, f)
+	d.writePieces(10, lastPiece)
+	d.writePieces(lastPiece+1, len(f.pieces))
+	waitUntilTrue(t, func() bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.pollWatcherLocked()
+		return d.sealedCount == len(files)-1 && d.countFileExtents(d.checked, 0) == lastPiece
+	})
+	d.activate()
+}
+
+func TestScrubFindsChangedFiles(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		f, store := newMixedFixture(), openStore(t, directory, Options{intercept: skipSyncs})
+		active := installRelease(t, store, f)
+		unfinished := openDownload(t, store, newFixture(content{"next.bin": generateBytes(9, 2*testPieceSize)}))
+		unfinished.writePieces(0, 1)
+		flipByte(t, active.getPath("model.bin"), 2*testPieceSize)
+		require.NoError(t, os.Remove(unfinished.getPath("next.bin")))
+
+		ctx, cancel := context.WithCancel(t.Context())
+		var scrubber sync.WaitGroup
+		scrubber.Go(func() { store.Scrub(ctx, 0) })
+		active.waitForLoss(2)
+		unfinished.waitForLoss(0)
+		cancel()
+		scrubber.Wait()
+	})
+}
+
+func TestScrubFindsBitRotWithinItsBudget(t *testing.T) {
+	f := newFixture(content{"model.bin": generateBytes(1, 10*testPieceSize)})
+	d := installRelease(t, openTemporaryStore(t), f)
+	var cursor scrubCursor
+	require.Zero(t, d.scrubContent(t.Context(), &cursor, math.MaxInt64, time.Hour), "the seal is recent")
+
+	// Bit rot changes no timestamp, which the test models by moving the seal along.
+	path := d.getPath("model.bin")
+	original, _ := d.store.seals.findByStatus(mustStatFile(t, path))
+	flipByte(t, path, 7*testPieceSize)
+	original.status = mustStatFile(t, path)
+	d.store.seals.add(original)
+
+	require.Equal(t, int64(5*testPieceSize), d.scrubContent(t.Context(), &cursor, 5*testPieceSize, 0))
+	require.True(t, d.IsSealed())
+	d.scrubContent(t.Context(), &cursor, 5*testPieceSize, 0)
+	d.waitForLoss(7)
+	d.complete()
+	requireCurrent(t, d.store.directory, f)
+}
+
+func TestRepairReplacesARunningExecutable(t *testing.T) {
+	program, err := os.ReadFile("/bin/cat")
+	require.NoError(t, err)
+	f := newFixture(content{"cat.sh": append(program, bytes.Repeat([]byte{1}, 100)...)})
+	d := installRelease(t, openTemporaryStore(t), f)
+	flipByte(t, d.getPath("cat.sh"), int64(len(program))+50)
+	command := exec.CommandContext(t.Context(), d.getPath("cat.sh"))
+	command.Args = []string{"cat"}
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+
+	d.complete()
+	requireCurrent(t, d.store.directory, f)
+	require.NoError(t, errors.Join(input.Close(), command.Wait()))
+}

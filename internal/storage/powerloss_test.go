@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const sectorSize = 512
+
+// inodeState is the content of a file, directory or symlink at one moment.
+type inodeState struct {
+	mode    fs.FileMode
+	data    []byte            // a file's bytes or a symlink's target
+	entries map[string]uint64 // a directory's inodes by name
+}
+
+// diskModel tracks which state of each inode a power loss cannot take away. It promises
+// no more than fsync(2): a file's sync covers its data and mode, a directory's sync
+// covers its entries, and nothing else is ordered.
+type diskModel struct {
+	t             *testing.T
+	root          string
+	live, durable map[uint64]inodeState
+}
+
+func newDiskModel(t *testing.T, root string) *diskModel {
+	m := &diskModel{t: t, root: root, live: make(map[uint64]inodeState), durable: make(map[uint64]inodeState)}
+	m.readTree(root)
+	maps.Copy(m.durable, m.live)
+	return m
+}
+
+// recordOperation updates the model after an operation has completed.
+func (m *diskModel) recordOperation(op operation, path string) {
+	m.readTree(m.root)
+	if status, err := statFile(path); err == nil && op == operationSync {
+		m.durable[status.inode] = m.live[status.inode]
+	}
+	if op == operationSyncAll {
+		maps.Copy(m.durable, m.live)
+	}
+}
+
+func (m *diskModel) readTree(path string) uint64 {
+	status := mustStatFile(m.t, path)
+	state := inodeState{mode: status.mode}
+	var err error
+	switch {
+	case status.mode.IsRegular():
+		state.data, err = os.ReadFile(path)
+	case status.mode.IsDir():
+		var entries []fs.DirEntry
+		entries, err = os.ReadDir(path)
+		state.entries = make(map[string]uint64)
+		for _, entry := range entries {
+			state.entries[entry.Name()] = m.readTree(filepath.Join(path, entry.Name()))
+		}
+	default:
+		var target string
+		target, err = os.Readlink(path)
+		state.data = []byte(target)
+	}
+	require.NoError(m.t, err)
+	if _, isKnown := m.live[status.inode]; !isKnown {
+		m.pinInode(path)
+		m.durable[status.inode] = inodeState{mode: state.mode}
+		if status.mode.Type() == fs.ModeSymlink {
+			m.durable[status.inode] = state
+		}
+	}
+	m.live[status.inode] = state
+	return status.inode
+}
+
+// pinInode keeps the inode's number from being used again after its removal.
+func (m *diskModel) pinInode(path string) {
+	file, err := os.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
+	require.NoError(m.t, err)
+	m.t.Cleanup(func() { _ = file.Close() })
+}
+
+// diskImage is a frozen diskModel.
+type diskImage struct {
+	root          uint64
+	live, durable map[uint64]inodeState
+}
+
+func (m *diskModel) captureImage() diskImage {
+	return diskImage{mustStatFile(m.t, m.root).inode, maps.Clone(m.live), maps.Clone(m.durable)}
+}
+
+// restoreAfterCrash writes the image to a new directory. Each unsynced directory entry,
+// mode, size and sector survives with the given probability.
+func (image diskImage) restoreAfterCrash(t *testing.T, survivalProbability float64, seed uint64) string {
+	random := rand.New(rand.NewPCG(seed, 0))
+	choose := func(inode uint64) inodeState {
+		if random.Float64() < survivalProbability {
+			return image.live[inode]
+		}
+		return image.durable[inode]
+	}
+	restoredPaths := make(map[uint64]string)
+	var restore func(inode uint64, path string)
+	restore = func(inode uint64, path string) {
+		live := image.live[inode]
+		switch {
+		case restoredPaths[inode] != "":
+			require.NoError(t, os.Link(restoredPaths[inode], path))
+			return
+		case live.mode.IsRegular():
+			data := make([]byte, len(choose(inode).data))
+			for offset := 0; offset < len(data); offset += sectorSize {
+				source := choose(inode).data
+				copy(data[offset:min(len(data), offset+sectorSize)], source[min(len(source), offset):])
+			}
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+			restoredPaths[inode] = path
+		case live.mode.IsDir():
+			require.NoError(t, os.Mkdir(path, 0o700))
+			names := slices.AppendSeq(slices.Collect(maps.Keys(live.entries)), maps.Keys(image.durable[inode].entries))
+			slices.Sort(names)
+			for _, name := range slices.Compact(names) {
+				if child, isPresent := choose(inode).entries[name]; isPresent {
+					restore(child, filepath.Join(path, name))
+				}
+			}
+		default:
+			require.NoError(t, os.Symlink(string(live.data), path))
+			return
+		}
+		require.NoError(t, os.Chmod(path, choose(inode).mode))
+	}
+	directory := filepath.Join(t.TempDir(), "data")
+	restore(image.root, directory)
+	return directory
+}
