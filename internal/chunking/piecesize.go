@@ -25,7 +25,8 @@ const (
 	maxReleaseSizeRatio = 1.25
 )
 
-func selectPieceSize(sizeBytes int64, options Options) (int, error) {
+// SelectPieceSize returns the piece size that ScanDirectory uses for a release of sizeBytes.
+func SelectPieceSize(sizeBytes int64, options Options) (int, error) {
 	if options.PieceSize != 0 {
 		if !isValidPieceSize(options.PieceSize) {
 			return 0, fmt.Errorf("piece size of %d bytes is outside the range of %d to %d",

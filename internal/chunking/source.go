@@ -56,7 +56,7 @@ func ScanDirectory(ctx context.Context, directory string, options Options) (*Sou
 	if len(listing.files) == 0 {
 		return nil, fmt.Errorf("source directory %q is empty: it contains no files", directory)
 	}
-	pieceSize, err := selectPieceSize(listing.sizeBytes, options)
+	pieceSize, err := SelectPieceSize(listing.sizeBytes, options)
 	if err != nil {
 		return nil, err
 	}
