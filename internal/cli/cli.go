@@ -57,15 +57,7 @@ func Main() int {
 func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	var root rootCommand
 	isAnswered := false // by --help, --version or shell completion
-	parser := kong.Must(&root,
-		kong.Name(programName),
-		kong.Description("Distributes signed releases to a fleet of servers, sending each piece over each link once."),
-		kong.Vars{"version": programName + " " + getVersion()},
-		kong.DefaultEnvars("RACKSWARM"),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Writers(stdout, stderr),
-		kong.Exit(func(int) { isAnswered = true }),
-	)
+	parser := newParser(&root, stdout, stderr, func() { isAnswered = true })
 	if completeCommandLine(parser); isAnswered {
 		return exitSuccess
 	}
@@ -87,6 +79,19 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		return selectExitCode(ctx, err)
 	}
 	return exitSuccess
+}
+
+// newParser returns a parser that calls onAnswered where kong would exit.
+func newParser(root *rootCommand, stdout, stderr io.Writer, onAnswered func()) *kong.Kong {
+	return kong.Must(root,
+		kong.Name(programName),
+		kong.Description("Distributes signed releases to a fleet of servers, sending each piece over each link once."),
+		kong.Vars{"version": programName + " " + getVersion()},
+		kong.DefaultEnvars("RACKSWARM"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { onAnswered() }),
+	)
 }
 
 func selectExitCode(ctx context.Context, err error) int {

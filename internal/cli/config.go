@@ -22,6 +22,10 @@ const maxConfigSize = 1 << 20
 // a flag of the same name means something else to another command.
 const scopedTag = "scoped"
 
+// tableSuffix may follow the name of a table. It lets one file have both a
+// top-level tracker key and a table for the tracker command, which TOML forbids.
+const tableSuffix = "-command"
+
 // configFile resolves flags from a TOML document. A top-level key applies to
 // every command that has the flag, and a table named after a command overrides
 // it. Environment variables and the command line take precedence over both.
@@ -62,6 +66,9 @@ func parseConfig(path string, reader io.Reader, application *kong.Node) (*config
 	}
 	var document map[string]any
 	if err := toml.Unmarshal(text, &document); err != nil {
+		if strings.Contains(err.Error(), "tracker") {
+			err = fmt.Errorf("%w (beside a tracker key, name the table [tracker%s])", err, tableSuffix)
+		}
 		if syntaxError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
 			line, column := syntaxError.Position()
 			return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
@@ -74,11 +81,13 @@ func parseConfig(path string, reader io.Reader, application *kong.Node) (*config
 
 // addTable stores the keys of table, which belongs to the command node.
 func (c *configFile) addTable(node *kong.Node, table map[string]any) error {
-	c.tables[node] = map[string]any{}
+	if c.tables[node] == nil {
+		c.tables[node] = map[string]any{}
+	}
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
 		if subtable, isTable := table[key].(map[string]any); isTable {
-			index := slices.IndexFunc(node.Children, func(child *kong.Node) bool { return child.Name == name })
+			index := slices.IndexFunc(node.Children, func(child *kong.Node) bool { return child.Name == strings.TrimSuffix(name, tableSuffix) })
 			if index < 0 {
 				return fmt.Errorf("unknown table [%s]: expected the name of a command", key)
 			}
@@ -87,8 +96,8 @@ func (c *configFile) addTable(node *kong.Node, table map[string]any) error {
 			}
 			continue
 		}
-		if !acceptsKey(node, name) {
-			return fmt.Errorf("unknown key %q (value %v)", key, table[key])
+		if err := checkKey(node, name); err != nil {
+			return fmt.Errorf("%w %q with value %q", err, key, fmt.Sprint(table[key]))
 		}
 		if _, isDuplicate := c.tables[node][name]; isDuplicate {
 			return fmt.Errorf("key %q is set twice", name)
@@ -98,16 +107,25 @@ func (c *configFile) addTable(node *kong.Node, table map[string]any) error {
 	return nil
 }
 
-// acceptsKey reports whether the table of node may set the flag called name.
-func acceptsKey(node *kong.Node, name string) bool {
-	isMatch := func(flag *kong.Flag) bool { return flag.Name == name }
+// checkKey returns an error unless the table of node may set the flag called name.
+func checkKey(node *kong.Node, name string) error {
+	err := errors.New("unknown key")
 	if name == "config" || name == "help" || name == "version" {
-		return false
+		return err
 	}
-	return slices.ContainsFunc(slices.Concat(node.AllFlags(false)...), isMatch) ||
-		slices.ContainsFunc(node.Leaves(false), func(leaf *kong.Node) bool {
-			return slices.ContainsFunc(leaf.Flags, func(flag *kong.Flag) bool { return isMatch(flag) && !flag.Tag.Has(scopedTag) })
-		})
+	isMatch := func(flag *kong.Flag) bool { return flag.Name == name }
+	if slices.ContainsFunc(slices.Concat(node.AllFlags(false)...), isMatch) {
+		return nil
+	}
+	for _, command := range node.Leaves(false) {
+		if index := slices.IndexFunc(command.Flags, isMatch); index >= 0 {
+			if !command.Flags[index].Tag.Has(scopedTag) {
+				return nil
+			}
+			err = fmt.Errorf("only table [%s] accepts key", command.Name)
+		}
+	}
+	return err
 }
 
 // convertToText makes a TOML value parse exactly as it does on the command

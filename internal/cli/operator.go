@@ -12,9 +12,24 @@ import (
 	"rackswarm/internal/operator"
 )
 
-// newOperator loads the credentials and returns an Operator, which the caller closes.
-func (f operatorFlags) newOperator(environment *environment) (*operator.Operator, error) {
+// loadOperatorCredentials refuses node credentials, and warns if the certificate is due for renewal.
+func (f operatorFlags) loadOperatorCredentials(environment *environment) (*credentials.Credentials, error) {
 	loaded, err := credentials.Load(f.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if !loaded.IsOperator() {
+		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrNotOperator)
+	}
+	if expiresAt := loaded.GetIdentity().ExpiresAt; credentials.IsNearExpiry(expiresAt, time.Now()) {
+		environment.logger.Warn("operator certificate is due for renewal", "expires_at", expiresAt)
+	}
+	return loaded, nil
+}
+
+// newOperator returns an Operator, which the caller closes.
+func (f operatorFlags) newOperator(environment *environment) (*operator.Operator, error) {
+	loaded, err := f.loadOperatorCredentials(environment)
 	if err != nil {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ type bitRate int64
 const (
 	unlimitedRate = "unlimited"
 	minBitRate    = 1e3
-	maxBitRate    = 1e15
+	maxBitRate    = 100e12
 )
 
 // bitRatePattern omits "bps", which means bytes per second to tc and bits per second to most people.

@@ -13,15 +13,15 @@ import (
 //
 // The reservation is a bound socket that never listens. Linux skips its port when
 // it assigns ephemeral ports, but lets a listener with SO_REUSEADDR bind to it.
-func ReserveAddress(t testing.TB) string {
-	t.Helper()
+func ReserveAddress(tb testing.TB) string {
+	tb.Helper()
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, unix.Close(socket)) })
-	require.NoError(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
-	require.NoError(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	require.NoError(tb, err)
+	tb.Cleanup(func() { require.NoError(tb, unix.Close(socket)) })
+	require.NoError(tb, unix.Bind(socket, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	require.NoError(tb, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
 	address, err := unix.Getsockname(socket)
-	require.NoError(t, err)
-	require.IsType(t, &unix.SockaddrInet4{}, address)
+	require.NoError(tb, err)
+	require.IsType(tb, &unix.SockaddrInet4{}, address)
 	return fmt.Sprintf("127.0.0.1:%d", address.(*unix.SockaddrInet4).Port) //nolint:forcetypeassert // checked above
 }

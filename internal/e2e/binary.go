@@ -45,10 +45,10 @@ func Main(m *testing.M) {
 }
 
 // GetBinaryPath returns the path of the rackswarm binary, building it on first use.
-func GetBinaryPath(t testing.TB) string {
-	t.Helper()
-	require.NotEmpty(t, buildDirectory, "TestMain must call e2e.Main")
+func GetBinaryPath(tb testing.TB) string {
+	tb.Helper()
+	require.NotEmpty(tb, buildDirectory, "TestMain must call e2e.Main")
 	path, err := buildBinary()
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	return path
 }

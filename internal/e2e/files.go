@@ -12,23 +12,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// CreateDirectory is t.TempDir for trees that may contain read-only directories.
-func CreateDirectory(t testing.TB) string {
-	t.Helper()
-	directory := t.TempDir()
-	t.Cleanup(func() { removeTree(t, directory) })
+// CreateDirectory is tb.TempDir for trees that may contain read-only directories.
+func CreateDirectory(tb testing.TB) string {
+	tb.Helper()
+	directory := tb.TempDir()
+	tb.Cleanup(func() { removeTree(tb, directory) })
 	return directory
 }
 
-func removeTree(t testing.TB, directory string) {
-	t.Helper()
-	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+func removeTree(tb testing.TB, directory string) {
+	tb.Helper()
+	require.NoError(tb, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {
 			return err
 		}
 		return os.Chmod(path, 0o700)
 	}))
-	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(tb, os.RemoveAll(directory))
 }
 
 // GenerateBytes returns size incompressible bytes that depend only on seed.
@@ -39,22 +39,22 @@ func GenerateBytes(seed byte, size int) []byte {
 }
 
 // WriteFiles returns a new directory that holds files, keyed by slash-separated path.
-func WriteFiles(t testing.TB, files map[string][]byte) string {
-	t.Helper()
-	directory := t.TempDir()
+func WriteFiles(tb testing.TB, files map[string][]byte) string {
+	tb.Helper()
+	directory := tb.TempDir()
 	for name, content := range files {
 		path := filepath.Join(directory, name)
-		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-		require.NoError(t, os.WriteFile(path, content, 0o644))
+		require.NoError(tb, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(tb, os.WriteFile(path, content, 0o644))
 	}
 	return directory
 }
 
 // WriteRelease returns a new directory with a model.bin of size bytes and a small
 // config.json. Releases with different seeds share no piece.
-func WriteRelease(t testing.TB, seed byte, size int) string {
-	t.Helper()
-	return WriteFiles(t, map[string][]byte{
+func WriteRelease(tb testing.TB, seed byte, size int) string {
+	tb.Helper()
+	return WriteFiles(tb, map[string][]byte{
 		"model.bin":   GenerateBytes(seed, size),
 		"config.json": fmt.Appendf(nil, `{"seed": %d}`, seed),
 	})

@@ -19,7 +19,7 @@ type Fleet struct {
 	Origins             []*Node
 	Agents              []*Node
 
-	t         testing.TB
+	tb        testing.TB
 	directory string
 }
 
@@ -32,28 +32,28 @@ type Node struct {
 	DataDirectory string
 	Args          []string // the command line of the next Start
 
-	t testing.TB
+	tb testing.TB
 }
 
 // NewFleet runs init and returns a fleet without nodes.
-func NewFleet(t testing.TB) *Fleet {
-	t.Helper()
-	directory := CreateDirectory(t)
+func NewFleet(tb testing.TB) *Fleet {
+	tb.Helper()
+	directory := CreateDirectory(tb)
 	credentials := filepath.Join(directory, "credentials")
-	Run(t, "init", credentials).RequireSuccess(t)
+	Run(tb, "init", credentials).RequireSuccess(tb)
 	return &Fleet{
 		OperatorCredentials: filepath.Join(credentials, "operator"),
 		NodeCredentials:     filepath.Join(credentials, "node"),
-		t:                   t,
+		tb:                  tb,
 		directory:           directory,
 	}
 }
 
 // StartFleet returns a registered fleet of one tracker, one origin and agentCount
 // agents, which alternate between racks r1 and r2 of site ams and receive agentArgs.
-func StartFleet(t testing.TB, agentCount int, agentArgs ...string) *Fleet {
-	t.Helper()
-	fleet := NewFleet(t)
+func StartFleet(tb testing.TB, agentCount int, agentArgs ...string) *Fleet {
+	tb.Helper()
+	fleet := NewFleet(tb)
 	fleet.StartTracker()
 	fleet.StartOrigin("ams")
 	for index := range agentCount {
@@ -65,26 +65,26 @@ func StartFleet(t testing.TB, agentCount int, agentArgs ...string) *Fleet {
 
 // StartTracker starts tracker-N. Nodes use the trackers that were started before them.
 func (f *Fleet) StartTracker(args ...string) *Node {
-	f.t.Helper()
+	f.tb.Helper()
 	return f.startNode(&f.Trackers, "tracker", args)
 }
 
 // StartOrigin starts origin-N at the core of site.
 func (f *Fleet) StartOrigin(site string, args ...string) *Node {
-	f.t.Helper()
+	f.tb.Helper()
 	return f.startNode(&f.Origins, "origin", append([]string{"--site", site}, args...))
 }
 
 // StartAgent starts agent-N.
 func (f *Fleet) StartAgent(site, rack string, args ...string) *Node {
-	f.t.Helper()
+	f.tb.Helper()
 	return f.startNode(&f.Agents, "agent", append([]string{"--site", site, "--rack", rack}, args...))
 }
 
 func (f *Fleet) startNode(nodes *[]*Node, role string, args []string) *Node {
-	f.t.Helper()
+	f.tb.Helper()
 	name := fmt.Sprintf("%s-%d", role, len(*nodes)+1)
-	node := &Node{Name: name, Address: ReserveAddress(f.t), DataDirectory: filepath.Join(f.directory, name), t: f.t}
+	node := &Node{Name: name, Address: ReserveAddress(f.tb), DataDirectory: filepath.Join(f.directory, name), tb: f.tb}
 	node.Args = []string{role, "--listen", node.Address, "--data-dir", node.DataDirectory, "--credentials", f.NodeCredentials}
 	if role != "tracker" {
 		node.Args = slices.Concat(node.Args, []string{"--node-name", name}, f.listTrackerArgs())
@@ -105,29 +105,29 @@ func (f *Fleet) listTrackerArgs() []string {
 
 // Start starts a new process for the node, with the same address and data directory.
 func (n *Node) Start() {
-	n.t.Helper()
-	n.Process = Start(n.t, n.Args...)
+	n.tb.Helper()
+	n.Process = Start(n.tb, n.Args...)
 }
 
 // EraseDataDirectory gives a stopped node an empty disk.
 func (n *Node) EraseDataDirectory() {
-	n.t.Helper()
-	removeTree(n.t, n.DataDirectory)
+	n.tb.Helper()
+	removeTree(n.tb, n.DataDirectory)
 }
 
 // RequireActive fails the test unless current has exactly the files of sourceDirectory.
 func (n *Node) RequireActive(sourceDirectory string) {
-	n.t.Helper()
+	n.tb.Helper()
 	actual, err := DescribeTree(filepath.Join(n.DataDirectory, "current"))
-	require.NoError(n.t, err, "active release of %s", n.Name)
+	require.NoError(n.tb, err, "active release of %s", n.Name)
 	expected, err := DescribeTree(sourceDirectory)
-	require.NoError(n.t, err)
-	require.Equal(n.t, expected, actual, "active release of %s", n.Name)
+	require.NoError(n.tb, err)
+	require.Equal(n.tb, expected, actual, "active release of %s", n.Name)
 }
 
 // RequireActive applies Node.RequireActive to every agent.
 func (f *Fleet) RequireActive(sourceDirectory string) {
-	f.t.Helper()
+	f.tb.Helper()
 	for _, agent := range f.Agents {
 		agent.RequireActive(sourceDirectory)
 	}
@@ -135,20 +135,20 @@ func (f *Fleet) RequireActive(sourceDirectory string) {
 
 // StartCommand starts an operator command, appending --credentials and --tracker to args.
 func (f *Fleet) StartCommand(args ...string) *Process {
-	f.t.Helper()
-	return Start(f.t, slices.Concat(args, []string{"--credentials", f.OperatorCredentials}, f.listTrackerArgs())...)
+	f.tb.Helper()
+	return Start(f.tb, slices.Concat(args, []string{"--credentials", f.OperatorCredentials}, f.listTrackerArgs())...)
 }
 
 // Run runs an operator command until it exits.
 func (f *Fleet) Run(args ...string) Result {
-	f.t.Helper()
+	f.tb.Helper()
 	return f.StartCommand(args...).Wait()
 }
 
 // MustRun runs an operator command and requires exit code 0.
 func (f *Fleet) MustRun(args ...string) Result {
-	f.t.Helper()
-	return f.Run(args...).RequireSuccess(f.t)
+	f.tb.Helper()
+	return f.Run(args...).RequireSuccess(f.tb)
 }
 
 // Status has the fields of status --json that the command-line contract fixes.
@@ -181,16 +181,16 @@ type ServerStatus struct {
 
 // GetStatus runs status --json.
 func (f *Fleet) GetStatus() Status {
-	f.t.Helper()
+	f.tb.Helper()
 	var status Status
-	require.NoError(f.t, json.Unmarshal([]byte(f.MustRun("status", "--json").Stdout), &status))
+	require.NoError(f.tb, json.Unmarshal([]byte(f.MustRun("status", "--json").Stdout), &status))
 	return status
 }
 
 // WaitUntilServers returns once status lists every agent and each satisfies condition.
 func (f *Fleet) WaitUntilServers(description string, condition func(ServerStatus) bool) {
-	f.t.Helper()
-	WaitUntil(f.t, "every server "+description, func() bool {
+	f.tb.Helper()
+	WaitUntil(f.tb, "every server "+description, func() bool {
 		servers := f.GetStatus().Servers
 		return len(servers) == len(f.Agents) && !slices.ContainsFunc(servers, func(server ServerStatus) bool { return !condition(server) })
 	})
@@ -198,9 +198,9 @@ func (f *Fleet) WaitUntilServers(description string, condition func(ServerStatus
 
 // WaitUntilRegistered returns once every agent is reachable and every origin is ready.
 func (f *Fleet) WaitUntilRegistered() {
-	f.t.Helper()
+	f.tb.Helper()
 	f.WaitUntilServers("is reachable", func(server ServerStatus) bool { return server.State != "unreachable" })
-	WaitUntil(f.t, "every origin is ready", func() bool {
+	WaitUntil(f.tb, "every origin is ready", func() bool {
 		origins := f.GetStatus().Origins
 		return len(origins) == len(f.Origins) && !slices.ContainsFunc(origins, func(origin OriginStatus) bool { return !origin.IsReady })
 	})

@@ -29,32 +29,32 @@ type Result struct {
 // Process is a running rackswarm command. It is killed when the test ends, and
 // its stderr is logged if the test has failed.
 type Process struct {
-	t              testing.TB
+	tb             testing.TB
 	command        *exec.Cmd
 	stdout, stderr lockedBuffer
 	exited         chan struct{}
 }
 
 // Start starts rackswarm with args.
-func Start(t testing.TB, args ...string) *Process {
-	t.Helper()
-	process := &Process{t: t, command: exec.Command(GetBinaryPath(t), args...), exited: make(chan struct{})}
+func Start(tb testing.TB, args ...string) *Process {
+	tb.Helper()
+	process := &Process{tb: tb, command: exec.Command(GetBinaryPath(tb), args...), exited: make(chan struct{})}
 	process.command.Stdout, process.command.Stderr = &process.stdout, &process.stderr
 	process.command.Env = buildEnvironment()
 	process.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	process.command.WaitDelay = time.Second // a hook may keep the pipes open
-	require.NoError(t, process.command.Start())
+	require.NoError(tb, process.command.Start())
 	go func() {
 		defer close(process.exited)
 		_ = process.command.Wait() // Wait reports the exit code
 	}()
-	t.Cleanup(func() {
+	tb.Cleanup(func() {
 		process.Kill()
 		if strings.Contains(process.ReadStderr(), "WARNING: DATA RACE") {
-			t.Errorf("data race in rackswarm %s", args[0])
+			tb.Errorf("data race in rackswarm %s", args[0])
 		}
-		if t.Failed() {
-			t.Logf("stderr of rackswarm %s:\n%s", strings.Join(args, " "), process.ReadStderr())
+		if tb.Failed() {
+			tb.Logf("stderr of rackswarm %s:\n%s", strings.Join(args, " "), process.ReadStderr())
 		}
 	})
 	return process
@@ -67,19 +67,19 @@ func buildEnvironment() []string {
 }
 
 // Run runs rackswarm with args until it exits.
-func Run(t testing.TB, args ...string) Result {
-	t.Helper()
-	return Start(t, args...).Wait()
+func Run(tb testing.TB, args ...string) Result {
+	tb.Helper()
+	return Start(tb, args...).Wait()
 }
 
 // Wait returns the result once the process has exited.
 func (p *Process) Wait() Result {
-	p.t.Helper()
+	p.tb.Helper()
 	select {
 	case <-p.exited:
 	case <-time.After(DefaultTimeout):
 		p.SendSignal(syscall.SIGQUIT) // prints the goroutines
-		p.t.Fatalf("%s did not exit within %s", p.command, DefaultTimeout)
+		p.tb.Fatalf("%s did not exit within %s", p.command, DefaultTimeout)
 	}
 	return Result{ExitCode: p.command.ProcessState.ExitCode(), Stdout: p.stdout.String(), Stderr: p.ReadStderr()}
 }
@@ -97,7 +97,7 @@ func (p *Process) IsRunning() bool {
 // SendSignal sends signal to the process, unless it has exited.
 func (p *Process) SendSignal(signal syscall.Signal) {
 	if err := p.command.Process.Signal(signal); err != nil {
-		require.ErrorIs(p.t, err, os.ErrProcessDone)
+		require.ErrorIs(p.tb, err, os.ErrProcessDone)
 	}
 }
 
@@ -109,9 +109,9 @@ func (p *Process) Kill() {
 
 // Stop sends SIGTERM and requires a clean exit.
 func (p *Process) Stop() {
-	p.t.Helper()
+	p.tb.Helper()
 	p.SendSignal(syscall.SIGTERM)
-	p.Wait().RequireSuccess(p.t)
+	p.Wait().RequireSuccess(p.tb)
 }
 
 // ReadStderr returns what the process has written to stderr so far.
@@ -119,33 +119,33 @@ func (p *Process) ReadStderr() string { return p.stderr.String() }
 
 // WaitForStderr returns once stderr contains text.
 func (p *Process) WaitForStderr(text string) {
-	p.t.Helper()
-	WaitUntil(p.t, "stderr contains "+text, func() bool { return !p.IsRunning() || strings.Contains(p.ReadStderr(), text) })
-	require.Contains(p.t, p.ReadStderr(), text)
+	p.tb.Helper()
+	WaitUntil(p.tb, "stderr contains "+text, func() bool { return !p.IsRunning() || strings.Contains(p.ReadStderr(), text) })
+	require.Contains(p.tb, p.ReadStderr(), text)
 }
 
 // RequireSuccess fails the test unless the exit code is 0.
-func (r Result) RequireSuccess(t testing.TB) Result {
-	t.Helper()
-	require.Zero(t, r.ExitCode, "exit code; stderr:\n%s", r.Stderr)
+func (r Result) RequireSuccess(tb testing.TB) Result {
+	tb.Helper()
+	require.Zero(tb, r.ExitCode, "exit code; stderr:\n%s", r.Stderr)
 	return r
 }
 
 // RequireFailure fails the test unless the exit code is exitCode and stderr contains every text.
-func (r Result) RequireFailure(t testing.TB, exitCode int, texts ...string) {
-	t.Helper()
-	require.Equal(t, exitCode, r.ExitCode, "exit code; stderr:\n%s", r.Stderr)
+func (r Result) RequireFailure(tb testing.TB, exitCode int, texts ...string) {
+	tb.Helper()
+	require.Equal(tb, exitCode, r.ExitCode, "exit code; stderr:\n%s", r.Stderr)
 	for _, text := range texts {
-		require.Contains(t, r.Stderr, text)
+		require.Contains(tb, r.Stderr, text)
 	}
 }
 
 // WaitUntil polls condition until it holds, and fails the test after DefaultTimeout.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
+func WaitUntil(tb testing.TB, description string, condition func() bool) {
+	tb.Helper()
 	for deadline := time.Now().Add(DefaultTimeout); !condition(); time.Sleep(pollInterval) {
 		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %s expired while waiting until %s", DefaultTimeout, description)
+			tb.Fatalf("timeout of %s expired while waiting until %s", DefaultTimeout, description)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,18 +68,17 @@ type originConnector struct {
 	named  *record.Release // the release that an origin knows as releaseName
 	client *upload.Client  // nil while disconnected
 
-	address  string           // of client
+	address  string           // of the latest client
 	failures map[string]error // the last error of each origin, by address
-	deadline time.Time        // of the retries; zero while there is no failure
+	// firstFailureTime is that of the first reported failure since the last progress, or zero.
+	firstFailureTime time.Time
 }
 
-// connect sets client, unless it is set. It retries until the deadline.
+// connect sets client, unless it is set. It retries for RetryTimeout.
 func (c *originConnector) connect(ctx context.Context) error {
-	if c.deadline.IsZero() && c.client == nil {
-		c.deadline = time.Now().Add(trackerclient.RetryTimeout)
-	}
+	deadline := cmp.Or(c.firstFailureTime, time.Now()).Add(trackerclient.RetryTimeout)
 	for c.client == nil {
-		if time.Now().After(c.deadline) {
+		if time.Now().After(deadline) {
 			return c.explainTimeout()
 		}
 		if len(c.failures) > 0 || len(c.origins) == 0 {
@@ -95,7 +95,11 @@ func (c *originConnector) connect(ctx context.Context) error {
 
 // dialFirstOrigin sets client if an origin answers, and returns only errors that end the retries.
 func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
-	for _, origin := range c.origins {
+	origins := c.origins
+	if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.address }); index >= 0 {
+		origins = slices.Concat(origins[index+1:], origins[:index+1]) // the one that failed last is tried last
+	}
+	for _, origin := range origins {
 		client, named, err := c.operator.dialOrigin(ctx, origin.Address, upload.DataConnectionCount, c.releaseName)
 		if err == nil {
 			c.client, c.address, c.named = client, origin.Address, named
@@ -134,8 +138,8 @@ func (c *originConnector) refreshOrigins(ctx context.Context) error {
 func (c *originConnector) reportFailure(err error, hasProgressed bool) {
 	c.failures[c.address] = fmt.Errorf("origin at %s: %w", c.address, err)
 	c.disconnect()
-	if hasProgressed {
-		c.deadline = time.Time{}
+	if hasProgressed || c.firstFailureTime.IsZero() {
+		c.firstFailureTime = time.Now()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/term"
 
@@ -92,11 +91,9 @@ func (p *progressPrinter) writeText(text string) {
 
 // describeTransfer returns, for example, "1.2 GB of 5.0 GB (24%), 610 MB/s".
 func describeTransfer(doneBytes, totalBytes int64, startTime time.Time) string {
-	return fmt.Sprintf("%s of %s (%d%%), %s/s", formatBytes(doneBytes), formatBytes(totalBytes),
-		doneBytes*100/max(totalBytes, 1), formatBytes(int64(float64(doneBytes)/time.Since(startTime).Seconds())))
+	return fmt.Sprintf("%s of %s (%d%%), %s/s", fleetstatus.FormatSize(doneBytes), fleetstatus.FormatSize(totalBytes),
+		doneBytes*100/max(totalBytes, 1), fleetstatus.FormatSize(int64(float64(doneBytes)/time.Since(startTime).Seconds())))
 }
-
-func formatBytes(byteCount int64) string { return humanize.Bytes(uint64(byteCount)) }
 
 func formatCount(count int, noun string) string { return english.Plural(count, noun, "") }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/chunking"
+	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/manifest"
 	"rackswarm/internal/record"
 	"rackswarm/internal/upload"
@@ -103,7 +104,7 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 		p.operator.progress.printLinef("Followed symlink %s", path)
 	}
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
-		formatCount(len(source.Manifest.Files), "file"), formatBytes(p.release.SizeBytes), formatElapsed(scan.startTime))
+		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), formatElapsed(scan.startTime))
 	return p.checkName(getState(p.connector.newest))
 }
 

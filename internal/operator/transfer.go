@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/record"
 )
 
@@ -36,8 +37,8 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 	}
 	if missingBytes < p.remainingBytes {
 		p.remainingBytes = missingBytes
-		p.operator.progress.printLinef("%s of %s is new to the origin (%.1f%%).",
-			formatBytes(missingBytes), formatBytes(p.release.SizeBytes), 100*float64(missingBytes)/float64(max(p.release.SizeBytes, 1)))
+		p.operator.progress.printLinef("%s of %s is new to the origin (%.1f%%).", fleetstatus.FormatSize(missingBytes),
+			fleetstatus.FormatSize(p.release.SizeBytes), 100*float64(missingBytes)/float64(max(p.release.SizeBytes, 1)))
 	}
 	if err := p.uploadPieces(ctx, missing, missingBytes); err != nil {
 		return nil, err
@@ -45,7 +46,7 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 	if err := p.source.CheckUnchanged(); err != nil {
 		return nil, err
 	}
-	p.operator.progress.printLinef("Uploaded %s in %s.", formatBytes(missingBytes), formatElapsed(startTime))
+	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), formatElapsed(startTime))
 	p.isCommitSent = true
 	return p.operator.commitChange(ctx, client, p.connector.newest, p.commitRelease)
 }

@@ -72,7 +72,7 @@ func describeRollout(fleet *fleetstatus.Fleet, progress rolloutProgress) string 
 		prefix = "Paused. "
 	case summary.TimeRemaining > 0:
 		prefix = fmt.Sprintf("%s verified, %s/s per server, about %s left. ",
-			fleetstatus.FormatPercentage(summary.GetFraction()), formatBytes(summary.BytesPerSecond), summary.TimeRemaining)
+			fleetstatus.FormatPercentage(summary.GetFraction()), fleetstatus.FormatSize(summary.BytesPerSecond), summary.TimeRemaining)
 	}
 	return prefix + "Waiting for " + progress.describePending(statusNameCount)
 }

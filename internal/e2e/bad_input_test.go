@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPublishRefusesBadInput(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	source, withPipe := WriteRelease(t, 1, smallSize), WriteRelease(t, 1, smallSize)
+	require.NoError(t, syscall.Mkfifo(filepath.Join(withPipe, "queue"), 0o600))
+	for _, test := range []struct{ source, credentials, expected string }{
+		{filepath.Join(source, "absent"), fleet.OperatorCredentials, "no such file or directory"},
+		{filepath.Join(source, "model.bin"), fleet.OperatorCredentials, "not a directory"},
+		{t.TempDir(), fleet.OperatorCredentials, "empty"},
+		{withPipe, fleet.OperatorCredentials, "queue"},
+		{source, fleet.NodeCredentials, "operator"},
+		{source, NewFleet(t).OperatorCredentials, "fleet"},
+		{source, t.TempDir(), "credentials"},
+	} {
+		Run(t, "publish", test.source, "--name", "v1", "--credentials", test.credentials, "--tracker", fleet.Trackers[0].Address).
+			RequireFailure(t, 1, test.expected)
+	}
+	require.Empty(t, fleet.GetStatus().TargetRelease)
+}
+
+func TestPublishNamesTheUnreachableParty(t *testing.T) {
+	t.Parallel()
+	source := WriteRelease(t, 1, smallSize)
+	withoutTracker, withoutOrigin, withPausedOrigin, neverHadOrigin := StartFleet(t, 0), StartFleet(t, 0), StartFleet(t, 0), NewFleet(t)
+	withoutTracker.Trackers[0].Kill()
+	withoutOrigin.Origins[0].Kill()
+	withPausedOrigin.Origins[0].SendSignal(syscall.SIGSTOP)
+	neverHadOrigin.StartTracker()
+
+	expectedTexts := map[*Process][]string{}
+	for fleet, expected := range map[*Fleet][]string{
+		withoutTracker:   {"tracker " + withoutTracker.Trackers[0].Address, "unreachable"},
+		withoutOrigin:    {`origin "origin-1" at ` + withoutOrigin.Origins[0].Address, "unreachable"},
+		withPausedOrigin: {`origin "origin-1" at ` + withPausedOrigin.Origins[0].Address, "unreachable"},
+		neverHadOrigin:   {"no origin has registered"},
+	} {
+		expectedTexts[fleet.StartCommand("publish", source, "--name", "v1")] = expected
+	}
+	for process, expected := range expectedTexts {
+		process.Wait().RequireFailure(t, 1, expected...)
+	}
+}
+
+func TestNodesRefusePortOrDataDirectoryInUse(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	for _, node := range slices.Concat(fleet.Trackers, fleet.Origins, fleet.Agents) {
+		replaceArg := func(previous, replacement string) []string {
+			args := slices.Clone(node.Args)
+			args[slices.Index(args, previous)] = replacement
+			return args
+		}
+		Run(t, replaceArg(node.DataDirectory, CreateDirectory(t))...).RequireFailure(t, 1, node.Address, "already in use")
+		Run(t, replaceArg(node.Address, ReserveAddress(t))...).RequireFailure(t, 1, node.DataDirectory, "in use")
+	}
+}
