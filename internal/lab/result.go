@@ -16,7 +16,7 @@ import (
 type Result struct {
 	Scenario    *scenario.Scenario `json:"scenario"`
 	ServerCount int                `json:"server_count"`
-	// LinkCheck is the lowest and the highest goodput of plain TCP, as shares of the link rates.
+	// LinkCheck is the lowest and the highest payload rate of plain TCP, as shares of the link rates.
 	LinkCheck    []float64      `json:"link_check,omitempty"`
 	Measurements []*Measurement `json:"measurements"`
 	// Violations are broken promises and steps that failed. Misses are metrics outside their limits.

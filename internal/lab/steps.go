@@ -125,7 +125,7 @@ func (r *run) waitForTriggers(ctx context.Context, step scenario.Step) error {
 	if step.AtProgress > 0 {
 		ctx, cancel := r.limitDuration(ctx)
 		defer cancel()
-		if err := waitUntil(ctx, 2*pollInterval, func() error { return r.checkProgress(step.AtProgress) }); err != nil {
+		if err := waitUntil(ctx, 2*pollInterval, func() error { return r.checkProgress(step.AtProgress, step.Except) }); err != nil {
 			return err
 		}
 	}
@@ -133,14 +133,17 @@ func (r *run) waitForTriggers(ctx context.Context, step scenario.Step) error {
 }
 
 // checkProgress returns nil once the median running server has received share of
-// the release since the clock started, or has activated it.
-func (r *run) checkProgress(share float64) error {
+// the release since the clock started, or has activated it. It ignores the servers in except.
+func (r *run) checkProgress(share float64, except []string) error {
 	counters, err := r.bed.Network.ReadCounters()
 	if err != nil {
 		return err
 	}
 	var shares []float64
 	for _, server := range r.bed.Servers {
+		if r.matchNode(except, server) {
+			continue
+		}
 		if r.target != nil && r.recorder.GetActive(server.Name).Release == r.target.Name {
 			shares = append(shares, 1)
 		} else if server.IsRunning() {

@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	checkWarmUp   = 500 * time.Millisecond
-	checkDuration = time.Second
+	checkWarmUp   = 300 * time.Millisecond
+	checkDuration = 700 * time.Millisecond
 )
 
 // CheckLinks saturates every uplink and site link with one plain TCP connection,
-// one direction at a time. It returns each goodput as a share of the nominal
+// one direction at a time. It returns each payload rate as a share of the nominal
 // rate; headers limit that to 0.956.
 func (n *Network) CheckLinks(ctx context.Context) ([]float64, error) {
 	links := n.ListLinks()
@@ -28,7 +28,7 @@ func (n *Network) CheckLinks(ctx context.Context) ([]float64, error) {
 	for index, link := range links {
 		group.Go(func() error {
 			for direction, ends := range [][2]*device{{link.a, link.b}, {link.b, link.a}} {
-				bitsPerSecond, err := measureGoodput(ctx, ends[0], ends[1])
+				bitsPerSecond, err := measurePayloadRate(ctx, ends[0], ends[1])
 				if err != nil {
 					return fmt.Errorf("check link %s: %w", link.Name, err)
 				}
@@ -74,7 +74,7 @@ func connectPair(ctx context.Context, client, server *Namespace, serverAddress n
 	return dialed, accepted, nil
 }
 
-func measureGoodput(ctx context.Context, from, to *device) (bitsPerSecond float64, err error) {
+func measurePayloadRate(ctx context.Context, from, to *device) (bitsPerSecond float64, err error) {
 	sender, receiver, err := connectPair(ctx, from.namespace, to.namespace, to.address)
 	if err != nil {
 		return 0, err
@@ -87,21 +87,24 @@ func measureGoodput(ctx context.Context, from, to *device) (bitsPerSecond float6
 			}
 		}
 	})
-	_, warmUpErr := discardFor(receiver, checkWarmUp)
+	// The link's counter is smoother than the receiver's, which stalls while a lost packet is resent.
+	warmUpErr := discardFor(receiver, checkWarmUp)
 	start := time.Now()
-	byteCount, err := discardFor(receiver, checkDuration)
-	bitsPerSecond = 8 * float64(byteCount) / time.Since(start).Seconds()
+	before, beforeErr := from.readShapedCounter()
+	transferErr := discardFor(receiver, checkDuration)
+	after, afterErr := from.readShapedCounter()
+	bitsPerSecond = 8 * float64(after.Subtract(before).PayloadBytes) / time.Since(start).Seconds()
+	err = errors.Join(warmUpErr, beforeErr, transferErr, afterErr)
 	// Without lingering, unsent bytes are dropped and do not load the link afterwards.
-	return bitsPerSecond, errors.Join(warmUpErr, err, sender.SetLinger(0), sender.Close(), receiver.Close(), group.Wait())
+	return bitsPerSecond, errors.Join(err, sender.SetLinger(0), sender.Close(), receiver.Close(), group.Wait())
 }
 
-func discardFor(connection net.Conn, duration time.Duration) (int64, error) {
+func discardFor(connection net.Conn, duration time.Duration) error {
 	if err := connection.SetReadDeadline(time.Now().Add(duration)); err != nil {
-		return 0, err
+		return err
 	}
-	byteCount, err := io.Copy(io.Discard, connection)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = nil
+	if _, err := io.Copy(io.Discard, connection); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
 	}
-	return byteCount, err
+	return nil
 }
