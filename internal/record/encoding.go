@@ -9,8 +9,6 @@ import (
 	"rackswarm/internal/record/recordpb"
 )
 
-//go:generate protoc --proto_path=../.. --go_out=../.. --go_opt=paths=source_relative internal/record/recordpb/record.proto internal/record/recordpb/envelope.proto
-
 // EncodePosition converts position for use in a protobuf message.
 func EncodePosition(position Position) *recordpb.Position {
 	return &recordpb.Position{Generation: position.Generation, Sequence: position.Sequence, Nonce: position.Nonce}

@@ -266,7 +266,15 @@ func FuzzReadMessage(f *testing.F) {
 	})
 }
 
-// BenchmarkWritePiece compares a batched write with one socket write per TLS record.
+func readCPUTime(b *testing.B) time.Duration {
+	b.Helper()
+	var usage unix.Rusage
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkWritePiece compares a batched write with one socket write per TLS
+// record. The CPU time includes the receiver's.
 func BenchmarkWritePiece(b *testing.B) {
 	fleet := credentialstest.NewFleet(b)
 	piece := make([]byte, 64<<10)
@@ -275,11 +283,13 @@ func BenchmarkWritePiece(b *testing.B) {
 			conn := dialStream(b, fleet.Node, startStreamServer(b, fleet.Node, discardBytes))
 			writer := map[string]io.Writer{"batched": conn, "unbatched": conn.Conn}[mode]
 			b.SetBytes(int64(len(piece)))
+			start := readCPUTime(b)
 			for b.Loop() {
 				if _, err := writer.Write(piece); err != nil {
 					b.Fatal(err)
 				}
 			}
+			b.ReportMetric(float64(readCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
 		})
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"rackswarm/internal/record"
 )
 
-//go:generate protoc --proto_path=../.. --go_out=../.. --go_opt=paths=source_relative internal/upload/uploadpb/upload.proto
-
 // protocolName is the ALPN name of the protocol, with its version.
 const protocolName = "rackswarm-upload/1"
 

@@ -14,8 +14,6 @@ import (
 	"rackswarm/internal/topology"
 )
 
-//go:generate protoc --proto_path=../../.. --go_out=../../.. --go_opt=paths=source_relative internal/tracker/trackerpb/tracker.proto
-
 // StreamProtocol is the ALPN name, with the version, of the stream between a node and a tracker.
 const StreamProtocol = "rackswarm-tracker/1"
 
