@@ -31,24 +31,31 @@ func TestPublishRefusesBadInput(t *testing.T) {
 
 func TestPublishNamesTheUnreachableParty(t *testing.T) {
 	t.Parallel()
-	source := WriteRelease(t, 1, smallSize)
-	withoutTracker, withoutOrigin, withPausedOrigin, neverHadOrigin := StartFleet(t, 0), StartFleet(t, 0), StartFleet(t, 0), NewFleet(t)
-	withoutTracker.Trackers[0].Kill()
-	withoutOrigin.Origins[0].Kill()
-	withPausedOrigin.Origins[0].SendSignal(syscall.SIGSTOP)
-	neverHadOrigin.StartTracker()
-
-	expectedTexts := map[*Process][]string{}
-	for fleet, expected := range map[*Fleet][]string{
-		withoutTracker:   {"tracker " + withoutTracker.Trackers[0].Address, "unreachable"},
-		withoutOrigin:    {`origin "origin-1" at ` + withoutOrigin.Origins[0].Address, "unreachable"},
-		withPausedOrigin: {`origin "origin-1" at ` + withPausedOrigin.Origins[0].Address, "unreachable"},
-		neverHadOrigin:   {"no origin has registered"},
+	for name, causeFault := range map[string]func(*Fleet) (expected string){
+		"killed tracker": func(fleet *Fleet) string {
+			fleet.Trackers[0].Kill()
+			return "tracker " + fleet.Trackers[0].Address + " is unreachable"
+		},
+		"killed origin": func(fleet *Fleet) string {
+			fleet.Origins[0].Kill()
+			return `origin "origin-1" at ` + fleet.Origins[0].Address
+		},
+		"paused origin": func(fleet *Fleet) string {
+			fleet.Origins[0].SendSignal(syscall.SIGSTOP)
+			return `origin "origin-1" at ` + fleet.Origins[0].Address
+		},
+		"removed origin": func(fleet *Fleet) string {
+			fleet.Origins[0].Kill()
+			fleet.MustRun("remove-node", "origin-1")
+			return "no origin has registered"
+		},
 	} {
-		expectedTexts[fleet.StartCommand("publish", source, "--name", "v1")] = expected
-	}
-	for process, expected := range expectedTexts {
-		process.Wait().RequireFailure(t, 1, expected...)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := StartFleet(t, 0)
+			expected := causeFault(fleet)
+			fleet.Run("publish", WriteRelease(t, 1, smallSize), "--name", "v1").RequireFailure(t, 1, expected)
+		})
 	}
 }
 

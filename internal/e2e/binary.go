@@ -6,17 +6,22 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+const minParallelTestCount = 8
 
 // buildDirectory is created by Main and holds the binary.
 var buildDirectory string
@@ -36,7 +41,11 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 
 // Main runs the tests of a package, and removes the binary afterwards.
 func Main(m *testing.M) {
-	var err error
+	// The tests mostly wait for timeouts, so more of them run at once than there are cores.
+	err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), minParallelTestCount)))
+	if err != nil {
+		panic(err)
+	}
 	if buildDirectory, err = os.MkdirTemp("", "rackswarm-e2e-"); err != nil {
 		panic(err)
 	}

@@ -53,7 +53,7 @@ func Start(tb testing.TB, args ...string) *Process {
 		if strings.Contains(process.ReadStderr(), "WARNING: DATA RACE") {
 			tb.Errorf("data race in rackswarm %s", args[0])
 		}
-		if tb.Failed() {
+		if tb.Failed() && process.ReadStderr() != "" {
 			tb.Logf("stderr of rackswarm %s:\n%s", strings.Join(args, " "), process.ReadStderr())
 		}
 	})

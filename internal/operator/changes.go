@@ -37,7 +37,10 @@ func (p publication) commitRelease(next *record.State) error {
 	if err := p.checkAllowed(*next); err != nil {
 		return err
 	}
-	if p.isRelease(next.Uploading) {
+	// A small release is committed without an announcement, so it has not yet
+	// displaced an upload that started before it.
+	isNew := !p.isRelease(next.Active) && !p.isRelease(next.Staged)
+	if p.isRelease(next.Uploading) || isNew && isSameRelease(next.Uploading, p.start.Uploading) {
 		next.Uploading = nil
 	}
 	switch {

@@ -61,6 +61,13 @@ func TestSlowPublicationYieldsToUrgentFix(t *testing.T) {
 	require.Equal(t, "fix", model.state.Active.Name)
 }
 
+func TestSlowPublicationYieldsToUnannouncedFix(t *testing.T) {
+	var model fleetModel
+	slow := model.announceRelease(t, "slow")
+	model.publishRelease(t, "fix", false)
+	require.ErrorIs(t, model.applyChange(slow.commitRelease), ErrSuperseded)
+}
+
 func TestPublicationsMayFinishInStartingOrder(t *testing.T) {
 	var model fleetModel
 	first, second := model.announceRelease(t, "first"), model.announceRelease(t, "second")

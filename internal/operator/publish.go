@@ -34,6 +34,7 @@ type publisher struct {
 	encodedManifest []byte
 
 	remainingBytes int64 // the least that any origin has lacked so far
+	isAnnounced    bool
 	isCommitSent   bool
 }
 

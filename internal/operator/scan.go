@@ -47,7 +47,10 @@ func startScan(ctx context.Context, directory string, options chunking.Options, 
 
 // hasPieceSizeOf reports whether a scan with options would select the same piece size.
 func (s *sourceScan) hasPieceSizeOf(options chunking.Options) bool {
-	return options.PieceSize == s.options.PieceSize && options.PreviousPieceSize == 0
+	<-s.measured
+	actual, actualErr := chunking.SelectPieceSize(s.totalBytes.Load(), s.options)
+	expected, expectedErr := chunking.SelectPieceSize(s.totalBytes.Load(), options)
+	return actualErr == nil && expectedErr == nil && actual == expected
 }
 
 func (s *sourceScan) waitForSource() (*chunking.Source, error) {

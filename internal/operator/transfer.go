@@ -79,13 +79,23 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		if missingBytes <= smallUploadBytes && !waitForTimeout(ctx, durable, smallUploadDelay) {
 			return nil
 		}
-		_, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload)
+		err := p.announceOnce(ctx)
 		for err == nil && waitForTimeout(ctx, durable, supersessionCheckInterval) {
 			err = p.checkNotSuperseded() // frees the link for the release that superseded this one
 		}
 		return err
 	})
 	return group.Wait()
+}
+
+// announceOnce keeps a retry from displacing a publication that started later.
+func (p *publisher) announceOnce(ctx context.Context) error {
+	if p.isAnnounced {
+		return nil
+	}
+	_, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload)
+	p.isAnnounced = err == nil
+	return err
 }
 
 func (p *publisher) checkNotSuperseded() error {
