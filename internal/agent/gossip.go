@@ -110,7 +110,7 @@ func (g *gossip) exchangeRecords(ctx context.Context, address string) *agentpb.G
 
 func (g *gossip) handleRequest(_ context.Context, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
 	// Read first: a record that arrives during catch-up must not be missing from a caught-up response.
-	response := &agentpb.GossipResponse{IsCaughtUp: g.isCaughtUp()}
+	response := &agentpb.GossipResponse{IsCaughtUp: g.isCaughtUp() && g.ledger.GetStoreError() == nil}
 	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrInvalid) {
 		// The caller may hold a record of a revoked key, which the response replaces.
 		g.logger.Debug("gossip record refused", "error", err)

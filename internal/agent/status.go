@@ -41,6 +41,9 @@ func (n *node) getReport() fleetstatus.Report {
 	} else if n.switcher != nil {
 		n.switcher.describeActivation(&report, nil)
 	}
+	if err := n.ledger.GetStoreError(); err != nil {
+		report.Reason = err.Error()
+	}
 	if !report.IsReady {
 		report.Reason = cmp.Or(report.Reason, reasonCatchingUp)
 	}

@@ -1,9 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"net"
 	"os"
 	"time"
 
@@ -52,22 +53,25 @@ func (f *peerFlags) runNode(ctx context.Context, environment *environment, confi
 func (f *peerFlags) applyTo(config *agent.Config) (err error) {
 	config.Self.Name, config.Self.Site, config.Self.Address = f.NodeName, f.Site, f.Advertise
 	config.ListenAddress, config.MetricsAddress, config.TrackerAddresses, config.DataDirectory = f.Listen, f.MetricsListen, f.Tracker, f.DataDir
-	config.DSCP, config.Policy, config.IsCompressionDisabled = f.DSCP, f.Policy, f.NoCompression
+	config.DSCP, config.ScrubBytesPerSecond, config.Policy, config.IsCompressionDisabled = f.DSCP, int64(f.ScrubRate), f.Policy, f.NoCompression
 	if f.NodeName == "" {
 		if config.Self.Name, err = os.Hostname(); err != nil {
 			return fmt.Errorf("default of --node-name: %w", err)
 		}
 	}
-	if _, _, err := net.SplitHostPort(f.Listen); err != nil {
-		return fmt.Errorf("--listen %q: expected HOST:PORT", f.Listen)
+	if err := (addressList{f.Listen}).Validate(nil); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	member := config.Self
+	member.Address = cmp.Or(f.Advertise, f.Listen)
+	if err := (addressList{member.Address}).Validate(nil); err != nil {
+		return fmt.Errorf("--advertise: %w", err)
+	}
+	if member.Rack == "" && !member.IsOrigin {
+		return errors.New("--rack is empty")
 	}
 	if err := checkRange("--dscp", f.DSCP, 0, transport.MaxDSCP); err != nil {
 		return err
-	}
-	config.ScrubBytesPerSecond = int64(f.ScrubRate)
-	member := config.Self
-	if member.Address == "" {
-		member.Address = f.Listen
 	}
 	return membership.ValidateMember(member)
 }

@@ -31,6 +31,7 @@ type Ledger struct {
 
 	acceptMutex sync.Mutex // serializes writers; readers never wait for the disk
 	snapshot    atomic.Pointer[ledgerSnapshot]
+	storeError  atomic.Pointer[error]
 }
 
 // ledgerSnapshot is immutable.
@@ -123,8 +124,11 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	// A full disk must not keep a revoked peer connected.
 	l.trusted.Revoke(candidate.State.Position.Generation, candidate.RevokedSerials)
 	if err := l.writeRecord(candidate); err != nil {
-		return false, fmt.Errorf("store record %s: %w", candidate.State.Position, err)
+		err = fmt.Errorf("store record %s: %w", candidate.State.Position, err)
+		l.storeError.Store(&err)
+		return false, err
 	}
+	l.storeError.Store(nil)
 	previous := l.snapshot.Load()
 	history := l.pruneHistory(slices.Concat(previous.history, []*Record{candidate}))
 	l.snapshot.Store(&ledgerSnapshot{history: history, changed: make(chan struct{})})
@@ -175,6 +179,14 @@ func (l *Ledger) GetNewest() *Record {
 		return nil
 	}
 	return history[len(history)-1]
+}
+
+// GetStoreError returns the disk error of the last attempt to store a newer record, or nil.
+func (l *Ledger) GetStoreError() error {
+	if err := l.storeError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // Changed returns a channel that is closed when the next record is accepted.

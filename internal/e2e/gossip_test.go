@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// waitForRelease returns once the latest process of each agent has activated source, without asking a tracker.
+func waitForRelease(name, source string, agents ...*Node) {
+	for _, agent := range agents {
+		agent.WaitForStderr(`msg="release activated" release=` + name)
+		agent.RequireActive(source)
+	}
+}
+
+func TestRolloutStartsFromOneServerWithoutTrackerAndOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 4)
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	holder, others := fleet.Agents[0], fleet.Agents[1:]
+	for _, agent := range others {
+		agent.Stop()
+	}
+	source := WriteRelease(t, 2, largeSize)
+	fleet.MustRun("publish", source, "--name", "v2")
+	waitForRelease("v2", source, holder)
+	for _, node := range []*Node{fleet.Trackers[0], fleet.Origins[0], holder} {
+		node.Kill()
+	}
+
+	// Three of five nodes are a quorum, so they catch up before any of them has seen v2.
+	for _, agent := range others {
+		agent.Start()
+	}
+	for _, agent := range others {
+		agent.WaitForStderr("caught up with the fleet")
+	}
+	holder.Start()
+	waitForRelease("v2", source, others...)
+}
+
+func TestEmptyServerRejoinsWithoutTracker(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	source := WriteRelease(t, 1, smallSize)
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.Trackers[0].Kill()
+	agent := fleet.Agents[0]
+	agent.Kill()
+	agent.EraseDataDirectory()
+	agent.Start()
+	waitForRelease("v1", source, agent)
+}
+
+func TestOldDiskActivatesNothingBeforeItCatchesUp(t *testing.T) {
+	t.Parallel()
+	log, metricsAddress := newHookLog(t), ReserveAddress(t)
+	fleet := StartFleet(t, 1, "--activation-hook", log.buildCommand("$1"), "--metrics-listen", metricsAddress)
+	agent := fleet.Agents[0]
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	agent.Stop()
+	// The disk now holds all of v1 and the record that selects it, as just before an activation.
+	current := filepath.Join(agent.DataDirectory, "current")
+	require.NoError(t, os.Remove(current))
+	source := WriteRelease(t, 2, smallSize)
+	fleet.MustRun("publish", source, "--name", "v2")
+	others := slices.Concat(fleet.Trackers, fleet.Origins)
+	for _, node := range others {
+		node.Stop()
+	}
+
+	agent.Start()
+	agent.WaitForStderr("release sealed")
+	status, body := fetchPage(t, metricsAddress, "/readyz")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, body, "catching up")
+	require.NoFileExists(t, current)
+
+	for _, node := range others {
+		node.Start()
+	}
+	log.waitForLineCount(t, 2)
+	require.Equal(t, []string{"v1", "v2"}, log.readLines())
+	agent.RequireActive(source)
+}
