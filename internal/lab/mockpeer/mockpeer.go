@@ -7,6 +7,7 @@ package mockpeer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -99,7 +100,11 @@ func Run(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	if config.Mode == ModeStall {
-		listener = stallingListener{Listener: listener, stopped: ctx.Done(), logger: config.Logger}
+		public := listener
+		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			return errors.Join(err, public.Close())
+		}
+		group.Go(func() error { return mock.runStallingProxy(ctx, public, listener.Addr().String()) })
 	}
 	if config.Mode == ModeReplay {
 		server.HandleHTTP(mock.buildGossipHandler())

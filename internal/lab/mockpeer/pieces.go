@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"log/slog"
-	"net"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
@@ -14,9 +12,6 @@ import (
 	"rackswarm/internal/manifest"
 	"rackswarm/internal/record"
 )
-
-// minStalledWriteBytes is above the size of control messages and handshakes, and below that of most pieces.
-const minStalledWriteBytes = 16 << 10
 
 // claimReleases downloads the manifest of each release that a record names, then claims all its pieces.
 func (p *peer) claimReleases(ctx context.Context) error {
@@ -42,7 +37,7 @@ func (p *peer) claimReleases(ctx context.Context) error {
 
 // forgePiece answers a request for a piece that the mock claims.
 func (p *peer) forgePiece(buffer []byte) ([]byte, error) {
-	if p.Mode != ModeStall { // which misbehaves when it writes
+	if p.Mode != ModeStall { // which misbehaves in its proxy
 		p.Logger.Info(misbehaviorMessage, "mode", p.Mode)
 	}
 	if p.Mode == ModeFalseHoldings {
@@ -96,36 +91,4 @@ func (c claimedContent) ReadPiece(_ int, buffer []byte) ([]byte, error) {
 
 func (c claimedContent) WritePiece(int, []byte) error {
 	return errors.New("the mock peer stores no pieces")
-}
-
-// stallingListener accepts connections that stop halfway through their first large write.
-type stallingListener struct {
-	net.Listener
-
-	stopped <-chan struct{}
-	logger  *slog.Logger
-}
-
-type stallingConnection struct {
-	net.Conn
-
-	listener stallingListener
-}
-
-func (l stallingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return stallingConnection{connection, l}, nil
-}
-
-func (c stallingConnection) Write(data []byte) (int, error) {
-	if len(data) < minStalledWriteBytes {
-		return c.Conn.Write(data)
-	}
-	writtenCount, err := c.Conn.Write(data[:len(data)/2])
-	c.listener.logger.Info(misbehaviorMessage, "mode", ModeStall)
-	<-c.listener.stopped
-	return writtenCount, errors.Join(err, net.ErrClosed)
 }
