@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// enableExampleConfig writes the packaged configuration with every setting uncommented.
+func enableExampleConfig(t *testing.T) string {
+	t.Helper()
+	example, err := os.ReadFile("../../packaging/rackswarm.toml")
+	require.NoError(t, err)
+	enabled := regexp.MustCompile(`(?m)^#([a-z-]+ = )`).ReplaceAll(example, []byte("$1"))
+	return filepath.Join(WriteFiles(t, map[string][]byte{"rackswarm.toml": enabled}), "rackswarm.toml")
+}
+
+func TestPackagedConfigAndAlertRulesMatchTheProduct(t *testing.T) {
+	t.Parallel()
+	fleet, config, metricsAddress := NewFleet(t), enableExampleConfig(t), ReserveAddress(t)
+	// Flags override every address and path of the example.
+	fleet.StartTracker("--config", config, "--metrics-listen", metricsAddress, "--dashboard-listen", "off")
+	fleet.StartOrigin("ams", "--config", config, "--metrics-listen", ReserveAddress(t))
+	fleet.StartAgent("ams", "r1", "--config", config, "--metrics-listen", ReserveAddress(t), "--advertise=", "--activation-hook", "true")
+	fleet.WaitUntilRegistered()
+	publishEverywhere(t, fleet, "v1", 1)
+
+	response, err := http.Get("http://" + metricsAddress + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	rules, err := os.ReadFile("../../packaging/prometheus/alerts.yml")
+	require.NoError(t, err)
+	names := regexp.MustCompile(`rackswarm_\w+`).FindAllString(string(rules), -1)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.Contains(t, string(metrics), "# TYPE "+name+" ")
+	}
+}
