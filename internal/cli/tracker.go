@@ -2,11 +2,17 @@ package cli
 
 import (
 	"context"
+	"os"
+	"runtime"
 
 	"rackswarm/internal/credentials"
 	"rackswarm/internal/topology"
 	"rackswarm/internal/tracker"
 )
+
+// trackerThreadCount is a tracker's default GOMAXPROCS. Its work is small, and
+// with more threads it spends most of its CPU on waking them (journal/tracker.md).
+const trackerThreadCount = 2
 
 type trackerCommand struct {
 	dataDirectoryFlags
@@ -35,6 +41,9 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 	var err error
 	if config.Credentials, err = credentials.Load(c.Credentials); err != nil {
 		return err
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), trackerThreadCount))
 	}
 	return tracker.RunService(ctx, config)
 }

@@ -14,8 +14,9 @@ import (
 
 const (
 	// maxListedCount is the number of rows in a list of nodes, unless all are requested.
-	maxListedCount = 10
-	progressWidth  = 20
+	maxListedCount        = 10
+	maxOmittedReasonCount = 3
+	progressWidth         = 20
 )
 
 // TextOptions select the form of FormatStatus.
@@ -159,11 +160,24 @@ func formatStragglers(summary *Summary, listsAll bool) string {
 			straggler.Name, straggler.GetLocation().String(), string(straggler.State), FormatPercentage(straggler.GetFraction()), straggler.Explanation,
 		})
 	}
-	text := formatTable(rows)
-	if omittedCount := len(summary.Stragglers) - len(listed); omittedCount > 0 {
-		text += fmt.Sprintf("and %d more (--all lists them)\n", omittedCount)
+	return formatTable(rows) + formatOmittedStragglers(summary.Stragglers[len(listed):])
+}
+
+// formatOmittedStragglers counts the most frequent reasons of omitted.
+func formatOmittedStragglers(omitted []Straggler) string {
+	if len(omitted) == 0 {
+		return ""
 	}
-	return text
+	counts := map[string]int{}
+	for _, straggler := range omitted {
+		counts[straggler.Explanation]++
+	}
+	reasons := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
+	rows := [][]string{{fmt.Sprintf("and %d more (--all lists them), most often:", len(omitted))}}
+	for _, reason := range reasons[:min(len(reasons), maxOmittedReasonCount)] {
+		rows = append(rows, []string{fmt.Sprintf("%6d  %s", counts[reason], reason)})
+	}
+	return formatTable(rows)
 }
 
 // ListCertificateWarnings describes the certificates of trackers and nodes

@@ -63,7 +63,7 @@ func TestStatusLengthDependsOnRacksNotServers(t *testing.T) {
 	}
 	text := FormatStatus(fleet, TextOptions{Now: testTime})
 	require.Less(t, strings.Count(text, "\n"), 50)
-	require.Contains(t, text, "and 990 more (--all lists them)")
+	require.Contains(t, text, "and 990 more (--all lists them), most often:\n   990  no reason reported\n")
 	require.Greater(t, strings.Count(FormatStatus(fleet, TextOptions{ListsAllServers: true}), "\n"), 2000)
 }
 

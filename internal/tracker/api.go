@@ -18,8 +18,9 @@ const (
 	maxRequestSize = record.MaxEnvelopeSize + 1<<10
 	// catchUpPollTimeout is how long a request waits for the tracker to catch up before status 503.
 	catchUpPollTimeout = time.Second
-	// minStatusGap separates two documents of a status stream.
+	// The time between two documents of a status stream is within these bounds.
 	minStatusGap = 20 * time.Millisecond
+	maxStatusGap = time.Second
 	// statusWriteTimeout ends the status stream of a client that has stopped reading.
 	statusWriteTimeout = 30 * time.Second
 )
@@ -109,7 +110,8 @@ func (t *Tracker) addTombstone(name string) (trackerpb.RemoveNodeResponse_Outcom
 // serveStatusStream sends JSON documents in one Zstandard frame, so that each
 // costs little more than its differences from the previous one.
 func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.Request) {
-	compressor, err := zstd.NewWriter(response, zstd.WithWindowSize(trackerpb.StatusWindowSize), zstd.WithEncoderConcurrency(1))
+	compressor, err := zstd.NewWriter(response,
+		zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(trackerpb.StatusWindowSize), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		transport.WriteError(response, err)
 		return
@@ -117,7 +119,7 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 	controller, encoder := http.NewResponseController(response), json.NewEncoder(compressor)
 	for request.Context().Err() == nil {
 		t.mutex.Lock()
-		settled := t.settled
+		settled, gap := t.settled, min(t.settings.GetReportInterval()/2, maxStatusGap)
 		t.mutex.Unlock()
 		err := errors.Join(controller.SetWriteDeadline(time.Now().Add(statusWriteTimeout)),
 			encoder.Encode(t.GetStatus()), compressor.Flush(), controller.Flush())
@@ -128,7 +130,7 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 		time.Sleep(minStatusGap)
 		select {
 		case <-settled:
-		case <-time.After(trackerpb.StatusInterval - minStatusGap):
+		case <-time.After(gap - minStatusGap):
 		case <-request.Context().Done():
 		}
 	}

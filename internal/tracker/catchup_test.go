@@ -23,10 +23,10 @@ func TestNewFleetCatchesUpAfterMinimumTime(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		first := newFakeNode("first", "192.0.2.1:1")
 		f.connect(first)
-		f.advance(minCatchUpTime - maxReconcileInterval)
+		f.advance(minCatchUpTime - reconcileInterval)
 		require.Error(t, f.CheckReadiness())
 		require.False(t, first.settings.GetIsCaughtUp())
-		f.advance(maxReconcileInterval)
+		f.advance(reconcileInterval)
 		require.NoError(t, f.CheckReadiness())
 		require.True(t, first.settings.GetIsCaughtUp())
 	})
@@ -100,9 +100,9 @@ func TestTrackerWaitsLongerWithoutMajority(t *testing.T) {
 		nodes := f.startFleet(4)
 		f.restart(t.TempDir())
 		f.connect(nodes[:2]...)
-		f.advance(maxCatchUpTime - maxReconcileInterval)
+		f.advance(maxCatchUpTime - reconcileInterval)
 		require.Error(t, f.CheckReadiness())
-		f.advance(maxReconcileInterval)
+		f.advance(reconcileInterval)
 		require.NoError(t, f.CheckReadiness())
 	})
 }
@@ -116,7 +116,7 @@ func TestLateNodeIsNeverListedWithoutItsPeers(t *testing.T) {
 		require.NoError(t, f.CheckReadiness())
 		f.connect(nodes[0])
 		require.Empty(t, f.listStates())
-		f.advance(maxReconcileInterval)
+		f.advance(reconcileInterval)
 		require.Len(t, f.listStates(), 3)
 	})
 }
@@ -127,7 +127,7 @@ func TestSilentSourceIsReplaced(t *testing.T) {
 		f.restart(t.TempDir())
 		nodes[0].isSilent = true
 		f.connect(nodes[0])
-		f.advance(maxReconcileInterval)
+		f.advance(reconcileInterval)
 		f.connect(nodes[1])
 		f.advance(requestTimeout)
 		require.Equal(t, 1, nodes[1].uploadCount)

@@ -31,6 +31,7 @@ func (t *Tracker) load() error {
 	return nil
 }
 
+// runSaver also samples the link rates, which need the same period.
 func (t *Tracker) runSaver(ctx context.Context) {
 	ticker := time.NewTicker(saveInterval)
 	defer ticker.Stop()
@@ -41,6 +42,9 @@ func (t *Tracker) runSaver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		t.mutex.Lock()
+		t.links.sampleRates(time.Now())
+		t.mutex.Unlock()
 		err := t.save()
 		if err != nil && previousError == nil {
 			t.logger.Error("tracker state not saved; retrying", "error", err)

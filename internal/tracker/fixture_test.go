@@ -111,7 +111,7 @@ func (f *fixture) disconnect(peer *fakeNode) {
 // advance runs the reconciler and the nodes for duration.
 func (f *fixture) advance(duration time.Duration) {
 	for end := time.Now().Add(duration); time.Now().Before(end); {
-		time.Sleep(maxReconcileInterval)
+		time.Sleep(reconcileInterval)
 		f.reconcile(time.Now())
 		for _, peer := range f.peers {
 			if peer.session != nil && !peer.isSilent {

@@ -37,14 +37,14 @@ func TestStoppedNodeBecomesUnreachableAndRecovers(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		stopped := f.startFleet(1)[0]
 		stopped.isSilent = true
-		f.advance(stopped.settings.GetReportTimeout() - maxReconcileInterval)
+		f.advance(stopped.settings.GetReportTimeout() - reconcileInterval)
 		require.Equal(t, []string{"node-000@192.0.2.1:1000 idle"}, f.listStates())
-		f.advance(maxReconcileInterval)
+		f.advance(reconcileInterval)
 		require.Equal(t, []string{"node-000@192.0.2.1:1000 unreachable"}, f.listStates())
 		require.Equal(t, "connected, but no report for 5s", f.GetStatus().Servers[0].Reason)
 
 		stopped.isSilent = false
-		f.advance(maxReconcileInterval)
+		f.advance(reconcileInterval)
 		require.Equal(t, []string{"node-000@192.0.2.1:1000 idle"}, f.listStates())
 		stopped.isSilent = true
 		f.advance(sessionTimeout + 6*time.Second)
@@ -87,8 +87,8 @@ func TestRestartOrReplacementIsNotDuplicate(t *testing.T) {
 				f.startFleet(1)[0].isSilent = true
 				successor := newFakeNode("node-000", address)
 				f.connect(successor)
-				for range probeTimeout / maxReconcileInterval {
-					f.advance(maxReconcileInterval)
+				for range probeTimeout / reconcileInterval {
+					f.advance(reconcileInterval)
 					require.Len(t, f.listStates(), 1)
 					require.Empty(t, successor.settings.GetNameOwnerAddress())
 				}

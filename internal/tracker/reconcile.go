@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxReconcileInterval is the resolution of the timeouts in this file.
-	maxReconcileInterval = 500 * time.Millisecond
+	// reconcileInterval is the resolution of the timeouts in this file.
+	reconcileInterval = 500 * time.Millisecond
+	// quietReconcileInterval replaces it after a pass that found no timeout running.
+	quietReconcileInterval = 5 * time.Second
 	// batchDelayPerSession separates two passes, and so batches membership
 	// deltas: the tracker writes at most 2,000 of them per second.
 	batchDelayPerSession = 500 * time.Microsecond
@@ -39,29 +41,28 @@ const (
 )
 
 func (t *Tracker) runReconciler(ctx context.Context) {
-	ticker := time.NewTicker(maxReconcileInterval)
-	defer ticker.Stop()
-	for {
+	for ctx.Err() == nil {
+		minDelay, maxDelay := t.reconcile(time.Now())
 		select {
-		case <-ticker.C:
-		case <-t.reconcileRequests:
+		case <-time.After(minDelay):
 		case <-ctx.Done():
-			return
 		}
 		select {
-		case <-time.After(t.reconcile(time.Now())):
+		case <-time.After(maxDelay - minDelay):
+		case <-t.reconcileRequests:
 		case <-ctx.Done():
-			return
 		}
 	}
 }
 
-// reconcile makes one pass over the sessions, and returns the delay until the next may start.
-func (t *Tracker) reconcile(now time.Time) time.Duration {
+// reconcile makes one pass over the sessions, and returns the bounds of the delay until the next.
+func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var sources []*session // of state that the tracker lacks
+	hasContestedName := false
 	for _, known := range t.nodes {
+		hasContestedName = hasContestedName || len(known.sessions) > 1
 		for _, open := range known.sessions {
 			if t.resolveDigest(open); open.isLive(now) && t.hasNewerState(open) {
 				sources = append(sources, open)
@@ -85,8 +86,11 @@ func (t *Tracker) reconcile(now time.Time) time.Duration {
 			}
 		}
 	}
-	t.links.sampleRates(now)
-	return min(time.Duration(t.sessionCount)*batchDelayPerSession, maxReconcileInterval)
+	minDelay = min(time.Duration(t.sessionCount)*batchDelayPerSession, reconcileInterval)
+	if isCaughtUp && len(sources) == 0 && !hasContestedName {
+		return minDelay, quietReconcileInterval
+	}
+	return minDelay, reconcileInterval
 }
 
 // reconcileNode elects the owner of a name, and makes the membership agree with it.

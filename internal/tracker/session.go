@@ -137,6 +137,7 @@ func (t *Tracker) closeSession(closed *session) {
 	t.sessionCount--
 	closed.node.sessions = slices.DeleteFunc(closed.node.sessions, func(other *session) bool { return other == closed })
 	t.reconcileNode(closed.node, time.Now())
+	sendSignal(t.reconcileRequests)
 }
 
 func (t *Tracker) readMessages(current *session, conn *transport.Conn) error {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -132,4 +133,13 @@ func TestEncoderSendsOnlyChanges(t *testing.T) {
 	reconnection := encode(130)
 	require.NotNil(t, reconnection.GetInventory())
 	require.Empty(t, reconnection.GetTraffic())
+}
+
+func TestReportDelayIsAlignedAndNearInterval(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 123_456_789, time.UTC)
+	for range 100 {
+		delay := computeReportDelay(now, time.Second)
+		require.InDelta(t, time.Second, delay, reportJitter*float64(time.Second)+float64(reportSlot/2))
+		require.Zero(t, now.Add(delay).UnixNano()%int64(reportSlot))
+	}
 }

@@ -45,7 +45,7 @@ type statusUpdate struct {
 	err   error
 }
 
-// WatchStatus passes the status to handle twice a second, and at once when the
+// WatchStatus passes the status to handle at least once a second, and at once when the
 // last busy server finishes, until handle returns true or an error. It survives
 // tracker restarts, and fails if no tracker answers for RetryTimeout.
 func (c *Client) WatchStatus(ctx context.Context, handle func(*fleetstatus.Fleet) (isDone bool, err error)) error {

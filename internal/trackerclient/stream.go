@@ -30,6 +30,10 @@ const (
 	reportBurstCount = 12
 	// reportJitter is the relative deviation of the report interval.
 	reportJitter = 0.2
+	// reportSlot is the wall-clock period to which scheduled reports are aligned.
+	// A wake-up costs the tracker far more than a report, so reports should arrive
+	// in small groups (journal/tracker.md). Skewed clocks lose only that saving.
+	reportSlot = 200 * time.Millisecond
 )
 
 // stream is the connection to one tracker, across reconnections.
@@ -235,6 +239,12 @@ func (c *connection) sendReport(message *trackerpb.NodeMessage, isTableRequested
 		interval /= 2
 	}
 	c.isReportAdvanced = false
-	c.reportTimer.Reset(time.Duration(float64(interval) * (1 + reportJitter*(2*rand.Float64()-1))))
+	c.reportTimer.Reset(computeReportDelay(time.Now(), interval))
 	return c.conn.WriteMessage(message)
+}
+
+// computeReportDelay returns a random delay near interval that ends on a multiple of reportSlot.
+func computeReportDelay(now time.Time, interval time.Duration) time.Duration {
+	jittered := time.Duration(float64(interval) * (1 + reportJitter*(2*rand.Float64()-1)))
+	return now.Add(jittered).Round(reportSlot).Sub(now)
 }

@@ -32,8 +32,6 @@ const (
 	// StatusWindowSize is the Zstandard window of the status stream, in bytes. It
 	// spans the previous document of 3,000 nodes, so that only differences are sent.
 	StatusWindowSize = 2 << 20
-	// StatusInterval is the longest time between two documents of the status stream.
-	StatusInterval = 500 * time.Millisecond
 	// MinReportInterval is the shortest report interval that a tracker sets.
 	MinReportInterval = time.Second
 )
