@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/term"
 
-	"rackswarm/internal/credentials"
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/trackerclient"
 	"rackswarm/internal/transport"
@@ -102,17 +101,10 @@ func writeIndentedJSON(output io.Writer, document any) error {
 	return encoder.Encode(document)
 }
 
-// newTrackerClient loads the operator's credentials, and warns if they are due for renewal.
 func (f operatorFlags) newTrackerClient(environment *environment) (*trackerclient.Client, error) {
-	operator, err := credentials.Load(f.Credentials)
+	operator, err := f.loadOperatorCredentials(environment)
 	if err != nil {
 		return nil, err
-	}
-	if !operator.IsOperator() {
-		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrNotOperator)
-	}
-	if expiresAt := operator.GetIdentity().ExpiresAt; credentials.IsNearExpiry(expiresAt, time.Now()) {
-		environment.logger.Warn("operator certificate is due for renewal", "expires_at", expiresAt)
 	}
 	return trackerclient.NewClient(f.Tracker, transport.NewDialer(operator, transport.Options{})), nil
 }

@@ -13,14 +13,9 @@ import (
 	"rackswarm/internal/tracker/trackerpb"
 )
 
-// runWithFixture runs test in virtual time.
-func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	t.Helper()
-	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t)) })
-}
-
 func TestNewFleetCatchesUpAfterMinimumTime(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		first := newFakeNode("first", "192.0.2.1:1")
 		f.connect(first)
 		f.advance(minCatchUpTime - reconcileInterval)
@@ -33,7 +28,8 @@ func TestNewFleetCatchesUpAfterMinimumTime(t *testing.T) {
 }
 
 func TestEmptyTrackerRecoversFromOneUpload(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(100)
 		f.publish("v1")
 		f.advance(time.Second)
@@ -55,7 +51,8 @@ func TestEmptyTrackerRecoversFromOneUpload(t *testing.T) {
 }
 
 func TestRestartWithCurrentDiskTransfersNoMembership(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(20)
 		nodes[0].details = &trackerpb.Details{State: "active", ActiveRelease: "v1"}
 		f.advance(time.Second)
@@ -72,7 +69,8 @@ func TestRestartWithCurrentDiskTransfersNoMembership(t *testing.T) {
 }
 
 func TestOldTrackerNeverMovesBackwards(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(3)
 		f.publish("v1")
 		require.NoError(t, f.save())
@@ -96,7 +94,8 @@ func TestOldTrackerNeverMovesBackwards(t *testing.T) {
 }
 
 func TestTrackerWaitsLongerWithoutMajority(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(4)
 		f.restart(t.TempDir())
 		f.connect(nodes[:2]...)
@@ -109,7 +108,8 @@ func TestTrackerWaitsLongerWithoutMajority(t *testing.T) {
 
 // An emptied tracker that no node could reach is indistinguishable from that of a new fleet.
 func TestLateNodeIsNeverListedWithoutItsPeers(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(3)
 		f.restart(t.TempDir())
 		f.advance(minCatchUpTime)
@@ -122,7 +122,8 @@ func TestLateNodeIsNeverListedWithoutItsPeers(t *testing.T) {
 }
 
 func TestSilentSourceIsReplaced(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(2)
 		f.restart(t.TempDir())
 		nodes[0].isSilent = true
@@ -136,7 +137,8 @@ func TestSilentSourceIsReplaced(t *testing.T) {
 }
 
 func TestForgedRecordIsIgnoredAndDelaysCatchUpOnlyUntilTimeout(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		forger := newFakeNode("forger", "192.0.2.1:1")
 		forger.records = append(forger.records, newFixture(t).publish("foreign"))
 		f.connect(forger)
@@ -147,7 +149,8 @@ func TestForgedRecordIsIgnoredAndDelaysCatchUpOnlyUntilTimeout(t *testing.T) {
 }
 
 func TestCorruptStateFileIsIgnored(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(2)
 		require.NoError(t, os.WriteFile(f.filePath, []byte("\xff\xff"), 0o600))
 		f.restart(f.directory)

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,8 @@ import (
 )
 
 func TestJoinSendsOnlyDelta(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(50)
 		joined := newFakeNode("joined", "192.0.2.2:1")
 		nodes[0].receivedEntryCount = 0
@@ -23,7 +25,8 @@ func TestJoinSendsOnlyDelta(t *testing.T) {
 }
 
 func TestEmptyTrackerSendsOnlyWhatUploadLacks(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(50)
 		f.restart(t.TempDir())
 		f.connect(newFakeNode("joined", "192.0.2.2:1"))
@@ -34,7 +37,8 @@ func TestEmptyTrackerSendsOnlyWhatUploadLacks(t *testing.T) {
 }
 
 func TestStoppedNodeBecomesUnreachableAndRecovers(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		stopped := f.startFleet(1)[0]
 		stopped.isSilent = true
 		f.advance(stopped.settings.GetReportTimeout() - reconcileInterval)
@@ -53,13 +57,15 @@ func TestStoppedNodeBecomesUnreachableAndRecovers(t *testing.T) {
 }
 
 func TestReportIntervalGrowsWithFleet(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		require.Equal(t, 2*time.Second, f.startFleet(sessionsPerInterval + 1)[0].settings.GetReportInterval())
 	})
 }
 
 func TestDuplicateNameIsReportedAndNotMerged(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		owner := f.startFleet(1)[0]
 		duplicate := newFakeNode(owner.member.Name, "192.0.2.2:1")
 		f.connect(duplicate)
@@ -83,7 +89,8 @@ func TestDuplicateNameIsReportedAndNotMerged(t *testing.T) {
 func TestRestartOrReplacementIsNotDuplicate(t *testing.T) {
 	for name, address := range map[string]string{"restart": "192.0.2.1:1000", "replacement": "192.0.2.2:1"} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
 				f.startFleet(1)[0].isSilent = true
 				successor := newFakeNode("node-000", address)
 				f.connect(successor)
@@ -100,7 +107,8 @@ func TestRestartOrReplacementIsNotDuplicate(t *testing.T) {
 }
 
 func TestReconnectionReplacesSessionOfSameProcess(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		previous := f.startFleet(1)[0]
 		reconnected := newFakeNode(previous.member.Name, previous.member.Address)
 		reconnected.instanceID = previous.instanceID
@@ -112,7 +120,8 @@ func TestReconnectionReplacesSessionOfSameProcess(t *testing.T) {
 }
 
 func TestLiveNodeOverridesStaleEntryFromPeers(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(2)
 		stale := trackerpb.NewMember(nodes[0].member)
 		stale.Generation = 7
@@ -127,7 +136,8 @@ func TestLiveNodeOverridesStaleEntryFromPeers(t *testing.T) {
 }
 
 func TestRemoveNode(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(3)
 		require.Equal(t, trackerpb.RemoveNodeResponse_OUTCOME_UNKNOWN_NAME, f.remove("absent"))
 		require.Equal(t, trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING, f.remove("node-000"))

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -80,7 +81,8 @@ func TestTrafficIsAttributedToLinks(t *testing.T) {
 }
 
 func TestLastBusyNodeWakesStatusStreams(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		nodes := f.startFleet(2)
 		position := record.EncodePosition(f.publish("v1").State.Position)
 		settled := f.settled
@@ -93,7 +95,8 @@ func TestLastBusyNodeWakesStatusStreams(t *testing.T) {
 }
 
 func TestMetricsDescribeFleet(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(f.ListCollectors()...)
 		gatherSums := func() map[string]float64 {
