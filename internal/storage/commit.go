@@ -197,7 +197,7 @@ func (r *Release) syncBatch(batch *commitBatch) error {
 		paths = append(paths, r.getFilePath(file))
 	}
 	// Close commits after r.ctx is cancelled.
-	return runParallel(context.WithoutCancel(r.ctx), syncWorkerCount, paths, func(path string) error {
+	return runParallel(context.WithoutCancel(r.ctx), syncWorkerCount, paths, func(_ int, path string) error {
 		if h := r.store.handles.getCached(path); h != nil {
 			defer h.release()
 			return r.store.disk.sync(h.file)

@@ -64,6 +64,7 @@ func (c *crashRecorder) setPromises(d *download, allowedActive ...*fixture) {
 // recordCrashPoints runs a first rollout, a fix that links and copies, a rollback and a
 // collection.
 func recordCrashPoints(t *testing.T) []crashPoint {
+	t.Helper()
 	weights, vocabulary := generateBytes(1, 4*testPieceSize+9), generateBytes(2, 700)
 	first := newFixture(content{"model/weights.bin": weights, "model/vocabulary": vocabulary, "empty": {}}, "logs")
 	second := newFixture(content{"weights.bin": replacePiece(weights, 1), "text/vocabulary": vocabulary, "run.sh": {1}})
@@ -105,6 +106,7 @@ func TestPowerLossAfterEveryOperation(t *testing.T) {
 }
 
 func checkRecovery(t *testing.T, point crashPoint, directory string) {
+	t.Helper()
 	store := openStore(t, directory, Options{intercept: skipSyncs})
 	digest, isActive := store.GetActive()
 	position := slices.IndexFunc(point.allowedActive, func(f *fixture) bool {

@@ -27,8 +27,12 @@ type damageCase struct {
 }
 
 var damageCases = map[string]damageCase{
-	"flipped byte": {apply: func(t *testing.T, path string) { flipByte(t, path, testPieceSize+1) }},
+	"flipped byte": {apply: func(t *testing.T, path string) {
+		t.Helper()
+		flipByte(t, path, testPieceSize+1)
+	}},
 	"store through a mapping": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		modifyFile(t, path, func(file *os.File) error {
 			data, err := unix.Mmap(int(file.Fd()), 0, 2*testPieceSize, unix.PROT_WRITE, unix.MAP_SHARED)
 			require.NoError(t, err)
@@ -37,12 +41,14 @@ var damageCases = map[string]damageCase{
 		})
 	}},
 	"write by another process": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		require.NoError(t, os.Chmod(path, mustStatFile(t, path).mode|0o200))
 		output, err := exec.CommandContext(t.Context(), "dd", "if=/dev/zero", "of="+path, "conv=notrunc", "count=1", "seek=1",
 			"bs="+strconv.Itoa(testPieceSize)).CombinedOutput()
 		require.NoError(t, err, string(output))
 	}},
 	"replaced by a changed copy": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
 		data[testPieceSize] ^= 1
@@ -50,26 +56,34 @@ var damageCases = map[string]damageCase{
 		require.NoError(t, os.Rename(path+".copy", path))
 	}, isTotal: true},
 	"truncated": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		require.NoError(t, os.Chmod(path, mustStatFile(t, path).mode|0o200))
 		require.NoError(t, os.Truncate(path, testPieceSize+1))
 	}, isTotal: true},
 	"truncated and extended": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		size := mustStatFile(t, path).size
 		truncateFile(t, path, testPieceSize)
 		truncateFile(t, path, size)
 	}, isTotal: true},
-	"deleted": {apply: func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) }, isTotal: true},
+	"deleted": {apply: func(t *testing.T, path string) {
+		t.Helper()
+		require.NoError(t, os.Remove(path))
+	}, isTotal: true},
 	"directory replaced by a file": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		require.NoError(t, os.Rename(filepath.Dir(path), filepath.Join(t.TempDir(), "moved")))
 		require.NoError(t, os.WriteFile(filepath.Dir(path), nil, 0o644))
 	}, isTotal: true},
 	"replaced by a symlink": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		target := filepath.Join(t.TempDir(), "target")
 		require.NoError(t, os.WriteFile(target, []byte("unrelated"), 0o644))
 		require.NoError(t, errors.Join(os.Remove(path), os.Symlink(target, path)))
 		t.Cleanup(func() { require.Equal(t, int64(len("unrelated")), mustStatFile(t, target).size) })
 	}, isTotal: true},
 	"replaced by a FIFO": {apply: func(t *testing.T, path string) {
+		t.Helper()
 		require.NoError(t, errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o644)))
 	}, isTotal: true},
 }

@@ -103,9 +103,9 @@ func openStore(t testingT, directory string, options Options) *Store {
 	return store
 }
 
-func openTemporaryStore(t testing.TB) *Store {
-	t.Helper()
-	return openStore(t, t.TempDir(), Options{intercept: skipSyncs})
+func openTemporaryStore(tb testing.TB) *Store {
+	tb.Helper()
+	return openStore(tb, tb.TempDir(), Options{intercept: skipSyncs})
 }
 
 // download stands in for the swarm: it supplies pieces and counts them.

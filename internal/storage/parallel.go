@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -17,33 +16,31 @@ const (
 	minWorkerCount = 2
 )
 
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// processExtents calls process for each extent on all cores, with a buffer that holds
-// any piece of the release. It stops at the first error.
+// processExtents calls process for each extent on all cores, with a buffer of the
+// extent's size. It stops at the first error.
 func (l *layout) processExtents(ctx context.Context, extents []int32, process func(index int, buffer []byte) error) error {
 	workerCount := max(minWorkerCount, min(runtime.GOMAXPROCS(0), maxBufferBytes/max(1, l.largestPieceSize)))
-	return runParallel(ctx, workerCount, extents, func(index int32) error {
-		buffer := bufferPool.Get().(*[]byte)
-		defer bufferPool.Put(buffer)
-		*buffer = slices.Grow((*buffer)[:0], l.largestPieceSize)[:l.largestPieceSize]
-		return process(int(index), *buffer)
+	buffers := make([][]byte, workerCount)
+	return runParallel(ctx, workerCount, extents, func(worker int, index int32) error {
+		size := int(l.getExtentSize(int(index)))
+		buffers[worker] = slices.Grow(buffers[worker][:0], size)[:size]
+		return process(int(index), buffers[worker])
 	})
 }
 
 // runParallel calls process for each item, roughly in order, on at most workerCount
 // goroutines. It stops at the first error.
-func runParallel[T any](ctx context.Context, workerCount int, items []T, process func(T) error) error {
+func runParallel[T any](ctx context.Context, workerCount int, items []T, process func(worker int, item T) error) error {
 	var startedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(workerCount, len(items)) {
+	for worker := range min(workerCount, len(items)) {
 		group.Go(func() error {
 			for ctx.Err() == nil {
 				index := startedCount.Add(1) - 1
 				if index >= int64(len(items)) {
 					return nil
 				}
-				if err := process(items[index]); err != nil {
+				if err := process(worker, items[index]); err != nil {
 					return err
 				}
 			}

@@ -32,6 +32,7 @@ type diskModel struct {
 }
 
 func newDiskModel(t *testing.T, root string) *diskModel {
+	t.Helper()
 	m := &diskModel{t: t, root: root, live: make(map[uint64]inodeState), durable: make(map[uint64]inodeState)}
 	m.readTree(root)
 	maps.Copy(m.durable, m.live)
@@ -100,6 +101,7 @@ func (m *diskModel) captureImage() diskImage {
 // restoreAfterCrash writes the image to a new directory. Each unsynced directory entry,
 // mode, size and sector survives with the given probability.
 func (image diskImage) restoreAfterCrash(t *testing.T, survivalProbability float64, seed uint64) string {
+	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 0))
 	choose := func(inode uint64) inodeState {
 		if random.Float64() < survivalProbability {

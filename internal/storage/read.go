@@ -40,13 +40,13 @@ func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, e
 	return manifest.VerifiedPiece{}, ErrClosed
 }
 
-// readExtent returns the piece stored at an extent, if it matches the manifest.
-func (s *Store) readExtent(l *layout, index int, buffer []byte) (manifest.VerifiedPiece, error) {
+// checkExtent returns nil if the bytes stored at an extent match the manifest.
+func (s *Store) checkExtent(l *layout, index int, buffer []byte) error {
 	data, err := s.readBytes(l, index, buffer)
-	if err != nil {
-		return manifest.VerifiedPiece{}, err
+	if err == nil {
+		_, err = l.manifest.VerifyPiece(int(l.extents[index].piece), data)
 	}
-	return l.manifest.VerifyPiece(int(l.extents[index].piece), data)
+	return err
 }
 
 // readBytes returns the unverified bytes of an extent.

@@ -33,7 +33,7 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (written, durable *b
 	written = durable.Clone()
 	var mutex sync.Mutex
 	err = l.processExtents(ctx, candidates, func(index int, buffer []byte) error {
-		_, err := s.readExtent(l, index, buffer)
+		err := s.checkExtent(l, index, buffer)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -35,6 +35,7 @@ func TestOnlyChangedPiecesAreDownloaded(t *testing.T) {
 	for name, prepareStore := range map[string]func(t *testing.T, store *Store) *Store{
 		"open donor": func(_ *testing.T, store *Store) *Store { return store },
 		"donor without index after a restart": func(t *testing.T, store *Store) *Store {
+			t.Helper()
 			require.NoError(t, store.Close())
 			require.NoError(t, os.Remove(store.getIndexPath(parent.digest)))
 			return openStore(t, store.directory, Options{intercept: skipSyncs})

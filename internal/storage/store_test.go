@@ -91,10 +91,19 @@ func TestReleaseRejectsInvalidCalls(t *testing.T) {
 func TestResumeNeedsNoIndex(t *testing.T) {
 	f := newFixture(content{"model.bin": generateBytes(1, 100*testPieceSize)})
 	for name, damageIndex := range map[string]func(t *testing.T, path string){
-		"intact":    func(*testing.T, string) {},
-		"deleted":   func(t *testing.T, path string) { require.NoError(t, os.Remove(path)) },
-		"truncated": func(t *testing.T, path string) { truncateFile(t, path, 45) },
-		"flipped":   func(t *testing.T, path string) { flipByte(t, path, int64(indexHeaderSize)+1) },
+		"intact": func(*testing.T, string) {},
+		"deleted": func(t *testing.T, path string) {
+			t.Helper()
+			require.NoError(t, os.Remove(path))
+		},
+		"truncated": func(t *testing.T, path string) {
+			t.Helper()
+			truncateFile(t, path, 45)
+		},
+		"flipped": func(t *testing.T, path string) {
+			t.Helper()
+			flipByte(t, path, int64(indexHeaderSize)+1)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := openTemporaryStore(t)

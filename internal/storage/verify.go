@@ -119,7 +119,7 @@ func countDamagedExtents(ctx context.Context, l *layout, extents []int32) (map[i
 	var mutex sync.Mutex
 	counts := make(map[int]int)
 	err := l.processExtents(ctx, extents, func(index int, buffer []byte) error {
-		_, err := reader.readExtent(l, index, buffer)
+		err := reader.checkExtent(l, index, buffer)
 		if err == nil || isResourceExhausted(err) || errors.Is(err, fs.ErrPermission) {
 			return err
 		}

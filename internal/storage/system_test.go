@@ -1,0 +1,241 @@
+package storage
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"syscall"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// childVariable is set in a test process that runChildTests started.
+const childVariable = "STORAGE_TEST_CHILD"
+
+func isChildProcess() bool { return os.Getenv(childVariable) != "" }
+
+func requireRoot(t *testing.T) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+}
+
+// runChildTests runs the tests that match pattern in a new process with the given attributes.
+func runChildTests(t *testing.T, pattern string, attributes *syscall.SysProcAttr, environment ...string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.v", "-test.run", pattern)
+	command.Dir, command.SysProcAttr = "/", attributes
+	command.Env = append(append(os.Environ(), childVariable+"=1"), environment...)
+	output, err := command.CombinedOutput()
+	if command.Process == nil {
+		t.Skipf("cannot start the child process: %v", err)
+	}
+	require.NoError(t, err, string(output))
+	if regexp.MustCompile(`(?m)^--- SKIP: ` + t.Name()).Match(output) {
+		t.Skip(string(output))
+	}
+	require.Contains(t, string(output), "--- PASS")
+}
+
+// enterMountNamespace reruns the test in its own mount namespace, so that no mount
+// outlives it. It reports whether the caller is that second run.
+func enterMountNamespace(t *testing.T) bool {
+	t.Helper()
+	requireRoot(t)
+	if !isChildProcess() {
+		runChildTests(t, "^"+t.Name()+"$", &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS})
+	}
+	return isChildProcess()
+}
+
+// mountFileSystem returns a new mount point.
+func mountFileSystem(t *testing.T, arguments ...string) string {
+	t.Helper()
+	directory := t.TempDir()
+	if output, err := exec.CommandContext(t.Context(), "mount", append(arguments, directory)...).CombinedOutput(); err != nil {
+		t.Skipf("mount %v: %v: %s", arguments, err, output)
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, 0)) })
+	return directory
+}
+
+func getAvailableBytes(t *testing.T, directory string) int64 {
+	t.Helper()
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(directory, &status))
+	return int64(status.Bavail) * status.Bsize
+}
+
+// Root ignores file modes, which would hide a repair that needs write permission.
+func TestUnprivilegedUser(t *testing.T) {
+	requireRoot(t)
+	const nobodyID = 65534
+	runChildTests(t, "Activate|Damage|Repair|Identical|Collect|Sealing|Resume",
+		&syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobodyID, Gid: nobodyID}}, "TMPDIR=/tmp")
+}
+
+func TestFullFileSystem(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	directory := mountFileSystem(t, "-t", "tmpfs", "-o", "size=1m", "tmpfs")
+	store := openStore(t, filepath.Join(directory, "data"), Options{})
+	f := newFixture(content{"model.bin": generateBytes(1, 512<<10)})
+	fillerPath := filepath.Join(directory, "filler")
+	require.NoError(t, os.WriteFile(fillerPath, make([]byte, 800<<10), 0o600))
+	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, Callbacks{})
+	require.Equal(t, fmt.Errorf("open release %s: %w", f.digest, &SpaceError{512 << 10, getAvailableBytes(t, directory)}), err)
+
+	// Once the release is preallocated, a full disk no longer stops the download.
+	require.NoError(t, os.Remove(fillerPath))
+	d := openDownload(t, store, f)
+	d.writePieces(0, 1)
+	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600), syscall.ENOSPC)
+	d.complete()
+
+	// A repair needs space again, and waits for it.
+	require.NoError(t, os.Remove(d.getPath("model.bin")))
+	require.False(t, d.checkSeals(0, 1))
+	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600), syscall.ENOSPC)
+	require.ErrorIs(t, d.attemptPiece(0), ErrDiskFull)
+	require.NoError(t, os.Remove(fillerPath))
+	waitUntilTrue(t, func() bool { return d.Err() == nil })
+	d.activate()
+}
+
+func TestReadOnlyFileSystem(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	directory := mountFileSystem(t, "-t", "tmpfs", "tmpfs")
+	store := openStore(t, directory, Options{})
+	active := installRelease(t, store, newMixedFixture())
+	next := newFixture(content{"model.bin": generateBytes(9, 3*testPieceSize)})
+	require.NoError(t, store.SaveManifest(next.manifest.Marshal()))
+	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+
+	d := openDownload(t, store, next)
+	require.ErrorIs(t, d.attemptPiece(0), ErrDiskReadOnly)
+	_, err := active.ReadPiece(0, nil)
+	require.NoError(t, err)
+	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT, ""))
+	waitUntilTrue(t, func() bool { return d.Err() == nil })
+	d.activate()
+}
+
+func TestReflinksShareBlocksButNotDamage(t *testing.T) {
+	if _, err := exec.LookPath("mkfs.xfs"); err != nil {
+		t.Skip("needs mkfs.xfs")
+	}
+	if !enterMountNamespace(t) {
+		return
+	}
+	imagePath := filepath.Join(t.TempDir(), "xfs.img")
+	output, err := exec.CommandContext(t.Context(), "mkfs.xfs", "-m", "reflink=1", "-d", "file,size=320m,name="+imagePath).CombinedOutput()
+	require.NoError(t, err, string(output))
+	directory := mountFileSystem(t, "-o", "loop", imagePath)
+	store, weights := openStore(t, directory, Options{}), generateBytes(1, 8<<20)
+	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
+	availableBytes := getAvailableBytes(t, directory)
+
+	second := installRelease(t, store, newFixture(content{"b.bin": weights, "executable.sh": weights}))
+	require.Zero(t, second.writtenCount)
+	require.Less(t, availableBytes-getAvailableBytes(t, directory), int64(1<<20))
+	require.Equal(t, uint64(1), mustStatFile(t, second.getPath("b.bin")).linkCount)
+	require.True(t, first.checkSeals(0, 1))
+
+	flipByte(t, second.getPath("b.bin"), 0)
+	second.activate()
+	requireTree(t, first.directory, first.fixture)
+}
+
+// createMemoryCgroup returns the cgroup.procs file of a new child of this process's
+// memory cgroup.
+func createMemoryCgroup(t *testing.T, limitBytes int) string {
+	t.Helper()
+	membership, err := os.ReadFile("/proc/self/cgroup")
+	require.NoError(t, err)
+	root, limitName, pattern := "/sys/fs/cgroup/memory", "memory.limit_in_bytes", `(?m)^\d+:memory:(.*)$`
+	if _, err := os.Stat(root); err != nil {
+		root, limitName, pattern = "/sys/fs/cgroup", "memory.max", `(?m)^0::(.*)$`
+	}
+	match := regexp.MustCompile(pattern).FindSubmatch(membership)
+	if match == nil {
+		t.Skip("needs a memory cgroup")
+	}
+	directory := filepath.Join(root, string(match[1]), "rackswarm-test-"+strconv.Itoa(os.Getpid()))
+	if err = os.Mkdir(directory, 0o700); err == nil {
+		t.Cleanup(func() { require.NoError(t, os.Remove(directory)) })
+		err = os.WriteFile(filepath.Join(directory, limitName), []byte(strconv.Itoa(limitBytes)), 0o600)
+	}
+	if err != nil {
+		t.Skipf("needs a memory cgroup: %v", err)
+	}
+	return filepath.Join(directory, "cgroup.procs")
+}
+
+// mapFile maps a file without touching its pages.
+func mapFile(tb testing.TB, path string) []byte {
+	tb.Helper()
+	file, err := os.Open(path)
+	require.NoError(tb, err)
+	data, err := unix.Mmap(int(file.Fd()), 0, int(mustStatFile(tb, path).size), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(tb, err)
+	require.NoError(tb, file.Close())
+	tb.Cleanup(func() { require.NoError(tb, unix.Munmap(data)) })
+	return data
+}
+
+func countResidentBytes(tb testing.TB, mapping []byte) int {
+	tb.Helper()
+	residency := make([]byte, (len(mapping)+os.Getpagesize()-1)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency[0])))
+	require.Zero(tb, errno)
+	residentBytes := 0
+	for _, flags := range residency {
+		residentBytes += int(flags&1) * os.Getpagesize()
+	}
+	return residentBytes
+}
+
+func TestDownloadLargerThanMemoryLeavesTheModelResident(t *testing.T) {
+	const limitBytes, modelBytes, downloadBytes, cgroupVariable = 768 << 20, 256 << 20, 1 << 30, "STORAGE_TEST_CGROUP"
+	requireRoot(t)
+	if testing.Short() {
+		t.Skip("writes 1.25 GiB")
+	}
+	if !isChildProcess() {
+		// The race detector's shadow memory counts against the limit, and grows with the workers.
+		runChildTests(t, "^"+t.Name()+"$", nil, cgroupVariable+"="+createMemoryCgroup(t, limitBytes), "GOMAXPROCS=2")
+		return
+	}
+	require.NoError(t, os.WriteFile(os.Getenv(cgroupVariable), []byte("0"), 0o600))
+	// Without a watch, sealing reads the whole download back as well.
+	store := openStore(t, t.TempDir(), Options{isWatchDisabled: true})
+	var fileSystem unix.Statfs_t
+	if require.NoError(t, unix.Statfs(store.directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("needs a temporary directory on a disk")
+	}
+	live := newGeneratedRelease(1, 1, modelBytes>>20, 1<<20).install(t, store)
+	model := mapFile(t, live.getFilePath(0))
+	require.NoError(t, unix.Madvise(model, unix.MADV_POPULATE_READ))
+
+	next := newGeneratedRelease(2, 1, downloadBytes>>20, 1<<20).download(t, store)
+	require.NoError(t, next.WaitSealed(t.Context()))
+	for _, r := range []*Release{live, next} {
+		buffer := make([]byte, 1<<20)
+		for index := range r.manifest.Pieces {
+			_, err := r.ReadPiece(index, buffer)
+			require.NoError(t, err)
+		}
+	}
+	require.Equal(t, modelBytes, countResidentBytes(t, model))
+	require.LessOrEqual(t, countResidentBytes(t, mapFile(t, next.getFilePath(0))), maxCachedBytes+maxCommitBytes)
+}
