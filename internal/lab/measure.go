@@ -28,11 +28,12 @@ var metricNames = []string{
 
 // snapshot holds every cumulative counter at one time.
 type snapshot struct {
-	time              time.Time
-	counters          network.Counters
-	usage             map[*testbed.Node]testbed.Usage
-	machineCPUSeconds float64
-	labCPUSeconds     float64
+	time           time.Time
+	counters       network.Counters
+	usage          map[*testbed.Node]testbed.Usage
+	coreCount      int
+	idleCPUSeconds float64
+	labCPUSeconds  float64
 }
 
 func (r *run) takeSnapshot() (*snapshot, error) {
@@ -48,8 +49,8 @@ func (r *run) takeSnapshot() (*snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	total := statistics.CPUTotal
-	taken.machineCPUSeconds = total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
+	// The kernel measures idle time exactly, but only samples busy time at each tick.
+	taken.idleCPUSeconds, taken.coreCount = statistics.CPUTotal.Idle+statistics.CPUTotal.Iowait, len(statistics.CPU)
 	var labCPU unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &labCPU); err != nil {
 		return nil, err
@@ -77,7 +78,7 @@ func (r *run) measure(start *snapshot, nodes []*testbed.Node) (*Measurement, err
 		StartSeconds: start.time.Sub(r.sampler.start).Seconds(), FloorSeconds: r.getFloor().Seconds(), ReleaseBytes: r.getReleaseBytes(),
 		Metrics: map[string]float64{
 			"seconds":        seconds,
-			"machine_cores":  (end.machineCPUSeconds - start.machineCPUSeconds) / seconds,
+			"machine_cores":  max(0, float64(end.coreCount)-(end.idleCPUSeconds-start.idleCPUSeconds)/seconds),
 			"lab_cores":      (end.labCPUSeconds - start.labCPUSeconds) / seconds,
 			"latency_p50_ms": computePercentile(latencies, 0.5),
 			"latency_p99_ms": computePercentile(latencies, 0.99),
