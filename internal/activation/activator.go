@@ -120,7 +120,7 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 		next.HookState = fleetstatus.HookSucceeded // a rollback to the release that the service already runs
 	default:
 		next.HookState = fleetstatus.HookPending
-		if err := a.config.Lane.acquire(ctx, release.Position); err != nil {
+		if err := a.config.Lane.acquire(ctx, &release.Position); err != nil {
 			return err
 		}
 		defer a.config.Lane.release()
@@ -140,7 +140,7 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 // process was interrupted before the hook finished or saw it fail.
 func (a *Activator) ResumeHook(ctx context.Context, path string) {
 	status := a.GetStatus()
-	if status.HookState == fleetstatus.HookPending && a.config.Lane.acquire(ctx, status.Position) == nil {
+	if status.HookState == fleetstatus.HookPending && a.config.Lane.acquire(ctx, nil) == nil {
 		defer a.config.Lane.release()
 		a.runHook(ctx, status.Name, status.Position, path)
 	}

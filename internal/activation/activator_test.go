@@ -26,7 +26,10 @@ type testServer struct {
 	activeDigest manifest.Digest
 }
 
-func newTestServer(t *testing.T) *testServer { return &testServer{t: t, directory: t.TempDir()} }
+func newTestServer(t *testing.T) *testServer {
+	t.Helper()
+	return &testServer{t: t, directory: t.TempDir()}
+}
 
 func (s *testServer) openActivator(hookCommand string) *Activator {
 	activator, err := Open(Config{

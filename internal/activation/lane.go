@@ -59,7 +59,7 @@ func (l *Lane) HandleRequest(_ context.Context, request *activationpb.ReloadRequ
 	defer l.mutex.Unlock()
 	return &activationpb.ReloadResponse{
 		IsClaimingLane: l.isClaiming,
-		HasHookFailed:  l.failedPosition == record.DecodePosition(request.GetPosition()),
+		HasHookFailed:  request.GetPosition() != nil && l.failedPosition == record.DecodePosition(request.GetPosition()),
 	}, nil
 }
 
@@ -70,10 +70,14 @@ func (l *Lane) GetWaitReason() string {
 	return l.waitReason
 }
 
-// acquire returns nil once this server may run its hook for the release at position.
-func (l *Lane) acquire(ctx context.Context, position record.Position) error {
+// acquire returns nil once this server may run its hook. position identifies
+// the release that it will switch to, and is nil if it has switched already.
+func (l *Lane) acquire(ctx context.Context, position *record.Position) error {
 	defer l.setWaitReason("")
-	request := &activationpb.ReloadRequest{Position: record.EncodePosition(position)}
+	request := new(activationpb.ReloadRequest)
+	if position != nil {
+		request.Position = record.EncodePosition(*position)
+	}
 	for ctx.Err() == nil {
 		reason, retryDelay := l.tryAcquire(ctx, request)
 		if reason == "" && ctx.Err() == nil {

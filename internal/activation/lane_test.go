@@ -72,7 +72,7 @@ func (r *testRack) reloadAll(position record.Position, isFailing func(index int)
 	for index, lane := range r.lanes {
 		servers.Go(func() {
 			r.sleepRandomly()
-			if r.isDown[index] || lane.acquire(ctx, position) != nil {
+			if r.isDown[index] || lane.acquire(ctx, &position) != nil {
 				return
 			}
 			defer lane.release()
@@ -125,6 +125,8 @@ func TestFailingHooksHaltOnlyTheirRelease(t *testing.T) {
 		rack := newTestRack(12, 25, 2)
 		reloadCount, _ := rack.reloadAll(record.Position{Sequence: 1}, func(int) bool { return true })
 		require.LessOrEqual(t, reloadCount, 4, "one server per lane, and one that starts between the first two failures")
+		require.NoError(t, rack.lanes[0].acquire(t.Context(), nil), "a server that has switched may repeat its hook")
+		rack.lanes[0].release()
 
 		reloadCount, _ = rack.reloadAll(record.Position{Sequence: 2}, func(int) bool { return false })
 		require.Equal(t, 12, reloadCount)

@@ -42,6 +42,7 @@ type testNetwork struct {
 
 // newTestNetwork names its nodes "RACK:INDEX", such as "r0:1".
 func newTestNetwork(t *testing.T, rackCount, rackSize int, session fakeSession) *testNetwork {
+	t.Helper()
 	network := &testNetwork{
 		t: t, credentials: credentialstest.NewFleet(t), nodes: map[string]*gossip{}, isCut: func(_, _ topology.Location) bool { return false },
 	}

@@ -215,6 +215,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) (err er
 	if n.uploads != nil {
 		group.Go(func() error { return n.uploads.Run(ctx) })
 	}
+	<-n.peers.loaded // a resumed hook needs the rack's members for its turn
 	scrub := func(ctx context.Context) { n.store.Scrub(ctx, config.ScrubBytesPerSecond) }
 	for _, run := range []func(context.Context){n.reconciler.run, n.reconciler.collector.run, n.gossip.catchUp, n.gossip.run, scrub} {
 		group.Go(func() error {
@@ -222,7 +223,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) (err er
 			return nil
 		})
 	}
-	config.Logger.Info("node started", "node_name", config.Self.Name, "location", config.Self.Location.String(),
+	config.Logger.Info("node started", "node_name", config.Self.Name, "location", config.Self.String(),
 		"is_origin", config.Self.IsOrigin, "listen_address", listener.Addr().String())
 	monitoring.NotifyStarted(config.Logger)
 	return group.Wait()

@@ -27,13 +27,14 @@ const (
 type peerDirectory struct {
 	selfName string
 	onFleet  func(*topology.Fleet)
+	loaded   chan struct{} // closed by the first setFleet, which brings the persisted peer list
 
 	mutex sync.Mutex // serializes writers
 	fleet atomic.Pointer[topology.Fleet]
 }
 
 func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peerDirectory {
-	directory := &peerDirectory{selfName: self.Name, onFleet: onFleet}
+	directory := &peerDirectory{selfName: self.Name, onFleet: onFleet, loaded: make(chan struct{})}
 	directory.fleet.Store(topology.NewFleet([]topology.Member{self}, nil))
 	return directory
 }
@@ -44,6 +45,9 @@ func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
 	defer d.mutex.Unlock()
 	d.fleet.Store(fleet)
 	d.onFleet(fleet)
+	if !isClosed(d.loaded) {
+		close(d.loaded)
+	}
 }
 
 func (d *peerDirectory) getFleet() *topology.Fleet { return d.fleet.Load() }

@@ -51,7 +51,7 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, isCaughtUp bool
 	if s.taskPosition != status.Position {
 		s.task.stop() // it still waits to activate a release that is no longer the target
 	}
-	if !s.task.isRunning() && isCaughtUp && status.HookState == fleetstatus.HookPending {
+	if !s.task.isRunning() && status.HookState == fleetstatus.HookPending {
 		path := s.store.GetReleasePath(status.ManifestDigest)
 		s.replaceTask(ctx, status.Position, func(ctx context.Context) { s.activator.ResumeHook(ctx, path) })
 	}

@@ -14,7 +14,10 @@ import (
 // hookLog is a file to which activation hooks append lines.
 type hookLog string
 
-func newHookLog(t *testing.T) hookLog { return hookLog(filepath.Join(t.TempDir(), "hook.log")) }
+func newHookLog(t *testing.T) hookLog {
+	t.Helper()
+	return hookLog(filepath.Join(t.TempDir(), "hook.log"))
+}
 
 // buildCommand returns a shell command that appends text, after shell expansion, to the log.
 func (l hookLog) buildCommand(text string) string { return fmt.Sprintf(`echo "%s" >> '%s'`, text, l) }

@@ -25,7 +25,8 @@ const (
 // ReloadRequest asks a rack mate for its part in the rolling activation.
 type ReloadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Position of the release that the caller is about to activate.
+	// Position of the release that the caller is about to activate. Absent if
+	// the caller has switched already, so that no failure halts it.
 	Position      *recordpb.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
