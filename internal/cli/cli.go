@@ -69,7 +69,7 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		return exitSuccess
 	}
 	if err != nil {
-		fmt.Fprintf(stderr, "%s: %v\nRun \"%s --help\" for usage.\n", programName, err, programName)
+		fmt.Fprintf(stderr, "%s: %v (see --help)\n", programName, err)
 		return exitUsage
 	}
 

@@ -71,12 +71,20 @@ func parseConfig(path string, reader io.Reader, application *kong.Node) (*config
 		}
 		if syntaxError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
 			line, column := syntaxError.Position()
-			return nil, fmt.Errorf("line %d, column %d: %w", line, column, err)
+			return nil, fmt.Errorf("line %d, column %d: %w%s", line, column, err, quoteLine(string(text), line))
 		}
 		return nil, err
 	}
 	config := &configFile{path: path, tables: map[*kong.Node]map[string]any{}}
 	return config, config.addTable(application, document)
+}
+
+// quoteLine shows a line of text, counted from 1, with its invisible characters escaped.
+func quoteLine(text string, line int) string {
+	if lines := strings.Split(text, "\n"); line >= 1 && line <= len(lines) {
+		return fmt.Sprintf(" in %.120q", lines[line-1])
+	}
+	return ""
 }
 
 // addTable stores the keys of table, which belongs to the command node.

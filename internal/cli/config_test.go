@@ -100,6 +100,7 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 		"key outside table":    {"percent = 5", `only table [activate] accepts key "percent"`},
 		"two spellings":        {"piece-size = 1024\npiece_size = 2048", `key "piece-size" is set twice`},
 		"key and table":        {"tracker = 'a:1'\n[tracker]", "[tracker-command]"},
+		"no-break space":       {"wait\u00a0= true", `in "wait\u00a0= true"`},
 		"syntax":               {"wait = true\ntimeout = 40m", "line 2"},
 		"missing unit":         {"timeout = 40", `--timeout: invalid duration "40"`},
 		"address without port": {"tracker = 'a'\ncredentials = 'c'", `address "a": expected HOST:PORT`},

@@ -117,9 +117,7 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 // refreshOrigins waits for originRetryDelay, then asks the trackers again. It
 // keeps the known origins if no tracker answers.
 func (c *originConnector) refreshOrigins(ctx context.Context) error {
-	select {
-	case <-time.After(originRetryDelay):
-	case <-ctx.Done():
+	if !waitForTimeout(ctx, originRetryDelay) {
 		return context.Cause(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)

@@ -63,8 +63,9 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		return "Uploading: " + describeTransfer(sentBytes.Load(), missingBytes, startTime)
 	})()
 
-	durable := make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
+	untilDurable, markDurable := context.WithCancel(ctx)
+	defer markDurable()
 	group.Go(func() error {
 		if err := p.connector.client.SendPieces(ctx, missing, p.source.ReadPiece, &sentBytes); err != nil {
 			return wrapOriginError(fmt.Errorf("send pieces: %w", err))
@@ -72,43 +73,42 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		if err := p.connector.client.WaitDurable(ctx); err != nil {
 			return wrapOriginError(err)
 		}
-		close(durable)
+		markDurable()
 		return nil
 	})
 	group.Go(func() error {
-		if missingBytes <= smallUploadBytes && !waitForTimeout(ctx, durable, smallUploadDelay) {
+		if missingBytes <= smallUploadBytes && !waitForTimeout(untilDurable, smallUploadDelay) {
 			return nil
 		}
-		err := p.announceOnce(ctx)
-		for err == nil && waitForTimeout(ctx, durable, supersessionCheckInterval) {
-			err = p.checkNotSuperseded() // frees the link for the release that superseded this one
+		// A retry announces nothing, since it might displace a publication that started later.
+		if !p.isAnnounced {
+			announcement, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload)
+			if err != nil {
+				return err
+			}
+			p.isAnnounced = true
+			// Trackers also fetch the record from the origin, but only in their next batch.
+			_ = p.operator.trackers.SubmitRecord(untilDurable, announcement.Envelope)
 		}
-		return err
+		for waitForTimeout(untilDurable, supersessionCheckInterval) {
+			if err := p.checkNotSuperseded(); err != nil {
+				return err // frees the link for the later release
+			}
+		}
+		return nil
 	})
 	return group.Wait()
-}
-
-// announceOnce keeps a retry from displacing a publication that started later.
-func (p *publisher) announceOnce(ctx context.Context) error {
-	if p.isAnnounced {
-		return nil
-	}
-	_, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload)
-	p.isAnnounced = err == nil
-	return err
 }
 
 func (p *publisher) checkNotSuperseded() error {
 	return p.checkAllowed(getState(selectNewer(p.connector.newest, p.connector.client.GetNewest())))
 }
 
-// waitForTimeout returns true after timeout, or false once done is closed or ctx ends.
-func waitForTimeout(ctx context.Context, done <-chan struct{}, timeout time.Duration) bool {
+// waitForTimeout returns true after timeout, or false once ctx ends.
+func waitForTimeout(ctx context.Context, timeout time.Duration) bool {
 	select {
 	case <-time.After(timeout):
 		return true
-	case <-done:
-		return false
 	case <-ctx.Done():
 		return false
 	}
