@@ -8,8 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"rackswarm/internal/durable"
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/manifest"
 	"rackswarm/internal/record"
@@ -80,7 +79,7 @@ func (h history) write(directory string) error {
 	h.FormatVersion = historyFormatVersion
 	encoded, err := json.Marshal(h)
 	if err == nil {
-		err = renameio.WriteFile(filepath.Join(directory, historyFileName), encoded, 0o600, renameio.WithTempDir(directory))
+		err = durable.WriteFile(filepath.Join(directory, historyFileName), encoded, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("write activation history: %w", err)

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
 	"rackswarm/internal/credentials"
+	"rackswarm/internal/durable"
 )
 
 // MaxHistoryCount is the number of newest records that a Ledger retains.
@@ -123,7 +123,7 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	}
 	// A full disk must not keep a revoked peer connected.
 	l.trusted.Revoke(candidate.State.Position.Generation, candidate.RevokedSerials)
-	if err := l.writeRecord(candidate); err != nil {
+	if err := durable.WriteFile(l.buildPath(candidate), candidate.Envelope, 0o640); err != nil {
 		err = fmt.Errorf("store record %s: %w", candidate.State.Position, err)
 		l.storeError.Store(&err)
 		return false, err
@@ -134,17 +134,6 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	l.snapshot.Store(&ledgerSnapshot{history: history, changed: make(chan struct{})})
 	close(previous.changed)
 	return true, nil
-}
-
-func (l *Ledger) writeRecord(accepted *Record) error {
-	if err := renameio.WriteFile(l.buildPath(accepted), accepted.Envelope, 0o640, renameio.WithTempDir(l.directory)); err != nil {
-		return err
-	}
-	directory, err := os.Open(l.directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // pruneHistory removes the records before the newest MaxHistoryCount, except

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/durable"
 	"rackswarm/internal/record"
 	"rackswarm/internal/upload/uploadpb"
 )
@@ -103,7 +103,7 @@ func (n *nameIndex) saveFile() error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(n.path, encoded, 0o640, renameio.WithTempDir(filepath.Dir(n.path))); err != nil {
+	if err := durable.WriteFile(n.path, encoded, 0o640); err != nil {
 		return err
 	}
 	n.isDirty = false

@@ -1,0 +1,23 @@
+// Package durable replaces small files so that a power loss leaves either the old or the new content.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// WriteFile atomically replaces path, and returns once the content and the directory entry are synced.
+func WriteFile(path string, content []byte, mode fs.FileMode) error {
+	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
