@@ -27,11 +27,11 @@ share=$root/usr/share
 CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath \
 	-ldflags "-s -w -X rackswarm/internal/cli.version=$version" -o "$root/usr/bin/rackswarm" ./cmd/rackswarm
 install -Dm644 -t "$root/etc/rackswarm" packaging/rackswarm.toml
-install -Dm644 -t "$root/lib/systemd/system" packaging/systemd/*.service
+install -Dm644 -t "$root/usr/lib/systemd/system" packaging/systemd/*.service
 install -Dm644 packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/rackswarm.conf"
 install -Dm644 -t "$share/doc/rackswarm" README.md CHANGELOG.md LICENSE
-install -Dm644 -t "$share/doc/rackswarm/examples" packaging/prometheus/alerts.yml
-cp -r --no-preserve=mode docs "$share/doc/rackswarm/"
+# The relative paths are kept, so that the links in docs/ resolve.
+cp -r --no-preserve=mode --parents docs packaging/{rackswarm.toml,prometheus/alerts.yml} "$share/doc/rackswarm/"
 
 install_completion() {
 	go run ./cmd/rackswarm completion "$1" | install -Dm644 /dev/stdin "$share/$2"

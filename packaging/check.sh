@@ -25,7 +25,7 @@ diff --recursive deb tarball
 
 # systemd-analyze checks that ExecStart exists, and exits with 0 after most warnings.
 mkdir units
-for unit in deb/lib/systemd/system/*.service; do
+for unit in deb/usr/lib/systemd/system/*.service; do
 	sed "s,=/usr/bin/,=$work_directory/deb/usr/bin/," "$unit" >"units/${unit##*/}"
 done
 if ! warnings=$(systemd-analyze verify --recursive-errors=no units/*.service 2>&1) || [[ $warnings == *rackswarm* ]]; then

@@ -15,6 +15,8 @@ var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 type batchingConn struct {
 	net.Conn
 
+	tcp net.Conn // the socket below Conn
+
 	// mutex is needed because TLS also writes while it reads: alerts and key updates.
 	mutex    sync.Mutex
 	batch    *[]byte // nil outside batchWrites

@@ -52,7 +52,7 @@ func performHandshake(ctx context.Context, socket net.Conn, trusted *credentials
 	}()
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
-	batching := &batchingConn{Conn: socket}
+	batching := &batchingConn{Conn: wrapDirect(socket), tcp: socket}
 	secure := wrapTLS(batching, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, explainAlert(err)
@@ -76,7 +76,7 @@ func (c *Conn) Peer() credentials.Identity { return c.peer }
 func (c *Conn) IsOperator() bool { return c.peer.IsOperator() }
 
 // Socket returns the underlying connection, for socket options only.
-func (c *Conn) Socket() net.Conn { return c.socket.Conn }
+func (c *Conn) Socket() net.Conn { return c.socket.tcp }
 
 // Close never blocks: it sends no TLS closure alert, for which a stalled peer
 // has no buffer space. Every protocol delimits its messages and so detects truncation.

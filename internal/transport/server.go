@@ -122,7 +122,9 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *t
 	if err != nil {
 		// A client that disconnects is a port probe or a cancelled dial.
 		if ctx.Err() == nil && !errors.Is(err, io.EOF) {
-			s.warnings.Do(func() { s.logger.Warn("TLS handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err) })
+			s.warnings.Do(func() {
+				s.logger.Warn("TLS handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+			})
 		}
 		return
 	}

@@ -15,9 +15,6 @@ contents:
   - src: root/usr
     dst: /usr
     type: tree
-  - src: root/lib
-    dst: /lib
-    type: tree
   - src: root/etc/rackswarm/rackswarm.toml
     dst: /etc/rackswarm/rackswarm.toml
     type: config|noreplace
