@@ -182,7 +182,12 @@ func TestSealingReadsNothingBackFromAWatchedFile(t *testing.T) {
 	if err != nil {
 		t.Skipf("fanotify is unavailable: %v", err)
 	}
-	w.close()
+	defer w.close()
+	probe, err := os.Create(filepath.Join(t.TempDir(), "probe"))
+	require.NoError(t, err)
+	if err := errors.Join(w.addFile(probe), probe.Close()); err != nil {
+		t.Skipf("the temporary directory cannot be watched: %v", err)
+	}
 	files := content{"a.bin": generateBytes(1, minWatchedFileSize)}
 	for index := range 2 * maxCachedHandles {
 		files["b/"+strconv.Itoa(index)] = []byte(strconv.Itoa(index))

@@ -97,6 +97,34 @@ func TestSlowDiskBoundsUncommittedBytes(t *testing.T) {
 	})
 }
 
+func TestOnlyLastingSlowWritesAreReported(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		var latency atomic.Int64
+		store := openStore(t, directory, Options{intercept: func(op operation, path string, execute func() error) error {
+			if op == operationWrite && filepath.Base(path) == "model.bin" {
+				time.Sleep(time.Duration(latency.Load()))
+			}
+			return skipSyncs(op, path, execute)
+		}})
+		d := openDownload(t, store, newFixture(content{"model.bin": generateBytes(1, 30*testPieceSize)}))
+		latency.Store(int64(250 * time.Millisecond))
+		d.writePieces(0, 2)
+		require.NoError(t, d.CheckWriteLatency())
+		d.writePieces(2, 10)
+		require.ErrorIs(t, d.CheckWriteLatency(), ErrDiskSlow)
+		require.NoError(t, d.Err())
+		time.Sleep(2 * slowWritePeriod)
+		require.NoError(t, d.CheckWriteLatency(), "no write is running")
+
+		d.writePieces(10, 20)
+		require.ErrorIs(t, d.CheckWriteLatency(), ErrDiskSlow)
+		latency.Store(0)
+		d.writePieces(20, 21)
+		require.NoError(t, d.CheckWriteLatency())
+	})
+}
+
 func TestOpenReleaseReportsTheBytesNeeded(t *testing.T) {
 	const pieceCount, sizeBytes = 1 << 20, int64(manifest.MaxPieceSize) << 20
 	m := &manifest.Manifest{

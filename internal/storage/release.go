@@ -52,6 +52,8 @@ type Release struct {
 	copySignal, sealSignal, monitorSignal signal
 	dirtySignal, urgentSignal             signal
 
+	writeLatency latencyTracker
+
 	mutex        sync.Mutex
 	progress     chan struct{} // closed and replaced after each commit, seal pass or fault
 	files        []fileState

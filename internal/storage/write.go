@@ -73,6 +73,7 @@ func (r *Release) isWriteNeededLocked(index int) bool {
 
 // attemptWrite reports false if the file was found changed and the write must be repeated.
 func (r *Release) attemptWrite(index int, data []byte, generation uint32) (bool, error) {
+	defer r.writeLatency.finishWrite(r.writeLatency.startWrite())
 	file := int(r.extents[index].file)
 	h, err := r.acquireWritable(file)
 	if err != nil {
