@@ -64,6 +64,23 @@ func TestCorruptPeerListIsRestored(t *testing.T) {
 	f.waitForMemberCount(f.startNode("node", directory, address), 2)
 }
 
+func TestRecordIsRetriedAfterDiskFault(t *testing.T) {
+	t.Parallel()
+	f, address, directory := newFixture(t), e2e.ReserveAddress(t), t.TempDir()
+	node := f.startNode("node", directory, address)
+	require.NoError(t, os.Remove(directory))
+	f.startTracker(address)
+	client := f.newClient(address)
+	require.NoError(t, client.SubmitRecord(t.Context(), f.signRecord(1, "v1").Envelope))
+	f.waitForStatus(client, func(fleet *fleetstatus.Fleet) bool {
+		return len(fleet.Servers) == 1 && strings.Contains(fleet.Servers[0].Reason, "cannot accept the newest record: store record")
+	})
+
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	e2e.WaitUntil(t, "the record is stored", func() bool { return node.config.Ledger.GetNewest() != nil })
+	f.waitForCatchUp(node)
+}
+
 func TestNodesCarryStateBetweenTrackers(t *testing.T) {
 	t.Parallel()
 	f, first, second := newFixture(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)

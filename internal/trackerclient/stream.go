@@ -24,6 +24,9 @@ const (
 	maxReconnectDelay = time.Second
 	// dialTimeout is short so that SYN backoff does not outlast a partition.
 	dialTimeout = 3 * time.Second
+	// acknowledgementTimeout ends a connection whose reports TCP cannot deliver.
+	// Trackers send no heartbeats, so this is what reveals a partition.
+	acknowledgementTimeout = 5 * time.Second
 
 	// Unscheduled reports are limited to one per minReportGap after a burst.
 	minReportGap     = 250 * time.Millisecond
@@ -125,7 +128,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 	ledger := c.session.config.Ledger
 	ledgerChanged := ledger.Changed()
 	self := c.session.resolveSelf(c.conn.LocalAddr())
-	err := c.applySettings(&trackerpb.Settings{})
+	err := c.conn.SetUserTimeout(acknowledgementTimeout)
 	if err == nil {
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{Member: trackerpb.NewMember(self), InstanceId: c.session.instanceID}}, false)
 	}
@@ -169,9 +172,7 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 		c.acceptEnvelope()
 	}
 	if settings := message.GetSettings(); settings != nil {
-		if err := c.applySettings(settings); err != nil {
-			return err
-		}
+		c.applySettings(settings)
 	}
 	c.checkCaughtUp()
 
@@ -198,7 +199,7 @@ func (c *connection) checkCaughtUp() {
 	}
 }
 
-func (c *connection) applySettings(settings *trackerpb.Settings) error {
+func (c *connection) applySettings(settings *trackerpb.Settings) {
 	if owner := settings.GetNameOwnerAddress(); owner != "" && owner != c.settings.GetNameOwnerAddress() {
 		c.logger.Error("node name is in use by another live node; set a unique --node-name",
 			"node_name", c.session.config.Self.Name, "other_address", owner)
@@ -207,14 +208,21 @@ func (c *connection) applySettings(settings *trackerpb.Settings) error {
 		c.reportTimer.Reset(rand.N(settings.GetReportInterval()))
 	}
 	c.settings = settings
-	// Trackers send no heartbeats. Unacknowledged reports reveal a partition instead.
-	return c.conn.SetUserTimeout(settings.GetReportTimeout())
+}
+
+// getStatus returns the node's status, with the reason why it lacks the newest record, if it does.
+func (c *connection) getStatus() fleetstatus.Report {
+	report := c.session.config.GetStatus()
+	if c.acceptError != nil {
+		report.Reason = "cannot accept the newest record: " + c.acceptError.Error()
+	}
+	return report
 }
 
 // sendUrgentReport sends a report if the node's details have changed. Above the
 // rate of limiter it brings the next scheduled report forward instead.
 func (c *connection) sendUrgentReport(limiter *rate.Limiter) error {
-	report := c.session.config.GetStatus()
+	report := c.getStatus()
 	inventory, _ := c.session.getInventory(false)
 	if c.isReportAdvanced || !c.encoder.isUrgent(&report, inventory) {
 		return nil
@@ -229,7 +237,7 @@ func (c *connection) sendUrgentReport(limiter *rate.Limiter) error {
 
 // sendReport completes message with the node's status, sends it and schedules the next report.
 func (c *connection) sendReport(message *trackerpb.NodeMessage, isTableRequested bool) error {
-	report := c.session.config.GetStatus()
+	report := c.getStatus()
 	var inventory *trackerpb.Inventory
 	inventory, message.Membership = c.session.getInventory(isTableRequested)
 	c.encoder.encode(message, &report, inventory)

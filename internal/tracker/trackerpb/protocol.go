@@ -4,11 +4,13 @@ package trackerpb
 
 import (
 	"bytes"
-	"compress/flate"
 	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	// The standard library can emit the dictionary as part of incompressible input.
+	"github.com/klauspost/compress/flate"
 
 	"rackswarm/internal/record"
 	"rackswarm/internal/topology"
