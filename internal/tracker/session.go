@@ -21,6 +21,8 @@ import (
 
 const (
 	helloTimeout = 10 * time.Second
+	// refusalLogInterval keeps the retries of a refused node from flooding the log.
+	refusalLogInterval = 10 * time.Second
 	// maxReportSize limits a message that the tracker did not request, in bytes.
 	maxReportSize = 256 << 10
 	// maxDetailsSize limits the encoded details of a report, in bytes.
@@ -68,7 +70,7 @@ func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
 	defer cancel()
 	current, err := t.openSession(conn, cancel)
 	if err != nil {
-		t.logger.Warn("node refused", "remote_address", conn.RemoteAddr(), "error", err)
+		t.refusalLog.Do(func() { t.logger.Warn("node refused", "remote_address", conn.RemoteAddr().String(), "error", err) })
 		return
 	}
 	defer t.closeSession(current)

@@ -20,6 +20,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"rackswarm/internal/credentials"
 	"rackswarm/internal/record"
 	"rackswarm/internal/topology"
@@ -45,6 +47,7 @@ type Tracker struct {
 	credentials  *credentials.Credentials
 	dashboardURL string
 	topology     *trackerpb.Topology
+	refusalLog   rate.Sometimes
 	counters     counters
 
 	reconcileRequests chan struct{}
@@ -72,6 +75,7 @@ func New(config Config) (*Tracker, error) {
 		credentials:       config.Credentials,
 		dashboardURL:      config.DashboardURL,
 		topology:          trackerpb.NewTopology(config.SiteLinks),
+		refusalLog:        rate.Sometimes{Interval: refusalLogInterval},
 		counters:          newCounters(),
 		reconcileRequests: make(chan struct{}, 1),
 		caughtUp:          make(chan struct{}),

@@ -59,13 +59,17 @@ func newStream(session *Session, address string) *stream {
 	}
 }
 
-// run reconnects until ctx is cancelled. It logs once per outage.
+// run reconnects until ctx is cancelled. It logs once per outage, and once
+// more if the cause becomes a refused certificate.
 func (s *stream) run(ctx context.Context) {
+	wasRefused := false
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		err := s.connect(ctx)
-		if wasConnected := s.isConnected.Swap(false); (wasConnected || isFirstAttempt) && ctx.Err() == nil {
+		isNewOutage, isRefused := s.isConnected.Swap(false) || isFirstAttempt, transport.IsAuthenticationError(err)
+		if (isNewOutage || isRefused && !wasRefused) && ctx.Err() == nil {
 			s.logger.Warn("tracker unreachable; retrying", "error", err)
 		}
+		wasRefused = isRefused || wasRefused && !isNewOutage
 		select {
 		case <-time.After(minReconnectDelay + rand.N(maxReconnectDelay-minReconnectDelay)):
 		case <-ctx.Done():
