@@ -58,7 +58,7 @@ func (r *Release) copyExtents() error {
 		}
 	}
 	r.mutex.Unlock()
-	err := r.processExtents(r.ctx, extents, func(index int, buffer []byte) error {
+	err := r.processExtents(r.ctx, maxCopyWorkers, extents, func(index int, buffer []byte) error {
 		r.mutex.Lock()
 		isNeeded := r.isWriteNeededLocked(index)
 		r.mutex.Unlock()

@@ -94,7 +94,7 @@ func (r *Release) checkResumedExtents() error {
 		}
 	}
 	r.mutex.Unlock()
-	return r.processExtents(r.ctx, extents, func(index int, buffer []byte) error {
+	return r.processExtents(r.ctx, maxHashWorkers, extents, func(index int, buffer []byte) error {
 		file := int(r.extents[index].file)
 		r.mutex.Lock()
 		h := r.watched[file]

@@ -32,7 +32,7 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (written, durable *b
 	}
 	written = durable.Clone()
 	var mutex sync.Mutex
-	err = l.processExtents(ctx, candidates, func(index int, buffer []byte) error {
+	err = l.processExtents(ctx, maxHashWorkers, candidates, func(index int, buffer []byte) error {
 		err := s.checkExtent(l, index, buffer)
 		if err == nil {
 			mutex.Lock()

@@ -172,7 +172,7 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 	r.mutex.Unlock()
 	waitForTimestampTick(newestChange)
 
-	err := r.processExtents(r.ctx, r.listUncheckedExtents(attempts), func(index int, buffer []byte) error {
+	err := r.processExtents(r.ctx, maxHashWorkers, r.listUncheckedExtents(attempts), func(index int, buffer []byte) error {
 		_, err := r.verifyExtent(index, attempts[int(r.extents[index].file)].seal.status.inode, buffer)
 		return err
 	})

@@ -118,7 +118,7 @@ func countDamagedExtents(ctx context.Context, l *layout, extents []int32) (map[i
 	defer reader.handles.evictDirectory(l.directory)
 	var mutex sync.Mutex
 	counts := make(map[int]int)
-	err := l.processExtents(ctx, extents, func(index int, buffer []byte) error {
+	err := l.processExtents(ctx, maxHashWorkers, extents, func(index int, buffer []byte) error {
 		err := reader.checkExtent(l, index, buffer)
 		if err == nil || isResourceExhausted(err) || errors.Is(err, fs.ErrPermission) {
 			return err
