@@ -38,9 +38,15 @@ type Node struct {
 // NewFleet runs init and returns a fleet without nodes.
 func NewFleet(tb testing.TB) *Fleet {
 	tb.Helper()
-	directory := CreateDirectory(tb)
+	fleet := newFleetIn(tb, CreateDirectory(tb))
+	Run(tb, "init", filepath.Dir(fleet.OperatorCredentials)).RequireSuccess(tb)
+	return fleet
+}
+
+// newFleetIn returns a fleet that keeps its credentials and data directories in directory.
+func newFleetIn(tb testing.TB, directory string) *Fleet {
+	tb.Helper()
 	credentials := filepath.Join(directory, "credentials")
-	Run(tb, "init", credentials).RequireSuccess(tb)
 	return &Fleet{
 		OperatorCredentials: filepath.Join(credentials, "operator"),
 		NodeCredentials:     filepath.Join(credentials, "node"),

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"time"
@@ -41,10 +40,10 @@ func (o *Operator) IssueRecord(ctx context.Context, change Change) (*record.Reco
 		if err == nil {
 			return o.confirmRecord(ctx, newest, change)
 		}
-		if ctx.Err() != nil || !isRetryable(err) {
+		if ctx.Err() != nil || !isOriginError(err) {
 			return nil, err
 		}
-		o.progress.printLinef("Continuing without origin %s at %s: %v", origin.Name, origin.Address, errors.Unwrap(err))
+		o.progress.printLinef("Continuing without origin %s at %s: %v", origin.Name, origin.Address, err)
 	}
 	return o.issueAtTrackers(ctx, newest, change)
 }
@@ -74,7 +73,7 @@ func (o *Operator) commitChange(ctx context.Context, client *upload.Client, pare
 		isCommitted, err := client.CommitRecord(ctx, parent, next)
 		switch {
 		case err != nil:
-			return nil, wrapOriginError(err)
+			return nil, originError{err}
 		case isCommitted:
 			return next, nil
 		case selectNewer(parent, client.GetNewest()) == parent:

@@ -21,22 +21,20 @@ const (
 	originRetryDelay     = 50 * time.Millisecond
 )
 
-// retryableError is a failure of an origin that a new connection may not have.
-type retryableError struct{ error }
+// originError is a failure of an origin or of the connection to it.
+type originError struct{ error }
 
-func (e retryableError) Unwrap() error { return e.error }
+func (e originError) Unwrap() error { return e.error }
 
-func isRetryable(err error) bool {
-	_, isMarked := errors.AsType[retryableError](err)
+func isOriginError(err error) bool {
+	_, isMarked := errors.AsType[originError](err)
 	return isMarked
 }
 
-// wrapOriginError classifies an error of an upload.Client.
-func wrapOriginError(err error) error {
-	if _, isRefused := errors.AsType[*upload.RefusedError](err); isRefused || transport.IsAuthenticationError(err) {
-		return fmt.Errorf("the origin refused the request: %w", err)
-	}
-	return retryableError{err}
+// isRetryable reports whether a new connection to an origin may not have err.
+func isRetryable(err error) bool {
+	_, isRefused := errors.AsType[*upload.RefusedError](err)
+	return isOriginError(err) && !isRefused && !transport.IsAuthenticationError(err)
 }
 
 // dialOrigin returns a client that knows the origin's newest record, and the
@@ -46,12 +44,12 @@ func (o *Operator) dialOrigin(ctx context.Context, address string, dataConnectio
 	defer cancel()
 	client, err := upload.Dial(ctx, o.dialer, address, dataConnectionCount)
 	if err != nil {
-		return nil, nil, wrapOriginError(err)
+		return nil, nil, originError{err}
 	}
 	named, err := client.FindRelease(ctx, releaseName)
 	if err != nil {
 		client.Close()
-		return nil, nil, wrapOriginError(err)
+		return nil, nil, originError{err}
 	}
 	return client, named, nil
 }

@@ -175,8 +175,11 @@ func (p *publisher) uploadWithRetries(ctx context.Context) (*record.Record, erro
 		if sourceErr := p.source.CheckUnchanged(); sourceErr != nil && !errors.Is(err, ErrSuperseded) {
 			return nil, sourceErr
 		}
-		if !isRetryable(err) {
+		if !isOriginError(err) {
 			return nil, err
+		}
+		if !isRetryable(err) {
+			return nil, fmt.Errorf("origin at %s: %w", p.connector.address, err)
 		}
 		hasProgressed := p.remainingBytes < previousRemainingBytes
 		if hasProgressed {

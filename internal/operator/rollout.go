@@ -62,6 +62,7 @@ func (r *Rollout) measureProgress(fleet *fleetstatus.Fleet) rolloutProgress {
 		progress.serverCount++
 		isSwitched := server.ActivePosition == r.Release.Position
 		switch {
+		case r.isCanaryOfLaterRelease(server):
 		case r.IsStaged && (isSwitched || r.isStagedOn(server)):
 		case isSwitched && server.HookState == fleetstatus.HookFailed:
 			progress.pending, progress.failedHooks = append(progress.pending, server), append(progress.failedHooks, server)
@@ -75,6 +76,12 @@ func (r *Rollout) measureProgress(fleet *fleetstatus.Fleet) rolloutProgress {
 func (r *Rollout) includesServer(server *fleetstatus.Node) bool {
 	return len(r.selectors) == 0 ||
 		slices.ContainsFunc(r.selectors, func(selector record.Selector) bool { return selector.Matches(server.GetMember()) })
+}
+
+// isCanaryOfLaterRelease reports whether server has moved past the release although
+// the records up to the rollout's position keep it, which only a canary does.
+func (r *Rollout) isCanaryOfLaterRelease(server *fleetstatus.Node) bool {
+	return server.ActivePosition.Compare(r.Release.Position) > 0 && server.ActivePosition.Compare(r.position) <= 0
 }
 
 // isStagedOn reports whether server has staged the release: every record from the

@@ -21,20 +21,22 @@ func TestRolloutCompletion(t *testing.T) {
 		servers  servers
 		expected bool
 	}{
-		"no server":                   {},
-		"all active":                  {servers: servers{done}, expected: true},
-		"earlier activation of name":  {servers: servers{done, {State: fleetstatus.StateActive, ActiveRelease: "v2", ActivePosition: older}}},
-		"unreachable before switch":   {servers: servers{done, {State: fleetstatus.StateUnreachable}}},
-		"unreachable after switch":    {servers: servers{{State: fleetstatus.StateUnreachable, ActivePosition: current}}, expected: true},
-		"hook running":                {servers: servers{{ActivePosition: current, HookState: fleetstatus.HookRunning}}},
-		"hook failed":                 {servers: servers{{ActivePosition: current, HookState: fleetstatus.HookFailed}}},
-		"only staged":                 {servers: servers{{State: fleetstatus.StateStaged, RecordPosition: current}}},
-		"staged":                      {Rollout{IsStaged: true}, servers{done, {State: fleetstatus.StateStaged, RecordPosition: current}}, true},
-		"staged an earlier release":   {Rollout{IsStaged: true}, servers{{State: fleetstatus.StateStaged, RecordPosition: older}}, false},
-		"unselected server is absent": {Rollout{selectors: []record.Selector{{Server: "done"}}}, servers{done, {Name: "other"}}, true},
+		"no server":                     {},
+		"all active":                    {servers: servers{done}, expected: true},
+		"earlier activation of name":    {servers: servers{done, {State: fleetstatus.StateActive, ActiveRelease: "v2", ActivePosition: older}}},
+		"unreachable before switch":     {servers: servers{done, {State: fleetstatus.StateUnreachable}}},
+		"unreachable after switch":      {servers: servers{{State: fleetstatus.StateUnreachable, ActivePosition: current}}, expected: true},
+		"hook running":                  {servers: servers{{ActivePosition: current, HookState: fleetstatus.HookRunning}}},
+		"hook failed":                   {servers: servers{{ActivePosition: current, HookState: fleetstatus.HookFailed}}},
+		"canary of a later release":     {servers: servers{{ActivePosition: record.Position{Sequence: 3}}}, expected: true},
+		"skipped for an unknown record": {servers: servers{{ActivePosition: record.Position{Sequence: 4}}}},
+		"only staged":                   {servers: servers{{State: fleetstatus.StateStaged, RecordPosition: current}}},
+		"staged":                        {Rollout{IsStaged: true}, servers{done, {State: fleetstatus.StateStaged, RecordPosition: current}}, true},
+		"staged an earlier release":     {Rollout{IsStaged: true}, servers{{State: fleetstatus.StateStaged, RecordPosition: older}}, false},
+		"unselected server is absent":   {Rollout{selectors: []record.Selector{{Server: "done"}}}, servers{done, {Name: "other"}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.rollout.Release, test.rollout.position = record.Release{Name: "v2", Position: current}, current
+			test.rollout.Release, test.rollout.position = record.Release{Name: "v2", Position: current}, record.Position{Sequence: 3}
 			require.Equal(t, test.expected, test.rollout.measureProgress(&fleetstatus.Fleet{Servers: test.servers}).isComplete())
 		})
 	}

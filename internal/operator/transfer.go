@@ -2,7 +2,8 @@ package operator
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"io/fs"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,7 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 	}
 	missing, err := client.OpenUpload(ctx, p.encodedManifest, p.source.Manifest)
 	if err != nil {
-		return nil, wrapOriginError(err)
+		return nil, originError{err}
 	}
 	var missingBytes int64
 	for _, index := range missing {
@@ -64,20 +65,14 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 	})()
 
 	group, ctx := errgroup.WithContext(ctx)
-	untilDurable, markDurable := context.WithCancel(ctx)
-	defer markDurable()
+	announcerCtx, stopAnnouncer := context.WithCancel(ctx)
+	defer stopAnnouncer()
 	group.Go(func() error {
-		if err := p.connector.client.SendPieces(ctx, missing, p.source.ReadPiece, &sentBytes); err != nil {
-			return wrapOriginError(fmt.Errorf("send pieces: %w", err))
-		}
-		if err := p.connector.client.WaitDurable(ctx); err != nil {
-			return wrapOriginError(err)
-		}
-		markDurable()
-		return nil
+		defer stopAnnouncer()
+		return p.sendPieces(ctx, missing, &sentBytes)
 	})
 	group.Go(func() error {
-		if missingBytes <= smallUploadBytes && !waitForTimeout(untilDurable, smallUploadDelay) {
+		if missingBytes <= smallUploadBytes && !waitForTimeout(announcerCtx, smallUploadDelay) {
 			return nil
 		}
 		// A retry announces nothing, since it might displace a publication that started later.
@@ -88,9 +83,9 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 			}
 			p.isAnnounced = true
 			// Trackers also fetch the record from the origin, but only in their next batch.
-			_ = p.operator.trackers.SubmitRecord(untilDurable, announcement.Envelope)
+			_ = p.operator.trackers.SubmitRecord(announcerCtx, announcement.Envelope)
 		}
-		for waitForTimeout(untilDurable, supersessionCheckInterval) {
+		for waitForTimeout(announcerCtx, supersessionCheckInterval) {
 			if err := p.checkNotSuperseded(); err != nil {
 				return err // frees the link for the later release
 			}
@@ -98,6 +93,18 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		return nil
 	})
 	return group.Wait()
+}
+
+// sendPieces returns once the origin has made the pieces durable.
+func (p *publisher) sendPieces(ctx context.Context, indexes []int, sentBytes *atomic.Int64) error {
+	err := p.connector.client.SendPieces(ctx, indexes, p.source.ReadPiece, sentBytes)
+	if err == nil {
+		err = p.connector.client.WaitDurable(ctx)
+	}
+	if _, isSourceError := errors.AsType[*fs.PathError](err); err == nil || isSourceError {
+		return err
+	}
+	return originError{err}
 }
 
 func (p *publisher) checkNotSuperseded() error {

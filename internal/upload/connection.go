@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/transport"
 	"rackswarm/internal/upload/uploadpb"
 )
@@ -53,9 +54,9 @@ func (c *connection) readResponse(onEnvelope func([]byte) error) error {
 		return err
 	}
 	if failure := response.GetFailure(); failure.GetIsTransient() {
-		return errors.New(failure.GetMessage())
+		return errors.New(fleetstatus.EscapeText(failure.GetMessage()))
 	} else if failure != nil {
-		return &RefusedError{Message: failure.GetMessage()}
+		return &RefusedError{Message: fleetstatus.EscapeText(failure.GetMessage())}
 	}
 	if envelope := response.GetNewestEnvelope(); len(envelope) > 0 {
 		if err := onEnvelope(envelope); err != nil {

@@ -94,8 +94,9 @@ func startOrigin(tb testing.TB) *testOrigin {
 	origin.Register(dispatcher)
 
 	var group errgroup.Group
-	group.Go(func() error { return dispatcher.Serve(tb.Context(), listener) })
-	group.Go(func() error { return origin.Run(tb.Context()) })
+	ctx := tb.Context()
+	group.Go(func() error { return dispatcher.Serve(ctx, listener) })
+	group.Go(func() error { return origin.Run(ctx) })
 	tb.Cleanup(func() {
 		require.NoError(tb, group.Wait())
 		require.Zero(tb, origin.backend.openCount.Load(), "every upload is closed")

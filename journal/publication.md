@@ -1,0 +1,67 @@
+# Publication: overlap, order and the upload path
+
+## Problem
+
+The headline time starts with the `publish` process. Hashing, then uploading, then distributing would add the whole upload to it.
+Two operators may also publish at once, and any step may be killed.
+
+## Upload path
+
+Measured with `go test ./internal/upload -bench Upload` (loopback TLS and verification, no disk; a shared 32-core AMD EPYC; three runs each).
+
+| Connections | 64 KiB pieces | 1 MiB pieces |
+|---|---|---|
+| 1 | 494–522 MB/s | 536–546 MB/s |
+| 4 | 1,913–2,014 MB/s | 1,896–1,996 MB/s |
+
+Each connection is one loop on each side: read and send; receive, verify and write. Four of them give 15 Gbit/s with no worker pool.
+They also give four TCP windows: one 4 MiB window carries only 420 Mbit/s at 80 ms (calculated), which is below a rack uplink.
+
+- The first plan was HTTP requests. It was dropped before it was built: a stream ties the origin's open upload to a connection, and
+  heartbeats tell a long fsync from a stopped origin, which a request timeout cannot.
+- A connection compresses only while it runs below 64 MB/s, so a fast local upload spends no CPU on it. The threshold is an estimate;
+  the gain on a slow link was not measured.
+
+## Time to the first record
+
+For a 100 MB release on loopback, with a load average of 20 to 50 (measured, four runs): 17–22 ms to start the process and load credentials,
+28–42 ms to hash while connecting, 6–8 ms to open the upload, 6–10 ms to commit the announcement.
+
+The piece size depends on the previous release, which only the tracker knows. Hashing starts at once with the default size and restarts if the
+answer selects another, instead of waiting for three round trips.
+
+Wrong guess: the origin's tracker session would spread the announcement. Trackers fetch records from nodes in batches, and in four of seven
+runs the agent saw nothing until the upload had finished. `publish` now also submits the announcement itself. From process start to the
+first record at an agent (measured, alternating, on an overloaded machine):
+
+| Version | Runs, in ms |
+|---|---|
+| Through the origin only | 230, 262, 2657, 74, 77 |
+| Also submitted directly | 106, 77, 77, 78, 75 |
+
+## Order of concurrent publications
+
+Compare-and-swap at the origin orders records, but "last commit wins" is wrong: a slow 60 GB upload would replace an urgent fix that was
+published after it. "A new announcement cancels the earlier publication" is wrong too, since the new one may be abandoned.
+
+The rule: a publication may commit while it still owns the record's *uploading* field, or if nothing was committed since it started except the
+upload that it saw at its start. No clock is involved.
+
+Two faults were found in it:
+
+- A small release skips its announcement, to save one record on every link. It therefore left the slow upload in the *uploading* field, which
+  was then allowed to replace the fix. The end-to-end test of an urgent fix found this. A commit now clears the upload that it saw at its start.
+- A retry after an origin failure announced again, which could displace a later publication. A run now announces once.
+
+What remains: publications that start within one hashing time cannot be ordered, so the later one may fail as superseded. That is the safe side.
+
+## Repeating an old name
+
+Publishing a superseded name with the same content could either activate it again or fail. A retried deployment job would then undo an urgent
+fix or a rollback, so it fails and names `rollback`.
+
+## Rollback without the origin
+
+A record that bypasses the origin can tie with one that the origin stored just before it failed, and a random nonce would decide. The later
+rollback could then vanish when the origin returns. Such records skip 100 sequence numbers. The cost is the opposite case: a publication that
+no tracker and no server has seen is replaced by the later command, and `publish` prints a warning when no tracker has confirmed it.
