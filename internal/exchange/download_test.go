@@ -130,13 +130,7 @@ func TestPeerThatStopsMidPieceTimesOut(t *testing.T) {
 	node, content, conn := startMockDownload(fleet, false)
 	node.injectActions(buildFetch("mock", 1, false))
 	conn.sendFrame(kindRawPiece, 0, smallPieceBytes, content.pieces[0][:1000])
-	waitUntil(t, func() bool {
-		node.mutex.Lock()
-		defer node.mutex.Unlock()
-		node.deadline = time.Now()
-		node.armNodeTimer(time.Now())
-		return node.receivedBytes.Load() == 1000
-	})
+	node.waitUntilReceived(1000)
 	for range 2 {
 		require.Equal(t, swarm.OutcomeUnreachable, receiveValue(t, node.fetches).Outcome)
 	}
@@ -237,4 +231,32 @@ func TestSlowDiskBoundsMemoryAndDelaysRemoval(t *testing.T) {
 		require.Equal(t, swarm.OutcomeCancelled, receiveValue(t, sink.fetches).Outcome)
 	}
 	require.EqualValues(t, expectedWrites, content.writeCount.Load())
+}
+
+func TestSlowLargePieceReportsProgress(t *testing.T) {
+	const partBytes = 20_000 // less than a read batch
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	piece := node.shareContent(generatePieces(1, largePieceBytes, 0xff), false).pieces[0]
+	accepted := fleet.startMockPeer("mock", dataProtocol)
+	node.injectActions(buildFetch("mock", 0, false))
+	conn := receiveValue(t, accepted)
+	conn.sendFrame(kindRawPiece, 0, len(piece), piece[:partBytes])
+	node.waitUntilReceived(partBytes)
+	require.NoError(t, conn.WriteBuffers(piece[partBytes:2*partBytes]))
+	node.waitUntilReceived(2 * partBytes)
+	require.NoError(t, conn.WriteBuffers(piece[2*partBytes:]))
+	require.Equal(t, swarm.OutcomeStored, receiveValue(t, node.fetches).Outcome)
+}
+
+// waitUntilReceived fires the node's timer until BytesReceived events sum to expectedBytes.
+func (n *testNode) waitUntilReceived(expectedBytes int64) {
+	n.tb.Helper()
+	waitUntil(n.tb, func() bool {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.deadline = time.Now()
+		n.armNodeTimer(time.Now())
+		return n.receivedBytes.Load() == expectedBytes
+	})
 }

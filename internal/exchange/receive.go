@@ -1,11 +1,9 @@
 package exchange
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"rackswarm/internal/codec"
 	"rackswarm/internal/manifest"
@@ -21,8 +19,8 @@ var refusalOutcomes = map[frameKind]swarm.Outcome{
 }
 
 // receiveResponse reads the answer to the oldest sent request.
-func (d *downloader) receiveResponse(ctx context.Context, reader *bufio.Reader) error {
-	response, err := readHeader(reader)
+func (d *downloader) receiveResponse(ctx context.Context, conn *connection) error {
+	response, err := readHeader(conn.reader)
 	if err != nil {
 		return err
 	}
@@ -41,7 +39,7 @@ func (d *downloader) receiveResponse(ctx context.Context, reader *bufio.Reader) 
 		return fmt.Errorf("wait for download memory: %w", err)
 	}
 	frame := allocateFrame(response)
-	err = d.readPayload(reader, frame.getPayload())
+	err = conn.readPayload(frame.getPayload(), d.recordProgress)
 	if err != nil || !d.beginWrite(fetch, response) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)
@@ -84,18 +82,9 @@ func (d *downloader) matchResponse(response header) (*fetch, error) {
 	return nil, nil //nolint:nilnil // A refusal is neither a piece nor an error.
 }
 
-// readPayload fills payload, and counts the bytes as they arrive.
-func (d *downloader) readPayload(reader io.Reader, payload []byte) error {
-	for len(payload) > 0 {
-		byteCount, err := reader.Read(payload)
-		payload = payload[byteCount:]
-		if err != nil && len(payload) > 0 {
-			return fmt.Errorf("read piece with %d bytes left: %w", len(payload), err)
-		}
-		d.unreportedBytes.Add(int64(byteCount))
-		d.hasProgressed.Store(true)
-	}
-	return nil
+func (d *downloader) recordProgress(byteCount int) {
+	d.unreportedBytes.Add(int64(byteCount))
+	d.hasProgressed.Store(true)
 }
 
 // beginWrite accounts for the received piece of fetch, and reports whether the
