@@ -91,11 +91,10 @@ func (r *Release) waitForRecovery(cause error) {
 // runMonitor makes the callbacks and probes a faulty disk.
 func (r *Release) runMonitor() {
 	var reportedFault error
-	var wasSealed bool
 	var probeTimer <-chan time.Time
 	for {
 		r.mutex.Lock()
-		lost, fault, isSealed := slices.Sorted(maps.Keys(r.lost)), r.getFaultLocked(), r.isSealedLocked()
+		lost, fault := slices.Sorted(maps.Keys(r.lost)), r.getFaultLocked()
 		if r.fault != nil && probeTimer == nil {
 			r.retryDelay = min(maxRetryDelay, max(minRetryDelay, 2*r.retryDelay))
 			probeTimer = time.After(r.retryDelay)
@@ -108,10 +107,11 @@ func (r *Release) runMonitor() {
 		} else if isFaultChanged {
 			r.logger.Info("disk fault cleared")
 		}
-		if (isFaultChanged || isSealed != wasSealed) && r.callbacks.OnStatusChanged != nil {
+		// The call is unconditional: the receiver may have seen a state that this loop missed.
+		if r.callbacks.OnStatusChanged != nil {
 			r.callbacks.OnStatusChanged()
 		}
-		reportedFault, wasSealed = fault, isSealed
+		reportedFault = fault
 		var repeatTimer <-chan time.Time
 		if len(lost) > 0 && r.callbacks.OnPiecesLost != nil {
 			r.callbacks.OnPiecesLost(lost)

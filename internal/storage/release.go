@@ -19,7 +19,7 @@ type Callbacks struct {
 	// piece stays missing the call is repeated, so a report that raced with the return
 	// of WritePiece is not the last one.
 	OnPiecesLost func(pieces []int)
-	// OnStatusChanged reports a change of Err or IsSealed.
+	// OnStatusChanged reports that Err or IsSealed may have changed.
 	OnStatusChanged func()
 }
 
