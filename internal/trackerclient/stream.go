@@ -31,6 +31,8 @@ const (
 	// Unscheduled reports are limited to one per minReportGap after a burst.
 	minReportGap     = 250 * time.Millisecond
 	reportBurstCount = 12
+	// minDownloadInterval keeps the reports of 40 servers under 0.5% of a 20 Mbit uplink.
+	minDownloadInterval = 600 * time.Millisecond
 	// reportJitter is the relative deviation of the report interval.
 	reportJitter = 0.2
 	// reportSlot is the wall-clock period to which scheduled reports are aligned.
@@ -248,7 +250,7 @@ func (c *connection) sendReport(message *trackerpb.NodeMessage, isTableRequested
 
 	interval := c.settings.GetReportInterval()
 	if report.State == fleetstatus.StateDownloading {
-		interval /= 2
+		interval = max(interval/2, minDownloadInterval)
 	}
 	c.isReportAdvanced = false
 	c.reportTimer.Reset(computeReportDelay(time.Now(), interval))
