@@ -161,6 +161,9 @@ func (r *replica) shareRelease(ctx context.Context, content *filesContent) {
 	for {
 		if isDownloading != canDownload() {
 			isDownloading = !isDownloading
+			if isDownloading && !release.IsSealed() {
+				r.addReusablePieces(ctx, release)
+			}
 			r.exchange.SetDownloading(id, isDownloading)
 		}
 		isSealed := release.IsSealed()
@@ -173,6 +176,17 @@ func (r *replica) shareRelease(ctx context.Context, content *filesContent) {
 		if !r.wake.wait(ctx) {
 			return
 		}
+	}
+}
+
+// addReusablePieces offers the pieces that other local releases gained while this one was suspended.
+func (r *replica) addReusablePieces(ctx context.Context, release *storage.Release) {
+	pieces, err := release.FindReusablePieces(ctx)
+	if err != nil {
+		r.logger.Debug("search for reusable pieces failed; they are downloaded instead", "error", err)
+	}
+	if len(pieces) > 0 {
+		r.exchange.AddPieces(GetFilesID(r.digest), pieces)
 	}
 }
 

@@ -68,8 +68,10 @@ func (n *node) describeRelease(report *fleetstatus.Report, current *plan, releas
 func (n *node) describeReplica(current *plan, release *record.Release) progress {
 	status := current.getReplica(release).getStatus()
 	result := progress{state: fleetstatus.StateDownloading}
+	diskError := status.openError
 	if status.release != nil {
 		result.verifiedBytes = status.release.DurableBytes()
+		diskError = cmp.Or(status.release.Err(), status.release.CheckWriteLatency())
 	}
 	switch first := current.findFirstIncomplete(); {
 	case status.isSealed():
@@ -79,12 +81,10 @@ func (n *node) describeReplica(current *plan, release *record.Release) progress 
 	case status.mode == modeDeferred && first < len(current.items) && current.items[first].release != release:
 		earlier := current.items[first].release
 		result.reason = joinReasons(fmt.Sprintf("release %q is downloaded first", earlier.Name), n.describeReplica(current, earlier).reason)
-	case status.openError != nil:
-		result.reason = status.openError.Error()
+	case diskError != nil:
+		result.reason = diskError.Error()
 	case status.release == nil && status.hasManifest:
 		result.state = fleetstatus.StateVerifying // the store scans what is on disk
-	case status.release != nil && status.release.Err() != nil:
-		result.reason = fmt.Sprint(status.release.Err())
 	case status.release != nil && result.verifiedBytes == release.SizeBytes:
 		result.state = fleetstatus.StateVerifying
 	default:
