@@ -171,8 +171,8 @@ func (r *Release) clearUnwrittenFile(file int) error {
 
 // cloneFile creates a reflink, which inherits the seal of a donor that stays unchanged.
 func (r *Release) cloneFile(file int, donor *handle) error {
-	path, content := r.getFilePath(file), r.computeContentKey(file)
-	if err := r.store.disk.clone(donor.file, path, r.getSealedMode(file)); err != nil {
+	path, content := r.getFilePath(file), r.contentKeys[file]
+	if err := r.store.disk.clone(donor, path, r.getSealedMode(file)); err != nil {
 		return err
 	}
 	status, err := statFile(path)

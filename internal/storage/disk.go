@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -137,14 +138,15 @@ func (d disk) link(sourcePath, path string) error {
 }
 
 // clone creates path as a reflink of source. It leaves no file behind on failure.
-func (d disk) clone(source *os.File, path string, mode fs.FileMode) error {
+func (d disk) clone(source *handle, path string, mode fs.FileMode) error {
 	return d.execute(operationClone, path, func() error {
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, privateFileMode)
 		if err != nil {
 			return err
 		}
-		if err = unix.IoctlFileClone(int(file.Fd()), int(source.Fd())); err == nil {
-			err = file.Chmod(mode)
+		if err = unix.IoctlFileClone(int(file.Fd()), int(source.file.Fd())); err == nil {
+			// With the source's mtime, a write shows even within this timestamp tick.
+			err = errors.Join(os.Chtimes(path, time.Time{}, time.Unix(0, source.opened.mtime)), file.Chmod(mode))
 		}
 		if err = errors.Join(err, file.Close()); err != nil {
 			return errors.Join(err, os.Remove(path))

@@ -28,8 +28,9 @@ type layout struct {
 	manifest         *manifest.Manifest
 	directory        string
 	extents          []extent
-	fileStarts       []int32 // the first extent of each file, then len(extents)
-	pieceStarts      []int32 // the first extent of each piece
+	fileStarts       []int32      // the first extent of each file, then len(extents)
+	pieceStarts      []int32      // the first extent of each piece
+	contentKeys      []contentKey // by file
 	largestPieceSize int
 }
 
@@ -39,9 +40,11 @@ func newLayout(dataDirectory string, digest manifest.Digest, m *manifest.Manifes
 		manifest:    m,
 		directory:   filepath.Join(dataDirectory, releasesName, digest.String()),
 		fileStarts:  make([]int32, len(m.Files)+1),
+		contentKeys: make([]contentKey, len(m.Files)),
 		pieceStarts: slices.Repeat([]int32{noExtent}, len(m.Pieces)),
 	}
 	for index, file := range m.Files {
+		l.contentKeys[index] = computeContentKey(m, file)
 		l.fileStarts[index+1] = l.fileStarts[index] + int32(len(file.Pieces))
 	}
 	l.extents = make([]extent, l.fileStarts[len(m.Files)])
@@ -118,10 +121,10 @@ func (l *layout) countFileExtents(set *bitset.BitSet, file int) int {
 // contentKey is equal for files that consist of the same pieces.
 type contentKey [sha256.Size]byte
 
-func (l *layout) computeContentKey(file int) contentKey {
+func computeContentKey(m *manifest.Manifest, file manifest.File) contentKey {
 	hash := sha256.New()
-	for _, piece := range l.manifest.Files[file].Pieces {
-		hash.Write(l.manifest.Pieces[piece].Hash[:])
+	for _, piece := range file.Pieces {
+		hash.Write(m.Pieces[piece].Hash[:])
 	}
 	return contentKey(hash.Sum(nil))
 }

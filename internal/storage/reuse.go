@@ -74,7 +74,7 @@ func (r *Release) listMissingContent() (pieces map[manifest.Digest]int32, files 
 	}
 	for file := range r.files {
 		if _, isLinkPlanned := r.links[file]; !isLinkPlanned && r.isUnwrittenLocked(file) {
-			key := r.computeContentKey(file)
+			key := r.contentKeys[file]
 			files[key] = append(files[key], file)
 		}
 	}
@@ -132,7 +132,7 @@ func (r *Release) adoptFiles(donor *layout, written *bitset.BitSet, missing map[
 		if len(missing) == 0 || donor.countFileExtents(written, donorFile) < len(description.Pieces) {
 			continue
 		}
-		key := donor.computeContentKey(donorFile)
+		key := donor.contentKeys[donorFile]
 		for _, file := range missing[key] {
 			// Only a file with the same mode can be hard-linked.
 			if _, isLinkPlanned := r.links[file]; !isLinkPlanned || donor.getSealedMode(donorFile) == r.getSealedMode(file) {

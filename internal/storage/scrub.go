@@ -80,7 +80,7 @@ func (r *Release) getWrittenSize(file int) int64 {
 func (r *Release) scrubContent(ctx context.Context, cursor *scrubCursor, budgetBytes int64, minAge time.Duration) (readBytes int64) {
 	for range min(maxScrubStatCount, len(r.files)) {
 		file := cursor.hashFile
-		current, isIntact := r.store.seals.findIntact(r.getFilePath(file), r.computeContentKey(file))
+		current, isIntact := r.store.seals.findIntact(r.getFilePath(file), r.contentKeys[file])
 		if current != cursor.startSeal {
 			cursor.startSeal, cursor.hashedCount = current, 0
 		}

@@ -46,7 +46,7 @@ func (r *Release) checkSeals(first, end int) bool {
 	for file := first; file < end; file++ {
 		if !r.isFileSealed(file) {
 			areAllIntact = false
-		} else if _, isIntact := r.store.seals.findIntact(r.getFilePath(file), r.computeContentKey(file)); !isIntact {
+		} else if _, isIntact := r.store.seals.findIntact(r.getFilePath(file), r.contentKeys[file]); !isIntact {
 			areAllIntact = false
 			r.invalidateFile(file)
 		}
@@ -149,7 +149,7 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 	attempts := make(map[int]sealAttempt)
 	var newestChange int64
 	for _, attempt := range candidates {
-		path, content := r.getFilePath(attempt.file), r.computeContentKey(attempt.file)
+		path, content := r.getFilePath(attempt.file), r.contentKeys[attempt.file]
 		existing, isIntact := r.store.seals.findIntact(path, content)
 		if isIntact && existing.status.mode == r.getSealedMode(attempt.file) && time.Since(existing.verifiedAt) < maxSealAge {
 			r.markSealed(attempt)

@@ -35,8 +35,8 @@ import (
 	"sync"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
+	"rackswarm/internal/durable"
 	"rackswarm/internal/manifest"
 )
 
@@ -155,11 +155,7 @@ func (s *Store) initialize() error {
 	if err != nil || formatErr == nil {
 		return err
 	}
-	err = renameio.WriteFile(s.getPath(formatName), []byte(formatVersion+"\n"), sealedFileMode, renameio.WithTempDir(s.directory))
-	if err != nil {
-		return err
-	}
-	if err := s.disk.syncPath(s.directory); err != nil {
+	if err := durable.WriteFile(s.getPath(formatName), []byte(formatVersion+"\n"), sealedFileMode); err != nil {
 		return err
 	}
 	// An unprivileged user may be unable to open a parent that it did not create.
