@@ -27,9 +27,12 @@ const (
 var errMissedLimit = errors.New("a metric is outside its limit")
 
 type commandLine struct {
-	Run  runCommand  `cmd:"" help:"Run a scenario. Needs root."`
-	List listCommand `cmd:"" help:"List the built-in scenarios."`
+	Run      runCommand      `cmd:"" help:"Run a scenario. Needs root."`
+	Compare  compareCommand  `cmd:"" help:"Run a scenario with rackswarm, libtorrent and plain HTTP. Needs root."`
+	Machines machinesCommand `cmd:"" help:"Run a scenario with each node and router on a separate machine."`
+	List     listCommand     `cmd:"" help:"List the built-in scenarios."`
 
+	HTTPNode httpNodeCommand `cmd:"" name:"http-node" hidden:""`
 	MockPeer mockPeerCommand `cmd:"" hidden:""`
 }
 

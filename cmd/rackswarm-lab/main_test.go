@@ -48,8 +48,8 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// prepareLab returns a command that runs a scenario on the quick profile, and the directory of its data.
-func prepareLab(t *testing.T, name string, args ...string) (command *exec.Cmd, dataDirectory string) {
+// reserveLab skips the test if it cannot run a lab, and otherwise waits for its share of the machine.
+func reserveLab(t *testing.T) {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("the lab needs root to create network namespaces")
@@ -61,11 +61,15 @@ func prepareLab(t *testing.T, name string, args ...string) (command *exec.Cmd, d
 	require.NoError(t, buildProduct())
 	labSlots <- struct{}{}
 	t.Cleanup(func() { <-labSlots })
+}
+
+// prepareLab returns a command that runs a scenario on the quick profile, and the directory of its data.
+func prepareLab(t *testing.T, name string, args ...string) (command *exec.Cmd, dataDirectory string) {
+	t.Helper()
+	reserveLab(t)
 	dataDirectory = t.TempDir()
 	args = append([]string{"run", name, "--profile", "quick", "--safety-only", "--binary", productPath, "--data-dir", dataDirectory}, args...)
-	command = exec.CommandContext(t.Context(), os.Args[0], args...)
-	command.Env = append(os.Environ(), labModeVariable+"=1")
-	return command, dataDirectory
+	return buildLabCommand(t, args...), dataDirectory
 }
 
 // labResult is the part of the JSON output that the tests read.

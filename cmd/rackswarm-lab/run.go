@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"rackswarm/internal/lab"
+	"rackswarm/internal/lab/chart"
 	"rackswarm/internal/lab/scenario"
 	"rackswarm/internal/lab/testbed"
 )
@@ -49,8 +50,9 @@ type runCommand struct {
 	scenarioFlags
 	runFlags
 
-	JSON   bool `help:"Print each result as one line of JSON."`
-	Repeat int  `help:"Number of runs, each on a new fleet." default:"1"`
+	JSON   bool   `help:"Print each result as one line of JSON."`
+	Repeat int    `help:"Number of runs, each on a new fleet." default:"1"`
+	Chart  string `help:"Draw the last run to this SVG file." type:"path" placeholder:"FILE"`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -71,20 +73,33 @@ func (c *runCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if c.JSON {
-			err = json.NewEncoder(os.Stdout).Encode(result)
-		} else {
-			err = result.WriteReport(os.Stdout)
-		}
-		if err != nil {
+		if err := writeResult(result, c.JSON, c.Chart); err != nil {
 			return err
 		}
 		violationCount += len(result.Violations)
 		missCount += len(result.Misses)
 	}
+	return classifyOutcome(description.Name, violationCount, missCount)
+}
+
+// writeResult prints result, and draws it if chartPath is set.
+func writeResult(result *lab.Result, isJSON bool, chartPath string) (err error) {
+	if isJSON {
+		err = json.NewEncoder(os.Stdout).Encode(result)
+	} else {
+		err = result.WriteReport(os.Stdout)
+	}
+	if err != nil || chartPath == "" || result.Series == nil {
+		return err
+	}
+	return chart.WriteRun(chartPath, result)
+}
+
+// classifyOutcome returns the error that determines the exit code.
+func classifyOutcome(scenarioName string, violationCount, missCount int) error {
 	switch {
 	case violationCount > 0:
-		return fmt.Errorf("scenario %s failed", description.Name)
+		return fmt.Errorf("scenario %s failed", scenarioName)
 	case missCount > 0:
 		return errMissedLimit
 	default:

@@ -33,5 +33,8 @@ type newDistributor func(ctx context.Context, bed *testbed.Testbed, options Opti
 
 // distributors holds the values of the scenario key fleet.distributor.
 var distributors = map[string]newDistributor{
-	"rackswarm": newRackswarm,
+	"rackswarm":          newRackswarm,
+	"libtorrent-gateway": buildTorrentConstructor(arrangeGateways),
+	"libtorrent-random":  buildTorrentConstructor(arrangeRandomly),
+	"http":               newHTTPFleet,
 }

@@ -37,6 +37,17 @@ type snapshot struct {
 }
 
 func (r *run) takeSnapshot() (*snapshot, error) {
+	taken, err := r.takeUsageSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	taken.counters, err = r.bed.Network.ReadCounters()
+	taken.time = time.Now()
+	return taken, err
+}
+
+// takeUsageSnapshot returns a snapshot without its time and network counters.
+func (r *run) takeUsageSnapshot() (*snapshot, error) {
 	taken := &snapshot{usage: map[*testbed.Node]testbed.Usage{}}
 	for _, node := range r.bed.Nodes {
 		taken.usage[node] = node.ReadUsage()
@@ -56,9 +67,7 @@ func (r *run) takeSnapshot() (*snapshot, error) {
 		return nil, err
 	}
 	taken.labCPUSeconds = time.Duration(labCPU.Nano()).Seconds()
-	taken.counters, err = r.bed.Network.ReadCounters()
-	taken.time = time.Now()
-	return taken, err
+	return taken, nil
 }
 
 func (r *run) countCopies(counter network.Counter) float64 {
@@ -72,16 +81,20 @@ func (r *run) measure(start *snapshot, nodes []*testbed.Node) (*Measurement, err
 	if err != nil {
 		return nil, err
 	}
+	measurement, latencies := r.measureBetween(start, end, nodes), r.sampler.listLatencies(start.time)
+	measurement.Metrics["latency_p50_ms"] = computePercentile(latencies, 0.5)
+	measurement.Metrics["latency_p99_ms"] = computePercentile(latencies, 0.99)
+	return measurement, nil
+}
+
+func (r *run) measureBetween(start, end *snapshot, nodes []*testbed.Node) *Measurement {
 	seconds := end.time.Sub(start.time).Seconds()
-	latencies := r.sampler.listLatencies(start.time)
 	measurement := &Measurement{
 		StartSeconds: start.time.Sub(r.sampler.start).Seconds(), FloorSeconds: r.getFloor().Seconds(), ReleaseBytes: r.getReleaseBytes(),
 		Metrics: map[string]float64{
-			"seconds":        seconds,
-			"machine_cores":  max(0, float64(end.coreCount)-(end.idleCPUSeconds-start.idleCPUSeconds)/seconds),
-			"lab_cores":      (end.labCPUSeconds - start.labCPUSeconds) / seconds,
-			"latency_p50_ms": computePercentile(latencies, 0.5),
-			"latency_p99_ms": computePercentile(latencies, 0.99),
+			"seconds":       seconds,
+			"machine_cores": max(0, float64(end.coreCount)-(end.idleCPUSeconds-start.idleCPUSeconds)/seconds),
+			"lab_cores":     (end.labCPUSeconds - start.labCPUSeconds) / seconds,
 		},
 	}
 	traffic := end.counters.Subtract(start.counters)
@@ -98,7 +111,7 @@ func (r *run) measure(start *snapshot, nodes []*testbed.Node) (*Measurement, err
 		bytes := traffic[tracker.Name].Forward.WireBytes + traffic[tracker.Name].Reverse.WireBytes
 		measurement.raiseMetric("tracker_bytes_per_server", float64(bytes)/float64(len(r.bed.Servers)))
 	}
-	return measurement, nil
+	return measurement
 }
 
 func (m *Measurement) raiseMetric(name string, value float64) {

@@ -140,12 +140,16 @@ func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
 
 // WaitReady waits until the tracker lists every running server and a ready origin.
 func (r *rackswarm) WaitReady(ctx context.Context) error {
+	return r.waitForNodes(ctx, (*testbed.Node).IsRunning)
+}
+
+func (r *rackswarm) waitForNodes(ctx context.Context, isExpected func(*testbed.Node) bool) error {
 	return r.waitForStatus(ctx, func(status *fleetStatus) error {
-		if r.bed.Origin.IsRunning() && (len(status.Origins) == 0 || !status.Origins[0].IsReady) {
+		if isExpected(r.bed.Origin) && (len(status.Origins) == 0 || !status.Origins[0].IsReady) {
 			return errors.New("the origin is not ready")
 		}
 		for _, server := range r.bed.Servers {
-			if state := status.findServer(server.Name).State; server.IsRunning() && (state == "" || state == "unreachable") {
+			if state := status.findServer(server.Name).State; isExpected(server) && (state == "" || state == "unreachable") {
 				return fmt.Errorf("%s has not reported to the tracker", server.Name)
 			}
 		}

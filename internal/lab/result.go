@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -16,6 +17,8 @@ import (
 type Result struct {
 	Scenario    *scenario.Scenario `json:"scenario"`
 	ServerCount int                `json:"server_count"`
+	// MachineCount is set for a run on separate machines.
+	MachineCount int `json:"machine_count,omitempty"`
 	// LinkCheck is the lowest and the highest payload rate of plain TCP, as shares of the link rates.
 	LinkCheck    []float64      `json:"link_check,omitempty"`
 	Measurements []*Measurement `json:"measurements"`
@@ -37,6 +40,8 @@ type Measurement struct {
 	ReleaseBytes int64              `json:"release_bytes"`
 	Metrics      map[string]float64 `json:"metrics"`
 	Links        []LinkTraffic      `json:"links"`
+	// BusiestMachine is set for a run on separate machines.
+	BusiestMachine string `json:"busiest_machine,omitempty"`
 }
 
 // LinkTraffic is what one link carried. Forward is into the rack for an uplink,
@@ -56,6 +61,7 @@ type Event struct {
 
 // Series holds cumulative payload bytes, with one value per element of Seconds.
 type Series struct {
+	Start       time.Time              `json:"start"` // the time of second 0
 	Seconds     []float64              `json:"seconds"`
 	ServerBytes map[string][]int64     `json:"server_bytes"` // received
 	Links       map[string]*LinkSeries `json:"links"`
@@ -75,8 +81,12 @@ func (r *Result) WriteReport(output io.Writer) error {
 	fmt.Fprintf(&report, "%s: %s, %d servers in %d racks, %d sites (%s), origin at %s\n", r.Scenario.Name,
 		strings.TrimSpace(fleet.Distributor+" "+fleet.Policy), r.ServerCount, topology.Sites*topology.RacksPerSite,
 		topology.Sites, topology.SiteGraph, topology.Origin)
-	fmt.Fprintf(&report, "uplinks %s, site links %s, queue %s, %s, %s, %d cores\n",
-		topology.UplinkRate, topology.SiteLinkRate, topology.Queue, topology.CongestionControl, fleet.Storage, runtime.NumCPU())
+	hardware := fmt.Sprintf("%s, %d cores", fleet.Storage, runtime.NumCPU())
+	if r.MachineCount > 0 {
+		hardware = fmt.Sprintf("%d machines", r.MachineCount)
+	}
+	fmt.Fprintf(&report, "uplinks %s, site links %s, queue %s, %s, %s\n",
+		topology.UplinkRate, topology.SiteLinkRate, topology.Queue, topology.CongestionControl, hardware)
 	if r.LinkCheck != nil {
 		fmt.Fprintf(&report, "plain TCP reaches %.3f to %.3f of the link rates\n", r.LinkCheck[0], r.LinkCheck[1])
 	}
@@ -111,8 +121,14 @@ func (m *Measurement) writeReport(report *strings.Builder) {
 	}
 	fmt.Fprintf(report, "  copies   at most %.3f into a rack, %.3f out of a rack, %.3f into a site, %.3f into a server\n",
 		metrics["rack_ingress_copies"], metrics["rack_egress_copies"], metrics["site_ingress_copies"], metrics["server_ingress_copies"])
-	fmt.Fprintf(report, "  uplink   at most %.3f of its rate in, %.3f out; competing flow's round trip p50 %.1f ms, p99 %.1f ms; %.0f drops\n",
-		metrics["rack_ingress_share"], metrics["rack_egress_share"], metrics["latency_p50_ms"], metrics["latency_p99_ms"], metrics["drops"])
+	fmt.Fprintf(report, "  uplink   at most %.3f of its rate in, %.3f out; %.0f drops\n",
+		metrics["rack_ingress_share"], metrics["rack_egress_share"], metrics["drops"])
+	if median, isMeasured := metrics["latency_p50_ms"]; isMeasured {
+		fmt.Fprintf(report, "  latency  competing flow's round trip p50 %.1f ms, p99 %.1f ms\n", median, metrics["latency_p99_ms"])
+	}
+	if m.BusiestMachine != "" {
+		fmt.Fprintf(report, "  busiest  machine %s used %.2f of its cores\n", m.BusiestMachine, metrics["busiest_machine_share"])
+	}
 	fmt.Fprintf(report, "  cores    machine %.1f, fleet %.2f, agent mean %.4f max %.4f, origin %.3f, tracker %.3f, lab %.3f\n",
 		metrics["machine_cores"], metrics["fleet_cores"], metrics["agent_mean_cores"], metrics["agent_max_cores"],
 		metrics["origin_cores"], metrics["tracker_cores"], metrics["lab_cores"])

@@ -32,12 +32,17 @@ type latencyProbe struct {
 	roundTrip time.Duration
 }
 
-func startSampler(ctx context.Context, bed *testbed.Testbed, start *snapshot, floor time.Duration) *sampler {
-	ctx, cancel := context.WithCancel(ctx)
-	s := &sampler{start: start.time, cancel: cancel, series: Series{ServerBytes: map[string][]int64{}, Links: map[string]*LinkSeries{}}}
+func newSampler(bed *testbed.Testbed, start time.Time) *sampler {
+	s := &sampler{start: start, series: Series{Start: start, ServerBytes: map[string][]int64{}, Links: map[string]*LinkSeries{}}}
 	for _, link := range bed.Network.ListLinks() {
 		s.series.Links[link.Name] = &LinkSeries{BitsPerSecond: link.BitsPerSecond}
 	}
+	return s
+}
+
+func startSampler(ctx context.Context, bed *testbed.Testbed, start *snapshot, floor time.Duration) *sampler {
+	s := newSampler(bed, start.time)
+	ctx, s.cancel = context.WithCancel(ctx)
 	s.group.Go(func() error {
 		for isLast := false; !isLast; {
 			isLast = ctx.Err() != nil
@@ -45,7 +50,7 @@ func startSampler(ctx context.Context, bed *testbed.Testbed, start *snapshot, fl
 			if err != nil {
 				return err
 			}
-			s.appendSample(bed, counters.Subtract(start.counters))
+			s.appendSample(bed, time.Now(), counters.Subtract(start.counters))
 			_ = sleep(ctx, max(floor/samplesPerFloor, minSampleInterval)) // Cancellation leads to one more sample.
 		}
 		return nil
@@ -60,8 +65,8 @@ func startSampler(ctx context.Context, bed *testbed.Testbed, start *snapshot, fl
 	return s
 }
 
-func (s *sampler) appendSample(bed *testbed.Testbed, traffic network.Counters) {
-	s.series.Seconds = append(s.series.Seconds, time.Since(s.start).Seconds())
+func (s *sampler) appendSample(bed *testbed.Testbed, now time.Time, traffic network.Counters) {
+	s.series.Seconds = append(s.series.Seconds, now.Sub(s.start).Seconds())
 	for _, server := range bed.Servers {
 		s.series.ServerBytes[server.Name] = append(s.series.ServerBytes[server.Name], traffic[server.Name].Forward.PayloadBytes)
 	}

@@ -109,10 +109,7 @@ func (r *Recorder) handleLinkEvent(event fsnotify.Event) {
 		r.AddViolation("%s activated an incomplete or wrong release: %v", server, err)
 		return
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.active[server] = activation
-	r.history.Activations[server] = append(r.history.Activations[server], activation)
+	r.AddActivation(server, activation)
 }
 
 // readActivation takes the time from the symlink's ctime, which a rename sets, so
@@ -161,8 +158,21 @@ func (r *Recorder) GetHistory() History {
 
 // ListViolations returns the violations observed directly, then those that History.Check finds.
 func (r *Recorder) ListViolations() []string {
-	found := r.GetHistory().Check()
+	return append(r.ListObservedViolations(), r.GetHistory().Check()...)
+}
+
+// AddActivation records an activation, which another machine may have observed.
+// The activations of one server must be added in order of time.
+func (r *Recorder) AddActivation(server string, activation Activation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Concat(r.violations, found)
+	r.active[server] = activation
+	r.history.Activations[server] = append(r.history.Activations[server], activation)
+}
+
+// ListObservedViolations is like ListViolations without History.Check, which needs the history of every machine.
+func (r *Recorder) ListObservedViolations() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.violations)
 }

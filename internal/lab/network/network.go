@@ -176,7 +176,12 @@ func (n *Network) AddSiteLink(a, b *Switch) error {
 	return nil
 }
 
-// joinRouters creates a shaped point-to-point link with a /31 from 10.255.0.0/16.
+// getLinkAddress returns the lower address of a link's /31, from 10.255.0.0/16.
+func getLinkAddress(linkNumber int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 255, byte(linkNumber >> 7), byte(linkNumber << 1)})
+}
+
+// joinRouters creates a shaped point-to-point link.
 func (n *Network) joinRouters(name string, a, b *Switch, bitsPerSecond int64) (*Link, error) {
 	n.linkCount++
 	deviceName := strings.ReplaceAll(name, ":", "_")
@@ -184,7 +189,7 @@ func (n *Network) joinRouters(name string, a, b *Switch, bitsPerSecond int64) (*
 	if err != nil {
 		return nil, err
 	}
-	addressA := netip.AddrFrom4([4]byte{10, 255, byte(n.linkCount >> 7), byte(n.linkCount << 1)})
+	addressA := getLinkAddress(n.linkCount)
 	link := &Link{Name: name, BitsPerSecond: bitsPerSecond, a: endA, b: endB, queue: n.config.Queue}
 	return link, errors.Join(
 		endA.assignAddress(netip.PrefixFrom(addressA, 31), n.config.CongestionControl),
@@ -261,19 +266,29 @@ func (n *Network) InstallNeighbors() error {
 // UpdateRoutes routes between sites along the shortest paths that avoid cut links.
 // Routes to unreachable sites are left as they are. Nothing else changes a route.
 func (n *Network) UpdateRoutes() error {
+	return n.visitSiteRoutes(func(destination netip.Prefix, link *SiteLink, from *Switch) error {
+		if from == link.A {
+			return link.a.replaceRoute(destination, link.b.address, "")
+		}
+		return link.b.replaceRoute(destination, link.a.address, "")
+	})
+}
+
+// visitSiteRoutes calls visit with the first link of the path from each site to each other site that it can reach.
+func (n *Network) visitSiteRoutes(visit func(destination netip.Prefix, link *SiteLink, from *Switch) error) error {
 	for _, destination := range n.Sites {
 		prefix := netip.PrefixFrom(destination.getPrefix(0).Addr(), 16)
 		isRouted := map[*Switch]bool{destination: true}
 		for queue := []*Switch{destination}; len(queue) > 0; queue = queue[1:] {
 			for _, link := range n.SiteLinks {
-				near, far, nearEnd, farEnd := link.A, link.B, link.a, link.b
+				near, far := link.A, link.B
 				if far == queue[0] {
-					near, far, nearEnd, farEnd = far, near, farEnd, nearEnd
+					near, far = far, near
 				}
 				if near != queue[0] || isRouted[far] || link.isCut {
 					continue
 				}
-				if err := farEnd.replaceRoute(prefix, nearEnd.address, ""); err != nil {
+				if err := visit(prefix, link, far); err != nil {
 					return err
 				}
 				isRouted[far] = true

@@ -44,8 +44,18 @@ type Testbed struct {
 	Origin   *Node
 	Operator *Node
 
+	builder      networkBuilder
 	logDirectory string
 	isMounted    bool
+}
+
+// networkBuilder is Testbed.Network itself, or the network.Overlay that fills it.
+type networkBuilder interface {
+	AddSite(name string) (*network.Switch, error)
+	AddRack(site *network.Switch, name string) (*network.Switch, error)
+	AddSiteLink(a, b *network.Switch) error
+	UpdateRoutes() error
+	AddHost(parent *network.Switch, name string) (*network.Host, error)
 }
 
 // New builds the testbed with its files below parentDirectory and one log per
@@ -55,7 +65,17 @@ func New(description *scenario.Scenario, parentDirectory, logDirectory string) (
 	if err != nil {
 		return nil, err
 	}
-	topology := description.Topology
+	local := network.New(buildNetworkConfig(description.Topology))
+	bed := &Testbed{Scenario: description, Network: local, Directory: directory, builder: local, logDirectory: logDirectory}
+	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.Network.InstallNeighbors} {
+		if err := stage(); err != nil {
+			return nil, errors.Join(err, bed.Close())
+		}
+	}
+	return bed, nil
+}
+
+func buildNetworkConfig(topology scenario.Topology) network.Config {
 	config := network.Config{
 		UplinkRate: int64(topology.UplinkRate), SiteLinkRate: int64(topology.SiteLinkRate), PortRate: int64(topology.GetPortRate()),
 		IsPortShaped: topology.IsPortShaped, Queue: topology.Queue.Duration, CongestionControl: topology.CongestionControl,
@@ -63,13 +83,7 @@ func New(description *scenario.Scenario, parentDirectory, logDirectory string) (
 	if topology.HasRackPool {
 		config.RackPoolRate = config.PortRate
 	}
-	bed := &Testbed{Scenario: description, Network: network.New(config), Directory: directory, logDirectory: logDirectory}
-	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.Network.InstallNeighbors} {
-		if err := stage(); err != nil {
-			return nil, errors.Join(err, bed.Close())
-		}
-	}
-	return bed, nil
+	return config
 }
 
 func (t *Testbed) mountStorage() error {
@@ -87,22 +101,22 @@ func (t *Testbed) mountStorage() error {
 func (t *Testbed) addSwitches() error {
 	topology := t.Scenario.Topology
 	for siteIndex := range topology.Sites {
-		site, err := t.Network.AddSite(fmt.Sprintf("s%d", siteIndex+1))
+		site, err := t.builder.AddSite(fmt.Sprintf("s%d", siteIndex+1))
 		if err != nil {
 			return err
 		}
 		for rackIndex := range topology.RacksPerSite {
-			if _, err := t.Network.AddRack(site, fmt.Sprintf("%s-r%d", site.Name, rackIndex+1)); err != nil {
+			if _, err := t.builder.AddRack(site, fmt.Sprintf("%s-r%d", site.Name, rackIndex+1)); err != nil {
 				return err
 			}
 		}
 	}
 	for _, pair := range topology.ListSiteLinks() {
-		if err := t.Network.AddSiteLink(t.Network.Sites[pair[0]], t.Network.Sites[pair[1]]); err != nil {
+		if err := t.builder.AddSiteLink(t.Network.Sites[pair[0]], t.Network.Sites[pair[1]]); err != nil {
 			return err
 		}
 	}
-	return t.Network.UpdateRoutes()
+	return t.builder.UpdateRoutes()
 }
 
 func (t *Testbed) addNodes() (err error) {
@@ -136,7 +150,7 @@ func (t *Testbed) addNodes() (err error) {
 }
 
 func (t *Testbed) addNode(parent *network.Switch, role Role, name string) (*Node, error) {
-	host, err := t.Network.AddHost(parent, name)
+	host, err := t.builder.AddHost(parent, name)
 	if err != nil {
 		return nil, err
 	}

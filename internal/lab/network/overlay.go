@@ -1,0 +1,165 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// Overlay is a Network whose routers and hosts each have a machine of their
+// own, joined by VXLAN. Every machine describes the whole overlay with the same
+// calls, which create nothing, and then starts its own part with StartMachine.
+//
+// Each bridge and each link is one VXLAN segment with static forwarding and ARP
+// entries, so the machines need neither broadcast nor multicast.
+type Overlay struct {
+	// Network lists the switches, links and hosts. It has no devices, so only
+	// its fields and ListLinks are usable.
+	Network *Network
+
+	machines     []*Machine
+	segments     map[string]*segment // the bridges and site links, by name
+	segmentCount int
+}
+
+// segment is a layer 2 network.
+type segment struct {
+	id        int   // the VXLAN network identifier
+	link      *Link // nil for a bridge
+	endpoints []*endpoint
+}
+
+type endpoint struct {
+	machine *Machine
+	segment *segment
+	prefix  netip.Prefix
+	device  *device // nil except on the local machine
+}
+
+type route struct {
+	destination   netip.Prefix
+	local, remote *endpoint
+}
+
+// NewOverlay returns an empty overlay. It supports neither rack pools nor shaped ports.
+func NewOverlay(config Config) (*Overlay, error) {
+	if config.IsPortShaped || config.RackPoolRate != 0 {
+		return nil, errors.New("separate machines support neither shaped ports nor rack pools")
+	}
+	return &Overlay{Network: New(config), segments: map[string]*segment{}}, nil
+}
+
+// ListMachineNames returns the name of each machine's switch or host, in order of addition.
+func (o *Overlay) ListMachineNames() []string {
+	names := make([]string, len(o.machines))
+	for index, machine := range o.machines {
+		names[index] = machine.Name
+	}
+	return names
+}
+
+func (o *Overlay) addMachine(name string, host *Host) *Machine {
+	machine := &Machine{Name: name, index: len(o.machines), host: host, config: o.Network.config}
+	o.machines = append(o.machines, machine)
+	return machine
+}
+
+func (o *Overlay) addSegment(link *Link) *segment {
+	o.segmentCount++
+	return &segment{id: o.segmentCount, link: link}
+}
+
+func (s *segment) attachMachine(machine *Machine, prefix netip.Prefix) *endpoint {
+	attached := &endpoint{machine: machine, segment: s, prefix: prefix}
+	s.endpoints, machine.endpoints = append(s.endpoints, attached), append(machine.endpoints, attached)
+	return attached
+}
+
+func (e *endpoint) addRoute(destination netip.Prefix, via *endpoint) {
+	e.machine.routes = append(e.machine.routes, route{destination: destination, local: e, remote: via})
+}
+
+// getGateway returns the router's endpoint on the bridge of parent.
+func (o *Overlay) getGateway(parent *Switch) *endpoint {
+	return o.segments[parent.Name].endpoints[0]
+}
+
+func (o *Overlay) addSwitch(name string, subnet [2]byte) *Switch {
+	added := &Switch{Name: name, subnet: subnet}
+	o.segments[name] = o.addSegment(nil)
+	o.segments[name].attachMachine(o.addMachine(name, nil), added.getPrefix(gatewayOctet))
+	return added
+}
+
+func (o *Overlay) joinRouters(name string, a, b *Switch, bitsPerSecond int64) *segment {
+	joining := o.addSegment(&Link{Name: name, BitsPerSecond: bitsPerSecond})
+	address := getLinkAddress(joining.id)
+	joining.attachMachine(o.getGateway(a).machine, netip.PrefixFrom(address, 31))
+	joining.attachMachine(o.getGateway(b).machine, netip.PrefixFrom(address.Next(), 31))
+	return joining
+}
+
+// AddSite is like Network.AddSite.
+func (o *Overlay) AddSite(name string) (*Switch, error) {
+	site := o.addSwitch(name, [2]byte{byte(len(o.Network.Sites) + 1), 0})
+	site.Site = site
+	o.Network.Sites = append(o.Network.Sites, site)
+	return site, nil
+}
+
+// AddRack is like Network.AddRack.
+func (o *Overlay) AddRack(site *Switch, name string) (*Switch, error) {
+	site.rackCount++
+	rack := o.addSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
+	uplink := o.joinRouters(name, site, rack, o.Network.config.UplinkRate)
+	rack.Site, rack.Uplink = site, uplink.link
+	siteEnd, rackEnd := uplink.endpoints[0], uplink.endpoints[1]
+	siteEnd.addRoute(rack.getPrefix(0), rackEnd)
+	rackEnd.addRoute(defaultRoute, siteEnd)
+	o.Network.Racks = append(o.Network.Racks, rack)
+	return rack, nil
+}
+
+// AddSiteLink is like Network.AddSiteLink.
+func (o *Overlay) AddSiteLink(a, b *Switch) error {
+	name := a.Name + ":" + b.Name
+	o.segments[name] = o.joinRouters(name, a, b, o.Network.config.SiteLinkRate)
+	o.Network.SiteLinks = append(o.Network.SiteLinks, &SiteLink{Link: o.segments[name].link, A: a, B: b})
+	return nil
+}
+
+// UpdateRoutes plans the routes between sites. It has no effect after StartMachine.
+func (o *Overlay) UpdateRoutes() error {
+	return o.Network.visitSiteRoutes(func(destination netip.Prefix, link *SiteLink, from *Switch) error {
+		ends := slices.Clone(o.segments[link.Name].endpoints)
+		if from == link.B {
+			slices.Reverse(ends)
+		}
+		ends[0].addRoute(destination, ends[1])
+		return nil
+	})
+}
+
+// AddHost is like Network.AddHost. The host gets its Namespace from StartMachine, on its own machine only.
+func (o *Overlay) AddHost(parent *Switch, name string) (*Host, error) {
+	prefix, gateway := parent.getPrefix(byte(len(parent.Hosts)+1)), o.getGateway(parent)
+	host := &Host{Address: prefix.Addr(), Switch: parent}
+	gateway.segment.attachMachine(o.addMachine(name, host), prefix).addRoute(defaultRoute, gateway)
+	parent.Hosts = append(parent.Hosts, host)
+	return host, nil
+}
+
+// StartMachine creates the namespace and devices of the machine at index.
+// addresses holds the IPv4 address of every machine, and mtu is that of the
+// overlay, at least 50 bytes below the machines' own. The caller must close the result.
+func (o *Overlay) StartMachine(index int, addresses []netip.Addr, mtu int) (*Machine, error) {
+	if len(addresses) < len(o.machines) || index < 0 || index >= len(o.machines) {
+		return nil, fmt.Errorf("the topology has %d machines, but the index is %d and there are %d addresses", len(o.machines), index, len(addresses))
+	}
+	machine := o.machines[index]
+	if err := machine.start(addresses, mtu); err != nil {
+		return nil, fmt.Errorf("set up the network of %s: %w", machine.Name, err)
+	}
+	return machine, nil
+}
