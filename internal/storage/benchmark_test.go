@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/manifest"
@@ -191,5 +193,54 @@ func BenchmarkInstalledRelease(b *testing.B) {
 				b.ReportMetric((measureCPUTime(b) - initialCPUTime).Seconds(), "cpu-s")
 			}
 		})
+	}
+}
+
+// BenchmarkSharedDisk runs 240 stores on one disk, each receiving 64 KiB pieces at the
+// rate of the lab's wide profile. The pieces are verified before the clock starts.
+func BenchmarkSharedDisk(b *testing.B) {
+	const storeCount, piecesPerSecond, pieceSize = 240, 38, 64 << 10
+	f := newFixtureWithPieceSize(pieceSize, content{
+		"a.bin": generateBytes(1, 120*pieceSize), "b.bin": generateBytes(2, 50*pieceSize), "c.json": generateBytes(3, 999),
+	})
+	pieces := make([]manifest.VerifiedPiece, len(f.pieces))
+	for index, data := range f.pieces {
+		pieces[index], _ = f.manifest.VerifyPiece(index, data)
+	}
+	for b.Loop() {
+		var syncCount atomic.Int64
+		options := Options{intercept: func(op operation, _ string, execute func() error) error {
+			if op == operationSync {
+				syncCount.Add(1)
+			}
+			return execute()
+		}}
+		stores := make([]*Store, storeCount)
+		for index := range stores {
+			stores[index] = openStore(b, b.TempDir(), options)
+		}
+		syncCount.Store(0)
+		var group errgroup.Group
+		initialCPUTime, start := measureCPUTime(b), time.Now()
+		for _, store := range stores {
+			group.Go(func() error {
+				r, err := store.OpenRelease(b.Context(), f.digest, f.manifest, Callbacks{})
+				for index := 0; index < len(pieces) && err == nil; index++ {
+					time.Sleep(time.Until(start.Add(time.Duration(index+1) * time.Second / piecesPerSecond)))
+					err = r.WritePiece(pieces[index])
+				}
+				if err == nil {
+					err = r.WaitSealed(b.Context())
+				}
+				if err == nil {
+					_, err = store.Activate(r)
+				}
+				return err
+			})
+		}
+		require.NoError(b, group.Wait())
+		b.ReportMetric((time.Since(start)-time.Duration(len(pieces))*time.Second/piecesPerSecond).Seconds()*1000, "finish-ms")
+		b.ReportMetric((measureCPUTime(b) - initialCPUTime).Seconds(), "cpu-s")
+		b.ReportMetric(float64(syncCount.Load())/storeCount, "syncs/store")
 	}
 }
