@@ -189,7 +189,7 @@ func (r *Release) abortBatchLocked(batch *commitBatch, cause error) {
 }
 
 func (r *Release) syncBatch(batch *commitBatch) error {
-	if len(batch.files)+len(batch.paths) > maxIndividualSyncs {
+	if r.store.canSyncAll && len(batch.files)+len(batch.paths) > maxIndividualSyncs {
 		return r.store.disk.syncFileSystem(r.store.directory)
 	}
 	paths := slices.Collect(maps.Keys(batch.paths))

@@ -182,11 +182,9 @@ func TestSealingReadsNothingBackFromAWatchedFile(t *testing.T) {
 	if err != nil {
 		t.Skipf("fanotify is unavailable: %v", err)
 	}
-	defer w.close()
-	probe, err := os.Create(filepath.Join(t.TempDir(), "probe"))
-	require.NoError(t, err)
-	if err := errors.Join(w.addFile(probe), probe.Close()); err != nil {
-		t.Skipf("the temporary directory cannot be watched: %v", err)
+	w.close()
+	if !isLocalFileSystem(t.TempDir()) {
+		t.Skip("the temporary directory cannot be watched")
 	}
 	files := content{"a.bin": generateBytes(1, minWatchedFileSize)}
 	for index := range 2 * maxCachedHandles {

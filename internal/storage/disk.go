@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -170,6 +171,15 @@ func (d disk) replaceSymlink(target, path string) error {
 
 func (d disk) removeAll(path string) error {
 	return d.execute(operationRemove, path, func() error { return os.RemoveAll(path) })
+}
+
+// isLocalFileSystem reports whether path is on a file system that is known to implement
+// syncfs and to raise a fanotify event for every access. Network, FUSE and overlay file
+// systems need not.
+func isLocalFileSystem(path string) bool {
+	var fileSystem unix.Statfs_t
+	localTypes := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
+	return unix.Statfs(path, &fileSystem) == nil && slices.Contains(localTypes, uint32(fileSystem.Type))
 }
 
 func retryInterrupted(call func() error) error {

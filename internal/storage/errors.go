@@ -42,11 +42,15 @@ func (e *SpaceError) Error() string {
 
 func (e *SpaceError) Unwrap() error { return ErrDiskFull }
 
+func isDiskError(err error) bool {
+	return errors.Is(err, ErrDiskFull) || errors.Is(err, ErrDiskReadOnly) || errors.Is(err, ErrDiskSlow) || errors.Is(err, ErrDiskFailed)
+}
+
 // newDiskError classifies the error of a failed disk operation.
 func newDiskError(err error) error {
 	kind := ErrDiskFailed
 	switch {
-	case errors.Is(err, ErrDiskFull):
+	case isDiskError(err):
 		return err
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
 		kind = ErrDiskFull

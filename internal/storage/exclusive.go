@@ -15,7 +15,7 @@ const (
 // It reports whether the file is watched through h.
 func (r *Release) watchFile(file int, h *handle) bool {
 	// Others may have a sealed file open from before the watch.
-	if r.store.isWatchDisabled || r.getFileSize(file) < minWatchedFileSize || h.opened.mode != privateFileMode {
+	if !r.store.canWatch || r.getFileSize(file) < minWatchedFileSize || h.opened.mode != privateFileMode {
 		return false
 	}
 	r.mutex.Lock()

@@ -80,7 +80,7 @@ func (r *Release) waitForRecovery(cause error) {
 	if r.ctx.Err() != nil {
 		return
 	}
-	if !errors.Is(cause, ErrDiskSlow) {
+	if !isDiskError(cause) { // A classified error was recorded where it occurred.
 		r.mutex.Lock()
 		r.recordFaultLocked(cause)
 		r.mutex.Unlock()

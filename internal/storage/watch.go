@@ -3,7 +3,6 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -30,18 +29,7 @@ func newWatcher() (*watcher, error) {
 	return &watcher{descriptor: descriptor}, nil
 }
 
-// addFile refuses network, FUSE and overlay file systems, whose files can change without
-// an event.
 func (w *watcher) addFile(file *os.File) error {
-	var fileSystem unix.Statfs_t
-	if err := unix.Fstatfs(int(file.Fd()), &fileSystem); err != nil {
-		return os.NewSyscallError("fstatfs", err)
-	}
-	switch uint32(fileSystem.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
-	default:
-		return fmt.Errorf("file system type %#x is not known to report every access", fileSystem.Type)
-	}
 	err := unix.FanotifyMark(w.descriptor, unix.FAN_MARK_ADD, watchedEvents, int(file.Fd()), "")
 	return os.NewSyscallError("fanotify_mark", err)
 }
