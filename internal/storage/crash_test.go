@@ -32,6 +32,13 @@ type crashRecorder struct {
 
 func (c *crashRecorder) intercept(op operation, path string, execute func() error) error {
 	c.mutex.Lock()
+	d := c.download
+	c.mutex.Unlock()
+	// A mode change that follows the sync of the file's data needs a sync of its own.
+	if op == operationChmod && d != nil && filepath.Base(path) == "vocabulary" {
+		d.commitNow()
+	}
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	err := refuseClones(op, path, execute)
 	if c.model != nil {
