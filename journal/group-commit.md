@@ -1,0 +1,62 @@
+# Group commit, and an index that is never synced
+
+## Problem
+
+A piece may count as verified only once it is durable. Syncing often costs CPU time and disk flushes, which matters
+when hundreds of agents share a disk. Syncing rarely leaves a large last sync between the last piece and the activation.
+
+## When to commit
+
+`BenchmarkSharedDisk`: 240 stores on one ext4 disk, each receiving 171 pieces of 64 KiB at 38 per second. Shared 32-core
+AMD EPYC virtual machine, load average about 20 to 45, three alternating runs (measured).
+
+| Policy | Syncs per store | CPU, s | Last piece to last activation, ms |
+|---|---|---|---|
+| Whenever a piece is pending | 165, 162, 163 | 31.9, 35.0, 34.3 | 130, 107, 106 |
+| After 1 s or 32 MiB, and after the last piece | 11, 11, 11 | 9.1, 9.3, 9.5 | 234, 249, 327 |
+| **The same, and once the batch exceeds the missing bytes** | 14, 14, 14 | 7.8, 7.3, 12.4 | 67, 65, 111 |
+
+The chosen rule halves the batches towards the end, down to 512 KiB. Three more syncs cut the finishing time to a third.
+The sealer requests the last commit after its `chmod`, so one `fsync` covers the data and the mode. All files are created
+at the start, so their directories are synced once, early.
+
+With 10,000 files of 4 KiB, one `syncfs` in place of more than 256 `fsync` calls cut the download from 2.14 and 2.14 s to
+1.16 and 1.22 s, and its CPU time from 5.5 and 6.2 s to 2.6 and 3.0 s (measured, two alternating runs). It also flushes
+other programs' data, so small batches do not use it.
+
+## The index
+
+The first idea was an append-only log with its own sync, which doubles the syncs. But a lost index must cost no download
+anyway, so resuming already hashes the data that the index does not name, skipping holes with `SEEK_DATA`. The index is
+then only a cache, and needs neither a sync nor a rename: a checksum detects a torn write. It is written after the data's
+sync, so it never names a piece that a power loss can remove.
+
+## Checking it
+
+`TestPowerLossAfterEveryOperation` models only what fsync(2) promises. After each create, write, sync, chmod, link,
+rename and removal of a rollout, a fix, a rollback and a collection, it restores three disks: all, half and none of the
+unsynced sectors, modes and directory entries are lost. Each must recover without losing a reported piece.
+
+Five syncs were removed in turn to test the test: of file data, directories, the manifest, the symlink, and the mode change.
+It caught four. It missed the mode change, because the data's sync always came later. The test now forces the other
+order for one file, and catches that too.
+
+## Faults
+
+- A failed `fsync` is reported once, and the pages may then be clean. Its pieces are withdrawn, not synced again.
+- The first recovery probe wrote only its own file. A fault limited to the release's files would have cleared at each
+  probe and caused a download loop. The store now keeps the piece whose write failed, and the fault lasts until that write succeeds.
+- Reporting a slow disk only for a sync of over 5 s missed the lab's disk that takes 250 ms per write. Write latency is now tracked too.
+
+## Scale
+
+`BenchmarkDownload` with 4 KiB pieces, one writer, three runs (measured). The heap excludes the manifest.
+
+| Release | Time, s | Last piece to activation, ms | Heap, MiB |
+|---|---|---|---|
+| 60,000 pieces | 0.79, 0.74, 0.75 | 13, 12, 11 | 1.7 |
+| 600,000 pieces | 7.5, 6.8, 7.2 | 48, 45, 52 | 16.3, 11.6, 11.6 |
+| 10,000 files | 1.9, 1.2, 1.2 | 772, 122, 103 | 5.5 |
+| 100,000 files | 11.8, 11.1, 11.1 | 1167, 983, 1026 | 23, 30, 23 |
+
+With many files, the finishing time is mostly the two status checks of every file and the directory walk (not profiled).

@@ -1,0 +1,54 @@
+# Sealing a file that is still being written
+
+## Problem
+
+Damage to a file during its download must never be activated. The starting design reads each complete file back and
+hashes it. For a release that is one huge file, all of that reading comes after the last piece, and from the disk, since
+the pages have been dropped. At the 1.4 to 1.7 GB/s that this disk reads, 60 GB adds about 40 s to a floor of 480 s (extrapolated).
+
+Reading back during the download is not enough: a byte can change after its piece was checked. The file's ctime cannot
+show that, because our own writes keep changing it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Read back the complete file | Built, and kept as the fallback. |
+| Compare ctime before and after each of our writes | Not built. A foreign write during one of ours is missed. |
+| A write lease (`F_SETLEASE`) | Not built. Any other open blocks until we answer, which takes 45 s if the agent is stopped. |
+| inotify | Not built. Its events do not say who wrote. |
+| One file per segment, joined at the end | Not built. Joining is a full copy on ext4. |
+| **fanotify from the first write** | Chosen. It needs no privilege, and marks our own events with our process ID. |
+
+The store opens the file before it adds the mark and keeps that descriptor, so **any** open event is foreign. Opens count
+because stores through a mapping raise no event. The kernel merges our own write events, so the queue is read only at sealing.
+The watch ends after the file is read-only and its ctime is noted, so no moment is uncovered.
+
+With the watch, a read-back from the page cache would only return the bytes that were hashed a moment earlier, so it is omitted.
+
+## Measurements
+
+One 2 GiB file in 1 MiB pieces on ext4, on a shared 32-core AMD EPYC virtual machine with a load average of 15 to 60.
+Three alternating runs (measured); `BenchmarkDownload/2GiB-file`. CPU time includes the hash on receipt.
+
+| Variant | Last piece to activation, ms | CPU, s |
+|---|---|---|
+| Read back, on 32 workers | 1288, 1105, 1301 | 7.8, 8.3, 6.9 |
+| Watched | 7.5, 6.0, 4.5 | 2.5, 2.6, 2.5 |
+
+## Wrong guesses and traps
+
+- The process ID alone is too weak. `truncate(2)` by path from our own process, as in an in-process test, looks like our write,
+  and a later write past the new end hides it. Each write now checks the size first. Removing that check, or the
+  reading of the queue, fails `TestDamageDuringDownloadIsNeverActivated`.
+- The descriptor cache could evict a watched file while many small files were created, and reopening it ended the watch.
+  The cache now evicts only idle descriptors.
+- fanotify(7) says that remote changes raise no event, so only ext4, XFS, Btrfs and tmpfs are watched.
+- `fs.fanotify.max_user_groups` is 128. With more agents under one user, as in the lab's wide profile, the others read back.
+- Before Linux 6.13 two changes within one clock tick share a ctime. The sealer waits for the next tick before it reads.
+
+## No staging directory
+
+The starting design renames a staging directory at activation. Files are instead written under their final path with mode 0600,
+and only the symlink is renamed. That saves two directory syncs after the last piece, and a release's paths never
+change under its readers, its repairs or the releases that copy from it.
