@@ -70,7 +70,8 @@ func startGatedPublish(fleet *Fleet, source, name string) *Process {
 	}
 	publish := fleet.StartCommand("publish", source, "--name", name, "--wait")
 	fleet.WaitUntilServers("has received pieces of "+name, func(server ServerStatus) bool {
-		return server.DownloadedBytes > previousBytes[server.Name]+smallSize*2
+		// One connection may have taken every piece into its socket buffer.
+		return server.DownloadedBytes > previousBytes[server.Name]+uploadQuota/2
 	})
 	return publish
 }

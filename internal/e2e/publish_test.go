@@ -137,6 +137,40 @@ func TestInterruptedPublishIsSafeToRepeat(t *testing.T) {
 	}
 }
 
+func TestPublishKilledAfterEachStageIsSafeToRepeat(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	for index, lastOutput := range []string{"", "Hashed", "is new to the origin", "Uploaded"} {
+		source, name := WriteRelease(t, byte(index), 4*largeSize), fmt.Sprint("v", index)
+		publish := fleet.StartCommand("publish", source, "--name", name, "--wait")
+		publish.WaitForStderr(lastOutput)
+		publish.Kill()
+		fleet.MustRun("publish", source, "--name", name, "--wait")
+		fleet.RequireActive(source)
+	}
+}
+
+func TestCommandsNeedOnlyOneTracker(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	fleet.StartTracker()
+	fleet.StartOrigin("ams")
+	fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilRegistered()
+	first := WriteRelease(t, 1, smallSize)
+	fleet.MustRun("publish", first, "--name", "v1", "--wait")
+	fleet.Trackers[0].SendSignal(syscall.SIGSTOP)
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
+
+	// The first tracker returns with an old record.
+	fleet.Trackers[0].Kill()
+	fleet.Trackers[1].Kill()
+	fleet.Trackers[0].Start()
+	fleet.MustRun("rollback", "v1", "--wait")
+	fleet.RequireActive(first)
+}
+
 func TestPublishSurvivesOriginRestart(t *testing.T) {
 	t.Parallel()
 	fleet, openGate := startGatedFleet(t)
