@@ -1,6 +1,8 @@
 """Creates a torrent, or runs one libtorrent peer with a fixed list of neighbors."""
 
 import argparse
+import os
+import select
 import shutil
 import sys
 import time
@@ -95,6 +97,10 @@ class Peer:
     def follow_announcements(self, announcement_path: Path) -> None:
         """Run until the process is killed."""
         loaded_time = 0
+        # wait_for_alert returns a pointer into a queue that may be reallocated meanwhile,
+        # which crashes the Python binding.
+        alert_reader, alert_writer = os.pipe2(os.O_NONBLOCK)
+        self.session.set_alert_fd(alert_writer)
         (self.data_directory / "ready").touch()
         while True:
             if announcement_path.exists():
@@ -102,7 +108,8 @@ class Peer:
                 if announced_time != loaded_time:
                     loaded_time = announced_time
                     self.load_torrent(libtorrent.torrent_info(str(announcement_path)))
-            self.session.wait_for_alert(int(POLL_INTERVAL_SECONDS * 1000))
+            if select.select([alert_reader], [], [], POLL_INTERVAL_SECONDS)[0]:
+                os.read(alert_reader, select.PIPE_BUF)
             for alert in self.session.pop_alerts():
                 self.handle_alert(alert)
             self.connect_neighbors()
@@ -117,6 +124,11 @@ class Peer:
         parameters.save_path = str(self.seed_directory or self.data_directory)
         parameters.flags = libtorrent.torrent_flags.seed_mode if self.seed_directory else 0
         self.copy_active_files(torrent.files())
+        # Initial peers connect slightly sooner than those given to connect_peer.
+        # The delay lets the origin load the torrent first.
+        if not self.seed_directory:
+            time.sleep(2 * POLL_INTERVAL_SECONDS)
+        parameters.peers = [(neighbor.address, PEER_PORT) for neighbor in self.neighbors]
         self.handle = self.session.add_torrent(parameters)
 
     def copy_active_files(self, files: libtorrent.file_storage) -> None:
