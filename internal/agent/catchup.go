@@ -12,6 +12,10 @@ import (
 const (
 	// catchUpDelay is how long a node waits for a tracker before it first asks its peers.
 	catchUpDelay = time.Second
+	// connectedCatchUpDelay applies instead while a tracker is connected but is
+	// still catching up itself. When a whole fleet starts, the handshakes of every
+	// node's rounds would fill the uplinks (journal/record-gossip.md).
+	connectedCatchUpDelay = 15 * time.Second
 	// coldStartRoundCount is the number of consecutive rounds that replaces a
 	// caught-up answer. Each round merges the records of more nodes.
 	coldStartRoundCount = 3
@@ -22,8 +26,8 @@ const (
 // One of these suffices:
 //
 //   - the answer of a tracker that has caught up;
-//   - a round of exchanges, with the origins and a sample of peers, in which a
-//     caught-up node answers;
+//   - a round of exchanges, with a sample of rack mates and then of the fleet,
+//     in which a caught-up node answers;
 //   - coldStartRoundCount consecutive rounds that a quorum answers, for a fleet
 //     that restarts as a whole with every tracker down.
 func (g *gossip) catchUp(ctx context.Context) {
@@ -38,8 +42,11 @@ func (g *gossip) catchUp(ctx context.Context) {
 		}
 	}).stop()
 
-	delay, quorumRoundCount := catchUpDelay, 0
+	startedAt, delay, quorumRoundCount := time.Now(), catchUpDelay, 0
 	for quorumRoundCount < coldStartRoundCount && sleepUnlessDone(roundContext, addJitter(delay)) {
+		if g.session.IsConnected() && time.Since(startedAt) < connectedCatchUpDelay {
+			continue
+		}
 		hasCaughtUpAnswer, hasQuorum := g.runCatchUpRound(roundContext)
 		if hasCaughtUpAnswer {
 			break
@@ -56,30 +63,39 @@ func (g *gossip) catchUp(ctx context.Context) {
 	}
 }
 
-// runCatchUpRound waits for every exchange, so that the ledger holds the newest
-// of all answers. A quorum is a majority of the sample and this node together,
-// with at least one answer, which is from another rack if the sample has one.
+// runCatchUpRound leaves the rack only if no rack mate has caught up. A quorum
+// is a majority of the sample and this node together, with at least one answer,
+// which is from another rack if the sample has one.
 func (g *gossip) runCatchUpRound(ctx context.Context) (hasCaughtUpAnswer, hasQuorum bool) {
 	if address := g.lastCaller.Load(); address != nil && g.peers.isAlone() {
 		g.exchangeRecords(ctx, *address)
 	}
-	sample := g.peers.selectCatchUpSample()
-	responses := make([]*agentpb.GossipResponse, len(sample))
+	mates, remotePeers := g.peers.selectCatchUpSample()
+	mateCount, hasCaughtUpAnswer := g.exchangeWithAll(ctx, mates)
+	if hasCaughtUpAnswer {
+		return true, false
+	}
+	remoteCount, hasCaughtUpAnswer := g.exchangeWithAll(ctx, remotePeers)
+	answerCount := mateCount + remoteCount
+	isMajority := answerCount > 0 && 2*(answerCount+1) > len(mates)+len(remotePeers)+1
+	return hasCaughtUpAnswer, isMajority && (remoteCount > 0 || len(remotePeers) == 0)
+}
+
+// exchangeWithAll waits for every exchange, so that the ledger holds the newest of all answers.
+func (g *gossip) exchangeWithAll(ctx context.Context, peers []topology.Member) (answerCount int, hasCaughtUpAnswer bool) {
+	responses := make([]*agentpb.GossipResponse, len(peers))
 	var exchanges sync.WaitGroup
-	for index, peer := range sample {
+	for index, peer := range peers {
 		exchanges.Go(func() { responses[index] = g.exchangeRecords(ctx, peer.Address) })
 	}
 	exchanges.Wait()
-
-	var answered []topology.Member
-	for index, response := range responses {
+	for _, response := range responses {
 		if response != nil {
-			answered = append(answered, sample[index])
+			answerCount++
 			hasCaughtUpAnswer = hasCaughtUpAnswer || response.GetIsCaughtUp()
 		}
 	}
-	isMajority := len(answered) > 0 && 2*(len(answered)+1) > len(sample)+1
-	return hasCaughtUpAnswer, isMajority && g.peers.hasRemoteRack(answered) == g.peers.hasRemoteRack(sample)
+	return answerCount, hasCaughtUpAnswer
 }
 
 func (g *gossip) isCaughtUp() bool { return isClosed(g.caughtUp) }

@@ -134,9 +134,10 @@ func TestConnectedNodesMakeNoOffersButStillConverge(t *testing.T) {
 
 func TestCatchUpWithATrackerAsksNoPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		session := fakeSession{caughtUp: make(chan struct{})}
+		session := fakeSession{caughtUp: make(chan struct{}), isConnected: true}
 		network := newTestNetwork(t, 2, 1, session)
 		network.startAll((*gossip).catchUp)
+		time.Sleep(connectedCatchUpDelay / 2)
 		require.False(t, network.nodes["r0:0"].isCaughtUp())
 		close(session.caughtUp)
 		synctest.Wait()
@@ -176,6 +177,7 @@ func TestOneCaughtUpRackMateSufficesInAnIsolatedRack(t *testing.T) {
 		network.nodes["r0:0"].catchUp(t.Context())
 		require.True(t, network.nodes["r0:0"].isCaughtUp())
 		network.requireSequence("r0:0", 2)
+		require.Zero(t, network.remoteCallCount.Load())
 	})
 }
 

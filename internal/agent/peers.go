@@ -117,19 +117,15 @@ func (d *peerDirectory) selectPeriodicTargets() []topology.Member {
 	return slices.Concat(samplePeers(mates, 1), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(mates)+1)))
 }
 
-// selectCatchUpSample returns the origins, some rack mates and some agents in other racks.
-func (d *peerDirectory) selectCatchUpSample() []topology.Member {
-	mates, remotePeers := d.listPeers()
-	isOrigin := func(peer topology.Member) bool { return peer.IsOrigin }
-	origins := slices.DeleteFunc(slices.Concat(mates, remotePeers), func(peer topology.Member) bool { return !peer.IsOrigin })
-	return slices.Concat(origins,
-		samplePeers(slices.DeleteFunc(mates, isOrigin), sampleSize), samplePeers(slices.DeleteFunc(remotePeers, isOrigin), sampleSize))
-}
-
-// hasRemoteRack reports whether one of peers is outside this node's rack.
-func (d *peerDirectory) hasRemoteRack(peers []topology.Member) bool {
-	location := d.getSelf().Location
-	return slices.ContainsFunc(peers, func(peer topology.Member) bool { return peer.Location != location })
+// selectCatchUpSample returns the origins and some agents, inside and outside this node's rack.
+func (d *peerDirectory) selectCatchUpSample() (mates, remotePeers []topology.Member) {
+	selectFrom := func(peers []topology.Member) []topology.Member {
+		origins := slices.DeleteFunc(slices.Clone(peers), func(peer topology.Member) bool { return !peer.IsOrigin })
+		agents := slices.DeleteFunc(peers, func(peer topology.Member) bool { return peer.IsOrigin })
+		return append(origins, samplePeers(agents, sampleSize)...)
+	}
+	mates, remotePeers = d.listPeers()
+	return selectFrom(mates), selectFrom(remotePeers)
 }
 
 // listPeers returns the other members of this rack, ordered by name, and the members of other racks.
