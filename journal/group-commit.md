@@ -20,8 +20,8 @@ The chosen rule halves the batches towards the end, down to 512 KiB. Three more 
 The sealer requests the last commit after its `chmod`, so one `fsync` covers the data and the mode. All files are created
 at the start, so their directories are synced once, early.
 
-With 10,000 files of 4 KiB, one `syncfs` in place of more than 256 `fsync` calls cut the download from 2.14 and 2.14 s to
-1.16 and 1.22 s, and its CPU time from 5.5 and 6.2 s to 2.6 and 3.0 s (measured, two alternating runs). It also flushes
+With 10,000 files of 4 KiB, one `syncfs` in place of more than 256 `fsync` calls cut the download from 2.01–2.14 s to
+1.16–1.22 s, and its CPU time from 5.5–6.2 s to 2.6–3.0 s (measured, three alternating runs). It also flushes
 other programs' data, so small batches do not use it.
 
 ## The index
@@ -50,13 +50,13 @@ order for one file, and catches that too.
 
 ## Scale
 
-`BenchmarkDownload` with 4 KiB pieces, one writer, three runs (measured). The heap excludes the manifest.
+`BenchmarkDownload` with 4 KiB pieces, one writer, four runs (measured). The heap excludes the manifest.
 
 | Release | Time, s | Last piece to activation, ms | Heap, MiB |
 |---|---|---|---|
-| 60,000 pieces | 0.79, 0.74, 0.75 | 13, 12, 11 | 1.7 |
-| 600,000 pieces | 7.5, 6.8, 7.2 | 48, 45, 52 | 16.3, 11.6, 11.6 |
-| 10,000 files | 1.9, 1.2, 1.2 | 772, 122, 103 | 5.5 |
-| 100,000 files | 11.8, 11.1, 11.1 | 1167, 983, 1026 | 23, 30, 23 |
+| 60,000 pieces | 0.79, 0.74, 0.75, 0.72 | 13, 12, 11, 10 | 1.7 |
+| 600,000 pieces | 7.5, 6.8, 7.2, 7.0 | 48, 45, 52, 51 | 11.6 to 16.3 |
+| 10,000 files | 1.9, 1.2, 1.2, 1.2 | 772, 122, 103, 123 | 5.5 |
+| 100,000 files | 11.8, 11.1, 11.1, 12.1 | 1167, 983, 1026, 1101 | 23 to 30 |
 
 With many files, the finishing time is mostly the two status checks of every file and the directory walk (not profiled).

@@ -18,16 +18,16 @@ when it activates. Hashing 60 GB again takes about 48 CPU seconds, and about 40 
 ## Measurements
 
 `BenchmarkInstalledRelease`: 2 GiB in two files, not cached, on ext4 (hard links). Shared 32-core AMD EPYC virtual machine,
-load average 15 to 45, two runs (measured). `dd` with direct I/O, just before each run, wrote 2.0 and 1.5 GB/s and read 1.7 and 1.4 GB/s.
+load average 13 to 45, three runs (measured). `dd` with direct I/O, just before each run, wrote 2.0, 1.5 and 1.0 GB/s and read 1.7, 1.4 and 1.4 GB/s.
 
 | Operation | Time | GB/s | CPU, s |
 |---|---|---|---|
-| Renamed files, seal inherited | 7 ms, 8 ms | | 0.015, 0.019 |
-| Hashing the same files, as after a restart | 1.32 s, 1.63 s | 1.6, 1.3 | 7.1, 6.2 |
-| `verify` | 1.23 s, 1.55 s | 1.7, 1.4 | 6.9, 6.2 |
-| Fix of 2%: read, hash, write and sync | 1.44 s, 1.75 s | 1.5, 1.2 | 5.4, 6.0 |
+| Renamed files, seal inherited | 7, 8, 9 ms | | 0.015, 0.019, 0.017 |
+| Hashing the same files, as after a restart | 1.32, 1.63, 1.19 s | 1.6, 1.3, 1.8 | 7.1, 6.2, 5.4 |
+| `verify` | 1.23, 1.55, 1.12 s | 1.7, 1.4, 1.9 | 6.9, 6.2, 5.2 |
+| Fix of 2%: read, hash, write and sync | 1.44, 1.75, 1.58 s | 1.5, 1.2, 1.4 | 5.4, 6.0, 5.8 |
 
-All three passes over the data run within 15% of the disk's reading speed.
+All three passes over the data reach at least 84% of that reading speed.
 
 The copy first used every core, and a profile of the parallel passes showed kernel spin locks next to SHA-256.
 One run each, at a load average near 100, so only the large differences count (measured):

@@ -28,13 +28,13 @@ With the watch, a read-back from the page cache would only return the bytes that
 
 ## Measurements
 
-One 2 GiB file in 1 MiB pieces on ext4, on a shared 32-core AMD EPYC virtual machine with a load average of 15 to 60.
-Three alternating runs (measured); `BenchmarkDownload/2GiB-file`. CPU time includes the hash on receipt.
+One 2 GiB file in 1 MiB pieces on ext4, on a shared 32-core AMD EPYC virtual machine with a load average of 13 to 60.
+Four alternating runs (measured); `BenchmarkDownload/2GiB-file`. CPU time includes the hash on receipt.
 
 | Variant | Last piece to activation, ms | CPU, s |
 |---|---|---|
-| Read back, on 32 workers | 1288, 1105, 1301 | 7.8, 8.3, 6.9 |
-| Watched | 7.5, 6.0, 4.5 | 2.5, 2.6, 2.5 |
+| Read back, on 32 workers | 1288, 1105, 1301, 846 | 7.8, 8.3, 6.9, 5.9 |
+| Watched | 7.5, 6.0, 4.5, 10.2 | 2.5, 2.6, 2.5, 2.3 |
 
 ## Wrong guesses and traps
 
