@@ -1,0 +1,52 @@
+# The lab's design
+
+## Problem
+
+Every speed and safety claim comes from the lab, so it must not trust the product, must cost little CPU beside
+480 to 1,000 agents on one machine, and must leave nothing behind. Figures are measured on a shared 32-core VM.
+
+## Storage for the nodes
+
+Eight processes wrote 4.2 GB into preallocated files in 64 KiB pieces, with a sync and a page cache drop every 40 pieces,
+and read it back. Three alternating runs, measured:
+
+| File system | System CPU s/GB | Elapsed s |
+|---|---|---|
+| tmpfs | 4.3, 1.6, 1.7 | 2.6, 0.9, 0.9 |
+| tmpfs with `huge=within_size` | 1.9, 1.0, 1.4 | 1.3, 0.8, 1.1 |
+| ext4 without a journal, virtual disk | 0.7, 0.8, 0.7 | 2.6, 2.5, 2.3 |
+
+ext4 is cheapest in CPU, but its 1.7 GB/s is close to the 1.2 GB/s that `wide` writes, and 480 agents would share one disk's
+queue for their syncs, which real servers do not. The default is tmpfs with huge pages. `full-rate` uses the disk.
+
+## Cleanup
+
+Named namespaces need unique names and a cleanup that survives SIGKILL. Anonymous ones, held only by descriptors, need neither.
+A leaked tmpfs would hold 48 GB of memory, so the lab restarts itself in a private mount namespace.
+Building the network takes 1.3 to 2.2 s for 480 servers and 3.7 to 4.9 s for 1,000 (two runs each, measured).
+The lab's own sampling costs 0.04 cores at 480 servers and 0.07 at 1,000 (measured, idle fleet).
+
+## Counters
+
+With segmentation offload, a veth device counts a batch as one packet with one set of headers, and a qdisc counts every segment.
+Bytes less 66 per packet is therefore right for both, and offload can stay on. A test sends a known size and checks every hop.
+
+The link check first measured at the receiver. It read 0.75 to 1.10 of the link rate, because a receiver stalls while a lost packet is
+resent and then gets a burst. The sending qdisc's counter reads 0.954 to 0.967 unless the machine is saturated, against a limit of 0.956 plus the token bucket.
+
+The machine's CPU use first came from the busy columns of `/proc/stat`. They read 4.2 cores while the fleet's exact process clocks
+summed to 5.0, since busy time is sampled at ticks. It now comes from idle time.
+
+## Faults
+
+- **Cut link.** Setting a device down deletes its routes, and senders get an immediate ICMP error. A queue limit of one byte drops silently,
+  which is the harder case, and keeps the counters.
+- **Disk faults.** A read-only remount is refused while files are open for writing, and a full file system does not fail writes to
+  preallocated files. One FUSE view gives full, read-only and slow. Its first version intercepted `Write` and failed nothing,
+  because the library calls `Writev`; a test of the fault itself found that.
+- **Clock skew.** Time namespaces do not cover the wall clock, and Go bypasses the C library. The lab builds the product with an
+  overlay of package `time`, so the product has no test hook.
+- **Identifying a release.** Hashing at each activation would add 48 GB of reads to the last second of `wide`. Each release
+  carries an empty marker file, and benchmarks hash after the last activation. Tests hash at once.
+
+The slow-disk scenario found that a server whose every write took 250 ms gave no reason in `status`.
