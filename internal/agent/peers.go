@@ -44,7 +44,11 @@ func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.fleet.Store(fleet)
-	d.onFleet(fleet)
+	// A node that has yet to hear of its peers would elect itself scheduler, and
+	// then dial its whole site (journal/record-gossip.md).
+	if !d.isAlone() {
+		d.onFleet(fleet)
+	}
 	if !isClosed(d.loaded) {
 		close(d.loaded)
 	}
