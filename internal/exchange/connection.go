@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,9 +32,6 @@ type connection struct {
 	*transport.Conn
 
 	reader *bufio.Reader
-	socket syscall.RawConn
-
-	batchBytes int // see setReadBatch; used by the reading goroutine only
 }
 
 // newConnection makes the kernel fail conn once sent data stays unacknowledged,
@@ -49,24 +45,15 @@ func (e *Exchange) newConnection(conn *transport.Conn) (*connection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("access socket: %w", err)
 	}
-	c := &connection{Conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes), socket: raw}
-	err = errors.Join(
-		c.SetUserTimeout(e.timeouts.stall),
-		c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes),
-		socket.SetLinger(0), // Close drops unsent bytes, which would cross an uplink unread.
-	)
-	if err != nil {
+	var backlogErr error
+	controlErr := raw.Control(func(descriptor uintptr) {
+		backlogErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes)
+	})
+	// A linger time of zero makes Close drop unsent bytes, which would cross an uplink unread.
+	if err := errors.Join(controlErr, backlogErr, conn.SetUserTimeout(e.timeouts.stall), socket.SetLinger(0)); err != nil {
 		return nil, fmt.Errorf("set socket options: %w", err)
 	}
-	return c, nil
-}
-
-func (c *connection) setOption(level, option, value int) error {
-	var optionErr error
-	controlErr := c.socket.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), level, option, value)
-	})
-	return errors.Join(controlErr, optionErr)
+	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}, nil
 }
 
 // closeWhenDone ties the connection to ctx.

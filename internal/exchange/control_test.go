@@ -72,7 +72,7 @@ func TestSimultaneousDialsKeepOrder(t *testing.T) {
 func TestCrossedConnectionsShareOneSession(t *testing.T) {
 	fleet := newTestFleet(t)
 	node := fleet.startNode("node")
-	accepted := fleet.startMockPeer("mock", controlProtocol)
+	accepted := fleet.startMockPeer(controlProtocol)
 	node.sendText("mock", "first")
 	fromNode := receiveValue(t, accepted)
 	toNode := fleet.dialNode("mock", node, controlProtocol)
@@ -150,7 +150,7 @@ func TestPartitionIsDetectedAndHeals(t *testing.T) {
 func TestFullSendQueueDisconnects(t *testing.T) {
 	fleet := newTestFleet(t)
 	node := fleet.startNode("node")
-	fleet.startMockPeer("mock", controlProtocol) // It never reads.
+	fleet.startMockPeer(controlProtocol) // It never reads.
 	action := swarm.SendMessage{Peer: "mock", Message: buildMessage(string(make([]byte, 1<<20)))}
 	for sentMiB := 0; len(node.control) == 0; sentMiB++ {
 		require.Less(t, sentMiB, 64)

@@ -202,7 +202,7 @@ func (d *downloader) runConnection(ctx context.Context) {
 	e.mutex.Unlock()
 	e.goroutines.Go(func() { failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })
 	for err == nil {
-		err = d.receiveResponse(ctx, conn)
+		err = d.receiveResponse(ctx, conn.reader)
 	}
 	failConnection(fmt.Errorf("receive response: %w", err))
 }

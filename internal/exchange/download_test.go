@@ -82,7 +82,7 @@ func TestOnlyCrossRackFetchesAreCompressed(t *testing.T) {
 func startMockDownload(fleet *testFleet, isCrossRack bool) (*testNode, *memoryContent, *mockConn) {
 	node := fleet.startNode("node")
 	content := node.shareContent(generatePieces(2, smallPieceBytes, 0xff), false)
-	accepted := fleet.startMockPeer("mock", dataProtocol)
+	accepted := fleet.startMockPeer(dataProtocol)
 	node.injectActions(buildFetch("mock", 0, isCrossRack))
 	conn := receiveValue(fleet.tb, accepted)
 	conn.receiveFrame()
@@ -231,22 +231,6 @@ func TestSlowDiskBoundsMemoryAndDelaysRemoval(t *testing.T) {
 		require.Equal(t, swarm.OutcomeCancelled, receiveValue(t, sink.fetches).Outcome)
 	}
 	require.EqualValues(t, expectedWrites, content.writeCount.Load())
-}
-
-func TestSlowLargePieceReportsProgress(t *testing.T) {
-	const partBytes = 20_000 // less than a read batch
-	fleet := newTestFleet(t)
-	node := fleet.startNode("node")
-	piece := node.shareContent(generatePieces(1, largePieceBytes, 0xff), false).pieces[0]
-	accepted := fleet.startMockPeer("mock", dataProtocol)
-	node.injectActions(buildFetch("mock", 0, false))
-	conn := receiveValue(t, accepted)
-	conn.sendFrame(kindRawPiece, 0, len(piece), piece[:partBytes])
-	node.waitUntilReceived(partBytes)
-	require.NoError(t, conn.WriteBuffers(piece[partBytes:2*partBytes]))
-	node.waitUntilReceived(2 * partBytes)
-	require.NoError(t, conn.WriteBuffers(piece[2*partBytes:]))
-	require.Equal(t, swarm.OutcomeStored, receiveValue(t, node.fetches).Outcome)
 }
 
 // waitUntilReceived fires the node's timer until BytesReceived events sum to expectedBytes.

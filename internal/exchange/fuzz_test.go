@@ -35,10 +35,10 @@ func FuzzReceiveResponses(f *testing.F) {
 		node.downloaders[d.peer] = d
 		node.injectActions(buildFetch(d.peer, 0, true), buildFetch(d.peer, 1, false))
 
-		conn := &connection{reader: bufio.NewReader(bytes.NewReader(stream))}
+		reader := bufio.NewReader(bytes.NewReader(stream))
 		var err error
 		for err == nil {
-			err = d.receiveResponse(t.Context(), conn)
+			err = d.receiveResponse(t.Context(), reader)
 		}
 		d.closeConnection(err)
 

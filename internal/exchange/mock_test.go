@@ -24,10 +24,10 @@ type mockConn struct {
 	reader *bufio.Reader
 }
 
-// startMockPeer adds a member whose connections of protocol go to the test,
+// startMockPeer adds the member "mock", whose connections of protocol go to the test,
 // with their hello read.
-func (f *testFleet) startMockPeer(name, protocol string) <-chan *mockConn {
-	_, listener := f.addMember(name, "r2")
+func (f *testFleet) startMockPeer(protocol string) <-chan *mockConn {
+	_, listener := f.addMember("mock", "r2")
 	accepted := make(chan *mockConn, 16)
 	server := transport.NewServer(f.credentials, discardLogger)
 	server.HandleStream(protocol, func(ctx context.Context, conn *transport.Conn) {

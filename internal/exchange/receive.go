@@ -1,9 +1,11 @@
 package exchange
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"rackswarm/internal/codec"
 	"rackswarm/internal/manifest"
@@ -19,8 +21,8 @@ var refusalOutcomes = map[frameKind]swarm.Outcome{
 }
 
 // receiveResponse reads the answer to the oldest sent request.
-func (d *downloader) receiveResponse(ctx context.Context, conn *connection) error {
-	response, err := readHeader(conn.reader)
+func (d *downloader) receiveResponse(ctx context.Context, reader *bufio.Reader) error {
+	response, err := readHeader(reader)
 	if err != nil {
 		return err
 	}
@@ -39,7 +41,7 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 		return fmt.Errorf("wait for download memory: %w", err)
 	}
 	frame := allocateFrame(response)
-	err = conn.readPayload(frame.getPayload(), d.recordProgress)
+	err = d.readPayload(reader, frame.getPayload())
 	if err != nil || !d.beginWrite(fetch, response) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)
@@ -82,9 +84,18 @@ func (d *downloader) matchResponse(response header) (*fetch, error) {
 	return nil, nil //nolint:nilnil // A refusal is neither a piece nor an error.
 }
 
-func (d *downloader) recordProgress(byteCount int) {
-	d.unreportedBytes.Add(int64(byteCount))
-	d.hasProgressed.Store(true)
+// readPayload fills payload, and counts the bytes as they arrive.
+func (d *downloader) readPayload(reader io.Reader, payload []byte) error {
+	for len(payload) > 0 {
+		byteCount, err := reader.Read(payload)
+		payload = payload[byteCount:]
+		if err != nil && len(payload) > 0 {
+			return fmt.Errorf("read piece with %d bytes left: %w", len(payload), err)
+		}
+		d.unreportedBytes.Add(int64(byteCount))
+		d.hasProgressed.Store(true)
+	}
+	return nil
 }
 
 // beginWrite accounts for the received piece of fetch, and reports whether the
