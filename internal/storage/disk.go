@@ -73,9 +73,11 @@ func (d disk) openWritable(path string) (file *os.File, err error) {
 }
 
 // allocate sets the size of file, and reserves its blocks where the file system can.
+// On tmpfs a reservation zeroes every page, which would delay the first write by
+// seconds; see journal/preallocation.md.
 func (d disk) allocate(file *os.File, size int64) error {
 	return d.execute(operationAllocate, file.Name(), func() error {
-		if size > 0 {
+		if size > 0 && getFileSystemType(file.Name()) != unix.TMPFS_MAGIC {
 			err := retryInterrupted(func() error { return unix.Fallocate(int(file.Fd()), 0, 0, size) })
 			if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 				return &fs.PathError{Op: "fallocate", Path: file.Name(), Err: err}
@@ -177,9 +179,17 @@ func (d disk) removeAll(path string) error {
 // syncfs and to raise a fanotify event for every access. Network, FUSE and overlay file
 // systems need not.
 func isLocalFileSystem(path string) bool {
-	var fileSystem unix.Statfs_t
 	localTypes := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
-	return unix.Statfs(path, &fileSystem) == nil && slices.Contains(localTypes, uint32(fileSystem.Type))
+	return slices.Contains(localTypes, getFileSystemType(path))
+}
+
+// getFileSystemType returns the magic number of path's file system, or 0 if it is unknown.
+func getFileSystemType(path string) uint32 {
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(path, &fileSystem) != nil {
+		return 0
+	}
+	return uint32(fileSystem.Type)
 }
 
 func retryInterrupted(call func() error) error {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -93,18 +94,15 @@ func TestFullFileSystem(t *testing.T) {
 	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, Callbacks{})
 	require.Equal(t, fmt.Errorf("open release %s: %w", f.digest, &SpaceError{512 << 10, getAvailableBytes(t, directory)}), err)
 
-	// Once the release is preallocated, a full disk no longer stops the download.
+	// tmpfs reserves nothing, so the download waits for space that others have taken.
 	require.NoError(t, os.Remove(fillerPath))
 	d := openDownload(t, store, f)
 	d.writePieces(0, 1)
 	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600), syscall.ENOSPC)
-	d.complete()
-
-	// A repair needs space again, and waits for it.
-	require.NoError(t, os.Remove(d.getPath("model.bin")))
-	require.False(t, d.checkSeals(0, 1))
-	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600), syscall.ENOSPC)
-	require.ErrorIs(t, d.attemptPiece(0), ErrDiskFull)
+	require.ErrorIs(t, d.attemptPiece(1), ErrDiskFull)
+	var spaceErr *SpaceError
+	waitUntilTrue(t, func() bool { return errors.As(d.Err(), &spaceErr) })
+	require.Equal(t, int64(512<<10-testPieceSize), spaceErr.NeededBytes)
 	require.NoError(t, os.Remove(fillerPath))
 	waitUntilTrue(t, func() bool { return d.Err() == nil })
 	d.activate()
@@ -130,17 +128,36 @@ func TestReadOnlyFileSystem(t *testing.T) {
 	d.activate()
 }
 
-func TestReflinksShareBlocksButNotDamage(t *testing.T) {
+func mountXFS(t *testing.T) string {
+	t.Helper()
 	if _, err := exec.LookPath("mkfs.xfs"); err != nil {
 		t.Skip("needs mkfs.xfs")
-	}
-	if !enterMountNamespace(t) {
-		return
 	}
 	imagePath := filepath.Join(t.TempDir(), "xfs.img")
 	output, err := exec.CommandContext(t.Context(), "mkfs.xfs", "-m", "reflink=1", "-d", "file,size=320m,name="+imagePath).CombinedOutput()
 	require.NoError(t, err, string(output))
-	directory := mountFileSystem(t, "-o", "loop", imagePath)
+	return mountFileSystem(t, "-o", "loop", imagePath)
+}
+
+func TestPreallocatedReleaseCompletesOnAFullDisk(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	directory := mountXFS(t)
+	d := openDownload(t, openStore(t, directory, Options{}), newFixture(content{"model.bin": generateBytes(1, 8<<20)}))
+	d.writePieces(0, 1)
+	filler, err := os.Create(filepath.Join(directory, "filler"))
+	require.NoError(t, err)
+	require.NoError(t, unix.Fallocate(int(filler.Fd()), 0, 0, getAvailableBytes(t, directory)-1<<20))
+	require.NoError(t, filler.Close())
+	d.activate()
+}
+
+func TestReflinksShareBlocksButNotDamage(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	directory := mountXFS(t)
 	store, weights := openStore(t, directory, Options{}), generateBytes(1, 8<<20)
 	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
 	availableBytes := getAvailableBytes(t, directory)
