@@ -19,6 +19,11 @@ and read it back. Three alternating runs, measured:
 ext4 is cheapest in CPU, but its 1.7 GB/s is close to the 1.2 GB/s that `wide` writes, and 480 agents would share one disk's
 queue for their syncs, which real servers do not. The default is tmpfs with huge pages. `full-rate` uses the disk.
 
+## Threads per agent
+
+With 48 agents at `wide`'s rates, run side by side, `GOMAXPROCS=1` used 0.046 cores per agent and `GOMAXPROCS=2` used 0.060,
+with the same finishing time (one run each, measured). `wide` and `thousand` use 1.
+
 ## Cleanup
 
 Named namespaces need unique names and a cleanup that survives SIGKILL. Anonymous ones, held only by descriptors, need neither.
