@@ -8,7 +8,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
@@ -41,16 +40,8 @@ func (e *Exchange) newConnection(conn *transport.Conn) (*connection, error) {
 	if !isTCP {
 		return nil, fmt.Errorf("socket is a %T, expected TCP", conn.Socket())
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return nil, fmt.Errorf("access socket: %w", err)
-	}
-	var backlogErr error
-	controlErr := raw.Control(func(descriptor uintptr) {
-		backlogErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes)
-	})
 	// A linger time of zero makes Close drop unsent bytes, which would cross an uplink unread.
-	if err := errors.Join(controlErr, backlogErr, conn.SetUserTimeout(e.timeouts.stall), socket.SetLinger(0)); err != nil {
+	if err := errors.Join(conn.SetUnsentLimit(maxUnsentSocketBytes), conn.SetUserTimeout(e.timeouts.stall), socket.SetLinger(0)); err != nil {
 		return nil, fmt.Errorf("set socket options: %w", err)
 	}
 	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}, nil

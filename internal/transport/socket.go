@@ -53,15 +53,25 @@ func (o Options) configureSocket(network, _ string, socket syscall.RawConn) erro
 // SetUserTimeout makes the kernel fail the connection once sent data has been
 // unacknowledged for timeout (TCP_USER_TIMEOUT), which detects a partition.
 func (c *Conn) SetUserTimeout(timeout time.Duration) error {
+	return c.setTCPOption(unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+// SetUnsentLimit makes writes block while the kernel holds sizeBytes that it has
+// not sent yet (TCP_NOTSENT_LOWAT), so that later data waits in user space.
+func (c *Conn) SetUnsentLimit(sizeBytes int) error {
+	return c.setTCPOption(unix.TCP_NOTSENT_LOWAT, sizeBytes)
+}
+
+func (c *Conn) setTCPOption(option, value int) error {
 	socket, isSocket := c.Socket().(syscall.Conn)
 	if !isSocket {
-		return fmt.Errorf("set user timeout on %T: %w", c.Socket(), errors.ErrUnsupported)
+		return fmt.Errorf("set TCP option %d on %T: %w", option, c.Socket(), errors.ErrUnsupported)
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
-	return setSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	return setSocketOption(raw, unix.IPPROTO_TCP, option, value)
 }
 
 func setSocketOption(socket syscall.RawConn, level, option, value int) error {
