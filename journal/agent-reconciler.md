@@ -1,0 +1,40 @@
+# The agent as a reconciler
+
+## Problem
+
+Publications, urgent fixes, rollbacks, canaries, restarts and repairs all change which releases a node holds and activates.
+Handling each as its own transition multiplies the cases. The fixed costs of a rollout may also total only about 1 s.
+
+## Choice
+
+Each pass derives the desired releases from the newest record alone, and every input only wakes the pass. A restart is the first pass.
+The manifest travels as a swarm content of one piece, so it has no relay of its own.
+
+A lower-priority release is not opened until the earlier ones are sealed. The store looks for reusable pieces when it opens
+a release, so opening an upload early would miss the pieces that its predecessor has yet to receive.
+
+## Fixed costs
+
+Measured from log timestamps: `rackswarm-lab run reuse/rename --size 20MB --uplink-rate 10Mbit`, 480 agents, tmpfs, one run on a shared
+32-core machine. The release only renames files, so all of its time is fixed cost: 0.23 s from the start of `publish` to the last activation.
+
+| Milliseconds after the origin commits the record | First agent | Median | Last |
+|---|---|---|---|
+| Record applied | 7 | 40 | 72 |
+| Manifest received, release opened | 76 | 119 | 176 |
+| Files linked and sealed | 83 | 133 | 184 |
+| Activated | 83 | 134 | 185 |
+
+On a disk shared with other benchmarks, sealing to activation took 5, 6, 34, 55, 153 and 326 ms (measured, 6 agents on loopback).
+That is three syncs: the history file, its directory, and the symlink's directory. Writing the history during the download would leave one.
+It was not built: the history would then need a third entry for a release that may never be activated.
+
+## Idle cost
+
+| Measured | CPU per agent | Resident memory |
+|---|---|---|
+| 480 agents in the lab, before a rollout (4 runs) | mean 0.10 to 0.12% of a core | not measured |
+| The same, 4 to 12 s after a rollout (1 run) | mean 0.16%, busiest 1.2% | peak 40 MiB during the rollout |
+| 3 agents on loopback, 25 to 45 s after 600 MB in 1 MiB pieces | 0.14 to 0.22% | 23 to 24 MiB; 20 MiB before; 117 to 141 MiB at the end of the transfer |
+
+**No gain:** calling `debug.FreeOSMemory` 10 and 20 s after sealing left the same 23 to 24 MiB, so it was dropped.
