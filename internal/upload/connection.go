@@ -13,6 +13,10 @@ import (
 	"rackswarm/internal/upload/uploadpb"
 )
 
+// maxUnsentBytes keeps a slow connection from taking megabytes of early pieces
+// into its socket buffer while the other connections send later ones.
+const maxUnsentBytes = 256 << 10
+
 // connection is one connection of a Client. A goroutine reads it continuously, so
 // that a failure or silence also interrupts a blocked write.
 type connection struct {
@@ -27,6 +31,10 @@ type connection struct {
 func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, onEnvelope func([]byte) error) (*connection, error) {
 	conn, err := dialer.DialStream(ctx, address, protocolName)
 	if err != nil {
+		return nil, err
+	}
+	if err := conn.SetUnsentLimit(maxUnsentBytes); err != nil {
+		conn.Close()
 		return nil, err
 	}
 	c := &connection{conn: conn, responses: make(chan *uploadpb.Response, 1), closed: make(chan struct{})}
