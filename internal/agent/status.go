@@ -127,7 +127,7 @@ func (s *switcher) describeActivation(report *fleetstatus.Report, sealedTarget *
 	}
 	switch {
 	case sealedTarget == nil:
-		report.Reason = cmp.Or(report.Reason, hookReason)
+		report.Reason = cmp.Or(report.Reason, s.lane.GetWaitReason(), hookReason)
 	case status.IsPending(sealedTarget):
 		report.State, report.Reason = fleetstatus.StateVerifying, s.lane.GetWaitReason()
 		if err := s.switchError.Load(); err != nil {
