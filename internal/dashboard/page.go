@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	maxStragglerCount = 25
+	maxStragglerCount = 10
 	maxHistoryCount   = 10
 )
 
