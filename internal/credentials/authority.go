@@ -175,7 +175,8 @@ func (a *Authority) WriteDirectory(directory string, subject Identity, lifetime 
 	if err := checkUnused(directory); err != nil {
 		return Identity{}, err
 	}
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
+	// Parents stay searchable, so that the directory can be given to another user.
+	if err := errors.Join(os.MkdirAll(filepath.Dir(directory), parentMode), os.MkdirAll(directory, directoryMode)); err != nil {
 		return Identity{}, err
 	}
 	if err := writeFile(filepath.Join(directory, AuthorityCertificateFile), encodePEM(pemCertificate, a.certificate.Raw), publicMode); err != nil {

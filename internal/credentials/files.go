@@ -19,6 +19,7 @@ const (
 	pemPrivateKey     = "PRIVATE KEY"
 	pemRevocationList = "X509 CRL"
 
+	parentMode    fs.FileMode = 0o755
 	directoryMode fs.FileMode = 0o700
 	secretMode    fs.FileMode = 0o600
 	publicMode    fs.FileMode = 0o644
