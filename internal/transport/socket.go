@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -53,25 +54,32 @@ func (o Options) configureSocket(network, _ string, socket syscall.RawConn) erro
 // SetUserTimeout makes the kernel fail the connection once sent data has been
 // unacknowledged for timeout (TCP_USER_TIMEOUT), which detects a partition.
 func (c *Conn) SetUserTimeout(timeout time.Duration) error {
-	return c.setTCPOption(unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	return c.setOption(unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
 // SetUnsentLimit makes writes block while the kernel holds sizeBytes that it has
 // not sent yet (TCP_NOTSENT_LOWAT), so that later data waits in user space.
 func (c *Conn) SetUnsentLimit(sizeBytes int) error {
-	return c.setTCPOption(unix.TCP_NOTSENT_LOWAT, sizeBytes)
+	return c.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, sizeBytes)
 }
 
-func (c *Conn) setTCPOption(option, value int) error {
+// EnablePacing makes TCP spread each window over a round trip, so that a large
+// write does not overflow a slow link's queue in one burst. Any finite
+// SO_MAX_PACING_RATE enables it; this one is 17 Gbit/s.
+func (c *Conn) EnablePacing() error {
+	return c.setOption(unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, math.MaxInt32)
+}
+
+func (c *Conn) setOption(level, option, value int) error {
 	socket, isSocket := c.Socket().(syscall.Conn)
 	if !isSocket {
-		return fmt.Errorf("set TCP option %d on %T: %w", option, c.Socket(), errors.ErrUnsupported)
+		return fmt.Errorf("set socket option %d on %T: %w", option, c.Socket(), errors.ErrUnsupported)
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
-	return setSocketOption(raw, unix.IPPROTO_TCP, option, value)
+	return setSocketOption(raw, level, option, value)
 }
 
 func setSocketOption(socket syscall.RawConn, level, option, value int) error {

@@ -222,6 +222,8 @@ func TestSocketOptionsApplyToBothSides(t *testing.T) {
 	require.Equal(t, 1, readSocketOption(t, dialed, unix.IPPROTO_IP, unix.IP_TOS)>>2)
 	require.NoError(t, dialed.SetUserTimeout(3*time.Second))
 	require.Equal(t, 3000, readSocketOption(t, dialed, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))
+	require.NoError(t, dialed.EnablePacing())
+	require.Positive(t, readSocketOption(t, dialed, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)) // unlimited reads as -1
 	require.NoError(t, dialed.SetUnsentLimit(4096))
 	require.Equal(t, 4096, readSocketOption(t, dialed, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT))
 
