@@ -41,11 +41,52 @@ In the profile of the last row, AES was 5% and switching and waking threads 34%.
 - **Not built: read-ahead below TLS.** Go's TLS reads about two records per call, but in the ring's profile all reads together
   were under a tenth of the time, and a further buffer adds a copy.
 
+## Whole agents
+
+Profiles of all agents with `perf`, in the middle of a rollout, with the first version of the swarm logic:
+
+| Share of CPU time | wide, 64 KiB pieces | full-rate, 1 MiB pieces |
+|---|---|---|
+| SHA-256 and AES | 11% | 34% |
+| Disk writes, syncs and page cache | 3% | 19% |
+| Socket calls, and copies in TLS | 17% | 19% |
+| Packet processing, the lab's forwarding included | 16% | 12% |
+| Go's scheduler, futexes and monitor thread | 27% | 10% |
+| The exchange's own code, protobuf included | 13% | 4% |
+| Swarm logic | 4% | 1% |
+| Garbage collection and page faults | 8% | under 1% |
+
+On full-rate (2 GB), an agent used 4.5 s/GB and at most 104 MiB. Two SHA-256 passes and TLS in and out are 3.4 s/GB by the per-byte
+figures, so little is left to gain in the exchange. Garbage collection was 2% or less, so its settings stay at their defaults.
+
+| Change, alone | Runs | Result | Kept |
+|---|---|---|---|
+| 1 MiB pieces instead of 256 KiB (full-rate, 2 GB) | 1 each | 0.71 to 0.49 core per agent | The default at 5 GB |
+| `SO_RCVLOWAT`: one wake-up per 64–512 KiB of a large piece | 1 each | 9.4 CPU s per agent, against 9.0 without | No; commit a7bc760 holds it |
+| `GOMAXPROCS=1` instead of 2 (40 agents at wide's rates) | 2 simultaneous pairs | 7% and 13% less CPU | A lab setting |
+| Have messages every 200 ms instead of 80 ms (same) | 2 simultaneous pairs | 18% and 19% less CPU | A setting of the swarm logic |
+
+`SO_RCVLOWAT` looked certain after the ring. But at 1 Gbit the packets arrive merged, so there were probably few wake-ups to save.
+
+## Bursts into short queues
+
+At 20 Mbit a 50 ms queue holds two pieces, and a server sends a piece at its port's speed. With 48 servers in 12 racks and 40 MB,
+three rounds of simultaneous runs gave:
+
+| Sender | Drops | Floors | Copies into a site |
+|---|---|---|---|
+| CUBIC | 4,074–4,243 | 1.17–1.26 | 1.04 |
+| CUBIC with pacing | 2,890–3,056 | 1.17–1.20 | 1.04–1.05 |
+| BBR | 20,541–20,824 | 1.22–1.29 | 1.16–1.17 |
+
+Pacing removes 28% of the drops for one socket option; its gain in time is within the noise. These runs paced every connection. The code paces
+only cross-rack uploads, since a rack has no slow link.
+
 ## Failure detection
 
 One timeout of 4 s covers dials, unacknowledged data and silent peers. It was derived, not tuned. TCP retransmits 0.2, 0.6, 1.4, 3.0 and
 6.2 s after a loss, and repeats a SYN after 1, 3 and 7 s, so giving up at 4 s keeps every gap within 2 s. A connection setup takes three round
-trips, which is 3.3 s at 80 ms with 1 s of queueing.
+trips, which is 3.3 s at 80 ms with 1 s of queueing. In one run of `faults/site-isolated` with 36 servers, traffic resumed 0.73 s after an 8 s partition.
 
 A cancelled fetch finishes at once and its bytes are discarded. Waiting for the peer's answer would tie the node to exactly the peer
 that it has given up on.

@@ -37,14 +37,16 @@ type upload struct {
 
 // uploader answers the requests on one accepted data connection. Its reader
 // admits or refuses each request on arrival, and its writer sends the answers
-// in order. Fields are guarded by Exchange.mutex.
+// in order.
 type uploader struct {
 	exchange *Exchange
 	peer     string
 	conn     *connection
 	cancel   context.CancelCauseFunc
 	wakeups  chan struct{}
+	isPaced  bool // used by the writer only
 
+	// Guarded by Exchange.mutex.
 	queue []upload
 	quota uploadQuota
 }
@@ -268,6 +270,11 @@ func (u *uploader) writeFrame(frame []byte, requestKind frameKind) error {
 	minRate := minCrossRackUploadRate
 	if requestKind == kindRequestInRack {
 		minRate = minInRackUploadRate
+	} else if !u.isPaced {
+		u.isPaced = true
+		if err := u.conn.EnablePacing(); err != nil {
+			return fmt.Errorf("enable pacing: %w", err)
+		}
 	}
 	transferTime := time.Duration(len(frame)+maxUnsentSocketBytes) * time.Second / time.Duration(minRate)
 	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.timeouts.stall + transferTime)); err != nil {
