@@ -82,6 +82,21 @@ three rounds of simultaneous runs gave:
 Pacing removes 28% of the drops for one socket option; its gain in time is within the noise. These runs paced every connection. The code paces
 only cross-rack uploads, since a rack has no slow link.
 
+## Compression alone
+
+With 36 servers in 12 racks and 40 MB of generated bf16 weights, three simultaneous pairs of runs gave:
+
+| | Floors | Copies into a rack | CPU seconds per agent |
+|---|---|---|---|
+| Default | 0.78–0.79 | 0.69 | 0.80–0.98 |
+| `--no-compression` | 1.14–1.17 | 1.02–1.03 | 0.97–1.19 |
+
+Compression lowered the total CPU time here, although it adds work: the rollout is shorter, and much of the cost is per second, not per byte.
+
+## Idle
+
+Between 10 and 25 s after the demo's rollout, with data connections still open, its 14 processes used 23–28 MiB and 0.10–0.23% of a core each.
+
 ## Failure detection
 
 One timeout of 4 s covers dials, unacknowledged data and silent peers. It was derived, not tuned. TCP retransmits 0.2, 0.6, 1.4, 3.0 and
