@@ -5,12 +5,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,13 +27,12 @@ import (
 // labModeVariable makes the test binary act as rackswarm-lab.
 const labModeVariable = "LAB_TEST_RUNS_MAIN"
 
-// coresPerLab limits how many quick labs run at once.
-const coresPerLab = 2
+// A quick lab mostly waits for its links, so even a small machine runs several at once.
+const minParallelLabCount, coresPerLab = 4, 2
 
 var (
 	productPath  string
 	buildProduct = sync.OnceValue(func() error { return lab.BuildProduct(context.Background(), productPath, false) })
-	labSlots     = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/coresPerLab))
 )
 
 func TestMain(m *testing.M) {
@@ -39,6 +40,10 @@ func TestMain(m *testing.M) {
 		main()
 	}
 	directory, err := os.MkdirTemp("", "rackswarm-lab-test-")
+	if err == nil {
+		// This replaces the default only: m.Run parses the command line afterwards.
+		err = flag.Set("test.parallel", strconv.Itoa(max(minParallelLabCount, runtime.GOMAXPROCS(0)/coresPerLab)))
+	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -59,8 +64,6 @@ func reserveLab(t *testing.T) {
 	}
 	t.Parallel()
 	require.NoError(t, buildProduct())
-	labSlots <- struct{}{}
-	t.Cleanup(func() { <-labSlots })
 }
 
 // prepareLab returns a command that runs a scenario on the quick profile, and the directory of its data.
