@@ -3,22 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/netip"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"rackswarm/internal/lab"
 )
-
-// recordSuffix ends the name of each machine's record file.
-const recordSuffix = ".machine.json"
 
 type machinesCommand struct {
 	Plan  machinesPlanCommand  `cmd:"" help:"Print the index and name of each machine that a scenario needs."`
@@ -90,11 +83,7 @@ func (c *machinesRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(c.OutputDir, record.Name+recordSuffix), encoded, 0o600)
+	return writeRecord(c.OutputDir, record)
 }
 
 type machinesMergeCommand struct {
@@ -122,24 +111,4 @@ func (c *machinesMergeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return classifyOutcome(description.Name, len(result.Violations), len(result.Misses))
-}
-
-func readRecords(directory string) (records []*lab.MachineRecord, err error) {
-	root := os.DirFS(directory)
-	err = fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, recordSuffix) {
-			return err
-		}
-		record := new(lab.MachineRecord)
-		encoded, err := fs.ReadFile(root, path)
-		if err == nil {
-			err = json.Unmarshal(encoded, record)
-		}
-		if err != nil {
-			return fmt.Errorf("read record %s: %w", path, err)
-		}
-		records = append(records, record)
-		return nil
-	})
-	return records, err
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/lab"
 	"rackswarm/internal/lab/network"
 )
 
@@ -121,7 +120,12 @@ func TestSeparateMachines(t *testing.T) {
 	require.Contains(t, string(output), "ran another scenario")
 
 	recordPath := filepath.Join(directory, "s3-r1-01"+recordSuffix)
-	damageRecord(t, recordPath)
+	record, err := readRecord(recordPath)
+	require.NoError(t, err)
+	file := record.Trees["v1"]["config.json"]
+	file.ContentsHash[0]++
+	record.Trees["v1"]["config.json"] = file
+	require.NoError(t, writeRecord(directory, record))
 	output, err = mergeRecords()
 	require.Error(t, err)
 	require.Contains(t, string(output), "s3-r1-01 has wrong bytes")
@@ -130,19 +134,4 @@ func TestSeparateMachines(t *testing.T) {
 	output, err = mergeRecords()
 	require.Error(t, err)
 	require.Contains(t, string(output), `missing: ["s3-r1-01"]`)
-}
-
-// damageRecord changes the hash of one file of the server's active release.
-func damageRecord(t *testing.T, path string) {
-	t.Helper()
-	encoded, err := os.ReadFile(path)
-	require.NoError(t, err)
-	var record lab.MachineRecord
-	require.NoError(t, json.Unmarshal(encoded, &record))
-	file := record.Trees["v1"]["config.json"]
-	file.ContentsHash[0]++
-	record.Trees["v1"]["config.json"] = file
-	encoded, err = json.Marshal(record)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, encoded, 0o600))
 }
