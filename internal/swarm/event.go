@@ -3,6 +3,7 @@ package swarm
 import (
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/swarm/scheduler"
 	"rackswarm/internal/swarm/swarmpb"
 	"rackswarm/internal/topology"
 )
@@ -27,13 +28,8 @@ type FleetChanged struct{ Fleet *topology.Fleet }
 // LimitsChanged replaces the operator's limits.
 type LimitsChanged struct{ Limits Limits }
 
-// Limits are fleet-wide. A rate of zero is unlimited.
-type Limits struct {
-	IsPaused                 bool
-	RackIngressBitsPerSecond int64
-	RackEgressBitsPerSecond  int64
-	SiteLinkBitsPerSecond    int64
-}
+// Limits are the operator's fleet-wide limits.
+type Limits = scheduler.Limits
 
 // ContentAdded starts sharing a content. The node takes ownership of Held.
 type ContentAdded struct {

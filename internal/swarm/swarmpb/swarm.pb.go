@@ -21,9 +21,78 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Message is one control message between two nodes.
+// Status is the outcome of a lease or an offer.
+type Status int32
+
+const (
+	Status_STATUS_STORED Status = 0
+	// Not executed, through no fault of the source.
+	Status_STATUS_DECLINED Status = 1
+	// The source had no free upload slot.
+	Status_STATUS_BUSY Status = 2
+	// The source was unreachable or slow, lacked the piece, or sent wrong bytes.
+	Status_STATUS_SOURCE_FAILED Status = 3
+)
+
+// Enum value maps for Status.
+var (
+	Status_name = map[int32]string{
+		0: "STATUS_STORED",
+		1: "STATUS_DECLINED",
+		2: "STATUS_BUSY",
+		3: "STATUS_SOURCE_FAILED",
+	}
+	Status_value = map[string]int32{
+		"STATUS_STORED":        0,
+		"STATUS_DECLINED":      1,
+		"STATUS_BUSY":          2,
+		"STATUS_SOURCE_FAILED": 3,
+	}
+)
+
+func (x Status) Enum() *Status {
+	p := new(Status)
+	*p = x
+	return p
+}
+
+func (x Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_swarm_swarmpb_swarm_proto_enumTypes[0].Descriptor()
+}
+
+func (Status) Type() protoreflect.EnumType {
+	return &file_internal_swarm_swarmpb_swarm_proto_enumTypes[0]
+}
+
+func (x Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Status.Descriptor instead.
+func (Status) EnumDescriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{0}
+}
+
+// Message is one control message between two nodes. Every message is a hint:
+// a wrong one costs time or traffic, and cannot alter a release.
+//
+// Piece sets are run-length encoded as alternating (gap, length) values.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Message_Subscribe
+	//	*Message_Have
+	//	*Message_Report
+	//	*Message_Directive
+	//	*Message_Query
+	//	*Message_Redirect
+	//	*Message_SiteUpdate
+	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,12 +127,1034 @@ func (*Message) Descriptor() ([]byte, []int) {
 	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Message) GetKind() isMessage_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Message) GetSubscribe() *Subscribe {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Subscribe); ok {
+			return x.Subscribe
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetHave() *Have {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Have); ok {
+			return x.Have
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetReport() *Report {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetDirective() *Directive {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Directive); ok {
+			return x.Directive
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetQuery() *Query {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Query); ok {
+			return x.Query
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetRedirect() *Redirect {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Redirect); ok {
+			return x.Redirect
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSiteUpdate() *SiteUpdate {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_SiteUpdate); ok {
+			return x.SiteUpdate
+		}
+	}
+	return nil
+}
+
+type isMessage_Kind interface {
+	isMessage_Kind()
+}
+
+type Message_Subscribe struct {
+	Subscribe *Subscribe `protobuf:"bytes,1,opt,name=subscribe,proto3,oneof"`
+}
+
+type Message_Have struct {
+	Have *Have `protobuf:"bytes,2,opt,name=have,proto3,oneof"`
+}
+
+type Message_Report struct {
+	Report *Report `protobuf:"bytes,3,opt,name=report,proto3,oneof"`
+}
+
+type Message_Directive struct {
+	Directive *Directive `protobuf:"bytes,4,opt,name=directive,proto3,oneof"`
+}
+
+type Message_Query struct {
+	Query *Query `protobuf:"bytes,5,opt,name=query,proto3,oneof"`
+}
+
+type Message_Redirect struct {
+	Redirect *Redirect `protobuf:"bytes,6,opt,name=redirect,proto3,oneof"`
+}
+
+type Message_SiteUpdate struct {
+	SiteUpdate *SiteUpdate `protobuf:"bytes,7,opt,name=site_update,json=siteUpdate,proto3,oneof"`
+}
+
+func (*Message_Subscribe) isMessage_Kind() {}
+
+func (*Message_Have) isMessage_Kind() {}
+
+func (*Message_Report) isMessage_Kind() {}
+
+func (*Message_Directive) isMessage_Kind() {}
+
+func (*Message_Query) isMessage_Kind() {}
+
+func (*Message_Redirect) isMessage_Kind() {}
+
+func (*Message_SiteUpdate) isMessage_Kind() {}
+
+// Subscribe asks a neighbour for a snapshot Have, followed by deltas.
+type Subscribe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsCancelled   bool                   `protobuf:"varint,1,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscribe) Reset() {
+	*x = Subscribe{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscribe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscribe) ProtoMessage() {}
+
+func (x *Subscribe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
+func (*Subscribe) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Subscribe) GetIsCancelled() bool {
+	if x != nil {
+		return x.IsCancelled
+	}
+	return false
+}
+
+// Have tells a subscriber which pieces the sender serves.
+type Have struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Contents that are not listed in a snapshot are no longer shared.
+	IsSnapshot    bool        `protobuf:"varint,1,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
+	Holdings      []*Holdings `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Have) Reset() {
+	*x = Have{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Have) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Have) ProtoMessage() {}
+
+func (x *Have) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Have.ProtoReflect.Descriptor instead.
+func (*Have) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Have) GetIsSnapshot() bool {
+	if x != nil {
+		return x.IsSnapshot
+	}
+	return false
+}
+
+func (x *Have) GetHoldings() []*Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+// Holdings lists pieces of one content: all of them in a snapshot, otherwise
+// those acquired since the previous message.
+type Holdings struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Content uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
+	Runs    []uint32               `protobuf:"varint,2,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	// The remaining fields are set in snapshots only.
+	PieceCount    uint32 `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	IsDownloading bool   `protobuf:"varint,5,opt,name=is_downloading,json=isDownloading,proto3" json:"is_downloading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Holdings) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
+}
+
+func (x *Holdings) GetRuns() []uint32 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Holdings) GetPieceCount() uint32 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *Holdings) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Holdings) GetIsDownloading() bool {
+	if x != nil {
+		return x.IsDownloading
+	}
+	return false
+}
+
+// Report goes from a member to its site's scheduler, and is also its heartbeat.
+type Report struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Have    *Have                  `protobuf:"bytes,1,opt,name=have,proto3" json:"have,omitempty"`
+	Results []*Result              `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// In a snapshot: the leases that the member is still executing.
+	Leases []*Lease `protobuf:"bytes,3,rep,name=leases,proto3" json:"leases,omitempty"`
+	// The longest time until the member's next report.
+	IntervalMs uint32 `protobuf:"varint,4,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	NeedsReply bool   `protobuf:"varint,5,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	// Smoothed time from a report to its reply.
+	RoundTripMs uint32 `protobuf:"varint,6,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// Contents of which no neighbour offers a missing piece.
+	StarvedContents []uint64 `protobuf:"fixed64,7,rep,packed,name=starved_contents,json=starvedContents,proto3" json:"starved_contents,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Report) GetHave() *Have {
+	if x != nil {
+		return x.Have
+	}
+	return nil
+}
+
+func (x *Report) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *Report) GetLeases() []*Lease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *Report) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *Report) GetNeedsReply() bool {
+	if x != nil {
+		return x.NeedsReply
+	}
+	return false
+}
+
+func (x *Report) GetRoundTripMs() uint32 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *Report) GetStarvedContents() []uint64 {
+	if x != nil {
+		return x.StarvedContents
+	}
+	return nil
+}
+
+// Lease permits one fetch of one piece from one source.
+type Lease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
+	Piece         uint32                 `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	Source        string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease) Reset() {
+	*x = Lease{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease) ProtoMessage() {}
+
+func (x *Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
+func (*Lease) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Lease) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
+}
+
+func (x *Lease) GetPiece() uint32 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *Lease) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+// Result ends a lease or an offer.
+type Result struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
+	Piece         uint32                 `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	Status        Status                 `protobuf:"varint,3,opt,name=status,proto3,enum=rackswarm.swarm.v1.Status" json:"status,omitempty"`
+	WireBytes     uint32                 `protobuf:"varint,4,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Result) Reset() {
+	*x = Result{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Result) ProtoMessage() {}
+
+func (x *Result) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Result.ProtoReflect.Descriptor instead.
+func (*Result) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Result) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
+}
+
+func (x *Result) GetPiece() uint32 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *Result) GetStatus() Status {
+	if x != nil {
+		return x.Status
+	}
+	return Status_STATUS_STORED
+}
+
+func (x *Result) GetWireBytes() uint32 {
+	if x != nil {
+		return x.WireBytes
+	}
+	return 0
+}
+
+// Directive goes from a scheduler to a member of its site. It also asserts
+// that the sender holds the scheduler duty.
+type Directive struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Leases           []*Lease               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	CancelledLeases  []*Lease               `protobuf:"bytes,2,rep,name=cancelled_leases,json=cancelledLeases,proto3" json:"cancelled_leases,omitempty"`
+	ReportIntervalMs uint32                 `protobuf:"varint,3,opt,name=report_interval_ms,json=reportIntervalMs,proto3" json:"report_interval_ms,omitempty"`
+	// 1 for the first member to take over from the sender, 2 for the next; 0 for none.
+	StandbyOrder  uint32 `protobuf:"varint,4,opt,name=standby_order,json=standbyOrder,proto3" json:"standby_order,omitempty"`
+	NeedsSnapshot bool   `protobuf:"varint,5,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	// The scheduler that the sender has just succeeded.
+	Predecessor   string `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	FollowerCount uint32 `protobuf:"varint,7,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
+	// The receiver must take over now.
+	IsHandover    bool `protobuf:"varint,8,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Directive) Reset() {
+	*x = Directive{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Directive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Directive) ProtoMessage() {}
+
+func (x *Directive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Directive.ProtoReflect.Descriptor instead.
+func (*Directive) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Directive) GetLeases() []*Lease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *Directive) GetCancelledLeases() []*Lease {
+	if x != nil {
+		return x.CancelledLeases
+	}
+	return nil
+}
+
+func (x *Directive) GetReportIntervalMs() uint32 {
+	if x != nil {
+		return x.ReportIntervalMs
+	}
+	return 0
+}
+
+func (x *Directive) GetStandbyOrder() uint32 {
+	if x != nil {
+		return x.StandbyOrder
+	}
+	return 0
+}
+
+func (x *Directive) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
+	}
+	return false
+}
+
+func (x *Directive) GetPredecessor() string {
+	if x != nil {
+		return x.Predecessor
+	}
+	return ""
+}
+
+func (x *Directive) GetFollowerCount() uint32 {
+	if x != nil {
+		return x.FollowerCount
+	}
+	return 0
+}
+
+func (x *Directive) GetIsHandover() bool {
+	if x != nil {
+		return x.IsHandover
+	}
+	return false
+}
+
+// Query asks which scheduler the receiver follows.
+type Query struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Query) Reset() {
+	*x = Query{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Query) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Query) ProtoMessage() {}
+
+func (x *Query) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Query.ProtoReflect.Descriptor instead.
+func (*Query) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{8}
+}
+
+// Redirect names the scheduler of the sender's site.
+type Redirect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scheduler     string                 `protobuf:"bytes,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redirect) Reset() {
+	*x = Redirect{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redirect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redirect) ProtoMessage() {}
+
+func (x *Redirect) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
+func (*Redirect) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Redirect) GetScheduler() string {
+	if x != nil {
+		return x.Scheduler
+	}
+	return ""
+}
+
+// SiteUpdate goes between the schedulers of two sites, and is also their heartbeat.
+type SiteUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A snapshot voids all offers between the two sites.
+	IsSnapshot    bool            `protobuf:"varint,1,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
+	NeedsSnapshot bool            `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	Holdings      []*SiteHoldings `protobuf:"bytes,3,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// Pieces that the receiving site may import, each from the named source.
+	Offers []*Offer `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
+	// Outcomes of the receiver's offers.
+	Results []*Result `protobuf:"bytes,5,rep,name=results,proto3" json:"results,omitempty"`
+	// The longest time until the sender's next update.
+	IntervalMs    uint32 `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteUpdate) Reset() {
+	*x = SiteUpdate{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteUpdate) ProtoMessage() {}
+
+func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
+func (*SiteUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SiteUpdate) GetIsSnapshot() bool {
+	if x != nil {
+		return x.IsSnapshot
+	}
+	return false
+}
+
+func (x *SiteUpdate) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
+	}
+	return false
+}
+
+func (x *SiteUpdate) GetHoldings() []*SiteHoldings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetOffers() []*Offer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
+// SiteHoldings lists changes to the pieces that a site holds or is importing.
+type SiteHoldings struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Content uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
+	// Set when added_runs replaces the whole set.
+	PieceCount    uint32   `protobuf:"varint,2,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	AddedRuns     []uint32 `protobuf:"varint,3,rep,packed,name=added_runs,json=addedRuns,proto3" json:"added_runs,omitempty"`
+	RemovedRuns   []uint32 `protobuf:"varint,4,rep,packed,name=removed_runs,json=removedRuns,proto3" json:"removed_runs,omitempty"`
+	NeedsOffers   bool     `protobuf:"varint,5,opt,name=needs_offers,json=needsOffers,proto3" json:"needs_offers,omitempty"`
+	IsRemoved     bool     `protobuf:"varint,6,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteHoldings) Reset() {
+	*x = SiteHoldings{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteHoldings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteHoldings) ProtoMessage() {}
+
+func (x *SiteHoldings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteHoldings.ProtoReflect.Descriptor instead.
+func (*SiteHoldings) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SiteHoldings) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
+}
+
+func (x *SiteHoldings) GetPieceCount() uint32 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *SiteHoldings) GetAddedRuns() []uint32 {
+	if x != nil {
+		return x.AddedRuns
+	}
+	return nil
+}
+
+func (x *SiteHoldings) GetRemovedRuns() []uint32 {
+	if x != nil {
+		return x.RemovedRuns
+	}
+	return nil
+}
+
+func (x *SiteHoldings) GetNeedsOffers() bool {
+	if x != nil {
+		return x.NeedsOffers
+	}
+	return false
+}
+
+func (x *SiteHoldings) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
+// Offer permits one import of one piece into another site.
+type Offer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The source is at its site's core, so the transfer crosses no uplink there.
+	IsFromCore    bool `protobuf:"varint,2,opt,name=is_from_core,json=isFromCore,proto3" json:"is_from_core,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_swarm_swarmpb_swarm_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Offer) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *Offer) GetIsFromCore() bool {
+	if x != nil {
+		return x.IsFromCore
+	}
+	return false
+}
+
 var File_internal_swarm_swarmpb_swarm_proto protoreflect.FileDescriptor
 
 const file_internal_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/swarm/swarmpb/swarm.proto\x12\x12rackswarm.swarm.v1\"\t\n" +
-	"\aMessageB\"Z rackswarm/internal/swarm/swarmpbb\x06proto3"
+	"\"internal/swarm/swarmpb/swarm.proto\x12\x12rackswarm.swarm.v1\"\xa7\x03\n" +
+	"\aMessage\x12=\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1d.rackswarm.swarm.v1.SubscribeH\x00R\tsubscribe\x12.\n" +
+	"\x04have\x18\x02 \x01(\v2\x18.rackswarm.swarm.v1.HaveH\x00R\x04have\x124\n" +
+	"\x06report\x18\x03 \x01(\v2\x1a.rackswarm.swarm.v1.ReportH\x00R\x06report\x12=\n" +
+	"\tdirective\x18\x04 \x01(\v2\x1d.rackswarm.swarm.v1.DirectiveH\x00R\tdirective\x121\n" +
+	"\x05query\x18\x05 \x01(\v2\x19.rackswarm.swarm.v1.QueryH\x00R\x05query\x12:\n" +
+	"\bredirect\x18\x06 \x01(\v2\x1c.rackswarm.swarm.v1.RedirectH\x00R\bredirect\x12A\n" +
+	"\vsite_update\x18\a \x01(\v2\x1e.rackswarm.swarm.v1.SiteUpdateH\x00R\n" +
+	"siteUpdateB\x06\n" +
+	"\x04kind\".\n" +
+	"\tSubscribe\x12!\n" +
+	"\fis_cancelled\x18\x01 \x01(\bR\visCancelled\"a\n" +
+	"\x04Have\x12\x1f\n" +
+	"\vis_snapshot\x18\x01 \x01(\bR\n" +
+	"isSnapshot\x128\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\x9f\x01\n" +
+	"\bHoldings\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
+	"\vpiece_count\x18\x03 \x01(\rR\n" +
+	"pieceCount\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12%\n" +
+	"\x0eis_downloading\x18\x05 \x01(\bR\risDownloading\"\xb0\x02\n" +
+	"\x06Report\x12,\n" +
+	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
+	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
+	"\x06leases\x18\x03 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12\x1f\n" +
+	"\vinterval_ms\x18\x04 \x01(\rR\n" +
+	"intervalMs\x12\x1f\n" +
+	"\vneeds_reply\x18\x05 \x01(\bR\n" +
+	"needsReply\x12\"\n" +
+	"\rround_trip_ms\x18\x06 \x01(\rR\vroundTripMs\x12)\n" +
+	"\x10starved_contents\x18\a \x03(\x06R\x0fstarvedContents\"O\n" +
+	"\x05Lease\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
+	"\x05piece\x18\x02 \x01(\rR\x05piece\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\"\x8b\x01\n" +
+	"\x06Result\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
+	"\x05piece\x18\x02 \x01(\rR\x05piece\x122\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x1a.rackswarm.swarm.v1.StatusR\x06status\x12\x1d\n" +
+	"\n" +
+	"wire_bytes\x18\x04 \x01(\rR\twireBytes\"\xe8\x02\n" +
+	"\tDirective\x121\n" +
+	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
+	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +
+	"\x12report_interval_ms\x18\x03 \x01(\rR\x10reportIntervalMs\x12#\n" +
+	"\rstandby_order\x18\x04 \x01(\rR\fstandbyOrder\x12%\n" +
+	"\x0eneeds_snapshot\x18\x05 \x01(\bR\rneedsSnapshot\x12 \n" +
+	"\vpredecessor\x18\x06 \x01(\tR\vpredecessor\x12%\n" +
+	"\x0efollower_count\x18\a \x01(\rR\rfollowerCount\x12\x1f\n" +
+	"\vis_handover\x18\b \x01(\bR\n" +
+	"isHandover\"\a\n" +
+	"\x05Query\"(\n" +
+	"\bRedirect\x12\x1c\n" +
+	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\x9c\x02\n" +
+	"\n" +
+	"SiteUpdate\x12\x1f\n" +
+	"\vis_snapshot\x18\x01 \x01(\bR\n" +
+	"isSnapshot\x12%\n" +
+	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12<\n" +
+	"\bholdings\x18\x03 \x03(\v2 .rackswarm.swarm.v1.SiteHoldingsR\bholdings\x121\n" +
+	"\x06offers\x18\x04 \x03(\v2\x19.rackswarm.swarm.v1.OfferR\x06offers\x124\n" +
+	"\aresults\x18\x05 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x12\x1f\n" +
+	"\vinterval_ms\x18\x06 \x01(\rR\n" +
+	"intervalMs\"\xcd\x01\n" +
+	"\fSiteHoldings\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x1f\n" +
+	"\vpiece_count\x18\x02 \x01(\rR\n" +
+	"pieceCount\x12\x1d\n" +
+	"\n" +
+	"added_runs\x18\x03 \x03(\rR\taddedRuns\x12!\n" +
+	"\fremoved_runs\x18\x04 \x03(\rR\vremovedRuns\x12!\n" +
+	"\fneeds_offers\x18\x05 \x01(\bR\vneedsOffers\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x06 \x01(\bR\tisRemoved\"Z\n" +
+	"\x05Offer\x12/\n" +
+	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12 \n" +
+	"\fis_from_core\x18\x02 \x01(\bR\n" +
+	"isFromCore*[\n" +
+	"\x06Status\x12\x11\n" +
+	"\rSTATUS_STORED\x10\x00\x12\x13\n" +
+	"\x0fSTATUS_DECLINED\x10\x01\x12\x0f\n" +
+	"\vSTATUS_BUSY\x10\x02\x12\x18\n" +
+	"\x14STATUS_SOURCE_FAILED\x10\x03B\"Z rackswarm/internal/swarm/swarmpbb\x06proto3"
 
 var (
 	file_internal_swarm_swarmpb_swarm_proto_rawDescOnce sync.Once
@@ -77,16 +1168,48 @@ func file_internal_swarm_swarmpb_swarm_proto_rawDescGZIP() []byte {
 	return file_internal_swarm_swarmpb_swarm_proto_rawDescData
 }
 
-var file_internal_swarm_swarmpb_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_swarm_swarmpb_swarm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_swarm_swarmpb_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_swarm_swarmpb_swarm_proto_goTypes = []any{
-	(*Message)(nil), // 0: rackswarm.swarm.v1.Message
+	(Status)(0),          // 0: rackswarm.swarm.v1.Status
+	(*Message)(nil),      // 1: rackswarm.swarm.v1.Message
+	(*Subscribe)(nil),    // 2: rackswarm.swarm.v1.Subscribe
+	(*Have)(nil),         // 3: rackswarm.swarm.v1.Have
+	(*Holdings)(nil),     // 4: rackswarm.swarm.v1.Holdings
+	(*Report)(nil),       // 5: rackswarm.swarm.v1.Report
+	(*Lease)(nil),        // 6: rackswarm.swarm.v1.Lease
+	(*Result)(nil),       // 7: rackswarm.swarm.v1.Result
+	(*Directive)(nil),    // 8: rackswarm.swarm.v1.Directive
+	(*Query)(nil),        // 9: rackswarm.swarm.v1.Query
+	(*Redirect)(nil),     // 10: rackswarm.swarm.v1.Redirect
+	(*SiteUpdate)(nil),   // 11: rackswarm.swarm.v1.SiteUpdate
+	(*SiteHoldings)(nil), // 12: rackswarm.swarm.v1.SiteHoldings
+	(*Offer)(nil),        // 13: rackswarm.swarm.v1.Offer
 }
 var file_internal_swarm_swarmpb_swarm_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2,  // 0: rackswarm.swarm.v1.Message.subscribe:type_name -> rackswarm.swarm.v1.Subscribe
+	3,  // 1: rackswarm.swarm.v1.Message.have:type_name -> rackswarm.swarm.v1.Have
+	5,  // 2: rackswarm.swarm.v1.Message.report:type_name -> rackswarm.swarm.v1.Report
+	8,  // 3: rackswarm.swarm.v1.Message.directive:type_name -> rackswarm.swarm.v1.Directive
+	9,  // 4: rackswarm.swarm.v1.Message.query:type_name -> rackswarm.swarm.v1.Query
+	10, // 5: rackswarm.swarm.v1.Message.redirect:type_name -> rackswarm.swarm.v1.Redirect
+	11, // 6: rackswarm.swarm.v1.Message.site_update:type_name -> rackswarm.swarm.v1.SiteUpdate
+	4,  // 7: rackswarm.swarm.v1.Have.holdings:type_name -> rackswarm.swarm.v1.Holdings
+	3,  // 8: rackswarm.swarm.v1.Report.have:type_name -> rackswarm.swarm.v1.Have
+	7,  // 9: rackswarm.swarm.v1.Report.results:type_name -> rackswarm.swarm.v1.Result
+	6,  // 10: rackswarm.swarm.v1.Report.leases:type_name -> rackswarm.swarm.v1.Lease
+	0,  // 11: rackswarm.swarm.v1.Result.status:type_name -> rackswarm.swarm.v1.Status
+	6,  // 12: rackswarm.swarm.v1.Directive.leases:type_name -> rackswarm.swarm.v1.Lease
+	6,  // 13: rackswarm.swarm.v1.Directive.cancelled_leases:type_name -> rackswarm.swarm.v1.Lease
+	12, // 14: rackswarm.swarm.v1.SiteUpdate.holdings:type_name -> rackswarm.swarm.v1.SiteHoldings
+	13, // 15: rackswarm.swarm.v1.SiteUpdate.offers:type_name -> rackswarm.swarm.v1.Offer
+	7,  // 16: rackswarm.swarm.v1.SiteUpdate.results:type_name -> rackswarm.swarm.v1.Result
+	6,  // 17: rackswarm.swarm.v1.Offer.lease:type_name -> rackswarm.swarm.v1.Lease
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_swarm_swarmpb_swarm_proto_init() }
@@ -94,18 +1217,28 @@ func file_internal_swarm_swarmpb_swarm_proto_init() {
 	if File_internal_swarm_swarmpb_swarm_proto != nil {
 		return
 	}
+	file_internal_swarm_swarmpb_swarm_proto_msgTypes[0].OneofWrappers = []any{
+		(*Message_Subscribe)(nil),
+		(*Message_Have)(nil),
+		(*Message_Report)(nil),
+		(*Message_Directive)(nil),
+		(*Message_Query)(nil),
+		(*Message_Redirect)(nil),
+		(*Message_SiteUpdate)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_swarm_swarmpb_swarm_proto_rawDesc), len(file_internal_swarm_swarmpb_swarm_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      1,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_swarm_swarmpb_swarm_proto_goTypes,
 		DependencyIndexes: file_internal_swarm_swarmpb_swarm_proto_depIdxs,
+		EnumInfos:         file_internal_swarm_swarmpb_swarm_proto_enumTypes,
 		MessageInfos:      file_internal_swarm_swarmpb_swarm_proto_msgTypes,
 	}.Build()
 	File_internal_swarm_swarmpb_swarm_proto = out.File

@@ -1,0 +1,245 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/swarm/swarmpb"
+)
+
+const (
+	// offerTimeout frees an offer whose result was lost or is very late.
+	offerTimeout = 3 * time.Second
+	// lookaheadFactor times a link's window is how far past its oldest missing
+	// piece a site is offered pieces. A slow site falls out of that range, and
+	// stops being the first to receive a piece.
+	lookaheadFactor = 8
+)
+
+// An offer is one piece that another site may fetch from one of our members.
+type offer struct {
+	content *content
+	piece   uint
+	source  *member
+	madeAt  time.Time
+
+	link, egress reservation
+}
+
+// An exportTarget is a site that takes part in one pass.
+type exportTarget struct {
+	*neighbor
+
+	remote     *remoteContent
+	candidates []uint // oldest first
+}
+
+// makeOffers offers other sites the oldest pieces that they lack.
+//
+// Pieces that have not left this site yet go first, each to one site, which
+// passes it on. A piece leaves again only on egress that nothing else needs.
+// The core has no uplink to spare, so it offers everything to every site.
+func (s *Scheduler) makeOffers(c *content) {
+	var targets []*exportTarget
+	for _, n := range s.neighbors {
+		remote := n.findContent(c)
+		if remote == nil || !remote.needsOffers {
+			continue
+		}
+		s.isActive = true
+		if n.link.hasRoom(s.now) {
+			c.available.CopyFull(c.scratch)
+			c.scratch.InPlaceUnion(c.unsent)
+			c.scratch.InPlaceDifference(remote.claimed)
+			c.scratch.InPlaceDifference(remote.offered)
+			candidates := listOldest(c.scratch, lookaheadFactor*n.link.computeSize(s.now))
+			targets = append(targets, &exportTarget{neighbor: n, remote: remote, candidates: candidates})
+		}
+	}
+	computeCost := func(t *exportTarget) float64 { return t.link.estimateWait(s.now) }
+	for _, isRepeatAllowed := range []bool{false, true} {
+		nextIndexes := map[*exportTarget]int{}
+		serveInTurn(targets, computeCost, func(t *exportTarget) bool {
+			for t.link.hasRoom(s.now) && nextIndexes[t] < len(t.candidates) {
+				nextIndexes[t]++
+				if s.offerPiece(c, t, t.candidates[nextIndexes[t]-1], isRepeatAllowed) {
+					return true
+				}
+			}
+			return false
+		})
+	}
+}
+
+func listOldest(set *bitset.BitSet, limit int) []uint {
+	if set.None() {
+		return nil
+	}
+	_, pieces := set.NextSetMany(0, make([]uint, limit))
+	return pieces
+}
+
+func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, isRepeatAllowed bool) bool {
+	if t.remote.offered.Test(piece) {
+		return false
+	}
+	source := s.chooseSource(c, piece)
+	if source == nil {
+		return false
+	}
+	if !isRepeatAllowed && !source.IsCore() && !c.unsent.Test(piece) && c.exported.Test(piece) {
+		return false
+	}
+	t.offers = append(t.offers, &offer{
+		content: c, piece: piece, source: source, madeAt: s.now,
+		link:   t.link.admit(s.now, c.expectedBytes, s.Limits.SiteLinkBitsPerSecond),
+		egress: source.rack.admitEgress(s.now, c.expectedBytes, s.Limits),
+	})
+	t.remote.offered.Set(piece)
+	c.exported.Set(piece)
+	c.unsent.Clear(piece)
+	source.uploadCount++
+	s.markBusy(source)
+	update := t.getUpdate()
+	update.Offers = append(update.Offers, &swarmpb.Offer{
+		Lease:      &swarmpb.Lease{Content: c.id, Piece: uint32(piece), Source: source.Name},
+		IsFromCore: source.IsCore(),
+	})
+	return true
+}
+
+func (s *Scheduler) endOffer(n *neighbor, o *offer, status swarmpb.Status, wireBytes uint32) {
+	if remote := n.findContent(o.content); remote != nil {
+		remote.offered.Clear(o.piece)
+	}
+	if wireBytes > 0 {
+		n.observeLatency(s.now.Sub(o.madeAt))
+		o.content.observeWireBytes(wireBytes)
+	}
+	o.content.exported.SetTo(o.piece, wireBytes > 0)
+	o.link.release(s.now, wireBytes, n.baseLatency)
+	o.egress.release(s.now, wireBytes, n.baseLatency)
+	s.endUpload(o.source, status)
+	s.needsPass = true
+}
+
+// endOffers voids the offers to n that shouldEnd selects.
+func (s *Scheduler) endOffers(n *neighbor, shouldEnd func(*offer) bool) {
+	n.offers = slices.DeleteFunc(n.offers, func(o *offer) bool {
+		isEnded := shouldEnd(o)
+		if isEnded {
+			s.endOffer(n, o, swarmpb.Status_STATUS_DECLINED, 0)
+		}
+		return isEnded
+	})
+}
+
+func (s *Scheduler) handleOfferResult(n *neighbor, result *swarmpb.Result) {
+	index := slices.IndexFunc(n.offers, func(o *offer) bool {
+		return o.content.id == result.GetContent() && o.piece == uint(result.GetPiece())
+	})
+	if index >= 0 {
+		s.endOffer(n, n.offers[index], result.GetStatus(), result.GetWireBytes())
+		n.offers = slices.Delete(n.offers, index, index+1)
+	}
+}
+
+// queueOffers keeps n's offers until a rack has room. A repeated offer
+// replaces the earlier one.
+func (s *Scheduler) queueOffers(n *neighbor, offers []*swarmpb.Offer) {
+	for _, received := range offers {
+		index, isRepeated := slices.BinarySearchFunc(n.received, received, compareOffers)
+		c := s.findContent(received.GetLease().GetContent())
+		switch {
+		case isRepeated:
+			n.received[index] = received
+		case c != nil && uint(received.GetLease().GetPiece()) < c.pieceCount && len(n.received) < 2*maxWindow:
+			n.received = slices.Insert(n.received, index, received)
+		}
+	}
+	if n.isAdjacent && len(offers) > 0 {
+		s.localOfferAt = s.now
+	}
+}
+
+func compareOffers(a, b *swarmpb.Offer) int {
+	return cmp.Or(
+		cmp.Compare(a.GetLease().GetPiece(), b.GetLease().GetPiece()),
+		cmp.Compare(a.GetLease().GetContent(), b.GetLease().GetContent()),
+	)
+}
+
+// answerOffer sends the outcome of n's offer. If the source failed, its other
+// offers would fail too, and are returned.
+func (s *Scheduler) answerOffer(n *neighbor, offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
+	n.addResult(offered, status, wireBytes)
+	if status == swarmpb.Status_STATUS_SOURCE_FAILED {
+		n.returnOffers(func(l *swarmpb.Lease) bool { return l.GetSource() == offered.GetSource() })
+	}
+}
+
+func (n *neighbor) addResult(offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
+	if n.isConnected {
+		update := n.getUpdate()
+		update.Results = append(update.Results, &swarmpb.Result{
+			Content: offered.GetContent(), Piece: offered.GetPiece(), Status: status, WireBytes: wireBytes,
+		})
+	}
+}
+
+func (n *neighbor) returnOffers(shouldReturn func(*swarmpb.Lease) bool) {
+	n.received = slices.DeleteFunc(n.received, func(received *swarmpb.Offer) bool {
+		isReturned := shouldReturn(received.GetLease())
+		if isReturned {
+			n.addResult(received.GetLease(), swarmpb.Status_STATUS_DECLINED, 0)
+		}
+		return isReturned
+	})
+}
+
+// declineOffers returns the offers of pieces that the site no longer needs.
+func (s *Scheduler) declineOffers(c *content) {
+	for _, n := range s.neighbors {
+		n.returnOffers(func(l *swarmpb.Lease) bool {
+			return l.GetContent() == c.id && (!c.needsOffers || c.claimed.Test(uint(l.GetPiece())))
+		})
+	}
+}
+
+// acceptOffer leases the best offer to v's rack: from a core if there is one,
+// and then the oldest piece.
+func (s *Scheduler) acceptOffer(c *content, v *view) bool {
+	var best *swarmpb.Offer
+	var bestNeighbor *neighbor
+	for _, n := range s.neighbors {
+		index := slices.IndexFunc(n.received, func(received *swarmpb.Offer) bool {
+			piece := uint(received.GetLease().GetPiece())
+			return received.GetLease().GetContent() == c.id && !c.claimed.Test(piece) && !v.present.Test(piece)
+		})
+		if index >= 0 && (best == nil || isBetterOffer(n.received[index], best)) {
+			best, bestNeighbor = n.received[index], n
+		}
+	}
+	if best == nil {
+		return false
+	}
+	piece, sourceName := uint(best.GetLease().GetPiece()), best.GetLease().GetSource()
+	importer := s.chooseImporter(c, v, piece, sourceName)
+	if importer == nil {
+		return false
+	}
+	index := slices.Index(bestNeighbor.received, best)
+	bestNeighbor.received = slices.Delete(bestNeighbor.received, index, index+1)
+	s.issueLease(&lease{content: c, view: v, piece: piece, importer: importer, sourceName: sourceName, neighbor: bestNeighbor})
+	return true
+}
+
+func isBetterOffer(a, b *swarmpb.Offer) bool {
+	if a.GetIsFromCore() != b.GetIsFromCore() {
+		return a.GetIsFromCore()
+	}
+	return compareOffers(a, b) < 0
+}
