@@ -38,6 +38,10 @@ Four alternating runs (measured); `BenchmarkDownload/2GiB-file`. CPU time includ
 
 ## Wrong guesses and traps
 
+- **The first version could activate wrong bytes.** Files are created when the release opens, but watched from their first write, which
+  may be minutes later. A mapping made in between, or before a restart, raised no event at all. `TestStoreThroughEarlierMappingIsNeverActivated`
+  showed the flipped byte in `current`. The mark is now added under a write lease, which the kernel refuses while any other descriptor or
+  mapping exists. The lease lasts for two system calls, so it has none of the blocking that ruled out leases above.
 - The process ID alone is too weak. `truncate(2)` by path from our own process, as in an in-process test, looks like our write,
   and a later write past the new end hides it. Each write now checks the size first. Removing that check, or the
   reading of the queue, fails `TestDamageDuringDownloadIsNeverActivated`.

@@ -12,7 +12,7 @@ import (
 
 // WriteFile atomically replaces path, and returns once the content and the directory entry are synced.
 func WriteFile(path string, content []byte, mode fs.FileMode) error {
-	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+	if err := renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask()); err != nil {
 		return err
 	}
 	directory, err := os.Open(filepath.Dir(path))

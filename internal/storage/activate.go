@@ -15,29 +15,55 @@ import (
 func (s *Store) Activate(r *Release) (string, error) {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
+	if err := s.switchSymlink(r); err != nil {
+		return "", fmt.Errorf("activate release %s: %w", r.digest, err)
+	}
+	return r.directory, nil
+}
+
+// switchSymlink is Activate for a caller that holds activationMutex.
+func (s *Store) switchSymlink(r *Release) error {
 	if r.ctx.Err() != nil {
-		return "", fmt.Errorf("activate release %s: %w", r.digest, ErrClosed)
+		return ErrClosed
 	}
 	if !r.IsSealed() {
-		return "", fmt.Errorf("activate release %s: %w", r.digest, ErrNotSealed)
+		return ErrNotSealed
 	}
 	if err := r.repairTree(); err != nil {
-		return "", fmt.Errorf("activate release %s: %w", r.digest, newDiskError(err))
+		return newDiskError(err)
 	}
 	if !r.checkSeals(0, len(r.files)) {
-		return "", fmt.Errorf("activate release %s: %w", r.digest, ErrNotSealed)
+		return ErrNotSealed
 	}
 	// A descriptor open for writing would keep a file from being executed.
 	s.handles.evictDirectory(r.directory)
-	err := s.disk.replaceSymlink(filepath.Join(releasesName, r.digest.String()), s.getPath(currentName))
-	if err == nil {
-		s.pages.setLiveDirectory(r.directory)
-		err = s.disk.syncPath(s.directory)
+	if err := s.disk.replaceSymlink(filepath.Join(releasesName, r.digest.String()), s.getPath(currentName)); err != nil {
+		return newDiskError(err)
 	}
-	if err != nil {
-		return "", fmt.Errorf("activate release %s: %w", r.digest, newDiskError(err))
+	s.setActivated(r.digest)
+	if err := s.disk.syncPath(s.directory); err != nil {
+		return newDiskError(err)
 	}
-	return r.directory, nil
+	return nil
+}
+
+func (s *Store) setActivated(digest manifest.Digest) {
+	s.activatedDigest = digest
+	s.pages.setLiveDirectory(s.GetReleasePath(digest))
+}
+
+// restoreSymlink activates the last activated release again if another program has
+// removed or redirected the symlink. It does nothing until that release is open and sealed.
+func (s *Store) restoreSymlink() {
+	s.activationMutex.Lock()
+	defer s.activationMutex.Unlock()
+	r := s.getOpenRelease(s.activatedDigest)
+	if r == nil {
+		return
+	}
+	if digest, _ := s.GetActive(); digest != r.digest && s.switchSymlink(r) == nil {
+		r.logger.Warn("restored the current symlink, which another program had changed")
+	}
 }
 
 // GetActive returns the digest of the release that "current" points at, if there is one.

@@ -59,10 +59,8 @@ func (s *Store) listReleasesInUse() []manifest.Digest {
 	// Only an open release can become active, so reading the symlink last misses none.
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	if digest, isActive := s.GetActive(); isActive {
-		digests = append(digests, digest)
-	}
-	return digests
+	linkedDigest, _ := s.GetActive()
+	return append(digests, linkedDigest, s.activatedDigest)
 }
 
 // removeTree removes a file or directory. Files that other releases share through hard

@@ -113,6 +113,23 @@ func TestDamageDuringDownloadIsNeverActivated(t *testing.T) {
 	}
 }
 
+// A mapping that precedes the watch raises no event, neither for its open nor for its stores.
+func TestStoreThroughEarlierMappingIsNeverActivated(t *testing.T) {
+	f := newWatchedFixture()
+	d := openDownload(t, openTemporaryStore(t), f)
+	waitUntilTrue(t, func() bool { return getStoredSize(d.getPath(watchedPath)) == minWatchedFileSize })
+	file, err := os.OpenFile(d.getPath(watchedPath), os.O_RDWR, 0)
+	require.NoError(t, err)
+	data, err := unix.Mmap(int(file.Fd()), 0, testPieceSize, unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	d.writePieces(0, 10)
+	data[0] ^= 1
+	require.NoError(t, unix.Munmap(data))
+	d.activate()
+	require.Equal(t, len(f.pieces)+1, d.writtenCount)
+}
+
 func TestDamageAfterSealingIsNeverActivated(t *testing.T) {
 	f := newWatchedFixture()
 	for name, damage := range damageCases {
@@ -226,6 +243,24 @@ func TestScrubFindsChangedFiles(t *testing.T) {
 		cancel()
 		scrubber.Wait()
 	})
+}
+
+func TestScrubRestoresTheSymlinkOnlyForAnIntactRelease(t *testing.T) {
+	f, store := newMixedFixture(), openTemporaryStore(t)
+	previous := installRelease(t, store, newWatchedFixture())
+	active := installRelease(t, store, f)
+	linkPath := store.getPath(currentName)
+
+	require.NoError(t, errors.Join(os.Remove(linkPath), os.Symlink(previous.directory, linkPath)))
+	store.restoreSymlink()
+	requireCurrent(t, store.directory, f)
+
+	require.NoError(t, errors.Join(os.Remove(linkPath), os.Remove(active.getPath("model.bin"))))
+	store.restoreSymlink()
+	require.NoFileExists(t, linkPath)
+	active.complete()
+	store.restoreSymlink()
+	requireCurrent(t, store.directory, f)
 }
 
 func TestScrubFindsBitRotWithinItsBudget(t *testing.T) {

@@ -60,8 +60,9 @@ func newDiskError(err error) error {
 	return fmt.Errorf("%w: %w", kind, err)
 }
 
-// isResourceExhausted reports whether a read failed for a reason that says nothing
-// about the stored bytes.
-func isResourceExhausted(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+// isTransientReadError reports whether a read failed for a reason that says nothing
+// about the stored bytes. An open fails with EWOULDBLOCK while the file has a lease.
+func isTransientReadError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOMEM || errno == syscall.EWOULDBLOCK
 }

@@ -1,9 +1,14 @@
 package storage
 
-// A file that only this process has opened since its watch began contains exactly what
-// was written or read during that time. Such extents are marked in Release.checked, and
-// sealing does not read them again. Without a watch, or after any foreign access, sealing
-// reads the whole file.
+import (
+	"errors"
+	"syscall"
+)
+
+// A file that only the store had open when its watch began, and that nothing has opened
+// since, contains exactly what the store wrote or read during that time. Such extents are
+// marked in Release.checked, and sealing does not read them again. Without a watch, or
+// after any foreign access, sealing reads the whole file.
 
 const (
 	// minWatchedFileSize excludes files that are cheaper to read back than to watch.
@@ -14,7 +19,7 @@ const (
 // watchFile starts to watch a staging file through h, if that is possible and useful.
 // It reports whether the file is watched through h.
 func (r *Release) watchFile(file int, h *handle) bool {
-	// Others may have a sealed file open from before the watch.
+	// Readers may open a sealed file at any time, which would end every watch.
 	if !r.store.canWatch || r.getFileSize(file) < minWatchedFileSize || h.opened.mode != privateFileMode {
 		return false
 	}
@@ -23,7 +28,6 @@ func (r *Release) watchFile(file int, h *handle) bool {
 	if r.files[file].isWatchUsed || len(r.watched) == maxWatchedFiles {
 		return r.watched[file] == h
 	}
-	r.files[file].isWatchUsed = true
 	var err error
 	if r.watcher == nil {
 		r.watcher, err = newWatcher()
@@ -31,6 +35,10 @@ func (r *Release) watchFile(file int, h *handle) bool {
 	if err == nil {
 		err = r.watcher.addFile(h.file)
 	}
+	if errors.Is(err, syscall.EAGAIN) {
+		return false // The other descriptor may be the store's own, so the next write tries again.
+	}
+	r.files[file].isWatchUsed = true
 	if err != nil {
 		r.logger.Debug("file is not watched; sealing will read it back", "path", r.manifest.Files[file].Path, "error", err)
 		return false

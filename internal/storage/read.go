@@ -29,7 +29,7 @@ func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, e
 			}
 		}
 		switch {
-		case isResourceExhausted(err):
+		case isTransientReadError(err):
 			return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, err)
 		case location.layout == r.layout:
 			r.reportDamagedExtent(location.index, err)

@@ -39,7 +39,7 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (written, durable *b
 			defer mutex.Unlock()
 			written.Set(uint(index))
 		}
-		if isResourceExhausted(err) {
+		if isTransientReadError(err) {
 			return err
 		}
 		return nil

@@ -27,7 +27,8 @@ type scrubCursor struct {
 
 // Scrub looks for damage in the files of the open releases until ctx is
 // cancelled. It notices a changed, truncated or deleted file from its status, and bit
-// rot by hashing bytesPerSecond. Damage is reported through OnPiecesLost.
+// rot by hashing bytesPerSecond. Damage is reported through OnPiecesLost. It also
+// restores the "current" symlink.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
 	cursors := make(map[manifest.Digest]scrubCursor)
 	ticker := time.NewTicker(scrubInterval)
@@ -48,6 +49,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
 			advanced[r.digest] = cursor
 		}
 		cursors = advanced
+		s.restoreSymlink()
 	}
 }
 

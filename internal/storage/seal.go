@@ -254,7 +254,7 @@ func (r *Release) verifyExtent(index int, inode uint64, buffer []byte) (isIntact
 			_, err = r.manifest.VerifyPiece(int(r.extents[index].piece), buffer)
 		}
 	}
-	if err == nil || isResourceExhausted(err) {
+	if err == nil || isTransientReadError(err) {
 		return err == nil, err
 	}
 	r.reportDamagedExtent(index, err)

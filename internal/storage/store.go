@@ -18,7 +18,7 @@
 // Store and Release are safe for concurrent use. An open Release owns four goroutines
 // (copier, committer, sealer, monitor), which sleep while there is no work and which
 // Close awaits. Release.mutex is never held during disk I/O or a callback. The lock
-// order is Store.catalogMutex, Store.mutex, fileState.openMutex, Release.mutex.
+// order is Store.catalogMutex, Store.activationMutex, Store.mutex, fileState.openMutex, Release.mutex.
 package storage
 
 import (
@@ -33,6 +33,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -88,6 +89,7 @@ type Store struct {
 	catalogMutex sync.Mutex
 	// activationMutex serializes changes of the "current" symlink.
 	activationMutex sync.Mutex
+	activatedDigest manifest.Digest // the target that the symlink should have; zero if none
 
 	mutex    sync.Mutex
 	releases map[manifest.Digest]*Release
@@ -127,7 +129,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", dataDirectory, err), s.lock.Close())
 	}
 	if digest, isActive := s.GetActive(); isActive {
-		s.pages.setLiveDirectory(s.GetReleasePath(digest))
+		s.setActivated(digest)
 	}
 	return s, nil
 }
@@ -158,14 +160,16 @@ func (s *Store) initialize() error {
 	if err != nil || formatErr == nil {
 		return err
 	}
-	if err := durable.WriteFile(s.getPath(formatName), []byte(formatVersion+"\n"), sealedFileMode); err != nil {
-		return err
+	// The format file comes last, so that an interrupted initialization is repeated. Any
+	// ancestor may be new, and an unprivileged user may be unable to open an old one.
+	for path := s.directory; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if err := s.disk.syncPath(filepath.Dir(path)); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+			break // EINVAL: a file system without fsync, such as a read-only image
+		} else if err != nil {
+			return err
+		}
 	}
-	// An unprivileged user may be unable to open a parent that it did not create.
-	if err := s.disk.syncPath(filepath.Dir(s.directory)); !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	return nil
+	return durable.WriteFile(s.getPath(formatName), []byte(formatVersion+"\n"), sealedFileMode)
 }
 
 func checkFormat(directory string) error {

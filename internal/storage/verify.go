@@ -120,7 +120,7 @@ func countDamagedExtents(ctx context.Context, l *layout, extents []int32) (map[i
 	counts := make(map[int]int)
 	err := l.processExtents(ctx, maxHashWorkers, extents, func(index int, buffer []byte) error {
 		err := reader.checkExtent(l, index, buffer)
-		if err == nil || isResourceExhausted(err) || errors.Is(err, fs.ErrPermission) {
+		if err == nil || isTransientReadError(err) || errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 		mutex.Lock()

@@ -29,9 +29,16 @@ func newWatcher() (*watcher, error) {
 	return &watcher{descriptor: descriptor}, nil
 }
 
+// addFile starts to watch file. Stores through an earlier mapping would raise no event, so
+// it fails with EAGAIN if any other descriptor or mapping of the file exists. The kernel
+// grants a write lease only in their absence.
 func (w *watcher) addFile(file *os.File) error {
-	err := unix.FanotifyMark(w.descriptor, unix.FAN_MARK_ADD, watchedEvents, int(file.Fd()), "")
-	return os.NewSyscallError("fanotify_mark", err)
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
+		return os.NewSyscallError("fcntl F_SETLEASE", err)
+	}
+	markErr := unix.FanotifyMark(w.descriptor, unix.FAN_MARK_ADD, watchedEvents, int(file.Fd()), "")
+	_, unlockErr := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+	return errors.Join(os.NewSyscallError("fanotify_mark", markErr), os.NewSyscallError("fcntl F_SETLEASE", unlockErr))
 }
 
 // removeFile ignores errors: a leftover mark only causes needless reading.
