@@ -20,24 +20,24 @@ type collector struct {
 	listRetained func() []manifest.Digest
 	logger       *slog.Logger
 
-	wake    signal
-	planned atomic.Pointer[[]manifest.Digest] // nil while collection must wait
+	wake      signal
+	retention atomic.Pointer[retention] // nil until the node has caught up and needs a release
 }
 
-// reconcile requests a collection, unless a release is about to open and may
-// reuse pieces of a superseded one. A release that does not fit has had its
-// attempt, so the space is then freed for it.
-func (c *collector) reconcile(current *plan) {
-	var planned []manifest.Digest
-	for _, item := range current.items {
-		if item.replica.getStatus().mode != modeDeferred && !isClosed(item.replica.openAttempted) {
-			c.planned.Store(nil)
-			return
-		}
-		planned = append(planned, item.release.ManifestDigest)
+// retention is the outcome of one pass of the reconciler.
+type retention struct {
+	digests []manifest.Digest
+	// isDeferred is set while a release is about to open, and may reuse pieces of a superseded one.
+	isDeferred bool
+}
+
+// setRetention names the releases that have replicas, and requests a collection unless isDeferred.
+func (c *collector) setRetention(digests []manifest.Digest, isDeferred bool) {
+	if len(digests) == 0 {
+		return
 	}
-	if len(planned) > 0 {
-		c.planned.Store(&planned)
+	c.retention.Store(&retention{digests: digests, isDeferred: isDeferred})
+	if !isDeferred {
 		c.wake.notify()
 	}
 }
@@ -45,16 +45,27 @@ func (c *collector) reconcile(current *plan) {
 func (c *collector) run(ctx context.Context) {
 	var lastError error
 	for c.wake.wait(ctx) {
-		planned := c.planned.Load()
-		if planned == nil {
+		current := c.retention.Load()
+		if current.isDeferred {
 			continue
 		}
-		err := c.store.Collect(slices.Concat(*planned, c.listRetained()))
+		err := c.collectAllBut(current.digests)
 		if err != nil && lastError == nil {
 			c.logger.Warn("collection of old releases failed", "error", err)
 		}
 		lastError = err
 	}
+}
+
+// freeSpace collects at once, deferred or not, for a release that does not fit.
+// It reports whether a collection succeeded.
+func (c *collector) freeSpace() bool {
+	current := c.retention.Load()
+	return current != nil && c.collectAllBut(current.digests) == nil
+}
+
+func (c *collector) collectAllBut(digests []manifest.Digest) error {
+	return c.store.Collect(slices.Concat(digests, c.listRetained()))
 }
 
 // listNewestDigests returns the content of the last count releases that were

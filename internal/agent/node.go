@@ -128,16 +128,18 @@ func (n *node) createComponents() (err error) {
 
 	wake := newSignal()
 	n.reconciler = &reconciler{
-		replicaConfig: replicaConfig{store: n.store, exchange: n.exchange, logger: config.Logger, onChange: wake.notify},
-		self:          config.Self,
-		ledger:        n.ledger,
-		caughtUp:      n.gossip.caughtUp,
-		collector:     &collector{store: n.store, logger: config.Logger, wake: newSignal()},
-		onPass:        n.session.NotifyStatusChanged,
-		wake:          wake,
-		commands:      make(chan func(context.Context)),
-		replicas:      map[manifest.Digest]*replica{},
-		uploadCounts:  map[manifest.Digest]int{},
+		replicaConfig: replicaConfig{
+			store: n.store, exchange: n.exchange, logger: config.Logger, onChange: wake.notify,
+			collector: &collector{store: n.store, logger: config.Logger, wake: newSignal()},
+		},
+		self:         config.Self,
+		ledger:       n.ledger,
+		caughtUp:     n.gossip.caughtUp,
+		onPass:       n.session.NotifyStatusChanged,
+		wake:         wake,
+		commands:     make(chan func(context.Context)),
+		replicas:     map[manifest.Digest]*replica{},
+		uploadCounts: map[manifest.Digest]int{},
 	}
 	n.reconciler.plan.Store(&plan{})
 	return nil

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -16,11 +17,10 @@ import (
 type reconciler struct {
 	replicaConfig
 
-	self      topology.Member
-	ledger    *record.Ledger
-	caughtUp  <-chan struct{}
-	switcher  *switcher // nil on an origin
-	collector *collector
+	self     topology.Member
+	ledger   *record.Ledger
+	caughtUp <-chan struct{}
+	switcher *switcher // nil on an origin
 	// onPass is called after each pass, since the node's status may have changed.
 	onPass func()
 
@@ -58,10 +58,7 @@ func (r *reconciler) run(ctx context.Context) {
 }
 
 func (r *reconciler) reconcile(ctx context.Context) {
-	var state record.State
-	if newest := r.ledger.GetNewest(); newest != nil {
-		state = newest.State
-	}
+	state := r.getDesiredState()
 	previous, next := r.plan.Load(), newPlan(state, r.self)
 	if state.Position != previous.state.Position {
 		r.logger.Info("applying record", "position", state.Position.String(), "action", state.Action)
@@ -69,17 +66,36 @@ func (r *reconciler) reconcile(ctx context.Context) {
 	if state.Limits != previous.state.Limits {
 		r.exchange.SetLimits(swarm.Limits(state.Limits))
 	}
+	isCaughtUp := isClosed(r.caughtUp)
 	r.updateReplicas(ctx, next)
+	digests := slices.Collect(maps.Keys(r.replicas))
+	if isCaughtUp {
+		r.collector.setRetention(digests, true) // before setModes lets a release open
+	}
+	r.setModes(next)
 	r.plan.Store(next)
 
-	isCaughtUp := isClosed(r.caughtUp)
 	if r.switcher != nil {
 		r.switcher.reconcile(ctx, next, isCaughtUp)
 	}
 	if isCaughtUp {
-		r.collector.reconcile(next)
+		r.collector.setRetention(digests, r.isAnyReplicaOpening())
 	}
 	r.onPass()
+}
+
+// getDesiredState returns the state in the newest record. While other content is being
+// uploaded it omits a provisional release that has no upload of its own: the new upload is
+// about to replace that release, and may need its space.
+func (r *reconciler) getDesiredState() record.State {
+	var state record.State
+	if newest := r.ledger.GetNewest(); newest != nil {
+		state = newest.State
+	}
+	if state.Uploading != nil && len(r.uploadCounts) > 0 && r.uploadCounts[state.Uploading.ManifestDigest] == 0 {
+		state.Uploading = nil
+	}
+	return state
 }
 
 // updateReplicas leaves exactly the replicas of next and of the open uploads, and fills them into next.
@@ -95,6 +111,9 @@ func (r *reconciler) updateReplicas(ctx context.Context, next *plan) {
 	for index, item := range next.items {
 		next.items[index].replica = r.ensureReplica(ctx, item.release.ManifestDigest, int(item.release.ManifestSize))
 	}
+}
+
+func (r *reconciler) setModes(next *plan) {
 	downloads := next.items[:min(next.findFirstIncomplete()+1, len(next.items))]
 	for digest, running := range r.replicas {
 		switch {
@@ -106,6 +125,15 @@ func (r *reconciler) updateReplicas(ctx context.Context, next *plan) {
 			running.setMode(modeDeferred)
 		}
 	}
+}
+
+func (r *reconciler) isAnyReplicaOpening() bool {
+	for _, running := range r.replicas {
+		if running.getStatus().mode != modeDeferred && !isClosed(running.openAttempted) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *reconciler) ensureReplica(ctx context.Context, digest manifest.Digest, manifestSize int) *replica {

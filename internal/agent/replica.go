@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -22,10 +23,11 @@ const (
 
 // replicaConfig is common to the replicas of a node.
 type replicaConfig struct {
-	store    *storage.Store
-	exchange *exchange.Exchange
-	logger   *slog.Logger
-	onChange func() // called after a replicaStatus has changed; must not block
+	store     *storage.Store
+	exchange  *exchange.Exchange
+	collector *collector
+	logger    *slog.Logger
+	onChange  func() // called after a replicaStatus has changed; must not block
 }
 
 // replicaMode is the source of a replica's missing pieces.
@@ -137,6 +139,9 @@ func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *s
 			}
 		}
 		release, err := r.store.OpenRelease(ctx, r.digest, parsed, callbacks)
+		if errors.Is(err, storage.ErrDiskFull) && r.collector.freeSpace() {
+			release, err = r.store.OpenRelease(ctx, r.digest, parsed, callbacks)
+		}
 		if err == nil || ctx.Err() != nil {
 			return release
 		}
