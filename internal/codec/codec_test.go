@@ -163,11 +163,17 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+// The input is a short pattern, since the fuzzer spends its time minimizing long inputs.
 func FuzzRoundTrip(f *testing.F) {
-	f.Add(generateData(synthetic.KindBF16, 1025, 1), uint8(1))
-	f.Add([]byte{0, 1, 2}, uint8(255))
-	f.Fuzz(func(t *testing.T, data []byte, repeatCount uint8) {
-		checkRoundTrip(t, bytes.Repeat(data, 1+int(repeatCount)))
+	f.Add([]byte{0xff, 0x0f}, uint32(sampleSize))
+	f.Add([]byte{0xff, 0xff, 0x03, 0}, uint32(blockSize+3))
+	noise := generateData(synthetic.KindRandom, 2*blockSize, 1)
+	f.Fuzz(func(t *testing.T, masks []byte, size uint32) {
+		piece := slices.Clone(noise[:size%uint32(len(noise))])
+		for offset := 0; offset < len(piece) && len(masks) > 0; offset++ {
+			piece[offset] &= masks[offset%len(masks)]
+		}
+		checkRoundTrip(t, piece)
 	})
 }
 
