@@ -41,7 +41,7 @@ func (e *Exchange) newConnection(conn *transport.Conn) (*connection, error) {
 		return nil, fmt.Errorf("socket is a %T, expected TCP", conn.Socket())
 	}
 	// A linger time of zero makes Close drop unsent bytes, which would cross an uplink unread.
-	if err := errors.Join(conn.SetUnsentLimit(maxUnsentSocketBytes), conn.SetUserTimeout(e.timeouts.stall), socket.SetLinger(0)); err != nil {
+	if err := errors.Join(conn.SetUnsentLimit(maxUnsentSocketBytes), conn.SetUserTimeout(e.limits.stallTimeout), socket.SetLinger(0)); err != nil {
 		return nil, fmt.Errorf("set socket options: %w", err)
 	}
 	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}, nil
@@ -75,7 +75,7 @@ func (e *Exchange) dialPeer(ctx context.Context, peer, protocol string) (*connec
 	if !isKnown {
 		return nil, fmt.Errorf("dial %q: not a member of the fleet", peer)
 	}
-	dialContext, cancel := context.WithTimeout(ctx, e.timeouts.stall)
+	dialContext, cancel := context.WithTimeout(ctx, e.limits.stallTimeout)
 	defer cancel()
 	conn, err := e.config.Dialer.DialStream(dialContext, member.Address, protocol)
 	if err != nil {
@@ -123,7 +123,7 @@ func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection
 		return "", nil, err
 	}
 	var hello exchangepb.Hello
-	if err := connection.readHandshake(&hello, e.timeouts.stall); err != nil {
+	if err := connection.readHandshake(&hello, e.limits.stallTimeout); err != nil {
 		return "", nil, err
 	}
 	switch self := e.config.Self.Name; {
@@ -133,6 +133,9 @@ func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection
 		return "", nil, fmt.Errorf("recipient is %q, expected %q", hello.GetRecipient(), self)
 	case hello.GetSender() == "" || hello.GetSender() == self:
 		return "", nil, fmt.Errorf("sender %q is not the name of a peer", hello.GetSender())
+	}
+	if err := conn.Peer().CheckNodeName(hello.GetSender()); err != nil {
+		return "", nil, err
 	}
 	return hello.GetSender(), connection, nil
 }

@@ -66,7 +66,7 @@ func (e *Exchange) closeSession(session *controlSession, cause error) {
 	delete(e.sessions, session.peer)
 	if _, isMember := e.fleet.FindMember(session.peer); isMember || session.cancelDial != nil {
 		// The node may answer PeerDisconnected with a message at once.
-		e.redialTimes[session.peer] = time.Now().Add(e.timeouts.redial)
+		e.redialTimes[session.peer] = time.Now().Add(e.limits.redialDelay)
 	}
 	e.reportSessionEnd(session, cause)
 }
@@ -117,7 +117,7 @@ func (e *Exchange) dialControl(ctx context.Context, session *controlSession, del
 	e.mutex.Unlock()
 
 	var reply exchangepb.HelloReply
-	if err := conn.readHandshake(&reply, e.timeouts.stall); err != nil {
+	if err := conn.readHandshake(&reply, e.limits.stallTimeout); err != nil {
 		e.failSession(session, err)
 		return
 	}
@@ -154,8 +154,8 @@ func (e *Exchange) attachConnection(peer string, conn *connection) (session *con
 	defer e.mutex.Unlock()
 	session = e.sessions[peer]
 	switch previous := session; {
-	case previous == nil && len(e.sessions) >= maxControlSessions:
-		e.config.Logger.Warn("control connection refused", "peer", peer, "limit", maxControlSessions)
+	case previous == nil && len(e.sessions) >= e.limits.maxControlSessions:
+		e.config.Logger.Warn("control connection refused", "peer", peer, "limit", e.limits.maxControlSessions)
 		return nil, false
 	case previous == nil:
 		session = e.createSession(peer)

@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"rackswarm/internal/credentials"
 	"rackswarm/internal/exchange/exchangepb"
 	"rackswarm/internal/swarm"
 	"rackswarm/internal/swarm/swarmpb"
+	"rackswarm/internal/transport"
 )
 
 // buildMessage carries text in an unknown field, so the tests do not depend on the swarm's messages.
@@ -128,7 +130,7 @@ func TestUnknownPeerIsReported(t *testing.T) {
 
 func TestPartitionIsDetectedAndHeals(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.timeouts.stall = time.Second
+	fleet.limits.stallTimeout = time.Second
 	a, b := fleet.startNode("a"), fleet.startNode("b")
 	a.sendText("b", "before")
 	b.requireText("a", "before")
@@ -172,6 +174,40 @@ func TestInvalidHelloIsRefused(t *testing.T) {
 			fleet.dialWithHello(node, controlProtocol, hello).requireClosed()
 			fleet.dialWithHello(node, dataProtocol, hello).requireClosed()
 			require.Empty(t, node.control)
+		})
+	}
+}
+
+func TestHelloMustMatchAPerHostCertificate(t *testing.T) {
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	fleet.dialer = transport.NewDialer(fleet.authority.Issue(t, credentials.Identity{Role: credentials.RoleNode, Name: "mock"}), transport.Options{})
+	fleet.dialNode("other", node, controlProtocol).requireClosed()
+	require.NoError(t, fleet.dialNode("mock", node, controlProtocol).WriteMessage(buildMessage("accepted")))
+	node.requireText("mock", "accepted")
+}
+
+func TestConnectionLimitsRefuseAndRecover(t *testing.T) {
+	for protocol, getCount := range map[string]func(Statistics) int{
+		controlProtocol: func(statistics Statistics) int { return statistics.ControlConnections },
+		dataProtocol:    func(statistics Statistics) int { return statistics.DataConnections },
+	} {
+		t.Run(protocol, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			fleet.limits.maxControlSessions, fleet.limits.maxUploadConnections = 1, 1
+			node := fleet.startNode("node")
+			waitForCount := func(expected int) { waitUntil(t, func() bool { return getCount(node.GetStatistics()) == expected }) }
+			first := fleet.dialNode("first", node, protocol)
+			waitForCount(1)
+			fleet.dialNode("second", node, protocol).requireClosed()
+
+			replacement := fleet.dialNode("first", node, protocol)
+			first.requireClosed()
+			waitForCount(1)
+			require.NoError(t, replacement.Close())
+			waitForCount(0)
+			fleet.dialNode("second", node, protocol)
+			waitForCount(1)
 		})
 	}
 }

@@ -152,13 +152,13 @@ func (d *downloader) closeIfStalledOrIdle(now time.Time) {
 	if d.hasProgressed.Swap(false) || d.isBlocked.Load() {
 		d.lastActiveTime = now
 	}
-	timeouts, silence := d.exchange.timeouts, now.Sub(d.lastActiveTime)
+	limits, silence := d.exchange.limits, now.Sub(d.lastActiveTime)
 	isOnlyCancelled := len(d.sent) > 0 && len(d.waiting) == 0 &&
 		!slices.ContainsFunc(d.sent, func(fetch *fetch) bool { return !fetch.isFinished })
 	switch {
-	case len(d.sent) == 0 && silence >= timeouts.idle:
+	case len(d.sent) == 0 && silence >= limits.idleTimeout:
 		d.closeConnection(errIdle)
-	case len(d.sent) > 0 && silence >= timeouts.stall:
+	case len(d.sent) > 0 && silence >= limits.stallTimeout:
 		d.closeConnection(errStalled)
 	case isOnlyCancelled && d.wasOnlyCancelled:
 		// A slow peer would keep using the link for pieces that are discarded.

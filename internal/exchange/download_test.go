@@ -126,7 +126,7 @@ func TestResponseDecidesOutcome(t *testing.T) {
 
 func TestPeerThatStopsMidPieceTimesOut(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.timeouts.stall, fleet.timeouts.maintenance = time.Second, 20*time.Millisecond
+	fleet.limits.stallTimeout, fleet.limits.maintenanceInterval = time.Second, 20*time.Millisecond
 	node, content, conn := startMockDownload(fleet, false)
 	node.injectActions(buildFetch("mock", 1, false))
 	conn.sendFrame(kindRawPiece, 0, smallPieceBytes, content.pieces[0][:1000])
@@ -155,7 +155,7 @@ func TestCancelledFetchFinishesOnce(t *testing.T) {
 
 func TestConnectionWithOnlyCancelledRequestsCloses(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.timeouts.stall, fleet.timeouts.maintenance = time.Hour, 10*time.Millisecond
+	fleet.limits.stallTimeout, fleet.limits.maintenanceInterval = time.Hour, 10*time.Millisecond
 	node, _, conn := startMockDownload(fleet, false)
 	node.injectActions(swarm.CancelFetch{Transfer: buildFetch("mock", 0, false).Transfer})
 	conn.requireClosed()
@@ -164,7 +164,7 @@ func TestConnectionWithOnlyCancelledRequestsCloses(t *testing.T) {
 
 func TestIdleNodeReleasesConnectionsAndCache(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.timeouts.idle, fleet.timeouts.maintenance = 50*time.Millisecond, 10*time.Millisecond
+	fleet.limits.idleTimeout, fleet.limits.maintenanceInterval = 50*time.Millisecond, 10*time.Millisecond
 	node, content, conn := startMockDownload(fleet, false)
 	conn.sendFrame(kindRawPiece, 0, smallPieceBytes, content.pieces[0])
 	conn.requireClosed()

@@ -34,10 +34,6 @@ import (
 	"rackswarm/internal/transport"
 )
 
-// maintenanceInterval is the period of the stall and idle checks. They run only
-// while a data connection is open or a piece is cached.
-const maintenanceInterval = time.Second
-
 // Config configures an Exchange.
 type Config struct {
 	Self   topology.Member
@@ -61,8 +57,8 @@ type stateMachine interface {
 
 // Exchange trades pieces with the other nodes of a fleet.
 type Exchange struct {
-	config   Config
-	timeouts timeouts
+	config Config
+	limits connectionLimits
 
 	// lifetime ends when Run returns. Connections start on demand from any
 	// method, so they cannot take a caller's context.
@@ -102,7 +98,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 	lifetime, stop := context.WithCancel(context.Background())
 	return &Exchange{
 		config:           config,
-		timeouts:         defaultTimeouts,
+		limits:           defaultLimits,
 		lifetime:         lifetime,
 		stop:             stop,
 		downloadMemory:   semaphore.NewWeighted(maxDownloadBytes),
@@ -238,7 +234,7 @@ func (e *Exchange) fireNodeTimer() {
 func (e *Exchange) scheduleMaintenance() {
 	if !e.isMaintenanceScheduled {
 		e.isMaintenanceScheduled = true
-		e.maintenanceTimer.Reset(e.timeouts.maintenance)
+		e.maintenanceTimer.Reset(e.limits.maintenanceInterval)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"rackswarm/internal/credentials"
 	"rackswarm/internal/credentials/credentialstest"
 	"rackswarm/internal/manifest"
 	"rackswarm/internal/swarm"
@@ -129,20 +128,19 @@ func generatePieces(count, sizeBytes int, mask byte) [][]byte {
 
 // testFleet is a set of nodes and mock peers on loopback.
 type testFleet struct {
-	tb          testing.TB
-	credentials *credentials.Credentials
-	timeouts    timeouts
-	members     []topology.Member
-	exchanges   []*Exchange
+	tb        testing.TB
+	authority *credentialstest.Fleet
+	dialer    *transport.Dialer // of mock peers
+	limits    connectionLimits
+	members   []topology.Member
+	exchanges []*Exchange
 }
 
 func newTestFleet(tb testing.TB) *testFleet {
 	tb.Helper()
-	return &testFleet{
-		tb:          tb,
-		credentials: credentialstest.NewFleet(tb).Node,
-		timeouts:    timeouts{stall: testTimeout, redial: 10 * time.Millisecond, idle: time.Hour, maintenance: time.Hour},
-	}
+	authority, limits := credentialstest.NewFleet(tb), defaultLimits
+	limits.stallTimeout, limits.redialDelay, limits.idleTimeout, limits.maintenanceInterval = testTimeout, 10*time.Millisecond, time.Hour, time.Hour
+	return &testFleet{tb: tb, authority: authority, dialer: transport.NewDialer(authority.Node, transport.Options{}), limits: limits}
 }
 
 // addMember opens a listener for name, replacing an earlier member of that name.
@@ -187,13 +185,13 @@ func (f *testFleet) buildConfig(member topology.Member) Config {
 	return Config{
 		Self:   member,
 		Policy: swarm.PolicyLeases,
-		Dialer: transport.NewDialer(f.credentials, transport.Options{}),
+		Dialer: transport.NewDialer(f.authority.Node, transport.Options{}),
 		Logger: discardLogger,
 	}
 }
 
 func (f *testFleet) runExchange(exchange *Exchange, listener net.Listener) (stop func()) {
-	server := transport.NewServer(f.credentials, exchange.config.Logger)
+	server := transport.NewServer(f.authority.Node, exchange.config.Logger)
 	exchange.Register(server)
 	exchange.SetFleet(topology.NewFleet(f.members, nil))
 	f.exchanges = append(f.exchanges, exchange)
@@ -218,7 +216,7 @@ func (f *testFleet) startNode(name string, options ...func(*Config)) *testNode {
 	}
 	script := &scriptedNode{fetches: make(chan swarm.FetchFinished, 1<<12), control: make(chan swarm.Event, 1<<14)}
 	node := &testNode{Exchange: newExchange(config, script), scriptedNode: script, tb: f.tb, sockets: &filteringListener{Listener: listener}}
-	node.timeouts = f.timeouts
+	node.limits = f.limits
 	node.stop = f.runExchange(node.Exchange, node.sockets)
 	return node
 }

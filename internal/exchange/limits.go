@@ -6,10 +6,8 @@ import (
 	"rackswarm/internal/manifest"
 )
 
-// Limits on connections and control messages.
+// Limits on control messages.
 const (
-	maxControlSessions     = 4096
-	maxUploadConnections   = 2048
 	maxHelloBytes          = 4 << 10
 	maxControlMessageBytes = 4 << 20
 	// maxControlQueueBytes bounds the unsent messages to one peer. A peer that
@@ -57,23 +55,30 @@ const (
 	minCrossRackUploadRate = 4 << 10
 )
 
-// timeouts are the durations of an Exchange. Tests shorten them.
-type timeouts struct {
-	// stall bounds a dial, a hello, unacknowledged TCP data and the silence of
-	// a peer that owes a piece.
-	stall time.Duration
-	// redial is the least time from a lost control connection to the next dial.
-	redial time.Duration
-	// idle is how long a data connection without requests stays open.
-	idle        time.Duration
-	maintenance time.Duration
+// connectionLimits bound the number and the durations of connections. Tests lower them.
+type connectionLimits struct {
+	maxControlSessions   int
+	maxUploadConnections int
+
+	// stallTimeout bounds a dial, a hello, unacknowledged TCP data and the
+	// silence of a peer that owes a piece.
+	stallTimeout time.Duration
+	// redialDelay is the least time from a lost control connection to the next dial.
+	redialDelay time.Duration
+	// idleTimeout is how long a data connection without requests stays open.
+	idleTimeout time.Duration
+	// maintenanceInterval is the period of the stall and idle checks. They run
+	// only while a data connection is open or a piece is cached.
+	maintenanceInterval time.Duration
 }
 
 // A stall timeout of 4 s fits the three round trips of a connection setup at
 // 1.1 s each, and ends TCP's exponential backoff before a gap exceeds 2 s.
-var defaultTimeouts = timeouts{
-	stall:       4 * time.Second,
-	redial:      200 * time.Millisecond,
-	idle:        time.Minute,
-	maintenance: maintenanceInterval,
+var defaultLimits = connectionLimits{
+	maxControlSessions:   4096,
+	maxUploadConnections: 2048,
+	stallTimeout:         4 * time.Second,
+	redialDelay:          200 * time.Millisecond,
+	idleTimeout:          time.Minute,
+	maintenanceInterval:  time.Second,
 }

@@ -29,7 +29,7 @@ type mockConn struct {
 func (f *testFleet) startMockPeer(protocol string) <-chan *mockConn {
 	_, listener := f.addMember("mock", "r2")
 	accepted := make(chan *mockConn, 16)
-	server := transport.NewServer(f.credentials, discardLogger)
+	server := transport.NewServer(f.authority.Node, discardLogger)
 	server.HandleStream(protocol, func(ctx context.Context, conn *transport.Conn) {
 		if conn.ReadMessage(new(exchangepb.Hello), maxHelloBytes) == nil {
 			accepted <- &mockConn{conn, f.tb, bufio.NewReader(conn)}
@@ -41,7 +41,7 @@ func (f *testFleet) startMockPeer(protocol string) <-chan *mockConn {
 }
 
 func (f *testFleet) dialWithHello(node *testNode, protocol string, hello *exchangepb.Hello) *mockConn {
-	conn, err := node.config.Dialer.DialStream(f.tb.Context(), node.config.Self.Address, protocol)
+	conn, err := f.dialer.DialStream(f.tb.Context(), node.config.Self.Address, protocol)
 	require.NoError(f.tb, err)
 	f.tb.Cleanup(func() { conn.Close() })
 	require.NoError(f.tb, conn.WriteMessage(hello))

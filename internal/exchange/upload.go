@@ -58,7 +58,7 @@ func (e *Exchange) serveData(peer string, conn *connection) {
 	conn.closeWhenDone(ctx)
 	u := e.newUploader(peer, conn, cancel)
 	if !e.registerUploader(u) {
-		e.config.Logger.Warn("data connection refused", "peer", peer, "limit", maxUploadConnections)
+		e.config.Logger.Warn("data connection refused", "peer", peer, "limit", e.limits.maxUploadConnections)
 		return
 	}
 	defer e.removeUploader(u)
@@ -97,7 +97,7 @@ func (e *Exchange) registerUploader(u *uploader) bool {
 	defer e.mutex.Unlock()
 	if previous := e.uploaders[u.peer]; previous != nil {
 		previous.cancel(errUploaderReplaced)
-	} else if len(e.uploaders) >= maxUploadConnections {
+	} else if len(e.uploaders) >= e.limits.maxUploadConnections {
 		return false
 	}
 	e.uploaders[u.peer] = u
@@ -277,7 +277,7 @@ func (u *uploader) writeFrame(frame []byte, requestKind frameKind) error {
 		}
 	}
 	transferTime := time.Duration(len(frame)+maxUnsentSocketBytes) * time.Second / time.Duration(minRate)
-	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.timeouts.stall + transferTime)); err != nil {
+	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.limits.stallTimeout + transferTime)); err != nil {
 		return err
 	}
 	_, err := u.conn.Write(frame)

@@ -98,7 +98,7 @@ func TestInRackLoadDoesNotStarveCrossRackRequests(t *testing.T) {
 
 func TestStalledReceiversLoseTheirSlots(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.timeouts.stall = time.Second
+	fleet.limits.stallTimeout = time.Second
 	node := fleet.startNode("node")
 	startStalledReceivers(fleet, node)
 	node.requireQuotasFree()

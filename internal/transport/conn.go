@@ -10,10 +10,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -38,6 +40,9 @@ type Conn struct {
 	stopWatching func()
 	writeMutex   sync.Mutex
 	byteBuffer   [1]byte
+	// refusal is set once a read has met the peer's certificate alert. The reader then closes
+	// the connection, which would hide the cause from a concurrent write.
+	refusal atomic.Pointer[error]
 }
 
 // performHandshake authenticates socket, and closes it on failure. wrapTLS is
@@ -87,10 +92,14 @@ func (c *Conn) Close() error {
 
 func (c *Conn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if err != nil {
-		err = explainAlert(err)
+	if err == nil {
+		return count, nil
 	}
-	return count, err
+	explained := explainAlert(err)
+	if errors.Is(explained, ErrCertificateRefused) {
+		c.refusal.Store(&explained)
+	}
+	return count, explained
 }
 
 // ReadByte implements io.ByteReader. The TLS connection buffers a whole record,
@@ -112,7 +121,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 func (c *Conn) WriteBuffers(buffers ...[]byte) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	return c.socket.batchWrites(func() error {
+	err := c.socket.batchWrites(func() error {
 		for _, buffer := range buffers {
 			if _, err := c.Conn.Write(buffer); err != nil {
 				return err
@@ -120,6 +129,10 @@ func (c *Conn) WriteBuffers(buffers ...[]byte) error {
 		}
 		return nil
 	})
+	if refusal := c.refusal.Load(); refusal != nil {
+		return *refusal
+	}
+	return err
 }
 
 // WriteMessage sends message with its length as a varint prefix.

@@ -195,6 +195,24 @@ func TestConnectionLimitRefusesAndRecovers(t *testing.T) {
 	require.NoError(t, exchangeMessage(dialStream(t, fleet.Node, address)))
 }
 
+func TestHandshakeLimitDelaysFurtherClients(t *testing.T) {
+	fleet := credentialstest.NewFleet(t)
+	server := newServer(fleet.Node)
+	server.HandleStream(testProtocol, echoBytes)
+	require.True(t, server.handshakeSlots.TryAcquire(MaxHandshakeCount-1))
+	address := startServer(t, server, Options{})
+	silent, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = NewDialer(fleet.Node, Options{}).DialStream(ctx, address, testProtocol)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	require.NoError(t, silent.Close())
+	require.NoError(t, exchangeMessage(dialStream(t, fleet.Node, address)))
+}
+
 func readSocketOption(t *testing.T, conn *Conn, level, option int) int {
 	t.Helper()
 	socket, err := conn.Socket().(*net.TCPConn).SyscallConn()
