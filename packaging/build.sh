@@ -29,9 +29,11 @@ CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath \
 install -Dm644 -t "$root/etc/rackswarm" packaging/rackswarm.toml
 install -Dm644 -t "$root/usr/lib/systemd/system" packaging/systemd/*.service
 install -Dm644 packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/rackswarm.conf"
+install -Dm755 -t "$share/rackswarm/hooks" packaging/hooks/{reload-triton,restart-service}
+install -Dm644 -t "$share/rackswarm/hooks" packaging/hooks/restart-service.rules
 install -Dm644 -t "$share/doc/rackswarm" README.md CHANGELOG.md LICENSE
 # The relative paths are kept, so that the links in docs/ resolve.
-cp -r --no-preserve=mode --parents docs packaging/{rackswarm.toml,prometheus/alerts.yml} "$share/doc/rackswarm/"
+cp -r --no-preserve=mode --parents docs packaging/{rackswarm.toml,prometheus/alerts.yml,hooks} "$share/doc/rackswarm/"
 
 install_completion() {
 	go run ./cmd/rackswarm completion "$1" | install -Dm644 /dev/stdin "$share/$2"

@@ -11,6 +11,9 @@ description: |
   Each piece of a release crosses each site link and each rack uplink about once.
 depends:
   - systemd | systemd-sysusers
+suggests: # for the example hooks
+  - curl
+  - polkitd
 contents:
   - src: root/usr
     dst: /usr

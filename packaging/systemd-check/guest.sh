@@ -1,0 +1,89 @@
+#!/usr/bin/env bash
+# Follows docs/install.md under a real systemd: installation, rollouts with a
+# hook, a crash, an upgrade and removal. run.sh runs it inside a container.
+set -euxo pipefail
+trap 'journalctl --no-pager --lines 60 --unit "rackswarm-*" --unit transcriber' ERR
+cd /check
+
+readonly units=(rackswarm-tracker rackswarm-origin rackswarm-agent)
+readonly config=/etc/rackswarm/rackswarm.toml
+readonly health_url=http://127.0.0.1:9000/healthz
+export RACKSWARM_CREDENTIALS=/check/fleet/operator RACKSWARM_TRACKER=127.0.0.1:7070
+
+# The model of a release is its name.
+publish_release() {
+	mkdir "$1"
+	printf %s "$1" >"$1/model.bin"
+	head --bytes 20M /dev/urandom >"$1/weights.bin"
+	rackswarm publish "$1" --name "$1" --wait --timeout 1m
+}
+
+require_loaded_model() { [[ $(curl --silent --fail $health_url) == "$1" ]]; }
+
+require_failure() { if "$@"; then false; fi; }
+
+get_agent_property() { systemctl show --value --property "$1" rackswarm-agent; }
+
+: Installation starts nothing, and an incomplete configuration fails the start.
+dpkg --install rackswarm_1.0.0_*.deb
+require_failure systemctl is-active "${units[@]}"
+require_failure systemctl start rackswarm-agent
+journalctl --unit rackswarm-agent --grep 'missing flags'
+systemctl stop rackswarm-agent
+
+rackswarm init fleet
+cp -r fleet/node /etc/rackswarm/ && chown -R rackswarm: /etc/rackswarm/node && chmod 700 /etc/rackswarm/node
+sed --in-place --regexp-extended \
+	-e "s,^#tracker = .*,tracker = \"$RACKSWARM_TRACKER\"," -e 's,^#(site|rack|node-name|dscp) = ,\1 = ,' \
+	-e "s,^#activation-hook = .*,activation-hook = \"/usr/share/rackswarm/hooks/restart-service transcriber.service $health_url\"," $config
+
+useradd --system --groups rackswarm transcriber
+cat >/etc/systemd/system/transcriber.service <<-UNIT
+	[Service]
+	User=transcriber
+	ExecStart=/usr/bin/python3 /check/transcriber.py
+UNIT
+cp /usr/share/rackswarm/hooks/restart-service.rules /etc/polkit-1/rules.d/50-rackswarm.rules
+systemctl enable --now "${units[@]}"
+
+: The inference user reads releases, but no credentials.
+publish_release v1
+require_loaded_model v1
+require_failure runuser -u transcriber -- cat /etc/rackswarm/node/identity.pem
+require_failure runuser -u transcriber -- touch /var/lib/rackswarm-agent/current/model.bin
+require_failure runuser -u nobody -- cat /var/lib/rackswarm-agent/current/model.bin
+curl --silent --fail http://127.0.0.1:7090/ | grep 'ams-r1-07: active'
+
+: A service that cannot load the release fails the rollout.
+require_failure publish_release broken
+rackswarm status | grep 'transcriber.service exited'
+rackswarm rollback v1 --wait --timeout 1m
+require_loaded_model v1
+
+: systemd restarts an agent that crashed. SIGQUIT exits as a Go panic does.
+systemctl kill --signal QUIT rackswarm-agent
+publish_release v2
+require_loaded_model v2
+
+: An upgrade keeps the configuration, and restarts the agent but not the inference service.
+agent_pid=$(get_agent_property MainPID)
+transcriber_pid=$(systemctl show --value --property MainPID transcriber)
+dpkg --install rackswarm_1.0.1_*.deb
+[[ $(rackswarm --version) == "rackswarm 1.0.1" && $(get_agent_property MainPID) != "$agent_pid" ]]
+rackswarm publish v2 --name v2 --wait --timeout 1m
+[[ $(systemctl show --value --property MainPID transcriber) == "$transcriber_pid" ]]
+
+: A certificate that root renews stays readable for the nodes.
+rackswarm certificate renew /etc/rackswarm/node
+systemctl restart "${units[@]}"
+publish_release v3
+rackswarm verify --data-dir /var/lib/rackswarm-agent --credentials /etc/rackswarm/node
+require_failure journalctl --unit 'rackswarm-*' --grep 'not permitted|permission denied'
+
+: Removal stops the units and keeps the active release.
+dpkg --purge rackswarm
+require_failure systemctl is-active "${units[@]}"
+[[ -z $(find /etc/systemd/system -name 'rackswarm-*') ]]
+systemctl restart transcriber
+curl --silent --fail --retry 10 --retry-connrefused $health_url
+require_loaded_model v3
