@@ -28,6 +28,19 @@ the rack, restarting one repaired agent could then achieve nothing. Such a serve
 
 ## Halting
 
-Asking the whole rack before every reload would cost 40 × 39 handshakes per rack. A server therefore asks its rack only after a lane mate
-has failed. If the hook fails everywhere, each lane sees one failure and halts: at most 4 of 12 servers with 3 lanes (simulated).
-Failures are not counted across racks, because that would need a tracker or traffic between all racks. Canaries cover that case.
+The first design asked the whole rack only after a lane mate had failed, to save 40 × 39 handshakes per rack. All lanes started at once,
+so a hook that fails everywhere took down a quarter of every rack before any failure was known.
+
+Slow start makes the rack one lane until a hook has succeeded there. A rack of 40 with 10 lanes and a hook of 5 s (simulated, virtual time,
+`go test ./internal/activation -run 'SlowStart|FailingHooks' -v`):
+
+| | Servers that load a bad release | Time for a good release |
+|---|---|---|
+| Lanes only | 10, one per lane (by construction) | 20.7 s |
+| With slow start | 2 | 27.1 s |
+
+Rejected: a fixed first server per rack, which needs no rack-wide queries but blocks the rack when that server is slow, is not a canary
+or has a full disk. Also rejected: counting failures across racks, which needs a tracker or traffic between all racks. Canaries cover that case.
+
+In the first version of slow start, halted servers kept claiming the one lane in order to check for failures, and so waited for each other.
+They now count failures before they claim.

@@ -118,6 +118,7 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 	case a.config.Hook.Command == "":
 	case status.Name == next.Name && status.ManifestDigest == next.ManifestDigest && status.HookState == fleetstatus.HookSucceeded:
 		next.HookState = fleetstatus.HookSucceeded // a rollback to the release that the service already runs
+		a.config.Lane.reportResult(hookResult{position: next.Position, isSuccess: true})
 	default:
 		next.HookState = fleetstatus.HookPending
 		if err := a.config.Lane.acquire(ctx, &release.Position); err != nil {
@@ -176,6 +177,7 @@ func (a *Activator) runHook(ctx context.Context, name string, position record.Po
 	switch {
 	case err == nil:
 		a.config.Logger.Info("activation hook succeeded", "release", name)
+		a.config.Lane.reportResult(hookResult{position: position, isSuccess: true})
 		a.setHookState(fleetstatus.HookSucceeded, nil)
 	case ctx.Err() != nil:
 		a.config.Logger.Warn("activation hook interrupted", "release", name)
@@ -183,7 +185,7 @@ func (a *Activator) runHook(ctx context.Context, name string, position record.Po
 		return
 	default:
 		a.config.Logger.Error("activation hook failed", "release", name, "error", err)
-		a.config.Lane.reportFailure(position)
+		a.config.Lane.reportResult(hookResult{position: position})
 		a.setHookState(fleetstatus.HookFailed, err)
 	}
 	if err := a.getHistory().write(a.config.StateDirectory); err != nil {

@@ -15,9 +15,11 @@ import (
 
 const (
 	// queryTimeout is how long a rack mate may take to answer before it counts as down.
-	queryTimeout       = 2 * time.Second
-	waitPollInterval   = 200 * time.Millisecond
-	haltedPollInterval = 2 * time.Second
+	queryTimeout     = 2 * time.Second
+	waitPollInterval = 200 * time.Millisecond
+	// slowStartPollInterval is longer, because each poll asks the whole rack.
+	slowStartPollInterval = time.Second
+	haltedPollInterval    = 2 * time.Second
 )
 
 // LaneConfig configures a Lane.
@@ -41,13 +43,27 @@ type LaneConfig struct {
 // are dealt into as many lanes as may reload at once, and the servers of one
 // lane exclude each other with the one-bit algorithm of Burns and Lamport. A
 // mate that does not answer counts as having its bit clear, so it blocks nobody.
+//
+// Slow start: until the hook has succeeded for a release somewhere in the rack,
+// the whole rack is one lane.
 type Lane struct {
 	config LaneConfig
 
-	mutex          sync.Mutex
-	isClaiming     bool
-	failedPosition record.Position // of the last release whose hook failed here
-	waitReason     string
+	mutex      sync.Mutex
+	isClaiming bool
+	lastResult hookResult
+	waitReason string
+}
+
+// hookResult is the outcome of the hook for the release at position.
+type hookResult struct {
+	position  record.Position
+	isSuccess bool
+}
+
+// mateAnswers holds the names of mates, in ascending order, by their answer.
+type mateAnswers struct {
+	claimants, failures, successes []string
 }
 
 // NewLane returns a lane that this server does not claim.
@@ -57,9 +73,11 @@ func NewLane(config LaneConfig) *Lane { return &Lane{config: config} }
 func (l *Lane) HandleRequest(_ context.Context, request *activationpb.ReloadRequest) (*activationpb.ReloadResponse, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	hasResult := request.GetPosition() != nil && l.lastResult.position == record.DecodePosition(request.GetPosition())
 	return &activationpb.ReloadResponse{
-		IsClaimingLane: l.isClaiming,
-		HasHookFailed:  request.GetPosition() != nil && l.failedPosition == record.DecodePosition(request.GetPosition()),
+		IsClaimingLane:   l.isClaiming,
+		HasHookFailed:    hasResult && !l.lastResult.isSuccess,
+		HasHookSucceeded: hasResult && l.lastResult.isSuccess,
 	}, nil
 }
 
@@ -78,8 +96,15 @@ func (l *Lane) acquire(ctx context.Context, position *record.Position) error {
 	if position != nil {
 		request.Position = record.EncodePosition(*position)
 	}
+	isSlowStart := position != nil && l.config.MaxHookFailures > 0 && l.config.MaxReloadPercent < 100
 	for ctx.Err() == nil {
-		reason, retryDelay := l.tryAcquire(ctx, request)
+		reason, retryDelay := "", haltedPollInterval
+		if isSlowStart {
+			isSlowStart, reason = l.checkSlowStart(ctx, request)
+		}
+		if reason == "" {
+			reason, retryDelay = l.tryAcquire(ctx, request, isSlowStart)
+		}
 		if reason == "" && ctx.Err() == nil {
 			return nil
 		}
@@ -93,30 +118,49 @@ func (l *Lane) acquire(ctx context.Context, position *record.Position) error {
 	return ctx.Err()
 }
 
+// checkSlowStart asks the rack without claiming, so that halted servers do not block each other.
+func (l *Lane) checkSlowStart(ctx context.Context, request *activationpb.ReloadRequest) (isSlowStart bool, haltReason string) {
+	rackMates, _ := l.listMates()
+	answers := l.queryMates(ctx, rackMates, request)
+	if len(answers.successes) > 0 {
+		return false, ""
+	}
+	return true, l.haltIfFailing(answers.failures)
+}
+
+// haltIfFailing drops the claim and returns a reason if failures, which covers the rack, reaches the limit.
+func (l *Lane) haltIfFailing(failures []string) (reason string) {
+	if len(failures) < l.config.MaxHookFailures {
+		return ""
+	}
+	l.release()
+	return "rolling activation halted: the activation hook failed on " + strings.Join(failures, ", ")
+}
+
 // tryAcquire returns an empty reason if this server holds the lane.
-func (l *Lane) tryAcquire(ctx context.Context, request *activationpb.ReloadRequest) (reason string, retryDelay time.Duration) {
+func (l *Lane) tryAcquire(ctx context.Context, request *activationpb.ReloadRequest, isSlowStart bool) (reason string, retryDelay time.Duration) {
 	rackMates, laneMates := l.listMates()
+	pollInterval := waitPollInterval
+	if isSlowStart && len(laneMates) < len(rackMates) {
+		laneMates, pollInterval = rackMates, slowStartPollInterval
+	}
 	// A server claims only after it has seen no claim with a lower name.
 	// Otherwise the retries of higher names could starve the lowest.
 	lowerMates := slices.DeleteFunc(slices.Clone(laneMates), func(mate topology.Member) bool { return mate.Name > l.config.Self.Name })
-	claimants, failures := l.queryMates(ctx, lowerMates, request)
-	if len(claimants) == 0 {
+	answers := l.queryMates(ctx, lowerMates, request)
+	if len(answers.claimants) == 0 {
 		l.setClaiming(true)
-		claimants, failures = l.queryMates(ctx, laneMates, request)
+		answers = l.queryMates(ctx, laneMates, request)
 	}
-	if len(claimants) > 0 {
+	if len(answers.claimants) > 0 {
 		// The lowest name keeps its claim while it waits, and the others yield to it.
-		l.setClaiming(claimants[0] > l.config.Self.Name)
-		return fmt.Sprintf("rolling activation: waiting for %s to reload", claimants[0]), waitPollInterval
+		l.setClaiming(answers.claimants[0] > l.config.Self.Name)
+		return fmt.Sprintf("rolling activation: waiting for %s to reload", answers.claimants[0]), pollInterval
 	}
-	if len(failures) == 0 || l.config.MaxHookFailures == 0 {
+	if len(answers.failures) == 0 || l.config.MaxHookFailures == 0 {
 		return "", 0
 	}
-	if _, failures = l.queryMates(ctx, rackMates, request); len(failures) < l.config.MaxHookFailures {
-		return "", 0
-	}
-	l.release()
-	return "rolling activation halted: the activation hook failed on " + strings.Join(failures, ", "), haltedPollInterval
+	return l.haltIfFailing(l.queryMates(ctx, rackMates, request).failures), haltedPollInterval
 }
 
 // listMates returns the other agents of the rack and of the lane, ordered by name.
@@ -138,9 +182,8 @@ func (l *Lane) listMates() (rackMates, laneMates []topology.Member) {
 	return rackMates, laneMates
 }
 
-// queryMates returns the names, in the order of mates, of those that claim
-// their lane and of those whose hook failed.
-func (l *Lane) queryMates(ctx context.Context, mates []topology.Member, request *activationpb.ReloadRequest) (claimants, failures []string) {
+// queryMates omits the mates that do not answer within queryTimeout.
+func (l *Lane) queryMates(ctx context.Context, mates []topology.Member, request *activationpb.ReloadRequest) (answers mateAnswers) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	responses := make([]*activationpb.ReloadResponse, len(mates))
@@ -155,22 +198,25 @@ func (l *Lane) queryMates(ctx context.Context, mates []topology.Member, request 
 	queries.Wait()
 	for index, response := range responses {
 		if response.GetIsClaimingLane() {
-			claimants = append(claimants, mates[index].Name)
+			answers.claimants = append(answers.claimants, mates[index].Name)
 		}
 		if response.GetHasHookFailed() {
-			failures = append(failures, mates[index].Name)
+			answers.failures = append(answers.failures, mates[index].Name)
+		}
+		if response.GetHasHookSucceeded() {
+			answers.successes = append(answers.successes, mates[index].Name)
 		}
 	}
-	return claimants, failures
+	return answers
 }
 
 func (l *Lane) release() { l.setClaiming(false) }
 
-// reportFailure must precede release, so that the next server of the lane sees the failure.
-func (l *Lane) reportFailure(position record.Position) {
+// reportResult must precede release, so that the next server of the lane sees the result.
+func (l *Lane) reportResult(result hookResult) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.failedPosition = position
+	l.lastResult = result
 }
 
 func (l *Lane) setClaiming(isClaiming bool) {

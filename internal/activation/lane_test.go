@@ -17,6 +17,8 @@ import (
 	"rackswarm/internal/topology"
 )
 
+const testHookDuration = 5 * time.Second
+
 // testRack connects lanes in memory. The address of a server is its index.
 type testRack struct {
 	lanes  []*Lane
@@ -62,9 +64,9 @@ func (r *testRack) sleepRandomly() {
 	time.Sleep(delay)
 }
 
-// reloadAll runs a hook of 5 s on every server that is up, for at most an hour.
+// reloadAll runs a hook on every server that is up, for at most five minutes.
 func (r *testRack) reloadAll(position record.Position, isFailing func(index int) bool) (reloadCount, maxConcurrentCount int) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
 	var mutex sync.Mutex
 	var servers sync.WaitGroup
@@ -81,13 +83,11 @@ func (r *testRack) reloadAll(position record.Position, isFailing func(index int)
 			concurrentCount++
 			maxConcurrentCount = max(maxConcurrentCount, concurrentCount)
 			mutex.Unlock()
-			time.Sleep(5 * time.Second)
+			time.Sleep(testHookDuration)
 			mutex.Lock()
 			concurrentCount--
 			mutex.Unlock()
-			if isFailing(index) {
-				lane.reportFailure(position)
-			}
+			lane.reportResult(hookResult{position: position, isSuccess: !isFailing(index)})
 		})
 	}
 	servers.Wait()
@@ -122,13 +122,26 @@ func TestLanesBoundConcurrentReloads(t *testing.T) {
 
 func TestFailingHooksHaltOnlyTheirRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rack := newTestRack(12, 25, 2)
+		rack := newTestRack(40, 25, 2)
 		reloadCount, _ := rack.reloadAll(record.Position{Sequence: 1}, func(int) bool { return true })
-		require.LessOrEqual(t, reloadCount, 4, "one server per lane, and one that starts between the first two failures")
+		require.Equal(t, 2, reloadCount, "slow start admits one server at a time, up to MaxHookFailures")
 		require.NoError(t, rack.lanes[0].acquire(t.Context(), nil), "a server that has switched may repeat its hook")
 		rack.lanes[0].release()
 
 		reloadCount, _ = rack.reloadAll(record.Position{Sequence: 2}, func(int) bool { return false })
-		require.Equal(t, 12, reloadCount)
+		require.Equal(t, 40, reloadCount)
+	})
+}
+
+func TestSlowStartCostsOneHookDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		measureRack := func(maxHookFailures int) time.Duration {
+			start := time.Now()
+			newTestRack(40, 25, maxHookFailures).reloadAll(record.Position{Sequence: 1}, func(int) bool { return false })
+			return time.Since(start)
+		}
+		withoutSlowStart, withSlowStart := measureRack(0), measureRack(2)
+		t.Logf("40 servers reload in %s without slow start, and in %s with it", withoutSlowStart, withSlowStart)
+		require.Less(t, withSlowStart-withoutSlowStart, testHookDuration+2*slowStartPollInterval)
 	})
 }

@@ -116,7 +116,7 @@ func TestRollingActivationNeedsNoTrackerAndSkipsDeadServers(t *testing.T) {
 func TestFailingHooksHaltActivationUntilRollback(t *testing.T) {
 	t.Parallel()
 	log := newHookLog(t)
-	fleet := startRack(t, 4, "--activation-hook", log.buildCommand("$1")+`; [ "$1" != broken ]`)
+	fleet := startRack(t, 4, "--max-reload-percent", "75", "--activation-hook", log.buildCommand("$1")+`; [ "$1" != broken ]`)
 	source := WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "broken")

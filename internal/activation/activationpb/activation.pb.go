@@ -76,8 +76,10 @@ type ReloadResponse struct {
 	IsClaimingLane bool `protobuf:"varint,1,opt,name=is_claiming_lane,json=isClaimingLane,proto3" json:"is_claiming_lane,omitempty"`
 	// The server's hook failed for the release in the request.
 	HasHookFailed bool `protobuf:"varint,2,opt,name=has_hook_failed,json=hasHookFailed,proto3" json:"has_hook_failed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The server's hook succeeded for the release in the request.
+	HasHookSucceeded bool `protobuf:"varint,3,opt,name=has_hook_succeeded,json=hasHookSucceeded,proto3" json:"has_hook_succeeded,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReloadResponse) Reset() {
@@ -124,16 +126,24 @@ func (x *ReloadResponse) GetHasHookFailed() bool {
 	return false
 }
 
+func (x *ReloadResponse) GetHasHookSucceeded() bool {
+	if x != nil {
+		return x.HasHookSucceeded
+	}
+	return false
+}
+
 var File_internal_activation_activationpb_activation_proto protoreflect.FileDescriptor
 
 const file_internal_activation_activationpb_activation_proto_rawDesc = "" +
 	"\n" +
 	"1internal/activation/activationpb/activation.proto\x12\x17rackswarm.activation.v1\x1a%internal/record/recordpb/record.proto\"J\n" +
 	"\rReloadRequest\x129\n" +
-	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"b\n" +
+	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\x90\x01\n" +
 	"\x0eReloadResponse\x12(\n" +
 	"\x10is_claiming_lane\x18\x01 \x01(\bR\x0eisClaimingLane\x12&\n" +
-	"\x0fhas_hook_failed\x18\x02 \x01(\bR\rhasHookFailedB,Z*rackswarm/internal/activation/activationpbb\x06proto3"
+	"\x0fhas_hook_failed\x18\x02 \x01(\bR\rhasHookFailed\x12,\n" +
+	"\x12has_hook_succeeded\x18\x03 \x01(\bR\x10hasHookSucceededB,Z*rackswarm/internal/activation/activationpbb\x06proto3"
 
 var (
 	file_internal_activation_activationpb_activation_proto_rawDescOnce sync.Once
