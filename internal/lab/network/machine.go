@@ -52,12 +52,25 @@ func (m *Machine) configureDevices(addresses []netip.Addr) error {
 			return err
 		}
 	}
-	for _, route := range m.routes {
+	for _, route := range slices.Concat(m.routes, m.listRackRoutes()) {
 		if err := route.local.device.replaceRoute(route.destination, route.remote.prefix.Addr(), m.config.CongestionControl); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// listRackRoutes returns a route to each rack whose gateway shares a segment with the machine.
+func (m *Machine) listRackRoutes() []route {
+	var routes []route
+	for _, local := range m.endpoints {
+		for _, remote := range local.segment.endpoints {
+			if remote != local && remote.rackPrefix.IsValid() {
+				routes = append(routes, route{destination: remote.rackPrefix, local: local, remote: remote})
+			}
+		}
+	}
+	return routes
 }
 
 // createTunnel creates the device from outside the namespace, which leaves its UDP socket on the machine's own network.
@@ -86,9 +99,9 @@ func (m *Machine) createTunnel(local *endpoint, addresses []netip.Addr) (err err
 	return err
 }
 
-// shapeEndpoint shapes what the machine sends on a link. The other machine shapes the other direction.
+// shapeEndpoint limits what local sends to share of its link's rate. It ignores an endpoint without a link.
 func (m *Machine) shapeEndpoint(local *endpoint, share float64) error {
-	link := local.segment.link
+	link := local.link
 	if link == nil {
 		return nil
 	}
@@ -103,44 +116,49 @@ func (m *Machine) shapeEndpoint(local *endpoint, share float64) error {
 // SetRateShare is like Link.SetRateShare, for the machine's ends of links. It ignores other links.
 func (m *Machine) SetRateShare(links []*Link, share float64) (err error) {
 	for _, local := range m.endpoints {
-		if slices.Contains(links, local.segment.link) {
+		if slices.Contains(links, local.link) {
 			err = errors.Join(err, m.shapeEndpoint(local, share))
 		}
 	}
 	return err
 }
 
-// ReadCounters returns the traffic of a host, or the direction of each link in which a router sends.
+// ReadCounters returns the traffic of a host, or the directions of each link that a router shapes.
 func (m *Machine) ReadCounters() (Counters, error) {
 	if m.host != nil {
-		link, err := m.namespace.netlink.LinkByIndex(m.endpoints[0].device.link.Attrs().Index)
-		if err != nil {
-			return nil, fmt.Errorf("read the counters of %s: %w", m.Name, err)
-		}
-		// A VXLAN device counts received packets without their Ethernet headers.
-		port := link.Attrs().Statistics
-		return Counters{m.Name: {
-			Forward: newCounter(int64(port.RxBytes+port.RxPackets*ethernetHeaderBytes), int64(port.RxPackets), int64(port.RxDropped)),
-			Reverse: newCounter(int64(port.TxBytes), int64(port.TxPackets), int64(port.TxDropped)),
-		}}, nil
+		return m.readPortCounters()
 	}
 	counters := Counters{}
 	for _, local := range m.endpoints {
-		link := local.segment.link
-		if link == nil {
+		if local.link == nil {
 			continue
 		}
 		sent, err := local.device.readShapedCounter()
 		if err != nil {
-			return nil, fmt.Errorf("read the counters of link %s: %w", link.Name, err)
+			return nil, fmt.Errorf("read the counters of link %s: %w", local.link.Name, err)
 		}
-		if local == local.segment.endpoints[0] {
-			counters[link.Name] = Traffic{Forward: sent}
+		traffic := counters[local.link.Name]
+		if local.isForward {
+			traffic.Forward = sent
 		} else {
-			counters[link.Name] = Traffic{Reverse: sent}
+			traffic.Reverse = sent
 		}
+		counters[local.link.Name] = traffic
 	}
 	return counters, nil
+}
+
+func (m *Machine) readPortCounters() (Counters, error) {
+	link, err := m.namespace.netlink.LinkByIndex(m.endpoints[0].device.link.Attrs().Index)
+	if err != nil {
+		return nil, fmt.Errorf("read the counters of %s: %w", m.Name, err)
+	}
+	// A VXLAN device counts received packets without their Ethernet headers.
+	port := link.Attrs().Statistics
+	return Counters{m.Name: {
+		Forward: newCounter(int64(port.RxBytes+port.RxPackets*ethernetHeaderBytes), int64(port.RxPackets), int64(port.RxDropped)),
+		Reverse: newCounter(int64(port.TxBytes), int64(port.TxPackets), int64(port.TxDropped)),
+	}}, nil
 }
 
 // Close deletes the machine's devices.

@@ -11,30 +11,38 @@ import (
 // own, joined by VXLAN. Every machine describes the whole overlay with the same
 // calls, which create nothing, and then starts its own part with StartMachine.
 //
-// Each bridge and each link is one VXLAN segment with static forwarding and ARP
-// entries, so the machines need neither broadcast nor multicast.
+// Each bridge and each site link is one VXLAN segment with static forwarding and
+// ARP entries, so the machines need neither broadcast nor multicast. A rack's
+// gateway is attached to the rack's bridge and to that of the site's core, and
+// shapes both directions of the uplink. A site's router therefore carries only
+// the site links, and its load does not grow with the number of racks.
 type Overlay struct {
 	// Network lists the switches, links and hosts. It has no devices, so only
 	// its fields and ListLinks are usable.
 	Network *Network
 
-	machines     []*Machine
-	segments     map[string]*segment // the bridges and site links, by name
-	segmentCount int
+	machines []*Machine
+	segments map[string]*segment // by the name of the switch or site link
 }
 
 // segment is a layer 2 network.
 type segment struct {
-	id        int   // the VXLAN network identifier
-	link      *Link // nil for a bridge
+	id        int // the VXLAN network identifier
 	endpoints []*endpoint
 }
 
+// endpoint is a machine's device on a segment.
 type endpoint struct {
 	machine *Machine
 	segment *segment
 	prefix  netip.Prefix
 	device  *device // nil except on the local machine
+
+	// link, if not nil, limits and counts what the endpoint sends, in the direction that isForward gives.
+	link      *Link
+	isForward bool
+	// rackPrefix, if valid, is the subnet that the segment's other endpoints reach through this one.
+	rackPrefix netip.Prefix
 }
 
 type route struct {
@@ -65,9 +73,10 @@ func (o *Overlay) addMachine(name string, host *Host) *Machine {
 	return machine
 }
 
-func (o *Overlay) addSegment(link *Link) *segment {
-	o.segmentCount++
-	return &segment{id: o.segmentCount, link: link}
+func (o *Overlay) addSegment(name string) *segment {
+	added := &segment{id: len(o.segments) + 1}
+	o.segments[name] = added
+	return added
 }
 
 func (s *segment) attachMachine(machine *Machine, prefix netip.Prefix) *endpoint {
@@ -87,17 +96,8 @@ func (o *Overlay) getGateway(parent *Switch) *endpoint {
 
 func (o *Overlay) addSwitch(name string, subnet [2]byte) *Switch {
 	added := &Switch{Name: name, subnet: subnet}
-	o.segments[name] = o.addSegment(nil)
-	o.segments[name].attachMachine(o.addMachine(name, nil), added.getPrefix(gatewayOctet))
+	o.addSegment(name).attachMachine(o.addMachine(name, nil), added.getPrefix(gatewayOctet))
 	return added
-}
-
-func (o *Overlay) joinRouters(name string, a, b *Switch, bitsPerSecond int64) *segment {
-	joining := o.addSegment(&Link{Name: name, BitsPerSecond: bitsPerSecond})
-	address := getLinkAddress(joining.id)
-	joining.attachMachine(o.getGateway(a).machine, netip.PrefixFrom(address, 31))
-	joining.attachMachine(o.getGateway(b).machine, netip.PrefixFrom(address.Next(), 31))
-	return joining
 }
 
 // AddSite is like Network.AddSite.
@@ -112,20 +112,26 @@ func (o *Overlay) AddSite(name string) (*Switch, error) {
 func (o *Overlay) AddRack(site *Switch, name string) (*Switch, error) {
 	site.rackCount++
 	rack := o.addSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
-	uplink := o.joinRouters(name, site, rack, o.Network.config.UplinkRate)
-	rack.Site, rack.Uplink = site, uplink.link
-	siteEnd, rackEnd := uplink.endpoints[0], uplink.endpoints[1]
-	siteEnd.addRoute(rack.getPrefix(0), rackEnd)
-	rackEnd.addRoute(defaultRoute, siteEnd)
+	rack.Site, rack.Uplink = site, &Link{Name: name, BitsPerSecond: o.Network.config.UplinkRate}
+	rackEnd := o.getGateway(rack)
+	rackEnd.link, rackEnd.isForward = rack.Uplink, true
+	// On the core's bridge, gateways take the addresses below the router's, and hosts those from 1.
+	coreEnd := o.segments[site.Name].attachMachine(rackEnd.machine, site.getPrefix(gatewayOctet-byte(site.rackCount)))
+	coreEnd.link, coreEnd.rackPrefix = rack.Uplink, rack.getPrefix(0)
+	coreEnd.addRoute(defaultRoute, o.getGateway(site))
 	o.Network.Racks = append(o.Network.Racks, rack)
 	return rack, nil
 }
 
 // AddSiteLink is like Network.AddSiteLink.
 func (o *Overlay) AddSiteLink(a, b *Switch) error {
-	name := a.Name + ":" + b.Name
-	o.segments[name] = o.joinRouters(name, a, b, o.Network.config.SiteLinkRate)
-	o.Network.SiteLinks = append(o.Network.SiteLinks, &SiteLink{Link: o.segments[name].link, A: a, B: b})
+	link := &Link{Name: a.Name + ":" + b.Name, BitsPerSecond: o.Network.config.SiteLinkRate}
+	joining := o.addSegment(link.Name)
+	address := getLinkAddress(joining.id)
+	endA := joining.attachMachine(o.getGateway(a).machine, netip.PrefixFrom(address, 31))
+	endB := joining.attachMachine(o.getGateway(b).machine, netip.PrefixFrom(address.Next(), 31))
+	endA.link, endB.link, endA.isForward = link, link, true
+	o.Network.SiteLinks = append(o.Network.SiteLinks, &SiteLink{Link: link, A: a, B: b})
 	return nil
 }
 
