@@ -2,8 +2,6 @@ package lab
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -31,28 +29,6 @@ type MachineOptions struct {
 	WaitFloors  float64
 }
 
-// MachineRecord is what one machine observed. MergeMachines turns the records of all machines into a Result.
-type MachineRecord struct {
-	Name           string    `json:"name"`
-	ScenarioDigest string    `json:"scenario_digest"`
-	Start          time.Time `json:"start"`
-	WaitFloors     float64   `json:"wait_floors"`
-	CoreCount      int       `json:"core_count"`
-
-	Samples    []machineSample `json:"samples"`
-	History    history.History `json:"history"`
-	Violations []string        `json:"violations,omitempty"`
-	// Trees holds the sources on the operator's machine, and the active release on a server's.
-	Trees map[string]history.Tree `json:"trees,omitempty"`
-}
-
-type machineSample struct {
-	Counters       network.Counters `json:"counters"`
-	Usage          testbed.Usage    `json:"usage"`
-	IdleCPUSeconds float64          `json:"idle_cpu_seconds"`
-	LabCPUSeconds  float64          `json:"lab_cpu_seconds"`
-}
-
 // machineRun executes the steps that concern one machine.
 type machineRun struct {
 	*run
@@ -74,12 +50,7 @@ func PlanMachines(description *scenario.Scenario, waitFloors float64) (names []s
 	if err != nil {
 		return nil, 0, err
 	}
-	return overlay.ListMachineNames(), planned.getSampleOffset(planned.countSamples() - 1), bed.Close()
-}
-
-func computeScenarioDigest(description *scenario.Scenario) (string, error) {
-	encoded, err := json.Marshal([]any{description.Topology, description.Fleet, description.Release, description.Derived, description.Steps})
-	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
+	return overlay.ListMachineNames(), planned.getDuration(), bed.Close()
 }
 
 // RunMachine sets up one machine, executes its part of description from
@@ -91,6 +62,9 @@ func RunMachine(ctx context.Context, description *scenario.Scenario, options Mac
 	m := &machineRun{options: options, record: &MachineRecord{Start: options.Start, WaitFloors: options.WaitFloors}}
 	if m.timeline, err = planTimeline(description, options.WaitFloors); err != nil {
 		return nil, err
+	}
+	if end := options.Start.Add(m.timeline.getDuration()); time.Now().After(end) {
+		return nil, fmt.Errorf("the run with the start time %s ended at %s", options.Start.Format(time.RFC3339), end.Format(time.RFC3339))
 	}
 	if m.record.ScenarioDigest, err = computeScenarioDigest(description); err != nil {
 		return nil, err
@@ -170,9 +144,10 @@ func (m *machineRun) prepareOperator(ctx context.Context) (err error) {
 }
 
 // followTimeline takes the samples and executes the steps, in order of time.
+// A machine that is late reports that, and executes the overdue steps immediately.
 func (m *machineRun) followTimeline(ctx context.Context) error {
 	if lateness := time.Since(m.options.Start); lateness > 0 {
-		return fmt.Errorf("%s was ready %s after the start time", m.machine.Name, lateness.Round(time.Millisecond))
+		m.recorder.AddViolation("%s was ready %s after the start time", m.machine.Name, lateness.Round(time.Millisecond))
 	}
 	defer m.commands.kill()
 	m.options.Logger.Info("the machine is ready", "name", m.machine.Name, "time_until_start", time.Until(m.options.Start).Round(time.Second))

@@ -74,6 +74,11 @@ func validateTimedStep(step scenario.Step) error {
 	return scenario.CheckChoice("action", step.Action, timelineActions...)
 }
 
+// findSampleBefore returns the index of the last sample at or before offset.
+func (t *timeline) findSampleBefore(offset time.Duration) int {
+	return int(offset / t.sampleInterval)
+}
+
 // findSampleAfter returns the index of the first sample at or after offset.
 func (t *timeline) findSampleAfter(offset time.Duration) int {
 	return int((offset + t.sampleInterval - 1) / t.sampleInterval)
@@ -82,6 +87,11 @@ func (t *timeline) findSampleAfter(offset time.Duration) int {
 // countSamples returns the number of samples that each machine takes.
 func (t *timeline) countSamples() int {
 	return t.findSampleAfter(t.steps[len(t.steps)-1].end) + 1
+}
+
+// getDuration returns the offset of the last sample.
+func (t *timeline) getDuration() time.Duration {
+	return t.getSampleOffset(t.countSamples() - 1)
 }
 
 func (t *timeline) getSampleOffset(index int) time.Duration {

@@ -31,7 +31,7 @@ func TestPlanTimelineReplacesTriggersWithTimes(t *testing.T) {
 		actual = append(actual, [3]float64{step.start.Seconds(), step.end.Seconds(), step.clock.Seconds()})
 	}
 	require.Equal(t, [][3]float64{{0, 0, 0}, {3, 3, 0}, {5, 5, 0}, {5, 20, 0}, {20, 25, 0}, {25, 25, 25}, {25, 40, 25}}, actual)
-	require.Equal(t, 40*time.Second, planned.getSampleOffset(planned.countSamples()-1))
+	require.Equal(t, 40*time.Second, planned.getDuration())
 }
 
 func TestPlanTimelineRejectsStepsThatNeedCommunication(t *testing.T) {
