@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/activation/activationpb"
 	"rackswarm/internal/record"
 	"rackswarm/internal/topology"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -109,10 +110,7 @@ func (l *Lane) acquire(ctx context.Context, position *record.Position) error {
 			return nil
 		}
 		l.setWaitReason(reason)
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-		}
+		wakeup.Sleep(ctx, retryDelay)
 	}
 	l.release()
 	return ctx.Err()

@@ -91,7 +91,7 @@ func (n *testNetwork) startAll(run func(*gossip, context.Context)) {
 
 func (n *testNetwork) giveRecord(name string, sequence uint64) {
 	signed, err := record.Sign(n.credentials.Operator, record.State{
-		FleetID: n.credentials.Operator.FleetID(), Position: record.Position{Generation: 1, Sequence: sequence}, Action: record.ActionResume, Operator: "test",
+		FleetID: n.credentials.Operator.GetFleetID(), Position: record.Position{Generation: 1, Sequence: sequence}, Action: record.ActionResume, Operator: "test",
 	})
 	require.NoError(n.t, err)
 	_, err = n.nodes[name].ledger.Accept(signed.Envelope)

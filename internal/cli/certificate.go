@@ -144,7 +144,7 @@ func (c *certificateShowCommand) Run(_ context.Context, environment *environment
 	identity := loaded.GetIdentity()
 	if c.JSON {
 		return json.NewEncoder(environment.stdout).Encode(certificateDocument{
-			FleetID:       loaded.FleetID(),
+			FleetID:       loaded.GetFleetID(),
 			Role:          identity.Role,
 			Name:          identity.Name,
 			KeyGeneration: identity.Generation,
@@ -153,7 +153,7 @@ func (c *certificateShowCommand) Run(_ context.Context, environment *environment
 			IsNearExpiry:  credentials.IsNearExpiry(identity.ExpiresAt, time.Now()),
 		})
 	}
-	fmt.Fprintf(environment.stdout, "Fleet %s\n", loaded.FleetID())
+	fmt.Fprintf(environment.stdout, "Fleet %s\n", loaded.GetFleetID())
 	printCertificate(environment.stdout, c.Directory, identity)
 	return nil
 }

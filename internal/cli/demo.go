@@ -18,10 +18,9 @@ func (c *demoCommand) Run(ctx context.Context, environment *environment) error {
 		return fmt.Errorf("find the rackswarm binary: %w", err)
 	}
 	return demo.Run(ctx, demo.Config{
-		Executable:         executable,
-		Results:            environment.stdout,
-		Progress:           environment.stderr,
-		IsProgressTerminal: getTerminalHeight(environment.stderr) > 0,
-		KeepsRunning:       c.Keep,
+		Executable:   executable,
+		Results:      environment.stdout,
+		Progress:     environment.stderr,
+		KeepsRunning: c.Keep,
 	})
 }

@@ -21,7 +21,7 @@ func (c *initCommand) Run(_ context.Context, environment *environment) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(environment.stdout, "Created fleet %s.\n", operator.FleetID())
+	fmt.Fprintf(environment.stdout, "Created fleet %s.\n", operator.GetFleetID())
 	fmt.Fprintf(environment.stdout, "Keep %s secret and back it up: it signs releases and issues certificates.\n", operatorDirectory)
 	fmt.Fprintf(environment.stdout, "Copy %s to every tracker, origin and agent: it can read releases but not publish.\n",
 		filepath.Join(c.Directory, credentials.NodeDirectory))

@@ -5,13 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
-	"strings"
 	"time"
 
-	"golang.org/x/term"
-
 	"rackswarm/internal/fleetstatus"
+	"rackswarm/internal/terminal"
 	"rackswarm/internal/trackerclient"
 	"rackswarm/internal/transport"
 )
@@ -42,7 +39,7 @@ func (c *statusCommand) Run(ctx context.Context, environment *environment) error
 	if c.JSON {
 		return writeIndentedJSON(environment.stdout, fleet)
 	}
-	_, err = io.WriteString(environment.stdout, c.formatStatus(fleet, getTerminalHeight(environment.stdout) > 0))
+	_, err = io.WriteString(environment.stdout, c.formatStatus(fleet, terminal.IsTerminal(environment.stdout)))
 	return err
 }
 
@@ -55,10 +52,10 @@ func (c *statusCommand) newWatchHandler(stdout io.Writer) func(*fleetstatus.Flee
 	var previousText string
 	var writtenAt time.Time
 	return func(fleet *fleetstatus.Fleet) (isDone bool, err error) {
-		height := getTerminalHeight(stdout)
+		height := terminal.GetHeight(stdout)
 		switch {
 		case height > 0 && !c.JSON:
-			_, err = io.WriteString(stdout, formatScreen(c.formatStatus(fleet, true), height))
+			_, err = io.WriteString(stdout, terminal.FormatScreen(c.formatStatus(fleet, true), height))
 		case time.Since(writtenAt) < pipedWatchInterval:
 		case c.JSON:
 			writtenAt, err = time.Now(), json.NewEncoder(stdout).Encode(fleet)
@@ -70,29 +67,6 @@ func (c *statusCommand) newWatchHandler(stdout io.Writer) func(*fleetstatus.Flee
 		}
 		return false, err
 	}
-}
-
-// formatScreen overwrites the screen with the lines of text that fit. Clearing it first would flicker.
-func formatScreen(text string, height int) string {
-	const moveHome, eraseLine, eraseBelow, disableWrap, enableWrap = "\x1b[H", "\x1b[K", "\x1b[J", "\x1b[?7l", "\x1b[?7h"
-	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
-	if visibleCount := max(height-2, 0); len(lines) > visibleCount+1 {
-		lines = append(lines[:visibleCount], fmt.Sprintf("(%d more lines)", len(lines)-visibleCount))
-	}
-	return moveHome + disableWrap + strings.Join(lines, eraseLine+"\n") + eraseLine + "\n" + enableWrap + eraseBelow
-}
-
-// getTerminalHeight returns the number of rows of output, or 0 if it is not a terminal.
-func getTerminalHeight(output io.Writer) int {
-	file, isFile := output.(*os.File)
-	if !isFile || os.Getenv("TERM") == "dumb" {
-		return 0
-	}
-	_, height, err := term.GetSize(int(file.Fd()))
-	if err != nil {
-		return 0
-	}
-	return height
 }
 
 func writeIndentedJSON(output io.Writer, document any) error {

@@ -24,9 +24,3 @@ func TestPipedWatchPrintsOnlyChangesAsPlainText(t *testing.T) {
 		require.NotContains(t, output.String(), "\x1b")
 	})
 }
-
-func TestScreenFitsTerminalHeight(t *testing.T) {
-	screen := formatScreen(strings.Repeat("line\n", 30), 10)
-	require.Equal(t, 9, strings.Count(screen, "\n"))
-	require.Contains(t, screen, "(22 more lines)")
-}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/record"
 )
 
@@ -90,12 +91,7 @@ func (r *bitRate) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (r bitRate) String() string {
-	if r == 0 {
-		return unlimitedRate
-	}
-	return humanize.SI(float64(r), "bit/s")
-}
+func (r bitRate) String() string { return fleetstatus.FormatBitRate(int64(r)) }
 
 // storeIfSet copies the rate to destination, unless r is nil.
 func (r *bitRate) storeIfSet(destination *int64) {

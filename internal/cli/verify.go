@@ -4,10 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/dustin/go-humanize"
-
 	"rackswarm/internal/agent"
 	"rackswarm/internal/credentials"
+	"rackswarm/internal/fleetstatus"
 )
 
 type verifyCommand struct {
@@ -31,6 +30,6 @@ func (c *verifyCommand) Run(ctx context.Context, environment *environment) error
 		return fmt.Errorf("release %q in %s does not match its signed manifest, starting with %q", result.ReleaseName, result.Path, result.Problems[0].Path)
 	}
 	fmt.Fprintf(environment.stdout, "Release %q matches its signed manifest: %d files, %s.\n",
-		result.ReleaseName, result.FileCount, humanize.Bytes(uint64(result.SizeBytes)))
+		result.ReleaseName, result.FileCount, fleetstatus.FormatSize(result.SizeBytes))
 	return nil
 }

@@ -145,8 +145,8 @@ func (c *Credentials) getKeyPair() *keyPair {
 	return c.keyPair
 }
 
-// FleetID returns the fingerprint of the fleet's authority.
-func (c *Credentials) FleetID() string { return c.fleetID }
+// GetFleetID returns the fingerprint of the fleet's authority.
+func (c *Credentials) GetFleetID() string { return c.fleetID }
 
 // GetIdentity returns the holder's identity, which changes when the certificate is renewed.
 func (c *Credentials) GetIdentity() Identity { return c.getKeyPair().identity }

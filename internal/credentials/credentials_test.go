@@ -40,7 +40,7 @@ func performHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (cli
 func TestInitKeepsSigningKeysOutOfNodeDirectory(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 
-	require.Equal(t, fleet.Operator.FleetID(), fleet.Node.FleetID())
+	require.Equal(t, fleet.Operator.GetFleetID(), fleet.Node.GetFleetID())
 	require.True(t, fleet.Operator.IsOperator())
 	_, err := fleet.Node.GetSigningKey()
 	require.ErrorIs(t, err, credentials.ErrNotOperator)
@@ -104,7 +104,7 @@ func TestLoadAcceptsCRLF(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(contents, []byte("\n"), []byte("\r\n")), 0o600))
 	}
-	require.Equal(t, fleet.Operator.FleetID(), fleet.LoadNode(t).FleetID())
+	require.Equal(t, fleet.Operator.GetFleetID(), fleet.LoadNode(t).GetFleetID())
 }
 
 func TestLoadToleratesClockSkew(t *testing.T) {

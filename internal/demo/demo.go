@@ -19,6 +19,7 @@ import (
 
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/synthetic"
+	"rackswarm/internal/terminal"
 )
 
 const (
@@ -42,9 +43,7 @@ var (
 type Config struct {
 	Executable string    // path of the rackswarm binary
 	Results    io.Writer // the dashboard address and the result
-	Progress   io.Writer
-	// IsProgressTerminal makes progress redraw in place instead of appending lines.
-	IsProgressTerminal bool
+	Progress   io.Writer // redrawn in place if it is a terminal
 	// KeepsRunning keeps the fleet up after the rollout, until ctx ends.
 	KeepsRunning bool
 }
@@ -122,7 +121,7 @@ func publishRelease(ctx context.Context, config Config, fleet *fleet, source str
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return fleet.runOperatorCommand(ctx, "publish", source, "--name", releaseName) })
 	group.Go(func() error {
-		display := progressDisplay{output: config.Progress, isTerminal: config.IsProgressTerminal}
+		display := progressDisplay{output: config.Progress, isTerminal: terminal.IsTerminal(config.Progress)}
 		status, err = fleet.waitForStatus(ctx, func(status *fleetstatus.Fleet) bool {
 			display.showStatus(status)
 			return isFleetActive(status)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rackswarm/internal/fleetstatus"
+	"rackswarm/internal/terminal"
 )
 
 const progressBarWidth = 12
@@ -28,8 +29,7 @@ func (d *progressDisplay) showStatus(status *fleetstatus.Fleet) {
 				continue
 			}
 			for _, server := range rack.Servers {
-				filledWidth := int(server.GetFraction() * progressBarWidth)
-				fmt.Fprintf(&text, "  %s%s", strings.Repeat("█", filledWidth), strings.Repeat("░", progressBarWidth-filledWidth))
+				text.WriteString("  " + terminal.FormatBar(server.GetFraction(), progressBarWidth))
 			}
 			text.WriteString("\n")
 		}
@@ -39,7 +39,7 @@ func (d *progressDisplay) showStatus(status *fleetstatus.Fleet) {
 		return
 	}
 	if d.isTerminal && d.previous != "" {
-		fmt.Fprintf(d.output, "\x1b[%dF\x1b[J", strings.Count(d.previous, "\n")) // Erases the previous lines.
+		fmt.Fprint(d.output, terminal.FormatErasure(strings.Count(d.previous, "\n")))
 	}
 	d.previous = current
 	fmt.Fprint(d.output, current)

@@ -19,6 +19,14 @@ func FormatRate(bytesPerSecond int64) string {
 	return FormatSize(bytesPerSecond) + "/s"
 }
 
+// FormatBitRate formats a bandwidth cap, and zero as "unlimited".
+func FormatBitRate(bitsPerSecond int64) string {
+	if bitsPerSecond == 0 {
+		return "unlimited"
+	}
+	return humanize.SI(float64(bitsPerSecond), "bit/s")
+}
+
 // FormatTimeRemaining formats Group.TimeRemaining, and zero as "-".
 func FormatTimeRemaining(remaining time.Duration) string {
 	if remaining <= 0 {

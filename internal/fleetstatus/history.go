@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"rackswarm/internal/record"
 )
 
@@ -72,8 +70,8 @@ func newHistoryEntry(signed *record.Record) HistoryEntry {
 			release, entry.Detail = state.Staged, "canaries: "+describeCanaries(state.Canaries)
 		}
 	case record.ActionLimit:
-		entry.Detail = fmt.Sprintf("rack ingress %s, rack egress %s, site link %s", describeLimit(state.Limits.RackIngressBitsPerSecond),
-			describeLimit(state.Limits.RackEgressBitsPerSecond), describeLimit(state.Limits.SiteLinkBitsPerSecond))
+		entry.Detail = fmt.Sprintf("rack ingress %s, rack egress %s, site link %s", FormatBitRate(state.Limits.RackIngressBitsPerSecond),
+			FormatBitRate(state.Limits.RackEgressBitsPerSecond), FormatBitRate(state.Limits.SiteLinkBitsPerSecond))
 	default: // concerns no release
 	}
 	if release != nil {
@@ -92,11 +90,4 @@ func describeCanaries(canaries []record.Selector) string {
 		}
 	}
 	return strings.Join(descriptions, ", ")
-}
-
-func describeLimit(bitsPerSecond int64) string {
-	if bitsPerSecond == 0 {
-		return "unlimited"
-	}
-	return humanize.SIWithDigits(float64(bitsPerSecond), 1, "bit/s")
 }

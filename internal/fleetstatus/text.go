@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rackswarm/internal/credentials"
+	"rackswarm/internal/terminal"
 )
 
 const (
@@ -121,8 +122,7 @@ func formatRacks(summary *Summary, hasProgressBars bool) string {
 	addRow := func(label string, group *Group) {
 		progress := fmt.Sprintf("%4s", FormatPercentage(group.GetFraction()))
 		if hasProgressBars {
-			filledWidth := min(max(int(group.GetFraction()*progressWidth), 0), progressWidth)
-			progress += " " + strings.Repeat("█", filledWidth) + strings.Repeat("░", progressWidth-filledWidth)
+			progress += " " + terminal.FormatBar(group.GetFraction(), progressWidth)
 		}
 		rows = append(rows, []string{
 			label, fmt.Sprintf("%7d", len(group.Servers)), progress,

@@ -30,7 +30,7 @@ func (o *Operator) findRelease(ctx context.Context, name string) (*record.Releas
 	if err != nil {
 		return nil, err
 	}
-	state := getState(head.Newest)
+	state := head.Newest.GetState()
 	if release := findRecent(state, name); release != nil {
 		return release, nil
 	}
@@ -105,7 +105,7 @@ func (o *Operator) ChangeLimits(ctx context.Context, action record.Action, chang
 		change(&next.Limits)
 		return nil
 	})
-	return getState(newest).Limits, err
+	return newest.GetState().Limits, err
 }
 
 // GetLimits returns the fleet's limits.
@@ -114,5 +114,5 @@ func (o *Operator) GetLimits(ctx context.Context) (record.Limits, error) {
 	if err != nil {
 		return record.Limits{}, err
 	}
-	return getState(head.Newest).Limits, nil
+	return head.Newest.GetState().Limits, nil
 }

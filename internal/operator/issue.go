@@ -57,7 +57,7 @@ func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *re
 	defer client.Close()
 	committed, err := o.commitChange(ctx, client, parent, change)
 	if err != nil {
-		return selectNewer(parent, client.GetNewest()), err
+		return record.SelectNewer(parent, client.GetNewest()), err
 	}
 	return committed, nil
 }
@@ -65,7 +65,7 @@ func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *re
 // commitChange commits change at the origin, on top of parent or any newer record.
 func (o *Operator) commitChange(ctx context.Context, client *upload.Client, parent *record.Record, change Change) (*record.Record, error) {
 	for {
-		parent = selectNewer(parent, client.GetNewest())
+		parent = record.SelectNewer(parent, client.GetNewest())
 		next, err := o.signChange(parent, change, 0)
 		if err != nil || next == parent {
 			return next, err
@@ -76,7 +76,7 @@ func (o *Operator) commitChange(ctx context.Context, client *upload.Client, pare
 			return nil, originError{err}
 		case isCommitted:
 			return next, nil
-		case selectNewer(parent, client.GetNewest()) == parent:
+		case record.SelectNewer(parent, client.GetNewest()) == parent:
 			return nil, fmt.Errorf("the origin refused record %s without holding a newer one", next.State.Position)
 		}
 	}
@@ -118,7 +118,7 @@ func (o *Operator) submitRecord(ctx context.Context, issued *record.Record) (*re
 	if err != nil {
 		return nil, err
 	}
-	return selectNewer(issued, head.Newest), nil
+	return record.SelectNewer(issued, head.Newest), nil
 }
 
 // checkEffect returns newest if it is issued, or a later record that keeps the effect of change.
@@ -135,7 +135,7 @@ func (o *Operator) checkEffect(issued, newest *record.Record, change Change) (*r
 
 // signChange returns the successor of parent, or parent itself if change has no effect on it.
 func (o *Operator) signChange(parent *record.Record, change Change, sequenceGap uint64) (*record.Record, error) {
-	previous := getState(parent)
+	previous := parent.GetState()
 	position, err := record.ComputeNextPosition(o.credentials, previous.Position)
 	if err != nil {
 		return nil, err

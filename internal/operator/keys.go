@@ -58,7 +58,7 @@ func (o *Operator) readKeyGeneration(ctx context.Context, authority *credentials
 	if err != nil {
 		return 0, err
 	}
-	return getState(head.Newest).Position.Generation, nil
+	return head.Newest.GetState().Position.Generation, nil
 }
 
 // RevokeCertificates makes the fleet refuse the certificates with the given

@@ -15,7 +15,6 @@ import (
 	"os/user"
 
 	"rackswarm/internal/credentials"
-	"rackswarm/internal/record"
 	"rackswarm/internal/trackerclient"
 	"rackswarm/internal/transport"
 )
@@ -72,20 +71,4 @@ func describeOperator() string {
 		return userName
 	}
 	return userName + "@" + hostName
-}
-
-// getState returns the state of stored, or the state of a new fleet if stored is nil.
-func getState(stored *record.Record) record.State {
-	if stored == nil {
-		return record.State{}
-	}
-	return stored.State
-}
-
-// selectNewer returns the higher of two records, either of which may be nil.
-func selectNewer(a, b *record.Record) *record.Record {
-	if getState(b).Position.Compare(getState(a).Position) > 0 {
-		return b
-	}
-	return a
 }

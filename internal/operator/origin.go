@@ -13,6 +13,7 @@ import (
 	"rackswarm/internal/trackerclient"
 	"rackswarm/internal/transport"
 	"rackswarm/internal/upload"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -101,7 +102,7 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 		client, named, err := c.operator.dialOrigin(ctx, origin.Address, upload.DataConnectionCount, c.releaseName)
 		if err == nil {
 			c.client, c.address, c.named = client, origin.Address, named
-			c.newest = selectNewer(c.newest, client.GetNewest())
+			c.newest = record.SelectNewer(c.newest, client.GetNewest())
 			return nil
 		}
 		c.failures[origin.Address] = fmt.Errorf("origin %q at %s: %w", origin.Name, origin.Address, err)
@@ -115,13 +116,13 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 // refreshOrigins waits for originRetryDelay, then asks the trackers again. It
 // keeps the known origins if no tracker answers.
 func (c *originConnector) refreshOrigins(ctx context.Context) error {
-	if !waitForTimeout(ctx, originRetryDelay) {
+	if !wakeup.Sleep(ctx, originRetryDelay) {
 		return context.Cause(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
 	if head, err := c.operator.trackers.GetHead(ctx); err == nil {
-		c.newest = selectNewer(c.newest, head.Newest)
+		c.newest = record.SelectNewer(c.newest, head.Newest)
 		if len(head.Origins) > 0 {
 			c.origins = head.Origins
 		}
@@ -141,7 +142,7 @@ func (c *originConnector) reportFailure(err error, hasProgressed bool) {
 
 func (c *originConnector) disconnect() {
 	if c.client != nil {
-		c.newest = selectNewer(c.newest, c.client.GetNewest())
+		c.newest = record.SelectNewer(c.newest, c.client.GetNewest())
 		c.client.Close()
 		c.client = nil
 	}

@@ -3,23 +3,18 @@ package operator
 import (
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
-	"golang.org/x/term"
 
 	"rackswarm/internal/fleetstatus"
+	"rackswarm/internal/terminal"
 )
 
 const (
 	terminalRedrawInterval = 200 * time.Millisecond
 	plainLineInterval      = 5 * time.Second
-
-	eraseLine       = "\r\x1b[K"
-	disableWrapping = "\x1b[?7l"
-	enableWrapping  = "\x1b[?7h"
 )
 
 // progressPrinter writes permanent lines and one status line. A terminal has its
@@ -32,8 +27,7 @@ type progressPrinter struct {
 }
 
 func newProgressPrinter(writer io.Writer) *progressPrinter {
-	file, isFile := writer.(*os.File)
-	return &progressPrinter{writer: writer, isTerminal: isFile && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb"}
+	return &progressPrinter{writer: writer, isTerminal: terminal.IsTerminal(writer)}
 }
 
 // printLinef writes a permanent line.
@@ -71,7 +65,7 @@ func (p *progressPrinter) showStatus(describe func() string) (stop func()) {
 
 func (p *progressPrinter) drawStatus(status string) {
 	if p.isTerminal {
-		p.writeText(eraseLine + disableWrapping + status + enableWrapping)
+		p.writeText(terminal.FormatLine(status))
 	} else if status != "" {
 		p.writeText(status + "\n")
 	}
@@ -79,7 +73,7 @@ func (p *progressPrinter) drawStatus(status string) {
 
 func (p *progressPrinter) eraseStatus() {
 	if p.isTerminal {
-		p.writeText(eraseLine)
+		p.writeText(terminal.FormatLine(""))
 	}
 }
 

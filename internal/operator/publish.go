@@ -106,7 +106,7 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 	}
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
 		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), formatElapsed(scan.startTime))
-	return p.checkName(getState(p.connector.newest))
+	return p.checkName(p.connector.newest.GetState())
 }
 
 // connectToFleet sets start and existing.
@@ -119,7 +119,7 @@ func (p *publisher) connectToFleet(ctx context.Context) error {
 	if err := p.connector.connect(ctx); err != nil {
 		return err
 	}
-	p.start = getState(p.connector.newest)
+	p.start = p.connector.newest.GetState()
 	if p.existing = findRecent(p.start, p.request.Name); p.existing == nil {
 		p.existing = p.connector.named
 	}

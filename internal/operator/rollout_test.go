@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/record"
+	"rackswarm/internal/terminal"
 )
 
 func TestRolloutCompletion(t *testing.T) {
@@ -61,6 +62,6 @@ func TestProgressIsPlainWhenPipedAndRedrawnOnTerminal(t *testing.T) {
 			return output.String()
 		}
 		require.Equal(t, "Hashing\nHashing\n", showProgress(false, 2*plainLineInterval))
-		require.Equal(t, eraseLine+disableWrapping+"Hashing"+enableWrapping+eraseLine, showProgress(true, terminalRedrawInterval))
+		require.Equal(t, terminal.FormatLine("Hashing")+terminal.FormatLine(""), showProgress(true, terminalRedrawInterval))
 	})
 }

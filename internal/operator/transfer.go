@@ -11,6 +11,7 @@ import (
 
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/record"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -72,7 +73,7 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		return p.sendPieces(ctx, missing, &sentBytes)
 	})
 	group.Go(func() error {
-		if missingBytes <= smallUploadBytes && !waitForTimeout(announcerCtx, smallUploadDelay) {
+		if missingBytes <= smallUploadBytes && !wakeup.Sleep(announcerCtx, smallUploadDelay) {
 			return nil
 		}
 		// A retry announces nothing, since it might displace a publication that started later.
@@ -85,7 +86,7 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 			// Trackers also fetch the record from the origin, but only in their next batch.
 			_ = p.operator.trackers.SubmitRecord(announcerCtx, announcement.Envelope)
 		}
-		for waitForTimeout(announcerCtx, supersessionCheckInterval) {
+		for wakeup.Sleep(announcerCtx, supersessionCheckInterval) {
 			if err := p.checkNotSuperseded(); err != nil {
 				return err // frees the link for the later release
 			}
@@ -108,15 +109,5 @@ func (p *publisher) sendPieces(ctx context.Context, indexes []int, sentBytes *at
 }
 
 func (p *publisher) checkNotSuperseded() error {
-	return p.checkAllowed(getState(selectNewer(p.connector.newest, p.connector.client.GetNewest())))
-}
-
-// waitForTimeout returns true after timeout, or false once ctx ends.
-func waitForTimeout(ctx context.Context, timeout time.Duration) bool {
-	select {
-	case <-time.After(timeout):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return p.checkAllowed(record.SelectNewer(p.connector.newest, p.connector.client.GetNewest()).GetState())
 }

@@ -59,7 +59,7 @@ func (o *Operator) refreshRollout(ctx context.Context, rollout *Rollout, fleet *
 	if err != nil {
 		return err
 	}
-	if state := getState(head.Newest); state.Position.Compare(rollout.position) > 0 {
+	if state := head.Newest.GetState(); state.Position.Compare(rollout.position) > 0 {
 		return rollout.applyState(state)
 	}
 	return nil

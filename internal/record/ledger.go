@@ -84,7 +84,7 @@ func readHistory(directory string, trusted *credentials.Credentials) ([]*Record,
 	if len(history) == 0 {
 		return nil, foreignErr
 	}
-	slices.SortFunc(history, compareRecords)
+	slices.SortFunc(history, ComparePositions)
 	return history, nil
 }
 
@@ -102,8 +102,6 @@ func isIntact(encoded []byte) bool {
 	return certificate.CheckSignature(x509.PureEd25519, dsse.PAE(PayloadType, envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) == nil
 }
 
-func compareRecords(a, b *Record) int { return a.State.Position.Compare(b.State.Position) }
-
 // Accept verifies envelope and, if it is above the newest record, makes it
 // durable and then the newest. An error wraps ErrInvalid if the envelope is at
 // fault, and is otherwise a local disk error.
@@ -118,7 +116,7 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
-	if newest := l.GetNewest(); newest != nil && compareRecords(candidate, newest) <= 0 {
+	if ComparePositions(candidate, l.GetNewest()) <= 0 {
 		return false, nil
 	}
 	// A full disk must not keep a revoked peer connected.
@@ -169,6 +167,9 @@ func (l *Ledger) GetNewest() *Record {
 	}
 	return history[len(history)-1]
 }
+
+// GetNewestPosition returns the position of the highest accepted record, or zero if there is none.
+func (l *Ledger) GetNewestPosition() Position { return l.GetNewest().GetState().Position }
 
 // GetStoreError returns the disk error of the last attempt to store a newer record, or nil.
 func (l *Ledger) GetStoreError() error {

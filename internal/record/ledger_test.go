@@ -75,7 +75,7 @@ func TestLedgerConvergesForAnyArrivalOrder(t *testing.T) {
 		}
 		senders.Wait()
 		require.Equal(t, records[len(records)-1], ledger.GetNewest(), "seed %d", seed)
-		require.True(t, slices.IsSortedFunc(ledger.ListHistory(), compareRecords), "seed %d", seed)
+		require.True(t, slices.IsSortedFunc(ledger.ListHistory(), ComparePositions), "seed %d", seed)
 	}
 }
 

@@ -34,6 +34,25 @@ type Record struct {
 	RevokedSerials []string
 }
 
+// GetState returns the state of r, or the state of a new fleet if r is nil.
+func (r *Record) GetState() State {
+	if r == nil {
+		return State{}
+	}
+	return r.State
+}
+
+// ComparePositions orders two records. nil is below every record.
+func ComparePositions(a, b *Record) int { return a.GetState().Position.Compare(b.GetState().Position) }
+
+// SelectNewer returns the higher of two records, or a if they are equal. Either may be nil.
+func SelectNewer(a, b *Record) *Record {
+	if ComparePositions(b, a) > 0 {
+		return b
+	}
+	return a
+}
+
 // Sign returns a record of state. It sets FleetID and, if they are zero,
 // CreatedAt and Position.Generation. ComputeNextPosition supplies
 // state.Position.
@@ -42,7 +61,7 @@ func Sign(operator *credentials.Credentials, state State) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	state.FleetID = operator.FleetID()
+	state.FleetID = operator.GetFleetID()
 	if state.CreatedAt.IsZero() {
 		state.CreatedAt = time.Now()
 	}
@@ -101,8 +120,8 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 	if err != nil {
 		return nil, err
 	}
-	if state.FleetID != trusted.FleetID() {
-		return nil, fmt.Errorf("fleet ID is %q, expected %q", state.FleetID, trusted.FleetID())
+	if state.FleetID != trusted.GetFleetID() {
+		return nil, fmt.Errorf("fleet ID is %q, expected %q", state.FleetID, trusted.GetFleetID())
 	}
 	if state.Position.Generation != signer.Generation {
 		return nil, fmt.Errorf("position %s is signed by a key of generation %d", state.Position, signer.Generation)

@@ -69,7 +69,7 @@ func TestVerifyReturnsTheSignedState(t *testing.T) {
 
 	actual, err := Verify(fleet.Node, signState(t, fleet.Operator, expected).Envelope)
 	require.NoError(t, err)
-	expected.FleetID = fleet.Node.FleetID()
+	expected.FleetID = fleet.Node.GetFleetID()
 	require.Equal(t, expected, actual.State)
 	require.Equal(t, []string{"1f"}, actual.RevokedSerials)
 	require.Equal(t, fleet.Operator.GetIdentity(), actual.Signer)
@@ -84,7 +84,7 @@ func TestVerifyReadsVersion1Fixture(t *testing.T) {
 	actual, err := Verify(node, envelope)
 	require.NoError(t, err)
 	expected := buildFullState()
-	expected.FleetID = node.FleetID()
+	expected.FleetID = node.GetFleetID()
 	require.Equal(t, expected, actual.State)
 }
 
@@ -127,7 +127,7 @@ func TestNodeCredentialsCannotSign(t *testing.T) {
 	operatorKey, err := fleet.Operator.GetSigningKey()
 	require.NoError(t, err)
 	state := buildFullState()
-	state.FleetID = fleet.Node.FleetID()
+	state.FleetID = fleet.Node.GetFleetID()
 	for expected, certificate := range map[string][]byte{
 		"node credentials cannot sign": nodeKey.Leaf.Raw,
 		"signature does not match":     operatorKey.Certificate,
@@ -151,7 +151,7 @@ func TestVerifyRejectsInvalidSignedPayload(t *testing.T) {
 	cases := map[string]func(*recordpb.State){
 		"another fleet":                     func(s *recordpb.State) { s.SignerCertificate = foreignKey.Certificate },
 		"parse signer certificate":          func(s *recordpb.State) { s.SignerCertificate = nil },
-		"fleet ID is":                       func(s *recordpb.State) { s.FleetId = foreign.Node.FleetID() },
+		"fleet ID is":                       func(s *recordpb.State) { s.FleetId = foreign.Node.GetFleetID() },
 		"signed by a key of generation 1":   func(s *recordpb.State) { s.Position.Generation = 2 },
 		"sequence number is 0":              func(s *recordpb.State) { s.Position.Sequence = 0 },
 		"above its record's position":       func(s *recordpb.State) { s.Active.Position.Generation = 2 },
@@ -168,7 +168,7 @@ func TestVerifyRejectsInvalidSignedPayload(t *testing.T) {
 	for expected, modify := range cases {
 		t.Run(expected, func(t *testing.T) {
 			message := encodeState(buildFullState(), key.Certificate)
-			message.FleetId = fleet.Node.FleetID()
+			message.FleetId = fleet.Node.GetFleetID()
 			modify(message)
 			envelope, err := signPayload(key.PrivateKey, message)
 			require.NoError(t, err)

@@ -79,7 +79,7 @@ func (t *Tracker) removeNode(ctx context.Context, request *trackerpb.RemoveNodeR
 	outcome, err := t.addTombstone(request.GetName())
 	if err == nil && outcome == trackerpb.RemoveNodeResponse_OUTCOME_REMOVED {
 		t.logger.Info("node removed", "node_name", request.GetName(), "operator", transport.GetPeer(ctx).Name)
-		sendSignal(t.reconcileRequests)
+		t.reconcileRequests.Notify()
 		err = t.save()
 	}
 	return &trackerpb.RemoveNodeResponse{Outcome: outcome}, err

@@ -152,7 +152,7 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 // submit signs and accepts state as the next record.
 func (f *fixture) submit(state record.State) *record.Record {
 	var err error
-	state.Position, err = record.ComputeNextPosition(f.fleet.Operator, trackerpb.GetNewestPosition(f.ledger))
+	state.Position, err = record.ComputeNextPosition(f.fleet.Operator, f.ledger.GetNewestPosition())
 	require.NoError(f.t, err)
 	signed, err := record.Sign(f.fleet.Operator, state)
 	require.NoError(f.t, err)

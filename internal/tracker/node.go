@@ -53,7 +53,7 @@ func (n *node) addSession(added *session, now time.Time) error {
 			other.close()
 		} else if other.probedAt.IsZero() {
 			other.probedAt, other.outbox.IsProbe = now, true
-			sendSignal(other.wake)
+			other.wake.Notify()
 		}
 		return isSameProcess
 	})

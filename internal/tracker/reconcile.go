@@ -9,6 +9,7 @@ import (
 
 	"rackswarm/internal/record"
 	"rackswarm/internal/tracker/trackerpb"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -43,10 +44,7 @@ const (
 func (t *Tracker) runReconciler(ctx context.Context) {
 	for ctx.Err() == nil {
 		minDelay, maxDelay := t.reconcile(time.Now())
-		select {
-		case <-time.After(minDelay):
-		case <-ctx.Done():
-		}
+		wakeup.Sleep(ctx, minDelay)
 		select {
 		case <-time.After(maxDelay - minDelay):
 		case <-t.reconcileRequests:
@@ -82,7 +80,7 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	for _, known := range t.nodes {
 		for _, open := range known.sessions {
 			if t.needsMembership(open) || open.settings != t.selectSettings(open) {
-				sendSignal(open.wake)
+				open.wake.Notify()
 			}
 		}
 	}
@@ -145,7 +143,7 @@ func (t *Tracker) hasNewerState(current *session) bool {
 }
 
 func (t *Tracker) hasNewerRecord(current *session) bool {
-	return current.position.Compare(trackerpb.GetNewestPosition(t.ledger)) > 0
+	return current.position.Compare(t.ledger.GetNewestPosition()) > 0
 }
 
 // requestState asks one node per distinct table and per distinct record to upload it.
@@ -157,7 +155,7 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 			requestedDigests[source.digest], requestedPositions[source.position] = true, true
 		}
 	}
-	newest := trackerpb.GetNewestPosition(t.ledger)
+	newest := t.ledger.GetNewestPosition()
 	for _, source := range sources {
 		isTableNeeded := source.isDigestUnknown && !requestedDigests[source.digest] && len(requestedDigests) < maxTableRequestCount
 		isRecordNeeded := t.hasNewerRecord(source) && !requestedPositions[source.position]
@@ -171,7 +169,7 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 			source.outbox.RecordsRequest, requestedPositions[source.position] = record.EncodePosition(newest), true
 		}
 		source.requestedAt = now
-		sendSignal(source.wake)
+		source.wake.Notify()
 	}
 }
 
@@ -210,7 +208,7 @@ func (t *Tracker) updateSettings(isCaughtUp bool) {
 // notifyIfSettled wakes the status streams when changed was the last busy node.
 // They then report the end of a rollout without waiting for their interval.
 func (t *Tracker) notifyIfSettled(changed *session, now time.Time) {
-	newest := trackerpb.GetNewestPosition(t.ledger)
+	newest := t.ledger.GetNewestPosition()
 	isUnsettled := func(status *report) bool {
 		return status.isBusy() || record.DecodePosition(status.details.GetRecordPosition()) != newest
 	}

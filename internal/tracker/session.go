@@ -17,6 +17,7 @@ import (
 	"rackswarm/internal/topology"
 	"rackswarm/internal/tracker/trackerpb"
 	"rackswarm/internal/transport"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -39,7 +40,7 @@ type session struct {
 	instanceID uint64
 	node       *node
 	close      context.CancelFunc
-	wake       chan struct{} // signals the writer
+	wake       wakeup.Signal // signals the writer
 
 	report         *report
 	reportDeadline time.Time // when the node becomes unreachable
@@ -107,7 +108,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 		member:       message.GetHello().GetMember().ToTopologyMember(),
 		instanceID:   message.GetHello().GetInstanceId(),
 		close:        cancel,
-		wake:         make(chan struct{}, 1),
+		wake:         wakeup.NewSignal(),
 		report:       &report{},
 		claimLimiter: rate.NewLimiter(rate.Every(claimInterval), claimBurstCount),
 		outbox:       &trackerpb.TrackerMessage{},
@@ -129,7 +130,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 	t.counters.connections.Inc()
 	t.applyReport(opened, message, now)
 	t.reconcileNode(opened.node, now)
-	sendSignal(t.reconcileRequests)
+	t.reconcileRequests.Notify()
 	return opened, nil
 }
 
@@ -139,7 +140,7 @@ func (t *Tracker) closeSession(closed *session) {
 	t.sessionCount--
 	closed.node.sessions = slices.DeleteFunc(closed.node.sessions, func(other *session) bool { return other == closed })
 	t.reconcileNode(closed.node, time.Now())
-	sendSignal(t.reconcileRequests)
+	t.reconcileRequests.Notify()
 }
 
 func (t *Tracker) readMessages(current *session, conn *transport.Conn) error {
@@ -177,7 +178,7 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	t.applyReport(current, message, now)
 	if message.GetMembership() != nil || len(message.GetEnvelopes()) > 0 || t.hasNewerState(current) {
 		t.reconcileNode(current.node, now)
-		sendSignal(t.reconcileRequests)
+		t.reconcileRequests.Notify()
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ import (
 	"rackswarm/internal/topology"
 	"rackswarm/internal/tracker/trackerpb"
 	"rackswarm/internal/transport"
+	"rackswarm/internal/wakeup"
 )
 
 // Config holds the dependencies of a Tracker.
@@ -50,7 +51,7 @@ type Tracker struct {
 	refusalLog   rate.Sometimes
 	counters     counters
 
-	reconcileRequests chan struct{}
+	reconcileRequests wakeup.Signal
 	caughtUp          chan struct{} // closed by reconcile
 	saveMutex         sync.Mutex    // orders the writes of filePath; taken before mutex
 
@@ -77,7 +78,7 @@ func New(config Config) (*Tracker, error) {
 		topology:          trackerpb.NewTopology(config.SiteLinks),
 		refusalLog:        rate.Sometimes{Interval: refusalLogInterval},
 		counters:          newCounters(),
-		reconcileRequests: make(chan struct{}, 1),
+		reconcileRequests: wakeup.NewSignal(),
 		caughtUp:          make(chan struct{}),
 		startedAt:         time.Now(),
 		nodes:             map[string]*node{},
@@ -129,7 +130,7 @@ func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 		}
 		for _, known := range t.nodes {
 			for _, open := range known.sessions {
-				sendSignal(open.wake)
+				open.wake.Notify()
 			}
 		}
 		t.mutex.Unlock()
@@ -138,13 +139,5 @@ func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-// sendSignal fills signal, a channel of capacity 1, unless it is already full.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }

@@ -21,9 +21,7 @@ func (t *Tracker) writeMessages(ctx context.Context, current *session, conn *tra
 		if err != nil {
 			return err
 		}
-		select {
-		case <-current.wake:
-		case <-ctx.Done():
+		if !current.wake.Wait(ctx) {
 			return ctx.Err()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"rackswarm/internal/topology"
 	"rackswarm/internal/tracker/trackerpb"
 	"rackswarm/internal/transport"
+	"rackswarm/internal/wakeup"
 )
 
 // removalTimeout is how long RemoveNode waits for a node to become unreachable.
@@ -59,9 +60,7 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 	}
 	merged := &Head{}
 	for _, head := range heads {
-		if merged.Newest == nil || head.Newest != nil && compareRecords(head.Newest, merged.Newest) > 0 {
-			merged.Newest = head.Newest
-		}
+		merged.Newest = record.SelectNewer(merged.Newest, head.Newest)
 	}
 	for _, isReady := range []bool{true, false} {
 		for _, head := range heads {
@@ -115,8 +114,8 @@ func (c *Client) ListRecords(ctx context.Context) ([]*record.Record, error) {
 		return history, nil
 	})
 	records := slices.Concat(histories...)
-	slices.SortFunc(records, compareRecords)
-	return slices.CompactFunc(records, func(a, b *record.Record) bool { return compareRecords(a, b) == 0 }), err
+	slices.SortFunc(records, record.ComparePositions)
+	return slices.CompactFunc(records, func(a, b *record.Record) bool { return record.ComparePositions(a, b) == 0 }), err
 }
 
 // Errors of RemoveNode.
@@ -137,7 +136,7 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 		switch {
 		case err != nil:
 		case slices.Contains(outcomes, trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING):
-			if time.Now().Before(deadline) && waitForRetry(ctx) {
+			if time.Now().Before(deadline) && wakeup.Sleep(ctx, retryDelay) {
 				continue
 			}
 			err = ErrStillReporting
@@ -153,5 +152,3 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 func (c *Client) call(ctx context.Context, address, path string, request, response proto.Message) error {
 	return c.dialer.Call(ctx, address, path, request, response, trackerpb.MaxMessageSize)
 }
-
-func compareRecords(a, b *record.Record) int { return a.State.Position.Compare(b.State.Position) }

@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/record"
 	"rackswarm/internal/transport"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -84,7 +85,7 @@ func retryCall(ctx context.Context, address string, attempt func(context.Context
 		case transport.HasStatus(err, http.StatusServiceUnavailable):
 			deadline = start.Add(catchUpTimeout)
 		}
-		if time.Now().After(deadline) || !waitForRetry(ctx) {
+		if time.Now().After(deadline) || !wakeup.Sleep(ctx, retryDelay) {
 			return fmt.Errorf("tracker %s is %w after %s: %w", address, ErrUnreachable, time.Since(start).Round(time.Second), err)
 		}
 	}
@@ -95,14 +96,4 @@ func isPermanent(err error) bool {
 		return status.Code != http.StatusServiceUnavailable
 	}
 	return transport.IsAuthenticationError(err) || errors.Is(err, record.ErrInvalid)
-}
-
-// waitForRetry returns false if ctx ends first.
-func waitForRetry(ctx context.Context) bool {
-	select {
-	case <-time.After(retryDelay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

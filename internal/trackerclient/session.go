@@ -29,6 +29,7 @@ import (
 	"rackswarm/internal/topology"
 	"rackswarm/internal/tracker/trackerpb"
 	"rackswarm/internal/transport"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -61,7 +62,7 @@ type Session struct {
 	config       Config
 	instanceID   uint64
 	streams      []*stream
-	saveRequests chan struct{}
+	saveRequests wakeup.Signal
 	caughtUp     chan struct{}
 	markCaughtUp func()
 
@@ -79,7 +80,7 @@ func NewSession(config Config) (*Session, error) {
 	session := &Session{
 		config:       config,
 		instanceID:   rand.Uint64(),
-		saveRequests: make(chan struct{}, 1),
+		saveRequests: wakeup.NewSignal(),
 		caughtUp:     make(chan struct{}),
 		self:         config.Self,
 	}
@@ -110,13 +111,9 @@ func (s *Session) Run(ctx context.Context) error {
 		workers.Go(func() { trackerStream.run(ctx) })
 	}
 	limiter := rate.NewLimiter(rate.Every(minSaveInterval), saveBurstCount)
-	for ctx.Err() == nil {
-		select {
-		case <-s.saveRequests:
-			_ = limiter.Wait(ctx) // on cancellation, save without delay
-			s.savePeers()
-		case <-ctx.Done():
-		}
+	for ctx.Err() == nil && s.saveRequests.Wait(ctx) {
+		_ = limiter.Wait(ctx) // on cancellation, save without delay
+		s.savePeers()
 	}
 	workers.Wait()
 	if len(s.saveRequests) > 0 {
@@ -128,7 +125,7 @@ func (s *Session) Run(ctx context.Context) error {
 // NotifyStatusChanged sends a report at once if more than its byte counts changed. It does not block.
 func (s *Session) NotifyStatusChanged() {
 	for _, trackerStream := range s.streams {
-		sendSignal(trackerStream.wake)
+		trackerStream.wake.Notify()
 	}
 }
 
@@ -166,7 +163,7 @@ func (s *Session) mergeFleet(message *trackerpb.TrackerMessage) error {
 	}
 	if isChanged {
 		s.publishFleet()
-		sendSignal(s.saveRequests)
+		s.saveRequests.Notify()
 	}
 	return err
 }
@@ -179,7 +176,7 @@ func (s *Session) publishFleet() {
 
 // getInventory returns the identity of the replicated state and, on request, the matching table.
 func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *trackerpb.Membership) {
-	inventory := &trackerpb.Inventory{RecordPosition: record.EncodePosition(trackerpb.GetNewestPosition(s.config.Ledger))}
+	inventory := &trackerpb.Inventory{RecordPosition: record.EncodePosition(s.config.Ledger.GetNewestPosition())}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	inventory.MembershipDigest = s.table.GetDigest()
@@ -195,18 +192,10 @@ func (s *Session) savePeers() {
 	s.mutex.Unlock()
 	if err := trackerpb.WriteFile(s.getPeerFilePath(), file); err != nil {
 		s.config.Logger.Warn("peer list not saved; retrying", "error", err)
-		sendSignal(s.saveRequests)
+		s.saveRequests.Notify()
 	}
 }
 
 func (s *Session) getPeerFilePath() string {
 	return filepath.Join(s.config.StateDirectory, peerFileName)
-}
-
-// sendSignal fills signal, a channel of capacity 1, unless it is already full.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

@@ -18,6 +18,7 @@ import (
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/tracker/trackerpb"
 	"rackswarm/internal/transport"
+	"rackswarm/internal/wakeup"
 )
 
 // maxDocumentSize limits one decompressed status document, in bytes.
@@ -101,7 +102,7 @@ func (c *Client) followTracker(ctx context.Context, index int, updates chan<- st
 		err := c.readStatusStream(ctx, c.addresses[index], func(fleet *fleetstatus.Fleet) bool {
 			return sendUpdate(statusUpdate{index: index, fleet: fleet})
 		})
-		if ctx.Err() != nil || !sendUpdate(statusUpdate{index: index, err: err}) || !waitForRetry(ctx) {
+		if ctx.Err() != nil || !sendUpdate(statusUpdate{index: index, err: err}) || !wakeup.Sleep(ctx, retryDelay) {
 			return
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"rackswarm/internal/record"
 	"rackswarm/internal/tracker/trackerpb"
 	"rackswarm/internal/transport"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -46,7 +47,7 @@ type stream struct {
 	session     *Session
 	address     string
 	logger      *slog.Logger
-	wake        chan struct{}
+	wake        wakeup.Signal
 	isConnected atomic.Bool
 	encoder     reportEncoder // owned by the writer
 }
@@ -56,7 +57,7 @@ func newStream(session *Session, address string) *stream {
 		session: session,
 		address: address,
 		logger:  session.config.Logger.With("tracker", address),
-		wake:    make(chan struct{}, 1),
+		wake:    wakeup.NewSignal(),
 		encoder: reportEncoder{location: session.config.Self.Location, credentials: session.config.Dialer.Credentials()},
 	}
 }
@@ -72,9 +73,7 @@ func (s *stream) run(ctx context.Context) {
 			s.logger.Warn("tracker unreachable; retrying", "error", err)
 		}
 		wasRefused = isRefused || wasRefused && !isNewOutage
-		select {
-		case <-time.After(minReconnectDelay + rand.N(maxReconnectDelay-minReconnectDelay)):
-		case <-ctx.Done():
+		if !wakeup.Sleep(ctx, minReconnectDelay+rand.N(maxReconnectDelay-minReconnectDelay)) {
 			return
 		}
 	}
@@ -153,7 +152,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
 		case <-ledgerChanged:
 			ledgerChanged = ledger.Changed()
-			sendSignal(c.wake)
+			c.wake.Notify()
 		case <-c.wake:
 			err = c.sendUrgentReport(limiter)
 		}

@@ -126,11 +126,3 @@ func NewRecords(ledger *record.Ledger, after record.Position) *Records {
 	}
 	return records
 }
-
-// GetNewestPosition returns the position of the newest record of ledger, or zero if it is empty.
-func GetNewestPosition(ledger *record.Ledger) record.Position {
-	if newest := ledger.GetNewest(); newest != nil {
-		return newest.State.Position
-	}
-	return record.Position{}
-}
