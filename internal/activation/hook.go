@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"syscall"
 	"time"
+
+	"rackswarm/internal/timerslack"
 )
 
 const (
@@ -42,8 +43,8 @@ func (h Hook) run(ctx context.Context, releaseName, releasePath string) error {
 	command.WaitDelay = hookKillDelay
 
 	// The kernel sends Pdeathsig when the parent thread exits, so that thread must outlive the hook.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	// A service that the hook starts must not inherit the agent's timer slack.
+	defer timerslack.LockThread()()
 	err := command.Run()
 
 	switch {

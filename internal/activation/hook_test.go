@@ -3,10 +3,13 @@ package activation
 import (
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestHookReceivesNameAndPathAsData(t *testing.T) {
@@ -28,4 +31,13 @@ func TestHookErrorHoldsOnlyTheEndOfTheOutput(t *testing.T) {
 	err := Hook{Command: `seq 100000; exit 1`, Timeout: time.Minute}.run(t.Context(), "v1", "/")
 	require.ErrorContains(t, err, `99999\n100000`)
 	require.Less(t, len(err.Error()), 2*maxHookOutputBytes)
+}
+
+func TestHookDoesNotInheritRaisedTimerSlack(t *testing.T) {
+	runtime.LockOSThread() // Without an unlock, the thread ends with the test.
+	expected, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	require.NoError(t, err)
+	require.NoError(t, unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(2*expected), 0, 0, 0))
+	hook := Hook{Command: `test "$(cat /proc/self/timerslack_ns)" = "$1"`, Timeout: time.Minute}
+	require.NoError(t, hook.run(t.Context(), strconv.Itoa(expected), "/"))
 }

@@ -41,6 +41,7 @@ import (
 	"rackswarm/internal/monitoring"
 	"rackswarm/internal/record"
 	"rackswarm/internal/storage"
+	"rackswarm/internal/timerslack"
 	"rackswarm/internal/trackerclient"
 	"rackswarm/internal/transport"
 	"rackswarm/internal/upload"
@@ -74,6 +75,9 @@ type node struct {
 func Run(ctx context.Context, config Config) (err error) {
 	if err := config.Credentials.GetIdentity().CheckNodeName(config.Self.Name); err != nil {
 		return err
+	}
+	if err := timerslack.Raise(); err != nil {
+		config.Logger.Debug("timer slack is unchanged, which costs CPU time", "error", err)
 	}
 	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger})
 	if err != nil {
