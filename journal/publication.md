@@ -60,8 +60,19 @@ What remains: publications that start within one hashing time cannot be ordered,
 Publishing a superseded name with the same content could either activate it again or fail. A retried deployment job would then undo an urgent
 fix or a rollback, so it fails and names `rollback`.
 
-## Rollback without the origin
+## Commands without the origin
 
 A record that bypasses the origin can tie with one that the origin stored just before it failed, and a random nonce would decide. The later
-rollback could then vanish when the origin returns. Such records skip 100 sequence numbers. The cost is the opposite case: a publication that
-no tracker and no server has seen is replaced by the later command, and `publish` prints a warning when no tracker has confirmed it.
+rollback could then vanish when the origin returns. So at first every such record skipped 100 sequence numbers.
+
+That was wrong for the other commands. A record restates the whole state, so `pause` sent to a tracker that was cut off from every node carried
+the previous release as active, and outranked a publication that had returned 0. The command did not even try the origin, because the
+tracker listed it as unreachable.
+
+| Option | Result |
+|---|---|
+| Refuse every command without a quorum of servers | Rejected for `rollback`, which must work with the origin down and servers offline, and which replaces the releases anyway. Used for the others. |
+| No gap | Rejected: two commands in a row still outrank one hidden publication. |
+| Limits keep the parent's sequence number and raise the nonce | Chosen. Any number of them stays below the origin's next record, so the hidden record undoes the limit and not the reverse. |
+
+Activations and revocations keep the gap, because nodes cannot undo them. They can still replace a publication that only a minority has seen.

@@ -10,10 +10,11 @@ import (
 )
 
 type publishCommand struct {
-	Directory string      `arg:"" help:"Directory with the files of the release." name:"source-dir"`
-	Name      releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:""`
-	PieceSize byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the previous release." placeholder:"SIZE"`
-	Stage     bool        `help:"Distribute the release without activating it."`
+	Directory  string      `arg:"" help:"Directory with the files of the release." name:"source-dir"`
+	Name       releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:""`
+	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the previous release." placeholder:"SIZE"`
+	Stage      bool        `help:"Distribute the release without activating it."`
+	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`
 
 	rolloutFlags
 }
@@ -27,7 +28,9 @@ func (c *publishCommand) Validate() error {
 }
 
 func (c *publishCommand) Run(ctx context.Context, environment *environment) error {
-	request := operator.PublishRequest{Directory: c.Directory, Name: string(c.Name), PieceSize: int(c.PieceSize), IsStaged: c.Stage}
+	request := operator.PublishRequest{
+		Directory: c.Directory, Name: string(c.Name), PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
+	}
 	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
 		rollout, err := commander.Publish(ctx, request)
 		if err != nil {

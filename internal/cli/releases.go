@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"rackswarm/internal/fleetstatus"
@@ -21,6 +22,9 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	records, err := client.ListRecords(ctx)
 	if err != nil {
 		return err
+	}
+	if head, err := client.GetHead(ctx); err == nil && head.CheckQuorum() != nil {
+		fmt.Fprintf(environment.stderr, "Warning: %v.\n", head.CheckQuorum())
 	}
 	history := fleetstatus.NewHistory(records)
 	if c.JSON {

@@ -205,3 +205,30 @@ func TestHostCertificateIsBoundToNodeName(t *testing.T) {
 	fleet.StartTracker()
 	fleet.StartAgent("ams", "r1", "--credentials", issueCredentials(t, fleet, "agent-9")).Wait().RequireFailure(t, 1, `issued to node "agent-9"`)
 }
+
+func TestNewAuthorityKeepsTheReleases(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	source := publishEverywhere(t, fleet, "v1", 1)
+	replacement := NewFleet(t)
+	fleet.OperatorCredentials = replacement.OperatorCredentials
+	for _, node := range slices.Concat(fleet.Trackers, fleet.Origins, fleet.Agents) {
+		node.Stop()
+		node.Args = append(node.Args, "--credentials", replacement.NodeCredentials)
+		node.Start()
+		node.Wait().RequireFailure(t, 1, "used with other credentials")
+		if node == fleet.Trackers[0] {
+			node.EraseDataDirectory()
+		}
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "state")))
+		node.Start()
+	}
+	fleet.WaitUntilRegistered()
+	fleet.RequireActive(source)
+
+	require.Contains(t, fleet.MustRun("publish", source, "--name", "v1", "--wait").Stderr, "0 B of")
+	for _, server := range fleet.GetStatus().Servers {
+		require.Zero(t, server.DownloadedBytes)
+	}
+	publishEverywhere(t, fleet, "v2", 2)
+}

@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +25,15 @@ func fetchPage(t *testing.T, address, path string) (status int, body string) {
 	content, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	return response.StatusCode, string(content)
+}
+
+// fetchText returns the body of url, and requires status 200.
+func fetchText(t *testing.T, url string) string {
+	t.Helper()
+	address, path, _ := strings.Cut(strings.TrimPrefix(url, "http://"), "/")
+	status, body := fetchPage(t, address, "/"+path)
+	require.Equal(t, http.StatusOK, status, url)
+	return body
 }
 
 func TestAgentServesMetricsAndStopsCleanly(t *testing.T) {
@@ -65,5 +78,21 @@ func TestAgentRefusesInvalidFlags(t *testing.T) {
 	} {
 		agent := fleet.StartAgent("ams", "r1", "--tracker", ReserveAddress(t), flag, value)
 		agent.Wait().RequireFailure(t, 2, flag)
+	}
+}
+
+func TestDSCPMarksEveryConnectionOfAServer(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("ss"); err != nil {
+		t.Skip("reading the marks requires ss from iproute2")
+	}
+	fleet := StartFleet(t, 2, "--dscp", "8")
+	publishEverywhere(t, fleet, "v1", 1)
+	sockets, err := exec.CommandContext(t.Context(), "ss", "--tcp", "--numeric", "--processes", "--tos", "state", "established").Output()
+	require.NoError(t, err)
+	connections := regexp.MustCompile(fmt.Sprintf(`.*pid=%d,.*`, fleet.Agents[0].command.Process.Pid)).FindAllString(string(sockets), -1)
+	require.Greater(t, len(connections), 1, "connections to the tracker and to peers")
+	for _, connection := range connections {
+		require.Contains(t, connection, "tos:0x20")
 	}
 }

@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -30,16 +28,12 @@ func TestPackagedConfigAndAlertRulesMatchTheProduct(t *testing.T) {
 	fleet.WaitUntilRegistered()
 	publishEverywhere(t, fleet, "v1", 1)
 
-	response, err := http.Get("http://" + metricsAddress + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
+	metrics := fetchText(t, "http://"+metricsAddress+"/metrics")
 	rules, err := os.ReadFile("../../packaging/prometheus/alerts.yml")
 	require.NoError(t, err)
 	names := regexp.MustCompile(`rackswarm_\w+`).FindAllString(string(rules), -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
-		require.Contains(t, string(metrics), "# TYPE "+name+" ")
+		require.Contains(t, metrics, "# TYPE "+name+" ")
 	}
 }

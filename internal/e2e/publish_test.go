@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -239,4 +240,15 @@ func TestPublishAfterOriginAndTrackerLoseState(t *testing.T) {
 			fleet.RequireActive(next)
 		})
 	}
+}
+
+func TestUploadRateCapsTheUpload(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	source := WriteRelease(t, 1, 2_000_000)
+	start := time.Now()
+	fleet.MustRun("publish", source, "--name", "v1", "--upload-rate", "8Mbit", "--wait")
+	require.Greater(t, time.Since(start), 1950*time.Millisecond)
+	fleet.RequireActive(source)
+	fleet.Run("publish", WriteRelease(t, 2, 2_000_000), "--name", "v2", "--upload-rate", "8kbit", "--timeout", "2s").RequireFailure(t, 3, "--timeout")
 }

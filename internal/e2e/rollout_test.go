@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -130,5 +131,41 @@ func TestPauseStopsTransfersUntilResume(t *testing.T) {
 	}
 	fleet.MustRun("resume")
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.RequireActive(source)
+}
+
+func TestTimeoutLetsWaitOutlastATrackerOutage(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.Agents[0].Stop()
+	source := WriteRelease(t, 1, smallSize)
+	withTimeout := fleet.StartCommand("publish", source, "--name", "v1", "--wait", "--timeout", DefaultTimeout.String())
+	withTimeout.WaitForStderr("agent-1")
+	withoutTimeout := fleet.StartCommand("publish", source, "--name", "v1", "--wait")
+	withoutTimeout.WaitForStderr("agent-1")
+
+	fleet.Trackers[0].Kill()
+	withoutTimeout.Wait().RequireFailure(t, 1, fleet.Trackers[0].Address, "the servers continue")
+	withTimeout.WaitForStderr("Waiting for a tracker")
+	fleet.Trackers[0].Start()
+	fleet.Agents[0].Start()
+	withTimeout.Wait().RequireSuccess(t)
+	fleet.RequireActive(source)
+}
+
+func TestRackCapIsLiftedMidRollout(t *testing.T) {
+	t.Parallel()
+	const capBytesPerSecond = 125_000
+	fleet := StartFleet(t, 2)
+	source := WriteRelease(t, 1, 4*largeSize) // needs longer than DefaultTimeout under the cap
+	fleet.MustRun("limit", "--rack-uplink", "1Mbit")
+	start := time.Now()
+	publish := fleet.StartCommand("publish", source, "--name", "v1", "--wait")
+	fleet.WaitUntilServers("has downloaded for 4 s", func(server ServerStatus) bool { return server.DownloadedBytes >= 4*capBytesPerSecond })
+	for _, server := range fleet.GetStatus().Servers {
+		require.Less(t, float64(server.DownloadedBytes), capBytesPerSecond*(time.Since(start).Seconds()+1), "with a burst of 1 s")
+	}
+	fleet.MustRun("limit", "--rack-uplink", "unlimited")
+	publish.Wait().RequireSuccess(t)
 	fleet.RequireActive(source)
 }

@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"encoding/json"
-	"io"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -88,23 +86,13 @@ func TestTrackerServesDashboardAndMetrics(t *testing.T) {
 	tracker := fleet.StartTracker("--metrics-listen", metricsAddress)
 	fleet.StartAgent("ams", "r1")
 	fleet.WaitUntilRegistered()
-	fetchText := func(url string) string {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-		require.NoError(t, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return string(body)
-	}
 
 	var status fleetstatus.Fleet
 	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("status", "--json").Stdout), &status))
 	require.Regexp(t, `^http://127\.0\.0\.1:`, status.Trackers[0].DashboardURL)
-	require.Contains(t, fetchText(status.Trackers[0].DashboardURL), "agent-1: idle")
-	require.Contains(t, fetchText("http://"+metricsAddress+"/metrics"), `rackswarm_fleet_servers{rack="r1",site="ams",state="idle"} 1`)
-	require.Equal(t, "ready\n", fetchText("http://"+metricsAddress+"/readyz"))
+	require.Contains(t, fetchText(t, status.Trackers[0].DashboardURL), "agent-1: idle")
+	require.Contains(t, fetchText(t, "http://"+metricsAddress+"/metrics"), `rackswarm_fleet_servers{rack="r1",site="ams",state="idle"} 1`)
+	require.Equal(t, "ready\n", fetchText(t, "http://"+metricsAddress+"/readyz"))
 	tracker.Stop()
 }
 
@@ -121,4 +109,21 @@ func TestTrackerRefusesBadInput(t *testing.T) {
 	runTracker(unusedAddress, running.DataDirectory).RequireFailure(t, 1, running.DataDirectory, "in use")
 	runTracker(unusedAddress, unusedDirectory, "--site-link", "ams").RequireFailure(t, 2, `"ams"`, "A:B")
 	Run(t, "status", "--credentials", fleet.OperatorCredentials, "--tracker", unusedAddress).RequireFailure(t, 1, unusedAddress, "unreachable")
+}
+
+func TestStatusWatchFollowsARollout(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	text, documents := fleet.StartCommand("status", "--watch"), fleet.StartCommand("status", "--watch", "--json")
+	WaitUntil(t, "--watch shows the idle fleet", func() bool { return strings.Contains(text.stdout.String(), "2 idle") })
+	publishEverywhere(t, fleet, "v1", 1)
+	WaitUntil(t, "--watch shows the release", func() bool {
+		return strings.Contains(text.stdout.String(), "v1 on 2") && strings.Contains(documents.stdout.String(), `"active_release":"v1"`)
+	})
+	text.SendSignal(syscall.SIGINT)
+	documents.SendSignal(syscall.SIGINT)
+	require.NotRegexp(t, "[\r\x1b█]", text.Wait().Stdout)
+	for line := range strings.Lines(documents.Wait().Stdout) {
+		require.True(t, json.Valid([]byte(line)), line)
+	}
 }

@@ -15,7 +15,7 @@ import (
 // fleetModel is the sequence of states that the origin's compare-and-swap produces.
 type fleetModel struct{ state record.State }
 
-func (m *fleetModel) applyChange(change Change) error {
+func (m *fleetModel) applyChange(change stateChange) error {
 	next := m.state.Clone()
 	next.Position.Sequence++
 	err := change(&next)
@@ -134,7 +134,7 @@ func TestInterleavedCommandsAreIdempotentAndOrdered(t *testing.T) {
 		var model fleetModel
 		names := rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"})
 		publications := []publication{model.startPublication("a", false)}
-		applyTwice := func(t *rapid.T, change Change) {
+		applyTwice := func(t *rapid.T, change stateChange) {
 			previous := model.state
 			if model.applyChange(change) != nil {
 				return

@@ -17,7 +17,7 @@ func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) 
 	if err != nil {
 		return nil, err
 	}
-	newest, err := o.IssueRecord(ctx, func(next *record.State) error { return rollBackTo(next, *release) })
+	newest, err := o.issueRecord(ctx, rollbackRule, func(next *record.State) error { return rollBackTo(next, *release) })
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (o *Operator) Activate(ctx context.Context, name string, selectors []record
 	if err := o.checkSelectors(ctx, selectors); err != nil {
 		return nil, err
 	}
-	newest, err := o.IssueRecord(ctx, func(next *record.State) error { return activateStaged(next, name, selectors) })
+	newest, err := o.issueRecord(ctx, defaultRule, func(next *record.State) error { return activateStaged(next, name, selectors) })
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func describeSelector(selector record.Selector) string {
 
 // ChangeLimits applies change to the fleet's limits, records it as action, and returns the result.
 func (o *Operator) ChangeLimits(ctx context.Context, action record.Action, change func(*record.Limits)) (record.Limits, error) {
-	newest, err := o.IssueRecord(ctx, func(next *record.State) error {
+	newest, err := o.issueRecord(ctx, limitRule, func(next *record.State) error {
 		next.Action = action
 		change(&next.Limits)
 		return nil
@@ -113,6 +113,9 @@ func (o *Operator) GetLimits(ctx context.Context) (record.Limits, error) {
 	head, err := o.trackers.GetHead(ctx)
 	if err != nil {
 		return record.Limits{}, err
+	}
+	if err := head.CheckQuorum(); err != nil {
+		o.progress.printLinef("Warning: %v.", err)
 	}
 	return head.Newest.GetState().Limits, nil
 }

@@ -10,29 +10,23 @@ import (
 	"rackswarm/internal/upload"
 )
 
-const (
-	// optionalCallTimeout bounds a call to a party that the command can do without.
-	optionalCallTimeout = 2 * time.Second
+// optionalCallTimeout bounds a call to a party that the command can do without.
+const optionalCallTimeout = 2 * time.Second
 
-	// fallbackSequenceGap is added to the sequence number of a record that bypasses
-	// the origin. The origin may hold records that no tracker has seen, and they
-	// must not outrank this later one when the origin returns.
-	fallbackSequenceGap = 100
-)
-
-// Change turns next, a copy of the newest state at the next position, into the
+// stateChange turns next, a copy of the newest state at the next position, into the
 // desired state, and sets its Action. It is called again after each conflict.
-type Change func(next *record.State) error
+type stateChange func(next *record.State) error
 
-// IssueRecord applies change to the newest state and returns the fleet's newest
-// record, which has the effect of change. It works without an origin.
-func (o *Operator) IssueRecord(ctx context.Context, change Change) (*record.Record, error) {
+// issueRecord applies change to the newest state and returns the fleet's newest
+// record, which has the effect of change. Without an origin it follows rule.
+func (o *Operator) issueRecord(ctx context.Context, rule bypassRule, change stateChange) (*record.Record, error) {
 	head, err := o.trackers.GetHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	newest := head.Newest
-	if len(head.Origins) > 0 && head.Origins[0].IsReady {
+	newest, quorumErr := head.Newest, head.CheckQuorum()
+	// An origin that an isolated tracker cannot reach may still answer this host.
+	if len(head.Origins) > 0 && (head.Origins[0].IsReady || quorumErr != nil) {
 		origin := head.Origins[0]
 		originCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 		defer cancel()
@@ -45,11 +39,17 @@ func (o *Operator) IssueRecord(ctx context.Context, change Change) (*record.Reco
 		}
 		o.progress.printLinef("Continuing without origin %s at %s: %v", origin.Name, origin.Address, err)
 	}
-	return o.issueAtTrackers(ctx, newest, change)
+	if err := rule.checkHead(head); err != nil {
+		return nil, err
+	}
+	if quorumErr != nil {
+		o.progress.printLinef("Warning: %v.", quorumErr)
+	}
+	return o.issueAtTrackers(ctx, newest, rule, change)
 }
 
 // issueAtOrigin returns the newest record that it has seen, also with an error.
-func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *record.Record, change Change) (*record.Record, error) {
+func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *record.Record, change stateChange) (*record.Record, error) {
 	client, _, err := o.dialOrigin(ctx, address, 0, "")
 	if err != nil {
 		return parent, err
@@ -63,10 +63,10 @@ func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *re
 }
 
 // commitChange commits change at the origin, on top of parent or any newer record.
-func (o *Operator) commitChange(ctx context.Context, client *upload.Client, parent *record.Record, change Change) (*record.Record, error) {
+func (o *Operator) commitChange(ctx context.Context, client *upload.Client, parent *record.Record, change stateChange) (*record.Record, error) {
 	for {
 		parent = record.SelectNewer(parent, client.GetNewest())
-		next, err := o.signChange(parent, change, 0)
+		next, err := o.signChange(parent, change, keepPosition)
 		if err != nil || next == parent {
 			return next, err
 		}
@@ -84,8 +84,8 @@ func (o *Operator) commitChange(ctx context.Context, client *upload.Client, pare
 
 // issueAtTrackers has no compare-and-swap, so it checks afterwards that no
 // concurrent record has replaced the change.
-func (o *Operator) issueAtTrackers(ctx context.Context, parent *record.Record, change Change) (*record.Record, error) {
-	next, err := o.signChange(parent, change, fallbackSequenceGap)
+func (o *Operator) issueAtTrackers(ctx context.Context, parent *record.Record, rule bypassRule, change stateChange) (*record.Record, error) {
+	next, err := o.signChange(parent, change, rule.adjustPosition)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (o *Operator) issueAtTrackers(ctx context.Context, parent *record.Record, c
 
 // confirmRecord passes a record that the origin has committed to the trackers.
 // The origin spreads it too, so an unreachable tracker is no failure.
-func (o *Operator) confirmRecord(ctx context.Context, committed *record.Record, change Change) (*record.Record, error) {
+func (o *Operator) confirmRecord(ctx context.Context, committed *record.Record, change stateChange) (*record.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
 	newest, err := o.submitRecord(ctx, committed)
@@ -122,11 +122,11 @@ func (o *Operator) submitRecord(ctx context.Context, issued *record.Record) (*re
 }
 
 // checkEffect returns newest if it is issued, or a later record that keeps the effect of change.
-func (o *Operator) checkEffect(issued, newest *record.Record, change Change) (*record.Record, error) {
+func (o *Operator) checkEffect(issued, newest *record.Record, change stateChange) (*record.Record, error) {
 	if newest == issued {
 		return newest, nil
 	}
-	if next, err := o.signChange(newest, change, 0); err == nil && next == newest {
+	if next, err := o.signChange(newest, change, keepPosition); err == nil && next == newest {
 		return newest, nil
 	}
 	return nil, fmt.Errorf("record %s was %w by record %s (%s by %q)",
@@ -134,15 +134,14 @@ func (o *Operator) checkEffect(issued, newest *record.Record, change Change) (*r
 }
 
 // signChange returns the successor of parent, or parent itself if change has no effect on it.
-func (o *Operator) signChange(parent *record.Record, change Change, sequenceGap uint64) (*record.Record, error) {
+func (o *Operator) signChange(parent *record.Record, change stateChange, adjustPosition func(previous, next record.Position) record.Position) (*record.Record, error) {
 	previous := parent.GetState()
 	position, err := record.ComputeNextPosition(o.credentials, previous.Position)
 	if err != nil {
 		return nil, err
 	}
-	position.Sequence = max(position.Sequence, position.Sequence+sequenceGap) // never wraps around
 	next := previous.Clone()
-	next.Position = position
+	next.Position = adjustPosition(previous.Position, position)
 	if err := change(&next); err != nil {
 		return nil, err
 	}

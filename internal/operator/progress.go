@@ -90,7 +90,3 @@ func describeTransfer(doneBytes, totalBytes int64, startTime time.Time) string {
 }
 
 func formatCount(count int, noun string) string { return english.Plural(count, noun, "") }
-
-func formatElapsed(startTime time.Time) string {
-	return time.Since(startTime).Round(time.Millisecond).String()
-}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rackswarm/internal/chunking"
 	"rackswarm/internal/fleetstatus"
@@ -19,6 +20,8 @@ type PublishRequest struct {
 	Name      string
 	PieceSize int  // in bytes; 0 selects one
 	IsStaged  bool // distribute the release without activating it
+	// MaxUploadBitsPerSecond caps the upload to the origin. Zero is unlimited.
+	MaxUploadBitsPerSecond int64
 }
 
 // publisher is one run of Publish.
@@ -105,7 +108,7 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 		p.operator.progress.printLinef("Followed symlink %s", path)
 	}
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
-		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), formatElapsed(scan.startTime))
+		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), scan.elapsed.Round(time.Millisecond))
 	return p.checkName(p.connector.newest.GetState())
 }
 

@@ -18,7 +18,8 @@ type sourceScan struct {
 	hashedBytes, totalBytes atomic.Int64
 	measured                chan struct{} // closed once totalBytes is set
 
-	finished chan struct{} // closed once source or err is set
+	finished chan struct{} // closed once source or err, and elapsed, are set
+	elapsed  time.Duration
 	source   *chunking.Source
 	err      error
 }
@@ -37,6 +38,7 @@ func startScan(ctx context.Context, directory string, options chunking.Options, 
 		defer close(scan.finished)
 		defer closeMeasured()
 		if scan.source, scan.err = chunking.ScanDirectory(ctx, directory, options); scan.err == nil {
+			scan.elapsed = time.Since(scan.startTime)
 			scan.totalBytes.Store(scan.source.Manifest.SizeBytes())
 		} else if ctx.Err() == nil {
 			onFailure(scan.err)

@@ -11,6 +11,7 @@ import (
 
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/record"
+	"rackswarm/internal/upload"
 	"rackswarm/internal/wakeup"
 )
 
@@ -48,7 +49,7 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 	if err := p.source.CheckUnchanged(); err != nil {
 		return nil, err
 	}
-	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), formatElapsed(startTime))
+	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), time.Since(startTime).Round(time.Millisecond))
 	p.isCommitSent = true
 	return p.operator.commitChange(ctx, client, p.connector.newest, p.commitRelease)
 }
@@ -98,7 +99,9 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 
 // sendPieces returns once the origin has made the pieces durable.
 func (p *publisher) sendPieces(ctx context.Context, indexes []int, sentBytes *atomic.Int64) error {
-	err := p.connector.client.SendPieces(ctx, indexes, p.source.ReadPiece, sentBytes)
+	err := p.connector.client.SendPieces(ctx, upload.Transfer{
+		Indexes: indexes, ReadPiece: p.source.ReadPiece, SentBytes: sentBytes, MaxBitsPerSecond: p.request.MaxUploadBitsPerSecond,
+	})
 	if err == nil {
 		err = p.connector.client.WaitDurable(ctx)
 	}

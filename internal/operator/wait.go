@@ -2,10 +2,12 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"rackswarm/internal/fleetstatus"
+	"rackswarm/internal/trackerclient"
 )
 
 // The numbers of servers that a status line and an error name.
@@ -17,13 +19,14 @@ const (
 // WaitForRollout returns the number of servers once every known server that the
 // rollout concerns, and at least one, has completed it. It fails if an activation
 // hook fails or the release is superseded. Its errors name the pending servers.
+// If ctx has a deadline, that bounds an outage of the trackers instead of RetryTimeout.
 func (o *Operator) WaitForRollout(ctx context.Context, rollout *Rollout) (serverCount int, err error) {
 	var status atomic.Pointer[string]
 	status.Store(new("Waiting for a tracker"))
 	defer o.progress.showStatus(func() string { return *status.Load() })()
 
 	var progress *rolloutProgress
-	err = o.trackers.WatchStatus(ctx, func(fleet *fleetstatus.Fleet) (isDone bool, err error) {
+	handleStatus := func(fleet *fleetstatus.Fleet) (isDone bool, err error) {
 		isFirst := progress == nil
 		if err := o.refreshRollout(ctx, rollout, fleet); err != nil {
 			return false, err
@@ -37,12 +40,19 @@ func (o *Operator) WaitForRollout(ctx context.Context, rollout *Rollout) (server
 			o.progress.printLinef("Waiting for %s", progress.describePending(statusNameCount))
 		}
 		return progress.isComplete(), nil
-	})
+	}
+	err = o.trackers.WatchStatus(ctx, handleStatus)
+	for _, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Err() == nil && errors.Is(err, trackerclient.ErrUnreachable); {
+		status.Store(new("Waiting for a tracker: " + err.Error()))
+		err = o.trackers.WatchStatus(ctx, handleStatus)
+	}
 	if err == nil {
 		return progress.serverCount, nil
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
+	} else if errors.Is(err, trackerclient.ErrUnreachable) {
+		err = fmt.Errorf("%w; the servers continue without a tracker, and with --timeout the command waits for one", err)
 	}
 	if progress != nil && len(progress.failedHooks) == 0 {
 		err = fmt.Errorf("%w; was waiting for %s", err, progress.describePending(errorNameCount))

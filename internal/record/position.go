@@ -17,7 +17,7 @@ type Position struct {
 	Generation uint64 `json:"generation"`
 	// Sequence counts the records of one generation, from 1.
 	Sequence uint64 `json:"sequence"`
-	// Nonce is random, and orders records that were signed concurrently.
+	// Nonce is random, and orders records of one sequence number.
 	Nonce uint64 `json:"nonce"`
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/record"
 	"rackswarm/internal/tracker/trackerpb"
 	"rackswarm/internal/transport"
@@ -59,11 +60,17 @@ func (t *Tracker) submitRecord(_ context.Context, request *trackerpb.SubmitRecor
 }
 
 func (t *Tracker) getHead(context.Context, *trackerpb.Empty) (*trackerpb.Head, error) {
-	head := &trackerpb.Head{}
+	fleet := t.GetStatus()
+	head := &trackerpb.Head{ServerCount: uint32(len(fleet.Servers))}
+	for _, server := range fleet.Servers {
+		if server.State != fleetstatus.StateUnreachable {
+			head.ReachableServerCount++
+		}
+	}
 	if newest := t.ledger.GetNewest(); newest != nil {
 		head.Envelope = newest.Envelope
 	}
-	for _, origin := range t.GetStatus().Origins {
+	for _, origin := range fleet.Origins {
 		head.Origins = append(head.Origins,
 			&trackerpb.Origin{Member: trackerpb.NewMember(origin.GetMember()), IsReady: origin.IsReady, Reason: origin.Reason})
 	}
@@ -94,8 +101,10 @@ func (t *Tracker) addTombstone(name string) (trackerpb.RemoveNodeResponse_Outcom
 		}
 		return trackerpb.RemoveNodeResponse_OUTCOME_UNKNOWN_NAME, nil
 	}
-	known := t.getOrCreateNode(name)
-	if known.isReachable(time.Now()) {
+	known, now := t.getOrCreateNode(name), time.Now()
+	if known.isReachable(now) {
+		// The connection of a host that lost power stays open, but answers no probe.
+		known.owner.sendProbe(now)
 		return trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING, nil
 	}
 	for _, silent := range known.sessions {

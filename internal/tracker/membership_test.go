@@ -94,7 +94,7 @@ func TestRestartOrReplacementIsNotDuplicate(t *testing.T) {
 				f.startFleet(1)[0].isSilent = true
 				successor := newFakeNode("node-000", address)
 				f.connect(successor)
-				for range probeTimeout / reconcileInterval {
+				for range trackerpb.ProbeTimeout / reconcileInterval {
 					f.advance(reconcileInterval)
 					require.Len(t, f.listStates(), 1)
 					require.Empty(t, successor.settings.GetNameOwnerAddress())
@@ -159,5 +159,17 @@ func TestRemoveNode(t *testing.T) {
 		f.connect(nodes[0])
 		f.advance(time.Second)
 		require.Len(t, f.listStates(), 3, "a removed node that reconnects is added again")
+	})
+}
+
+func TestRemoveNodeProbesAnOpenConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		silent := f.startFleet(2)[0]
+		silent.isSilent = true
+		require.Equal(t, trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING, f.remove(silent.member.Name))
+		f.advance(trackerpb.ProbeTimeout) // less than the report timeout
+		require.Equal(t, trackerpb.RemoveNodeResponse_OUTCOME_REMOVED, f.remove(silent.member.Name))
+		require.True(t, silent.isClosed)
 	})
 }

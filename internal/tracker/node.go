@@ -12,8 +12,6 @@ import (
 const (
 	// maxSessionsPerName limits the processes that claim one name.
 	maxSessionsPerName = 64
-	// probeTimeout is how long a session may take to answer a probe before it loses its name.
-	probeTimeout = 2 * time.Second
 	// rateWindow is the time over which a rate is measured.
 	rateWindow = 3 * time.Second
 )
@@ -51,9 +49,8 @@ func (n *node) addSession(added *session, now time.Time) error {
 		isSameProcess := other.instanceID == added.instanceID
 		if isSameProcess {
 			other.close()
-		} else if other.probedAt.IsZero() {
-			other.probedAt, other.outbox.IsProbe = now, true
-			other.wake.Notify()
+		} else {
+			other.sendProbe(now)
 		}
 		return isSameProcess
 	})

@@ -62,7 +62,15 @@ type session struct {
 }
 
 func (s *session) isLive(now time.Time) bool {
-	return now.Before(s.reportDeadline) && (s.probedAt.IsZero() || now.Sub(s.probedAt) < probeTimeout)
+	return now.Before(s.reportDeadline) && (s.probedAt.IsZero() || now.Sub(s.probedAt) < trackerpb.ProbeTimeout)
+}
+
+// sendProbe requests a message at once, unless a probe is unanswered.
+func (s *session) sendProbe(now time.Time) {
+	if s.probedAt.IsZero() {
+		s.probedAt, s.outbox.IsProbe = now, true
+		s.wake.Notify()
+	}
 }
 
 // serveSession serves the stream of one node until it fails or ctx is cancelled.

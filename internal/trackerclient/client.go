@@ -17,8 +17,8 @@ import (
 )
 
 // removalTimeout is how long RemoveNode waits for a node to become unreachable.
-// It exceeds the report timeout of a fleet of 1,000 nodes.
-const removalTimeout = 12 * time.Second
+// The first attempt makes the trackers probe the node.
+const removalTimeout = trackerpb.ProbeTimeout + time.Second
 
 // Client makes the calls of an operator command. Each call goes to every
 // tracker and needs one answer. A tracker answers only once it has caught up.
@@ -44,6 +44,17 @@ type Origin struct {
 type Head struct {
 	Newest  *record.Record // verified; nil if the fleet has no record
 	Origins []Origin       // the ready ones first
+
+	serverCount, reachableServerCount int // the highest counts of any tracker
+}
+
+// CheckQuorum returns an error if no tracker reaches half of the servers. A
+// partition may then hide records above Newest.
+func (h *Head) CheckQuorum() error {
+	if 2*h.reachableServerCount >= h.serverCount {
+		return nil
+	}
+	return fmt.Errorf("the trackers reach only %d of %d servers, so their newest record may be stale", h.reachableServerCount, h.serverCount)
 }
 
 // GetHead returns the highest record and all origins that the trackers know.
@@ -61,6 +72,8 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 	merged := &Head{}
 	for _, head := range heads {
 		merged.Newest = record.SelectNewer(merged.Newest, head.Newest)
+		merged.serverCount = max(merged.serverCount, head.serverCount)
+		merged.reachableServerCount = max(merged.reachableServerCount, head.reachableServerCount)
 	}
 	for _, isReady := range []bool{true, false} {
 		for _, head := range heads {
@@ -75,7 +88,7 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 }
 
 func (c *Client) decodeHead(response *trackerpb.Head) (head *Head, err error) {
-	head = &Head{}
+	head = &Head{serverCount: int(response.GetServerCount()), reachableServerCount: int(response.GetReachableServerCount())}
 	for _, origin := range response.GetOrigins() {
 		member := origin.GetMember().ToTopologyMember()
 		member.IsOrigin = true
@@ -128,24 +141,31 @@ var (
 // node is added again if it reconnects.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	for deadline := time.Now().Add(removalTimeout); ; {
-		outcomes, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (trackerpb.RemoveNodeResponse_Outcome, error) {
-			var response trackerpb.RemoveNodeResponse
-			err := c.call(ctx, address, trackerpb.PathRemoveNode, &trackerpb.RemoveNodeRequest{Name: name}, &response)
-			return response.GetOutcome(), err
-		})
-		switch {
-		case err != nil:
-		case slices.Contains(outcomes, trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING):
-			if time.Now().Before(deadline) && wakeup.Sleep(ctx, retryDelay) {
-				continue
-			}
-			err = ErrStillReporting
-		case slices.Contains(outcomes, trackerpb.RemoveNodeResponse_OUTCOME_REMOVED):
+		err := c.requestRemoval(ctx, name)
+		if err == nil {
 			return nil
-		default:
-			err = ErrUnknownNode
 		}
-		return fmt.Errorf("remove node %q: %w", name, err)
+		if !errors.Is(err, ErrStillReporting) || time.Now().After(deadline) || !wakeup.Sleep(ctx, retryDelay) {
+			return fmt.Errorf("remove node %q: %w", name, err)
+		}
+	}
+}
+
+func (c *Client) requestRemoval(ctx context.Context, name string) error {
+	outcomes, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (trackerpb.RemoveNodeResponse_Outcome, error) {
+		var response trackerpb.RemoveNodeResponse
+		err := c.call(ctx, address, trackerpb.PathRemoveNode, &trackerpb.RemoveNodeRequest{Name: name}, &response)
+		return response.GetOutcome(), err
+	})
+	switch {
+	case err != nil:
+		return err
+	case slices.Contains(outcomes, trackerpb.RemoveNodeResponse_OUTCOME_STILL_REPORTING):
+		return ErrStillReporting
+	case slices.Contains(outcomes, trackerpb.RemoveNodeResponse_OUTCOME_REMOVED):
+		return nil
+	default:
+		return ErrUnknownNode
 	}
 }
 

@@ -162,7 +162,7 @@ func uploadRelease(ctx context.Context, client *Client, release *testRelease) (s
 		return 0, err
 	}
 	var counter atomic.Int64
-	if err := client.SendPieces(ctx, missing, release.readPiece, &counter); err != nil {
+	if err := client.SendPieces(ctx, Transfer{Indexes: missing, ReadPiece: release.readPiece, SentBytes: &counter}); err != nil {
 		return 0, err
 	}
 	return counter.Load(), client.WaitDurable(ctx)

@@ -2,35 +2,55 @@ package upload
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"rackswarm/internal/codec"
 	"rackswarm/internal/upload/uploadpb"
+	"rackswarm/internal/wakeup"
 )
 
-// compressionThreshold is the rate of one connection, in bytes per second, below
-// which the link is slower than the encoder, so that compression saves time.
-const compressionThreshold = 64e6
+const (
+	// compressionThreshold is the rate of one connection, in bytes per second, below
+	// which the link is slower than the encoder, so that compression saves time.
+	compressionThreshold = 64e6
+	// A capped upload is written in chunks of cappedChunkSize bytes, and may
+	// make up for cappedBurstDuration of delay.
+	cappedChunkSize     = 16 << 10
+	cappedBurstDuration = 10 * time.Millisecond
+)
 
-// ReadPieceFunc reads the piece at index into buffer, which has the piece's size.
-// It is called concurrently.
-type ReadPieceFunc func(index int, buffer []byte) ([]byte, error)
+// Transfer describes the pieces that SendPieces sends.
+type Transfer struct {
+	Indexes []int
+	// ReadPiece reads the piece at index into buffer, which has the piece's size.
+	// It is called concurrently.
+	ReadPiece func(index int, buffer []byte) ([]byte, error)
+	// SentBytes receives the raw size of each piece that has been sent.
+	SentBytes *atomic.Int64
+	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
+	MaxBitsPerSecond int64
+}
 
-// SendPieces sends the pieces at indexes, starting them in order, and returns once
-// the origin has written them. It adds the raw size of each piece to sentBytes.
-// An error of readPiece is returned unchanged.
-func (c *Client) SendPieces(ctx context.Context, indexes []int, readPiece ReadPieceFunc, sentBytes *atomic.Int64) error {
-	queue := make(chan int, len(indexes))
-	for _, index := range indexes {
+// SendPieces starts the pieces of transfer in order, and returns once the origin
+// has written them. An error of ReadPiece is returned unchanged.
+func (c *Client) SendPieces(ctx context.Context, transfer Transfer) error {
+	var limiter *rate.Limiter
+	if bytesPerSecond := float64(transfer.MaxBitsPerSecond) / 8; bytesPerSecond > 0 {
+		limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), max(cappedChunkSize, int(bytesPerSecond*cappedBurstDuration.Seconds())))
+	}
+	queue := make(chan int, len(transfer.Indexes))
+	for _, index := range transfer.Indexes {
 		queue <- index
 	}
 	close(queue)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, connection := range c.data[:min(len(c.data), len(indexes))] {
-		sender := &pieceSender{client: c, connection: connection, readPiece: readPiece, sentBytes: sentBytes}
+	for _, connection := range c.data[:min(len(c.data), len(transfer.Indexes))] {
+		sender := &pieceSender{client: c, connection: connection, transfer: transfer, limiter: limiter}
 		group.Go(func() error { return sender.sendQueue(ctx, queue) })
 	}
 	return group.Wait()
@@ -40,8 +60,8 @@ func (c *Client) SendPieces(ctx context.Context, indexes []int, readPiece ReadPi
 type pieceSender struct {
 	client     *Client
 	connection *connection
-	readPiece  ReadPieceFunc
-	sentBytes  *atomic.Int64
+	transfer   Transfer
+	limiter    *rate.Limiter // shared by the connections; nil without a cap
 
 	pieceBuffer      []byte
 	compressedBuffer []byte
@@ -56,20 +76,20 @@ func (s *pieceSender) sendQueue(ctx context.Context, queue <-chan int) error {
 	}
 	for index := range queue {
 		s.pieceBuffer = resizeBuffer(s.pieceBuffer, s.client.manifest.Pieces[index].Size)
-		data, err := s.readPiece(index, s.pieceBuffer)
+		data, err := s.transfer.ReadPiece(index, s.pieceBuffer)
 		if err != nil {
 			return err
 		}
-		if s.sendPiece(index, data) != nil {
+		if s.sendPiece(ctx, index, data) != nil {
 			return s.connection.explainFailure(ctx)
 		}
-		s.sentBytes.Add(int64(len(data)))
+		s.transfer.SentBytes.Add(int64(len(data)))
 	}
 	_, err := s.connection.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Flush{Flush: &uploadpb.Flush{}}}, nil)
 	return err
 }
 
-func (s *pieceSender) sendPiece(index int, data []byte) error {
+func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte) error {
 	header := &uploadpb.Piece{Index: uint32(index)}
 	if float64(s.writtenBytes) < compressionThreshold*s.writeDuration.Seconds() {
 		s.compressedBuffer = resizeBuffer(s.compressedBuffer, len(data))
@@ -78,8 +98,27 @@ func (s *pieceSender) sendPiece(index int, data []byte) error {
 		}
 	}
 	startTime := time.Now()
-	err := s.connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}}, data)
+	err := s.writePiece(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}}, data)
 	s.writtenBytes += len(data)
 	s.writeDuration += time.Since(startTime)
 	return err
+}
+
+func (s *pieceSender) writePiece(ctx context.Context, request *uploadpb.Request, data []byte) error {
+	if s.limiter == nil {
+		return s.connection.sendRequest(request, data)
+	}
+	if err := s.connection.sendRequest(request, nil); err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(data, cappedChunkSize) {
+		// Limiter.WaitN would fail before the deadline of ctx, with an error of its own.
+		if !wakeup.Sleep(ctx, s.limiter.ReserveN(time.Now(), len(chunk)).Delay()) {
+			return ctx.Err()
+		}
+		if err := s.connection.conn.WriteBuffers(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }

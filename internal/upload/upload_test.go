@@ -42,7 +42,7 @@ func TestSlowLinkEnablesCompression(t *testing.T) {
 	require.NoError(t, err)
 	sender := &pieceSender{client: client, connection: client.data[0], writeDuration: time.Minute}
 	require.NoError(t, client.joinUpload(sender.connection))
-	require.NoError(t, sender.sendPiece(0, release.pieces[0]))
+	require.NoError(t, sender.sendPiece(t.Context(), 0, release.pieces[0]))
 	require.Less(t, sender.writtenBytes, testPieceSize)
 	require.NoError(t, client.WaitDurable(t.Context()))
 }

@@ -36,6 +36,8 @@ const (
 	StatusWindowSize = 2 << 20
 	// MinReportInterval is the shortest report interval that a tracker sets.
 	MinReportInterval = time.Second
+	// ProbeTimeout is how long a node may take to answer a probe before it is unreachable.
+	ProbeTimeout = 2 * time.Second
 )
 
 // GetReportInterval returns the mean time between the reports of a node that is not downloading.

@@ -1020,10 +1020,13 @@ func (x *Origin) GetReason() string {
 type Head struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest signed record; empty if there is none.
-	Envelope      []byte    `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	Origins       []*Origin `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Envelope []byte    `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Origins  []*Origin `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
+	// The servers that the tracker knows, and those of them that it reaches.
+	ServerCount          uint32 `protobuf:"varint,3,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
+	ReachableServerCount uint32 `protobuf:"varint,4,opt,name=reachable_server_count,json=reachableServerCount,proto3" json:"reachable_server_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -1068,6 +1071,20 @@ func (x *Head) GetOrigins() []*Origin {
 		return x.Origins
 	}
 	return nil
+}
+
+func (x *Head) GetServerCount() uint32 {
+	if x != nil {
+		return x.ServerCount
+	}
+	return 0
+}
+
+func (x *Head) GetReachableServerCount() uint32 {
+	if x != nil {
+		return x.ReachableServerCount
+	}
+	return 0
 }
 
 // Records is a list of signed records in ascending order.
@@ -1607,10 +1624,12 @@ const file_internal_tracker_trackerpb_tracker_proto_rawDesc = "" +
 	"\x06Origin\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"Z\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb3\x01\n" +
 	"\x04Head\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
-	"\aorigins\x18\x02 \x03(\v2\x1c.rackswarm.tracker.v1.OriginR\aorigins\"'\n" +
+	"\aorigins\x18\x02 \x03(\v2\x1c.rackswarm.tracker.v1.OriginR\aorigins\x12!\n" +
+	"\fserver_count\x18\x03 \x01(\rR\vserverCount\x124\n" +
+	"\x16reachable_server_count\x18\x04 \x01(\rR\x14reachableServerCount\"'\n" +
 	"\aRecords\x12\x1c\n" +
 	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"1\n" +
 	"\x13SubmitRecordRequest\x12\x1a\n" +

@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// copyTrackerDirectory restarts tracker, and returns a copy of its data directory.
+func copyTrackerDirectory(t *testing.T, tracker *Node) string {
+	t.Helper()
+	directory := filepath.Join(t.TempDir(), "tracker")
+	tracker.Stop()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(tracker.DataDirectory)))
+	tracker.Start()
+	return directory
+}
+
+func TestIsolatedTrackerCannotUndoAPublication(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	publishEverywhere(t, fleet, "v1", 1)
+	isolatedAddress := ReserveAddress(t) // no node connects to it
+	Start(t, "tracker", "--listen", isolatedAddress, "--credentials", fleet.NodeCredentials, "--data-dir", copyTrackerDirectory(t, fleet.Trackers[0]))
+	runIsolated := func(args ...string) Result {
+		return Run(t, append(args, "--credentials", fleet.OperatorCredentials, "--tracker", isolatedAddress)...)
+	}
+	publishEverywhere(t, fleet, "v2", 2)
+	require.Contains(t, runIsolated("releases").RequireSuccess(t).Stderr, "reach only 0 of 2 servers")
+
+	runIsolated("limit", "--site-link", "1Gbit").RequireSuccess(t) // through the origin
+	WaitUntil(t, "the fleet has the cap", func() bool { return strings.Contains(fleet.MustRun("limit").Stdout, "1 Gbit/s") })
+	require.Equal(t, "v2", fleet.GetStatus().TargetRelease)
+
+	fleet.Origins[0].Kill()
+	runIsolated("pause").RequireFailure(t, 1, "no origin answers", "reach only 0 of 2 servers")
+	require.Contains(t, runIsolated("rollback", "v1").RequireSuccess(t).Stderr, "may be stale")
+}
+
+func TestLimitWithoutOriginYieldsToAnUnseenPublication(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	tracker, origin, agent := fleet.Trackers[0], fleet.Origins[0], fleet.Agents[0]
+	publishEverywhere(t, fleet, "v1", 1)
+	agent.Stop()
+	backup := copyTrackerDirectory(t, tracker)
+	source := WriteRelease(t, 2, smallSize)
+	fleet.MustRun("publish", source, "--name", "v2")
+
+	// Only the origin now knows v2.
+	origin.Kill()
+	tracker.Kill()
+	tracker.EraseDataDirectory()
+	require.NoError(t, os.Rename(backup, tracker.DataDirectory))
+	tracker.Start()
+	agent.Start()
+	fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.State == "active" })
+	for _, rate := range []string{"1Gbit", "2Gbit", "3Gbit"} {
+		fleet.MustRun("limit", "--rack-uplink", rate)
+	}
+	require.Contains(t, fleet.MustRun("limit").Stdout, "3 Gbit/s")
+
+	origin.Start()
+	waitForRelease("v2", source, agent)
+}
+
+func TestEmptyTrackerAloneCannotRotateTheKey(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	fleet.Run("rotate-key").RequireFailure(t, 1, "the trackers hold no record")
+}
