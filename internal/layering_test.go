@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"swarm", "storage", "fleetstatus", "tracker/trackerpb"},
 	{"record", "transport", "monitoring", "chunking"},
 	{"credentials", "manifest", "codec", "synthetic"},
-	{"topology", "durable", "wakeup", "terminal"},
+	{"topology", "durable", "wakeup", "parallel", "timerslack", "terminal"},
 }
 
 // testPackages must not be linked into the rackswarm binary.

@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/agent/agentpb"
 	"rackswarm/internal/topology"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -43,7 +44,7 @@ func (g *gossip) catchUp(ctx context.Context) {
 	}).stop()
 
 	startedAt, delay, quorumRoundCount := time.Now(), catchUpDelay, 0
-	for quorumRoundCount < coldStartRoundCount && sleepUnlessDone(roundContext, addJitter(delay)) {
+	for quorumRoundCount < coldStartRoundCount && wakeup.Sleep(roundContext, addJitter(delay)) {
 		if g.session.IsConnected() && time.Since(startedAt) < connectedCatchUpDelay {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"rackswarm/internal/manifest"
 	"rackswarm/internal/record"
 	"rackswarm/internal/storage"
+	"rackswarm/internal/wakeup"
 )
 
 // collector deletes the releases that the node no longer needs. Deleting takes
@@ -20,7 +21,7 @@ type collector struct {
 	listRetained func() []manifest.Digest
 	logger       *slog.Logger
 
-	wake      signal
+	wake      wakeup.Signal
 	retention atomic.Pointer[retention] // nil until the node has caught up and needs a release
 }
 
@@ -38,13 +39,13 @@ func (c *collector) setRetention(digests []manifest.Digest, isDeferred bool) {
 	}
 	c.retention.Store(&retention{digests: digests, isDeferred: isDeferred})
 	if !isDeferred {
-		c.wake.notify()
+		c.wake.Notify()
 	}
 }
 
 func (c *collector) run(ctx context.Context) {
 	var lastError error
-	for c.wake.wait(ctx) {
+	for c.wake.Wait(ctx) {
 		current := c.retention.Load()
 		if current.isDeferred {
 			continue

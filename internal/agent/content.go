@@ -33,9 +33,9 @@ func newManifestContent(digest manifest.Digest, size int) *manifestContent {
 	return &manifestContent{digest: digest, size: size, received: make(chan struct{})}
 }
 
-func (c *manifestContent) PieceCount() int { return 1 }
+func (c *manifestContent) GetPieceCount() int { return 1 }
 
-func (c *manifestContent) PieceSize(int) int { return c.size }
+func (c *manifestContent) GetPieceSize(int) int { return c.size }
 
 func (c *manifestContent) ReadPiece(_ int, buffer []byte) ([]byte, error) {
 	encoded := c.encoded.Load()
@@ -61,9 +61,9 @@ type filesContent struct {
 	release  *storage.Release
 }
 
-func (c *filesContent) PieceCount() int { return len(c.manifest.Pieces) }
+func (c *filesContent) GetPieceCount() int { return len(c.manifest.Pieces) }
 
-func (c *filesContent) PieceSize(index int) int { return c.manifest.Pieces[index].Size }
+func (c *filesContent) GetPieceSize(index int) int { return c.manifest.Pieces[index].Size }
 
 func (c *filesContent) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	piece, err := c.release.ReadPiece(index, buffer)

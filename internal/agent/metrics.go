@@ -24,6 +24,7 @@ var (
 	uploadedMetric    = newMetric("uploaded_bytes_total", "Piece bytes sent, before compression.")
 	corruptMetric     = newMetric("corrupt_pieces_total", "Received pieces that failed verification.")
 	refusedMetric     = newMetric("refused_requests_total", "Piece requests refused because every upload slot was in use.")
+	sourceMetric      = newMetric("served_pieces_total", "Pieces served, by source: memory or disk.", "source")
 	wireMetric        = newMetric("wire_bytes_total", "Piece bytes as transferred, by location of the peer.", "direction", "peer_site", "peer_rack")
 	connectionsMetric = newMetric("peer_connections", "Open connections to peers.", "kind")
 )
@@ -74,6 +75,8 @@ func (m nodeMetrics) Collect(metrics chan<- prometheus.Metric) {
 	sendCounter(uploadedMetric, statistics.UploadedBytes)
 	sendCounter(corruptMetric, statistics.CorruptPieces)
 	sendCounter(refusedMetric, statistics.RefusedRequests)
+	sendCounter(sourceMetric, statistics.CacheHits, "memory")
+	sendCounter(sourceMetric, statistics.CacheMisses, "disk")
 	for location, traffic := range statistics.Traffic {
 		sendCounter(wireMetric, traffic.ReceivedBytes, "received", location.Site, location.Rack)
 		sendCounter(wireMetric, traffic.SentBytes, "sent", location.Site, location.Rack)

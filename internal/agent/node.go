@@ -45,6 +45,7 @@ import (
 	"rackswarm/internal/trackerclient"
 	"rackswarm/internal/transport"
 	"rackswarm/internal/upload"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -130,11 +131,11 @@ func (n *node) createComponents() (err error) {
 	}
 	n.routes.Handle("POST "+GossipPath, transport.Handle(maxGossipRequestSize, n.gossip.handleRequest))
 
-	wake := newSignal()
+	wake := wakeup.NewSignal()
 	n.reconciler = &reconciler{
 		replicaConfig: replicaConfig{
-			store: n.store, exchange: n.exchange, logger: config.Logger, onChange: wake.notify,
-			collector: &collector{store: n.store, logger: config.Logger, wake: newSignal()},
+			store: n.store, exchange: n.exchange, logger: config.Logger, onChange: wake.Notify,
+			collector: &collector{store: n.store, logger: config.Logger, wake: wakeup.NewSignal()},
 		},
 		self:         config.Self,
 		ledger:       n.ledger,

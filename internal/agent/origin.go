@@ -78,7 +78,7 @@ type replicaUpload struct {
 
 func (u *replicaUpload) ListMissingPieces() []int {
 	var missing []int
-	for index := range u.release.Held().Complement().EachSet() {
+	for index := range u.release.GetHeldPieces().Complement().EachSet() {
 		missing = append(missing, int(index))
 	}
 	return missing
@@ -94,7 +94,7 @@ func (u *replicaUpload) WritePiece(piece manifest.VerifiedPiece) error {
 
 func (u *replicaUpload) WaitDurable(ctx context.Context) error {
 	for {
-		if err := u.release.Err(); err != nil && !errors.Is(err, storage.ErrDiskSlow) {
+		if err := u.release.GetFault(); err != nil && !errors.Is(err, storage.ErrDiskSlow) {
 			return err
 		}
 		if missing := u.ListMissingPieces(); len(missing) > 0 {

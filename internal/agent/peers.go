@@ -10,6 +10,7 @@ import (
 	"rackswarm/internal/agent/agentpb"
 	"rackswarm/internal/membership"
 	"rackswarm/internal/topology"
+	"rackswarm/internal/tracker/trackerpb"
 )
 
 const (
@@ -67,34 +68,23 @@ func (d *peerDirectory) isAlone() bool { return len(d.getFleet().Members()) == 1
 func (d *peerDirectory) encodeMembers(response *agentpb.GossipResponse) {
 	fleet := d.getFleet()
 	for _, member := range fleet.Members() {
-		response.Members = append(response.Members, &agentpb.Member{
-			Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address, IsOrigin: member.IsOrigin,
-		})
+		response.Members = append(response.Members, trackerpb.NewMember(member))
 	}
-	for _, link := range fleet.SiteLinks() {
-		response.SiteLinks = append(response.SiteLinks, &agentpb.SiteLink{A: link.A, B: link.B})
-	}
+	response.Topology = trackerpb.NewTopology(fleet.SiteLinks())
 }
 
 // adoptMembers uses a peer's member list, in memory, until a tracker supplies one.
 func (d *peerDirectory) adoptMembers(response *agentpb.GossipResponse) error {
 	var table membership.Table
 	for _, member := range response.GetMembers() {
-		if err := table.Add(topology.Member{
-			Location: topology.Location{Site: member.GetSite(), Rack: member.GetRack()},
-			Name:     member.GetName(), Address: member.GetAddress(), IsOrigin: member.GetIsOrigin(),
-		}); err != nil {
+		if err := table.Add(member.ToTopologyMember()); err != nil {
 			return fmt.Errorf("member list of peer: %w", err)
 		}
-	}
-	var links []topology.SiteLink
-	for _, link := range response.GetSiteLinks() {
-		links = append(links, topology.SiteLink{A: link.GetA(), B: link.GetB()})
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isAlone() {
-		fleet := topology.NewFleet(append(slices.DeleteFunc(table.ListMembers(), d.isSelf), d.getSelf()), links)
+		fleet := topology.NewFleet(append(slices.DeleteFunc(table.ListMembers(), d.isSelf), d.getSelf()), response.GetTopology().ToSiteLinks())
 		d.fleet.Store(fleet)
 		d.onFleet(fleet)
 	}

@@ -10,6 +10,7 @@ import (
 	"rackswarm/internal/record"
 	"rackswarm/internal/swarm"
 	"rackswarm/internal/topology"
+	"rackswarm/internal/wakeup"
 )
 
 // reconciler makes the local state follow the newest record. Every pass derives
@@ -24,7 +25,7 @@ type reconciler struct {
 	// onPass is called after each pass, since the node's status may have changed.
 	onPass func()
 
-	wake     signal
+	wake     wakeup.Signal
 	commands chan func(context.Context) // run by the reconciler's goroutine
 	plan     atomic.Pointer[plan]
 

@@ -13,6 +13,7 @@ import (
 	"rackswarm/internal/exchange"
 	"rackswarm/internal/manifest"
 	"rackswarm/internal/storage"
+	"rackswarm/internal/wakeup"
 )
 
 // minOpenRetryDelay and maxOpenRetryDelay bound the time between attempts to open a release.
@@ -60,7 +61,7 @@ type replica struct {
 
 	digest        manifest.Digest
 	manifestPiece *manifestContent
-	wake          signal
+	wake          wakeup.Signal
 	// openAttempted is closed once release, openError or manifestError is set.
 	openAttempted chan struct{}
 	task          *task
@@ -74,7 +75,7 @@ func startReplica(ctx context.Context, config replicaConfig, digest manifest.Dig
 		replicaConfig: config,
 		digest:        digest,
 		manifestPiece: newManifestContent(digest, manifestSize),
-		wake:          newSignal(),
+		wake:          wakeup.NewSignal(),
 		openAttempted: make(chan struct{}),
 	}
 	r.logger = config.logger.With("release_digest", digest.String())
@@ -130,11 +131,11 @@ func (r *replica) run(ctx context.Context) {
 func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *storage.Release {
 	callbacks := storage.Callbacks{
 		OnPiecesLost:    func(pieces []int) { r.exchange.WithdrawPieces(GetFilesID(r.digest), pieces) },
-		OnStatusChanged: r.wake.notify,
+		OnStatusChanged: r.wake.Notify,
 	}
 	for delay := minOpenRetryDelay; ; delay = min(2*delay, maxOpenRetryDelay) {
 		for r.getStatus().mode == modeDeferred {
-			if !r.wake.wait(ctx) {
+			if !r.wake.Wait(ctx) {
 				return nil
 			}
 		}
@@ -149,7 +150,7 @@ func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *s
 			r.logger.Warn("cannot open release; retrying", "error", err)
 		}
 		r.updateStatus(func(status *replicaStatus) { status.openError = err })
-		if !sleepUnlessDone(ctx, delay) {
+		if !wakeup.Sleep(ctx, delay) {
 			return nil
 		}
 	}
@@ -158,11 +159,11 @@ func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *s
 // shareRelease serves content until ctx ends, and downloads while the mode and the disk allow it.
 func (r *replica) shareRelease(ctx context.Context, content *filesContent) {
 	id, release := GetFilesID(r.digest), content.release
-	canDownload := func() bool { return r.getStatus().mode == modeDownload && release.Err() == nil }
-	held, isDownloading := release.Held(), canDownload()
+	canDownload := func() bool { return r.getStatus().mode == modeDownload && release.GetFault() == nil }
+	held, isDownloading := release.GetHeldPieces(), canDownload()
 	r.exchange.AddContent(id, content, held, isDownloading)
 	defer r.exchange.RemoveContent(id)
-	r.logger.Info("release opened", "piece_count", content.PieceCount(), "held_piece_count", held.Count())
+	r.logger.Info("release opened", "piece_count", content.GetPieceCount(), "held_piece_count", held.Count())
 	for {
 		if isDownloading != canDownload() {
 			isDownloading = !isDownloading
@@ -178,7 +179,7 @@ func (r *replica) shareRelease(ctx context.Context, content *filesContent) {
 		r.updateStatus(func(status *replicaStatus) {
 			status.release, status.openError, status.wasSealed = release, nil, status.wasSealed || isSealed
 		})
-		if !r.wake.wait(ctx) {
+		if !r.wake.Wait(ctx) {
 			return
 		}
 	}
@@ -214,7 +215,7 @@ func (r *replica) setMode(mode replicaMode) {
 	defer r.mutex.Unlock()
 	if r.status.mode != mode {
 		r.status.mode = mode
-		r.wake.notify()
+		r.wake.Notify()
 	}
 }
 

@@ -70,8 +70,8 @@ func (n *node) describeReplica(current *plan, release *record.Release) progress 
 	result := progress{state: fleetstatus.StateDownloading}
 	diskError := status.openError
 	if status.release != nil {
-		result.verifiedBytes = status.release.DurableBytes()
-		diskError = cmp.Or(status.release.Err(), status.release.CheckWriteLatency())
+		result.verifiedBytes = status.release.GetDurableBytes()
+		diskError = cmp.Or(status.release.GetFault(), status.release.CheckWriteLatency())
 	}
 	switch first := current.findFirstIncomplete(); {
 	case status.isSealed():

@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/record"
 	"rackswarm/internal/storage"
 	"rackswarm/internal/topology"
+	"rackswarm/internal/wakeup"
 )
 
 // switchRetryDelay is the time between attempts to activate during a disk fault.
@@ -89,6 +90,6 @@ func (s *switcher) activateRelease(ctx context.Context, target *record.Release, 
 			s.logger.Warn("activation failed; retrying", "release", target.Name, "error", err)
 			s.onChange()
 		}
-		sleepUnlessDone(ctx, switchRetryDelay)
+		wakeup.Sleep(ctx, switchRetryDelay)
 	}
 }

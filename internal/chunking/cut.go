@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/chunking/layout"
 	"rackswarm/internal/manifest"
+	"rackswarm/internal/parallel"
 )
 
 // Every cut at a tensor boundary adds about one short piece, so these two
@@ -37,7 +38,7 @@ func cutFiles(ctx context.Context, listing *listing, pieceSize int) ([][]manifes
 
 	filePieces := make([][]manifest.Piece, len(listing.files))
 	var pieceCount atomic.Int64
-	err := runParallel(ctx, len(listing.files), func(_, fileIndex int) error {
+	err := parallel.RunJobs(ctx, getWorkerCount(), len(listing.files), func(_, fileIndex int) error {
 		source := &listing.files[fileIndex]
 		var tensors []layout.Tensor
 		if source.version.size > int64(pieceSize) {

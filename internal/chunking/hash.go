@@ -5,11 +5,9 @@ import (
 	"io"
 	"runtime"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/manifest"
+	"rackswarm/internal/parallel"
 )
 
 const (
@@ -35,7 +33,7 @@ func hashFiles(ctx context.Context, listing *listing, filePieces [][]manifest.Pi
 	var progressMutex sync.Mutex
 	var hashedBytes int64
 
-	return runParallel(ctx, len(jobs), func(workerIndex, jobIndex int) error {
+	return parallel.RunJobs(ctx, len(buffers), len(jobs), func(workerIndex, jobIndex int) error {
 		if buffers[workerIndex] == nil {
 			buffers[workerIndex] = make([]byte, pieceSize)
 		}
@@ -82,28 +80,4 @@ func (j *hashJob) hashPieces(file io.ReaderAt, buffer []byte) error {
 	return nil
 }
 
-var getWorkerCount = sync.OnceValue(func() int {
-	return max(runtime.GOMAXPROCS(0), minWorkerCount)
-})
-
-// runParallel calls runJob for each job index in ascending order of start, and
-// stops at the first error. Calls with equal worker indexes never overlap.
-func runParallel(ctx context.Context, jobCount int, runJob func(workerIndex, jobIndex int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var startedCount atomic.Int64
-	for workerIndex := range min(getWorkerCount(), jobCount) {
-		group.Go(func() error {
-			for ctx.Err() == nil {
-				jobIndex := int(startedCount.Add(1)) - 1
-				if jobIndex >= jobCount {
-					return nil
-				}
-				if err := runJob(workerIndex, jobIndex); err != nil {
-					return err
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	return group.Wait()
-}
+func getWorkerCount() int { return max(runtime.GOMAXPROCS(0), minWorkerCount) }

@@ -44,7 +44,14 @@ type Source struct {
 	// FollowedSymlinks lists the paths in the manifest that are symbolic links in the directory.
 	FollowedSymlinks []string
 
-	listing *listing
+	listing   *listing
+	locations []pieceLocation // by piece index
+}
+
+// pieceLocation is the first occurrence of a piece.
+type pieceLocation struct {
+	fileIndex int
+	offset    int64
 }
 
 // ScanDirectory lists, cuts and hashes every file below directory.
@@ -68,12 +75,8 @@ func ScanDirectory(ctx context.Context, directory string, options Options) (*Sou
 		return nil, err
 	}
 
-	source := &Source{
-		Manifest:         buildManifest(listing, filePieces),
-		PieceSize:        pieceSize,
-		FollowedSymlinks: listing.followedSymlinks,
-		listing:          listing,
-	}
+	source := &Source{PieceSize: pieceSize, FollowedSymlinks: listing.followedSymlinks, listing: listing}
+	source.Manifest, source.locations = buildManifest(listing, filePieces)
 	if size := len(source.Manifest.Marshal()); size > manifest.MaxEncodedSize {
 		return nil, fmt.Errorf("manifest of %q has %d bytes, above the limit of %d: use a larger piece size or shorter paths",
 			directory, size, manifest.MaxEncodedSize)
@@ -85,26 +88,30 @@ func ScanDirectory(ctx context.Context, directory string, options Options) (*Sou
 }
 
 // buildManifest numbers the distinct pieces in order of first occurrence.
-func buildManifest(listing *listing, filePieces [][]manifest.Piece) *manifest.Manifest {
+func buildManifest(listing *listing, filePieces [][]manifest.Piece) (*manifest.Manifest, []pieceLocation) {
 	result := &manifest.Manifest{
 		Files:            make([]manifest.File, len(listing.files)),
 		EmptyDirectories: listing.emptyDirectories,
 	}
+	var locations []pieceLocation
 	indexByHash := make(map[manifest.Digest]int32)
 	for fileIndex, source := range listing.files {
 		file := manifest.File{Path: source.path, Size: source.version.size, IsExecutable: source.isExecutable}
+		var offset int64
 		for _, piece := range filePieces[fileIndex] {
 			pieceIndex, isKnown := indexByHash[piece.Hash]
 			if !isKnown {
 				pieceIndex = int32(len(result.Pieces))
 				indexByHash[piece.Hash] = pieceIndex
 				result.Pieces = append(result.Pieces, piece)
+				locations = append(locations, pieceLocation{fileIndex, offset})
 			}
 			file.Pieces = append(file.Pieces, pieceIndex)
+			offset += int64(piece.Size)
 		}
 		result.Files[fileIndex] = file
 	}
-	return result
+	return result, locations
 }
 
 // ReadPiece returns the piece at index, in the memory of buffer if its capacity
@@ -116,9 +123,9 @@ func (s *Source) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	}
 	size := s.Manifest.Pieces[index].Size
 	data := slices.Grow(buffer[:0], size)[:size]
-	extent := s.Manifest.ListExtents(index)[0]
-	err := s.listing.readFile(extent.File, func(file io.ReaderAt) error {
-		_, err := file.ReadAt(data, extent.Offset)
+	location := s.locations[index]
+	err := s.listing.readFile(location.fileIndex, func(file io.ReaderAt) error {
+		_, err := file.ReadAt(data, location.offset)
 		return err
 	})
 	if err != nil {

@@ -139,11 +139,3 @@ func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection
 	}
 	return hello.GetSender(), connection, nil
 }
-
-// wakeWriter signals a writer goroutine without blocking. The channel has capacity 1.
-func wakeWriter(wakeups chan<- struct{}) {
-	select {
-	case wakeups <- struct{}{}:
-	default:
-	}
-}

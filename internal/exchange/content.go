@@ -10,12 +10,12 @@ import (
 
 // Content is a sequence of pieces in local storage. Its methods are called
 // concurrently. ReadPiece and WritePiece may block, and may call any Exchange
-// method but RemoveContent; PieceCount and PieceSize may do neither.
+// method but RemoveContent; GetPieceCount and GetPieceSize may do neither.
 type Content interface {
-	PieceCount() int
-	PieceSize(index int) int
+	GetPieceCount() int
+	GetPieceSize(index int) int
 	// ReadPiece returns the verified piece, preferably in buffer, whose length
-	// is PieceSize(index).
+	// is GetPieceSize(index).
 	ReadPiece(index int, buffer []byte) ([]byte, error)
 	// WritePiece verifies and stores data, which it must not retain. An error
 	// that matches manifest.ErrHashMismatch blames the peer; others are local.
@@ -42,13 +42,13 @@ func (e *Exchange) AddContent(id swarm.ContentID, content Content, held *bitset.
 	shared := &sharedContent{
 		Content:    content,
 		id:         id,
-		pieceCount: content.PieceCount(),
+		pieceCount: content.GetPieceCount(),
 		held:       held.Clone(),
 		writes:     map[*fetch]struct{}{},
 	}
 	added := swarm.ContentAdded{Content: id, PieceCount: shared.pieceCount, Held: held.Clone(), IsDownloading: isDownloading}
 	for index := range shared.pieceCount {
-		added.SizeBytes += int64(content.PieceSize(index))
+		added.SizeBytes += int64(content.GetPieceSize(index))
 	}
 
 	e.mutex.Lock()

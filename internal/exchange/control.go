@@ -9,6 +9,7 @@ import (
 	"rackswarm/internal/exchange/exchangepb"
 	"rackswarm/internal/swarm"
 	"rackswarm/internal/swarm/swarmpb"
+	"rackswarm/internal/wakeup"
 )
 
 var errSessionReplaced = errors.New("peer opened a new connection")
@@ -93,9 +94,7 @@ func (e *Exchange) startWriter(session *controlSession, conn *connection) {
 // dialControl connects session after delay and reads the connection until it
 // fails. If the peer connects first, ctx ends and the session uses that connection.
 func (e *Exchange) dialControl(ctx context.Context, session *controlSession, delay time.Duration) {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
+	if !wakeup.Sleep(ctx, delay) {
 		return
 	}
 	conn, err := e.dialPeer(ctx, session.peer, controlProtocol)

@@ -64,7 +64,7 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		e.finishFetch(fetch, swarm.OutcomeCancelled, 0)
 		return
 	}
-	fetch.sizeBytes = fetch.content.PieceSize(action.Piece)
+	fetch.sizeBytes = fetch.content.GetPieceSize(action.Piece)
 
 	d := e.downloaders[action.Peer]
 	if d == nil {
@@ -121,7 +121,7 @@ func (e *Exchange) finishFetch(fetch *fetch, outcome swarm.Outcome, wireBytes in
 
 func (d *downloader) sendHeader(h header) {
 	d.outbox.queued = h.appendTo(d.outbox.queued)
-	wakeWriter(d.outbox.wakeups)
+	d.outbox.wakeups.Notify()
 }
 
 // fillPipeline sends waiting requests up to the limits that the peer enforces.

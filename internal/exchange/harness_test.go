@@ -90,8 +90,8 @@ type memoryContent struct {
 	beforeWrite func(index int) error
 }
 
-func (c *memoryContent) PieceCount() int         { return len(c.pieces) }
-func (c *memoryContent) PieceSize(index int) int { return len(c.pieces[index]) }
+func (c *memoryContent) GetPieceCount() int         { return len(c.pieces) }
+func (c *memoryContent) GetPieceSize(index int) int { return len(c.pieces[index]) }
 
 func (c *memoryContent) ReadPiece(index int, _ []byte) ([]byte, error) {
 	c.readCount.Add(1)

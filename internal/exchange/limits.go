@@ -32,7 +32,7 @@ const (
 	// It is a strict limit, which the largest manifest fits.
 	maxDownloadBytes = manifest.MaxEncodedSize
 
-	// maxConcurrentLoads bounds the disk reads and encodings for uploads.
+	// maxConcurrentLoads bounds the disk reads for uploads.
 	maxConcurrentLoads = 4
 
 	maxCachedPieces = 96

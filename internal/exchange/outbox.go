@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 
+	"rackswarm/internal/wakeup"
+
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 )
@@ -18,15 +20,15 @@ const maxRetainedOutboxBytes = 4 << 10
 // Its methods are called under Exchange.mutex, except drainTo.
 type outbox struct {
 	queued  []byte
-	wakeups chan struct{}
+	wakeups wakeup.Signal
 }
 
-func newOutbox() outbox { return outbox{wakeups: make(chan struct{}, 1)} }
+func newOutbox() outbox { return outbox{wakeups: wakeup.NewSignal()} }
 
 // Write appends data to the queue.
 func (o *outbox) Write(data []byte) (int, error) {
 	o.queued = append(o.queued, data...)
-	wakeWriter(o.wakeups)
+	o.wakeups.Notify()
 	return len(data), nil
 }
 
@@ -51,12 +53,7 @@ func (o *outbox) prependMessage(message proto.Message) error {
 // mutex only to swap buffers.
 func (o *outbox) drainTo(ctx context.Context, writer io.Writer, mutex *sync.Mutex) error {
 	var batch []byte
-	for {
-		select {
-		case <-o.wakeups:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	for o.wakeups.Wait(ctx) {
 		mutex.Lock()
 		batch, o.queued = o.queued, batch[:0]
 		mutex.Unlock()
@@ -70,4 +67,5 @@ func (o *outbox) drainTo(ctx context.Context, writer io.Writer, mutex *sync.Mute
 			batch = nil
 		}
 	}
+	return context.Cause(ctx)
 }

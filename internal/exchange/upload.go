@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"rackswarm/internal/wakeup"
 )
 
 var errUploaderReplaced = errors.New("peer opened a new data connection")
@@ -43,7 +45,7 @@ type uploader struct {
 	peer     string
 	conn     *connection
 	cancel   context.CancelCauseFunc
-	wakeups  chan struct{}
+	wakeups  wakeup.Signal
 	isPaced  bool // used by the writer only
 
 	// Guarded by Exchange.mutex.
@@ -73,7 +75,7 @@ func (e *Exchange) newUploader(peer string, conn *connection, cancel context.Can
 		peer:     peer,
 		conn:     conn,
 		cancel:   cancel,
-		wakeups:  make(chan struct{}, 1),
+		wakeups:  wakeup.NewSignal(),
 		quota:    uploadQuota{freeSlots: maxPipelinedRequests, freeBytes: maxPipelinedBytes},
 	}
 }
@@ -142,7 +144,7 @@ func (u *uploader) handleRequest(request header) error {
 		})
 	}
 	u.queue = append(u.queue, upload)
-	wakeWriter(u.wakeups)
+	u.wakeups.Notify()
 	return nil
 }
 
@@ -170,7 +172,7 @@ func (u *uploader) admitRequest(request header) upload {
 		e.statistics.CacheHits++
 	} else {
 		e.statistics.CacheMisses++
-		piece = &cachedPiece{key: key, content: content, sizeBytes: content.PieceSize(key.index)}
+		piece = &cachedPiece{key: key, content: content, sizeBytes: content.GetPieceSize(key.index)}
 		e.cache.insertPiece(piece)
 		e.scheduleMaintenance()
 	}
@@ -202,20 +204,14 @@ func (u *uploader) cancelUpload(key pieceKey) {
 }
 
 func (u *uploader) writeResponses(ctx context.Context) error {
-	for {
-		upload, isQueued := u.takeUpload()
-		if isQueued {
+	for u.wakeups.Wait(ctx) {
+		for upload, isQueued := u.takeUpload(); isQueued; upload, isQueued = u.takeUpload() {
 			if err := u.writeResponse(upload); err != nil {
 				return fmt.Errorf("send piece %d: %w", upload.request.key.index, err)
 			}
-			continue
-		}
-		select {
-		case <-u.wakeups:
-		case <-ctx.Done():
-			return context.Cause(ctx)
 		}
 	}
+	return context.Cause(ctx)
 }
 
 func (u *uploader) takeUpload() (_ upload, isQueued bool) {

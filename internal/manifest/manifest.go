@@ -5,14 +5,12 @@
 // digest. Every manifest that Parse returns satisfies Validate, so its paths
 // are safe to join to a directory and its indexes are in range.
 //
-// A Manifest must not be modified after its first method call. It is then safe
-// for concurrent use.
+// No method modifies a Manifest, so it is safe for concurrent use.
 package manifest
 
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"sync"
 )
 
 // Limits of the format. Validate and Parse refuse a manifest that exceeds one.
@@ -68,10 +66,6 @@ type Manifest struct {
 	EmptyDirectories []string
 	// Pieces are distinct and in download order. Repeated content shares an index.
 	Pieces []Piece
-
-	extentsOnce  sync.Once
-	extents      []Extent // Grouped by piece index.
-	extentStarts []int32  // Piece i has extents[extentStarts[i]:extentStarts[i+1]].
 }
 
 // SizeBytes returns the sum of the file sizes.
@@ -81,43 +75,4 @@ func (m *Manifest) SizeBytes() int64 {
 		total += file.Size
 	}
 	return total
-}
-
-// Extent is one occurrence of a piece in a file.
-type Extent struct {
-	// File is an index into Manifest.Files.
-	File   int
-	Offset int64
-}
-
-// ListExtents returns every occurrence of the piece, ordered by file and
-// offset. The caller must not modify the result.
-func (m *Manifest) ListExtents(pieceIndex int) []Extent {
-	m.extentsOnce.Do(m.indexExtents)
-	start, end := m.extentStarts[pieceIndex], m.extentStarts[pieceIndex+1]
-	return m.extents[start:end:end]
-}
-
-// indexExtents groups all extents by piece index with a counting sort.
-func (m *Manifest) indexExtents() {
-	m.extentStarts = make([]int32, len(m.Pieces)+1)
-	for _, file := range m.Files {
-		for _, pieceIndex := range file.Pieces {
-			m.extentStarts[pieceIndex+1]++
-		}
-	}
-	for pieceIndex := range m.Pieces {
-		m.extentStarts[pieceIndex+1] += m.extentStarts[pieceIndex]
-	}
-
-	m.extents = make([]Extent, m.extentStarts[len(m.Pieces)])
-	filledCounts := make([]int32, len(m.Pieces))
-	for fileIndex, file := range m.Files {
-		var offset int64
-		for _, pieceIndex := range file.Pieces {
-			m.extents[m.extentStarts[pieceIndex]+filledCounts[pieceIndex]] = Extent{File: fileIndex, Offset: offset}
-			filledCounts[pieceIndex]++
-			offset += int64(m.Pieces[pieceIndex].Size)
-		}
-	}
 }

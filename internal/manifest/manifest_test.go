@@ -40,12 +40,6 @@ func TestMarshalIsStable(t *testing.T) {
 	require.Equal(t, "21489a708c65b7d762a3fde692a4c38eb2e62c1253a63606e54408fe8f198047", ComputeDigest(buildExample().Marshal()).String())
 }
 
-func TestListExtents(t *testing.T) {
-	example := buildExample()
-	require.Equal(t, []Extent{{File: 0, Offset: 0}, {File: 0, Offset: 7}}, example.ListExtents(0))
-	require.Equal(t, []Extent{{File: 0, Offset: 5}, {File: 1, Offset: 0}}, example.ListExtents(1))
-}
-
 func TestVerifyPiece(t *testing.T) {
 	example := buildExample()
 	piece, err := example.VerifyPiece(1, []byte("ab"))
@@ -149,12 +143,6 @@ func FuzzParse(f *testing.F) {
 		reparsed, err := Parse(parsed.Marshal())
 		require.NoError(t, err)
 		require.Equal(t, parsed, reparsed)
-
-		var coveredBytes int64
-		for index, piece := range parsed.Pieces {
-			coveredBytes += int64(piece.Size * len(parsed.ListExtents(index)))
-		}
-		require.Equal(t, parsed.SizeBytes(), coveredBytes)
 	})
 }
 
@@ -177,9 +165,8 @@ func BenchmarkParse(b *testing.B) {
 			encoded := buildLargeManifest(size.fileCount, size.pieceCount).Marshal()
 			b.ReportAllocs()
 			for b.Loop() {
-				parsed, err := Parse(encoded)
+				_, err := Parse(encoded)
 				require.NoError(b, err)
-				parsed.ListExtents(0)
 			}
 			b.ReportMetric(float64(len(encoded)), "encoded-bytes")
 		})

@@ -62,7 +62,7 @@ func (g *generatedRelease) download(tb testing.TB, store *Store) *Release {
 	tb.Helper()
 	r, err := store.OpenRelease(tb.Context(), manifest.ComputeDigest(g.manifest.Marshal()), g.manifest, Callbacks{})
 	require.NoError(tb, err)
-	buffer, held := generateBytes(0, g.manifest.Pieces[0].Size), r.Held()
+	buffer, held := generateBytes(0, g.manifest.Pieces[0].Size), r.GetHeldPieces()
 	for index, seed := range g.seeds {
 		if held.Test(uint(index)) {
 			continue

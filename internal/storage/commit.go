@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"rackswarm/internal/parallel"
 )
 
 // See journal/group-commit.md for the choice of these values.
@@ -24,7 +26,7 @@ const (
 	// maxIndividualSyncs is the number of files above which one syncfs replaces their fsyncs.
 	maxIndividualSyncs = 256
 	syncWorkerCount    = 8
-	// slowCommitThreshold is the commit duration from which Err reports ErrDiskSlow.
+	// slowCommitThreshold is the commit duration from which GetFault reports ErrDiskSlow.
 	slowCommitThreshold = 5 * time.Second
 )
 
@@ -60,13 +62,13 @@ func (r *Release) markExtentDirtyLocked(index int) {
 	// Batches shrink with the missing bytes, so the last commit has little to write.
 	// The sealer requests that one, after it has changed the last file's mode.
 	if r.missingBytes > 0 && r.pending.sizeBytes >= min(maxCommitBytes, max(minCommitBytes, r.missingBytes)) {
-		r.urgentSignal.notify()
+		r.urgentSignal.Notify()
 	}
 }
 
 func (r *Release) markFileDirtyLocked(file int) {
 	if r.pending.isEmpty() {
-		r.dirtySignal.notify()
+		r.dirtySignal.Notify()
 	}
 	r.pending.files[file] = struct{}{}
 }
@@ -80,7 +82,7 @@ func (r *Release) markEntryDirtyLocked(file int) {
 // markPathDirtyLocked schedules a sync of path and of its parents below the data directory.
 func (r *Release) markPathDirtyLocked(path string) {
 	if r.pending.isEmpty() {
-		r.dirtySignal.notify()
+		r.dirtySignal.Notify()
 	}
 	r.pending.addPath(path, r.store.directory)
 }
@@ -93,7 +95,7 @@ func (r *Release) markDurableLocked(index int) {
 }
 
 func (r *Release) runCommitter() {
-	for r.dirtySignal.wait(r.ctx) {
+	for r.dirtySignal.Wait(r.ctx) {
 		select {
 		case <-r.urgentSignal:
 		case <-time.After(commitInterval):
@@ -138,7 +140,7 @@ func (r *Release) commit() error {
 
 	r.mutex.Lock()
 	if r.isSlow || r.sealedCount == len(r.files) {
-		r.monitorSignal.notify()
+		r.monitorSignal.Notify()
 	}
 	r.isCommitting, r.isSlow = false, false
 	r.broadcastProgressLocked()
@@ -197,7 +199,8 @@ func (r *Release) syncBatch(batch *commitBatch) error {
 		paths = append(paths, r.getFilePath(file))
 	}
 	// Close commits after r.ctx is cancelled.
-	return runParallel(context.WithoutCancel(r.ctx), syncWorkerCount, paths, func(_ int, path string) error {
+	return parallel.RunJobs(context.WithoutCancel(r.ctx), syncWorkerCount, len(paths), func(_, job int) error {
+		path := paths[job]
 		if h := r.store.handles.getCached(path); h != nil {
 			defer h.release()
 			return r.store.disk.sync(h.file)

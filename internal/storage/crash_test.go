@@ -17,7 +17,7 @@ type crashPoint struct {
 	name          string
 	image         diskImage
 	download      *fixture   // the release being downloaded
-	durablePieces []uint     // its pieces that counted in DurableBytes
+	durablePieces []uint     // its pieces that counted in GetDurableBytes
 	allowedActive []*fixture // nil stands for no active release
 }
 

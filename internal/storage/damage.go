@@ -85,17 +85,17 @@ func (r *Release) withdrawSource(piece int, location source, cause error) {
 
 func (r *Release) reportIfLostLocked(piece int) {
 	if r.isHeldLocked(piece) {
-		r.copySignal.notify()
+		r.copySignal.Notify()
 		return
 	}
 	r.lost[piece] = struct{}{}
-	r.monitorSignal.notify()
+	r.monitorSignal.Notify()
 }
 
 func (r *Release) unsealFileLocked(file int) {
 	if r.files[file].isSealed {
 		r.files[file].isSealed = false
 		r.sealedCount--
-		r.monitorSignal.notify()
+		r.monitorSignal.Notify()
 	}
 }

@@ -168,12 +168,12 @@ func TestDamagedActiveReleaseIsNeverServedAndIsRepaired(t *testing.T) {
 			_, err := d.ReadPiece(1, nil)
 			require.ErrorIs(t, err, ErrPieceNotHeld)
 			d.waitForLoss(1)
-			require.False(t, d.Held().Test(1))
-			require.Less(t, d.DurableBytes(), f.manifest.SizeBytes())
+			require.False(t, d.GetHeldPieces().Test(1))
+			require.Less(t, d.GetDurableBytes(), f.manifest.SizeBytes())
 
 			d.complete()
 			requireCurrent(t, d.store.directory, f)
-			require.Equal(t, f.manifest.SizeBytes(), d.DurableBytes())
+			require.Equal(t, f.manifest.SizeBytes(), d.GetDurableBytes())
 			if !damage.isTotal {
 				require.Equal(t, len(f.pieces)+1, d.writtenCount)
 			}

@@ -46,7 +46,7 @@ func (r *Release) watchFile(file int, h *handle) bool {
 	h.references.Add(1)
 	r.watched[file] = h
 	if r.countFileExtents(r.written, file) > 0 {
-		r.sealSignal.notify() // The sealer checks resumed extents during the download.
+		r.sealSignal.Notify() // The sealer checks resumed extents during the download.
 	}
 	return true
 }

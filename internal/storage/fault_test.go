@@ -46,18 +46,18 @@ func TestDiskFaultIsTypedAndClearsItself(t *testing.T) {
 				_ = d.attemptPiece(5) // A failing sync shows only later.
 				time.Sleep(2 * commitInterval)
 				for range 600 {
-					require.ErrorIs(t, d.Err(), testCase.expected)
+					require.ErrorIs(t, d.GetFault(), testCase.expected)
 					time.Sleep(100 * time.Millisecond)
 				}
 				require.ErrorIs(t, d.attemptPiece(6), testCase.expected)
-				require.Equal(t, int64(5*testPieceSize), d.DurableBytes())
-				require.Equal(t, uint(5), d.Held().Count())
+				require.Equal(t, int64(5*testPieceSize), d.GetDurableBytes())
+				require.Equal(t, uint(5), d.GetHeldPieces().Count())
 				_, err := d.ReadPiece(4, nil)
 				require.NoError(t, err)
 
 				isFailing.Store(false)
 				time.Sleep(2 * maxRetryDelay)
-				require.NoError(t, d.Err())
+				require.NoError(t, d.GetFault())
 				d.activate()
 			})
 		})
@@ -87,13 +87,13 @@ func TestSlowDiskBoundsUncommittedBytes(t *testing.T) {
 		}})
 		d := openDownload(t, store, &fixture{manifest: m, digest: manifest.ComputeDigest(m.Marshal()), pieces: [][]byte{data}})
 		synctest.Wait()
-		writeErr, fault, actualBytes := d.attemptPiece(0), d.Err(), writtenBytes.Load()
+		writeErr, fault, actualBytes := d.attemptPiece(0), d.GetFault(), writtenBytes.Load()
 		close(syncGate)
 		require.ErrorIs(t, writeErr, ErrDiskSlow)
 		require.ErrorIs(t, fault, ErrDiskSlow)
 		require.Equal(t, int64(maxUncommittedBytes), actualBytes)
 		synctest.Wait()
-		require.NoError(t, d.Err())
+		require.NoError(t, d.GetFault())
 	})
 }
 
@@ -113,7 +113,7 @@ func TestOnlyLastingSlowWritesAreReported(t *testing.T) {
 		require.NoError(t, d.CheckWriteLatency())
 		d.writePieces(2, 10)
 		require.ErrorIs(t, d.CheckWriteLatency(), ErrDiskSlow)
-		require.NoError(t, d.Err())
+		require.NoError(t, d.GetFault())
 		time.Sleep(2 * slowWritePeriod)
 		require.NoError(t, d.CheckWriteLatency(), "no write is running")
 

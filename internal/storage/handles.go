@@ -2,10 +2,13 @@ package storage
 
 import (
 	"errors"
+	"math"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 // maxCachedHandles bounds the descriptors that a store keeps open between calls.
@@ -40,16 +43,22 @@ func (h *handle) release() {
 // every handle that it receives.
 type handleCache struct {
 	mutex   sync.Mutex
-	handles lruMap[string, *handle]
+	handles *simplelru.LRU[string, *handle]
 }
 
-func newHandleCache() *handleCache { return &handleCache{} }
+func newHandleCache() *handleCache { return &handleCache{handles: newUnboundedLRU[string, *handle]()} }
+
+// newUnboundedLRU returns a map ordered by last use, from which only the caller evicts.
+func newUnboundedLRU[K comparable, V any]() *simplelru.LRU[K, V] {
+	cache, _ := simplelru.NewLRU[K, V](math.MaxInt, nil) // Only a size below 1 fails.
+	return cache
+}
 
 // getCached returns the cached handle of path, or nil.
 func (c *handleCache) getCached(path string) *handle {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	h, isCached := c.handles.get(path)
+	h, isCached := c.handles.Get(path)
 	if isCached {
 		h.references.Add(1)
 	}
@@ -75,16 +84,17 @@ func (c *handleCache) acquire(path string) (*handle, error) {
 
 // insert caches h. A read-only handle never replaces a cached one.
 func (c *handleCache) insert(path string, h *handle) {
-	var displaced *handle
 	c.mutex.Lock()
-	if _, isCached := c.handles.get(path); !isCached || h.isWritable {
-		displaced, _ = c.handles.remove(path)
-		if len(c.handles.elements) >= maxCachedHandles && displaced == nil {
-			displaced = c.removeIdleLocked()
-		}
-		h.references.Add(1)
-		c.handles.add(path, h)
+	displaced, isCached := c.handles.Get(path)
+	if isCached && !h.isWritable {
+		c.mutex.Unlock()
+		return
 	}
+	if !isCached && c.handles.Len() >= maxCachedHandles {
+		displaced = c.removeIdleLocked()
+	}
+	h.references.Add(1)
+	c.handles.Add(path, h)
 	c.mutex.Unlock()
 	if displaced != nil {
 		displaced.release()
@@ -94,19 +104,20 @@ func (c *handleCache) insert(path string, h *handle) {
 // removeIdleLocked removes the least recently used handle that only the cache refers to.
 // Reopening a watched file would count as a foreign access.
 func (c *handleCache) removeIdleLocked() *handle {
-	for range len(c.handles.elements) {
-		path, h := c.handles.removeOldest()
+	for range c.handles.Len() {
+		path, h, _ := c.handles.RemoveOldest()
 		if h.references.Load() == 1 {
 			return h
 		}
-		c.handles.add(path, h)
+		c.handles.Add(path, h)
 	}
 	return nil
 }
 
 func (c *handleCache) evict(path string) {
 	c.mutex.Lock()
-	h, isCached := c.handles.remove(path)
+	h, isCached := c.handles.Peek(path)
+	c.handles.Remove(path)
 	c.mutex.Unlock()
 	if isCached {
 		h.release()
@@ -115,15 +126,12 @@ func (c *handleCache) evict(path string) {
 
 // evictDirectory evicts the handle of every file below directory.
 func (c *handleCache) evictDirectory(directory string) {
-	var paths []string
 	c.mutex.Lock()
-	for path := range c.handles.elements {
-		if strings.HasPrefix(path, directory+"/") {
-			paths = append(paths, path)
-		}
-	}
+	paths := c.handles.Keys()
 	c.mutex.Unlock()
 	for _, path := range paths {
-		c.evict(path)
+		if strings.HasPrefix(path, directory+"/") {
+			c.evict(path)
+		}
 	}
 }

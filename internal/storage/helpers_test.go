@@ -17,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"rackswarm/internal/manifest"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -113,7 +114,7 @@ type download struct {
 	*Release
 	t            testingT
 	fixture      *fixture
-	lossSignal   signal
+	lossSignal   wakeup.Signal
 	writtenCount int
 
 	lostMutex  sync.Mutex
@@ -122,15 +123,15 @@ type download struct {
 
 func openDownload(t testingT, store *Store, f *fixture) *download {
 	t.Helper()
-	d := &download{t: t, fixture: f, lossSignal: newSignal()}
+	d := &download{t: t, fixture: f, lossSignal: wakeup.NewSignal()}
 	var err error
 	d.Release, err = store.OpenRelease(t.Context(), f.digest, f.manifest, Callbacks{
-		OnStatusChanged: d.lossSignal.notify,
+		OnStatusChanged: d.lossSignal.Notify,
 		OnPiecesLost: func(pieces []int) {
 			d.lostMutex.Lock()
 			defer d.lostMutex.Unlock()
 			d.lostPieces = append(d.lostPieces, pieces...)
-			d.lossSignal.notify()
+			d.lossSignal.Notify()
 		},
 	})
 	require.NoError(t, err)
@@ -159,7 +160,7 @@ func (d *download) complete() {
 	result := make(chan error, 1)
 	go func() { result <- d.WaitSealed(ctx) }()
 	for {
-		held := d.Held()
+		held := d.GetHeldPieces()
 		for index := range d.fixture.pieces {
 			if !held.Test(uint(index)) {
 				d.writePieces(index, index+1)
@@ -198,7 +199,7 @@ func (d *download) waitForLoss(piece int) {
 func (d *download) commitNow() {
 	d.t.Helper()
 	waitUntilTrue(d.t, func() bool {
-		d.urgentSignal.notify()
+		d.urgentSignal.Notify()
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		return d.pending.isEmpty() && !d.isCommitting

@@ -16,7 +16,7 @@ const (
 var errSlowWrites = fmt.Errorf("%w: piece writes have been taking more than %s each", ErrDiskSlow, slowWriteLatency)
 
 // CheckWriteLatency returns an error that matches ErrDiskSlow while writes are slow or
-// blocked. Unlike Err it only explains a slow download, which can continue.
+// blocked. Unlike GetFault it only explains a slow download, which can continue.
 func (r *Release) CheckWriteLatency() error {
 	if r.writeLatency.isSlow() {
 		return errSlowWrites

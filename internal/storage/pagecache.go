@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sys/unix"
 )
 
@@ -32,11 +33,13 @@ type pageCache struct {
 	isUncachedUnsupported atomic.Bool
 
 	mutex       sync.Mutex
-	blocks      lruMap[cacheBlock, int64] // the values are sizes in bytes
+	blocks      *simplelru.LRU[cacheBlock, int64] // the values are sizes in bytes
 	cachedBytes int64
 }
 
-func newPageCache(handles *handleCache) *pageCache { return &pageCache{handles: handles} }
+func newPageCache(handles *handleCache) *pageCache {
+	return &pageCache{handles: handles, blocks: newUnboundedLRU[cacheBlock, int64]()}
+}
 
 func (c *pageCache) setLiveDirectory(directory string) {
 	c.livePrefix.Store(new(directory + "/"))
@@ -75,14 +78,14 @@ func (c *pageCache) recordUse(path string, fileSize, offset, size int64) {
 	c.mutex.Lock()
 	for start := offset - offset%cacheBlockSize; start < offset+size; start += cacheBlockSize {
 		block := cacheBlock{path, start}
-		if _, isPresent := c.blocks.get(block); !isPresent {
+		if _, isPresent := c.blocks.Get(block); !isPresent {
 			blockSize := min(cacheBlockSize, max(pageSize, fileSize-start))
-			c.blocks.add(block, blockSize)
+			c.blocks.Add(block, blockSize)
 			c.cachedBytes += blockSize
 		}
 	}
 	for c.cachedBytes > maxCachedBytes {
-		block, blockSize := c.blocks.removeOldest()
+		block, blockSize, _ := c.blocks.RemoveOldest()
 		c.cachedBytes -= blockSize
 		expired = append(expired, block)
 	}

@@ -10,18 +10,8 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/manifest"
+	"rackswarm/internal/wakeup"
 )
-
-// Callbacks receives the events of a release. One goroutine of the release makes the
-// calls, with no lock held. A callback must not call Close. Each may be nil.
-type Callbacks struct {
-	// OnPiecesLost names pieces that were held and must be downloaded again. While a
-	// piece stays missing the call is repeated, so a report that raced with the return
-	// of WritePiece is not the last one.
-	OnPiecesLost func(pieces []int)
-	// OnStatusChanged reports that Err or IsSealed may have changed.
-	OnStatusChanged func()
-}
 
 // fileState is the progress of one file. Release.mutex guards all but openMutex.
 type fileState struct {
@@ -49,8 +39,8 @@ type Release struct {
 	workers   sync.WaitGroup
 	closeOnce sync.Once
 
-	copySignal, sealSignal, monitorSignal signal
-	dirtySignal, urgentSignal             signal
+	copySignal, sealSignal, monitorSignal wakeup.Signal
+	dirtySignal, urgentSignal             wakeup.Signal
 
 	writeLatency latencyTracker
 
@@ -101,7 +91,7 @@ func (s *Store) OpenRelease(ctx context.Context, digest manifest.Digest, m *mani
 	s.mutex.Lock()
 	s.releases[digest] = r
 	s.mutex.Unlock()
-	r.copySignal.notify()
+	r.copySignal.Notify()
 	for _, run := range []func(){r.runCopier, r.runCommitter, r.runSealer, r.runMonitor} {
 		r.workers.Go(run)
 	}
@@ -114,11 +104,11 @@ func newRelease(s *Store, l *layout, callbacks Callbacks) *Release {
 		store:         s,
 		logger:        s.logger.With("release_digest", l.digest.String()),
 		callbacks:     callbacks,
-		copySignal:    newSignal(),
-		sealSignal:    newSignal(),
-		monitorSignal: newSignal(),
-		dirtySignal:   newSignal(),
-		urgentSignal:  newSignal(),
+		copySignal:    wakeup.NewSignal(),
+		sealSignal:    wakeup.NewSignal(),
+		monitorSignal: wakeup.NewSignal(),
+		dirtySignal:   wakeup.NewSignal(),
+		urgentSignal:  wakeup.NewSignal(),
 		progress:      make(chan struct{}),
 		files:         make([]fileState, len(l.manifest.Files)),
 		written:       l.newExtentSet(),
@@ -163,10 +153,8 @@ func (r *Release) load(ctx context.Context) error {
 	if err := r.checkSpace(); err != nil {
 		return err
 	}
-	if _, err := r.store.LoadManifest(r.digest); err != nil {
-		if err := r.store.SaveManifest(r.manifest.Marshal()); err != nil {
-			return err
-		}
+	if err := r.store.saveManifest(r.manifest.Marshal()); err != nil {
+		return err
 	}
 	r.markPathDirtyLocked(r.store.getManifestPath(r.digest))
 	return nil
@@ -188,9 +176,9 @@ func (r *Release) Close() (err error) {
 	return err
 }
 
-// Held returns the pieces that ReadPiece can return: those in the release's files, and
+// GetHeldPieces returns the pieces that ReadPiece can return: those in the release's files, and
 // those that another local release supplies until they are copied.
-func (r *Release) Held() *bitset.BitSet {
+func (r *Release) GetHeldPieces() *bitset.BitSet {
 	held := bitset.New(uint(len(r.manifest.Pieces)))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -200,9 +188,9 @@ func (r *Release) Held() *bitset.BitSet {
 	return held
 }
 
-// DurableBytes returns how many bytes of the release's files are verified and synced.
+// GetDurableBytes returns how many bytes of the release's files are verified and synced.
 // It reaches the manifest's SizeBytes.
-func (r *Release) DurableBytes() int64 {
+func (r *Release) GetDurableBytes() int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.durableBytes

@@ -23,7 +23,7 @@ func (r *Release) FindReusablePieces(ctx context.Context) ([]int, error) {
 	r.store.catalogMutex.Lock()
 	defer r.store.catalogMutex.Unlock()
 	pieces, err := r.planReuse(ctx)
-	r.copySignal.notify()
+	r.copySignal.Notify()
 	if err != nil {
 		return pieces, fmt.Errorf("find reusable pieces for release %s: %w", r.digest, err)
 	}

@@ -56,7 +56,7 @@ func TestUnfinishedReleaseSuppliesPieces(t *testing.T) {
 	parent := openDownload(t, store, newFixture(content{"model.bin": weights}))
 	parent.writePieces(0, 10)
 	fix := openDownload(t, store, newFixture(content{"model.bin": replacePiece(weights, 7)}))
-	require.Equal(t, uint(9), fix.Held().Count())
+	require.Equal(t, uint(9), fix.GetHeldPieces().Count())
 
 	parent.writePieces(10, 12)
 	adopted, err := fix.FindReusablePieces(t.Context())

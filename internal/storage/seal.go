@@ -65,7 +65,7 @@ func (r *Release) queueSealLocked(file int) {
 	if state := &r.files[file]; state.missingCount == 0 && !state.isQueued {
 		state.isQueued = true
 		r.sealQueue = append(r.sealQueue, file)
-		r.sealSignal.notify()
+		r.sealSignal.Notify()
 	}
 }
 
@@ -78,14 +78,14 @@ type sealAttempt struct {
 }
 
 func (r *Release) runSealer() {
-	for r.sealSignal.wait(r.ctx) {
+	for r.sealSignal.Wait(r.ctx) {
 		err := r.sealQueuedFiles()
 		if err == nil {
 			err = r.checkResumedExtents()
 		}
 		if err != nil {
 			r.waitForRecovery(err)
-			r.sealSignal.notify()
+			r.sealSignal.Notify()
 		}
 		r.mutex.Lock()
 		isFinished := r.sealedCount == len(r.files)
@@ -110,12 +110,12 @@ func (r *Release) sealQueuedFiles() error {
 			}
 		}
 		if r.sealedCount == len(r.files) {
-			r.urgentSignal.notify()
-			r.monitorSignal.notify()
+			r.urgentSignal.Notify()
+			r.monitorSignal.Notify()
 			r.broadcastProgressLocked()
 		}
 		if len(r.links) > 0 {
-			r.copySignal.notify()
+			r.copySignal.Notify()
 		}
 		r.mutex.Unlock()
 		if err != nil {
@@ -140,7 +140,7 @@ func (r *Release) dequeueSealAttempts() []sealAttempt {
 	if r.sealQueue = r.sealQueue[count:]; len(r.sealQueue) == 0 {
 		r.sealQueue = nil
 	} else {
-		r.sealSignal.notify()
+		r.sealSignal.Notify()
 	}
 	return attempts
 }
@@ -167,7 +167,7 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 	}
 	r.mutex.Lock()
 	if r.missingBytes == 0 && len(r.sealQueue) == 0 {
-		r.urgentSignal.notify() // The last sync overlaps the last read-back.
+		r.urgentSignal.Notify() // The last sync overlaps the last read-back.
 	}
 	r.mutex.Unlock()
 	waitForTimestampTick(newestChange)

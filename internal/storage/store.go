@@ -22,22 +22,17 @@
 package storage
 
 import (
-	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/gofrs/flock"
 
-	"rackswarm/internal/durable"
 	"rackswarm/internal/manifest"
 )
 
@@ -134,55 +129,6 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	return s, nil
 }
 
-// createDataDirectory returns the absolute path of the directory, free of symlinks.
-func createDataDirectory(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
-	}
-	if err := (disk{}).makeDirectories(path, publicDirectoryMode); err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(path)
-}
-
-func (s *Store) initialize() error {
-	formatErr := checkFormat(s.directory)
-	if formatErr != nil && !errors.Is(formatErr, fs.ErrNotExist) {
-		return formatErr
-	}
-	err := errors.Join(
-		s.disk.makeDirectories(s.getPath(releasesName), publicDirectoryMode),
-		s.disk.makeDirectories(s.getPath(manifestsName), privateDirectoryMode),
-		s.disk.makeDirectories(s.getPath(indexesName), privateDirectoryMode),
-		s.disk.makeDirectories(s.getPath(stateName), privateDirectoryMode),
-	)
-	if err != nil || formatErr == nil {
-		return err
-	}
-	// The format file comes last, so that an interrupted initialization is repeated. Any
-	// ancestor may be new, and an unprivileged user may be unable to open an old one.
-	for path := s.directory; path != filepath.Dir(path); path = filepath.Dir(path) {
-		if err := s.disk.syncPath(filepath.Dir(path)); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
-			break // EINVAL: a file system without fsync, such as a read-only image
-		} else if err != nil {
-			return err
-		}
-	}
-	return durable.WriteFile(s.getPath(formatName), []byte(formatVersion+"\n"), sealedFileMode)
-}
-
-func checkFormat(directory string) error {
-	content, err := os.ReadFile(filepath.Join(directory, formatName))
-	if err != nil {
-		return err
-	}
-	if actual := string(bytes.TrimSpace(content)); actual != formatVersion {
-		return fmt.Errorf("unsupported format %.60q, expected %q", actual, formatVersion)
-	}
-	return nil
-}
-
 // Close closes every open release and unlocks the data directory.
 func (s *Store) Close() error {
 	var errs []error
@@ -202,63 +148,6 @@ func GetStateDirectory(dataDirectory string) string { return filepath.Join(dataD
 // GetReleasePath returns the absolute path of the directory that holds a release's files.
 func (s *Store) GetReleasePath(digest manifest.Digest) string {
 	return s.getPath(releasesName, digest.String())
-}
-
-// SaveManifest stores an encoded manifest under its digest. It becomes durable with
-// the first commit of the release.
-func (s *Store) SaveManifest(encoded []byte) error {
-	digest := manifest.ComputeDigest(encoded)
-	if _, err := s.LoadManifest(digest); err == nil {
-		return nil
-	}
-	if err := s.disk.overwriteFile(s.getManifestPath(digest), encoded); err != nil {
-		return fmt.Errorf("save manifest %s: %w", digest, newDiskError(err))
-	}
-	return nil
-}
-
-// LoadManifest returns the encoded manifest with the given digest. The error matches
-// fs.ErrNotExist if the manifest is absent or damaged.
-func (s *Store) LoadManifest(digest manifest.Digest) ([]byte, error) {
-	return loadManifest(s.directory, digest)
-}
-
-func loadManifest(directory string, digest manifest.Digest) ([]byte, error) {
-	encoded, err := os.ReadFile(filepath.Join(directory, manifestsName, digest.String()))
-	if err != nil {
-		return nil, fmt.Errorf("load manifest: %w", err)
-	}
-	if manifest.ComputeDigest(encoded) != digest {
-		return nil, fmt.Errorf("load manifest %s: stored bytes do not match the digest, so an intact %w", digest, fs.ErrNotExist)
-	}
-	return encoded, nil
-}
-
-// ListReleases returns the digest of every release on disk, complete or not.
-func (s *Store) ListReleases() ([]manifest.Digest, error) {
-	return s.listDigests(releasesName)
-}
-
-func (s *Store) listDigests(directoryName string) ([]manifest.Digest, error) {
-	entries, err := os.ReadDir(s.getPath(directoryName))
-	if err != nil {
-		return nil, err
-	}
-	var digests []manifest.Digest
-	for _, entry := range entries {
-		if digest, isValid := parseDigest(entry.Name()); isValid {
-			digests = append(digests, digest)
-		}
-	}
-	return digests, nil
-}
-
-func parseDigest(name string) (manifest.Digest, bool) {
-	decoded, err := hex.DecodeString(name)
-	if err != nil || len(decoded) != len(manifest.Digest{}) {
-		return manifest.Digest{}, false
-	}
-	return manifest.Digest(decoded), true
 }
 
 func (s *Store) listOpenReleases() []*Release {

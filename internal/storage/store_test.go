@@ -33,7 +33,7 @@ func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
 
 	require.NoDirExists(t, d.getPath("stray"))
 	require.Equal(t, len(f.pieces), d.writtenCount)
-	require.Equal(t, f.manifest.SizeBytes(), d.DurableBytes())
+	require.Equal(t, f.manifest.SizeBytes(), d.GetDurableBytes())
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, directory).mode)
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, store.getPath(releasesName)).mode)
 	require.NoError(t, exec.CommandContext(t.Context(), d.getPath("run.sh")).Run())
@@ -59,12 +59,12 @@ func TestOpenRejectsUnknownFormat(t *testing.T) {
 
 func TestLoadManifestTreatsDamageAsAbsence(t *testing.T) {
 	store, f := openTemporaryStore(t), newMixedFixture()
-	require.NoError(t, store.SaveManifest(f.manifest.Marshal()))
+	require.NoError(t, store.saveManifest(f.manifest.Marshal()))
 	flipByte(t, store.getManifestPath(f.digest), 3)
 	_, err := store.LoadManifest(f.digest)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
-	require.NoError(t, store.SaveManifest(f.manifest.Marshal()))
+	require.NoError(t, store.saveManifest(f.manifest.Marshal()))
 	actual, err := store.LoadManifest(f.digest)
 	require.NoError(t, err)
 	require.Equal(t, f.manifest.Marshal(), actual)
@@ -114,7 +114,7 @@ func TestResumeNeedsNoIndex(t *testing.T) {
 			damageIndex(t, store.getIndexPath(f.digest))
 
 			second := openDownload(t, openStore(t, store.directory, Options{intercept: skipSyncs}), f)
-			require.Equal(t, first.Held(), second.Held())
+			require.Equal(t, first.GetHeldPieces(), second.GetHeldPieces())
 			second.activate()
 			require.Equal(t, 69, second.writtenCount)
 		})
@@ -135,7 +135,7 @@ func TestCommitGroupsSyncsAndPrecedesDurableBytes(t *testing.T) {
 	d := openDownload(t, store, f)
 	d.writePieces(0, 100)
 	piece, err := d.ReadPiece(99, nil)
-	durableBytes, isSealed := d.DurableBytes(), d.IsSealed()
+	durableBytes, isSealed := d.GetDurableBytes(), d.IsSealed()
 	close(syncGate)
 
 	require.NoError(t, err)
@@ -165,7 +165,7 @@ func TestConcurrentDuplicateWritesAreHarmless(t *testing.T) {
 	require.Equal(t, make([]error, 4), errs)
 	d.activate()
 	require.Zero(t, d.writtenCount)
-	require.Equal(t, f.manifest.SizeBytes(), d.DurableBytes())
+	require.Equal(t, f.manifest.SizeBytes(), d.GetDurableBytes())
 }
 
 func TestManyFilesUseBoundedDescriptors(t *testing.T) {

@@ -101,10 +101,10 @@ func TestFullFileSystem(t *testing.T) {
 	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600), syscall.ENOSPC)
 	require.ErrorIs(t, d.attemptPiece(1), ErrDiskFull)
 	var spaceErr *SpaceError
-	waitUntilTrue(t, func() bool { return errors.As(d.Err(), &spaceErr) })
+	waitUntilTrue(t, func() bool { return errors.As(d.GetFault(), &spaceErr) })
 	require.Equal(t, int64(512<<10-testPieceSize), spaceErr.NeededBytes)
 	require.NoError(t, os.Remove(fillerPath))
-	waitUntilTrue(t, func() bool { return d.Err() == nil })
+	waitUntilTrue(t, func() bool { return d.GetFault() == nil })
 	d.activate()
 }
 
@@ -116,7 +116,7 @@ func TestReadOnlyFileSystem(t *testing.T) {
 	store := openStore(t, directory, Options{})
 	active := installRelease(t, store, newMixedFixture())
 	next := newFixture(content{"model.bin": generateBytes(9, 3*testPieceSize)})
-	require.NoError(t, store.SaveManifest(next.manifest.Marshal()))
+	require.NoError(t, store.saveManifest(next.manifest.Marshal()))
 	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 
 	d := openDownload(t, store, next)
@@ -124,7 +124,7 @@ func TestReadOnlyFileSystem(t *testing.T) {
 	_, err := active.ReadPiece(0, nil)
 	require.NoError(t, err)
 	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT, ""))
-	waitUntilTrue(t, func() bool { return d.Err() == nil })
+	waitUntilTrue(t, func() bool { return d.GetFault() == nil })
 	d.activate()
 }
 

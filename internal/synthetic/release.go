@@ -6,13 +6,15 @@
 package synthetic
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"rackswarm/internal/parallel"
 )
 
 // MinSizeBytes is the size of the smallest release.
@@ -141,25 +143,26 @@ type dataRange struct {
 // writeRanges fills ranges of existing files, in parallel within each range too.
 // The data of a range depends on its index and not on its path.
 func writeRanges(directory string, ranges []dataRange, kind Kind, seed uint64) error {
-	buffers := make(chan []byte, runtime.GOMAXPROCS(0))
-	for range cap(buffers) {
-		buffers <- nil
+	type job struct {
+		dataRange
+
+		stream uint64
 	}
-	var group errgroup.Group
+	var jobs []job
 	for rangeIndex, target := range ranges {
 		for start := int64(0); start < target.size; start += writeSize {
-			buffer, size := <-buffers, min(writeSize, target.size-start)
-			group.Go(func() error {
-				if int64(cap(buffer)) < size {
-					buffer = make([]byte, size)
-				}
-				defer func() { buffers <- buffer }()
-				FillBuffer(buffer[:size], kind, seed, uint64(rangeIndex)<<32|uint64(start/writeSize))
-				return writeAt(filepath.Join(directory, target.path), buffer[:size], target.offset+start)
-			})
+			part := dataRange{path: target.path, offset: target.offset + start, size: min(writeSize, target.size-start)}
+			jobs = append(jobs, job{part, uint64(rangeIndex)<<32 | uint64(start/writeSize)})
 		}
 	}
-	return group.Wait()
+	buffers := make([][]byte, runtime.GOMAXPROCS(0))
+	return parallel.RunJobs(context.Background(), len(buffers), len(jobs), func(workerIndex, jobIndex int) error {
+		part := jobs[jobIndex]
+		data := slices.Grow(buffers[workerIndex][:0], int(part.size))[:part.size]
+		buffers[workerIndex] = data
+		FillBuffer(data, kind, seed, part.stream)
+		return writeAt(filepath.Join(directory, part.path), data, part.offset)
+	})
 }
 
 func writeAt(path string, data []byte, offset int64) error {

@@ -9,6 +9,7 @@ package agentpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	trackerpb "rackswarm/internal/tracker/trackerpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -93,8 +94,8 @@ type GossipResponse struct {
 	// The peer has caught up since its process started.
 	IsCaughtUp bool `protobuf:"varint,2,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// Set if the request has needs_members.
-	Members       []*Member   `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	SiteLinks     []*SiteLink `protobuf:"bytes,4,rep,name=site_links,json=siteLinks,proto3" json:"site_links,omitempty"`
+	Members       []*trackerpb.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Topology      *trackerpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,175 +144,35 @@ func (x *GossipResponse) GetIsCaughtUp() bool {
 	return false
 }
 
-func (x *GossipResponse) GetMembers() []*Member {
+func (x *GossipResponse) GetMembers() []*trackerpb.Member {
 	if x != nil {
 		return x.Members
 	}
 	return nil
 }
 
-func (x *GossipResponse) GetSiteLinks() []*SiteLink {
+func (x *GossipResponse) GetTopology() *trackerpb.Topology {
 	if x != nil {
-		return x.SiteLinks
+		return x.Topology
 	}
 	return nil
-}
-
-// Member is an agent or an origin.
-type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	IsOrigin      bool                   `protobuf:"varint,5,opt,name=is_origin,json=isOrigin,proto3" json:"is_origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Member) Reset() {
-	*x = Member{}
-	mi := &file_internal_agent_agentpb_gossip_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Member) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Member) ProtoMessage() {}
-
-func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentpb_gossip_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Member.ProtoReflect.Descriptor instead.
-func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentpb_gossip_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Member) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Member) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *Member) GetRack() string {
-	if x != nil {
-		return x.Rack
-	}
-	return ""
-}
-
-func (x *Member) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Member) GetIsOrigin() bool {
-	if x != nil {
-		return x.IsOrigin
-	}
-	return false
-}
-
-// SiteLink is a direct link between two sites.
-type SiteLink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	A             string                 `protobuf:"bytes,1,opt,name=a,proto3" json:"a,omitempty"`
-	B             string                 `protobuf:"bytes,2,opt,name=b,proto3" json:"b,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SiteLink) Reset() {
-	*x = SiteLink{}
-	mi := &file_internal_agent_agentpb_gossip_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SiteLink) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SiteLink) ProtoMessage() {}
-
-func (x *SiteLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentpb_gossip_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SiteLink.ProtoReflect.Descriptor instead.
-func (*SiteLink) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentpb_gossip_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SiteLink) GetA() string {
-	if x != nil {
-		return x.A
-	}
-	return ""
-}
-
-func (x *SiteLink) GetB() string {
-	if x != nil {
-		return x.B
-	}
-	return ""
 }
 
 var File_internal_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"#internal/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\"j\n" +
+	"#internal/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a(internal/tracker/trackerpb/tracker.proto\"j\n" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\"\xc3\x01\n" +
+	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\"\xc2\x01\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
-	"isCaughtUp\x125\n" +
-	"\amembers\x18\x03 \x03(\v2\x1b.rackswarm.gossip.v1.MemberR\amembers\x12<\n" +
-	"\n" +
-	"site_links\x18\x04 \x03(\v2\x1d.rackswarm.gossip.v1.SiteLinkR\tsiteLinks\"{\n" +
-	"\x06Member\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
-	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tis_origin\x18\x05 \x01(\bR\bisOrigin\"&\n" +
-	"\bSiteLink\x12\f\n" +
-	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01bB\"Z rackswarm/internal/agent/agentpbb\x06proto3"
+	"isCaughtUp\x126\n" +
+	"\amembers\x18\x03 \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\amembers\x12:\n" +
+	"\btopology\x18\x04 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopologyB\"Z rackswarm/internal/agent/agentpbb\x06proto3"
 
 var (
 	file_internal_agent_agentpb_gossip_proto_rawDescOnce sync.Once
@@ -325,16 +186,16 @@ func file_internal_agent_agentpb_gossip_proto_rawDescGZIP() []byte {
 	return file_internal_agent_agentpb_gossip_proto_rawDescData
 }
 
-var file_internal_agent_agentpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_agent_agentpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_agent_agentpb_gossip_proto_goTypes = []any{
-	(*GossipRequest)(nil),  // 0: rackswarm.gossip.v1.GossipRequest
-	(*GossipResponse)(nil), // 1: rackswarm.gossip.v1.GossipResponse
-	(*Member)(nil),         // 2: rackswarm.gossip.v1.Member
-	(*SiteLink)(nil),       // 3: rackswarm.gossip.v1.SiteLink
+	(*GossipRequest)(nil),      // 0: rackswarm.gossip.v1.GossipRequest
+	(*GossipResponse)(nil),     // 1: rackswarm.gossip.v1.GossipResponse
+	(*trackerpb.Member)(nil),   // 2: rackswarm.tracker.v1.Member
+	(*trackerpb.Topology)(nil), // 3: rackswarm.tracker.v1.Topology
 }
 var file_internal_agent_agentpb_gossip_proto_depIdxs = []int32{
-	2, // 0: rackswarm.gossip.v1.GossipResponse.members:type_name -> rackswarm.gossip.v1.Member
-	3, // 1: rackswarm.gossip.v1.GossipResponse.site_links:type_name -> rackswarm.gossip.v1.SiteLink
+	2, // 0: rackswarm.gossip.v1.GossipResponse.members:type_name -> rackswarm.tracker.v1.Member
+	3, // 1: rackswarm.gossip.v1.GossipResponse.topology:type_name -> rackswarm.tracker.v1.Topology
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -353,7 +214,7 @@ func file_internal_agent_agentpb_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentpb_gossip_proto_rawDesc), len(file_internal_agent_agentpb_gossip_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

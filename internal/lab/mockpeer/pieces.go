@@ -54,8 +54,8 @@ type manifestContent struct {
 	once    sync.Once
 }
 
-func (c *manifestContent) PieceCount() int   { return 1 }
-func (c *manifestContent) PieceSize(int) int { return int(c.release.ManifestSize) }
+func (c *manifestContent) GetPieceCount() int   { return 1 }
+func (c *manifestContent) GetPieceSize(int) int { return int(c.release.ManifestSize) }
 
 func (c *manifestContent) ReadPiece(_ int, buffer []byte) ([]byte, error) {
 	return c.peer.forgePiece(buffer)
@@ -82,8 +82,8 @@ type claimedContent struct {
 	pieces []manifest.Piece
 }
 
-func (c claimedContent) PieceCount() int         { return len(c.pieces) }
-func (c claimedContent) PieceSize(index int) int { return c.pieces[index].Size }
+func (c claimedContent) GetPieceCount() int         { return len(c.pieces) }
+func (c claimedContent) GetPieceSize(index int) int { return c.pieces[index].Size }
 
 func (c claimedContent) ReadPiece(_ int, buffer []byte) ([]byte, error) {
 	return c.peer.forgePiece(buffer)

@@ -2,47 +2,13 @@ package agent
 
 import (
 	"context"
-	"time"
 )
-
-// signal wakes one goroutine. Notifications that it has not consumed yet merge into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-// notify never blocks.
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait reports whether a notification came before ctx ended.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 func isClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:
 		return true
 	default:
-		return false
-	}
-}
-
-// sleepUnlessDone reports whether delay passed before ctx ended.
-func sleepUnlessDone(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
 		return false
 	}
 }
