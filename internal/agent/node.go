@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := timerslack.Raise(); err != nil {
 		config.Logger.Debug("timer slack is unchanged, which costs CPU time", "error", err)
 	}
-	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger})
+	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger, IsPageCacheUnbounded: config.Self.IsOrigin})
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type cacheBlock struct {
 // does not evict the model in service. It never drops pages of the active release.
 type pageCache struct {
 	handles               *handleCache
+	isUnbounded           bool
 	livePrefix            atomic.Pointer[string]
 	isUncachedUnsupported atomic.Bool
 
@@ -74,6 +75,9 @@ func (c *pageCache) readAt(h *handle, data []byte, offset int64) error {
 // recordUse notes that a clean range of a file is cached, and drops the least recently
 // used blocks beyond maxCachedBytes.
 func (c *pageCache) recordUse(path string, fileSize, offset, size int64) {
+	if c.isUnbounded {
+		return
+	}
 	var expired []cacheBlock
 	c.mutex.Lock()
 	for start := offset - offset%cacheBlockSize; start < offset+size; start += cacheBlockSize {

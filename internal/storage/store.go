@@ -62,6 +62,9 @@ const (
 type Options struct {
 	// Logger receives damage and disk fault reports. Nil discards them.
 	Logger *slog.Logger
+	// IsPageCacheUnbounded leaves all pages to the kernel. It spares disk reads on a node
+	// that serves each piece several times, and has no model to keep resident.
+	IsPageCacheUnbounded bool
 
 	intercept       interceptor
 	isWatchDisabled bool
@@ -110,6 +113,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		releases:   make(map[manifest.Digest]*Release),
 	}
 	s.pages = newPageCache(s.handles)
+	s.pages.isUnbounded = options.IsPageCacheUnbounded
 	if s.logger == nil {
 		s.logger = slog.New(slog.DiscardHandler)
 	}
