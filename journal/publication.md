@@ -71,7 +71,7 @@ tracker listed it as unreachable.
 
 | Option | Result |
 |---|---|
-| Refuse every command without a quorum of servers | Rejected for `rollback`, which must work with the origin down and servers offline, and which replaces the releases anyway. Used for the others. |
+| Refuse every command without a quorum of servers | Rejected for `rollback` and limits, which must work with the origin down and servers offline. Used for the others. A first quorum of exactly half let both sides of an even split sign. |
 | No gap | Rejected: two commands in a row still outrank one hidden publication. |
 | Limits keep the parent's sequence number and raise the nonce | Chosen. Any number of them stays below the origin's next record, so the hidden record undoes the limit and not the reverse. |
 

@@ -59,12 +59,12 @@ func (f *peerFlags) applyTo(config *agent.Config) (err error) {
 			return fmt.Errorf("default of --node-name: %w", err)
 		}
 	}
-	if err := (addressList{f.Listen}).Validate(nil); err != nil {
+	if err := checkAddress(f.Listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	member := config.Self
 	member.Address = cmp.Or(f.Advertise, f.Listen)
-	if err := (addressList{member.Address}).Validate(nil); err != nil {
+	if err := checkAddress(member.Address); err != nil {
 		return fmt.Errorf("--advertise: %w", err)
 	}
 	if member.Rack == "" && !member.IsOrigin {

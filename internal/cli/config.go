@@ -110,6 +110,9 @@ func (c *configFile) addTable(node *kong.Node, table map[string]any) error {
 		if _, isDuplicate := c.tables[node][name]; isDuplicate {
 			return fmt.Errorf("key %q is set twice", name)
 		}
+		if _, isFloat := table[key].(float64); isFloat {
+			return fmt.Errorf("key %q is a decimal number, which would make 1.10 equal to 1.1; put it in quotes", key)
+		}
 		c.tables[node][name] = convertToText(table[key])
 	}
 	return nil

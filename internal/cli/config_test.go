@@ -48,6 +48,7 @@ func TestConfigReadsEverySavedForm(t *testing.T) {
 		"byte order mark": "\ufeff" + sampleConfig,
 		"UTF-16":          utf16,
 		"stray spaces":    strings.NewReplacer("\n", " \t\n ", `"a:7070"`, `" a:7070 "`, "64KiB", "64 KiB").Replace(sampleConfig),
+		"list as text":    strings.ReplaceAll(sampleConfig, `["a:7070", "b:7070"]`, `"a:7070, b:7070"`),
 		"unit case":       strings.NewReplacer("40m", "40M", "KiB", "kib").Replace(sampleConfig),
 		"key spelling":    strings.NewReplacer("piece-size", "Piece_Size", "[publish]", "[Publish]").Replace(sampleConfig),
 	} {
@@ -104,6 +105,7 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 		"syntax":               {"wait = true\ntimeout = 40m", "line 2"},
 		"missing unit":         {"timeout = 40", `--timeout: invalid duration "40"`},
 		"address without port": {"tracker = 'a'\ncredentials = 'c'", `address "a": expected HOST:PORT`},
+		"decimal number":       {"name = 1.10", `key "name" is a decimal number`},
 		"oversized":            {strings.Repeat("#", maxConfigSize+1), "exceeds the limit"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -118,7 +120,7 @@ func FuzzConfig(f *testing.F) {
 	f.Add(sampleConfig + "name = [[1], {a = 2}]\nstage = 1979-05-27")
 	f.Fuzz(func(t *testing.T, content string) {
 		if root, err := parseWithConfig(t, content, publishArgs...); err == nil {
-			require.NoError(t, root.Publish.Tracker.Validate(nil))
+			require.NoError(t, root.Publish.Tracker.Validate())
 			require.Equal(t, releaseName("v1"), root.Publish.Name)
 		}
 	})

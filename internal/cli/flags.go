@@ -6,8 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
-
-	"github.com/alecthomas/kong"
+	"strings"
 )
 
 // logFlags apply to every command.
@@ -42,16 +41,24 @@ type trackerFlags struct {
 // addressList is a repeatable flag of HOST:PORT values.
 type addressList []string
 
-// Validate is called by kong after it has applied the flag.
-func (l addressList) Validate(*kong.Context) error {
-	for _, address := range l {
-		_, port, err := net.SplitHostPort(address)
-		if err == nil {
-			_, err = strconv.ParseUint(port, 10, 16)
+// Validate is called by kong after it has applied the flag. It removes the spaces around each address.
+func (l addressList) Validate() error {
+	for index := range l {
+		l[index] = strings.TrimSpace(l[index])
+		if err := checkAddress(l[index]); err != nil {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("address %q: expected HOST:PORT", address)
-		}
+	}
+	return nil
+}
+
+func checkAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("address %q: expected HOST:PORT", address)
 	}
 	return nil
 }

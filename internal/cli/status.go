@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"rackswarm/internal/fleetstatus"
@@ -39,12 +40,19 @@ func (c *statusCommand) Run(ctx context.Context, environment *environment) error
 	if c.JSON {
 		return writeIndentedJSON(environment.stdout, fleet)
 	}
-	_, err = io.WriteString(environment.stdout, c.formatStatus(fleet, terminal.IsTerminal(environment.stdout)))
+	_, err = io.WriteString(environment.stdout, fleetstatus.FormatStatus(fleet, c.buildTextOptions(terminal.IsTerminal(environment.stdout))))
 	return err
 }
 
-func (c *statusCommand) formatStatus(fleet *fleetstatus.Fleet, isTerminal bool) string {
-	return fleetstatus.FormatStatus(fleet, fleetstatus.TextOptions{Now: time.Now(), HasProgressBars: isTerminal, ListsAllServers: c.All})
+func (c *statusCommand) buildTextOptions(isTerminal bool) fleetstatus.TextOptions {
+	return fleetstatus.TextOptions{Now: time.Now(), HasProgressBars: isTerminal, ListsAllServers: c.All}
+}
+
+// formatScreen omits the racks where they would push the stragglers off a screen of height rows.
+func (c *statusCommand) formatScreen(fleet *fleetstatus.Fleet, height int) string {
+	options := c.buildTextOptions(true)
+	options.OmitsRacks = strings.Count(fleetstatus.FormatStatus(fleet, options), "\n") >= height
+	return terminal.FormatScreen(fleetstatus.FormatStatus(fleet, options), height)
 }
 
 // newWatchHandler redraws a terminal, and appends plain text or JSON lines to anything else.
@@ -55,12 +63,12 @@ func (c *statusCommand) newWatchHandler(stdout io.Writer) func(*fleetstatus.Flee
 		height := terminal.GetHeight(stdout)
 		switch {
 		case height > 0 && !c.JSON:
-			_, err = io.WriteString(stdout, terminal.FormatScreen(c.formatStatus(fleet, true), height))
+			_, err = io.WriteString(stdout, c.formatScreen(fleet, height))
 		case time.Since(writtenAt) < pipedWatchInterval:
 		case c.JSON:
 			writtenAt, err = time.Now(), json.NewEncoder(stdout).Encode(fleet)
 		default:
-			if text := c.formatStatus(fleet, false); text != previousText {
+			if text := fleetstatus.FormatStatus(fleet, c.buildTextOptions(false)); text != previousText {
 				writtenAt, previousText = time.Now(), text
 				_, err = fmt.Fprintf(stdout, "--- %s\n%s\n", fleetstatus.FormatTime(writtenAt), text)
 			}

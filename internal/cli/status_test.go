@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -23,4 +24,19 @@ func TestPipedWatchPrintsOnlyChangesAsPlainText(t *testing.T) {
 		require.Equal(t, 2, strings.Count(output.String(), "Target:"))
 		require.NotContains(t, output.String(), "\x1b")
 	})
+}
+
+func TestShortScreenShowsStragglersInsteadOfRacks(t *testing.T) {
+	fleet := &fleetstatus.Fleet{}
+	for index := range 1000 {
+		fleet.Servers = append(fleet.Servers, fleetstatus.Node{
+			Name: fmt.Sprint("server-", index), Site: fmt.Sprint("site-", index/200), Rack: fmt.Sprint("rack-", index/40), State: fleetstatus.StateIdle,
+		})
+	}
+	fleet.Servers[999].Reason = "disk is full"
+	for height, hasRacks := range map[int]bool{24: false, 60: true} {
+		screen := new(statusCommand).formatScreen(fleet, height)
+		require.Contains(t, screen, "disk is full")
+		require.Equal(t, hasRacks, strings.Contains(screen, "rack-0"))
+	}
 }

@@ -36,8 +36,12 @@ func TestIsolatedTrackerCannotUndoAPublication(t *testing.T) {
 	require.Equal(t, "v2", fleet.GetStatus().TargetRelease)
 
 	fleet.Origins[0].Kill()
-	runIsolated("pause").RequireFailure(t, 1, "no origin answers", "reach only 0 of 2 servers")
+	runIsolated("certificate", "revoke", "1f").RequireFailure(t, 1, "no origin answers", "reach only 0 of 2 servers")
+	require.Contains(t, runIsolated("pause").RequireSuccess(t).Stderr, "would undo this command")
 	require.Contains(t, runIsolated("rollback", "v1").RequireSuccess(t).Stderr, "may be stale")
+
+	runIsolated("rotate-key").RequireFailure(t, 1, "the new key is stored", "reach only 0 of 2 servers")
+	runIsolated("resume").RequireFailure(t, 1, "reach only 0 of 2 servers")
 }
 
 func TestLimitWithoutOriginYieldsToAnUnseenPublication(t *testing.T) {
@@ -72,4 +76,17 @@ func TestEmptyTrackerAloneCannotRotateTheKey(t *testing.T) {
 	fleet := NewFleet(t)
 	fleet.StartTracker()
 	fleet.Run("rotate-key").RequireFailure(t, 1, "the trackers hold no record")
+}
+
+func TestHalfOfTheServersIsNoQuorum(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--stage", "--wait")
+	fleet.Origins[0].Kill()
+	fleet.Agents[1].Kill()
+	waitForServerStates(t, fleet, "agent-1 staged", "agent-2 unreachable")
+	fleet.Run("activate", "v1").RequireFailure(t, 1, "reach only 1 of 2 servers")
+
+	fleet.MustRun("remove-node", "agent-2")
+	require.Contains(t, fleet.MustRun("activate", "v1", "--wait").Stderr, "undoes any publication")
 }

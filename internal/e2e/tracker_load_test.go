@@ -72,6 +72,12 @@ func BenchmarkTrackerLoad(b *testing.B) {
 	b.ReportMetric(usage.readBytes/usage.seconds/loadSessionCount, "rollout-TLS-B/s/node")
 	b.ReportMetric(usage.residentBytes/(1<<20), "resident-MiB")
 
+	for _, command := range []string{"status", "releases", "limit", "pause", "resume"} {
+		start := time.Now()
+		Run(b, command, "--credentials", load.fleet.OperatorCredentials, "--tracker", load.address).RequireSuccess(b)
+		b.ReportMetric(time.Since(start).Seconds(), command+"-s")
+	}
+
 	load.killTracker()
 	load.startEmptyTracker()
 	usage = load.measure(load.waitUntilReachable)

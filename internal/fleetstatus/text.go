@@ -25,6 +25,7 @@ type TextOptions struct {
 	Now             time.Time
 	HasProgressBars bool // for a terminal
 	ListsAllServers bool
+	OmitsRacks      bool // lists only the sites
 }
 
 // FormatStatus returns a summary of fleet whose length depends on the number
@@ -33,7 +34,7 @@ func FormatStatus(fleet *Fleet, options TextOptions) string {
 	summary := Summarize(fleet)
 	sections := []string{formatOverview(fleet, summary)}
 	if len(fleet.Servers) > 0 {
-		sections = append(sections, formatRacks(summary, options.HasProgressBars))
+		sections = append(sections, formatRacks(summary, options))
 	}
 	if options.ListsAllServers && len(fleet.Servers) > 0 {
 		sections = append(sections, formatServers(summary))
@@ -117,11 +118,11 @@ func describeActiveReleases(fleet *Fleet) string {
 	return strings.Join(parts, ", ")
 }
 
-func formatRacks(summary *Summary, hasProgressBars bool) string {
+func formatRacks(summary *Summary, options TextOptions) string {
 	rows := [][]string{{"SITE/RACK", "SERVERS", "VERIFIED", "RATE", "REMAINING", "STATES"}}
 	addRow := func(label string, group *Group) {
 		progress := fmt.Sprintf("%4s", FormatPercentage(group.GetFraction()))
-		if hasProgressBars {
+		if options.HasProgressBars {
 			progress += " " + terminal.FormatBar(group.GetFraction(), progressWidth)
 		}
 		rows = append(rows, []string{
@@ -131,6 +132,9 @@ func formatRacks(summary *Summary, hasProgressBars bool) string {
 	}
 	for _, site := range summary.Children {
 		addRow(site.Site, site)
+		if options.OmitsRacks {
+			continue
+		}
 		for _, rack := range site.Children {
 			addRow("  "+cmp.Or(rack.Rack, "(core)"), rack)
 		}

@@ -39,11 +39,14 @@ func (o *Operator) issueRecord(ctx context.Context, rule bypassRule, change stat
 		}
 		o.progress.printLinef("Continuing without origin %s at %s: %v", origin.Name, origin.Address, err)
 	}
-	if err := rule.checkHead(head); err != nil {
+	if err := rule.checkHead(head, o.credentials.GetIdentity().Generation); err != nil {
 		return nil, err
 	}
 	if quorumErr != nil {
 		o.progress.printLinef("Warning: %v.", quorumErr)
+	}
+	if len(head.Origins) > 0 && rule.warning != "" {
+		o.progress.printLinef("Warning: no origin answers, so %s.", rule.warning)
 	}
 	return o.issueAtTrackers(ctx, newest, rule, change)
 }

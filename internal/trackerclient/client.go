@@ -48,10 +48,10 @@ type Head struct {
 	serverCount, reachableServerCount int // the highest counts of any tracker
 }
 
-// CheckQuorum returns an error if no tracker reaches half of the servers. A
-// partition may then hide records above Newest.
+// CheckQuorum returns an error unless a tracker reaches more than half of the
+// servers, or none is known. A partition may otherwise hide records above Newest.
 func (h *Head) CheckQuorum() error {
-	if 2*h.reachableServerCount >= h.serverCount {
+	if 2*h.reachableServerCount > h.serverCount || h.serverCount == 0 {
 		return nil
 	}
 	return fmt.Errorf("the trackers reach only %d of %d servers, so their newest record may be stale", h.reachableServerCount, h.serverCount)
