@@ -17,8 +17,9 @@ const importPrefix = "rackswarm/internal/"
 // layers lists the packages from the top down. A package imports only lower
 // layers and its own subpackages. An unlisted subpackage counts as its parent.
 var layers = [][]string{
+	{"simulator"},
 	{"cli", "e2e", "lab"},
-	{"agent", "demo", "operator", "simulator"},
+	{"agent", "demo", "operator"},
 	{"tracker", "trackerclient", "upload", "activation", "exchange"},
 	{"dashboard", "membership"},
 	{"swarm", "storage", "fleetstatus", "tracker/trackerpb"},

@@ -30,6 +30,7 @@ type commandLine struct {
 	Run      runCommand      `cmd:"" help:"Run a scenario. Needs root."`
 	Compare  compareCommand  `cmd:"" help:"Run a scenario with rackswarm, libtorrent and plain HTTP. Needs root."`
 	Machines machinesCommand `cmd:"" help:"Run a scenario with each node and router on a separate machine."`
+	Simulate simulateCommand `cmd:"" help:"Run a scenario in virtual time, without processes or root."`
 	List     listCommand     `cmd:"" help:"List the built-in scenarios."`
 
 	HTTPNode httpNodeCommand `cmd:"" name:"http-node" hidden:""`

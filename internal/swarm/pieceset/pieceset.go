@@ -6,6 +6,8 @@ package pieceset
 import (
 	"errors"
 	"iter"
+	"math"
+	"math/bits"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -46,14 +48,25 @@ func Apply(set *bitset.BitSet, runs []uint32, value bool) error {
 	if len(runs)%2 != 0 || total > uint64(set.Len()) {
 		return ErrInvalidRuns
 	}
-	var piece uint
-	for index := 0; index < len(runs); index += 2 {
-		piece += uint(runs[index])
-		for end := piece + uint(runs[index+1]); piece < end; piece++ {
-			set.SetTo(piece, value)
-		}
+	for piece := range EachPiece(runs) {
+		set.SetTo(piece, value)
 	}
 	return nil
+}
+
+// EachPiece yields the pieces of runs in ascending order.
+func EachPiece(runs []uint32) iter.Seq[uint] {
+	return func(yield func(uint) bool) {
+		var piece uint
+		for index := 0; index+1 < len(runs); index += 2 {
+			piece += uint(runs[index])
+			for end := piece + uint(runs[index+1]); piece < end; piece++ {
+				if !yield(piece) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Decode returns the set of pieceCount pieces that runs describes.
@@ -72,4 +85,20 @@ func Subtract(result, from *bitset.BitSet, excluded ...*bitset.BitSet) *bitset.B
 		result.InPlaceDifference(set)
 	}
 	return result
+}
+
+// FindNext returns the first piece of set, at or after start, that no excluded
+// set has. All sets must have the same length.
+func FindNext(set *bitset.BitSet, start uint, excluded ...*bitset.BitSet) (piece uint, isFound bool) {
+	words, mask := set.Words(), uint64(math.MaxUint64)<<(start%64)
+	for index := start / 64; index < uint(len(words)); index, mask = index+1, math.MaxUint64 {
+		word := words[index] & mask
+		for _, other := range excluded {
+			word &^= other.Words()[index]
+		}
+		if word != 0 {
+			return 64*index + uint(bits.TrailingZeros64(word)), true
+		}
+	}
+	return 0, false
 }

@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Measurement is the outcome of one wait or hold step. The fields have the
+// meaning of the lab's metrics, and cover the step's servers.
+type Measurement struct {
+	Seconds           float64 `json:"seconds"`
+	Floors            float64 `json:"floors"`
+	RackIngressCopies float64 `json:"rack_ingress_copies"`
+	RackEgressCopies  float64 `json:"rack_egress_copies"`
+	SiteIngressCopies float64 `json:"site_ingress_copies"`
+}
+
+func (m Measurement) String() string {
+	return fmt.Sprintf("%.2f s = %.3f floors; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site",
+		m.Seconds, m.Floors, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies)
+}
+
+func (s *simulation) resetClock() {
+	s.startedAt, s.startBytes = s.now, map[*link]int64{}
+	record := func(d duplex) { s.startBytes[d.in], s.startBytes[d.out] = d.in.payloadBytes, d.out.payloadBytes }
+	for _, d := range s.links {
+		record(d)
+	}
+	for _, machine := range s.servers {
+		record(machine.port)
+	}
+}
+
+// countBytes returns the payload that links have carried since the clock started.
+func (s *simulation) countBytes(links ...*link) (byteCount int64) {
+	for _, l := range links {
+		if l != nil {
+			byteCount += l.payloadBytes - s.startBytes[l]
+		}
+	}
+	return byteCount
+}
+
+func (s *simulation) countCopies(links ...*link) float64 {
+	return float64(s.countBytes(links...)) / float64(s.Release.Size)
+}
+
+func (s *simulation) computeFloor() time.Duration {
+	return s.Topology.ComputeFloor(int64(s.Release.Size))
+}
+
+func (s *simulation) recordMeasurement(servers []*server, duration time.Duration) {
+	m := Measurement{Seconds: duration.Seconds(), Floors: duration.Seconds() / s.computeFloor().Seconds()}
+	for _, machine := range servers {
+		m.RackIngressCopies = max(m.RackIngressCopies, s.countCopies(machine.rack.uplink.in))
+		m.RackEgressCopies = max(m.RackEgressCopies, s.countCopies(machine.rack.uplink.out))
+		m.SiteIngressCopies = max(m.SiteIngressCopies, s.countCopies(machine.rack.site.ingress...))
+	}
+	s.measurements = append(s.measurements, m)
+}
+
+// computeProgress returns the share of the newest release that the median
+// running server outside except holds.
+func (s *simulation) computeProgress(except []string) float64 {
+	shares := []float64{}
+	for _, machine := range s.servers {
+		if machine.node != nil && !machine.IsOrigin && !s.matchServer(except, machine) {
+			shares = append(shares, machine.computeShare(s.newest.files))
+		}
+	}
+	if slices.Sort(shares); len(shares) == 0 {
+		return 1
+	}
+	return shares[len(shares)/2]
+}
+
+func (s *server) computeShare(c *content) float64 {
+	if s.held[c.id] == nil {
+		return 0
+	}
+	return float64(s.held[c.id].Count()) / float64(c.pieceCount)
+}
