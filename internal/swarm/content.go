@@ -20,6 +20,7 @@ type content struct {
 	sizeBytes     int64
 	held          *bitset.BitSet
 	missingCount  int
+	earlierCount  uint // pieces held at the last check for lagging neighbours
 	isDownloading bool
 	progressAt    time.Time
 

@@ -117,6 +117,7 @@ func (n *Node) finishFetch(event FetchFinished) {
 		backoff = busyBackoff
 	case OutcomeCorrupt:
 		backoff = corruptBackoff
+		n.reportFailedPeer(f.Peer)
 	case OutcomeCancelled:
 		status, backoff = swarmpb.Status_STATUS_DECLINED, 0
 	case OutcomeLocalError:
@@ -157,6 +158,7 @@ func (n *Node) checkFetches() {
 	silenceTimeout := baseSilenceTimeout << min(n.silenceCount, maxSilenceDoublings)
 	lateAge := max(minLateAge, lateFactor*n.typicalLatency)
 	isAnySilent := false
+	var latePeers []string
 	n.cancelFetches(func(f *fetch) bool {
 		if n.now.Sub(f.peer.progressAt) > max(silenceTimeout, lateAge) {
 			isAnySilent = true
@@ -167,9 +169,14 @@ func (n *Node) checkFetches() {
 		if !f.isLeased && !f.isLate && n.now.Sub(f.startedAt) > lateAge {
 			f.peer.slowUntil = n.now.Add(slowPeriod)
 			n.releasePiece(f)
+			latePeers = append(latePeers, f.Peer)
 		}
 		return false
 	})
+	for _, name := range latePeers {
+		n.reportFailedPeer(name)
+		n.updateSubscriptions()
+	}
 	if isAnySilent {
 		n.silenceCount++
 	}

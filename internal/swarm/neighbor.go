@@ -23,27 +23,33 @@ const (
 	// A Have is sent haveInterval after the previous one, or sooner if it
 	// announces maxHavePieces or maxHaveBytes. The last endgamePieces of a
 	// download are announced at once, since they decide when the rack finishes.
-	haveInterval  = 80 * time.Millisecond
+	// A Have usually leaves during another event, which saves a timer's wake-up;
+	// haveSlack is how long it waits for one.
+	haveInterval  = 150 * time.Millisecond
+	haveSlack     = 100 * time.Millisecond
 	maxHavePieces = 32
 	maxHaveBytes  = 4 << 20
-	endgamePieces = 8
+	endgamePieces = 48
 
 	// starvationTimeout is how long a download may idle before the node tries
 	// other neighbours and tells the scheduler.
-	starvationTimeout = 700 * time.Millisecond
-	// extraNeighborCount is how many randomly chosen neighbours it then adds.
-	extraNeighborCount = 2
+	starvationTimeout = 500 * time.Millisecond
+	// extraNeighborCount bounds the neighbours that it then adds.
+	extraNeighborCount = 3
+	// lagInterval is how far a neighbour may be behind before it has a substitute.
+	lagInterval = 1500 * time.Millisecond
 	// reconnectDelay is how long a disconnected neighbour has a substitute.
 	reconnectDelay = time.Second
 )
 
 // neighborhood is the part of a Node that trades pieces without a scheduler.
 type neighborhood struct {
-	group     []string // the nodes to choose neighbours from, in an agreed order
-	neighbors []*neighbor
-	extras    []string
-	excluded  map[string]time.Time // disconnected, and until when
-	starvedAt time.Time
+	group      []string // the nodes to choose neighbours from, in an agreed order
+	neighbors  []*neighbor
+	extras     []string
+	excluded   map[string]time.Time // disconnected, and until when
+	starvedAt  time.Time
+	lagCheckAt time.Time
 
 	subscribers    []string
 	forSubscribers changeLog
@@ -61,6 +67,8 @@ type neighbor struct {
 
 	name     string
 	holdings map[ContentID]*bitset.BitSet
+	// isLagging is set while it is far behind, so that it has a substitute.
+	isLagging bool
 }
 
 func (n *Node) regroup() {
@@ -87,9 +95,13 @@ func (n *Node) chooseNeighbors() []string {
 		return name != n.Self.Name && !isExcluded && !slices.Contains(chosen, name)
 	}
 	start := max(slices.Index(n.group, n.Self.Name), 0) * neighborCount
-	for offset := 0; offset < len(n.group) && len(chosen) < neighborCount; offset++ {
+	expectedCount := neighborCount
+	for offset := 0; offset < len(n.group) && len(chosen) < expectedCount; offset++ {
 		if name := n.group[(start+offset)%len(n.group)]; isUsable(name) {
 			chosen = append(chosen, name)
+			if current := n.findNeighbor(name); current != nil && (current.isLagging || n.now.Before(current.slowUntil)) {
+				expectedCount = min(expectedCount+1, 2*neighborCount)
+			}
 		}
 	}
 	for _, name := range n.extras {
@@ -152,7 +164,7 @@ func (n *Node) needsNeighborCheck() bool {
 // also renews every subscription, in case one was lost, and tries other peers,
 // in case the usual ones are stopped.
 func (n *Node) checkNeighbors() {
-	hasChanged := false
+	hasChanged := n.markLaggingNeighbors()
 	for name, until := range n.excluded {
 		if n.now.After(until) {
 			delete(n.excluded, name)
@@ -161,10 +173,8 @@ func (n *Node) checkNeighbors() {
 	}
 	if len(n.listStarvedContents()) > 0 && n.now.Sub(n.starvedAt) >= starvationTimeout && len(n.group) > 0 {
 		n.starvedAt, hasChanged = n.now, true
-		n.extras = n.extras[:0]
-		for range extraNeighborCount {
-			n.extras = append(n.extras, n.group[n.Random.IntN(len(n.group))])
-		}
+		n.addExtraNeighbor(n.group[n.Random.IntN(len(n.group))])
+		n.requestReport()
 		for _, current := range n.neighbors {
 			n.sendSubscribe(current.name, false)
 		}
@@ -174,10 +184,39 @@ func (n *Node) checkNeighbors() {
 	}
 }
 
+// addExtraNeighbor replaces the oldest extra neighbour with name.
+func (n *Node) addExtraNeighbor(name string) {
+	if n.findNeighbor(name) == nil {
+		n.extras = append(n.extras[max(len(n.extras)+1-extraNeighborCount, 0):], name)
+		n.updateSubscriptions()
+	}
+}
+
+// markLaggingNeighbors finds the neighbours that hold fewer pieces
+// than this node did lagInterval ago. It reports whether any mark changed.
+func (n *Node) markLaggingNeighbors() (hasChanged bool) {
+	if n.now.Before(n.lagCheckAt) {
+		return false
+	}
+	n.lagCheckAt = n.now.Add(lagInterval)
+	for _, current := range n.neighbors {
+		isLagging := slices.ContainsFunc(n.contents, func(c *content) bool {
+			pieces := current.holdings[c.id]
+			return c.isIncomplete() && c.earlierCount > 0 && (pieces == nil || pieces.Count() < c.earlierCount)
+		})
+		hasChanged, current.isLagging = hasChanged || isLagging != current.isLagging, isLagging
+	}
+	for _, c := range n.contents {
+		c.earlierCount = c.held.Len() - uint(c.missingCount)
+	}
+	return hasChanged
+}
+
 func (n *Node) listStarvedContents() []uint64 {
 	var ids []uint64
 	for _, c := range n.contents {
-		if c.isIncomplete() && !n.limits.IsPaused && n.now.Sub(c.progressAt) >= starvationTimeout {
+		isIdle := c.isIncomplete() && !n.limits.IsPaused && n.now.Sub(c.progressAt) >= starvationTimeout
+		if isIdle && !slices.ContainsFunc(n.fetches, func(f *fetch) bool { return f.content == c && !f.isLate }) {
 			ids = append(ids, uint64(c.id))
 		}
 	}

@@ -205,7 +205,7 @@ func (n *Node) computeDeadline() time.Time {
 		consider(n.checkAt)
 	}
 	if n.forSubscribers.isPending() {
-		consider(n.haveAt)
+		consider(n.haveAt.Add(haveSlack))
 	}
 	if n.Policy == PolicyLeases {
 		if n.schedulerName != "" {

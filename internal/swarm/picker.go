@@ -40,7 +40,7 @@ type supplier struct {
 }
 
 func (n *Node) fillPipelines(c *content) {
-	suppliers := make([]supplier, 0, neighborCount+extraNeighborCount)
+	suppliers := make([]supplier, 0, 2*neighborCount+extraNeighborCount)
 	for _, candidate := range n.neighbors {
 		if pieces := candidate.holdings[c.id]; pieces != nil && pieces.Len() == c.held.Len() && !n.now.Before(candidate.avoidedUntil) {
 			suppliers = append(suppliers, supplier{neighbor: candidate, pieces: pieces, isSlow: n.now.Before(candidate.slowUntil)})

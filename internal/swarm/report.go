@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"slices"
 	"time"
 
 	"rackswarm/internal/swarm/scheduler"
@@ -30,6 +31,7 @@ type follower struct {
 
 	forScheduler   changeLog
 	results        []*swarmpb.Result
+	failedPeers    []string
 	reportInterval time.Duration
 	reportedAt     time.Time
 	reportAt       time.Time
@@ -57,6 +59,21 @@ func (n *Node) addResult(transfer Transfer, status swarmpb.Status, wireBytes int
 	n.requestReport()
 }
 
+// reportFailedPeer tells the scheduler that the neighbour name does not deliver,
+// unless most neighbours do not, which shows that this node is the slow one.
+func (n *Node) reportFailedPeer(name string) {
+	slowCount := 0
+	for _, other := range n.neighbors {
+		if n.now.Before(other.slowUntil) {
+			slowCount++
+		}
+	}
+	if n.findNeighbor(name) != nil && 2*(slowCount-1) < len(n.neighbors) && !slices.Contains(n.failedPeers, name) {
+		n.failedPeers = append(n.failedPeers, name)
+		n.requestReport()
+	}
+}
+
 func (n *Node) flushReport() {
 	if n.schedulerName == "" || n.now.Before(n.reportAt) {
 		return
@@ -67,7 +84,7 @@ func (n *Node) flushReport() {
 	}
 	report := &swarmpb.Report{
 		Have: n.drainChanges(&n.forScheduler), Results: n.results, StarvedContents: n.listStarvedContents(),
-		IntervalMs: uint32(interval.Milliseconds()), RoundTripMs: uint32(n.roundTrip.Milliseconds()),
+		FailedPeers: n.failedPeers, IntervalMs: uint32(interval.Milliseconds()), RoundTripMs: uint32(n.roundTrip.Milliseconds()),
 	}
 	if report.GetHave().GetIsSnapshot() {
 		for _, f := range n.fetches {
@@ -81,7 +98,7 @@ func (n *Node) flushReport() {
 	if report.NeedsReply = isProbe || n.now.Sub(n.heardAt) >= interval/2; report.GetNeedsReply() && n.unansweredSince.IsZero() {
 		n.unansweredSince = n.now
 	}
-	n.results, n.reportedAt = nil, n.now
+	n.results, n.failedPeers, n.reportedAt = nil, nil, n.now
 	// The jitter keeps the members of a site from reporting in step.
 	n.reportAt = n.now.Add(interval - time.Duration(n.Random.Int64N(int64(interval/8))))
 	n.send(n.schedulerName, &swarmpb.Message{Kind: &swarmpb.Message_Report{Report: report}})
@@ -119,7 +136,7 @@ func parseLease(lease *swarmpb.Lease) Transfer {
 
 func (n *Node) executeLease(transfer Transfer) {
 	c := n.findContent(transfer.Content)
-	_, isKnown := n.fleet.FindMember(transfer.Peer)
+	source, isKnown := n.fleet.FindMember(transfer.Peer)
 	switch {
 	case c == nil || !c.isDownloading || !c.containsPiece(transfer.Piece) || c.held.Test(uint(transfer.Piece)):
 		n.addResult(transfer, swarmpb.Status_STATUS_DECLINED, 0)
@@ -129,5 +146,9 @@ func (n *Node) executeLease(transfer Transfer) {
 		n.addResult(transfer, swarmpb.Status_STATUS_BUSY, 0)
 	default:
 		n.startFetch(c, transfer.Piece, transfer.Peer, true)
+		// A lease within the rack names a peer that has what the neighbours lack.
+		if source.Location == n.Self.Location {
+			n.addExtraNeighbor(transfer.Peer)
+		}
 	}
 }

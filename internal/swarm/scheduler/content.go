@@ -18,9 +18,6 @@ const (
 	// waits for all of them, or for most and then reportGap, or for reportTimeout.
 	reportGap     = 100 * time.Millisecond
 	reportTimeout = 600 * time.Millisecond
-
-	// spreadTimeout is how long an imported piece may stay on its importer alone.
-	spreadTimeout = time.Second
 )
 
 // A content is the site's state for one sequence of pieces.
@@ -29,11 +26,14 @@ type content struct {
 	pieceCount    uint
 	expectedBytes float64 // smoothed wire size of a piece
 	views         []*view
+	progressAt    time.Time // of the last import
 
 	// The sets below are recomputed in each pass.
 	available *bitset.BitSet // present in a rack that is not scarce
 	claimed   *bitset.BitSet // available, or leased to any rack
 	unsent    *bitset.BitSet // present in a scarce rack only, and not yet on its way anywhere
+	unique    *bitset.BitSet // claimed by exactly one rack
+	relaying  *bitset.BitSet // present in one rack only, and leased to another
 	scratch   *bitset.BitSet
 
 	needsOffers bool
@@ -43,29 +43,25 @@ type content struct {
 
 // A view is one rack's state for one content.
 type view struct {
-	rack       *rack
-	present    *bitset.BitSet // held by a member that can be relied on to share it
-	leased     *bitset.BitSet
-	candidates *bitset.BitSet // scratch space of a pass
-	importers  []*member
-	isStale    bool // present and importers need recomputing
-	hasOrigin  bool
+	rack      *rack
+	present   *bitset.BitSet // held by a member that can be relied on to share it
+	leased    *bitset.BitSet
+	importers []*member
+	isStale   bool // present and importers need recomputing
+	hasOrigin bool
+	isScarce  bool
+	isEndgame bool // every missing piece is leased
 
 	createdAt  time.Time
 	reportedAt time.Time
 	isReady    bool
 
-	isScarce       bool
-	gatedUntil     time.Time
-	typicalLatency time.Duration // zero until a lease completes
+	typicalLatency time.Duration // of a lease; zero until one completes
+	provenAt       time.Time     // issue time of a recent lease that completed in time
 	importedCount  int
-	recentImports  []completedImport
-}
-
-type completedImport struct {
-	importer *member
-	piece    uint
-	storedAt time.Time
+	importedAt     time.Time
+	samples        [sampleCount]sample // oldest first
+	sampleAt       time.Time
 }
 
 func (v *view) needsPieces() bool {
@@ -90,6 +86,7 @@ func (s *Scheduler) addContent(reported *swarmpb.Holdings) *content {
 		id: reported.GetContent(), pieceCount: count,
 		expectedBytes: float64(reported.GetSizeBytes()) / float64(count),
 		available:     bitset.New(count), claimed: bitset.New(count), unsent: bitset.New(count),
+		unique: bitset.New(count), relaying: bitset.New(count),
 		scratch: bitset.New(count), advertised: bitset.New(count), exported: bitset.New(count),
 	}
 	s.contents = append(s.contents, c)
@@ -113,7 +110,7 @@ func (c *content) addView(r *rack, now time.Time) *view {
 	if v == nil {
 		v = &view{
 			rack: r, createdAt: now,
-			present: bitset.New(c.pieceCount), leased: bitset.New(c.pieceCount), candidates: bitset.New(c.pieceCount),
+			present: bitset.New(c.pieceCount), leased: bitset.New(c.pieceCount),
 		}
 		c.views = append(c.views, v)
 	}
@@ -129,36 +126,49 @@ func (s *Scheduler) invalidateRack(r *rack) {
 	}
 }
 
-// refreshView recomputes which pieces v's rack has and who imports the rest.
+// refreshView recomputes which pieces v's rack has and who imports the rest. A
+// penalized member's pieces count only if they exist nowhere else.
 func (s *Scheduler) refreshView(c *content, v *view) {
 	v.isStale, v.hasOrigin = false, false
 	v.present.ClearAll()
-	v.importers = v.importers[:0]
-	unreliable := c.scratch.ClearAll()
-	var fallbackImporters []*member
+	var healthy, lagging, penalized []*member // that need pieces
+	lastResort := c.scratch.ClearAll()
 	for _, m := range v.rack.members {
 		h := m.holdings[c.id]
 		if h == nil || !m.isResponsive {
 			continue
 		}
 		v.hasOrigin = v.hasOrigin || m.IsOrigin
-		pieces, importers := v.present, &v.importers
-		if !m.isHealthy(s.now) {
-			pieces, importers = unreliable, &fallbackImporters
+		group := &healthy
+		switch {
+		case !m.isHealthy(s.now):
+			if group = &penalized; m.isLastResort(s.now, c) {
+				lastResort.InPlaceUnion(h.pieces)
+			}
+		case h.isLagging:
+			group = &lagging
+			fallthrough
+		default:
+			v.present.InPlaceUnion(h.pieces)
 		}
-		pieces.InPlaceUnion(h.pieces)
-		if h.isDownloading && len(*importers) < importerCount && !h.pieces.All() {
-			*importers = append(*importers, m)
+		if h.isDownloading && len(*group) < importerCount && !h.pieces.All() {
+			*group = append(*group, m)
 		}
 	}
-	// A penalized member's pieces count as absent only where another member can
-	// import them from somewhere else.
+	// A lone importer may lead only because it is slow to pass its pieces on.
+	if v.importers = healthy; len(healthy) < 2 && len(lagging) > 0 {
+		v.importers = append(healthy, lagging[0])
+	}
 	if len(v.importers) == 0 {
-		v.importers = append(v.importers, fallbackImporters...)
-	} else if unreliable.Any() {
-		s.subtractHeldElsewhere(c, v, unreliable)
+		v.importers = penalized
+		for _, m := range penalized {
+			v.present.InPlaceUnion(m.holdings[c.id].pieces)
+		}
 	}
-	v.present.InPlaceUnion(unreliable)
+	if lastResort.Any() {
+		s.subtractHeldElsewhere(c, v, lastResort)
+		v.present.InPlaceUnion(lastResort)
+	}
 }
 
 // subtractHeldElsewhere removes from set what other racks and sites have.
@@ -197,7 +207,8 @@ func (s *Scheduler) checkContents() {
 			return v.leased.None() && !slices.ContainsFunc(v.rack.members, func(m *member) bool { return m.holdings[c.id] != nil })
 		})
 		for _, v := range c.views {
-			s.checkSpread(c, v)
+			s.sampleProgress(c, v)
+			v.isEndgame = v.present.UnionCardinality(v.leased) == c.pieceCount
 			// What counts as present depends on time and on other racks while a
 			// penalty lasts, and once more when it ends.
 			v.isStale = v.isStale || slices.ContainsFunc(v.rack.members, func(m *member) bool {
@@ -209,35 +220,4 @@ func (s *Scheduler) checkContents() {
 		}
 		return len(c.views) == 0
 	})
-}
-
-// checkSpread penalizes an importer that does not pass its pieces on to its
-// rack, although another importer there receives at a similar rate.
-func (s *Scheduler) checkSpread(c *content, v *view) {
-	for len(v.recentImports) > 0 && s.now.Sub(v.recentImports[0].storedAt) >= spreadTimeout {
-		oldest := v.recentImports[0]
-		v.recentImports = v.recentImports[1:]
-		isSpread := slices.ContainsFunc(v.rack.members, func(m *member) bool {
-			return m != oldest.importer && m.hasPiece(c, oldest.piece)
-		})
-		if isSpread {
-			continue
-		}
-		ownCount := v.countRecentImports(oldest.importer)
-		if slices.ContainsFunc(v.importers, func(m *member) bool {
-			return m != oldest.importer && 2*v.countRecentImports(m) >= ownCount
-		}) {
-			s.penalizeMember(oldest.importer)
-		}
-	}
-}
-
-func (v *view) countRecentImports(importer *member) int {
-	importCount := 0
-	for _, recent := range v.recentImports {
-		if recent.importer == importer {
-			importCount++
-		}
-	}
-	return importCount
 }

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -14,11 +13,7 @@ const (
 	minTenure = 2 * time.Second
 	// slowRoundTrip is the reply time, to the nearest member, of a slow scheduler.
 	slowRoundTrip = 150 * time.Millisecond
-	// slowRackFactor is how many times less progress marks a slow uplink.
-	slowRackFactor = 1.5
-	// minComparableImports keeps short downloads from marking a rack as slow.
-	minComparableImports = 24
-	standbyCount         = 3
+	standbyCount  = 3
 )
 
 // CountFollowers returns the number of members that report to this scheduler.
@@ -58,7 +53,7 @@ func (s *Scheduler) checkDuty() {
 	if !s.isActive || s.now.Before(s.handoverAt) {
 		return
 	}
-	isNodeSlow := s.now.Before(self.penalizedUntil) || s.isReplySlow(self)
+	isNodeSlow := s.now.Before(self.penalizedUntil) || self.isLagging() || s.isReplySlow(self)
 	if !isNodeSlow && !s.isRackSlow(self.rack) {
 		return
 	}
@@ -82,7 +77,7 @@ func (s *Scheduler) appointStandbys(self *member) {
 		// The last of the most reliable members is the least likely to be an importer.
 		var chosen *member
 		for _, m := range r.members {
-			if m != self && !m.IsOrigin && m.isHealthy(s.now) && (chosen == nil || m.failureCount == chosen.failureCount) {
+			if m != self && !m.IsOrigin && m.isHealthy(s.now) && !m.isLagging() && (chosen == nil || m.failureCount == chosen.failureCount) {
 				chosen = m
 			}
 		}
@@ -115,20 +110,4 @@ func (s *Scheduler) isReplySlow(self *member) bool {
 		}
 	}
 	return isSlow
-}
-
-// isRackSlow reports whether r lacks pieces, and has imported far fewer than
-// another rack.
-func (s *Scheduler) isRackSlow(r *rack) bool {
-	for _, c := range s.contents {
-		v := c.findView(r)
-		if v == nil || !v.needsPieces() {
-			continue
-		}
-		best := slices.MaxFunc(c.views, func(a, b *view) int { return cmp.Compare(a.importedCount, b.importedCount) })
-		if best.importedCount >= minComparableImports && float64(best.importedCount) > slowRackFactor*float64(v.importedCount) {
-			return true
-		}
-	}
-	return false
 }

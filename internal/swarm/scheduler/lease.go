@@ -10,7 +10,15 @@ import (
 const (
 	// lateFactor times a rack's typical latency is the age at which a lease
 	// that still makes progress is given to another pair of servers.
-	lateFactor = 4
+	// endgameLateFactor applies once the rack waits for its last leases.
+	lateFactor        = 4
+	endgameLateFactor = 2
+	// minTypicalLatency is about the latency that a full ingress window causes.
+	minTypicalLatency = 300 * time.Millisecond
+	// latencyTimeConstant is long, so that slow leases are late before they are typical.
+	latencyTimeConstant = 3 * time.Second
+	// warmupImports is how many first leases set the typical latency to their maximum.
+	warmupImports = 8
 	// initialLatency stands in for the typical latency before any lease completes.
 	initialLatency = 2500 * time.Millisecond
 	// refusalPeriod is how long a source that answered "busy" is left alone.
@@ -52,33 +60,21 @@ func (s *Scheduler) recordLease(l *lease) {
 	l.view.leased.Set(l.piece)
 	c.claimed.Set(l.piece)
 	c.unsent.Clear(l.piece)
-	l.importer.importCount++
+	l.importer.imports.inFlight++
 	s.markBusy(l.importer)
+	if l.neighbor != nil {
+		l.neighbor.importCount++
+	}
 	if l.isCrossRack() {
 		l.ingress = l.view.rack.admitIngress(s.now, c.expectedBytes, s.Limits)
 	}
 	if l.source != nil {
-		l.source.uploadCount++
+		l.source.uploads.inFlight++
 		s.markBusy(l.source)
 		if l.isCrossRack() {
 			l.egress = l.source.rack.admitEgress(s.now, c.expectedBytes, s.Limits)
 		}
 	}
-}
-
-// admitIngress and admitEgress apply no cap at the core, which has no uplink.
-func (r *rack) admitIngress(now time.Time, expectedBytes float64, limits Limits) reservation {
-	if r.IsCore() {
-		limits = Limits{}
-	}
-	return r.ingress.admit(now, expectedBytes, limits.RackIngressBitsPerSecond)
-}
-
-func (r *rack) admitEgress(now time.Time, expectedBytes float64, limits Limits) reservation {
-	if r.IsCore() {
-		limits = Limits{}
-	}
-	return r.egress.admit(now, expectedBytes, limits.RackEgressBitsPerSecond)
 }
 
 // endLease removes l and passes its outcome on to the source's scheduler.
@@ -87,10 +83,19 @@ func (s *Scheduler) endLease(l *lease, status swarmpb.Status, wireBytes uint32) 
 	s.leases = slices.Delete(s.leases, index, index+1)
 	s.needsPass = true
 	l.view.leased.Clear(l.piece)
-	l.importer.importCount--
+	isTimely := wireBytes > 0 && s.now.Sub(l.issuedAt) < 2*l.view.estimateLatency()
+	l.importer.imports.endTransfer(s.now, l.issuedAt, wireBytes > 0, isTimely)
+	if isTimely {
+		s.endPenalty(l.importer, l.issuedAt)
+		l.view.provenAt = l.importer.imports.provenAt
+	}
+	if status == swarmpb.Status_STATUS_LATE && l.isCrossRack() && !l.importer.imports.provenAt.After(l.issuedAt) {
+		s.penalizeMember(l.importer)
+	}
 
 	var baseLatency time.Duration
 	if l.neighbor != nil {
+		l.neighbor.importCount--
 		if wireBytes > 0 {
 			l.neighbor.observeLatency(s.now.Sub(l.issuedAt))
 		}
@@ -100,19 +105,26 @@ func (s *Scheduler) endLease(l *lease, status swarmpb.Status, wireBytes uint32) 
 	l.ingress.release(s.now, wireBytes, baseLatency)
 	l.egress.release(s.now, wireBytes, 0)
 	if l.source != nil {
-		s.endUpload(l.source, status)
+		s.endUpload(l.source, l.issuedAt, status)
 	}
 }
 
-func (s *Scheduler) endUpload(source *member, status swarmpb.Status) {
-	source.uploadCount--
+func (s *Scheduler) endUpload(source *member, issuedAt time.Time, status swarmpb.Status) {
+	isStored := status == swarmpb.Status_STATUS_STORED
+	source.uploads.endTransfer(s.now, issuedAt, isStored, isStored)
 	switch status {
+	case swarmpb.Status_STATUS_LATE:
+		if !source.uploads.provenAt.After(issuedAt) {
+			s.penalizeSource(source, issuedAt)
+		}
 	case swarmpb.Status_STATUS_SOURCE_FAILED:
-		s.penalizeMember(source)
+		s.penalizeSource(source, issuedAt)
 		source.refusedUntil = s.now.Add(refusalPeriod)
 	case swarmpb.Status_STATUS_BUSY:
 		source.refusedUntil = s.now.Add(refusalPeriod)
-	case swarmpb.Status_STATUS_STORED, swarmpb.Status_STATUS_DECLINED:
+	case swarmpb.Status_STATUS_STORED:
+		s.endPenalty(source, issuedAt)
+	case swarmpb.Status_STATUS_DECLINED:
 	}
 }
 
@@ -125,17 +137,21 @@ func (s *Scheduler) handleLeaseResult(importer *member, result *swarmpb.Result) 
 	}
 	l := s.leases[index]
 	s.endLease(l, result.GetStatus(), result.GetWireBytes())
-	if result.GetWireBytes() == 0 || !l.isCrossRack() {
-		return
+	if result.GetWireBytes() > 0 && l.isCrossRack() {
+		l.content.observeWireBytes(result.GetWireBytes())
+		l.content.progressAt = s.now
+		l.view.observeImport(s.now, s.now.Sub(l.issuedAt))
 	}
-	c, v, latency := l.content, l.view, s.now.Sub(l.issuedAt)
-	c.observeWireBytes(result.GetWireBytes())
-	if v.typicalLatency == 0 {
-		v.typicalLatency = latency
+}
+
+func (v *view) observeImport(now time.Time, latency time.Duration) {
+	if v.importedCount < warmupImports {
+		v.typicalLatency = max(v.typicalLatency, latency)
 	}
-	v.typicalLatency += (latency - v.typicalLatency) / 8
+	weight := min(now.Sub(v.importedAt).Seconds()/latencyTimeConstant.Seconds(), 0.25)
+	v.typicalLatency += time.Duration(weight * float64(min(latency, v.estimateLatency()*3/2)-v.typicalLatency))
 	v.importedCount++
-	v.recentImports = append(v.recentImports, completedImport{importer: importer, piece: l.piece, storedAt: s.now})
+	v.importedAt = now
 }
 
 func (c *content) observeWireBytes(wireBytes uint32) {
@@ -160,31 +176,37 @@ func (s *Scheduler) cancelLeasesOf(m *member) {
 	}
 }
 
-// expireLeases reassigns late leases. Either end may be at fault and both have
-// substitutes, so both are penalized.
+// expireLeases reassigns late leases, and the other leases of a server at fault.
 func (s *Scheduler) expireLeases() {
-	var lateViews []*view
-	s.cancelLeases(swarmpb.Status_STATUS_SOURCE_FAILED, func(l *lease) bool {
-		if s.now.Sub(l.issuedAt) < lateFactor*l.view.estimateLatency() {
+	var slowViews []*view
+	s.cancelLeases(swarmpb.Status_STATUS_LATE, func(l *lease) bool {
+		factor := time.Duration(lateFactor)
+		if l.view.isEndgame {
+			factor = endgameLateFactor
+		}
+		if s.now.Sub(l.issuedAt) < factor*l.view.estimateLatency() {
 			return false
 		}
-		s.penalizeMember(l.importer)
-		if !slices.Contains(lateViews, l.view) {
-			lateViews = append(lateViews, l.view)
+		if l.isCrossRack() && !l.view.provenAt.After(l.issuedAt) && !slices.Contains(slowViews, l.view) {
+			slowViews = append(slowViews, l.view)
 		}
 		return true
 	})
 	// Without this backoff, an uplink that became slow would never finish a lease.
-	for _, v := range lateViews {
-		v.typicalLatency = min(2*v.estimateLatency(), time.Minute)
+	for _, v := range slowViews {
+		v.typicalLatency = min(v.estimateLatency()*3/2, time.Minute)
 	}
+	s.cancelLeases(swarmpb.Status_STATUS_DECLINED, func(l *lease) bool {
+		isPenalized := l.importer.isPenalizedSince(s.now, l.issuedAt) || (l.source != nil && l.source.isPenalizedSince(s.now, l.issuedAt))
+		return isPenalized && s.now.Sub(l.issuedAt) > minTypicalLatency
+	})
 }
 
 func (v *view) estimateLatency() time.Duration {
 	if v.typicalLatency == 0 {
 		return initialLatency
 	}
-	return max(v.typicalLatency, targetLatency)
+	return max(v.typicalLatency, minTypicalLatency)
 }
 
 // adoptLeases takes on the running leases that m's snapshot lists and this
@@ -206,7 +228,7 @@ func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
 // the piece is imported again.
 func (s *Scheduler) leaseWithinRack(m *member, c *content) {
 	v := c.findView(m.rack)
-	if v == nil || m.holdings[c.id] == nil || m.importCount > 0 || s.Limits.IsPaused {
+	if v == nil || m.holdings[c.id] == nil || m.imports.inFlight > 0 || s.Limits.IsPaused {
 		return
 	}
 	missing := v.present.Difference(m.holdings[c.id].pieces)

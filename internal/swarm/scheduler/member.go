@@ -1,8 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -30,16 +28,6 @@ const (
 	busyPeriod = 2 * time.Second
 	// announceInterval spaces the directives to a member that does not follow.
 	announceInterval = time.Second
-
-	// basePenalty doubles with each failure of a member, up to maxPenalty.
-	basePenalty = 4 * time.Second
-	maxPenalty  = time.Minute
-
-	ingressReserve = 3
-	// egressGain and egressReserve make an egress window larger than the
-	// ingress windows that it feeds, so it fills only when egress is the bottleneck.
-	egressGain    = 1.25
-	egressReserve = 6
 )
 
 // A member is a node of this site.
@@ -55,12 +43,10 @@ type member struct {
 	announceAt   time.Time
 	roundTrip    time.Duration
 
-	failureCount   int
-	penalizedUntil time.Time // until then its pieces count as absent
-	refusedUntil   time.Time // it answered "busy"
-	busyUntil      time.Time
-	importCount    int
-	uploadCount    int
+	health
+	refusedUntil     time.Time // it answered "busy"
+	busyUntil        time.Time
+	imports, uploads activity
 
 	directive      *swarmpb.Directive // pending, or nil
 	reportInterval time.Duration      // last one sent
@@ -71,10 +57,7 @@ type member struct {
 type holding struct {
 	pieces        *bitset.BitSet
 	isDownloading bool
-}
-
-func (m *member) isHealthy(now time.Time) bool {
-	return m.isResponsive && !now.Before(m.penalizedUntil)
+	isLagging     bool // far behind the rack's best member
 }
 
 func (m *member) hasPiece(c *content, piece uint) bool {
@@ -87,69 +70,6 @@ func (m *member) getDirective() *swarmpb.Directive {
 		m.directive = &swarmpb.Directive{}
 	}
 	return m.directive
-}
-
-// A rack is the members behind one uplink, or those at the core.
-type rack struct {
-	topology.Location
-
-	members []*member // most preferred for cross-rack transfers first
-	ingress window
-	egress  window
-}
-
-func (s *Scheduler) rebuildRacks() {
-	previousMembers, previousRacks := s.members, s.racks
-	s.members, s.racks = map[string]*member{}, nil
-	for _, location := range s.Fleet.ListRacks(s.Self.Site) {
-		r := &rack{
-			Location: location,
-			ingress:  window{reserve: ingressReserve, gain: 1},
-			egress:   window{reserve: egressReserve, gain: egressGain},
-		}
-		if index := slices.IndexFunc(previousRacks, func(r *rack) bool { return r.Location == location }); index >= 0 {
-			r = previousRacks[index]
-		}
-		s.racks = append(s.racks, r)
-		previous := r.members
-		r.members = nil
-		for _, node := range s.Fleet.ListRackMembers(location) {
-			m := previousMembers[node.Name]
-			if m == nil || m.rack != r {
-				m = &member{rack: r, rank: ComputeRank(node.Name), silentAt: s.now.Add(silenceMargin)}
-			}
-			m.Member = node
-			s.members[node.Name] = m
-			r.members = append(r.members, m)
-		}
-		s.sortMembers(r)
-		for _, m := range previous {
-			if s.members[m.Name] != m {
-				s.disconnectMember(m)
-			}
-		}
-	}
-	for _, r := range previousRacks {
-		if !slices.Contains(s.racks, r) {
-			for _, m := range r.members {
-				s.disconnectMember(m)
-			}
-		}
-	}
-}
-
-// sortMembers puts reliable members first. The order is the same for every
-// content and every scheduler, so few pairs of servers ever need a connection.
-func (s *Scheduler) sortMembers(r *rack) {
-	computeCost := func(m *member) int {
-		if m.Name == s.Self.Name || m.IsOrigin {
-			return 2*m.failureCount + 1
-		}
-		return 2 * m.failureCount
-	}
-	slices.SortFunc(r.members, func(a, b *member) int {
-		return cmp.Or(cmp.Compare(computeCost(a), computeCost(b)), cmp.Compare(a.rank, b.rank))
-	})
 }
 
 // HandleReport applies a member's report.
@@ -181,6 +101,9 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 	}
 	if isSnapshot {
 		s.adoptLeases(m, report.GetLeases())
+	}
+	for _, name := range report.GetFailedPeers() {
+		s.handleComplaint(m, s.members[name])
 	}
 	for _, id := range report.GetStarvedContents() {
 		s.leaseWithinRack(m, s.findContent(id))
@@ -221,6 +144,7 @@ func (s *Scheduler) addHoldings(m *member, deltas []*swarmpb.Holdings) {
 
 func (s *Scheduler) checkMembers() {
 	for _, r := range s.racks {
+		r.updateCapacity(s.now)
 		for _, m := range r.members {
 			if m.isResponsive && s.now.After(m.silentAt) {
 				s.suspendMember(m)
@@ -238,7 +162,7 @@ func (s *Scheduler) checkMembers() {
 
 // suspendMember stops relying on m until its next report.
 func (s *Scheduler) suspendMember(m *member) {
-	if m.importCount+m.uploadCount > 0 {
+	if m.imports.inFlight+m.uploads.inFlight > 0 {
 		m.failureCount++
 		s.sortMembers(m.rack)
 	}
@@ -254,58 +178,4 @@ func (s *Scheduler) disconnectMember(m *member) {
 		s.suspendMember(m)
 	}
 	m.holdings = nil
-}
-
-// penalizeMember avoids m, which reports but does not deliver. Further
-// failures during the penalty have the same cause, and do not extend it.
-func (s *Scheduler) penalizeMember(m *member) {
-	if s.now.Before(m.penalizedUntil) {
-		return
-	}
-	m.penalizedUntil = s.now.Add(min(basePenalty<<min(m.failureCount, 4), maxPenalty))
-	m.failureCount++
-	s.sortMembers(m.rack)
-	s.invalidateRack(m.rack)
-}
-
-// markBusy makes m report often, so that its failure is noticed quickly.
-func (s *Scheduler) markBusy(m *member) {
-	m.busyUntil = s.now.Add(busyPeriod)
-	if m.reportInterval != busyReportInterval {
-		m.getDirective()
-	}
-}
-
-func (s *Scheduler) chooseReportInterval(m *member) time.Duration {
-	if s.now.Before(m.busyUntil) || m.importCount+m.uploadCount > 0 || (s.isActive && m.standbyOrder > 0) {
-		return busyReportInterval
-	}
-	return IdleReportInterval
-}
-
-func (s *Scheduler) flushDirectives() {
-	for _, r := range s.racks {
-		for _, m := range r.members {
-			s.flushDirective(m)
-		}
-	}
-}
-
-func (s *Scheduler) flushDirective(m *member) {
-	directive := m.directive
-	if directive == nil {
-		return
-	}
-	interval := s.chooseReportInterval(m)
-	if silentAt := s.now.Add(interval + silenceMargin); interval < m.reportInterval && silentAt.Before(m.silentAt) {
-		m.silentAt = silentAt
-	}
-	m.directive, m.reportInterval = nil, interval
-	directive.ReportIntervalMs = toMilliseconds(interval)
-	directive.StandbyOrder = uint32(m.standbyOrder)
-	if directive.GetNeedsSnapshot() {
-		directive.FollowerCount = uint32(s.CountFollowers())
-		directive.Predecessor = s.GetPredecessor()
-	}
-	s.Send(m.Name, &swarmpb.Message{Kind: &swarmpb.Message_Directive{Directive: directive}})
 }

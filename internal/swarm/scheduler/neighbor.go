@@ -44,6 +44,7 @@ type neighbor struct {
 
 	link        window // toward it
 	baseLatency time.Duration
+	importCount int              // leases from it
 	offers      []*offer         // made to it
 	received    []*swarmpb.Offer // from it, not yet leased, in piece order
 }

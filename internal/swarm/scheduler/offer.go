@@ -7,6 +7,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/swarm/pieceset"
 	"rackswarm/internal/swarm/swarmpb"
 )
 
@@ -17,6 +18,9 @@ const (
 	// piece a site is offered pieces. A slow site falls out of that range, and
 	// stops being the first to receive a piece.
 	lookaheadFactor = 8
+	// A site that lacks behindFactor windows of our pieces is not getting them
+	// from the site that we sent them to.
+	behindFactor = 3
 )
 
 // An offer is one piece that another site may fetch from one of our members.
@@ -35,12 +39,13 @@ type exportTarget struct {
 
 	remote     *remoteContent
 	candidates []uint // oldest first
+	isBehind   bool
 }
 
 // makeOffers offers other sites the oldest pieces that they lack.
 //
 // Pieces that have not left this site yet go first, each to one site, which
-// passes it on. A piece leaves again only on egress that nothing else needs.
+// passes it on. A piece leaves again only on spare egress, or for a site that is behind.
 // The core has no uplink to spare, so it offers everything to every site.
 func (s *Scheduler) makeOffers(c *content) {
 	var targets []*exportTarget
@@ -51,12 +56,12 @@ func (s *Scheduler) makeOffers(c *content) {
 		}
 		s.isActive = true
 		if n.link.hasRoom(s.now) {
-			c.available.CopyFull(c.scratch)
-			c.scratch.InPlaceUnion(c.unsent)
-			c.scratch.InPlaceDifference(remote.claimed)
-			c.scratch.InPlaceDifference(remote.offered)
-			candidates := listOldest(c.scratch, lookaheadFactor*n.link.computeSize(s.now))
-			targets = append(targets, &exportTarget{neighbor: n, remote: remote, candidates: candidates})
+			size := n.link.computeSize(s.now)
+			missing := pieceset.Subtract(c.scratch, c.available, remote.claimed, remote.offered)
+			target := &exportTarget{neighbor: n, remote: remote, isBehind: int(missing.Count()) > behindFactor*size}
+			missing.InPlaceUnion(c.unsent)
+			target.candidates = listOldest(missing, lookaheadFactor*size)
+			targets = append(targets, target)
 		}
 	}
 	computeCost := func(t *exportTarget) float64 { return t.link.estimateWait(s.now) }
@@ -90,7 +95,8 @@ func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, isRepeat
 	if source == nil {
 		return false
 	}
-	if !isRepeatAllowed && !source.IsCore() && !c.unsent.Test(piece) && c.exported.Test(piece) {
+	isRepeat := !source.IsCore() && !c.unsent.Test(piece) && c.exported.Test(piece)
+	if isRepeat && (!isRepeatAllowed || (!t.isBehind && !source.rack.hasSpareEgress())) {
 		return false
 	}
 	t.offers = append(t.offers, &offer{
@@ -100,14 +106,14 @@ func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, isRepeat
 	})
 	t.remote.offered.Set(piece)
 	c.exported.Set(piece)
-	c.unsent.Clear(piece)
-	source.uploadCount++
+	source.uploads.inFlight++
 	s.markBusy(source)
 	update := t.getUpdate()
 	update.Offers = append(update.Offers, &swarmpb.Offer{
 		Lease:      &swarmpb.Lease{Content: c.id, Piece: uint32(piece), Source: source.Name},
 		IsFromCore: source.IsCore(),
 	})
+	c.unsent.Clear(piece)
 	return true
 }
 
@@ -122,7 +128,7 @@ func (s *Scheduler) endOffer(n *neighbor, o *offer, status swarmpb.Status, wireB
 	o.content.exported.SetTo(o.piece, wireBytes > 0)
 	o.link.release(s.now, wireBytes, n.baseLatency)
 	o.egress.release(s.now, wireBytes, n.baseLatency)
-	s.endUpload(o.source, status)
+	s.endUpload(o.source, o.madeAt, status)
 	s.needsPass = true
 }
 
@@ -176,7 +182,7 @@ func compareOffers(a, b *swarmpb.Offer) int {
 // offers would fail too, and are returned.
 func (s *Scheduler) answerOffer(n *neighbor, offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
 	n.addResult(offered, status, wireBytes)
-	if status == swarmpb.Status_STATUS_SOURCE_FAILED {
+	if status == swarmpb.Status_STATUS_SOURCE_FAILED || status == swarmpb.Status_STATUS_LATE {
 		n.returnOffers(func(l *swarmpb.Lease) bool { return l.GetSource() == offered.GetSource() })
 	}
 }
@@ -209,8 +215,8 @@ func (s *Scheduler) declineOffers(c *content) {
 	}
 }
 
-// acceptOffer leases the best offer to v's rack: from a core if there is one,
-// and then the oldest piece.
+// acceptOffer leases to v's rack the oldest offer of the best site: one that
+// offers from its core, or else the least busy.
 func (s *Scheduler) acceptOffer(c *content, v *view) bool {
 	var best *swarmpb.Offer
 	var bestNeighbor *neighbor
@@ -219,7 +225,7 @@ func (s *Scheduler) acceptOffer(c *content, v *view) bool {
 			piece := uint(received.GetLease().GetPiece())
 			return received.GetLease().GetContent() == c.id && !c.claimed.Test(piece) && !v.present.Test(piece)
 		})
-		if index >= 0 && (best == nil || isBetterOffer(n.received[index], best)) {
+		if index >= 0 && (best == nil || computeOfferCost(n, n.received[index]) < computeOfferCost(bestNeighbor, best)) {
 			best, bestNeighbor = n.received[index], n
 		}
 	}
@@ -237,9 +243,9 @@ func (s *Scheduler) acceptOffer(c *content, v *view) bool {
 	return true
 }
 
-func isBetterOffer(a, b *swarmpb.Offer) bool {
-	if a.GetIsFromCore() != b.GetIsFromCore() {
-		return a.GetIsFromCore()
+func computeOfferCost(n *neighbor, offered *swarmpb.Offer) int {
+	if offered.GetIsFromCore() {
+		return 0
 	}
-	return compareOffers(a, b) < 0
+	return 1 + n.importCount
 }

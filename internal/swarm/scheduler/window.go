@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// targetLatency is the time from lease to result at which a window stops
-	// growing. It covers the control round trips through saturated uplinks.
+	// targetLatency is the unit of a window's gain. It covers the control round
+	// trips through saturated uplinks.
 	targetLatency = 200 * time.Millisecond
 	// maxWindow bounds the transfers in flight on one link, for tiny pieces.
 	maxWindow = 512
@@ -21,29 +21,46 @@ const (
 
 // A window admits transfers to one direction of one link.
 //
-// Its size is the number of transfers that completed in the last
-// targetLatency, plus a reserve. By Little's law it doubles every round trip
-// while transfers take less than that, and stops growing once they queue.
+// Its size is gain times the number of transfers that complete per
+// targetLatency, plus a reserve. By Little's law it grows every round trip while
+// transfers take less than gain times targetLatency, and stops once they queue.
+// They queue in their senders, not on the link.
 type window struct {
-	reserve  float64 // size when nothing has completed
-	gain     float64 // multiplies targetLatency
-	inFlight int
+	reserve        float64 // size when nothing has completed
+	gain           float64
+	minCompletions float64 // keeps the size while a slow source holds the rate down
+	inFlight       int
 
-	completions float64 // decays exponentially, with time constant targetLatency
+	completions float64 // per targetLatency, smoothed
 	decayedAt   time.Time
-	pacedUntil  time.Time // when the bytes admitted so far will have passed at the cap
+	latency     time.Duration // smoothed
+	pacedUntil  time.Time     // when the bytes admitted so far will have passed at the cap
 }
+
+// getTimeConstant lengthens the smoothing on a slow link, where transfers
+// complete in bursts that would pass for a high rate.
+func (w *window) getTimeConstant() float64 { return float64(max(targetLatency, w.latency*2/3)) }
 
 func (w *window) countCompletions(now time.Time) float64 {
 	if now.After(w.decayedAt) {
-		w.completions *= math.Exp(-float64(now.Sub(w.decayedAt)) / float64(targetLatency))
+		w.completions *= math.Exp(-float64(now.Sub(w.decayedAt)) / w.getTimeConstant())
 		w.decayedAt = now
 	}
 	return w.completions
 }
 
+// addCompletion enlarges the window, by more if the transfer's path has a long baseLatency.
+func (w *window) addCompletion(now time.Time, latency, baseLatency time.Duration) {
+	completions := w.countCompletions(now)
+	if w.latency == 0 {
+		w.latency = latency
+	}
+	w.latency += (latency - w.latency) / 8
+	w.completions = completions + float64(targetLatency+baseLatency)/w.getTimeConstant()
+}
+
 func (w *window) computeSize(now time.Time) int {
-	return min(int(w.gain*w.countCompletions(now)+w.reserve), maxWindow)
+	return min(int(w.gain*max(w.countCompletions(now), w.minCompletions)+w.reserve), maxWindow)
 }
 
 func (w *window) hasRoom(now time.Time) bool {
@@ -58,6 +75,7 @@ func (w *window) estimateWait(now time.Time) float64 {
 // A reservation is one transfer's share of a window.
 type reservation struct {
 	window        *window
+	admittedAt    time.Time
 	byteCount     float64 // charged against the cap
 	bitsPerSecond int64
 }
@@ -67,7 +85,7 @@ func (w *window) admit(now time.Time, expectedBytes float64, bitsPerSecond int64
 	if earliest := now.Add(-capBurst); w.pacedUntil.Before(earliest) {
 		w.pacedUntil = earliest
 	}
-	r := reservation{window: w, byteCount: expectedBytes, bitsPerSecond: bitsPerSecond}
+	r := reservation{window: w, admittedAt: now, byteCount: expectedBytes, bitsPerSecond: bitsPerSecond}
 	r.charge(expectedBytes)
 	return r
 }
@@ -79,9 +97,8 @@ func (r reservation) charge(byteCount float64) {
 	}
 }
 
-// release frees the reservation and corrects its charge to wireBytes. A
-// transfer that delivered bytes enlarges the window, by more if its path has a
-// long baseLatency. The zero reservation ignores the call.
+// release frees the reservation and corrects its charge to wireBytes. The
+// zero reservation ignores the call.
 func (r reservation) release(now time.Time, wireBytes uint32, baseLatency time.Duration) {
 	if r.window == nil {
 		return
@@ -89,6 +106,6 @@ func (r reservation) release(now time.Time, wireBytes uint32, baseLatency time.D
 	r.window.inFlight--
 	r.charge(float64(wireBytes) - r.byteCount)
 	if wireBytes > 0 {
-		r.window.completions = r.window.countCompletions(now) + 1 + float64(baseLatency)/float64(targetLatency)
+		r.window.addCompletion(now, now.Sub(r.admittedAt), baseLatency)
 	}
 }

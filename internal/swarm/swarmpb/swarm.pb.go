@@ -32,6 +32,8 @@ const (
 	Status_STATUS_BUSY Status = 2
 	// The source was unreachable or slow, lacked the piece, or sent wrong bytes.
 	Status_STATUS_SOURCE_FAILED Status = 3
+	// The transfer took too long, through the fault of either end.
+	Status_STATUS_LATE Status = 4
 )
 
 // Enum value maps for Status.
@@ -41,12 +43,14 @@ var (
 		1: "STATUS_DECLINED",
 		2: "STATUS_BUSY",
 		3: "STATUS_SOURCE_FAILED",
+		4: "STATUS_LATE",
 	}
 	Status_value = map[string]int32{
 		"STATUS_STORED":        0,
 		"STATUS_DECLINED":      1,
 		"STATUS_BUSY":          2,
 		"STATUS_SOURCE_FAILED": 3,
+		"STATUS_LATE":          4,
 	}
 )
 
@@ -435,8 +439,10 @@ type Report struct {
 	RoundTripMs uint32 `protobuf:"varint,6,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	// Contents of which no neighbour offers a missing piece.
 	StarvedContents []uint64 `protobuf:"fixed64,7,rep,packed,name=starved_contents,json=starvedContents,proto3" json:"starved_contents,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Neighbours that failed or were slow to deliver since the previous report.
+	FailedPeers   []string `protobuf:"bytes,8,rep,name=failed_peers,json=failedPeers,proto3" json:"failed_peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -514,6 +520,13 @@ func (x *Report) GetRoundTripMs() uint32 {
 func (x *Report) GetStarvedContents() []uint64 {
 	if x != nil {
 		return x.StarvedContents
+	}
+	return nil
+}
+
+func (x *Report) GetFailedPeers() []string {
+	if x != nil {
+		return x.FailedPeers
 	}
 	return nil
 }
@@ -1092,7 +1105,7 @@ const file_internal_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"pieceCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12%\n" +
-	"\x0eis_downloading\x18\x05 \x01(\bR\risDownloading\"\xb0\x02\n" +
+	"\x0eis_downloading\x18\x05 \x01(\bR\risDownloading\"\xd3\x02\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
@@ -1102,7 +1115,8 @@ const file_internal_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\vneeds_reply\x18\x05 \x01(\bR\n" +
 	"needsReply\x12\"\n" +
 	"\rround_trip_ms\x18\x06 \x01(\rR\vroundTripMs\x12)\n" +
-	"\x10starved_contents\x18\a \x03(\x06R\x0fstarvedContents\"O\n" +
+	"\x10starved_contents\x18\a \x03(\x06R\x0fstarvedContents\x12!\n" +
+	"\ffailed_peers\x18\b \x03(\tR\vfailedPeers\"O\n" +
 	"\x05Lease\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\rR\x05piece\x12\x16\n" +
@@ -1149,12 +1163,13 @@ const file_internal_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x05Offer\x12/\n" +
 	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12 \n" +
 	"\fis_from_core\x18\x02 \x01(\bR\n" +
-	"isFromCore*[\n" +
+	"isFromCore*l\n" +
 	"\x06Status\x12\x11\n" +
 	"\rSTATUS_STORED\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x01\x12\x0f\n" +
 	"\vSTATUS_BUSY\x10\x02\x12\x18\n" +
-	"\x14STATUS_SOURCE_FAILED\x10\x03B\"Z rackswarm/internal/swarm/swarmpbb\x06proto3"
+	"\x14STATUS_SOURCE_FAILED\x10\x03\x12\x0f\n" +
+	"\vSTATUS_LATE\x10\x04B\"Z rackswarm/internal/swarm/swarmpbb\x06proto3"
 
 var (
 	file_internal_swarm_swarmpb_swarm_proto_rawDescOnce sync.Once
