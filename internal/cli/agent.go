@@ -10,7 +10,6 @@ import (
 
 	"rackswarm/internal/activation"
 	"rackswarm/internal/agent"
-	"rackswarm/internal/credentials"
 	"rackswarm/internal/membership"
 	"rackswarm/internal/record"
 	"rackswarm/internal/swarm"
@@ -43,7 +42,7 @@ func (f *peerFlags) runNode(ctx context.Context, environment *environment, confi
 		return exitError{err, exitUsage}
 	}
 	var err error
-	if config.Credentials, err = credentials.Load(f.Credentials); err != nil {
+	if config.Credentials, err = f.loadNodeCredentials(environment); err != nil {
 		return err
 	}
 	config.Logger = environment.logger

@@ -7,6 +7,8 @@ import (
 	"net"
 	"strconv"
 	"strings"
+
+	"rackswarm/internal/credentials"
 )
 
 // logFlags apply to every command.
@@ -26,6 +28,15 @@ func (f logFlags) newLogger(stderr io.Writer) *slog.Logger {
 // credentialsFlags are embedded by commands that read a credentials directory.
 type credentialsFlags struct {
 	Credentials string `help:"Credentials directory written by init: DIR/operator for operator commands, DIR/node for nodes." placeholder:"DIR" required:""`
+}
+
+// loadNodeCredentials warns of operator credentials, with which a compromised node could publish.
+func (f credentialsFlags) loadNodeCredentials(environment *environment) (*credentials.Credentials, error) {
+	loaded, err := credentials.Load(f.Credentials)
+	if err == nil && loaded.IsOperator() {
+		environment.logger.Warn("the node runs with operator credentials, which can sign releases; use the node directory", "credentials", f.Credentials)
+	}
+	return loaded, err
 }
 
 // dataDirectoryFlags are embedded by commands that use the data directory of a node.

@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 
-	"rackswarm/internal/credentials"
 	"rackswarm/internal/topology"
 	"rackswarm/internal/tracker"
 )
@@ -39,7 +38,7 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 		config.SiteLinks = append(config.SiteLinks, link)
 	}
 	var err error
-	if config.Credentials, err = credentials.Load(c.Credentials); err != nil {
+	if config.Credentials, err = c.loadNodeCredentials(environment); err != nil {
 		return err
 	}
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
+
 	"rackswarm/internal/agent"
 	"rackswarm/internal/credentials"
 	"rackswarm/internal/fleetstatus"
@@ -29,7 +31,7 @@ func (c *verifyCommand) Run(ctx context.Context, environment *environment) error
 	if len(result.Problems) > 0 {
 		return fmt.Errorf("release %q in %s does not match its signed manifest, starting with %q", result.ReleaseName, result.Path, result.Problems[0].Path)
 	}
-	fmt.Fprintf(environment.stdout, "Release %q matches its signed manifest: %d files, %s.\n",
-		result.ReleaseName, result.FileCount, fleetstatus.FormatSize(result.SizeBytes))
+	fmt.Fprintf(environment.stdout, "Release %q matches its signed manifest: %s, %s.\n",
+		result.ReleaseName, english.Plural(result.FileCount, "file", ""), fleetstatus.FormatSize(result.SizeBytes))
 	return nil
 }

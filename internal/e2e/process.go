@@ -17,7 +17,12 @@ import (
 // DefaultTimeout bounds every wait of the harness. It detects hangs, not slowness.
 const DefaultTimeout = 90 * time.Second
 
-const pollInterval = 20 * time.Millisecond
+// The delay between polls is a share of the time waited so far, because most
+// conditions start a process.
+const (
+	minPollDelay     = 20 * time.Millisecond
+	pollDelayDivisor = 10
+)
 
 // Result is the outcome of a process. ExitCode is -1 after a fatal signal.
 type Result struct {
@@ -143,8 +148,8 @@ func (r Result) RequireFailure(tb testing.TB, exitCode int, texts ...string) {
 // WaitUntil polls condition until it holds, and fails the test after DefaultTimeout.
 func WaitUntil(tb testing.TB, description string, condition func() bool) {
 	tb.Helper()
-	for deadline := time.Now().Add(DefaultTimeout); !condition(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
+	for start := time.Now(); !condition(); time.Sleep(max(minPollDelay, time.Since(start)/pollDelayDivisor)) {
+		if time.Since(start) > DefaultTimeout {
 			tb.Fatalf("timeout of %s expired while waiting until %s", DefaultTimeout, description)
 		}
 	}

@@ -28,7 +28,7 @@ func TestWaitNamesPendingServerUntilTimeoutOrSupersession(t *testing.T) {
 	source := WriteRelease(t, 1, smallSize)
 	waiting := fleet.StartCommand("publish", source, "--name", "v1", "--wait")
 	waiting.WaitForStderr("agent-2")
-	fleet.Run("rollback", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "--timeout of 3s expired", "agent-2")
+	fleet.Run("rollback", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "--timeout of 3s expired", "agent-2", "remove-node")
 
 	fleet.MustRun("limit", "--site-link", "1Gbit") // a newer record that keeps the release
 	fleet.MustRun("publish", source, "--name", "v2")

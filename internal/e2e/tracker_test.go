@@ -127,3 +127,11 @@ func TestStatusWatchFollowsARollout(t *testing.T) {
 		require.True(t, json.Valid([]byte(line)), line)
 	}
 }
+
+func TestMisdirectedCredentialsAndAddressAreNamed(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	agent := fleet.StartAgent("ams", "r1", "--tracker", ReserveAddress(t), "--credentials", fleet.OperatorCredentials)
+	agent.WaitForStderr("the node runs with operator credentials")
+	fleet.Run("status", "--tracker", agent.Address).RequireFailure(t, 1, agent.Address, "not a tracker")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"rackswarm/internal/fleetstatus"
@@ -56,6 +57,9 @@ func (o *Operator) WaitForRollout(ctx context.Context, rollout *Rollout) (server
 	}
 	if progress != nil && len(progress.failedHooks) == 0 {
 		err = fmt.Errorf("%w; was waiting for %s", err, progress.describePending(errorNameCount))
+		if slices.ContainsFunc(progress.pending, func(server *fleetstatus.Node) bool { return server.State == fleetstatus.StateUnreachable }) {
+			err = fmt.Errorf("%w; remove a retired server with remove-node", err)
+		}
 	}
 	return 0, fmt.Errorf("rollout of release %q is incomplete: %w", rollout.Release.Name, err)
 }

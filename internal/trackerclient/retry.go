@@ -80,6 +80,8 @@ func retryCall(ctx context.Context, address string, attempt func(context.Context
 		switch {
 		case err == nil:
 			return nil
+		case transport.HasStatus(err, http.StatusNotFound):
+			return fmt.Errorf("%s is a rackswarm node, but not a tracker: %w", address, err)
 		case isPermanent(err):
 			return fmt.Errorf("tracker %s: %w", address, err)
 		case transport.HasStatus(err, http.StatusServiceUnavailable):
