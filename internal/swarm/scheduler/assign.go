@@ -97,7 +97,7 @@ func (s *Scheduler) leaseImports(c *content) {
 
 // leaseWithinSite leases to r the oldest useful piece of the least loaded rack.
 func (s *Scheduler) leaseWithinSite(c *content, r *receiver) bool {
-	for _, holder := range s.listSourceRacks(c) {
+	for _, holder := range s.listSourceRacks(c, r.view) {
 		if holder == r.view || holder.isScarce {
 			continue
 		}

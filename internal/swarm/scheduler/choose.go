@@ -5,18 +5,32 @@ import (
 	"slices"
 )
 
-const pairingBias = 4
+const (
+	pairingBias = 4
+	// ownLeaseWeight keeps a rack's leases from piling up on one slow connection.
+	ownLeaseWeight = 2
+)
 
 // listSourceRacks returns the racks whose uplinks have room, least loaded first.
-func (s *Scheduler) listSourceRacks(c *content) []*view {
-	sources := slices.DeleteFunc(slices.Clone(c.views), func(v *view) bool { return !v.rack.IsCore() && !v.rack.egress.hasRoom(s.now) })
-	slices.SortStableFunc(sources, func(a, b *view) int { return cmp.Compare(a.rack.computeLoad(), b.rack.computeLoad()) })
+// The leases that destination, if not nil, already has from a rack count as load too.
+func (s *Scheduler) listSourceRacks(c *content, destination *view) []*view {
+	var sources []*view
+	for _, v := range c.views {
+		if v.rack.IsCore() || v.rack.egress.hasRoom(s.now) {
+			v.sourceCost = v.rack.computeLoad()
+			if destination != nil && !v.rack.IsCore() {
+				v.sourceCost += ownLeaseWeight * float64(destination.rack.importCounts[v.rack]) / (destination.rack.capacity + 1)
+			}
+			sources = append(sources, v)
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b *view) int { return cmp.Compare(a.sourceCost, b.sourceCost) })
 	return sources
 }
 
 // chooseSource returns a holder of piece in the least loaded rack, or nil.
 func (s *Scheduler) chooseSource(c *content, piece uint) *member {
-	for _, v := range s.listSourceRacks(c) {
+	for _, v := range s.listSourceRacks(c, nil) {
 		if v.present.Test(piece) && v.isScarce == c.unsent.Test(piece) {
 			if m := s.chooseSourceMember(c, v, piece); m != nil {
 				return m

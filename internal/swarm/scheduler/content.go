@@ -43,14 +43,15 @@ type content struct {
 
 // A view is one rack's state for one content.
 type view struct {
-	rack      *rack
-	present   *bitset.BitSet // held by a member that can be relied on to share it
-	leased    *bitset.BitSet
-	importers []*member
-	isStale   bool // present and importers need recomputing
-	hasOrigin bool
-	isScarce  bool
-	isEndgame bool // every missing piece is leased
+	rack       *rack
+	present    *bitset.BitSet // held by a member that can be relied on to share it
+	leased     *bitset.BitSet
+	importers  []*member
+	isStale    bool // present and importers need recomputing
+	hasOrigin  bool
+	isScarce   bool
+	sourceCost float64 // scratch space of listSourceRacks
+	isEndgame  bool    // every missing piece is leased
 
 	createdAt  time.Time
 	reportedAt time.Time

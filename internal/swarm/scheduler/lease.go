@@ -17,6 +17,8 @@ const (
 	minTypicalLatency = 300 * time.Millisecond
 	// latencyTimeConstant is long, so that slow leases are late before they are typical.
 	latencyTimeConstant = 3 * time.Second
+	// usefulRateShare is the share of an uplink at which a connection is never late.
+	usefulRateShare = 0.125
 	// warmupImports is how many first leases set the typical latency to their maximum.
 	warmupImports = 8
 	// initialLatency stands in for the typical latency before any lease completes.
@@ -38,6 +40,9 @@ type lease struct {
 	neighbor   *neighbor // nil if the source is in this site
 
 	ingress, egress reservation
+	// queueAllowance discounts the time spent behind other pieces on a
+	// connection that delivers at a useful rate.
+	queueAllowance time.Duration
 }
 
 func (l *lease) encode() *swarmpb.Lease {
@@ -70,6 +75,7 @@ func (s *Scheduler) recordLease(l *lease) {
 	}
 	if l.source != nil {
 		l.source.uploads.inFlight++
+		l.view.rack.importCounts[l.source.rack]++
 		s.markBusy(l.source)
 		if l.isCrossRack() {
 			l.egress = l.source.rack.admitEgress(s.now, c.expectedBytes, s.Limits)
@@ -105,6 +111,7 @@ func (s *Scheduler) endLease(l *lease, status swarmpb.Status, wireBytes uint32) 
 	l.ingress.release(s.now, wireBytes, baseLatency)
 	l.egress.release(s.now, wireBytes, 0)
 	if l.source != nil {
+		l.view.rack.importCounts[l.source.rack]--
 		s.endUpload(l.source, l.issuedAt, status)
 	}
 }
@@ -140,6 +147,11 @@ func (s *Scheduler) handleLeaseResult(importer *member, result *swarmpb.Result) 
 	if result.GetWireBytes() > 0 && l.isCrossRack() {
 		l.content.observeWireBytes(result.GetWireBytes())
 		l.content.progressAt = s.now
+		for _, queued := range s.leases {
+			if queued.importer == importer && queued.sourceName == l.sourceName {
+				queued.queueAllowance += time.Duration(float64(targetLatency) / (usefulRateShare * max(importer.rack.capacity, 1)))
+			}
+		}
 		l.view.observeImport(s.now, s.now.Sub(l.issuedAt))
 	}
 }
@@ -183,8 +195,10 @@ func (s *Scheduler) expireLeases() {
 		factor := time.Duration(lateFactor)
 		if l.view.isEndgame {
 			factor = endgameLateFactor
+		} else if l.source != nil && l.source.uploads.provenAt.After(l.issuedAt) && l.importer.imports.provenAt.After(l.issuedAt) {
+			factor *= 2 // both ends work, so only their connection is unlucky
 		}
-		if s.now.Sub(l.issuedAt) < factor*l.view.estimateLatency() {
+		if s.now.Sub(l.issuedAt) < factor*l.view.estimateLatency()+l.queueAllowance {
 			return false
 		}
 		if l.isCrossRack() && !l.view.provenAt.After(l.issuedAt) && !slices.Contains(slowViews, l.view) {

@@ -27,10 +27,11 @@ const (
 type rack struct {
 	topology.Location
 
-	members  []*member // most preferred for cross-rack transfers first
-	ingress  window
-	egress   window
-	capacity float64 // recent peak of either window's completions
+	members      []*member // most preferred for cross-rack transfers first
+	ingress      window
+	egress       window
+	importCounts map[*rack]int // leases from each other rack of the site
+	capacity     float64       // recent peak of either window's completions
 }
 
 func (r *rack) updateCapacity(now time.Time) {
@@ -70,9 +71,9 @@ func (s *Scheduler) rebuildRacks() {
 	s.members, s.racks = map[string]*member{}, nil
 	for _, location := range s.Fleet.ListRacks(s.Self.Site) {
 		r := &rack{
-			Location: location,
-			ingress:  window{reserve: ingressReserve, gain: ingressGain},
-			egress:   window{reserve: egressReserve, gain: egressGain},
+			Location: location, importCounts: map[*rack]int{},
+			ingress: window{reserve: ingressReserve, gain: ingressGain},
+			egress:  window{reserve: egressReserve, gain: egressGain},
 		}
 		if index := slices.IndexFunc(previousRacks, func(r *rack) bool { return r.Location == location }); index >= 0 {
 			r = previousRacks[index]
