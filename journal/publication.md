@@ -76,3 +76,8 @@ tracker listed it as unreachable.
 | Limits keep the parent's sequence number and raise the nonce | Chosen. Any number of them stays below the origin's next record, so the hidden record undoes the limit and not the reverse. |
 
 Activations and revocations keep the gap, because nodes cannot undo them. They can still replace a publication that only a minority has seen.
+
+A second fault had the same cause. A tracker and an origin that return from a backup while no server reaches them count as caught up, so `publish`
+returned 0 with record 1.2, and the servers' record 1.3 replaced it. Refusing to publish without a quorum would stop a first deployment, and a
+fixed gap of 100 covers only a short history. The sequence number now jumps to the clock's seconds as well. Nodes still compare no clocks, and a
+wrong clock falls back to the fixed gap. The cost is cosmetic: `releases` then shows numbers of eight digits.

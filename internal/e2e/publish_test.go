@@ -217,19 +217,17 @@ func TestPublishAfterOriginAndTrackerLoseState(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fleet := StartFleet(t, 2)
-			nodes, backup := []*Node{fleet.Origins[0], fleet.Trackers[0]}, CreateDirectory(t)
+			nodes, backups := []*Node{fleet.Origins[0], fleet.Trackers[0]}, map[*Node]string{}
 			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
 			for _, node := range nodes {
-				node.Stop()
-				require.NoError(t, os.CopyFS(filepath.Join(backup, node.Name), os.DirFS(node.DataDirectory)))
-				node.Start()
+				backups[node] = copyDataDirectory(t, node)
 			}
 			fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
 			fleet.MustRun("publish", WriteRelease(t, 3, smallSize), "--name", "v3", "--wait")
 			for _, node := range nodes {
 				node.Kill()
 				if node.EraseDataDirectory(); isRestored {
-					require.NoError(t, os.Rename(filepath.Join(backup, node.Name), node.DataDirectory))
+					require.NoError(t, os.Rename(backups[node], node.DataDirectory))
 				}
 			}
 			for _, node := range nodes {

@@ -3,19 +3,20 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// copyTrackerDirectory restarts tracker, and returns a copy of its data directory.
-func copyTrackerDirectory(t *testing.T, tracker *Node) string {
+// copyDataDirectory restarts node, and returns a copy of its data directory.
+func copyDataDirectory(t *testing.T, node *Node) string {
 	t.Helper()
-	directory := filepath.Join(t.TempDir(), "tracker")
-	tracker.Stop()
-	require.NoError(t, os.CopyFS(directory, os.DirFS(tracker.DataDirectory)))
-	tracker.Start()
+	directory := filepath.Join(CreateDirectory(t), node.Name)
+	node.Stop()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+	node.Start()
 	return directory
 }
 
@@ -24,7 +25,7 @@ func TestIsolatedTrackerCannotUndoAPublication(t *testing.T) {
 	fleet := StartFleet(t, 2)
 	publishEverywhere(t, fleet, "v1", 1)
 	isolatedAddress := ReserveAddress(t) // no node connects to it
-	Start(t, "tracker", "--listen", isolatedAddress, "--credentials", fleet.NodeCredentials, "--data-dir", copyTrackerDirectory(t, fleet.Trackers[0]))
+	Start(t, "tracker", "--listen", isolatedAddress, "--credentials", fleet.NodeCredentials, "--data-dir", copyDataDirectory(t, fleet.Trackers[0]))
 	runIsolated := func(args ...string) Result {
 		return Run(t, append(args, "--credentials", fleet.OperatorCredentials, "--tracker", isolatedAddress)...)
 	}
@@ -50,7 +51,7 @@ func TestLimitWithoutOriginYieldsToAnUnseenPublication(t *testing.T) {
 	tracker, origin, agent := fleet.Trackers[0], fleet.Origins[0], fleet.Agents[0]
 	publishEverywhere(t, fleet, "v1", 1)
 	agent.Stop()
-	backup := copyTrackerDirectory(t, tracker)
+	backup := copyDataDirectory(t, tracker)
 	source := WriteRelease(t, 2, smallSize)
 	fleet.MustRun("publish", source, "--name", "v2")
 
@@ -75,7 +76,7 @@ func TestEmptyTrackerAloneCannotRotateTheKey(t *testing.T) {
 	t.Parallel()
 	fleet := NewFleet(t)
 	fleet.StartTracker()
-	fleet.Run("rotate-key").RequireFailure(t, 1, "the trackers hold no record")
+	fleet.Run("rotate-key").RequireFailure(t, 1, "no origin answers", "know no server")
 }
 
 func TestHalfOfTheServersIsNoQuorum(t *testing.T) {
@@ -89,4 +90,36 @@ func TestHalfOfTheServersIsNoQuorum(t *testing.T) {
 
 	fleet.MustRun("remove-node", "agent-2")
 	require.Contains(t, fleet.MustRun("activate", "v1", "--wait").Stderr, "undoes any publication")
+}
+
+func TestPublishToRestoredOriginOutranksRecordsOfAbsentServers(t *testing.T) {
+	t.Parallel()
+	for name, isRestored := range map[string]bool{"empty disks": false, "old disks": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := StartFleet(t, 1)
+			agent, backups := fleet.Agents[0], map[*Node]string{}
+			publishEverywhere(t, fleet, "v1", 1)
+			for _, node := range slices.Concat(fleet.Trackers, fleet.Origins) {
+				backups[node] = copyDataDirectory(t, node)
+			}
+			publishEverywhere(t, fleet, "v2", 2)
+			publishEverywhere(t, fleet, "v3", 3)
+			agent.Stop()
+			for node, backup := range backups {
+				node.Kill()
+				if node.EraseDataDirectory(); isRestored {
+					require.NoError(t, os.Rename(backup, node.DataDirectory))
+				}
+			}
+			for node := range backups {
+				node.Start()
+			}
+
+			source := WriteRelease(t, 4, smallSize)
+			require.Contains(t, fleet.MustRun("publish", source, "--name", "v4").Stderr, "Warning: the trackers")
+			agent.Start()
+			waitForRelease("v4", source, agent)
+		})
+	}
 }

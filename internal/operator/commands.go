@@ -114,8 +114,6 @@ func (o *Operator) GetLimits(ctx context.Context) (record.Limits, error) {
 	if err != nil {
 		return record.Limits{}, err
 	}
-	if err := head.CheckQuorum(); err != nil {
-		o.progress.printLinef("Warning: %v.", err)
-	}
+	o.warnWithoutQuorum(head)
 	return head.Newest.GetState().Limits, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rackswarm/internal/record"
+	"rackswarm/internal/trackerclient"
 	"rackswarm/internal/upload"
 )
 
@@ -18,19 +19,19 @@ const optionalCallTimeout = 2 * time.Second
 type stateChange func(next *record.State) error
 
 // issueRecord applies change to the newest state and returns the fleet's newest
-// record, which has the effect of change. Without an origin it follows rule.
-func (o *Operator) issueRecord(ctx context.Context, rule bypassRule, change stateChange) (*record.Record, error) {
+// record, which has the effect of change. It works without an origin, as far as rule allows.
+func (o *Operator) issueRecord(ctx context.Context, rule staleHeadRule, change stateChange) (*record.Record, error) {
 	head, err := o.trackers.GetHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	newest, quorumErr := head.Newest, head.CheckQuorum()
+	newest, hasQuorum := head.Newest, o.warnWithoutQuorum(head)
 	// An origin that an isolated tracker cannot reach may still answer this host.
-	if len(head.Origins) > 0 && (head.Origins[0].IsReady || quorumErr != nil) {
+	if len(head.Origins) > 0 && (head.Origins[0].IsReady || !hasQuorum) {
 		origin := head.Origins[0]
 		originCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 		defer cancel()
-		newest, err = o.issueAtOrigin(originCtx, origin.Address, newest, change)
+		newest, err = o.issueAtOrigin(originCtx, origin.Address, newest, change, rule.selectOriginAdjustment(head))
 		if err == nil {
 			return o.confirmRecord(ctx, newest, change)
 		}
@@ -42,23 +43,29 @@ func (o *Operator) issueRecord(ctx context.Context, rule bypassRule, change stat
 	if err := rule.checkHead(head, o.credentials.GetIdentity().Generation); err != nil {
 		return nil, err
 	}
-	if quorumErr != nil {
-		o.progress.printLinef("Warning: %v.", quorumErr)
-	}
 	if len(head.Origins) > 0 && rule.warning != "" {
 		o.progress.printLinef("Warning: no origin answers, so %s.", rule.warning)
 	}
 	return o.issueAtTrackers(ctx, newest, rule, change)
 }
 
+func (o *Operator) warnWithoutQuorum(head *trackerclient.Head) (hasQuorum bool) {
+	err := head.CheckQuorum()
+	if err != nil {
+		o.progress.printLinef("Warning: %v.", err)
+	}
+	return err == nil
+}
+
 // issueAtOrigin returns the newest record that it has seen, also with an error.
-func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *record.Record, change stateChange) (*record.Record, error) {
+func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *record.Record, change stateChange, adjustPosition positionAdjustment,
+) (*record.Record, error) {
 	client, _, err := o.dialOrigin(ctx, address, 0, "")
 	if err != nil {
 		return parent, err
 	}
 	defer client.Close()
-	committed, err := o.commitChange(ctx, client, parent, change)
+	committed, err := o.commitChange(ctx, client, parent, change, adjustPosition)
 	if err != nil {
 		return record.SelectNewer(parent, client.GetNewest()), err
 	}
@@ -66,10 +73,11 @@ func (o *Operator) issueAtOrigin(ctx context.Context, address string, parent *re
 }
 
 // commitChange commits change at the origin, on top of parent or any newer record.
-func (o *Operator) commitChange(ctx context.Context, client *upload.Client, parent *record.Record, change stateChange) (*record.Record, error) {
+func (o *Operator) commitChange(ctx context.Context, client *upload.Client, parent *record.Record, change stateChange, adjustPosition positionAdjustment,
+) (*record.Record, error) {
 	for {
 		parent = record.SelectNewer(parent, client.GetNewest())
-		next, err := o.signChange(parent, change, keepPosition)
+		next, err := o.signChange(parent, change, adjustPosition)
 		if err != nil || next == parent {
 			return next, err
 		}
@@ -87,7 +95,7 @@ func (o *Operator) commitChange(ctx context.Context, client *upload.Client, pare
 
 // issueAtTrackers has no compare-and-swap, so it checks afterwards that no
 // concurrent record has replaced the change.
-func (o *Operator) issueAtTrackers(ctx context.Context, parent *record.Record, rule bypassRule, change stateChange) (*record.Record, error) {
+func (o *Operator) issueAtTrackers(ctx context.Context, parent *record.Record, rule staleHeadRule, change stateChange) (*record.Record, error) {
 	next, err := o.signChange(parent, change, rule.adjustPosition)
 	if err != nil {
 		return nil, err
@@ -137,7 +145,7 @@ func (o *Operator) checkEffect(issued, newest *record.Record, change stateChange
 }
 
 // signChange returns the successor of parent, or parent itself if change has no effect on it.
-func (o *Operator) signChange(parent *record.Record, change stateChange, adjustPosition func(previous, next record.Position) record.Position) (*record.Record, error) {
+func (o *Operator) signChange(parent *record.Record, change stateChange, adjustPosition positionAdjustment) (*record.Record, error) {
 	previous := parent.GetState()
 	position, err := record.ComputeNextPosition(o.credentials, previous.Position)
 	if err != nil {

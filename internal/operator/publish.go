@@ -37,6 +37,7 @@ type publisher struct {
 	encodedManifest []byte
 
 	remainingBytes int64 // the least that any origin has lacked so far
+	hasQuorum      bool  // at the start
 	isAnnounced    bool
 	isCommitSent   bool
 }
@@ -119,6 +120,7 @@ func (p *publisher) connectToFleet(ctx context.Context) error {
 		return err
 	}
 	p.connector.newest, p.connector.origins = head.Newest, head.Origins
+	p.hasQuorum = p.operator.warnWithoutQuorum(head)
 	if err := p.connector.connect(ctx); err != nil {
 		return err
 	}

@@ -51,7 +51,17 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 	}
 	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), time.Since(startTime).Round(time.Millisecond))
 	p.isCommitSent = true
-	return p.operator.commitChange(ctx, client, p.connector.newest, p.commitRelease)
+	return p.commitChange(ctx, p.commitRelease)
+}
+
+// commitChange commits change at the connected origin. Without a quorum the origin
+// may have an old disk, so the first record outranks those that it has lost.
+func (p *publisher) commitChange(ctx context.Context, change stateChange) (*record.Record, error) {
+	adjustPosition := keepPosition
+	if !p.hasQuorum && !p.isAnnounced {
+		adjustPosition = outrankUnseenRecords
+	}
+	return p.operator.commitChange(ctx, p.connector.client, p.connector.newest, change, adjustPosition)
 }
 
 // uploadPieces returns once the release is durable. It announces the upload
@@ -79,7 +89,7 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		}
 		// A retry announces nothing, since it might displace a publication that started later.
 		if !p.isAnnounced {
-			announcement, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload)
+			announcement, err := p.commitChange(ctx, p.announceUpload)
 			if err != nil {
 				return err
 			}

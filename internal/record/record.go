@@ -2,8 +2,8 @@
 //
 // A record is a DSSE envelope around a State and the signer's certificate, so
 // it is verifiable with the authority certificate alone, and the newest record
-// is all that a node needs. Positions order records totally; clocks order
-// nothing. A Record is immutable, and a Ledger is safe for concurrent use.
+// is all that a node needs. Positions order records totally, and no node
+// consults a clock. A Record is immutable, and a Ledger is safe for concurrent use.
 package record
 
 import (

@@ -49,12 +49,16 @@ type Head struct {
 }
 
 // CheckQuorum returns an error unless a tracker reaches more than half of the
-// servers, or none is known. A partition may otherwise hide records above Newest.
+// servers. A partition or a lost disk may otherwise hide records above Newest.
 func (h *Head) CheckQuorum() error {
-	if 2*h.reachableServerCount > h.serverCount || h.serverCount == 0 {
+	switch {
+	case h.serverCount == 0:
+		return errors.New("the trackers know no server, so unless the fleet is new their state is stale")
+	case 2*h.reachableServerCount <= h.serverCount:
+		return fmt.Errorf("the trackers reach only %d of %d servers, so their newest record may be stale", h.reachableServerCount, h.serverCount)
+	default:
 		return nil
 	}
-	return fmt.Errorf("the trackers reach only %d of %d servers, so their newest record may be stale", h.reachableServerCount, h.serverCount)
 }
 
 // GetHead returns the highest record and all origins that the trackers know.

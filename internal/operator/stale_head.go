@@ -1,66 +1,78 @@
 package operator
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"rackswarm/internal/record"
 	"rackswarm/internal/trackerclient"
 )
 
 const (
-	// bypassSequenceGap exceeds the number of records that an origin can commit unseen.
-	bypassSequenceGap = 100
+	// minSequenceGap is the number of unseen records that outrankUnseenRecords passes whatever the clock reads.
+	minSequenceGap = 100
+	// sequenceEpochSeconds is 2026-01-01 in Unix time.
+	sequenceEpochSeconds = 1_767_225_600
 	// maxNonceStep keeps concurrent records distinct, and leaves room for billions of steps.
 	maxNonceStep = 1 << 32
 )
 
-// bypassRule governs a record that no origin serializes. Such a record restates
-// the whole state of its parent, so it undoes every unseen record that it outranks.
-type bypassRule struct {
+// positionAdjustment turns next, the regular successor of previous, into the position of a record.
+type positionAdjustment func(previous, next record.Position) record.Position
+
+// staleHeadRule governs a record whose parent may not be the fleet's newest, because no origin
+// answers or the trackers lack a quorum. A record restates the whole state of its
+// parent, so it undoes every unseen record that it outranks.
+type staleHeadRule struct {
+	// needsQuorum refuses the command if there is neither an origin nor a quorum.
 	needsQuorum bool
 	// needsQuorumForNewKey applies after a failed rotate-key, when any position outranks the fleet's.
 	needsQuorumForNewKey bool
-	// needsParent refuses trackers without a record, which may have lost their disks.
-	needsParent bool
 	// warning tells the operator what an unseen record does to the command.
-	warning string
-	// adjustPosition turns next, the regular successor of previous, into the record's position.
-	adjustPosition func(previous, next record.Position) record.Position
+	warning        string
+	adjustPosition positionAdjustment
 }
 
 var (
 	// rollbackRule needs no quorum: a rollback replaces every release that an unseen record names.
-	rollbackRule = bypassRule{adjustPosition: outrankUnseenRecords}
+	rollbackRule = staleHeadRule{adjustPosition: outrankUnseenRecords}
 	// limitRule needs no quorum either: an unseen publication undoes the limits, and not the reverse.
-	limitRule = bypassRule{
+	limitRule = staleHeadRule{
 		needsQuorumForNewKey: true, adjustPosition: yieldToUnseenRecords,
 		warning: "a record that the trackers have not seen would undo this command; check with \"rackswarm limit\" when an origin is back",
 	}
 	// defaultRule is for activations and revocations, which nodes cannot undo.
-	defaultRule = bypassRule{
-		needsQuorum: true, needsParent: true, adjustPosition: outrankUnseenRecords,
+	defaultRule = staleHeadRule{
+		needsQuorum: true, adjustPosition: outrankUnseenRecords,
 		warning: "this command undoes any publication that the trackers have not seen; check with \"rackswarm status\" when an origin is back",
 	}
 )
 
 // checkHead returns an error if the rule forbids a successor of the trackers' newest record.
-func (r bypassRule) checkHead(head *trackerclient.Head, keyGeneration uint64) error {
+func (r staleHeadRule) checkHead(head *trackerclient.Head, keyGeneration uint64) error {
 	isKeyNew := head.Newest != nil && keyGeneration > head.Newest.State.Position.Generation
 	if err := head.CheckQuorum(); err != nil && (r.needsQuorum || r.needsQuorumForNewKey && isKeyNew) {
 		return fmt.Errorf("no origin answers, and %w; start an origin, add a --tracker, or remove retired servers with remove-node", err)
 	}
-	if head.Newest == nil && r.needsParent {
-		return errors.New("no origin answers, and the trackers hold no record; start an origin")
-	}
 	return nil
+}
+
+// selectOriginAdjustment applies the rule at an origin without a quorum, which may have an old disk.
+func (r staleHeadRule) selectOriginAdjustment(head *trackerclient.Head) positionAdjustment {
+	if head.CheckQuorum() == nil || r.needsQuorum {
+		return keepPosition
+	}
+	return r.adjustPosition
 }
 
 func keepPosition(_, next record.Position) record.Position { return next }
 
+// outrankUnseenRecords raises the sequence number to the seconds since the epoch, which
+// exceed the records of any history. A wrong clock leaves minSequenceGap, or a harmless larger gap.
 func outrankUnseenRecords(_, next record.Position) record.Position {
-	next.Sequence = max(next.Sequence, next.Sequence+bypassSequenceGap) // never wraps around
+	elapsedSeconds := uint64(max(time.Now().Unix()-sequenceEpochSeconds, 0))
+	next.Sequence = max(next.Sequence, next.Sequence+minSequenceGap, elapsedSeconds) // never wraps around
 	return next
 }
 
