@@ -38,3 +38,9 @@ It was not built: the history would then need a third entry for a release that m
 | 3 agents on loopback, 25 to 45 s after 600 MB in 1 MiB pieces | 0.14 to 0.22% | 23 to 24 MiB; 20 MiB before; 117 to 141 MiB at the end of the transfer |
 
 **No gain:** calling `debug.FreeOSMemory` 10 and 20 s after sealing left the same 23 to 24 MiB, so it was dropped.
+
+## An abandoned upload on a full origin
+
+A provisional release stayed open until a newer record replaced it, but that record needs an upload, which did not fit beside it. The origin
+was stuck until someone freed space. The reconciler now drops a provisional release while other content is being uploaded, and a release that does
+not fit collects and tries again before it reports an error. Collecting first would be simpler, but would lose the pieces that a retry shares with the abandoned upload.

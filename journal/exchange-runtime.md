@@ -68,6 +68,26 @@ figures, so little is left to gain in the exchange. Garbage collection was 2% or
 
 `SO_RCVLOWAT` looked certain after the ring. But at 1 Gbit the packets arrive merged, so there were probably few wake-ups to save.
 
+## Timer slack
+
+Raw socket calls left one ordinary system call per piece: the disk write, which may block and so cannot be raw. It wakes the runtime's monitor
+thread, which polls in 20 µs sleeps and then hands the writer's work to another thread. That thread alone had 11% of the samples at wide's rates.
+A timer slack of 1 ms stretches those sleeps beyond the write. Simultaneous runs, mean CPU seconds per agent (measured):
+
+| Variant | 24 agents at wide's rates, 30 MB | 12 agents at long's rates, 250 MB |
+|---|---|---|
+| Default slack of 50 µs | 0.57, 0.61, 0.58 | 3.00, 2.16, 2.96 |
+| **1 ms** | 0.48, 0.54, 0.52 | 2.85, 1.97, 2.52 |
+| 1 ms, and a cache of the last second instead of 96 pieces | 0.51, 0.52, 0.52 | 2.84, 2.01, 2.59 |
+
+Rollout times did not change. In single runs 0.5 ms saved 7% and 2 ms 11%. Child processes inherit the slack, so a hook gets the initial value back.
+The larger cache was a wrong guess: it added 28 MiB on long and saved nothing, and was dropped.
+
+What remains at wide's rates, as shares of the samples: control messages 20%, waking threads 18%, socket calls and copies for pieces 11%,
+SHA-256 and AES 7%, the swarm logic 3%. Another 18% is the first touch of tmpfs pages, which costs this virtual machine 3.6 s/GB against 0.14 for recently used ones.
+
+Not built: kernel TLS, which would remove two copies on the sending side, 5% of the samples on full-rate. The test machine's kernel lacks it, and Go exports no keys for it.
+
 ## Bursts into short queues
 
 At 20 Mbit a 50 ms queue holds two pieces, and a server sends a piece at its port's speed. With 48 servers in 12 racks and 40 MB,

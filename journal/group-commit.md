@@ -20,9 +20,19 @@ The chosen rule halves the batches towards the end, down to 512 KiB. Three more 
 The sealer requests the last commit after its `chmod`, so one `fsync` covers the data and the mode. All files are created
 at the start, so their directories are synced once, early.
 
-With 10,000 files of 4 KiB, one `syncfs` in place of more than 256 `fsync` calls cut the download from 2.01–2.14 s to
-1.16–1.22 s, and its CPU time from 5.5–6.2 s to 2.6–3.0 s (measured, three alternating runs). It also flushes
-other programs' data, so small batches do not use it.
+## Many files: `syncfs` was tried and removed
+
+One `syncfs` in place of more than 256 `fsync` calls is faster on a quiet disk. `BenchmarkDownload`, files of 4 KiB, alternating runs (measured):
+
+| Variant | 10,000 files, s | CPU, s | 100,000 files, s | CPU, s |
+|---|---|---|---|---|
+| `fsync` on 8 workers (an earlier series) | 2.01 to 2.14 | 5.5 to 6.2 | | |
+| `syncfs`, as in commit 73b60ba | 1.73, 1.37, 1.27 | 2.5 to 2.8 | 11.9 | 28 |
+| **`fsync` on 32 workers** | 1.65, 1.72, 1.63 | 4.1 to 4.5 | 17.1 | 48 |
+
+But it waits for every other program's writes too. Beside heavy writers, 31 nodes with a release of 1,508 files each stayed in one
+sync for over 3 minutes, while a fleet with 4 files finished rollouts in 6 to 14 s on the same disk. The call was inferred, not traced.
+Before Linux 5.8 it also hides write errors. Five seconds at 100,000 files do not justify either.
 
 ## The index
 
@@ -60,3 +70,15 @@ order for one file, and catches that too.
 | 100,000 files | 11.8, 11.1, 11.1, 12.1 | 1167, 983, 1026, 1101 | 23 to 30 |
 
 With many files, the finishing time is mostly the two status checks of every file and the directory walk (not profiled).
+
+## The full-rate profile on one disk
+
+With 5 GB the profile took 1.49 floors on a disk, against 1.11 to 1.25 with 2 GB. Commits and read-backs were suspected first.
+The block device's counters showed another cause (measured, one run, nine nodes on one virtual disk):
+
+| Part of the run | Writes, GB/s | Disk busy | Reads, GB/s |
+|---|---|---|---|
+| The first 28 GB | 0.86 to 1.20 | 44 to 57% | up to 0.27 |
+| The rest | 0.51 to 0.60 | 88 to 100% | up to 0.20 |
+
+The disk sustains about half of the 1.13 GB/s that nine nodes need. A real server needs 0.125 GB/s of its own disk.

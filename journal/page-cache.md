@@ -13,7 +13,24 @@ and pieces of model files are not aligned.
 
 Files of the active release, and files with several links, which may be the same inodes, are never dropped. They are
 read with `RWF_DONTCACHE` where the kernel has it, which discards only the pages that the read itself brought in.
-`O_DIRECT` was not built: it needs aligned pieces, and makes every piece that is served a disk read.
+
+An origin has no model, and drops nothing. With the bound it read each piece up to 2.7 times, once for each rack that was more than
+the cache behind. In one pair of `full-rate` runs with 2 GB, the disk's reads fell by 1.4 GB (measured); the times were within the noise.
+
+## Direct I/O
+
+A throwaway C program wrote 1.5 GB in shuffled 1 MiB pieces at 1 Gbit/s, with an `fsync` every 32 MiB. All variants ran at once on ext4, twice (measured).
+
+| Variant | CPU, s/GB | Mean time of a write, ms |
+|---|---|---|
+| **Buffered, pages dropped beyond 128 MiB** | 0.60, 0.56 | 0.5 |
+| The same, beyond 32 MiB | 0.59, 0.57 | 0.5 |
+| `RWF_DONTCACHE` | 0.57, 0.52 | 1.0 to 1.2 |
+| `O_DIRECT` through an aligned buffer | 0.47, 0.46 | 3.6 to 4.3 |
+| The same for unaligned pieces, with buffered ends | 0.61, 0.49 | 4.1 to 4.3 |
+
+The profile had suggested a gain of 15%, but half of that was the virtual machine's first touch of the cache's pages. The real gain is at most
+0.13 of an agent's 4.5 s/GB. A piece is forwarded after its write, so each hop would take 4 ms longer, and every late request would read the disk.
 
 ## Measurement
 
@@ -27,5 +44,5 @@ download of 1 GiB, after which both releases are read in full (measured, ext4).
 
 The test's first run failed, with 167 MiB of the model resident. The store's share of the cache was not the cause. The run
 used the race detector, and a read-back on 32 workers reproduces the overflow: the page cache stays at 384 MiB while anonymous
-memory reaches 310 to 355 MiB, against 45 MiB without the detector. The test now sets `GOMAXPROCS=2` in its child process,
-keeps its limit, and always includes the read-back.
+memory reaches 310 to 355 MiB, against 45 MiB without the detector. Under the detector the test now limits its child process
+to 8 threads. It keeps its memory limit, and always includes the read-back.

@@ -26,6 +26,12 @@ rejected at 66 GB/s or more, 2% of the cost of its SHA-256.
 The effect is still visible: the openWakeWord embedding model encodes to 0.866 in 64 KiB pieces and 0.889 in 1 MiB pieces,
 and the 88 MB ISNet to 0.861 and 0.863. Large models have large tensors, so smaller blocks were not worth their tables.
 
+## Fuzzing
+
+`FuzzRoundTrip` once failed with a bare "context deadline exceeded" and no saved input. That is a race in Go's fuzzing engine when a
+`-fuzztime` duration ends (golang/go#75804); a count such as `-fuzztime 200000x` avoids it. The log showed a real weakness, though: the target
+spent nearly the whole minute minimizing kilobyte inputs. It now takes a short pattern of masks, which it applies to fixed noise.
+
 ## Not built
 
 - **Rotating each value by one bit**, to put the whole exponent in one byte. The design study measured a gain of 0.1 to 0.5 points.

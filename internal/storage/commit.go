@@ -23,10 +23,9 @@ const (
 	minCommitBytes = 512 << 10
 	// maxUncommittedBytes bounds the dirty pages of a release.
 	maxUncommittedBytes = 128 << 20
-	// maxIndividualSyncs is the number of files above which one syncfs replaces their fsyncs.
-	maxIndividualSyncs = 256
-	syncWorkerCount    = 8
-	// slowCommitThreshold is the commit duration from which GetFault reports ErrDiskSlow.
+	// syncWorkerCount lets the file system serve many fsync calls with one disk flush.
+	syncWorkerCount = 32
+	// slowCommitThreshold is the time without a finished fsync after which GetFault reports ErrDiskSlow.
 	slowCommitThreshold = 5 * time.Second
 )
 
@@ -102,10 +101,7 @@ func (r *Release) runCommitter() {
 		case <-r.ctx.Done():
 			return
 		}
-		slowTimer := time.AfterFunc(slowCommitThreshold, r.reportSlowCommit)
-		err := r.commit()
-		slowTimer.Stop()
-		if err != nil {
+		if err := r.commit(); err != nil {
 			r.waitForRecovery(err)
 		}
 	}
@@ -190,26 +186,31 @@ func (r *Release) abortBatchLocked(batch *commitBatch, cause error) {
 	}
 }
 
+// syncBatch syncs each file and directory by itself. One syncfs would be faster for many
+// files, but would also wait for the writes of other programs; see journal/group-commit.md.
 func (r *Release) syncBatch(batch *commitBatch) error {
-	if r.store.canSyncAll && len(batch.files)+len(batch.paths) > maxIndividualSyncs {
-		return r.store.disk.syncFileSystem(r.store.directory)
-	}
 	paths := slices.Collect(maps.Keys(batch.paths))
 	for file := range batch.files {
 		paths = append(paths, r.getFilePath(file))
 	}
+	slowTimer := time.AfterFunc(slowCommitThreshold, r.reportSlowCommit)
+	defer slowTimer.Stop()
 	// Close commits after r.ctx is cancelled.
 	return parallel.RunJobs(context.WithoutCancel(r.ctx), syncWorkerCount, len(paths), func(_, job int) error {
-		path := paths[job]
-		if h := r.store.handles.getCached(path); h != nil {
-			defer h.release()
-			return r.store.disk.sync(h.file)
-		}
-		// A path that was removed or replaced is damage, which the sealer finds.
-		err := r.store.disk.syncPath(path)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP) {
-			return nil
-		}
-		return err
+		defer slowTimer.Reset(slowCommitThreshold)
+		return r.store.syncIfPresent(paths[job])
 	})
+}
+
+// syncIfPresent ignores a path that was removed or replaced. That is damage, which the sealer finds.
+func (s *Store) syncIfPresent(path string) error {
+	if h := s.handles.getCached(path); h != nil {
+		defer h.release()
+		return s.disk.sync(h.file)
+	}
+	err := s.disk.syncPath(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP) {
+		return nil
+	}
+	return err
 }

@@ -19,7 +19,6 @@ const (
 	operationAllocate operation = "allocate"
 	operationWrite    operation = "write"
 	operationSync     operation = "sync"
-	operationSyncAll  operation = "syncfs"
 	operationChmod    operation = "chmod"
 	operationLink     operation = "link"
 	operationClone    operation = "clone"
@@ -120,18 +119,6 @@ func (d disk) syncPath(path string) error {
 	return errors.Join(d.sync(file), file.Close())
 }
 
-// syncFileSystem syncs the whole file system that holds path.
-func (d disk) syncFileSystem(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	err = d.execute(operationSyncAll, path, func() error {
-		return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
-	})
-	return errors.Join(err, file.Close())
-}
-
 func (d disk) chmod(path string, mode fs.FileMode) error {
 	return d.execute(operationChmod, path, func() error { return os.Chmod(path, mode) })
 }
@@ -175,9 +162,8 @@ func (d disk) removeAll(path string) error {
 	return d.execute(operationRemove, path, func() error { return os.RemoveAll(path) })
 }
 
-// isLocalFileSystem reports whether path is on a file system that is known to implement
-// syncfs and to raise a fanotify event for every access. Network, FUSE and overlay file
-// systems need not.
+// isLocalFileSystem reports whether path is on a file system that is known to raise a
+// fanotify event for every access. Network, FUSE and overlay file systems need not.
 func isLocalFileSystem(path string) bool {
 	localTypes := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
 	return slices.Contains(localTypes, getFileSystemType(path))

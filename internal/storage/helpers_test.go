@@ -90,7 +90,7 @@ func newMixedFixture() *fixture {
 
 // skipSyncs keeps tests that do not depend on durability fast on a busy disk.
 func skipSyncs(op operation, _ string, execute func() error) error {
-	if op == operationSync || op == operationSyncAll {
+	if op == operationSync {
 		return nil
 	}
 	return execute()

@@ -45,9 +45,6 @@ func (m *diskModel) recordOperation(op operation, path string) {
 	if status, err := statFile(path); err == nil && op == operationSync {
 		m.durable[status.inode] = m.live[status.inode]
 	}
-	if op == operationSyncAll {
-		maps.Copy(m.durable, m.live)
-	}
 }
 
 func (m *diskModel) readTree(path string) uint64 {

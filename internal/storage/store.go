@@ -72,15 +72,14 @@ type Options struct {
 
 // Store is a locked data directory.
 type Store struct {
-	directory  string
-	logger     *slog.Logger
-	lock       *flock.Flock
-	disk       disk
-	handles    *handleCache
-	pages      *pageCache
-	seals      *sealTable
-	canWatch   bool
-	canSyncAll bool
+	directory string
+	logger    *slog.Logger
+	lock      *flock.Flock
+	disk      disk
+	handles   *handleCache
+	pages     *pageCache
+	seals     *sealTable
+	canWatch  bool
 
 	// catalogMutex keeps Collect from removing a release that is being opened or
 	// chosen as a donor.
@@ -100,17 +99,15 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create data directory %q: %w", dataDirectory, err)
 	}
-	isLocal := isLocalFileSystem(directory)
 	s := &Store{
-		directory:  directory,
-		logger:     options.Logger,
-		lock:       flock.New(filepath.Join(directory, lockName)),
-		disk:       disk{intercept: options.intercept},
-		handles:    newHandleCache(),
-		seals:      newSealTable(),
-		canWatch:   isLocal && !options.isWatchDisabled,
-		canSyncAll: isLocal,
-		releases:   make(map[manifest.Digest]*Release),
+		directory: directory,
+		logger:    options.Logger,
+		lock:      flock.New(filepath.Join(directory, lockName)),
+		disk:      disk{intercept: options.intercept},
+		handles:   newHandleCache(),
+		seals:     newSealTable(),
+		canWatch:  isLocalFileSystem(directory) && !options.isWatchDisabled,
+		releases:  make(map[manifest.Digest]*Release),
 	}
 	s.pages = newPageCache(s.handles)
 	s.pages.isUnbounded = options.IsPageCacheUnbounded

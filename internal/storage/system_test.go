@@ -7,6 +7,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -230,7 +233,11 @@ func TestDownloadLargerThanMemoryLeavesTheModelResident(t *testing.T) {
 	}
 	if !isChildProcess() {
 		// The race detector's shadow memory counts against the limit, and grows with the workers.
-		runChildTests(t, "^"+t.Name()+"$", nil, cgroupVariable+"="+createMemoryCgroup(t, limitBytes), "GOMAXPROCS=2")
+		threadCount := runtime.GOMAXPROCS(0)
+		if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+			threadCount = min(threadCount, 8)
+		}
+		runChildTests(t, "^"+t.Name()+"$", nil, cgroupVariable+"="+createMemoryCgroup(t, limitBytes), "GOMAXPROCS="+strconv.Itoa(threadCount))
 		return
 	}
 	require.NoError(t, os.WriteFile(os.Getenv(cgroupVariable), []byte("0"), 0o600))
