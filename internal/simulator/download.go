@@ -15,6 +15,7 @@ const (
 	// The congestion window counts segments, and follows CUBIC's decrease.
 	initialWindow  = 2
 	windowDecrease = 0.7
+	minWindow      = 0.05 // below 1, the one segment in flight is shorter
 	// abandonTimeout closes a connection on which every request is cancelled.
 	abandonTimeout = 1500 * time.Millisecond
 )
@@ -95,16 +96,18 @@ func (d *download) cancelRequest(transfer swarm.Transfer) bool {
 	return true
 }
 
+func (d *download) hasRoom() bool { return d.inFlight < max(int(d.window), 1) }
+
 func (d *download) computeSegmentBytes() int {
 	bitsPerSecond := d.paths[1][0].bitsPerSecond
 	for _, l := range d.paths[1] {
 		bitsPerSecond = min(bitsPerSecond, l.bitsPerSecond*l.share)
 	}
-	return max(int(bitsPerSecond/8*segmentDuration.Seconds()), minSegmentBytes)
+	return max(int(min(d.window, 1)*bitsPerSecond/8*segmentDuration.Seconds()), minSegmentBytes)
 }
 
 func (d *download) sendSegments() {
-	for !d.isClosed && len(d.unsent) > 0 && d.inFlight < int(d.window) {
+	for !d.isClosed && len(d.unsent) > 0 && d.hasRoom() {
 		r, sentAt := d.unsent[0], d.now
 		byteCount := min(frameHeaderBytes+r.payloadBytes-r.sentBytes, d.computeSegmentBytes())
 		if d.ends[1].misbehavior == misbehaviorStall && r.sentBytes+byteCount > r.payloadBytes/2 {
@@ -145,12 +148,12 @@ func (d *download) receiveSegment(r *request, byteCount int, isCongested bool, s
 func (d *download) acknowledgeSegment(isCongested bool, sentAt time.Duration) {
 	switch {
 	case isCongested && sentAt > d.decreasedAt:
-		d.window, d.decreasedAt = max(d.window*windowDecrease, 1), d.now
-	case isCongested || d.inFlight < int(d.window):
+		d.window, d.decreasedAt = max(d.window*windowDecrease, minWindow), d.now
+	case isCongested || d.hasRoom():
 	case d.decreasedAt == 0:
 		d.window++
 	default:
-		d.window += 1 / d.window
+		d.window += min(1/d.window, d.window)
 	}
 	d.inFlight--
 	d.sendSegments()

@@ -142,7 +142,7 @@ func (n *Node) avoidPeer(p *peer, backoff time.Duration) {
 func (n *Node) storePiece(f *fetch, wireBytes int) {
 	f.peer.progressAt, n.silenceCount = n.now, 0
 	if !f.isLeased {
-		n.typicalLatency += (n.now.Sub(f.startedAt) - n.typicalLatency) / 8
+		n.observeNeighborLatency(n.now.Sub(f.startedAt))
 	}
 	n.reportResult(f, swarmpb.Status_STATUS_STORED, wireBytes)
 	if n.findContent(f.Content) == f.content {

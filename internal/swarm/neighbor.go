@@ -55,10 +55,12 @@ type neighborhood struct {
 	forSubscribers changeLog
 	haveAt         time.Time
 
-	needsPick      bool
-	suspendedUntil time.Time // after a local write error
-	typicalLatency time.Duration
-	silenceCount   int // consecutive checks that found a silent peer
+	needsPick         bool
+	suspendedUntil    time.Time // after a local write error
+	pickCount         int
+	extraRequestCount int
+	typicalLatency    time.Duration
+	silenceCount      int // consecutive checks that found a silent peer
 }
 
 // A neighbor is a peer whose pieces this node subscribes to.

@@ -3,6 +3,7 @@ package swarm
 import (
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -15,7 +16,33 @@ const (
 	// pickWindow is how many of a neighbour's oldest useful pieces compete on
 	// rarity. It keeps disk writes near sequential and forwarding in the cache.
 	pickWindow = 32
+
+	// The requests to all neighbours together shrink to minRequestCount while they
+	// take longer than congestedLatency. A saturated port or switch then queues
+	// little, and control messages still pass.
+	congestedLatency = 120 * time.Millisecond
+	minRequestCount  = 2
+	maxRequestCount  = neighborCount * maxPipelineDepth
 )
+
+func (n *Node) observeNeighborLatency(latency time.Duration) {
+	n.typicalLatency += (latency - n.typicalLatency) / 8
+	if latency < congestedLatency {
+		n.extraRequestCount = min(n.extraRequestCount+1, maxRequestCount)
+	} else {
+		n.extraRequestCount = n.extraRequestCount * 3 / 4
+	}
+}
+
+func (n *Node) countFreeRequests() int {
+	freeCount := minRequestCount + n.extraRequestCount
+	for _, f := range n.fetches {
+		if !f.isLeased && !f.isLate {
+			freeCount--
+		}
+	}
+	return freeCount
+}
 
 // pickPieces fills the neighbours' pipelines, the emptiest first.
 func (n *Node) pickPieces() {
@@ -46,11 +73,16 @@ func (n *Node) fillPipelines(c *content) {
 			suppliers = append(suppliers, supplier{neighbor: candidate, pieces: pieces, isSlow: n.now.Before(candidate.slowUntil)})
 		}
 	}
+	// Of equally busy suppliers the first is chosen, so each takes its turn at the front.
+	if n.pickCount++; len(suppliers) > 1 {
+		other := n.pickCount % len(suppliers)
+		suppliers[0], suppliers[other] = suppliers[other], suppliers[0]
+	}
 	for words := c.held.Words(); c.firstWord < len(words) && words[c.firstWord] == math.MaxUint64; {
 		c.firstWord++
 	}
 	depth := int(min(max(pipelineBytes*int64(c.held.Len())/max(c.sizeBytes, 1), minPipelineDepth), maxPipelineDepth))
-	for {
+	for freeCount := n.countFreeRequests(); freeCount > 0; {
 		var next *supplier
 		for index := range suppliers {
 			s := &suppliers[index]
@@ -64,6 +96,7 @@ func (n *Node) fillPipelines(c *content) {
 		}
 		if piece, isFound := n.chooseRarestPiece(c, next, suppliers); isFound {
 			n.startFetch(c, piece, next.name, false)
+			freeCount--
 		} else {
 			next.isExhausted = true
 		}

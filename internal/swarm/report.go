@@ -60,7 +60,7 @@ func (n *Node) addResult(transfer Transfer, status swarmpb.Status, wireBytes int
 }
 
 // reportFailedPeer tells the scheduler that the neighbour name does not deliver,
-// unless most neighbours do not, which shows that this node is the slow one.
+// unless most neighbours do not: then this node or its switch is the slow one.
 func (n *Node) reportFailedPeer(name string) {
 	slowCount := 0
 	for _, other := range n.neighbors {
@@ -68,7 +68,8 @@ func (n *Node) reportFailedPeer(name string) {
 			slowCount++
 		}
 	}
-	if n.findNeighbor(name) != nil && 2*(slowCount-1) < len(n.neighbors) && !slices.Contains(n.failedPeers, name) {
+	isException := 2*(slowCount-1) < len(n.neighbors) && n.typicalLatency < congestedLatency
+	if isException && n.findNeighbor(name) != nil && !slices.Contains(n.failedPeers, name) {
 		n.failedPeers = append(n.failedPeers, name)
 		n.requestReport()
 	}

@@ -2,14 +2,21 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/swarm/pieceset"
 )
 
-// maxSkipCount bounds the search among pieces whose holders refuse uploads.
-const maxSkipCount = 16
+const (
+	// maxSkipCount bounds the search among pieces whose holders refuse uploads.
+	maxSkipCount = 16
+
+	maxUploadSlowness = 1.75
+	slowEntryLatency  = 2 * targetLatency
+	probeInterval     = 5 * time.Second
+)
 
 // scheduleContent runs one pass over c. The order of the steps is their
 // priority for uplink egress and ingress.
@@ -63,8 +70,7 @@ type receiver struct {
 //
 // A piece that the site lacks is an entry. The rack that imports it must pass it
 // on, so each rack first takes its share of the entries, then what the other
-// racks have, and further entries only if it still has room. A slow rack takes no
-// entry, since the others would wait for it.
+// racks have, and further entries only if it still has room.
 func (s *Scheduler) leaseImports(c *content) {
 	var receivers []*receiver
 	var rackCount float64
@@ -80,9 +86,10 @@ func (s *Scheduler) leaseImports(c *content) {
 	}
 	computeBacklogShare := func(r *receiver) float64 { return float64(r.backlog) / float64(r.rack.ingress.computeSize(s.now)) }
 	leaseEntry := func(r *receiver) bool {
-		isLeased := r.rack.ingress.hasRoom(s.now) && !c.isSlow(r.view) && (s.acceptOffer(c, r.view) || s.leaseUnsentPiece(c, r.view))
+		isLeased := r.rack.ingress.hasRoom(s.now) && s.canTakeEntry(c, r) && (s.acceptOffer(c, r.view) || s.leaseUnsentPiece(c, r.view))
 		if isLeased {
 			r.backlog++
+			r.entryAt = s.now
 		}
 		return isLeased
 	}
@@ -93,6 +100,17 @@ func (s *Scheduler) leaseImports(c *content) {
 		return r.rack.ingress.hasRoom(s.now) && s.leaseWithinSite(c, r)
 	})
 	serveInTurn(receivers, computeBacklogShare, leaseEntry)
+}
+
+// canTakeEntry is false for a rack that would keep the others waiting: one that
+// is slow to pass on the entries that it has, or, except for an occasional probe,
+// one whose ingress is slow. A rack that is behind only because its mates are
+// slow to send completes entries quickly, and must take them.
+func (s *Scheduler) canTakeEntry(c *content, r *receiver) bool {
+	if r.rack.uploadSlowness > maxUploadSlowness && r.backlog > r.rack.egress.computeSize(s.now) {
+		return false
+	}
+	return r.entryLatency < slowEntryLatency || s.now.Sub(r.entryAt) > probeInterval || !c.isSlow(r.view)
 }
 
 // leaseWithinSite leases to r the oldest useful piece of the least loaded rack.

@@ -59,6 +59,8 @@ type view struct {
 
 	typicalLatency time.Duration // of a lease; zero until one completes
 	provenAt       time.Time     // issue time of a recent lease that completed in time
+	entryLatency   time.Duration // of leases from other sites
+	entryAt        time.Time
 	importedCount  int
 	importedAt     time.Time
 	samples        [sampleCount]sample // oldest first
@@ -156,15 +158,16 @@ func (s *Scheduler) refreshView(c *content, v *view) {
 			*group = append(*group, m)
 		}
 	}
-	// A lone importer may lead only because it is slow to pass its pieces on.
-	if v.importers = healthy; len(healthy) < 2 && len(lagging) > 0 {
-		v.importers = append(healthy, lagging[0])
-	}
-	if len(v.importers) == 0 {
+	// With no healthy member, the penalized ones get the chance to prove themselves.
+	if v.importers = healthy; len(healthy) == 0 {
 		v.importers = penalized
 		for _, m := range penalized {
 			v.present.InPlaceUnion(m.holdings[c.id].pieces)
 		}
+	}
+	// A lone importer may lead only because it is slow to pass its pieces on.
+	if len(healthy) < 2 && len(lagging) > 0 {
+		v.importers = append(v.importers, lagging[0])
 	}
 	if lastResort.Any() {
 		s.subtractHeldElsewhere(c, v, lastResort)

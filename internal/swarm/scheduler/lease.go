@@ -10,9 +10,7 @@ import (
 const (
 	// lateFactor times a rack's typical latency is the age at which a lease
 	// that still makes progress is given to another pair of servers.
-	// endgameLateFactor applies once the rack waits for its last leases.
-	lateFactor        = 4
-	endgameLateFactor = 2
+	lateFactor = 4
 	// minTypicalLatency is about the latency that a full ingress window causes.
 	minTypicalLatency = 300 * time.Millisecond
 	// latencyTimeConstant is long, so that slow leases are late before they are typical.
@@ -102,6 +100,7 @@ func (s *Scheduler) endLease(l *lease, status swarmpb.Status, wireBytes uint32) 
 	var baseLatency time.Duration
 	if l.neighbor != nil {
 		l.neighbor.importCount--
+		l.view.entryLatency += (s.now.Sub(l.issuedAt) - l.view.entryLatency) / 2
 		if wireBytes > 0 {
 			l.neighbor.observeLatency(s.now.Sub(l.issuedAt))
 		}
@@ -112,6 +111,10 @@ func (s *Scheduler) endLease(l *lease, status swarmpb.Status, wireBytes uint32) 
 	l.egress.release(s.now, wireBytes, 0)
 	if l.source != nil {
 		l.view.rack.importCounts[l.source.rack]--
+		if l.isCrossRack() && !l.source.IsCore() && (wireBytes > 0 || status == swarmpb.Status_STATUS_LATE) {
+			slowness := float64(s.now.Sub(l.issuedAt)) / float64(l.view.estimateLatency())
+			l.source.rack.uploadSlowness += (slowness - l.source.rack.uploadSlowness) / 8
+		}
 		s.endUpload(l.source, l.issuedAt, status)
 	}
 }
@@ -192,13 +195,7 @@ func (s *Scheduler) cancelLeasesOf(m *member) {
 func (s *Scheduler) expireLeases() {
 	var slowViews []*view
 	s.cancelLeases(swarmpb.Status_STATUS_LATE, func(l *lease) bool {
-		factor := time.Duration(lateFactor)
-		if l.view.isEndgame {
-			factor = endgameLateFactor
-		} else if l.source != nil && l.source.uploads.provenAt.After(l.issuedAt) && l.importer.imports.provenAt.After(l.issuedAt) {
-			factor *= 2 // both ends work, so only their connection is unlucky
-		}
-		if s.now.Sub(l.issuedAt) < factor*l.view.estimateLatency()+l.queueAllowance {
+		if s.now.Sub(l.issuedAt) < l.computeTimeout() {
 			return false
 		}
 		if l.isCrossRack() && !l.view.provenAt.After(l.issuedAt) && !slices.Contains(slowViews, l.view) {
@@ -214,6 +211,18 @@ func (s *Scheduler) expireLeases() {
 		isPenalized := l.importer.isPenalizedSince(s.now, l.issuedAt) || (l.source != nil && l.source.isPenalizedSince(s.now, l.issuedAt))
 		return isPenalized && s.now.Sub(l.issuedAt) > minTypicalLatency
 	})
+}
+
+func (l *lease) computeTimeout() time.Duration {
+	timeout := lateFactor*l.view.estimateLatency() + l.queueAllowance
+	switch {
+	case l.view.isEndgame: // the rack has nothing better to do than to try again
+		return timeout / 2
+	case l.source != nil && l.source.uploads.provenAt.After(l.issuedAt) && l.importer.imports.provenAt.After(l.issuedAt):
+		return timeout * 2 // both ends work, so only their connection is slow
+	default:
+		return timeout
+	}
 }
 
 func (v *view) estimateLatency() time.Duration {

@@ -31,7 +31,10 @@ type rack struct {
 	ingress      window
 	egress       window
 	importCounts map[*rack]int // leases from each other rack of the site
-	capacity     float64       // recent peak of either window's completions
+	// uploadSlowness is the smoothed latency of the leases from this rack, as a
+	// multiple of the latency that is typical at their destinations.
+	uploadSlowness float64
+	capacity       float64 // recent peak of either window's completions
 }
 
 func (r *rack) updateCapacity(now time.Time) {
