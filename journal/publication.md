@@ -22,6 +22,27 @@ They also give four TCP windows: one 4 MiB window carries only 420 Mbit/s at 80 
 - A connection compresses only while it runs below 64 MB/s, so a fast local upload spends no CPU on it. The threshold is an estimate;
   the gain on a slow link was not measured.
 
+### Many small files
+
+100,000 files of 2 kB to an origin on the same ext4 disk (measured, alternating, 14 shared cores, load average near 45). The origin's profile
+showed 54% of its CPU in creating and writing files, one at a time per connection.
+
+| Version | Whole `publish`, s |
+|---|---|
+| Four connections | 17.0, 20.9, 13.0 |
+| The last listing of the source overlaps the origin's syncs | 12.6, 13.2, 12.3 |
+| That, with twelve connections | 9.8, 10.3, 8.1 |
+| `cp -r` and `sync` | 6.5, 8.3, 7.5 |
+
+The listing takes about 0.8 s, so most of the first difference is noise. Twelve connections are used only for many small pieces:
+each connection may hold 256 KiB unsent, which reorders the early pieces on a slow link.
+
+### Hashing before the upload
+
+Nothing moves until the manifest is signed. 4 GB that are not in the page cache take 2.3 to 2.9 s here, so 60 GB would add about 35 s, or 0.07 floors
+(extrapolated). Not built: announce the first tenth of the pieces as a provisional release, and let piece reuse carry them into the whole one.
+Every server would then switch releases once mid-rollout and copy that tenth, and the lab's `reuse/fix-mid-rollout` loses about as much to such a switch.
+
 ## Time to the first record
 
 For a 100 MB release on loopback, with a load average of 20 to 50 (measured, four runs): 17–22 ms to start the process and load credentials,

@@ -45,7 +45,7 @@ func Start(tb testing.TB, args ...string) *Process {
 	tb.Helper()
 	process := &Process{tb: tb, command: exec.Command(GetBinaryPath(tb), args...), exited: make(chan struct{})}
 	process.command.Stdout, process.command.Stderr = &process.stdout, &process.stderr
-	process.command.Env = buildEnvironment()
+	process.command.Env = buildEnvironment(tb)
 	process.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	process.command.WaitDelay = time.Second // a hook may keep the pipes open
 	require.NoError(tb, process.command.Start())
@@ -66,8 +66,13 @@ func Start(tb testing.TB, args ...string) *Process {
 }
 
 // buildEnvironment returns the environment of the test without RACKSWARM_* variables.
-func buildEnvironment() []string {
+// Tests run many processes at once, so each gets two threads.
+func buildEnvironment(tb testing.TB) []string {
+	tb.Helper()
 	variables := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RACKSWARM_") })
+	if _, isBenchmark := tb.(*testing.B); isBenchmark {
+		return variables
+	}
 	return append(variables, "GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0")
 }
 

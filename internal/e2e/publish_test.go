@@ -250,3 +250,15 @@ func TestUploadRateCapsTheUpload(t *testing.T) {
 	fleet.RequireActive(source)
 	fleet.Run("publish", WriteRelease(t, 2, 2_000_000), "--name", "v2", "--upload-rate", "8kbit", "--timeout", "2s").RequireFailure(t, 3, "--timeout")
 }
+
+func TestPublishDeliversManySmallFiles(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	files := map[string][]byte{}
+	for index := range 1200 {
+		files[fmt.Sprintf("%d/%d", index%10, index)] = fmt.Append(nil, index)
+	}
+	source := WriteFiles(t, files)
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.RequireActive(source)
+}

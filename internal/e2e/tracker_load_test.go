@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -34,8 +33,7 @@ const (
 type trackerLoad struct {
 	b         *testing.B
 	fleet     *Fleet
-	address   string
-	process   *exec.Cmd
+	tracker   *Node
 	client    *trackerclient.Client
 	ledgers   []*record.Ledger
 	sessions  []*trackerclient.Session
@@ -44,12 +42,11 @@ type trackerLoad struct {
 
 // BenchmarkTrackerLoad measures the tracker's process. Run it with -benchtime 1x.
 func BenchmarkTrackerLoad(b *testing.B) {
-	load := &trackerLoad{b: b, fleet: NewFleet(b), address: ReserveAddress(b)}
+	load := &trackerLoad{b: b, fleet: NewFleet(b)}
+	load.tracker = load.fleet.StartTracker()
 	operator, err := credentials.Load(load.fleet.OperatorCredentials)
 	require.NoError(b, err)
-	load.client = trackerclient.NewClient([]string{load.address}, transport.NewDialer(operator, transport.Options{}))
-	b.Cleanup(load.killTracker)
-	load.startEmptyTracker()
+	load.client = trackerclient.NewClient([]string{load.tracker.Address}, transport.NewDialer(operator, transport.Options{}))
 	for index := range loadSessionCount {
 		load.startSession(index)
 	}
@@ -74,29 +71,19 @@ func BenchmarkTrackerLoad(b *testing.B) {
 
 	for _, command := range []string{"status", "releases", "limit", "pause", "resume"} {
 		start := time.Now()
-		Run(b, command, "--credentials", load.fleet.OperatorCredentials, "--tracker", load.address).RequireSuccess(b)
+		load.fleet.MustRun(command)
 		b.ReportMetric(time.Since(start).Seconds(), command+"-s")
 	}
 
-	load.killTracker()
-	load.startEmptyTracker()
+	load.tracker.Kill()
+	load.tracker.EraseDataDirectory()
+	load.tracker.Start()
 	usage = load.measure(load.waitUntilReachable)
 	b.ReportMetric(usage.seconds, "return-s")
 	b.ReportMetric(usage.cpuSeconds, "return-cpu-s")
 	b.ReportMetric(usage.readBytes/loadSessionCount, "return-in-B/node")
 	b.ReportMetric(usage.writtenBytes/loadSessionCount, "return-out-B/node")
 	b.ReportMetric(0, "ns/op")
-}
-
-// startEmptyTracker does not use Start, which limits GOMAXPROCS.
-func (l *trackerLoad) startEmptyTracker() {
-	l.process = exec.Command(GetBinaryPath(l.b), "tracker", "--listen", l.address, "--data-dir", l.b.TempDir(), "--credentials", l.fleet.NodeCredentials)
-	require.NoError(l.b, l.process.Start())
-}
-
-func (l *trackerLoad) killTracker() {
-	require.NoError(l.b, l.process.Process.Kill())
-	_ = l.process.Wait() // reports the signal
 }
 
 func getLoadLocation(rackIndex int) topology.Location {
@@ -113,7 +100,7 @@ func (l *trackerLoad) startSession(index int) {
 	rackIndex := index / loadRackSize
 	location := getLoadLocation(rackIndex)
 	session, err := trackerclient.NewSession(trackerclient.Config{
-		Addresses: []string{l.address}, Dialer: transport.NewDialer(node, transport.Options{}), Ledger: ledger, StateDirectory: directory,
+		Addresses: []string{l.tracker.Address}, Dialer: transport.NewDialer(node, transport.Options{}), Ledger: ledger, StateDirectory: directory,
 		Self:      topology.Member{Location: location, Name: fmt.Sprintf("%s-%s-%03d", location.Site, location.Rack, index), Address: ":7071"},
 		GetStatus: func() fleetstatus.Report { return l.simulateReport(rackIndex) },
 		OnFleet:   func(*topology.Fleet) {}, Logger: slog.New(slog.DiscardHandler),
@@ -177,7 +164,7 @@ type processUsage struct {
 
 // measure returns what the tracker's process used while phase ran.
 func (l *trackerLoad) measure(phase func()) processUsage {
-	process, err := procfs.NewProc(l.process.Process.Pid)
+	process, err := procfs.NewProc(l.tracker.command.Process.Pid)
 	require.NoError(l.b, err)
 	readCounters := func() (procfs.ProcStat, procfs.ProcIO) {
 		stat, err := process.Stat()

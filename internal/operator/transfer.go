@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -44,9 +45,6 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 			fleetstatus.FormatSize(p.release.SizeBytes), 100*float64(missingBytes)/float64(max(p.release.SizeBytes, 1)))
 	}
 	if err := p.uploadPieces(ctx, missing, missingBytes); err != nil {
-		return nil, err
-	}
-	if err := p.source.CheckUnchanged(); err != nil {
 		return nil, err
 	}
 	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), time.Since(startTime).Round(time.Millisecond))
@@ -107,18 +105,24 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 	return group.Wait()
 }
 
-// sendPieces returns once the origin has made the pieces durable.
+// sendPieces returns once the origin has made the pieces durable, unless the source has changed.
 func (p *publisher) sendPieces(ctx context.Context, indexes []int, sentBytes *atomic.Int64) error {
 	err := p.connector.client.SendPieces(ctx, upload.Transfer{
 		Indexes: indexes, ReadPiece: p.source.ReadPiece, SentBytes: sentBytes, MaxBitsPerSecond: p.request.MaxUploadBitsPerSecond,
 	})
-	if err == nil {
-		err = p.connector.client.WaitDurable(ctx)
-	}
-	if _, isSourceError := errors.AsType[*fs.PathError](err); err == nil || isSourceError {
+	if _, isSourceError := errors.AsType[*fs.PathError](err); isSourceError {
 		return err
 	}
-	return originError{err}
+	if err != nil {
+		return originError{err}
+	}
+	// Nothing more is read from the source, so its last check overlaps the origin's syncs.
+	var check errgroup.Group
+	check.Go(p.source.CheckUnchanged)
+	if err = p.connector.client.WaitDurable(ctx); err != nil {
+		err = originError{err}
+	}
+	return cmp.Or(check.Wait(), err)
 }
 
 func (p *publisher) checkNotSuperseded() error {

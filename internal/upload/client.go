@@ -21,6 +21,8 @@ const DataConnectionCount = 4
 // WaitDurable while another calls CommitRecord. After any error, only GetNewest
 // and Close are valid.
 type Client struct {
+	dialer  *transport.Dialer
+	address string
 	control *connection
 	data    []*connection
 	newest  atomic.Pointer[record.Record]
@@ -31,7 +33,7 @@ type Client struct {
 
 // Dial opens a control connection and dataConnectionCount connections for pieces.
 func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataConnectionCount int) (*Client, error) {
-	client := &Client{data: make([]*connection, dataConnectionCount)}
+	client := &Client{dialer: dialer, address: address}
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		client.control, err = dialConnection(ctx, dialer, address, func(envelope []byte) error {
@@ -43,17 +45,27 @@ func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataCon
 		})
 		return err
 	})
-	for index := range client.data {
-		group.Go(func() (err error) {
-			client.data[index], err = dialConnection(ctx, dialer, address, func([]byte) error { return nil })
-			return err
-		})
-	}
+	group.Go(func() error { return client.growDataConnections(ctx, dataConnectionCount) })
 	if err := group.Wait(); err != nil {
 		client.Close()
 		return nil, err
 	}
 	return client, nil
+}
+
+// growDataConnections dials until the client has connectionCount data connections.
+func (c *Client) growDataConnections(ctx context.Context, connectionCount int) error {
+	added := make([]*connection, max(connectionCount-len(c.data), 0))
+	var group errgroup.Group
+	for index := range added {
+		group.Go(func() (err error) {
+			added[index], err = dialConnection(ctx, c.dialer, c.address, func([]byte) error { return nil })
+			return err
+		})
+	}
+	err := group.Wait()
+	c.data = append(c.data, added...)
+	return err
 }
 
 // Close closes the connections, which ends the upload.

@@ -22,6 +22,13 @@ const (
 	// make up for cappedBurstDuration of delay.
 	cappedChunkSize     = 16 << 10
 	cappedBurstDuration = 10 * time.Millisecond
+
+	// The origin spends longer on creating a small file than on receiving it, and
+	// each connection creates one at a time. An upload of at least minSmallPieceCount
+	// pieces of up to smallPieceSize bytes therefore uses more connections.
+	smallPieceSize            = 16 << 10
+	minSmallPieceCount        = 1000
+	smallPieceConnectionCount = 12
 )
 
 // Transfer describes the pieces that SendPieces sends.
@@ -39,6 +46,11 @@ type Transfer struct {
 // SendPieces starts the pieces of transfer in order, and returns once the origin
 // has written them. An error of ReadPiece is returned unchanged.
 func (c *Client) SendPieces(ctx context.Context, transfer Transfer) error {
+	if c.countSmallPieces(transfer.Indexes) >= minSmallPieceCount {
+		if err := c.growDataConnections(ctx, smallPieceConnectionCount); err != nil {
+			return err
+		}
+	}
 	var limiter *rate.Limiter
 	if bytesPerSecond := float64(transfer.MaxBitsPerSecond) / 8; bytesPerSecond > 0 {
 		limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), max(cappedChunkSize, int(bytesPerSecond*cappedBurstDuration.Seconds())))
@@ -54,6 +66,15 @@ func (c *Client) SendPieces(ctx context.Context, transfer Transfer) error {
 		group.Go(func() error { return sender.sendQueue(ctx, queue) })
 	}
 	return group.Wait()
+}
+
+func (c *Client) countSmallPieces(indexes []int) (pieceCount int) {
+	for _, index := range indexes {
+		if c.manifest.Pieces[index].Size <= smallPieceSize {
+			pieceCount++
+		}
+	}
+	return pieceCount
 }
 
 // pieceSender sends pieces on one data connection without waiting for responses.

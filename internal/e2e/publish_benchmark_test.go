@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// BenchmarkPublish times publish to an empty origin on the same host. Run it with -benchtime 1x.
+func BenchmarkPublish(b *testing.B) {
+	for _, shape := range []struct {
+		name                string
+		fileCount, fileSize int
+		isCached            bool
+	}{
+		{"1kB", 1, 1000, true},
+		{"100MB", 10, 10_000_000, true},
+		{"4GB", 1, 4_000_000_000, true},
+		{"4GB-uncached", 1, 4_000_000_000, false},
+		{"100000x2kB", 100_000, 2000, true},
+	} {
+		b.Run(shape.name, func(b *testing.B) {
+			fleet := StartFleet(b, 0)
+			source := writeSyncedFiles(b, shape.fileCount, shape.fileSize, shape.isCached)
+			start := time.Now()
+			publish := fleet.StartCommand("publish", source, "--name", "v1")
+			for publish.IsRunning() && !strings.Contains(publish.ReadStderr(), "is new to the origin") {
+				time.Sleep(time.Millisecond)
+			}
+			uploadStart := time.Since(start)
+			publish.Wait().RequireSuccess(b)
+			b.ReportMetric(uploadStart.Seconds(), "upload-start-s")
+			b.ReportMetric(time.Since(start).Seconds(), "total-s")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+// writeSyncedFiles returns a directory of incompressible files, in subdirectories of 1,000.
+func writeSyncedFiles(b *testing.B, fileCount, fileSize int, isCached bool) string {
+	b.Helper()
+	directory, random := b.TempDir(), rand.NewChaCha8([32]byte{})
+	for index := range fileCount {
+		path := filepath.Join(directory, fmt.Sprint(index/1000), fmt.Sprint(index))
+		require.NoError(b, os.MkdirAll(filepath.Dir(path), 0o755))
+		file, err := os.Create(path)
+		require.NoError(b, err)
+		_, err = io.CopyN(file, random, int64(fileSize))
+		require.NoError(b, err)
+		if !isCached {
+			require.NoError(b, file.Sync())
+			require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		}
+		require.NoError(b, file.Close())
+	}
+	root, err := os.Open(directory)
+	require.NoError(b, err)
+	defer root.Close()
+	require.NoError(b, unix.Syncfs(int(root.Fd())))
+	return directory
+}
