@@ -18,7 +18,7 @@ const (
 	// reaches each of 64 servers in 3 hops.
 	neighborCount = 4
 	// maxSubscriberCount bounds the Have messages that one change causes.
-	maxSubscriberCount = 64
+	maxSubscriberCount = 256
 
 	// A Have is sent haveInterval after the previous one, or sooner if it
 	// announces maxHavePieces or maxHaveBytes. The last endgamePieces of a
@@ -71,6 +71,8 @@ type neighbor struct {
 	holdings map[ContentID]*bitset.BitSet
 	// isLagging is set while it is far behind, so that it has a substitute.
 	isLagging bool
+	// isRemote marks a source in another rack, which only PolicyTrees subscribes to.
+	isRemote bool
 }
 
 func (n *Node) regroup() {
@@ -111,6 +113,11 @@ func (n *Node) chooseNeighbors() []string {
 			chosen = append(chosen, name)
 		}
 	}
+	for _, name := range n.treePeers {
+		if isUsable(name) {
+			chosen = append(chosen, name)
+		}
+	}
 	return chosen
 }
 
@@ -125,7 +132,7 @@ func (n *Node) updateSubscriptions() {
 	})
 	for _, name := range chosen {
 		if n.findNeighbor(name) == nil {
-			n.neighbors = append(n.neighbors, &neighbor{name: name, peer: n.getPeer(name)})
+			n.neighbors = append(n.neighbors, &neighbor{name: name, peer: n.getPeer(name), isRemote: !slices.Contains(n.group, name)})
 			n.sendSubscribe(name, false)
 		}
 	}

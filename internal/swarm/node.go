@@ -27,9 +27,10 @@ type Policy string
 const (
 	// PolicyLeases, the default, imports pieces under a site scheduler's leases.
 	PolicyLeases Policy = "leases"
-	// PolicyTrees needs no scheduler: it sends each piece along a tree of racks
-	// that a hash selects. It is off because it adapts slowly to slow links and
-	// servers and enforces no bandwidth cap; use it for comparison only.
+	// PolicyTrees sends each piece along a tree of racks that a hash selects, and
+	// gains independence from a scheduler. It is off because it is slower on small
+	// releases and around slow servers, and enforces no bandwidth cap; use it for
+	// comparison only.
 	PolicyTrees Policy = "trees"
 	// PolicyRandom ignores the topology. It gains nothing, and exists to measure
 	// how often a piece then crosses an uplink.
@@ -71,6 +72,7 @@ type Node struct {
 
 	neighborhood
 	follower
+	trees
 	scheduler *scheduler.Scheduler // nil unless this node holds the duty
 }
 
@@ -141,6 +143,7 @@ func (n *Node) applyEvent(event Event) {
 			n.checkAt = n.now.Add(checkInterval)
 			n.checkFetches()
 			n.checkNeighbors()
+			n.checkTrees()
 		}
 	}
 }
@@ -148,6 +151,7 @@ func (n *Node) applyEvent(event Event) {
 func (n *Node) setFleet(fleet *topology.Fleet) {
 	n.fleet = fleet
 	n.regroup()
+	n.buildTrees()
 	n.rankCandidacy()
 	if n.scheduler != nil {
 		n.scheduler.SetFleet(n.now, fleet)
