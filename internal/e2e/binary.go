@@ -8,6 +8,7 @@ package e2e
 import (
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -28,6 +30,9 @@ var buildDirectory string
 
 // buildBinary builds rackswarm once, with the race detector if the test has it.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if err := TrackSources(); err != nil {
+		return "", err
+	}
 	path := filepath.Join(buildDirectory, "rackswarm")
 	args := []string{"build", "-buildvcs=false", "-o", path}
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
@@ -38,6 +43,17 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+// TrackSources makes go test discard the cached result of the running test when a file
+// of the product changes. go test tracks the directories that a test opens, but
+// not those that a child process compiles.
+func TrackSources() error {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return fmt.Errorf("find the module directory: %w", err)
+	}
+	return filepath.WalkDir(filepath.Join(strings.TrimSpace(string(root)), "internal"), func(_ string, _ fs.DirEntry, err error) error { return err })
+}
 
 // Main runs the tests of a package, and removes the binary afterwards.
 func Main(m *testing.M) {

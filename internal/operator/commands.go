@@ -17,7 +17,7 @@ func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) 
 	if err != nil {
 		return nil, err
 	}
-	newest, err := o.issueRecord(ctx, rollbackRule, func(next *record.State) error { return rollBackTo(next, *release) })
+	newest, err := o.issueRecord(ctx, releaseRule, func(next *record.State) error { return rollBackTo(next, *release) })
 	if err != nil {
 		return nil, err
 	}

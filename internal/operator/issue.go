@@ -31,7 +31,7 @@ func (o *Operator) issueRecord(ctx context.Context, rule staleHeadRule, change s
 		origin := head.Origins[0]
 		originCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 		defer cancel()
-		newest, err = o.issueAtOrigin(originCtx, origin.Address, newest, change, rule.selectOriginAdjustment(head))
+		newest, err = o.issueAtOrigin(originCtx, origin.Address, newest, change, rule.selectOriginAdjustment(hasQuorum))
 		if err == nil {
 			return o.confirmRecord(ctx, newest, change)
 		}

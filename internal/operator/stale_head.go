@@ -12,8 +12,6 @@ import (
 const (
 	// minSequenceGap is the number of unseen records that outrankUnseenRecords passes whatever the clock reads.
 	minSequenceGap = 100
-	// sequenceEpochSeconds is 2026-01-01 in Unix time.
-	sequenceEpochSeconds = 1_767_225_600
 	// maxNonceStep keeps concurrent records distinct, and leaves room for billions of steps.
 	maxNonceStep = 1 << 32
 )
@@ -29,15 +27,17 @@ type staleHeadRule struct {
 	needsQuorum bool
 	// needsQuorumForNewKey applies after a failed rotate-key, when any position outranks the fleet's.
 	needsQuorumForNewKey bool
+	// replacesReleases is set if the command is right whatever releases an unseen record names.
+	replacesReleases bool
 	// warning tells the operator what an unseen record does to the command.
 	warning        string
 	adjustPosition positionAdjustment
 }
 
 var (
-	// rollbackRule needs no quorum: a rollback replaces every release that an unseen record names.
-	rollbackRule = staleHeadRule{adjustPosition: outrankUnseenRecords}
-	// limitRule needs no quorum either: an unseen publication undoes the limits, and not the reverse.
+	// releaseRule is for a rollback and for the first record of a publication.
+	releaseRule = staleHeadRule{replacesReleases: true, adjustPosition: outrankUnseenRecords}
+	// limitRule needs no quorum: an unseen publication undoes the limits, and not the reverse.
 	limitRule = staleHeadRule{
 		needsQuorumForNewKey: true, adjustPosition: yieldToUnseenRecords,
 		warning: "a record that the trackers have not seen would undo this command; check with \"rackswarm limit\" when an origin is back",
@@ -58,22 +58,31 @@ func (r staleHeadRule) checkHead(head *trackerclient.Head, keyGeneration uint64)
 	return nil
 }
 
-// selectOriginAdjustment applies the rule at an origin without a quorum, which may have an old disk.
-func (r staleHeadRule) selectOriginAdjustment(head *trackerclient.Head) positionAdjustment {
-	if head.CheckQuorum() == nil || r.needsQuorum {
+// selectOriginAdjustment allows for an origin with an old disk, unless the trackers have a quorum.
+func (r staleHeadRule) selectOriginAdjustment(hasQuorum bool) positionAdjustment {
+	switch {
+	case !hasQuorum && !r.needsQuorum:
+		return r.adjustPosition
+	case r.replacesReleases:
+		return followClock
+	default:
 		return keepPosition
 	}
-	return r.adjustPosition
 }
 
 func keepPosition(_, next record.Position) record.Position { return next }
 
-// outrankUnseenRecords raises the sequence number to the seconds since the epoch, which
-// exceed the records of any history. A wrong clock leaves minSequenceGap, or a harmless larger gap.
-func outrankUnseenRecords(_, next record.Position) record.Position {
-	elapsedSeconds := uint64(max(time.Now().Unix()-sequenceEpochSeconds, 0))
-	next.Sequence = max(next.Sequence, next.Sequence+minSequenceGap, elapsedSeconds) // never wraps around
+// followClock raises the sequence number to the Unix time in milliseconds, which exceeds
+// the records of any history. Of two such records on both sides of a partition, the
+// later one is higher. A wrong clock only loses that order.
+func followClock(_, next record.Position) record.Position {
+	next.Sequence = max(next.Sequence, uint64(max(time.Now().UnixMilli(), 0)))
 	return next
+}
+
+func outrankUnseenRecords(previous, next record.Position) record.Position {
+	next.Sequence = max(next.Sequence, next.Sequence+minSequenceGap) // never wraps around
+	return followClock(previous, next)
 }
 
 // yieldToUnseenRecords raises only the nonce, so that every regular successor of previous is higher.

@@ -52,12 +52,12 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 	return p.commitChange(ctx, p.commitRelease)
 }
 
-// commitChange commits change at the connected origin. Without a quorum the origin
-// may have an old disk, so the first record outranks those that it has lost.
+// commitChange commits change at the connected origin. Only the first record outranks
+// unseen ones, so that a rollback during the upload wins across a partition too.
 func (p *publisher) commitChange(ctx context.Context, change stateChange) (*record.Record, error) {
 	adjustPosition := keepPosition
-	if !p.hasQuorum && !p.isAnnounced {
-		adjustPosition = outrankUnseenRecords
+	if !p.isAnnounced {
+		adjustPosition = releaseRule.selectOriginAdjustment(p.hasQuorum)
 	}
 	return p.operator.commitChange(ctx, p.connector.client, p.connector.newest, change, adjustPosition)
 }

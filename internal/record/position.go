@@ -15,7 +15,7 @@ type Position struct {
 	// Generation is that of the signing key. The authority certifies it, so no
 	// sequence number lets a key outrank its successor.
 	Generation uint64 `json:"generation"`
-	// Sequence counts the records of one generation, from 1.
+	// Sequence orders the records of one generation. It is at least 1, and has gaps.
 	Sequence uint64 `json:"sequence"`
 	// Nonce is random, and orders records of one sequence number.
 	Nonce uint64 `json:"nonce"`
