@@ -11,10 +11,13 @@ Every machine runs the same command with its own index. The steps' triggers beco
 communicate, and a fault that cuts the network cannot break the measurement. The price is that a step cannot depend on the fleet's state
 (`@schedulers`, real progress), and that every `wait` takes its full length. Routers have their own machines, since a link's limit applies to the sum of its flows.
 
-## Results
+All figures below are measured, once each, on AMD EPYC virtual machines with one core per server and two to four per router. Their network
+is tunnelled in user space, and their speeds differ between machines by up to a factor of 2, and between runs. Every server that activated had correct bytes.
+Headers cost 1.045 floors at an MTU of 1450, and 1.007 at 8950 or 9000.
 
-Measured once each on 30 virtual machines (one core per server, four per router; their processors differ), with 100 Mbit uplinks and an
-early, uncommitted version of the swarm. Every server that activated had correct bytes.
+## First runs, on 30 machines
+
+With 100 Mbit uplinks and an early, uncommitted version of the swarm:
 
 | Sites × racks × servers | Release | MTU | Faults | Floors | Copies into / out of a rack | Busiest machine |
 |---|---|---|---|---|---|---|
@@ -25,4 +28,40 @@ early, uncommitted version of the swarm. Every server that activated had correct
 The last run missed its limit of 1.5. With a site link cut, one rack of the transit site sent at its uplink's rate from shortly
 after the urgent fix until the end, while other racks sent far less.
 
-A fourth run failed before it began, because its start time had passed when the command reached the machines. Each of them refused to run, as intended.
+## The site router was the limit
+
+At first each uplink was a segment between the rack's gateway and the site's router, as on one machine. The router of the origin's site
+then forwards one copy per rack and one per site link: nine uplink rates at 1,000 machines.
+
+| Uplinks end at | Commit | Topology | Uplink | Sent by the origin | Floors |
+|---|---|---|---|---|---|
+| The site's router | 6e4a8ee | 3 × 2 × 3, 800 MB | 100 Mbit | 400 Mbit/s | 1.041 |
+| The site's router | 6e4a8ee | 3 × 2 × 3, 2 GB | 200 Mbit | 540 of the 800 Mbit/s needed | **not finished at 1.3** |
+| The site's router | 6e4a8ee | 3 × 2 × 3, 2 GB, `faults/combined` | 200 Mbit | about 540 Mbit/s | 1.262 |
+| The site's router | 6e4a8ee | 1 × 1 × 18, 800 MB | 200 Mbit | 200 Mbit/s | 1.028 |
+| The core's bridge | 7e88340 | 3 × 3 × 2, 900 MB | 180 Mbit | 900 Mbit/s | 1.035 |
+
+The report's busiest machine did not show the limit, because the router used only 1.1 of its 4 cores. The link series did: the sum through
+that router stayed near 540 Mbit/s however the swarm divided it. The likely cause is a single-threaded tunnel. Gateways now attach to the core's
+bridge and shape both directions themselves, so the router carries only the site links. The last row also has a newer swarm, so it is not this change's gain alone.
+
+## One failed machine must not void a run
+
+The merge used to need every record and every activation, and a late machine refused to run. The unfinished run above therefore printed no figure at all.
+Now each of the three is a named violation, and the other machines are still checked and measured.
+
+## At full size
+
+All with 2 GB of random bytes, 100 Mbit uplinks (a floor of 160 s), 200 Mbit site links and an MTU of 8950. The machines' network delays packets
+on a path that has been idle for half a minute, so each machine also sent one datagram every 12 s to its neighbours, outside the lab.
+After `faults/combined`, two added steps resumed the paused servers and waited for them, so that their bytes were checked too.
+
+| Machines | Sites × racks, servers | Commit | Faults | Floors | Copies into a rack / out of a rack / into a site | Tracker cores |
+|---|---|---|---|---|---|---|
+| 499 | 4 × 3, 480 | ee86501 | None | 1.026 | 1.004 / 0.75 / 1.011 | 0.038 |
+| 499 | 4 × 3, 480 | ee86501 | `faults/combined` | 1.068 | 1.018 / 0.88 / 1.027 | 0.024, until killed at 0.8 floors and averaged over the rollout |
+
+Nothing failed that had passed on one machine. In the clean run every uplink carried payload at 98 to 99% of its rate from the sixth second on,
+and a new record reached all nodes within 0.14 s of the first. With faults, uplinks fell to 86 to 98% for about 16 s after the urgent fix. The site behind the
+cut link took three quarters of its remaining pieces from one of its two neighbours, whose uplinks then sent at 95% and which finished 3 s after the rest.
+The 24 paused servers caught up in 21.5 s without a tracker, and added at most 0.004 copies to an uplink.
