@@ -1,0 +1,72 @@
+# An independent check of the promises
+
+## Problem
+
+The tests and the lab's checker were written with the code, and share its assumptions. A model that had written none of it listed the
+[promises](../docs/guarantees.md), and checked them with separate scripts that use only the command line. The scripts are not in this repository.
+
+## Method
+
+The fleet had 30 agents in 3 sites and 6 racks, an origin, two trackers and an operator. One site ran hooks.
+
+- **Load:** a seeded stream of `publish`, `--stage`, `activate`, `rollback`, `limit`, `pause` and `rotate-key`, with killed and concurrent
+  publications. Releases had up to 1,500 files, and shared files and pieces with each other and within themselves.
+- **Faults:** SIGKILL, SIGTERM, SIGSTOP, old and empty disks, six kinds of file damage, and silent partitions.
+- **Record:** command results, `status --json`, counters, hook logs, and each value of `current` (polled every 20 ms) with the hash of its tree.
+- **Checks:** every switch is to a whole release, in an order that the commands allow; no corrupt piece arrives; `--wait` is never early; the fleet
+  ends on the last confirmed command; a stall has a reason; caps, reuse, collection and the reload share hold.
+- **P3:** after each crash, the disk was compared with the source before the agent restarted.
+
+Three builds with deliberate defects tested the checker. It reported the one without piece hashes and the one without `fsync`. It missed the
+one without the order check in a random run, and reported it once the workload staged a release over a canary.
+
+## Counts
+
+All are measured, on commits from 9a28952 to ee86501. The runs on virtual machines ended with f7b1450, before `syncfs` was removed.
+
+| | One machine, namespaces | 34 virtual machines |
+|---|---|---|
+| Runs | 24 | 6 |
+| Commands | 762 | 195 |
+| Switches of `current` | 6,961 | 1,676 |
+| Trees hashed | 10,993 | 2,863 |
+| SIGKILL, SIGTERM, SIGSTOP | 1,398 | 101 |
+| Old-disk and empty-disk faults | 674 | 73 |
+| Damage faults | 1,389 | 80 |
+| Partitions | 284 | 10 |
+| Power losses, per node | | 589 |
+| Wrong trees activated, corrupt pieces received, switches out of order | 0 | 0 |
+| Crashes in a download, checked for P3 | 136 | 140, of which 97 lost unsynced pieces |
+| Verified bytes lost | 0 | 0 |
+| Most bytes downloaded beyond the unverified ones | 184 kB | 0 |
+
+Under SIGKILL and partitions, a rack received at most 106% of its cap in any 5 s. A file of 4.4 GB, and 50,000 tiny files, arrived
+intact through eight kills each.
+
+## Findings
+
+The random runs missed the first three. They came from reading the rules of order, and then writing the schedule.
+
+| Finding | Outcome |
+|---|---|
+| `limit` through a cut-off tracker restated its stale state above a confirmed publication, and the fleet stayed split. | Fixed in f7b1450, and rechecked |
+| That fix accepted half of the servers as a quorum, so `rotate-key` did the same in an even split. | Fixed in e3cd496, and rechecked |
+| `publish` to a restored or empty origin and tracker that reached no server returned 0, and then disappeared. | Fixed in dd925b1, and rechecked |
+| Beside heavy writers on the same disk, a release of 1,508 files waited over 3 minutes in one sync, and that run did not converge. `syncfs` was the inferred cause. | `syncfs` was removed in ee86501. The stall was not reproduced. The counts include only a repetition of that run on tmpfs. |
+| Six times, a server with a replaced disk activated a superseded release while cut off from the origin's site. | A documented limit |
+
+The checker raised false alarms for an interrupted hook, and for an emptied canary whose selection had been withdrawn. It injected no
+stores through a mapping, and so missed the P1 defect that 330f8af fixed.
+
+## Speed with latency
+
+Measured from the start of `publish --wait`, three runs each. Agents had one core, and tunnels between the machines used part of it.
+
+| Round trips between sites | Site links | Release | Seconds |
+|---|---|---|---|
+| 2 ms | Unshaped | 300 MB | 9.95, 9.10, 9.76 |
+| 20, 50 and 80 ms | Unshaped | 300 MB | 9.88, 9.19, 10.41 |
+| 20, 50 and 80 ms | 100 Mbit/s, so 16 s for one copy | 200 MB | 18.15, 17.30, 17.41 |
+
+New connections delayed the farthest site by about 2 s in the first rollout. In each shaped run one rack received almost nothing for 1 to 1.5 s
+and then caught up; the cause is unknown.
