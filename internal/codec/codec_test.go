@@ -165,13 +165,13 @@ func FuzzDecode(f *testing.F) {
 
 // The input is a short pattern, since the fuzzer spends its time minimizing long inputs.
 func FuzzRoundTrip(f *testing.F) {
-	f.Add([]byte{0xff, 0x0f}, uint32(sampleSize))
-	f.Add([]byte{0xff, 0xff, 0x03, 0}, uint32(blockSize+3))
+	f.Add([]byte{0xff, 0x0f}, byte(0), uint32(sampleSize))
+	f.Add([]byte{0xff, 0xff, 0x03, 0}, byte(0x40), uint32(blockSize+3))
 	noise := generateData(synthetic.KindRandom, 2*blockSize, 1)
-	f.Fuzz(func(t *testing.T, masks []byte, size uint32) {
+	f.Fuzz(func(t *testing.T, masks []byte, fill byte, size uint32) {
 		piece := slices.Clone(noise[:size%uint32(len(noise))])
 		for offset := 0; offset < len(piece) && len(masks) > 0; offset++ {
-			piece[offset] &= masks[offset%len(masks)]
+			piece[offset] = piece[offset]&masks[offset%len(masks)] | fill
 		}
 		checkRoundTrip(t, piece)
 	})
