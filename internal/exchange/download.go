@@ -124,7 +124,7 @@ func (d *downloader) sendHeader(h header) {
 	d.outbox.wakeups.Notify()
 }
 
-// fillPipeline sends waiting requests up to the limits that the peer enforces.
+// fillPipeline sends waiting requests up to the limits of the pipeline.
 func (d *downloader) fillPipeline() {
 	for len(d.waiting) > 0 && len(d.sent) < maxPipelinedRequests && d.sentBytes < maxPipelinedBytes {
 		fetch := d.waiting[0]

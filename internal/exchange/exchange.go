@@ -112,8 +112,8 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		redialTimes:      map[string]time.Time{},
 		downloaders:      map[string]*downloader{},
 		uploaders:        map[string]*uploader{},
-		inRackUploads:    uploadQuota{freeSlots: maxUploadSlots, freeBytes: maxInRackUploadBytes},
-		crossRackUploads: uploadQuota{freeSlots: maxUploadSlots, freeBytes: maxCrossRackUploadBytes},
+		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
+		crossRackUploads: uploadQuota{maxBytes: maxCrossRackUploadBytes},
 		cache:            pieceCache{pieces: map[pieceKey]*cachedPiece{}},
 		statistics:       Statistics{Traffic: map[topology.Location]Traffic{}},
 	}

@@ -70,7 +70,7 @@ func FuzzReadRequests(f *testing.F) {
 			require.True(t, upload.piece == nil || upload.piece.key == pieceKey{testContent, 0})
 		}
 		node.removeUploader(u)
-		require.Equal(t, 2*maxUploadSlots, node.inRackUploads.freeSlots+node.crossRackUploads.freeSlots)
+		require.Zero(t, node.inRackUploads.pieceCount+node.crossRackUploads.pieceCount)
 	})
 }
 

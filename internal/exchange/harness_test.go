@@ -254,7 +254,6 @@ func (n *testNode) requireQuotasFree() {
 	waitUntil(n.tb, func() bool {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		return n.inRackUploads == uploadQuota{maxUploadSlots, maxInRackUploadBytes} &&
-			n.crossRackUploads == uploadQuota{maxUploadSlots, maxCrossRackUploadBytes}
+		return n.inRackUploads == uploadQuota{maxBytes: maxInRackUploadBytes} && n.crossRackUploads == uploadQuota{maxBytes: maxCrossRackUploadBytes}
 	})
 }

@@ -19,7 +19,7 @@ const (
 // free, so a piece larger than the limit still moves.
 const (
 	// maxPipelinedRequests and maxPipelinedBytes bound the unanswered requests
-	// of one data connection, and with them the quota that one receiver holds.
+	// of one data connection.
 	maxPipelinedRequests = 64
 	maxPipelinedBytes    = 8 << 20
 
@@ -27,6 +27,9 @@ const (
 	maxUploadSlots          = 512
 	maxInRackUploadBytes    = 32 << 20
 	maxCrossRackUploadBytes = 64 << 20
+
+	// readAheadCount is how many queued pieces of a connection are read before their turn.
+	readAheadCount = 2
 
 	// maxDownloadBytes bounds the pieces that are being received or written.
 	// It is a strict limit, which the largest manifest fits.

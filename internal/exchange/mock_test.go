@@ -3,6 +3,7 @@ package exchange
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -114,7 +115,11 @@ func (l *filteringListener) setPartitioned(tb testing.TB, isPartitioned bool) {
 		raw, err := socket.(syscall.Conn).SyscallConn()
 		require.NoError(tb, err)
 		_ = raw.Control(func(descriptor uintptr) { // Fails on a closed socket, which needs no filter.
-			require.NoError(tb, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+			err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
 		})
+		if errors.Is(err, unix.EPERM) {
+			tb.Skip("this kernel needs CAP_NET_ADMIN for a filter on a TCP socket")
+		}
+		require.NoError(tb, err)
 	}
 }

@@ -12,34 +12,44 @@ import (
 
 var errUploaderReplaced = errors.New("peer opened a new data connection")
 
-// uploadQuota is the free upload capacity of one traffic class or connection.
+// uploadQuota bounds the pieces that one traffic class holds in memory.
 type uploadQuota struct {
-	freeSlots int
-	freeBytes int
+	maxBytes   int
+	usedBytes  int
+	pieceCount int
 }
 
-func (q *uploadQuota) isExhausted() bool { return q.freeSlots <= 0 || q.freeBytes <= 0 }
+func (q *uploadQuota) isExhausted() bool {
+	return q.pieceCount >= maxUploadSlots || q.usedBytes >= q.maxBytes
+}
+
+// canReadAhead keeps half of the quota for pieces whose turn has come.
+func (q *uploadQuota) canReadAhead() bool {
+	return q.pieceCount < maxUploadSlots/2 && q.usedBytes < q.maxBytes/2
+}
 
 func (q *uploadQuota) reservePiece(sizeBytes int) {
-	q.freeSlots--
-	q.freeBytes -= sizeBytes
+	q.pieceCount++
+	q.usedBytes += sizeBytes
 }
 
 func (q *uploadQuota) releasePiece(sizeBytes int) {
-	q.freeSlots++
-	q.freeBytes += sizeBytes
+	q.pieceCount--
+	q.usedBytes -= sizeBytes
 }
 
-// upload is a request that has not been answered.
+// upload is a request that has not been answered. It has a piece or a refusal once it is admitted.
 type upload struct {
 	request header
-	piece   *cachedPiece // referenced and charged to the quotas; nil if refused
+	piece   *cachedPiece // referenced and charged to the quota
 	refusal frameKind
 }
 
+func (u *upload) isAdmitted() bool { return u.piece != nil || u.refusal != 0 }
+
 // uploader answers the requests on one accepted data connection. Its reader
-// admits or refuses each request on arrival, and its writer sends the answers
-// in order.
+// queues them, and its writer sends the answers in order. A request takes
+// memory and quota only near the head of the queue.
 type uploader struct {
 	exchange *Exchange
 	peer     string
@@ -48,9 +58,7 @@ type uploader struct {
 	wakeups  wakeup.Signal
 	isPaced  bool // used by the writer only
 
-	// Guarded by Exchange.mutex.
-	queue []upload
-	quota uploadQuota
+	queue []upload // guarded by Exchange.mutex
 }
 
 // serveData serves an accepted data connection until it fails.
@@ -76,7 +84,6 @@ func (e *Exchange) newUploader(peer string, conn *connection, cancel context.Can
 		conn:     conn,
 		cancel:   cancel,
 		wakeups:  wakeup.NewSignal(),
-		quota:    uploadQuota{freeSlots: maxPipelinedRequests, freeBytes: maxPipelinedBytes},
 	}
 }
 
@@ -132,20 +139,41 @@ func (u *uploader) handleRequest(request header) error {
 	if len(u.queue) >= maxPipelinedRequests {
 		return fmt.Errorf("more than %d requests are unanswered", maxPipelinedRequests)
 	}
-	upload := u.admitRequest(request)
-	if piece := upload.piece; piece != nil && piece.sizeBytes > maxInlineBytes && len(u.queue) > 0 {
-		// Read and encode while earlier pieces are on the wire.
+	u.queue = append(u.queue, upload{request: request})
+	u.readAhead()
+	u.wakeups.Notify()
+	return nil
+}
+
+// readAhead reads and encodes the next large pieces while an earlier one is on the wire.
+func (u *uploader) readAhead() {
+	e := u.exchange
+	for index := range min(len(u.queue), readAheadCount) {
+		next := &u.queue[index]
+		content := e.findHolder(next.request.key)
+		if next.isAdmitted() || content == nil || content.GetPieceSize(next.request.key.index) <= maxInlineBytes ||
+			!u.getClassQuota(next.request.kind).canReadAhead() {
+			continue
+		}
+		*next = u.admitRequest(next.request)
+		piece, kind := next.piece, next.request.kind
 		piece.referenceCount++
 		e.goroutines.Go(func() {
-			_, _ = e.prepareFrame(piece, request.kind) // The writer gets the same error.
+			_, _ = e.prepareFrame(piece, kind) // The writer gets the same error.
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
 			piece.release()
 		})
 	}
-	u.queue = append(u.queue, upload)
-	u.wakeups.Notify()
-	return nil
+}
+
+// findHolder returns the content that holds the piece at key, or nil.
+func (e *Exchange) findHolder(key pieceKey) *sharedContent {
+	content := e.contents[key.content]
+	if content == nil || key.index >= content.pieceCount || !content.held.Test(uint(key.index)) {
+		return nil
+	}
+	return content
 }
 
 func (u *uploader) getClassQuota(kind frameKind) *uploadQuota {
@@ -158,12 +186,12 @@ func (u *uploader) getClassQuota(kind frameKind) *uploadQuota {
 // admitRequest reserves quota and the piece for request, or refuses it.
 func (u *uploader) admitRequest(request header) upload {
 	e, key := u.exchange, request.key
-	content := e.contents[key.content]
-	if content == nil || key.index >= content.pieceCount || !content.held.Test(uint(key.index)) {
+	content := e.findHolder(key)
+	if content == nil {
 		return upload{request: request, refusal: kindMissing}
 	}
 	classQuota := u.getClassQuota(request.kind)
-	if classQuota.isExhausted() || u.quota.isExhausted() {
+	if classQuota.isExhausted() {
 		e.statistics.RefusedRequests++
 		return upload{request: request, refusal: kindBusy}
 	}
@@ -178,7 +206,6 @@ func (u *uploader) admitRequest(request header) upload {
 	}
 	piece.referenceCount++
 	classQuota.reservePiece(piece.sizeBytes)
-	u.quota.reservePiece(piece.sizeBytes)
 	return upload{request: request, piece: piece}
 }
 
@@ -188,7 +215,6 @@ func (u *uploader) releaseUpload(upload *upload) {
 		return
 	}
 	u.getClassQuota(upload.request.kind).releasePiece(upload.piece.sizeBytes)
-	u.quota.releasePiece(upload.piece.sizeBytes)
 	upload.piece.release()
 	upload.piece = nil
 }
@@ -196,7 +222,7 @@ func (u *uploader) releaseUpload(upload *upload) {
 // cancelUpload turns the queued request for key into a refusal. A piece that is
 // being written is sent in full.
 func (u *uploader) cancelUpload(key pieceKey) {
-	index := slices.IndexFunc(u.queue, func(upload upload) bool { return upload.request.key == key && upload.piece != nil })
+	index := slices.IndexFunc(u.queue, func(upload upload) bool { return upload.request.key == key && upload.refusal == 0 })
 	if index >= 0 {
 		u.releaseUpload(&u.queue[index])
 		u.queue[index].refusal = kindCancelled
@@ -214,6 +240,7 @@ func (u *uploader) writeResponses(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// takeUpload removes the head of the queue and returns it admitted.
 func (u *uploader) takeUpload() (_ upload, isQueued bool) {
 	u.exchange.mutex.Lock()
 	defer u.exchange.mutex.Unlock()
@@ -222,6 +249,10 @@ func (u *uploader) takeUpload() (_ upload, isQueued bool) {
 	}
 	first := u.queue[0]
 	u.queue = slices.Delete(u.queue, 0, 1)
+	if !first.isAdmitted() {
+		first = u.admitRequest(first.request)
+	}
+	u.readAhead()
 	return first, true
 }
 
@@ -232,11 +263,6 @@ func (u *uploader) writeResponse(upload upload) error {
 		return u.writeRefusal(upload.request, upload.refusal)
 	}
 	frame, err := e.prepareFrame(piece, upload.request.kind)
-	// The peer may send its next request before the write returns.
-	e.mutex.Lock()
-	u.quota.releasePiece(piece.sizeBytes)
-	e.mutex.Unlock()
-
 	sentBytes := 0
 	if err != nil {
 		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)

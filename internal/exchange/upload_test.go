@@ -63,10 +63,35 @@ func TestCancelDropsQueuedRequest(t *testing.T) {
 	conn.sendFrame(kindRequestInRack, 1, 0, nil)
 	conn.sendFrame(kindCancel, 1, 0, nil)
 	conn.sendFrame(kindRequestInRack, 2, 0, nil)
-	waitUntil(t, func() bool { return node.GetStatistics().CacheMisses == 3 })
+	waitUntil(t, func() bool {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		u := node.uploaders["mock"]
+		return u != nil && len(u.queue) > 0 && u.queue[len(u.queue)-1].request.key.index == 2
+	})
 	close(diskResumed)
 	for _, expected := range []frameKind{kindRawPiece, kindCancelled, kindRawPiece} {
 		require.Equal(t, expected, conn.receiveFrame().kind)
+	}
+	node.requireQuotasFree()
+}
+
+func TestQueuedRequestsBeyondTheQuotaAreServed(t *testing.T) {
+	const pieceBytes, requestCount = 1 << 20, maxPipelinedBytes >> 20
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	node.shareContent(generatePieces(1, pieceBytes, 0xff), true)
+	conns := make([]*mockConn, 2*maxInRackUploadBytes/maxPipelinedBytes)
+	for index := range conns {
+		conns[index] = fleet.dialNode(fmt.Sprint("mock", index), node, dataProtocol)
+		for range requestCount {
+			conns[index].sendFrame(kindRequestInRack, 0, 0, nil)
+		}
+	}
+	for _, conn := range conns {
+		for range requestCount {
+			require.Equal(t, kindRawPiece, conn.receiveFrame().kind)
+		}
 	}
 	node.requireQuotasFree()
 }
