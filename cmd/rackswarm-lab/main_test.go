@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/e2e"
 	"rackswarm/internal/lab"
 	"rackswarm/internal/lab/scenario"
 )
@@ -32,7 +34,9 @@ const minParallelLabCount, coresPerLab = 4, 2
 
 var (
 	productPath  string
-	buildProduct = sync.OnceValue(func() error { return lab.BuildProduct(context.Background(), productPath, false) })
+	buildProduct = sync.OnceValue(func() error {
+		return errors.Join(e2e.TrackSources(), lab.BuildProduct(context.Background(), productPath, false))
+	})
 )
 
 func TestMain(m *testing.M) {

@@ -70,6 +70,11 @@ func (r *run) takeUsageSnapshot() (*snapshot, error) {
 	return taken, nil
 }
 
+func (r *run) readTrafficSince(start *snapshot) (network.Counters, error) {
+	counters, err := r.bed.Network.ReadCounters()
+	return counters.Subtract(start.counters), err
+}
+
 func (r *run) countCopies(counter network.Counter) float64 {
 	return float64(counter.PayloadBytes) / float64(r.getReleaseBytes())
 }

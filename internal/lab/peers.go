@@ -45,7 +45,7 @@ func (f peerFleet) getAnnouncementPath() string {
 }
 
 func (f peerFleet) getSourcesDirectory() string {
-	return filepath.Join(f.bed.Directory, "sources")
+	return filepath.Join(f.bed.Directory, sourcesDirectoryName)
 }
 
 func (f peerFleet) WaitReady(ctx context.Context) error {

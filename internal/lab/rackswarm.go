@@ -3,8 +3,6 @@ package lab
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -14,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"rackswarm/internal/lab/testbed"
 )
@@ -22,30 +19,12 @@ import (
 const (
 	trackerPort = 7070
 	peerPort    = 7071
-
-	statusInterval = 200 * time.Millisecond
 )
 
 // rackswarm drives the product through its command line only.
 type rackswarm struct {
 	bed    *testbed.Testbed
 	binary string
-}
-
-// fleetStatus is the part of `rackswarm status --json` that the lab reads.
-type fleetStatus struct {
-	Origins []struct {
-		IsReady bool `json:"is_ready"`
-	} `json:"origins"`
-	Servers []serverStatus `json:"servers"`
-}
-
-type serverStatus struct {
-	Name          string `json:"name"`
-	State         string `json:"state"`
-	VerifiedBytes int64  `json:"verified_bytes"`
-	IsScheduler   bool   `json:"is_scheduler"`
-	Reason        string `json:"reason"`
 }
 
 func newRackswarm(ctx context.Context, bed *testbed.Testbed, options Options) (Distributor, error) {
@@ -138,25 +117,6 @@ func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
 	return args
 }
 
-// WaitReady waits until the tracker lists every running server and a ready origin.
-func (r *rackswarm) WaitReady(ctx context.Context) error {
-	return r.waitForNodes(ctx, (*testbed.Node).IsRunning)
-}
-
-func (r *rackswarm) waitForNodes(ctx context.Context, isExpected func(*testbed.Node) bool) error {
-	return r.waitForStatus(ctx, func(status *fleetStatus) error {
-		if isExpected(r.bed.Origin) && (len(status.Origins) == 0 || !status.Origins[0].IsReady) {
-			return errors.New("the origin is not ready")
-		}
-		for _, server := range r.bed.Servers {
-			if state := status.findServer(server.Name).State; isExpected(server) && (state == "" || state == "unreachable") {
-				return fmt.Errorf("%s has not reported to the tracker", server.Name)
-			}
-		}
-		return nil
-	})
-}
-
 func (r *rackswarm) Publish(ctx context.Context, release *Release, extraArgs []string) error {
 	args := []string{release.Directory, "--name", release.Name}
 	if pieceSize := r.bed.Scenario.Release.PieceSize; pieceSize > 0 {
@@ -191,35 +151,4 @@ func (r *rackswarm) runOnOperator(ctx context.Context, args ...string) ([]byte, 
 		return nil, fmt.Errorf("rackswarm %s: %w: %s", args[0], err, output[strings.LastIndex(output, "\n")+1:])
 	}
 	return stdout.Bytes(), nil
-}
-
-func (r *rackswarm) getStatus(ctx context.Context) (*fleetStatus, error) {
-	output, err := r.runOperatorCommand(ctx, "status", "--json")
-	if err != nil {
-		return nil, err
-	}
-	var status fleetStatus
-	if err := json.Unmarshal(output, &status); err != nil {
-		return nil, fmt.Errorf("parse the output of rackswarm status --json: %w", err)
-	}
-	return &status, nil
-}
-
-// waitForStatus polls the status until check returns nil.
-func (r *rackswarm) waitForStatus(ctx context.Context, check func(*fleetStatus) error) error {
-	return waitUntil(ctx, statusInterval, func() error {
-		status, err := r.getStatus(ctx)
-		if err != nil {
-			return err
-		}
-		return check(status)
-	})
-}
-
-// findServer returns the zero value for a server that is not listed.
-func (s *fleetStatus) findServer(name string) serverStatus {
-	if index := slices.IndexFunc(s.Servers, func(server serverStatus) bool { return server.Name == name }); index >= 0 {
-		return s.Servers[index]
-	}
-	return serverStatus{}
 }

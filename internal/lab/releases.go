@@ -11,6 +11,9 @@ import (
 	"rackswarm/internal/synthetic"
 )
 
+// sourcesDirectoryName is the subdirectory of the testbed that holds one directory per release.
+const sourcesDirectoryName = "sources"
+
 // generateReleases writes every release that a step names below directory.
 func generateReleases(description *scenario.Scenario, directory string) (map[string]*Release, error) {
 	releases := map[string]*Release{}
@@ -18,7 +21,7 @@ func generateReleases(description *scenario.Scenario, directory string) (map[str
 		if step.Release == "" || releases[step.Release] != nil {
 			continue
 		}
-		release := &Release{Name: step.Release, Directory: filepath.Join(directory, "sources", step.Release)}
+		release := &Release{Name: step.Release, Directory: filepath.Join(directory, sourcesDirectoryName, step.Release)}
 		if err := release.generate(description); err != nil {
 			return nil, fmt.Errorf("generate release %s: %w", release.Name, err)
 		}

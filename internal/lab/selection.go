@@ -54,11 +54,10 @@ func (r *run) matchNode(selectors []string, node *testbed.Node) bool {
 // findBusiestSenders returns the servers of each rack that have sent most since
 // the clock started. It leaves at least one candidate in every rack.
 func (r *run) findBusiestSenders(candidates []*testbed.Node) ([]*testbed.Node, error) {
-	counters, err := r.bed.Network.ReadCounters()
+	traffic, err := r.readTrafficSince(r.clock)
 	if err != nil {
 		return nil, err
 	}
-	traffic := counters.Subtract(r.clock.counters)
 	var busiest []*testbed.Node
 	for _, rack := range r.bed.Network.Racks {
 		servers := slices.DeleteFunc(slices.Clone(candidates), func(node *testbed.Node) bool {

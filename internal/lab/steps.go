@@ -135,7 +135,7 @@ func (r *run) waitForTriggers(ctx context.Context, step scenario.Step) error {
 // checkProgress returns nil once the median running server has received share of
 // the release since the clock started, or has activated it. It ignores the servers in except.
 func (r *run) checkProgress(share float64, except []string) error {
-	counters, err := r.bed.Network.ReadCounters()
+	traffic, err := r.readTrafficSince(r.clock)
 	if err != nil {
 		return err
 	}
@@ -147,8 +147,7 @@ func (r *run) checkProgress(share float64, except []string) error {
 		if r.target != nil && r.recorder.GetActive(server.Name).Release == r.target.Name {
 			shares = append(shares, 1)
 		} else if server.IsRunning() {
-			received := counters[server.Name].Subtract(r.clock.counters[server.Name]).Forward
-			shares = append(shares, r.countCopies(received))
+			shares = append(shares, r.countCopies(traffic[server.Name].Forward))
 		}
 	}
 	if median := computePercentile(shares, 0.5); median < share {

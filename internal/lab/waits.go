@@ -122,9 +122,14 @@ func (r *run) holdReleases(ctx context.Context, step scenario.Step, servers []*t
 			return fmt.Errorf("%s switched from %q to %q", server.Name, before[server], active)
 		}
 	}
-	measurement, err := r.measure(start, servers)
+	return r.recordInterval(step, start, servers)
+}
+
+// recordInterval adds the measurement of the interval from start until now.
+func (r *run) recordInterval(step scenario.Step, start *snapshot, nodes []*testbed.Node) error {
+	measurement, err := r.measure(start, nodes)
 	if err == nil {
-		r.addMeasurement(step, servers, measurement)
+		r.addMeasurement(step, nodes, measurement)
 	}
 	return err
 }
@@ -145,11 +150,10 @@ func (r *run) waitForTraffic(ctx context.Context, step scenario.Step, nodes []*t
 	}
 	expected := max(step.Share, trafficShare)
 	err = waitUntil(ctx, 2*pollInterval, func() error {
-		counters, err := r.bed.Network.ReadCounters()
+		traffic, err := r.readTrafficSince(start)
 		copies := 0.0
 		for _, link := range links {
-			traffic := counters[link.Name].Subtract(start.counters[link.Name])
-			copies += r.countCopies(traffic.Forward) + r.countCopies(traffic.Reverse)
+			copies += r.countCopies(traffic[link.Name].Forward) + r.countCopies(traffic[link.Name].Reverse)
 		}
 		if err == nil && copies < expected {
 			err = fmt.Errorf("%.4f copies have crossed the links, expected %.2f", copies, expected)
@@ -159,11 +163,7 @@ func (r *run) waitForTraffic(ctx context.Context, step scenario.Step, nodes []*t
 	if err != nil {
 		return err
 	}
-	measurement, err := r.measure(start, nodes)
-	if err == nil {
-		r.addMeasurement(step, nodes, measurement)
-	}
-	return err
+	return r.recordInterval(step, start, nodes)
 }
 
 // waitForRepair waits until the active releases of damaged servers are correct again.
