@@ -45,25 +45,25 @@ func BenchmarkPublish(b *testing.B) {
 }
 
 // writeSyncedFiles returns a directory of incompressible files, in subdirectories of 1,000.
-func writeSyncedFiles(b *testing.B, fileCount, fileSize int, isCached bool) string {
-	b.Helper()
-	directory, random := b.TempDir(), rand.NewChaCha8([32]byte{})
+func writeSyncedFiles(tb testing.TB, fileCount, fileSize int, isCached bool) string {
+	tb.Helper()
+	directory, random := tb.TempDir(), rand.NewChaCha8([32]byte{})
 	for index := range fileCount {
 		path := filepath.Join(directory, fmt.Sprint(index/1000), fmt.Sprint(index))
-		require.NoError(b, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(tb, os.MkdirAll(filepath.Dir(path), 0o755))
 		file, err := os.Create(path)
-		require.NoError(b, err)
+		require.NoError(tb, err)
 		_, err = io.CopyN(file, random, int64(fileSize))
-		require.NoError(b, err)
+		require.NoError(tb, err)
 		if !isCached {
-			require.NoError(b, file.Sync())
-			require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+			require.NoError(tb, file.Sync())
+			require.NoError(tb, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		}
-		require.NoError(b, file.Close())
+		require.NoError(tb, file.Close())
 	}
 	root, err := os.Open(directory)
-	require.NoError(b, err)
+	require.NoError(tb, err)
 	defer root.Close()
-	require.NoError(b, unix.Syncfs(int(root.Fd())))
+	require.NoError(tb, unix.Syncfs(int(root.Fd())))
 	return directory
 }
