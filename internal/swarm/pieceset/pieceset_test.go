@@ -1,0 +1,84 @@
+package pieceset
+
+import (
+	"flag"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestMain(m *testing.M) {
+	// A fixed default, which -rapid.seed overrides.
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+func TestEncodeProducesGapsAndLengths(t *testing.T) {
+	for name, test := range map[string]struct {
+		pieces   []int
+		expected []uint32
+	}{
+		"empty":          {nil, nil},
+		"prefix":         {[]int{0, 1, 2}, []uint32{0, 3}},
+		"two runs":       {[]int{2, 3, 7}, []uint32{2, 2, 3, 1}},
+		"repeated piece": {[]int{4, 4, 5}, []uint32{4, 2}},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, test.expected, Encode(slices.Values(test.pieces))) })
+	}
+}
+
+func TestInvalidRunsLeaveSetUnchanged(t *testing.T) {
+	for name, runs := range map[string][]uint32{
+		"unpaired":            {0, 1, 2},
+		"past the end":        {0, 1, 9, 1},
+		"sum exceeds 32 bits": {0, 1, math.MaxUint32, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			set := bitset.New(10)
+			require.ErrorIs(t, Apply(set, runs, true), ErrInvalidRuns)
+			require.Equal(t, bitset.New(10), set)
+		})
+	}
+}
+
+func TestDecodeRejectsExcessivePieceCount(t *testing.T) {
+	_, err := Decode(nil, MaxPieceCount+1)
+	require.ErrorIs(t, err, ErrInvalidRuns)
+}
+
+func drawSet(t *rapid.T, pieceCount uint) *bitset.BitSet {
+	set := bitset.New(pieceCount)
+	for range rapid.IntRange(0, 8).Draw(t, "range count") {
+		start := rapid.UintRange(0, pieceCount-1).Draw(t, "start")
+		set.FlipRange(start, rapid.UintRange(start+1, pieceCount).Draw(t, "end"))
+	}
+	return set
+}
+
+func TestOperationsMatchBitSetArithmetic(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pieceCount := rapid.UintRange(1, 300).Draw(t, "piece count")
+		set, first, second := drawSet(t, pieceCount), drawSet(t, pieceCount), drawSet(t, pieceCount)
+		difference := set.Difference(first).Difference(second)
+
+		start := rapid.UintRange(0, pieceCount+64).Draw(t, "search start")
+		expected, isExpected := difference.NextSet(start)
+		actual, isFound := FindNext(set, start, first, second)
+		require.Equal(t, isExpected, isFound)
+		require.Equal(t, expected, actual)
+
+		require.True(t, difference.Equal(Subtract(bitset.New(pieceCount).SetAll(), set, first, second)))
+
+		decoded, err := Decode(Encode(set.EachSet()), uint32(pieceCount))
+		require.NoError(t, err)
+		require.True(t, set.Equal(decoded))
+		require.NoError(t, Apply(decoded, Encode(first.EachSet()), false))
+		require.True(t, set.Difference(first).Equal(decoded))
+	})
+}
