@@ -35,6 +35,15 @@ install -Dm644 -t "$share/doc/rackswarm" README.md CHANGELOG.md LICENSE
 # The relative paths are kept, so that the links in docs/ resolve.
 cp -r --no-preserve=mode --parents docs packaging/{rackswarm.toml,prometheus/alerts.yml,hooks} "$share/doc/rackswarm/"
 
+# The binary is static, so it must carry the notices of what it links.
+{
+	echo "go $(go env GOROOT)"
+	CGO_ENABLED=0 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/rackswarm | sort -u
+} | while read -r module module_directory; do
+	find "$module_directory/" -maxdepth 1 -regextype posix-extended -iregex '.*/(licen[cs]e|copying|notice)[^/]*' \
+		-exec install -Dm644 -t "$share/doc/rackswarm/licenses/$module" {} +
+done
+
 install_completion() {
 	go run ./cmd/rackswarm completion "$1" | install -Dm644 /dev/stdin "$share/$2"
 }

@@ -37,7 +37,7 @@ func (g *gossip) catchUp(ctx context.Context) {
 	defer cancel()
 	defer startTask(ctx, func(ctx context.Context) {
 		select {
-		case <-g.session.CaughtUp():
+		case <-g.session.WatchCaughtUp():
 			cancel()
 		case <-ctx.Done():
 		}

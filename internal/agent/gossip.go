@@ -35,7 +35,7 @@ const (
 
 // trackerSession is the part of trackerclient.Session that gossip uses.
 type trackerSession interface {
-	CaughtUp() <-chan struct{}
+	WatchCaughtUp() <-chan struct{}
 	IsConnected() bool
 }
 
@@ -63,7 +63,7 @@ type gossip struct {
 func (g *gossip) run(ctx context.Context) {
 	var exchanges sync.WaitGroup
 	defer exchanges.Wait()
-	changed := g.ledger.Changed()
+	changed := g.ledger.WatchChanges()
 	timer := time.NewTimer(addJitter(gossipInterval))
 	defer timer.Stop()
 	for {
@@ -72,7 +72,7 @@ func (g *gossip) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
-			changed = g.ledger.Changed()
+			changed = g.ledger.WatchChanges()
 			if !g.session.IsConnected() {
 				targets = g.peers.selectOfferTargets()
 			}

@@ -26,8 +26,8 @@ type fakeSession struct {
 	isConnected bool
 }
 
-func (s fakeSession) CaughtUp() <-chan struct{} { return s.caughtUp }
-func (s fakeSession) IsConnected() bool         { return s.isConnected }
+func (s fakeSession) WatchCaughtUp() <-chan struct{} { return s.caughtUp }
+func (s fakeSession) IsConnected() bool              { return s.isConnected }
 
 // testNetwork connects the gossip of several racks in memory. The address of a node is its name.
 type testNetwork struct {

@@ -38,7 +38,7 @@ type reconciler struct {
 func (r *reconciler) run(ctx context.Context) {
 	caughtUp := r.caughtUp
 	for ctx.Err() == nil {
-		changed := r.ledger.Changed()
+		changed := r.ledger.WatchChanges()
 		r.reconcile(ctx)
 		select {
 		case <-changed:

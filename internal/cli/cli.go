@@ -5,6 +5,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -102,4 +103,10 @@ func selectExitCode(ctx context.Context, err error) int {
 		return coded.code
 	}
 	return exitFailure
+}
+
+func writeIndentedJSON(output io.Writer, document any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(document)
 }

@@ -79,3 +79,15 @@ type operatorFlags struct {
 	credentialsFlags
 	trackerFlags
 }
+
+func checkRange(flag string, value, lowest, highest int) error {
+	if value < lowest || value > highest {
+		return fmt.Errorf("%s %d: expected %d to %d", flag, value, lowest, highest)
+	}
+	return nil
+}
+
+// metricsFlags are embedded by commands that run a node.
+type metricsFlags struct {
+	MetricsListen string `help:"Serve /metrics, /healthz, /readyz and, to loopback clients, /debug/pprof/ at this address, over plain HTTP." placeholder:"HOST:PORT"`
+}

@@ -10,8 +10,6 @@ import (
 
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/terminal"
-	"rackswarm/internal/trackerclient"
-	"rackswarm/internal/transport"
 )
 
 // pipedWatchInterval is the shortest time between two outputs of --watch to a pipe or file.
@@ -75,18 +73,4 @@ func (c *statusCommand) newWatchHandler(stdout io.Writer) func(*fleetstatus.Flee
 		}
 		return false, err
 	}
-}
-
-func writeIndentedJSON(output io.Writer, document any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(document)
-}
-
-func (f operatorFlags) newTrackerClient(environment *environment) (*trackerclient.Client, error) {
-	operator, err := f.loadOperatorCredentials(environment)
-	if err != nil {
-		return nil, err
-	}
-	return trackerclient.NewClient(f.Tracker, transport.NewDialer(operator, transport.Options{})), nil
 }

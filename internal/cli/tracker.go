@@ -46,8 +46,3 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 	}
 	return tracker.RunService(ctx, config)
 }
-
-// metricsFlags are embedded by commands that run a node.
-type metricsFlags struct {
-	MetricsListen string `help:"Serve /metrics, /healthz, /readyz and, to loopback clients, /debug/pprof/ at this address, over plain HTTP." placeholder:"HOST:PORT"`
-}

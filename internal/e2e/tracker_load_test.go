@@ -136,7 +136,7 @@ func (l *trackerLoad) simulateReport(rackIndex int) fleetstatus.Report {
 func (l *trackerLoad) broadcastRecord(signed *record.Record) time.Duration {
 	var accepted []<-chan struct{}
 	for _, ledger := range l.ledgers {
-		accepted = append(accepted, ledger.Changed())
+		accepted = append(accepted, ledger.WatchChanges())
 	}
 	start := time.Now()
 	require.NoError(l.b, l.client.SubmitRecord(l.b.Context(), signed.Envelope))

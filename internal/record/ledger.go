@@ -179,9 +179,9 @@ func (l *Ledger) GetStoreError() error {
 	return nil
 }
 
-// Changed returns a channel that is closed when the next record is accepted.
-// To miss no record, call Changed before GetNewest, and again after each wake-up.
-func (l *Ledger) Changed() <-chan struct{} { return l.snapshot.Load().changed }
+// WatchChanges returns a channel that is closed when the next record is accepted.
+// To miss no record, call WatchChanges before GetNewest, and again after each wake-up.
+func (l *Ledger) WatchChanges() <-chan struct{} { return l.snapshot.Load().changed }
 
 // ListHistory returns the retained records, oldest first.
 func (l *Ledger) ListHistory() []*Record { return slices.Clone(l.snapshot.Load().history) }

@@ -41,14 +41,14 @@ func TestLedgerNeverMovesBackwards(t *testing.T) {
 	require.Nil(t, ledger.GetNewest())
 	older, newer := signAt(t, fleet.Operator, 9), signAt(t, fleet.Operator, 10)
 
-	changed := ledger.Changed()
+	changed := ledger.WatchChanges()
 	requireAccept(t, ledger, older, true)
 	<-changed
 	requireAccept(t, ledger, newer, true)
-	changed = ledger.Changed()
+	changed = ledger.WatchChanges()
 	requireAccept(t, ledger, newer, false)
 	requireAccept(t, ledger, older, false)
-	require.Equal(t, changed, ledger.Changed())
+	require.Equal(t, changed, ledger.WatchChanges())
 
 	reopened := openLedger(t, directory, fleet.LoadNode(t))
 	requireAccept(t, reopened, older, false)

@@ -122,7 +122,7 @@ func (t *Tracker) CheckReadiness() error {
 // runRecordBroadcast wakes every writer when the ledger accepts a record, without batching.
 func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 	for {
-		changed := t.ledger.Changed()
+		changed := t.ledger.WatchChanges()
 		t.mutex.Lock()
 		if newest := t.ledger.GetNewest(); newest != nil {
 			t.links.selectRelease(&newest.State)

@@ -91,7 +91,7 @@ func (f *fixture) waitForMemberCount(node *testNode, expected int) {
 
 func (f *fixture) waitForCatchUp(node *testNode) {
 	select {
-	case <-node.CaughtUp():
+	case <-node.WatchCaughtUp():
 	case <-time.After(e2e.DefaultTimeout):
 		f.t.Fatal("the node did not catch up")
 	}

@@ -129,9 +129,9 @@ func (s *Session) NotifyStatusChanged() {
 	}
 }
 
-// CaughtUp returns a channel that is closed once the ledger and the fleet are
+// WatchCaughtUp returns a channel that is closed once the ledger and the fleet are
 // at least as new as those of a tracker that has itself caught up.
-func (s *Session) CaughtUp() <-chan struct{} { return s.caughtUp }
+func (s *Session) WatchCaughtUp() <-chan struct{} { return s.caughtUp }
 
 // IsConnected reports whether a tracker has answered on a stream that is still open.
 func (s *Session) IsConnected() bool {

@@ -131,7 +131,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 	defer c.reportTimer.Stop()
 	c.encoder.reset()
 	ledger := c.session.config.Ledger
-	ledgerChanged := ledger.Changed()
+	ledgerChanged := ledger.WatchChanges()
 	self := c.session.resolveSelf(c.conn.LocalAddr())
 	err := c.conn.SetUserTimeout(acknowledgementTimeout)
 	if err == nil {
@@ -151,7 +151,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			}
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
 		case <-ledgerChanged:
-			ledgerChanged = ledger.Changed()
+			ledgerChanged = ledger.WatchChanges()
 			c.wake.Notify()
 		case <-c.wake:
 			err = c.sendUrgentReport(limiter)

@@ -73,7 +73,7 @@ func (s *Server) Register(listener *transport.Server) {
 // Run saves the release names of every new record, and returns nil when ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	for {
-		changed := s.config.Ledger.Changed()
+		changed := s.config.Ledger.WatchChanges()
 		if err := s.names.saveFile(); err != nil {
 			s.config.Logger.Warn("cannot save the index of release names", "error", err)
 		}

@@ -17,7 +17,7 @@ import (
 func (p *peer) claimReleases(ctx context.Context) error {
 	isKnown := map[manifest.Digest]bool{}
 	for {
-		changed := p.ledger.Changed()
+		changed := p.ledger.WatchChanges()
 		if newest := p.ledger.GetNewest(); newest != nil {
 			for _, release := range []*record.Release{newest.State.Active, newest.State.Staged, newest.State.Uploading} {
 				if release != nil && !isKnown[release.ManifestDigest] {
