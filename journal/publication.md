@@ -102,5 +102,5 @@ A second fault had the same cause. A tracker and an origin that return from a ba
 returned 0 with record 1.2, and the servers' record 1.3 replaced it. Refusing to publish without a quorum would stop a first deployment, and a
 fixed gap of 100 covers only a short history. The sequence number now jumps to the clock's milliseconds as well. Nodes still compare no clocks, and a
 wrong clock falls back to the fixed gap. Every `publish` and `rollback` follows the clock, since otherwise an early rollback on
-the minority side outranks all later publications. The cost is cosmetic: `releases` shows numbers of thirteen digits. Seconds were tried first:
+the minority side outranks all later publications. The cost is cosmetic: logs show numbers of thirteen digits. Seconds were tried first:
 one gap of 100 put the sequence 100 s ahead of the clock, and the test with empty disks lost its publication again.

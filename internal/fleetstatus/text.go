@@ -218,7 +218,7 @@ func FormatHistory(history *History) string {
 	if len(history.Entries) == 0 {
 		return "No release has been published.\n"
 	}
-	rows := [][]string{{"RECORD", "TIME", "ACTION", "RELEASE", "SIZE", "OPERATOR", "SIGNER", "DETAIL"}}
+	rows := [][]string{{"TIME", "ACTION", "RELEASE", "SIZE", "OPERATOR", "SIGNER", "DETAIL"}}
 	labels := map[string]string{history.ActiveRelease: "active", history.StagedRelease: "staged"}
 	for _, entry := range history.Entries {
 		size, detail := "-", entry.Detail
@@ -227,7 +227,7 @@ func FormatHistory(history *History) string {
 			delete(labels, entry.Name) // only the newest entry of a release is labelled
 		}
 		rows = append(rows, []string{
-			entry.Position.String(), FormatTime(entry.CreatedAt), string(entry.Action), cmp.Or(entry.Name, "-"), size,
+			FormatTime(entry.CreatedAt), string(entry.Action), cmp.Or(entry.Name, "-"), size,
 			cmp.Or(entry.Operator, "-"), entry.Signer, detail,
 		})
 	}

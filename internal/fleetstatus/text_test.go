@@ -87,14 +87,14 @@ func TestHistoryOmitsOnlyCommittedUploads(t *testing.T) {
 	}
 	var actual []string
 	for line := range strings.Lines(FormatHistory(NewHistory(records))) {
-		actual = append(actual, strings.Replace(strings.Join(strings.Fields(line), " "), " "+FormatTime(testTime), "", 1))
+		actual = append(actual, strings.Replace(strings.Join(strings.Fields(line), " "), FormatTime(testTime)+" ", "", 1))
 	}
 	require.Equal(t, []string{
-		"RECORD TIME ACTION RELEASE SIZE OPERATOR SIGNER DETAIL",
-		"1.6 activate v3 0 B ann canaries: 5% of ams",
-		"1.5 stage v3 0 B ann",
-		"1.4 limit - - ann rack ingress unlimited, rack egress unlimited, site link 2 Gbit/s",
-		"1.3 upload v2 0 B ann not committed",
-		"1.2 publish v1 1.0 kB ann active",
+		"TIME ACTION RELEASE SIZE OPERATOR SIGNER DETAIL",
+		"activate v3 0 B ann canaries: 5% of ams",
+		"stage v3 0 B ann",
+		"limit - - ann rack ingress unlimited, rack egress unlimited, site link 2 Gbit/s",
+		"upload v2 0 B ann not committed",
+		"publish v1 1.0 kB ann active",
 	}, actual)
 }
