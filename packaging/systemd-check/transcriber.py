@@ -4,7 +4,8 @@ import os
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
-MODEL = Path(os.path.realpath("/var/lib/rackswarm-agent/current"), "model.bin").read_bytes()
+RELEASE_DIRECTORY = os.path.realpath("/var/lib/rackswarm-agent/current")
+MODEL = Path(RELEASE_DIRECTORY, "model.bin").read_bytes()
 
 
 class HealthHandler(BaseHTTPRequestHandler):
