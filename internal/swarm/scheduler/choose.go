@@ -16,7 +16,7 @@ const (
 func (s *Scheduler) listSourceRacks(c *content, destination *view) []*view {
 	var sources []*view
 	for _, v := range c.views {
-		if v.rack.IsCore() || v.rack.egress.hasRoom(s.now) {
+		if s.hasEgressRoom(v.rack) {
 			v.sourceCost = v.rack.computeLoad()
 			if destination != nil && !v.rack.IsCore() {
 				v.sourceCost += ownLeaseWeight * float64(destination.rack.importCounts[v.rack]) / (destination.rack.capacity + 1)
@@ -31,7 +31,7 @@ func (s *Scheduler) listSourceRacks(c *content, destination *view) []*view {
 // chooseSource returns a holder of piece in the least loaded rack, or nil.
 func (s *Scheduler) chooseSource(c *content, piece uint) *member {
 	for _, v := range s.listSourceRacks(c, nil) {
-		if v.present.Test(piece) && v.isScarce == c.unsent.Test(piece) {
+		if v.present.Test(piece) && (v.isScarce == c.unsent.Test(piece) || v.rack.IsCore()) {
 			if m := s.chooseSourceMember(c, v, piece); m != nil {
 				return m
 			}

@@ -9,11 +9,12 @@ const minScarceCount = 4
 //
 // A scarce rack holds the only copy behind its uplink. It sends each piece once
 // and to whichever rack or site has room, and does not count as its site's
-// copy: a piece that it sent to another site comes back from there.
+// copy: a piece that it sent to another site comes back from there. An
+// oversubscribed core is treated likewise.
 func (s *Scheduler) classifyPieces(c *content) {
 	c.unsent.ClearAll()
 	for _, v := range c.views {
-		v.isScarce = !v.rack.IsCore() && (v.hasOrigin || v.present.All()) && s.collectUnsentPieces(c, v)
+		v.isScarce = (!v.rack.IsCore() || s.isCoreOversubscribed()) && (v.hasOrigin || v.present.All()) && s.collectUnsentPieces(c, v)
 	}
 	available, claimed, unique, relaying := c.available.Words(), c.claimed.Words(), c.unique.Words(), c.relaying.Words()
 	for index := range available {

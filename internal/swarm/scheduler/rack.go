@@ -19,6 +19,9 @@ const (
 	// Below spareGain and spareReserve, an uplink may send a piece more than once.
 	spareGain    = 1.2
 	spareReserve = 2
+	// coreUplinkCount is how many uplinks a node at the core is assumed to fill,
+	// with a port of ten times their rate.
+	coreUplinkCount = 9
 	// capacityDecay applies in each check, so a peak is forgotten in about 5 s.
 	capacityDecay = 0.99
 )
@@ -48,6 +51,22 @@ func (r *rack) computeLoad() float64 {
 		return 0
 	}
 	return float64(r.egress.inFlight+1) / (r.capacity + 1)
+}
+
+// isCoreOversubscribed reports whether the core cannot send every piece to each
+// rack of the site and to each adjacent site.
+func (s *Scheduler) isCoreOversubscribed() bool {
+	receiverCount := len(s.racks) - 1
+	for _, n := range s.neighbors {
+		if n.isAdjacent {
+			receiverCount++
+		}
+	}
+	return receiverCount > coreUplinkCount
+}
+
+func (s *Scheduler) hasEgressRoom(r *rack) bool {
+	return r.egress.hasRoom(s.now) || (r.IsCore() && !s.isCoreOversubscribed())
 }
 
 func (r *rack) hasSpareEgress() bool {
