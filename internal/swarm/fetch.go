@@ -32,7 +32,6 @@ type peer struct {
 	progressAt   time.Time // last byte received, or start of the first fetch
 	slowUntil    time.Time
 	avoidedUntil time.Time
-	pipeline     pipeline
 }
 
 // A fetch is a FetchPiece whose FetchFinished has not arrived.
@@ -44,7 +43,6 @@ type fetch struct {
 	startedAt   time.Time
 	isLeased    bool // the scheduler expects a result
 	isLate      bool
-	isDeferred  bool // a lease that waits for room in its peer's pipeline
 	isCancelled bool
 }
 
@@ -72,24 +70,8 @@ func (n *Node) startFetch(c *content, piece int, source string, isLeased bool) {
 	f.peer.fetchCount++
 	c.unneeded.Set(uint(piece))
 	n.fetches = append(n.fetches, f)
-	if f.isDeferred = isLeased && !f.peer.pipeline.hasRoom(); !f.isDeferred {
-		n.requestPiece(f)
-	}
-}
-
-func (n *Node) requestPiece(f *fetch) {
-	f.isDeferred, f.startedAt = false, n.now
-	f.peer.pipeline.requestCount++
-	member, _ := n.fleet.FindMember(f.Peer)
+	member, _ := n.fleet.FindMember(source)
 	n.actions = append(n.actions, FetchPiece{Transfer: f.Transfer, IsCrossRack: member.Location != n.Self.Location})
-}
-
-func (n *Node) requestDeferredPieces(p *peer) {
-	for _, f := range n.fetches {
-		if f.isDeferred && f.peer == p && p.pipeline.hasRoom() {
-			n.requestPiece(f)
-		}
-	}
 }
 
 // releasePiece lets another fetch take f's piece.
@@ -107,14 +89,9 @@ func (n *Node) cancelFetches(shouldCancel func(*fetch) bool) {
 			f.isCancelled = true
 			n.releasePiece(f)
 			n.reportResult(f, swarmpb.Status_STATUS_DECLINED, 0)
-			if f.isDeferred {
-				f.peer.fetchCount--
-			} else {
-				n.actions = append(n.actions, CancelFetch{Transfer: f.Transfer})
-			}
+			n.actions = append(n.actions, CancelFetch{Transfer: f.Transfer})
 		}
 	}
-	n.fetches = slices.DeleteFunc(n.fetches, func(f *fetch) bool { return f.isCancelled && f.isDeferred })
 }
 
 func (n *Node) finishFetch(event FetchFinished) {
@@ -126,11 +103,6 @@ func (n *Node) finishFetch(event FetchFinished) {
 	n.fetches = slices.Delete(n.fetches, index, index+1)
 	f.peer.fetchCount--
 	n.needsPick = true
-	if f.isLeased && event.Outcome == OutcomeStored {
-		f.peer.pipeline.observeLatency(n.now, n.now.Sub(f.startedAt))
-	}
-	f.peer.pipeline.requestCount--
-	n.requestDeferredPieces(f.peer)
 
 	status, backoff := swarmpb.Status_STATUS_SOURCE_FAILED, failureBackoff
 	switch event.Outcome {
