@@ -146,7 +146,7 @@ func (s *Scheduler) leaseUnsentPiece(c *content, v *view) bool {
 	if !isFound {
 		return false
 	}
-	source := s.chooseSource(c, piece)
+	source := s.chooseSource(c, piece, s.listSourceRacks(c, nil))
 	return source != nil && s.leasePiece(c, v, piece, source)
 }
 

@@ -28,9 +28,9 @@ func (s *Scheduler) listSourceRacks(c *content, destination *view) []*view {
 	return sources
 }
 
-// chooseSource returns a holder of piece in the least loaded rack, or nil.
-func (s *Scheduler) chooseSource(c *content, piece uint) *member {
-	for _, v := range s.listSourceRacks(c, nil) {
+// chooseSource returns a holder of piece in the first of sources that may send it, or nil.
+func (s *Scheduler) chooseSource(c *content, piece uint, sources []*view) *member {
+	for _, v := range sources {
 		if v.present.Test(piece) && (v.isScarce == c.unsent.Test(piece) || v.rack.IsCore()) {
 			if m := s.chooseSourceMember(c, v, piece); m != nil {
 				return m

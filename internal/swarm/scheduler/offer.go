@@ -65,12 +65,18 @@ func (s *Scheduler) makeOffers(c *content) {
 		}
 	}
 	computeCost := func(t *exportTarget) float64 { return t.link.estimateWait(s.now) }
+	sources := s.listSourceRacks(c, nil)
 	for _, isRepeatAllowed := range []bool{false, true} {
 		nextIndexes := map[*exportTarget]int{}
 		serveInTurn(targets, computeCost, func(t *exportTarget) bool {
-			for t.link.hasRoom(s.now) && nextIndexes[t] < len(t.candidates) {
-				nextIndexes[t]++
-				if s.offerPiece(c, t, t.candidates[nextIndexes[t]-1], isRepeatAllowed) {
+			if len(sources) == 0 || !t.link.hasRoom(s.now) {
+				return false
+			}
+			for index, piece := range t.candidates[nextIndexes[t]:] {
+				if source := s.chooseExporter(c, t, piece, sources, isRepeatAllowed); source != nil {
+					s.offerPiece(c, t, piece, source)
+					nextIndexes[t] += index + 1
+					sources = s.listSourceRacks(c, nil)
 					return true
 				}
 			}
@@ -87,18 +93,22 @@ func listOldest(set *bitset.BitSet, limit int) []uint {
 	return pieces
 }
 
-func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, isRepeatAllowed bool) bool {
+// chooseExporter returns the member that should send piece to t, or nil.
+func (s *Scheduler) chooseExporter(c *content, t *exportTarget, piece uint, sources []*view, isRepeatAllowed bool) *member {
 	if t.remote.offered.Test(piece) {
-		return false
+		return nil
 	}
-	source := s.chooseSource(c, piece)
-	if source == nil {
-		return false
+	if c.exported.Test(piece) && !c.unsent.Test(piece) && (!isRepeatAllowed || !t.isBehind) {
+		// The sources are ordered by load, so the core and those with spare egress are first.
+		end := slices.IndexFunc(sources, func(v *view) bool { return !v.rack.IsCore() && (!isRepeatAllowed || !v.rack.hasSpareEgress()) })
+		if end >= 0 {
+			sources = sources[:end]
+		}
 	}
-	isRepeat := !source.IsCore() && !c.unsent.Test(piece) && c.exported.Test(piece)
-	if isRepeat && (!isRepeatAllowed || (!t.isBehind && !source.rack.hasSpareEgress())) {
-		return false
-	}
+	return s.chooseSource(c, piece, sources)
+}
+
+func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, source *member) {
 	t.offers = append(t.offers, &offer{
 		content: c, piece: piece, source: source, madeAt: s.now,
 		link:   t.link.admit(s.now, c.expectedBytes, s.Limits.SiteLinkBitsPerSecond),
@@ -114,7 +124,6 @@ func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, isRepeat
 		IsFromCore: source.IsCore(),
 	})
 	c.unsent.Clear(piece)
-	return true
 }
 
 func (s *Scheduler) endOffer(n *neighbor, o *offer, status swarmpb.Status, wireBytes uint32) {
