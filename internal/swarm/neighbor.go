@@ -57,8 +57,8 @@ type neighborhood struct {
 
 	needsPick         bool
 	suspendedUntil    time.Time // after a local write error
-	pickCount         int
-	extraRequestCount int
+	pickCount         int       // rotates the order of the suppliers
+	extraRequestCount int       // allowed beyond minRequestCount
 	typicalLatency    time.Duration
 	silenceCount      int // consecutive checks that found a silent peer
 }
@@ -253,7 +253,7 @@ func (n *Node) handleHave(sender string, have *swarmpb.Have) {
 	if have.GetIsSnapshot() {
 		from.holdings = map[ContentID]*bitset.BitSet{}
 	}
-	for _, holdings := range have.GetHoldings()[:min(len(have.GetHoldings()), pieceset.MaxContentCount)] {
+	for _, holdings := range pieceset.LimitContents(have.GetHoldings()) {
 		id := ContentID(holdings.GetContent())
 		if have.GetIsSnapshot() {
 			if pieces, err := pieceset.Decode(holdings.GetRuns(), holdings.GetPieceCount()); err == nil {

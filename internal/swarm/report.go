@@ -54,7 +54,7 @@ func (n *Node) reportResult(f *fetch, status swarmpb.Status, wireBytes int) {
 
 func (n *Node) addResult(transfer Transfer, status swarmpb.Status, wireBytes int) {
 	n.results = append(n.results, &swarmpb.Result{
-		Content: uint64(transfer.Content), Piece: uint32(transfer.Piece), Status: status, WireBytes: uint32(wireBytes),
+		Content: uint64(transfer.Content), Piece: uint32(transfer.Piece), Source: transfer.Peer, Status: status, WireBytes: uint32(wireBytes),
 	})
 	n.requestReport()
 }

@@ -14,8 +14,8 @@ import (
 
 // Limits on what a peer can make a node allocate.
 const (
-	// MaxPieceCount bounds the pieces of one content.
-	MaxPieceCount = 1 << 24
+	// MaxPieceCount bounds the pieces of one content, as a manifest does.
+	MaxPieceCount = 1 << 20
 	// MaxContentCount bounds the contents that one peer shares.
 	MaxContentCount = 32
 )
@@ -102,3 +102,6 @@ func FindNext(set *bitset.BitSet, start uint, excluded ...*bitset.BitSet) (piece
 	}
 	return 0, false
 }
+
+// LimitContents returns at most MaxContentCount of the items that a message has for its contents.
+func LimitContents[Item any](items []Item) []Item { return items[:min(len(items), MaxContentCount)] }

@@ -13,6 +13,7 @@ const (
 	// maxSkipCount bounds the search among pieces whose holders refuse uploads.
 	maxSkipCount = 16
 
+	// The thresholds of canTakeEntry, for rack.uploadSlowness and view.entryLatency.
 	maxUploadSlowness = 1.75
 	slowEntryLatency  = 2 * targetLatency
 	probeInterval     = 5 * time.Second

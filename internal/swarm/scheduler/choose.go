@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// pairingBias is how much slower than the best importer the paired one may be.
 	pairingBias = 4
 	// ownLeaseWeight keeps a rack's leases from piling up on one slow connection.
 	ownLeaseWeight = 2

@@ -39,7 +39,7 @@ func (s *Scheduler) classifyPieces(c *content) {
 func (s *Scheduler) collectUnsentPieces(c *content, v *view) (isScarce bool) {
 	unsent := pieceset.Subtract(c.scratch, v.present)
 	s.subtractHeldElsewhere(c, v, unsent)
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		if remote := n.findContent(c); remote != nil {
 			unsent.InPlaceDifference(remote.offered)
 		}

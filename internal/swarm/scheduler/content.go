@@ -6,6 +6,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/swarm/pieceset"
 	"rackswarm/internal/swarm/swarmpb"
 )
 
@@ -14,10 +15,12 @@ const (
 	// carry on when one stalls, and few enough to keep handshakes off the uplink.
 	importerCount = 3
 
+	maxContentCount = 2 * pieceset.MaxContentCount
+
 	// A rack imports nothing until its members have said what they hold. It
-	// waits for all of them, or for most and then reportGap, or for reportTimeout.
-	reportGap     = 100 * time.Millisecond
-	reportTimeout = 600 * time.Millisecond
+	// waits for all of them, or for most and then reportQuietPeriod, or for reportTimeout.
+	reportQuietPeriod = 100 * time.Millisecond
+	reportTimeout     = 600 * time.Millisecond
 )
 
 // A content is the site's state for one sequence of pieces.
@@ -59,7 +62,7 @@ type view struct {
 
 	typicalLatency time.Duration // of a lease; zero until one completes
 	provenAt       time.Time     // issue time of a recent lease that completed in time
-	entryLatency   time.Duration // of leases from other sites
+	entryLatency   time.Duration // of leases from other sites, which leaseImports calls entries
 	entryAt        time.Time
 	importedCount  int
 	importedAt     time.Time
@@ -80,11 +83,18 @@ func (s *Scheduler) findContent(id uint64) *content {
 	return nil
 }
 
-func (s *Scheduler) addContent(reported *swarmpb.Holdings) *content {
-	if c := s.findContent(reported.GetContent()); c != nil {
+// addContent returns the content that reporter describes, or nil if it is
+// refused. This node knows the signed manifest, so its own reports prevail.
+func (s *Scheduler) addContent(reporter *member, reported *swarmpb.Holdings) *content {
+	count, isSelf := uint(reported.GetPieceCount()), reporter.Name == s.Self.Name
+	switch c := s.findContent(reported.GetContent()); {
+	case c != nil && c.pieceCount == count:
 		return c
+	case c != nil && isSelf:
+		s.discardContent(c)
+	case c != nil || (len(s.contents) >= maxContentCount && !isSelf):
+		return nil
 	}
-	count := uint(reported.GetPieceCount())
 	c := &content{
 		id: reported.GetContent(), pieceCount: count,
 		expectedBytes: float64(reported.GetSizeBytes()) / float64(count),
@@ -94,6 +104,17 @@ func (s *Scheduler) addContent(reported *swarmpb.Holdings) *content {
 	}
 	s.contents = append(s.contents, c)
 	return c
+}
+
+// discardContent forgets c, and asks every member again for what it holds.
+func (s *Scheduler) discardContent(c *content) {
+	s.cancelLeases(swarmpb.Status_STATUS_DECLINED, func(l *lease) bool { return l.content == c })
+	s.withdrawContent(c)
+	s.contents = slices.DeleteFunc(s.contents, func(other *content) bool { return other == c })
+	for _, m := range s.members {
+		delete(m.holdings, c.id)
+		m.getDirective().NeedsSnapshot = true
+	}
 }
 
 // findView returns nil if c is nil or no member of r has reported it.
@@ -142,17 +163,15 @@ func (s *Scheduler) refreshView(c *content, v *view) {
 			continue
 		}
 		v.hasOrigin = v.hasOrigin || m.IsOrigin
-		group := &healthy
-		switch {
-		case !m.isHealthy(s.now):
-			if group = &penalized; m.isLastResort(s.now, c) {
-				lastResort.InPlaceUnion(h.pieces)
-			}
-		case h.isLagging:
-			group = &lagging
-			fallthrough
-		default:
+		group := &penalized
+		if m.isHealthy(s.now) {
 			v.present.InPlaceUnion(h.pieces)
+			group = &healthy
+			if h.isLagging {
+				group = &lagging
+			}
+		} else if m.isLastResort(s.now, c) {
+			lastResort.InPlaceUnion(h.pieces)
 		}
 		if h.isDownloading && len(*group) < importerCount && !h.pieces.All() {
 			*group = append(*group, m)
@@ -183,7 +202,7 @@ func (s *Scheduler) subtractHeldElsewhere(c *content, v *view, set *bitset.BitSe
 			set.InPlaceDifference(other.leased)
 		}
 	}
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		if remote := n.findContent(c); remote != nil {
 			set.InPlaceDifference(remote.claimed)
 		}
@@ -200,7 +219,7 @@ func (s *Scheduler) checkReadiness(c *content, v *view) {
 		}
 	}
 	v.isReady = awaitedCount == 0 ||
-		(reportedCount > awaitedCount && s.now.Sub(v.reportedAt) >= reportGap) ||
+		(reportedCount > awaitedCount && s.now.Sub(v.reportedAt) >= reportQuietPeriod) ||
 		s.now.Sub(v.createdAt) >= reportTimeout
 }
 

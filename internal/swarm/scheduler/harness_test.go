@@ -104,7 +104,7 @@ func (m *testMember) buildReport(now time.Time) *swarmpb.Report {
 		isStored := now.Sub(g.issuedAt) >= transferTime && !g.source.isStopped && !g.source.isStalling && g.source.held.Test(g.piece)
 		if isStored {
 			added.Set(g.piece)
-			report.Results = append(report.Results, &swarmpb.Result{Content: testContent, Piece: uint32(g.piece), WireBytes: testPieceBytes})
+			report.Results = append(report.Results, &swarmpb.Result{Content: testContent, Piece: uint32(g.piece), Source: g.source.Name, WireBytes: testPieceBytes})
 		}
 		return isStored
 	})

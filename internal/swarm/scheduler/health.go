@@ -28,7 +28,7 @@ type health struct {
 	failureCount   int
 	penalizedAt    time.Time
 	penalizedUntil time.Time // until then its pieces count as absent
-	failedAgainAt  time.Time
+	failedAgainAt  time.Time // as a last resort
 	accuser        *member
 	accusedAt      time.Time
 }

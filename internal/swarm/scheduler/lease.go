@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"rackswarm/internal/swarm/swarmpb"
 )
 
@@ -34,8 +36,8 @@ type lease struct {
 	issuedAt time.Time
 
 	sourceName string
-	source     *member   // nil if the source is in another site
-	neighbor   *neighbor // nil if the source is in this site
+	source     *member     // nil if the source is in another site
+	remoteSite *remoteSite // nil if the source is in this site
 
 	ingress, egress reservation
 	// queueAllowance discounts the time spent behind other pieces on a
@@ -65,8 +67,8 @@ func (s *Scheduler) recordLease(l *lease) {
 	c.unsent.Clear(l.piece)
 	l.importer.imports.inFlight++
 	s.markBusy(l.importer)
-	if l.neighbor != nil {
-		l.neighbor.importCount++
+	if l.remoteSite != nil {
+		l.remoteSite.importCount++
 	}
 	if l.isCrossRack() {
 		l.ingress = l.view.rack.admitIngress(s.now, c.expectedBytes, s.Limits)
@@ -98,17 +100,17 @@ func (s *Scheduler) endLease(l *lease, status swarmpb.Status, wireBytes uint32) 
 	}
 
 	var baseLatency time.Duration
-	if l.neighbor != nil {
-		l.neighbor.importCount--
+	if l.remoteSite != nil {
+		l.remoteSite.importCount--
 		l.view.entryLatency += (s.now.Sub(l.issuedAt) - l.view.entryLatency) / 2
 		if wireBytes > 0 {
-			l.neighbor.observeLatency(s.now.Sub(l.issuedAt))
+			l.remoteSite.observeLatency(s.now.Sub(l.issuedAt))
 		}
-		baseLatency = l.neighbor.baseLatency
-		s.answerOffer(l.neighbor, l.encode(), status, wireBytes)
+		baseLatency = l.remoteSite.baseLatency
+		s.answerOffer(l.remoteSite, l.encode(), status, wireBytes)
 	}
-	l.ingress.release(s.now, wireBytes, baseLatency)
-	l.egress.release(s.now, wireBytes, 0)
+	l.ingress.release(s.now, status, wireBytes, baseLatency)
+	l.egress.release(s.now, status, wireBytes, 0)
 	if l.source != nil {
 		l.view.rack.importCounts[l.source.rack]--
 		if l.isCrossRack() && !l.source.IsCore() && (wireBytes > 0 || status == swarmpb.Status_STATUS_LATE) {
@@ -140,7 +142,8 @@ func (s *Scheduler) endUpload(source *member, issuedAt time.Time, status swarmpb
 
 func (s *Scheduler) handleLeaseResult(importer *member, result *swarmpb.Result) {
 	index := slices.IndexFunc(s.leases, func(l *lease) bool {
-		return l.importer == importer && l.content.id == result.GetContent() && l.piece == uint(result.GetPiece())
+		return l.importer == importer && l.content.id == result.GetContent() && l.piece == uint(result.GetPiece()) &&
+			l.sourceName == result.GetSource()
 	})
 	if index < 0 {
 		return
@@ -178,6 +181,8 @@ func (s *Scheduler) cancelLeases(status swarmpb.Status, shouldCancel func(*lease
 	for _, l := range slices.Clone(s.leases) {
 		if shouldCancel(l) {
 			directive := l.importer.getDirective()
+			// A member applies cancellations first, so it must not get a lease with its own.
+			directive.Leases = slices.DeleteFunc(directive.Leases, func(pending *swarmpb.Lease) bool { return proto.Equal(pending, l.encode()) })
 			directive.CancelledLeases = append(directive.CancelledLeases, l.encode())
 			s.endLease(l, status, 0)
 		}
@@ -186,7 +191,7 @@ func (s *Scheduler) cancelLeases(status swarmpb.Status, shouldCancel func(*lease
 
 func (s *Scheduler) cancelLeasesOf(m *member) {
 	s.cancelLeases(swarmpb.Status_STATUS_DECLINED, func(l *lease) bool { return l.importer == m || l.source == m })
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		s.endOffers(n, func(o *offer) bool { return o.source == m })
 	}
 }

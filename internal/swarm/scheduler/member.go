@@ -116,12 +116,12 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 
 func (s *Scheduler) replaceHoldings(m *member, snapshot []*swarmpb.Holdings) {
 	m.holdings = map[uint64]*holding{}
-	for _, reported := range snapshot[:min(len(snapshot), pieceset.MaxContentCount)] {
+	for _, reported := range pieceset.LimitContents(snapshot) {
 		pieces, err := pieceset.Decode(reported.GetRuns(), reported.GetPieceCount())
 		if err != nil || pieces.Len() == 0 {
 			continue
 		}
-		if c := s.addContent(reported); c.pieceCount == pieces.Len() {
+		if c := s.addContent(m, reported); c != nil {
 			m.holdings[c.id] = &holding{pieces: pieces, isDownloading: reported.GetIsDownloading()}
 			c.addView(m.rack, s.now).reportedAt = s.now
 		}
@@ -130,7 +130,7 @@ func (s *Scheduler) replaceHoldings(m *member, snapshot []*swarmpb.Holdings) {
 }
 
 func (s *Scheduler) addHoldings(m *member, deltas []*swarmpb.Holdings) {
-	for _, delta := range deltas {
+	for _, delta := range pieceset.LimitContents(deltas) {
 		h := m.holdings[delta.GetContent()]
 		if h == nil || pieceset.Apply(h.pieces, delta.GetRuns(), true) != nil {
 			continue

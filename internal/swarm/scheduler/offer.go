@@ -25,17 +25,18 @@ const (
 
 // An offer is one piece that another site may fetch from one of our members.
 type offer struct {
-	content *content
-	piece   uint
-	source  *member
-	madeAt  time.Time
+	content  *content
+	piece    uint
+	source   *member
+	madeAt   time.Time
+	isRepeat bool // the piece had been exported before
 
 	link, egress reservation
 }
 
 // An exportTarget is a site that takes part in one pass.
 type exportTarget struct {
-	*neighbor
+	*remoteSite
 
 	remote     *remoteContent
 	candidates []uint // oldest first
@@ -49,7 +50,7 @@ type exportTarget struct {
 // The core has no uplink to spare, so it offers everything to every site.
 func (s *Scheduler) makeOffers(c *content) {
 	var targets []*exportTarget
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		remote := n.findContent(c)
 		if remote == nil || !remote.needsOffers {
 			continue
@@ -58,7 +59,7 @@ func (s *Scheduler) makeOffers(c *content) {
 		if n.link.hasRoom(s.now) {
 			size := n.link.computeSize(s.now)
 			missing := pieceset.Subtract(c.scratch, c.available, remote.claimed, remote.offered)
-			target := &exportTarget{neighbor: n, remote: remote, isBehind: int(missing.Count()) > behindFactor*size}
+			target := &exportTarget{remoteSite: n, remote: remote, isBehind: int(missing.Count()) > behindFactor*size}
 			missing.InPlaceUnion(c.unsent)
 			target.candidates = listOldest(missing, lookaheadFactor*size)
 			targets = append(targets, target)
@@ -110,7 +111,7 @@ func (s *Scheduler) chooseExporter(c *content, t *exportTarget, piece uint, sour
 
 func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, source *member) {
 	t.offers = append(t.offers, &offer{
-		content: c, piece: piece, source: source, madeAt: s.now,
+		content: c, piece: piece, source: source, madeAt: s.now, isRepeat: c.exported.Test(piece),
 		link:   t.link.admit(s.now, c.expectedBytes, s.Limits.SiteLinkBitsPerSecond),
 		egress: source.rack.admitEgress(s.now, c.expectedBytes, s.Limits),
 	})
@@ -126,7 +127,7 @@ func (s *Scheduler) offerPiece(c *content, t *exportTarget, piece uint, source *
 	c.unsent.Clear(piece)
 }
 
-func (s *Scheduler) endOffer(n *neighbor, o *offer, status swarmpb.Status, wireBytes uint32) {
+func (s *Scheduler) endOffer(n *remoteSite, o *offer, status swarmpb.Status, wireBytes uint32) {
 	if remote := n.findContent(o.content); remote != nil {
 		remote.offered.Clear(o.piece)
 	}
@@ -134,15 +135,17 @@ func (s *Scheduler) endOffer(n *neighbor, o *offer, status swarmpb.Status, wireB
 		n.observeLatency(s.now.Sub(o.madeAt))
 		o.content.observeWireBytes(wireBytes)
 	}
-	o.content.exported.SetTo(o.piece, wireBytes > 0)
-	o.link.release(s.now, wireBytes, n.baseLatency)
-	o.egress.release(s.now, wireBytes, n.baseLatency)
+	if wireBytes == 0 && !o.isRepeat {
+		o.content.exported.Clear(o.piece)
+	}
+	o.link.release(s.now, status, wireBytes, n.baseLatency)
+	o.egress.release(s.now, status, wireBytes, n.baseLatency)
 	s.endUpload(o.source, o.madeAt, status)
 	s.needsPass = true
 }
 
 // endOffers voids the offers to n that shouldEnd selects.
-func (s *Scheduler) endOffers(n *neighbor, shouldEnd func(*offer) bool) {
+func (s *Scheduler) endOffers(n *remoteSite, shouldEnd func(*offer) bool) {
 	n.offers = slices.DeleteFunc(n.offers, func(o *offer) bool {
 		isEnded := shouldEnd(o)
 		if isEnded {
@@ -152,9 +155,21 @@ func (s *Scheduler) endOffers(n *neighbor, shouldEnd func(*offer) bool) {
 	})
 }
 
-func (s *Scheduler) handleOfferResult(n *neighbor, result *swarmpb.Result) {
+// expireOffers voids the offers to n that are older than offerTimeout. Their
+// transfers may still be running, so they stay charged against the caps.
+func (s *Scheduler) expireOffers(n *remoteSite) {
+	s.endOffers(n, func(o *offer) bool {
+		isExpired := s.now.Sub(o.madeAt) > offerTimeout
+		if isExpired {
+			o.link.byteCount, o.egress.byteCount = 0, 0
+		}
+		return isExpired
+	})
+}
+
+func (s *Scheduler) handleOfferResult(n *remoteSite, result *swarmpb.Result) {
 	index := slices.IndexFunc(n.offers, func(o *offer) bool {
-		return o.content.id == result.GetContent() && o.piece == uint(result.GetPiece())
+		return o.content.id == result.GetContent() && o.piece == uint(result.GetPiece()) && o.source.Name == result.GetSource()
 	})
 	if index >= 0 {
 		s.endOffer(n, n.offers[index], result.GetStatus(), result.GetWireBytes())
@@ -164,7 +179,7 @@ func (s *Scheduler) handleOfferResult(n *neighbor, result *swarmpb.Result) {
 
 // queueOffers keeps n's offers until a rack has room. A repeated offer
 // replaces the earlier one.
-func (s *Scheduler) queueOffers(n *neighbor, offers []*swarmpb.Offer) {
+func (s *Scheduler) queueOffers(n *remoteSite, offers []*swarmpb.Offer) {
 	for _, received := range offers {
 		index, isRepeated := slices.BinarySearchFunc(n.received, received, compareOffers)
 		c := s.findContent(received.GetLease().GetContent())
@@ -189,23 +204,23 @@ func compareOffers(a, b *swarmpb.Offer) int {
 
 // answerOffer sends the outcome of n's offer. If the source failed, its other
 // offers would fail too, and are returned.
-func (s *Scheduler) answerOffer(n *neighbor, offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
+func (s *Scheduler) answerOffer(n *remoteSite, offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
 	n.addResult(offered, status, wireBytes)
 	if status == swarmpb.Status_STATUS_SOURCE_FAILED || status == swarmpb.Status_STATUS_LATE {
 		n.returnOffers(func(l *swarmpb.Lease) bool { return l.GetSource() == offered.GetSource() })
 	}
 }
 
-func (n *neighbor) addResult(offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
+func (n *remoteSite) addResult(offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
 	if n.isConnected {
 		update := n.getUpdate()
 		update.Results = append(update.Results, &swarmpb.Result{
-			Content: offered.GetContent(), Piece: offered.GetPiece(), Status: status, WireBytes: wireBytes,
+			Content: offered.GetContent(), Piece: offered.GetPiece(), Source: offered.GetSource(), Status: status, WireBytes: wireBytes,
 		})
 	}
 }
 
-func (n *neighbor) returnOffers(shouldReturn func(*swarmpb.Lease) bool) {
+func (n *remoteSite) returnOffers(shouldReturn func(*swarmpb.Lease) bool) {
 	n.received = slices.DeleteFunc(n.received, func(received *swarmpb.Offer) bool {
 		isReturned := shouldReturn(received.GetLease())
 		if isReturned {
@@ -217,7 +232,7 @@ func (n *neighbor) returnOffers(shouldReturn func(*swarmpb.Lease) bool) {
 
 // declineOffers returns the offers of pieces that the site no longer needs.
 func (s *Scheduler) declineOffers(c *content) {
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		n.returnOffers(func(l *swarmpb.Lease) bool {
 			return l.GetContent() == c.id && (!c.needsOffers || c.claimed.Test(uint(l.GetPiece())))
 		})
@@ -228,14 +243,14 @@ func (s *Scheduler) declineOffers(c *content) {
 // offers from its core, or else the least busy.
 func (s *Scheduler) acceptOffer(c *content, v *view) bool {
 	var best *swarmpb.Offer
-	var bestNeighbor *neighbor
-	for _, n := range s.neighbors {
+	var bestRemoteSite *remoteSite
+	for _, n := range s.remoteSites {
 		index := slices.IndexFunc(n.received, func(received *swarmpb.Offer) bool {
 			piece := uint(received.GetLease().GetPiece())
 			return received.GetLease().GetContent() == c.id && !c.claimed.Test(piece) && !v.present.Test(piece)
 		})
-		if index >= 0 && (best == nil || computeOfferCost(n, n.received[index]) < computeOfferCost(bestNeighbor, best)) {
-			best, bestNeighbor = n.received[index], n
+		if index >= 0 && (best == nil || computeOfferCost(n, n.received[index]) < computeOfferCost(bestRemoteSite, best)) {
+			best, bestRemoteSite = n.received[index], n
 		}
 	}
 	if best == nil {
@@ -246,13 +261,13 @@ func (s *Scheduler) acceptOffer(c *content, v *view) bool {
 	if importer == nil {
 		return false
 	}
-	index := slices.Index(bestNeighbor.received, best)
-	bestNeighbor.received = slices.Delete(bestNeighbor.received, index, index+1)
-	s.issueLease(&lease{content: c, view: v, piece: piece, importer: importer, sourceName: sourceName, neighbor: bestNeighbor})
+	index := slices.Index(bestRemoteSite.received, best)
+	bestRemoteSite.received = slices.Delete(bestRemoteSite.received, index, index+1)
+	s.issueLease(&lease{content: c, view: v, piece: piece, importer: importer, sourceName: sourceName, remoteSite: bestRemoteSite})
 	return true
 }
 
-func computeOfferCost(n *neighbor, offered *swarmpb.Offer) int {
+func computeOfferCost(n *remoteSite, offered *swarmpb.Offer) int {
 	if offered.GetIsFromCore() {
 		return 0
 	}

@@ -57,7 +57,7 @@ func (r *rack) computeLoad() float64 {
 // rack of the site and to each adjacent site.
 func (s *Scheduler) isCoreOversubscribed() bool {
 	receiverCount := len(s.racks) - 1
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		if n.isAdjacent {
 			receiverCount++
 		}

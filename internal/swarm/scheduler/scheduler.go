@@ -60,13 +60,13 @@ type Scheduler struct {
 	passAt    time.Time // earliest time of the next pass
 	checkAt   time.Time
 	needsPass bool
-	isActive  bool // some member or neighbour is downloading
+	isActive  bool // some member or remote site is downloading
 
-	members   map[string]*member
-	racks     []*rack
-	neighbors []*neighbor
-	contents  []*content // in order of arrival, which is their priority
-	leases    []*lease   // in order of issue
+	members     map[string]*member
+	racks       []*rack
+	remoteSites []*remoteSite
+	contents    []*content // in order of arrival, which is their priority
+	leases      []*lease   // in order of issue
 
 	standbys     []*member
 	handoverAt   time.Time // earliest time of the next handover
@@ -100,7 +100,7 @@ func ComputeRank(name string) uint64 {
 func (s *Scheduler) SetFleet(now time.Time, fleet *topology.Fleet) {
 	s.now, s.Fleet = now, fleet
 	s.rebuildRacks()
-	s.rebuildNeighbors()
+	s.rebuildRemoteSites()
 	s.checkAt = now
 }
 
@@ -115,9 +115,9 @@ func (s *Scheduler) HandleDisconnect(now time.Time, peer string) {
 	if m := s.members[peer]; m != nil {
 		s.disconnectMember(m)
 	}
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		if n.scheduler == peer {
-			s.disconnectNeighbor(n)
+			s.disconnectRemoteSite(n)
 		}
 	}
 }
@@ -128,7 +128,7 @@ func (s *Scheduler) ExtendDeadlines(pause time.Duration) {
 	for _, m := range s.members {
 		m.silentAt = m.silentAt.Add(pause)
 	}
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		n.silentAt = n.silentAt.Add(pause)
 	}
 	for _, l := range s.leases {
@@ -153,7 +153,7 @@ func (s *Scheduler) Advance(now time.Time) {
 	s.now = now
 	if !now.Before(s.checkAt) {
 		s.checkMembers()
-		s.checkNeighbors()
+		s.checkRemoteSites()
 		s.expireLeases()
 		s.checkContents()
 		s.checkDuty()

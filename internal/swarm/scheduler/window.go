@@ -3,6 +3,8 @@ package scheduler
 import (
 	"math"
 	"time"
+
+	"rackswarm/internal/swarm/swarmpb"
 )
 
 const (
@@ -99,12 +101,14 @@ func (r reservation) charge(byteCount float64) {
 
 // release frees the reservation and corrects its charge to wireBytes. The
 // zero reservation ignores the call.
-func (r reservation) release(now time.Time, wireBytes uint32, baseLatency time.Duration) {
+func (r reservation) release(now time.Time, status swarmpb.Status, wireBytes uint32, baseLatency time.Duration) {
 	if r.window == nil {
 		return
 	}
 	r.window.inFlight--
-	r.charge(float64(wireBytes) - r.byteCount)
+	if status != swarmpb.Status_STATUS_LATE { // which has sent an unknown part
+		r.charge(float64(wireBytes) - r.byteCount)
+	}
 	if wireBytes > 0 {
 		r.window.addCompletion(now, now.Sub(r.admittedAt), baseLatency)
 	}

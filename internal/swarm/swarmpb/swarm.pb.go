@@ -594,11 +594,13 @@ func (x *Lease) GetSource() string {
 
 // Result ends a lease or an offer.
 type Result struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
-	Piece         uint32                 `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
-	Status        Status                 `protobuf:"varint,3,opt,name=status,proto3,enum=rackswarm.swarm.v1.Status" json:"status,omitempty"`
-	WireBytes     uint32                 `protobuf:"varint,4,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Content   uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
+	Piece     uint32                 `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	Status    Status                 `protobuf:"varint,3,opt,name=status,proto3,enum=rackswarm.swarm.v1.Status" json:"status,omitempty"`
+	WireBytes uint32                 `protobuf:"varint,4,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	// Tells the result of a cancelled lease from that of its replacement.
+	Source        string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +661,13 @@ func (x *Result) GetWireBytes() uint32 {
 		return x.WireBytes
 	}
 	return 0
+}
+
+func (x *Result) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 // Directive goes from a scheduler to a member of its site. It also asserts
@@ -1120,13 +1129,14 @@ const file_internal_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x05Lease\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\rR\x05piece\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\tR\x06source\"\x8b\x01\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\"\xa3\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\rR\x05piece\x122\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x1a.rackswarm.swarm.v1.StatusR\x06status\x12\x1d\n" +
 	"\n" +
-	"wire_bytes\x18\x04 \x01(\rR\twireBytes\"\xe8\x02\n" +
+	"wire_bytes\x18\x04 \x01(\rR\twireBytes\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\"\xe8\x02\n" +
 	"\tDirective\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
 	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +

@@ -20,13 +20,13 @@ const (
 	// before pieces are routed through a site without being stored there.
 	distantSiteDelay = 3 * time.Second
 
-	linkReserve = 8
+	linkReserve = 8 // offers to a site before any has completed
 	// linkGain lets offers wait at the importing site, so that it always has one.
 	linkGain = 1.5
 )
 
-// A neighbor is another site, represented by its scheduler.
-type neighbor struct {
+// A remoteSite is another site, represented by its scheduler.
+type remoteSite struct {
 	site       string
 	isAdjacent bool
 
@@ -56,14 +56,14 @@ type remoteContent struct {
 	needsOffers bool
 }
 
-func (n *neighbor) findContent(c *content) *remoteContent {
+func (n *remoteSite) findContent(c *content) *remoteContent {
 	if remote := n.contents[c.id]; remote != nil && remote.claimed.Len() == c.pieceCount {
 		return remote
 	}
 	return nil
 }
 
-func (n *neighbor) getUpdate() *swarmpb.SiteUpdate {
+func (n *remoteSite) getUpdate() *swarmpb.SiteUpdate {
 	if n.update == nil {
 		n.update = &swarmpb.SiteUpdate{}
 	}
@@ -71,29 +71,29 @@ func (n *neighbor) getUpdate() *swarmpb.SiteUpdate {
 }
 
 // observeLatency keeps the lowest latency of a transfer between the two sites.
-func (n *neighbor) observeLatency(latency time.Duration) {
+func (n *remoteSite) observeLatency(latency time.Duration) {
 	if n.baseLatency == 0 || latency < n.baseLatency {
 		n.baseLatency = latency
 	}
 }
 
-func (s *Scheduler) rebuildNeighbors() {
-	previous := s.neighbors
-	s.neighbors = nil
+func (s *Scheduler) rebuildRemoteSites() {
+	previous := s.remoteSites
+	s.remoteSites = nil
 	for _, site := range s.Fleet.Sites() {
 		if site == s.Self.Site {
 			continue
 		}
-		n := &neighbor{site: site, link: window{reserve: linkReserve, gain: linkGain}}
-		if index := slices.IndexFunc(previous, func(n *neighbor) bool { return n.site == site }); index >= 0 {
+		n := &remoteSite{site: site, link: window{reserve: linkReserve, gain: linkGain}}
+		if index := slices.IndexFunc(previous, func(n *remoteSite) bool { return n.site == site }); index >= 0 {
 			n = previous[index]
 			previous = slices.Delete(previous, index, index+1)
 		}
 		n.isAdjacent = s.isAdjacent(site)
-		s.neighbors = append(s.neighbors, n)
+		s.remoteSites = append(s.remoteSites, n)
 	}
 	for _, n := range previous {
-		s.resetNeighbor(n)
+		s.resetRemoteSite(n)
 	}
 }
 
@@ -116,29 +116,29 @@ func (s *Scheduler) isAdjacent(site string) bool {
 	return false
 }
 
-func (s *Scheduler) findNeighbor(peer string) *neighbor {
+func (s *Scheduler) findRemoteSite(peer string) *remoteSite {
 	node, _ := s.Fleet.FindMember(peer)
-	if index := slices.IndexFunc(s.neighbors, func(n *neighbor) bool { return n.site == node.Site }); index >= 0 {
-		return s.neighbors[index]
+	if index := slices.IndexFunc(s.remoteSites, func(n *remoteSite) bool { return n.site == node.Site }); index >= 0 {
+		return s.remoteSites[index]
 	}
 	return nil
 }
 
-// resetNeighbor voids the offers in both directions and what n has told us.
+// resetRemoteSite voids the offers in both directions and what n has told us.
 // Leases that are already running continue.
-func (s *Scheduler) resetNeighbor(n *neighbor) {
+func (s *Scheduler) resetRemoteSite(n *remoteSite) {
 	s.endOffers(n, func(*offer) bool { return true })
 	n.isConnected, n.contents, n.received, n.update = false, nil, nil, nil
 	s.needsPass = true
 }
 
-func (s *Scheduler) disconnectNeighbor(n *neighbor) {
-	s.resetNeighbor(n)
+func (s *Scheduler) disconnectRemoteSite(n *remoteSite) {
+	s.resetRemoteSite(n)
 	n.scheduler = ""
 }
 
 // sendSnapshot starts a session with n's scheduler.
-func (s *Scheduler) sendSnapshot(n *neighbor, needsSnapshot bool) {
+func (s *Scheduler) sendSnapshot(n *remoteSite, needsSnapshot bool) {
 	n.told = map[uint64]bool{}
 	n.update = &swarmpb.SiteUpdate{IsSnapshot: true, NeedsSnapshot: needsSnapshot}
 	s.needsPass = true
@@ -147,11 +147,11 @@ func (s *Scheduler) sendSnapshot(n *neighbor, needsSnapshot bool) {
 // HandleRedirect contacts the scheduler that peer, in another site, follows.
 func (s *Scheduler) HandleRedirect(now time.Time, peer, scheduler string) {
 	s.now = now
-	n := s.findNeighbor(peer)
-	if n == nil || s.findNeighbor(scheduler) != n || scheduler == n.scheduler || (n.isConnected && peer != n.scheduler) {
+	n := s.findRemoteSite(peer)
+	if n == nil || s.findRemoteSite(scheduler) != n || scheduler == n.scheduler || (n.isConnected && peer != n.scheduler) {
 		return
 	}
-	s.resetNeighbor(n)
+	s.resetRemoteSite(n)
 	n.scheduler, n.silentAt = scheduler, now.Add(2*silenceMargin)
 	s.sendSnapshot(n, true)
 }
@@ -159,13 +159,13 @@ func (s *Scheduler) HandleRedirect(now time.Time, peer, scheduler string) {
 // HandleSiteUpdate applies a message from another site's scheduler.
 func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb.SiteUpdate) {
 	s.now = now
-	n := s.findNeighbor(peer)
+	n := s.findRemoteSite(peer)
 	switch {
 	case n == nil:
 		return
 	case update.GetIsSnapshot():
 		pending := n.update
-		s.resetNeighbor(n)
+		s.resetRemoteSite(n)
 		n.isConnected, n.contents = true, map[uint64]*remoteContent{}
 		if update.GetNeedsSnapshot() || peer != n.scheduler || pending.GetIsSnapshot() {
 			s.sendSnapshot(n, false)
@@ -178,7 +178,7 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 		return
 	}
 	n.silentAt = now.Add(parseInterval(update.GetIntervalMs()) + silenceMargin)
-	for _, holdings := range update.GetHoldings() {
+	for _, holdings := range pieceset.LimitContents(update.GetHoldings()) {
 		s.applySiteHoldings(n, holdings)
 	}
 	for _, result := range update.GetResults() {
@@ -188,7 +188,7 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 	s.needsPass = s.needsPass || len(update.GetHoldings())+len(update.GetResults())+len(update.GetOffers()) > 0
 }
 
-func (s *Scheduler) applySiteHoldings(n *neighbor, holdings *swarmpb.SiteHoldings) {
+func (s *Scheduler) applySiteHoldings(n *remoteSite, holdings *swarmpb.SiteHoldings) {
 	id := holdings.GetContent()
 	if holdings.GetIsRemoved() || holdings.GetPieceCount() > 0 {
 		s.endOffers(n, func(o *offer) bool { return o.content.id == id })
@@ -206,13 +206,13 @@ func (s *Scheduler) applySiteHoldings(n *neighbor, holdings *swarmpb.SiteHolding
 	}
 }
 
-func (s *Scheduler) checkNeighbors() {
+func (s *Scheduler) checkRemoteSites() {
 	if !slices.ContainsFunc(s.contents, func(c *content) bool { return c.needsOffers && !c.claimed.All() }) {
 		s.localOfferAt = s.now
 	}
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		if n.scheduler != "" && s.now.After(n.silentAt) {
-			s.disconnectNeighbor(n)
+			s.disconnectRemoteSite(n)
 		}
 		if n.scheduler == "" && !s.now.Before(n.queryAt) && s.shouldImportFrom(n) {
 			s.queryScheduler(n)
@@ -220,17 +220,17 @@ func (s *Scheduler) checkNeighbors() {
 		if n.isAdjacent && len(n.received) > 0 {
 			s.localOfferAt = s.now
 		}
-		s.endOffers(n, func(o *offer) bool { return s.now.Sub(o.madeAt) > offerTimeout })
+		s.expireOffers(n)
 	}
 }
 
-func (s *Scheduler) shouldImportFrom(n *neighbor) bool {
+func (s *Scheduler) shouldImportFrom(n *remoteSite) bool {
 	return n.isAdjacent || s.now.Sub(s.localOfferAt) > distantSiteDelay
 }
 
 // queryScheduler asks one member in each of a few racks of n for its
 // scheduler, and different members each time.
-func (s *Scheduler) queryScheduler(n *neighbor) {
+func (s *Scheduler) queryScheduler(n *remoteSite) {
 	racks := s.Fleet.ListRacks(n.site)
 	for offset := range min(len(racks), 3) {
 		members := s.Fleet.ListRackMembers(racks[(n.queryCount+offset)%len(racks)])
@@ -242,7 +242,7 @@ func (s *Scheduler) queryScheduler(n *neighbor) {
 
 // withdrawContent tells the other sites that no member shares c any more.
 func (s *Scheduler) withdrawContent(c *content) {
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		s.endOffers(n, func(o *offer) bool { return o.content == c })
 		if _, wasTold := n.told[c.id]; wasTold {
 			delete(n.told, c.id)
@@ -257,7 +257,7 @@ func (s *Scheduler) flushSiteUpdates() {
 		added := pieceset.Encode(pieceset.Subtract(c.scratch, c.claimed, c.advertised).EachSet())
 		removed := pieceset.Encode(pieceset.Subtract(c.scratch, c.advertised, c.claimed).EachSet())
 		c.claimed.Copy(c.advertised)
-		for _, n := range s.neighbors {
+		for _, n := range s.remoteSites {
 			if n.scheduler != "" {
 				s.advertiseContent(n, c, added, removed)
 			}
@@ -267,7 +267,7 @@ func (s *Scheduler) flushSiteUpdates() {
 	if s.isActive {
 		interval = activeUpdateInterval
 	}
-	for _, n := range s.neighbors {
+	for _, n := range s.remoteSites {
 		if n.scheduler == "" || (n.update == nil && s.now.Before(n.updateAt) && interval >= n.interval) {
 			continue
 		}
@@ -279,7 +279,7 @@ func (s *Scheduler) flushSiteUpdates() {
 	}
 }
 
-func (s *Scheduler) advertiseContent(n *neighbor, c *content, added, removed []uint32) {
+func (s *Scheduler) advertiseContent(n *remoteSite, c *content, added, removed []uint32) {
 	holdings := &swarmpb.SiteHoldings{
 		Content: c.id, AddedRuns: added, RemovedRuns: removed,
 		NeedsOffers: c.needsOffers && s.shouldImportFrom(n),
