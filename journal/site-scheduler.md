@@ -44,13 +44,25 @@ Counting a rack's own leases from a source as load changed nothing in simulation
 
 A star whose origin is at a leaf remains poor, at 1.5 to 1.75. Its hub must send 1.33 copies from each rack.
 
+## Deep queues
+
+With 400 ms queues the whole window waits in the link, control messages wait behind it, and the link idles between bursts: 1.21 to 1.23 (measured).
+Pacing the grants, and larger or smaller windows, did not help (simulated). Holding leases in the importer while its connection queues gave 1.15 to 1.17,
+and halved the median latency of a competing flow. But with the only copy in a rack it gave 1.17 to 1.19 against 1.15, where the limit is 1.20.
+It is not shipped; commit `a119976` holds it. Switches of 1 Gbit links rarely buffer more than 50 ms.
+
+## The core is not unlimited
+
+The origin fed every rack of its site and every linked site. With 25 racks, its port limited the rollout to 2.87 (simulated). Beyond nine receivers
+it now counts as a scarce rack: 1.20. The nine is an assumption, since latency does not show which end of a transfer is the limit.
+
 ## Timeouts
 
 | Mistake | Symptom | Fix |
 |---|---|---|
 | A lease was late by age alone | With eight connections on an uplink, one often gets a tenth of it. Cancelled bytes raised copies to 1.077 (measured). | Discount the time spent behind pieces that the same connection delivered: 1.012 |
 | The typical latency followed every sample | A throttled importer raised it faster than its leases aged, so they were never late | Limit each sample to 1.5 times the estimate |
-| A late lease penalized both ends for 4 s | A stalling peer came back every few seconds: 1.24 | Blame the end with no later success, for 20 s: 1.11 |
+| A late lease penalized both ends for 4 s | A stalling peer came back every few seconds: 1.24 | Blame the end with no later success, for 20 s, and let rack mates report it: 1.11 |
 | The rate of a slow uplink was smoothed over 200 ms | Bursts passed for speed; a rack at a tenth of the rate kept taking entries: up to 1.32 for the others | Lengthen the smoothing with the latency, and bar slow racks from entries: 1.10 |
 | Only slow ingress barred a rack | With egress at 15%, a rack collected pieces that it could not send: 2.72 | Also bar a slow sender with a backlog: 1.38 |
 | Requests to rack mates ignored congestion | With a shared rack pool, everything timed out and pieces were imported twice: 5.76 (measured, `wide`) | Shrink the requests while they take over 120 ms: 4.35 (measured, 2 sites) |
