@@ -88,6 +88,21 @@ SHA-256 and AES 7%, the swarm logic 3%. Another 18% is the first touch of tmpfs 
 
 Not built: kernel TLS, which would remove two copies on the sending side, 5% of the samples on full-rate. The test machine's kernel lacks it, and Go exports no keys for it.
 
+## When a request takes upload quota
+
+At 1 Gbit/s a rack keeps about 45 MiB requested, so six racks exceed an origin's 64 MiB although few of those pieces are due. A request is now
+charged at the head of its connection's queue, with two pieces of read-ahead. The gain is shown only by `TestQueuedRequestsBeyondTheQuotaAreServed`:
+one lab run with nine racks and 1 GB had no refusal before the change, and none after it.
+
+Uploads of only 100 MB/s in those runs suggested that serving starved `publish`. Timing each call showed the time inside `pwrite` on tmpfs, at the
+first touch of its pages. On recently freed memory the origin took 1 GB in 1.0 s while it served.
+
+## Memory over a long download
+
+With two servers at 1 Gbit/s an agent peaked at 112 MiB for 2 GB and at 152 MiB for 8 GB, since the runtime lets garbage grow to the size of the
+piece buffers. `GOGC=33` saved 3 to 6 MiB with small pieces, but cost 1% more CPU time at wide's rates and 3 to 11% at long's, and was dropped.
+A collection every 10 s, only while the cache holds over 24 MiB, gave 118 MiB for 8 GB (measured, one run each). It is not in the code yet.
+
 ## Bursts into short queues
 
 At 20 Mbit a 50 ms queue holds two pieces, and a server sends a piece at its port's speed. With 48 servers in 12 racks and 40 MB,

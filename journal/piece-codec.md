@@ -8,7 +8,7 @@ bytes are predictable. The codec must also cost nothing on incompressible releas
 ## Design and what each part gained
 
 Byte planes with `huff0` from klauspost/compress. Measured with `go test ./internal/codec -bench Codec -cpu 1`, once each on a
-shared machine, so treat differences under 30% as noise. `docs/formats/manifest.md` has the ratios on trained weights.
+shared machine, so treat differences under 30% as noise.
 
 | Step | bf16 encode / decode, MB/s | fp32 encode / decode, MB/s |
 |---|---|---|
@@ -25,6 +25,22 @@ rejected at 66 GB/s or more, 2% of the cost of its SHA-256.
 **A mode per 128 KiB block, not per piece.** Tensors in ONNX files are unaligned, so the planes' roles change inside a piece.
 The effect is still visible: the openWakeWord embedding model encodes to 0.866 in 64 KiB pieces and 0.889 in 1 MiB pieces,
 and the 88 MB ISNet to 0.861 and 0.863. Large models have large tensors, so smaller blocks were not worth their tables.
+
+## Generated and trained weights
+
+`go test ./internal/codec -bench Codec -cpu 1 -weights 'DIR/*.onnx'` measures the codec, here with 64 KiB pieces on one core.
+The trained models are whole ONNX files, and small: no large speech model and no trained bf16 model was measured.
+
+| Data | Encoded size | Encode, MB/s | Decode, MB/s |
+|---|---|---|---|
+| Random bytes | 1 (sent raw) | 66,000 | |
+| Generated Gaussian bf16 | 0.670 | 970 | 1,800 |
+| Generated Gaussian fp16 | 0.844 | 1,110 | 1,770 |
+| Generated Gaussian fp32 | 0.835 | 1,580 | 2,710 |
+| Trained: ISNet fp16, 88 MB | 0.861 | 1,150 | 1,880 |
+| Trained: ISNet uint8, 44 MB | 0.704 | 700 | 1,080 |
+| Trained: Silero VAD v6 fp32, 2.3 MB | 0.850 | 800 | 1,770 |
+| Trained: openWakeWord embedding fp32, 1.3 MB | 0.866 | 1,110 | 2,340 |
 
 ## Fuzzing
 
