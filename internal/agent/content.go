@@ -67,7 +67,7 @@ func (c *filesContent) GetPieceSize(index int) int { return c.manifest.Pieces[in
 
 func (c *filesContent) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	piece, err := c.release.ReadPiece(index, buffer)
-	return piece.Bytes(), err
+	return piece.GetBytes(), err
 }
 
 func (c *filesContent) WritePiece(index int, data []byte) error {

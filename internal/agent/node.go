@@ -129,7 +129,7 @@ func (n *node) createComponents() (err error) {
 			return response, n.dialer.Call(ctx, address, GossipPath, request, response, maxGossipResponseSize)
 		},
 	}
-	n.routes.Handle("POST "+GossipPath, transport.Handle(maxGossipRequestSize, n.gossip.handleRequest))
+	n.routes.Handle("POST "+GossipPath, transport.NewHandler(maxGossipRequestSize, n.gossip.handleRequest))
 
 	wake := wakeup.NewSignal()
 	n.reconciler = &reconciler{
@@ -161,7 +161,7 @@ func (n *node) addAgentRole() error {
 			return response, n.dialer.Call(ctx, address, reloadPath, request, response, maxReloadMessageSize)
 		},
 	})
-	n.routes.Handle("POST "+reloadPath, transport.Handle(maxReloadMessageSize, lane.HandleRequest))
+	n.routes.Handle("POST "+reloadPath, transport.NewHandler(maxReloadMessageSize, lane.HandleRequest))
 	activeDigest, _ := n.store.GetActive()
 	activator, err := activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), ActiveDigest: activeDigest, Hook: config.Hook, Lane: lane, OnChange: onChange, Logger: config.Logger,

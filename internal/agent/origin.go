@@ -87,7 +87,7 @@ func (u *replicaUpload) ListMissingPieces() []int {
 func (u *replicaUpload) WritePiece(piece manifest.VerifiedPiece) error {
 	err := u.release.WritePiece(piece)
 	if err == nil {
-		u.replica.exchange.AddPieces(GetFilesID(u.replica.digest), []int{piece.Index()})
+		u.replica.exchange.AddPieces(GetFilesID(u.replica.digest), []int{piece.GetIndex()})
 	}
 	return err
 }

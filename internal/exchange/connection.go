@@ -36,9 +36,9 @@ type connection struct {
 // newConnection makes the kernel fail conn once sent data stays unacknowledged,
 // or the peer's receive window stays closed, for the stall timeout.
 func (e *Exchange) newConnection(conn *transport.Conn) (*connection, error) {
-	socket, isTCP := conn.Socket().(*net.TCPConn)
+	socket, isTCP := conn.GetSocket().(*net.TCPConn)
 	if !isTCP {
-		return nil, fmt.Errorf("socket is a %T, expected TCP", conn.Socket())
+		return nil, fmt.Errorf("socket is a %T, expected TCP", conn.GetSocket())
 	}
 	// A linger time of zero makes Close drop unsent bytes, which would cross an uplink unread.
 	if err := errors.Join(conn.SetUnsentLimit(maxUnsentSocketBytes), conn.SetUserTimeout(e.limits.stallTimeout), socket.SetLinger(0)); err != nil {
@@ -134,7 +134,7 @@ func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection
 	case hello.GetSender() == "" || hello.GetSender() == self:
 		return "", nil, fmt.Errorf("sender %q is not the name of a peer", hello.GetSender())
 	}
-	if err := conn.Peer().CheckNodeName(hello.GetSender()); err != nil {
+	if err := conn.GetPeer().CheckNodeName(hello.GetSender()); err != nil {
 		return "", nil, err
 	}
 	return hello.GetSender(), connection, nil

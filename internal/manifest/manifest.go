@@ -68,8 +68,8 @@ type Manifest struct {
 	Pieces []Piece
 }
 
-// SizeBytes returns the sum of the file sizes.
-func (m *Manifest) SizeBytes() int64 {
+// GetSizeBytes returns the sum of the file sizes.
+func (m *Manifest) GetSizeBytes() int64 {
 	var total int64
 	for _, file := range m.Files {
 		total += file.Size

@@ -32,7 +32,7 @@ func TestParseRestoresMarshaledManifest(t *testing.T) {
 	actual, err := Parse(buildExample().Marshal())
 	require.NoError(t, err)
 	require.Equal(t, buildExample(), actual)
-	require.EqualValues(t, 14, actual.SizeBytes())
+	require.EqualValues(t, 14, actual.GetSizeBytes())
 }
 
 // A release is identified by its digest, so the encoding must never change within a version.
@@ -44,8 +44,8 @@ func TestVerifyPiece(t *testing.T) {
 	example := buildExample()
 	piece, err := example.VerifyPiece(1, []byte("ab"))
 	require.NoError(t, err)
-	require.Equal(t, 1, piece.Index())
-	require.Equal(t, "ab", string(piece.Bytes()))
+	require.Equal(t, 1, piece.GetIndex())
+	require.Equal(t, "ab", string(piece.GetBytes()))
 
 	for _, data := range []string{"", "ba", "abc", "first"} {
 		_, err := example.VerifyPiece(1, []byte(data))

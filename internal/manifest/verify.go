@@ -15,11 +15,11 @@ type VerifiedPiece struct {
 	data  []byte
 }
 
-// Index returns the piece's index in Manifest.Pieces.
-func (p VerifiedPiece) Index() int { return p.index }
+// GetIndex returns the piece's index in Manifest.Pieces.
+func (p VerifiedPiece) GetIndex() int { return p.index }
 
-// Bytes returns the piece's data.
-func (p VerifiedPiece) Bytes() []byte { return p.data }
+// GetBytes returns the piece's data.
+func (p VerifiedPiece) GetBytes() []byte { return p.data }
 
 // VerifyPiece checks data against the size and hash of the piece at index. If
 // either differs, the error wraps ErrHashMismatch.

@@ -102,7 +102,7 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 		Name:           p.request.Name,
 		ManifestDigest: manifest.ComputeDigest(p.encodedManifest),
 		ManifestSize:   int64(len(p.encodedManifest)),
-		SizeBytes:      source.Manifest.SizeBytes(),
+		SizeBytes:      source.Manifest.GetSizeBytes(),
 		PieceSize:      source.PieceSize,
 	}
 	for _, path := range source.FollowedSymlinks {

@@ -39,7 +39,7 @@ func startScan(ctx context.Context, directory string, options chunking.Options, 
 		defer closeMeasured()
 		if scan.source, scan.err = chunking.ScanDirectory(ctx, directory, options); scan.err == nil {
 			scan.elapsed = time.Since(scan.startTime)
-			scan.totalBytes.Store(scan.source.Manifest.SizeBytes())
+			scan.totalBytes.Store(scan.source.Manifest.GetSizeBytes())
 		} else if ctx.Err() == nil {
 			onFailure(scan.err)
 		}

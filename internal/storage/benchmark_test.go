@@ -132,7 +132,7 @@ func BenchmarkDownload(b *testing.B) {
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			g := newGeneratedRelease(1, shape.fileCount, shape.piecesPerFile, shape.pieceSize)
-			b.SetBytes(g.manifest.SizeBytes())
+			b.SetBytes(g.manifest.GetSizeBytes())
 			for b.Loop() {
 				store := openStore(b, b.TempDir(), Options{isWatchDisabled: shape.isWatchDisabled})
 				initialHeapBytes, initialCPUTime := measureHeapBytes(), measureCPUTime(b)
@@ -182,7 +182,7 @@ func BenchmarkInstalledRelease(b *testing.B) {
 		}},
 	} {
 		b.Run(step.name, func(b *testing.B) {
-			b.SetBytes(g.manifest.SizeBytes())
+			b.SetBytes(g.manifest.GetSizeBytes())
 			for b.Loop() {
 				b.StopTimer()
 				store := openStore(b, b.TempDir(), Options{})

@@ -169,11 +169,11 @@ func TestDamagedActiveReleaseIsNeverServedAndIsRepaired(t *testing.T) {
 			require.ErrorIs(t, err, ErrPieceNotHeld)
 			d.waitForLoss(1)
 			require.False(t, d.GetHeldPieces().Test(1))
-			require.Less(t, d.GetDurableBytes(), f.manifest.SizeBytes())
+			require.Less(t, d.GetDurableBytes(), f.manifest.GetSizeBytes())
 
 			d.complete()
 			requireCurrent(t, d.store.directory, f)
-			require.Equal(t, f.manifest.SizeBytes(), d.GetDurableBytes())
+			require.Equal(t, f.manifest.GetSizeBytes(), d.GetDurableBytes())
 			if !damage.isTotal {
 				require.Equal(t, len(f.pieces)+1, d.writtenCount)
 			}

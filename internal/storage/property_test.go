@@ -60,7 +60,7 @@ func (m *storeMachine) readPiece(t *rapid.T) {
 	if piece, err := d.ReadPiece(index, nil); err != nil {
 		require.ErrorIs(t, err, ErrPieceNotHeld)
 	} else {
-		require.Equal(t, d.fixture.pieces[index], piece.Bytes())
+		require.Equal(t, d.fixture.pieces[index], piece.GetBytes())
 	}
 }
 

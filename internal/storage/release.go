@@ -114,7 +114,7 @@ func newRelease(s *Store, l *layout, callbacks Callbacks) *Release {
 		written:       l.newExtentSet(),
 		durable:       l.newExtentSet(),
 		checked:       l.newExtentSet(),
-		missingBytes:  l.manifest.SizeBytes(),
+		missingBytes:  l.manifest.GetSizeBytes(),
 		pending:       newCommitBatch(),
 		watched:       make(map[int]*handle),
 		links:         make(map[int]source),
@@ -189,7 +189,7 @@ func (r *Release) GetHeldPieces() *bitset.BitSet {
 }
 
 // GetDurableBytes returns how many bytes of the release's files are verified and synced.
-// It reaches the manifest's SizeBytes.
+// It reaches the release's size.
 func (r *Release) GetDurableBytes() int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -164,7 +164,7 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 	close(copyGate)
 	require.NoError(t, collectErr)
 	require.NoError(t, readErr)
-	require.Equal(t, donor.fixture.pieces[0], piece.Bytes(), "a piece is served from its donor before it is copied")
+	require.Equal(t, donor.fixture.pieces[0], piece.GetBytes(), "a piece is served from its donor before it is copied")
 	require.NoDirExists(t, unused.directory)
 	require.NoFileExists(t, store.getManifestPath(unused.digest))
 	require.NoFileExists(t, store.getIndexPath(unused.digest))

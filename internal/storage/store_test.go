@@ -33,7 +33,7 @@ func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
 
 	require.NoDirExists(t, d.getPath("stray"))
 	require.Equal(t, len(f.pieces), d.writtenCount)
-	require.Equal(t, f.manifest.SizeBytes(), d.GetDurableBytes())
+	require.Equal(t, f.manifest.GetSizeBytes(), d.GetDurableBytes())
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, directory).mode)
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, store.getPath(releasesName)).mode)
 	require.NoError(t, exec.CommandContext(t.Context(), d.getPath("run.sh")).Run())
@@ -139,7 +139,7 @@ func TestCommitGroupsSyncsAndPrecedesDurableBytes(t *testing.T) {
 	close(syncGate)
 
 	require.NoError(t, err)
-	require.Equal(t, f.pieces[99], piece.Bytes())
+	require.Equal(t, f.pieces[99], piece.GetBytes())
 	require.Zero(t, durableBytes)
 	require.False(t, isSealed)
 	d.activate()
@@ -165,7 +165,7 @@ func TestConcurrentDuplicateWritesAreHarmless(t *testing.T) {
 	require.Equal(t, make([]error, 4), errs)
 	d.activate()
 	require.Zero(t, d.writtenCount)
-	require.Equal(t, f.manifest.SizeBytes(), d.GetDurableBytes())
+	require.Equal(t, f.manifest.GetSizeBytes(), d.GetDurableBytes())
 }
 
 func TestManyFilesUseBoundedDescriptors(t *testing.T) {
@@ -195,7 +195,7 @@ func TestVerifyActiveNamesEveryProblem(t *testing.T) {
 	d := installRelease(t, store, f)
 	result, err := VerifyActive(t.Context(), store.directory)
 	require.NoError(t, err)
-	require.Equal(t, &Verification{Digest: f.digest, Path: d.directory, FileCount: 6, SizeBytes: f.manifest.SizeBytes()}, result)
+	require.Equal(t, &Verification{Digest: f.digest, Path: d.directory, FileCount: 6, SizeBytes: f.manifest.GetSizeBytes()}, result)
 
 	flipByte(t, d.getPath("model.bin"), testPieceSize)
 	truncateFile(t, d.getPath("zeros.bin"), 5)

@@ -36,7 +36,7 @@ func VerifyActive(ctx context.Context, dataDirectory string) (*Verification, err
 	if err != nil {
 		return nil, fmt.Errorf("verify data directory %q: %w", dataDirectory, err)
 	}
-	result := &Verification{Digest: l.digest, Path: l.directory, FileCount: len(l.manifest.Files), SizeBytes: l.manifest.SizeBytes()}
+	result := &Verification{Digest: l.digest, Path: l.directory, FileCount: len(l.manifest.Files), SizeBytes: l.manifest.GetSizeBytes()}
 	var extents []int32
 	for file, description := range l.manifest.Files {
 		reason, canHash := l.describeStatusProblem(file)

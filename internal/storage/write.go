@@ -11,12 +11,12 @@ import (
 // commit makes durable. It blocks while the disk is maxUncommittedBytes behind, and
 // fails during a disk fault (see GetFault).
 func (r *Release) WritePiece(piece manifest.VerifiedPiece) error {
-	index := piece.Index()
-	if index >= len(r.manifest.Pieces) || len(piece.Bytes()) != r.manifest.Pieces[index].Size {
-		return fmt.Errorf("write piece %d: %d bytes were not verified against this release's manifest", index, len(piece.Bytes()))
+	index := piece.GetIndex()
+	if index >= len(r.manifest.Pieces) || len(piece.GetBytes()) != r.manifest.Pieces[index].Size {
+		return fmt.Errorf("write piece %d: %d bytes were not verified against this release's manifest", index, len(piece.GetBytes()))
 	}
 	for extentIndex := range r.listPieceExtents(index) {
-		if err := r.writeExtent(extentIndex, piece.Bytes()); err != nil {
+		if err := r.writeExtent(extentIndex, piece.GetBytes()); err != nil {
 			return fmt.Errorf("write piece %d: %w", index, err)
 		}
 	}

@@ -30,10 +30,10 @@ const (
 // the tracker has caught up, because a signed record can only move it forwards.
 func (t *Tracker) newAPIHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+trackerpb.PathSubmit, transport.Handle(maxRequestSize, t.submitRecord))
-	mux.Handle("POST "+trackerpb.PathHead, t.requireCaughtUp(transport.Handle(maxRequestSize, t.getHead)))
-	mux.Handle("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.Handle(maxRequestSize, t.listEnvelopes)))
-	mux.Handle("POST "+trackerpb.PathRemoveNode, t.requireCaughtUp(transport.Handle(maxRequestSize, t.removeNode)))
+	mux.Handle("POST "+trackerpb.PathSubmit, transport.NewHandler(maxRequestSize, t.submitRecord))
+	mux.Handle("POST "+trackerpb.PathHead, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.getHead)))
+	mux.Handle("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listEnvelopes)))
+	mux.Handle("POST "+trackerpb.PathRemoveNode, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.removeNode)))
 	mux.Handle("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))
 	return transport.RequireOperator(mux)
 }

@@ -102,7 +102,7 @@ func (t *Tracker) openSession(conn *transport.Conn, cancel context.CancelFunc) (
 	if err := conn.SetReadDeadline(time.Time{}); err != nil { // reconcile closes a silent session
 		return nil, err
 	}
-	if err := conn.Peer().CheckNodeName(message.GetHello().GetMember().GetName()); err != nil {
+	if err := conn.GetPeer().CheckNodeName(message.GetHello().GetMember().GetName()); err != nil {
 		return nil, err
 	}
 	return t.handleHello(message, cancel, time.Now())

@@ -99,7 +99,7 @@ func (c *Client) decodeHead(response *trackerpb.Head) (head *Head, err error) {
 		head.Origins = append(head.Origins, Origin{Member: member, IsReady: origin.GetIsReady(), Reason: origin.GetReason()})
 	}
 	if envelope := response.GetEnvelope(); len(envelope) > 0 {
-		head.Newest, err = record.Verify(c.dialer.Credentials(), envelope)
+		head.Newest, err = record.Verify(c.dialer.GetCredentials(), envelope)
 	}
 	return head, err
 }
@@ -122,7 +122,7 @@ func (c *Client) ListRecords(ctx context.Context) ([]*record.Record, error) {
 		}
 		var history []*record.Record
 		for _, envelope := range response.GetEnvelopes() {
-			verified, err := record.Verify(c.dialer.Credentials(), envelope)
+			verified, err := record.Verify(c.dialer.GetCredentials(), envelope)
 			if err != nil {
 				return nil, err
 			}

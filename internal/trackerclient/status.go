@@ -120,7 +120,7 @@ func (c *Client) readStatusStream(ctx context.Context, address string, yield fun
 	if err != nil {
 		return err
 	}
-	response, err := c.dialer.HTTPClient().Do(request)
+	response, err := c.dialer.GetHTTPClient().Do(request)
 	if err != nil {
 		return errors.Unwrap(err) // always a *url.Error, whose URL means nothing to a user
 	}

@@ -58,7 +58,7 @@ func newStream(session *Session, address string) *stream {
 		address: address,
 		logger:  session.config.Logger.With("tracker", address),
 		wake:    wakeup.NewSignal(),
-		encoder: reportEncoder{location: session.config.Self.Location, credentials: session.config.Dialer.Credentials()},
+		encoder: reportEncoder{location: session.config.Self.Location, credentials: session.config.Dialer.GetCredentials()},
 	}
 }
 

@@ -38,8 +38,8 @@ func HasStatus(err error, code int) bool {
 	return isStatus && status.Code == code
 }
 
-// Handle adapts serve to HTTP. Request bodies above maxRequestSize are refused.
-func Handle[Request any, RequestPointer interface {
+// NewHandler adapts serve to HTTP. Request bodies above maxRequestSize are refused.
+func NewHandler[Request any, RequestPointer interface {
 	*Request
 	proto.Message
 }, Response proto.Message](maxRequestSize int, serve func(context.Context, RequestPointer) (Response, error)) http.Handler {
@@ -74,7 +74,7 @@ func WriteError(writer http.ResponseWriter, err error) {
 	http.Error(writer, err.Error(), code)
 }
 
-// Call posts request to the Handle handler at address (HOST:PORT) and path, and
+// Call posts request to the result of NewHandler at address (HOST:PORT) and path, and
 // decodes up to maxResponseSize bytes into response.
 func (d *Dialer) Call(ctx context.Context, address, path string, request, response proto.Message, maxResponseSize int) error {
 	encoded, err := proto.Marshal(request)

@@ -40,7 +40,7 @@ func callServer(t *testing.T, caller *credentials.Credentials, address, text str
 func TestCall(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 	server := newServer(fleet.Node)
-	server.HandleHTTP(RequireOperator(Handle(maxTestMessageSize, answerRequest)))
+	server.HandleHTTP(RequireOperator(NewHandler(maxTestMessageSize, answerRequest)))
 	address := startServer(t, server, Options{})
 
 	actual, err := callServer(t, fleet.Operator, address, "ab")
@@ -75,7 +75,7 @@ func TestCallReportsRefusedCertificate(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 	fleet.Node.Revoke(2, nil)
 	server := newServer(fleet.Node)
-	server.HandleHTTP(Handle(maxTestMessageSize, answerRequest))
+	server.HandleHTTP(NewHandler(maxTestMessageSize, answerRequest))
 	address := startServer(t, server, Options{})
 
 	for range 100 {

@@ -74,14 +74,14 @@ func performHandshake(ctx context.Context, socket net.Conn, trusted *credentials
 	return &Conn{Conn: secure, socket: batching, peer: peer, protocol: state.NegotiatedProtocol, stopWatching: stopWatching}, nil
 }
 
-// Peer returns the identity in the peer's certificate.
-func (c *Conn) Peer() credentials.Identity { return c.peer }
+// GetPeer returns the identity in the peer's certificate.
+func (c *Conn) GetPeer() credentials.Identity { return c.peer }
 
 // IsOperator reports whether the peer holds operator credentials.
 func (c *Conn) IsOperator() bool { return c.peer.IsOperator() }
 
-// Socket returns the underlying connection, for socket options only.
-func (c *Conn) Socket() net.Conn { return c.socket.tcp }
+// GetSocket returns the underlying connection, for socket options only.
+func (c *Conn) GetSocket() net.Conn { return c.socket.tcp }
 
 // Close never blocks: it sends no TLS closure alert, for which a stalled peer
 // has no buffer space. Every protocol delimits its messages and so detects truncation.

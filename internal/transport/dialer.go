@@ -48,8 +48,8 @@ func NewDialer(trusted *credentials.Credentials, options Options) *Dialer {
 	return dialer
 }
 
-// Credentials returns the credentials that the Dialer presents.
-func (d *Dialer) Credentials() *credentials.Credentials { return d.trusted }
+// GetCredentials returns the credentials that the Dialer presents.
+func (d *Dialer) GetCredentials() *credentials.Credentials { return d.trusted }
 
 // DialStream connects to the handler of protocol at address (HOST:PORT). ctx
 // bounds only the connection setup.
@@ -71,9 +71,9 @@ func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Con
 	return conn, nil
 }
 
-// HTTPClient returns the client for https://HOST:PORT URLs of the fleet. It has
+// GetHTTPClient returns the client for https://HOST:PORT URLs of the fleet. It has
 // no timeout and uses no proxy.
-func (d *Dialer) HTTPClient() *http.Client { return d.httpClient }
+func (d *Dialer) GetHTTPClient() *http.Client { return d.httpClient }
 
 // Close closes the idle HTTP connections. Streams belong to their callers.
 func (d *Dialer) Close() { d.httpClient.CloseIdleConnections() }

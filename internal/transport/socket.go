@@ -71,9 +71,9 @@ func (c *Conn) EnablePacing() error {
 }
 
 func (c *Conn) setOption(level, option, value int) error {
-	socket, isSocket := c.Socket().(syscall.Conn)
+	socket, isSocket := c.GetSocket().(syscall.Conn)
 	if !isSocket {
-		return fmt.Errorf("set socket option %d on %T: %w", option, c.Socket(), errors.ErrUnsupported)
+		return fmt.Errorf("set socket option %d on %T: %w", option, c.GetSocket(), errors.ErrUnsupported)
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {

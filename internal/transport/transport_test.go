@@ -71,7 +71,7 @@ func exchangeMessage(conn *Conn) error {
 func TestConcurrentMessagesArriveIntact(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 	conn := dialStream(t, fleet.Operator, startStreamServer(t, fleet.Node, echoBytes))
-	require.Equal(t, fleet.Node.GetIdentity(), conn.Peer())
+	require.Equal(t, fleet.Node.GetIdentity(), conn.GetPeer())
 	sizes := []int{0, 1, 16 << 10, maxBatchSize, 3*maxBatchSize + 1}
 
 	var writers sync.WaitGroup
@@ -215,7 +215,7 @@ func TestHandshakeLimitDelaysFurtherClients(t *testing.T) {
 
 func readSocketOption(t *testing.T, conn *Conn, level, option int) int {
 	t.Helper()
-	socket, err := conn.Socket().(*net.TCPConn).SyscallConn()
+	socket, err := conn.GetSocket().(*net.TCPConn).SyscallConn()
 	require.NoError(t, err)
 	var value int
 	require.NoError(t, socket.Control(func(descriptor uintptr) { value, err = unix.GetsockoptInt(int(descriptor), level, option) }))

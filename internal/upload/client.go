@@ -37,7 +37,7 @@ func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataCon
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		client.control, err = dialConnection(ctx, dialer, address, func(envelope []byte) error {
-			verified, err := record.Verify(dialer.Credentials(), envelope)
+			verified, err := record.Verify(dialer.GetCredentials(), envelope)
 			if err == nil {
 				client.newest.Store(verified)
 			}

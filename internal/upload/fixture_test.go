@@ -55,7 +55,7 @@ func (u memoryUpload) WritePiece(piece manifest.VerifiedPiece) error {
 	if err := u.writeError.Load(); err != nil {
 		return *err
 	}
-	u.hashes.Store(u.manifest.Pieces[piece.Index()].Hash, true)
+	u.hashes.Store(u.manifest.Pieces[piece.GetIndex()].Hash, true)
 	return nil
 }
 

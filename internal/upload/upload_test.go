@@ -177,7 +177,7 @@ func FuzzSession(f *testing.F) {
 		open := &uploadpb.Request{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{ManifestSize: uint32(len(release.encoded))}}}
 		require.NoError(t, conn.WriteMessage(open))
 		require.NoError(t, conn.WriteBuffers(release.encoded, input))
-		require.NoError(t, conn.Socket().(interface{ CloseWrite() error }).CloseWrite())
+		require.NoError(t, conn.GetSocket().(interface{ CloseWrite() error }).CloseWrite())
 		_, _ = io.Copy(io.Discard, conn) // until the origin ends the session
 
 		require.Nil(t, origin.config.Ledger.GetNewest())
@@ -192,7 +192,7 @@ func BenchmarkUpload(b *testing.B) {
 		for _, connectionCount := range []int{1, DataConnectionCount} {
 			b.Run(fmt.Sprintf("piece=%dKiB/connections=%d", pieceSize>>10, connectionCount), func(b *testing.B) {
 				origin, release := startOrigin(b), generateRelease(256<<20/pieceSize, pieceSize)
-				b.SetBytes(release.manifest.SizeBytes())
+				b.SetBytes(release.manifest.GetSizeBytes())
 				for b.Loop() {
 					origin.backend.hashes.Clear()
 					client, err := Dial(b.Context(), transport.NewDialer(origin.fleet.Operator, transport.Options{}), origin.address, connectionCount)

@@ -25,7 +25,7 @@ func (p *peer) listSupersededRecords() []*record.Record {
 
 // buildGossipHandler answers that the oldest record is the newest, and that the mock has caught up.
 func (p *peer) buildGossipHandler() http.Handler {
-	return transport.Handle(maxGossipBytes, func(context.Context, *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+	return transport.NewHandler(maxGossipBytes, func(context.Context, *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
 		response := &agentpb.GossipResponse{IsCaughtUp: true}
 		if superseded := p.listSupersededRecords(); len(superseded) > 0 {
 			response.Envelope = superseded[0].Envelope
