@@ -20,9 +20,9 @@ const (
 	leadDivisor   = 24
 
 	// An import is late at lateImportFactor times the recent peak latency.
-	lateImportFactor = 2
+	lateImportFactor = 3
 	// demotionPeriod is how long a peer stays demoted after a failed or late fetch.
-	demotionPeriod = 10 * time.Second
+	demotionPeriod = 4 * time.Second
 	// standbyImporterCount is how many servers per rack and stripe always watch
 	// the importers that rank before them. The rest do so once a download idles.
 	standbyImporterCount = 2
@@ -142,7 +142,9 @@ func (n *Node) chooseParent(parents []string) string {
 // watchPeer subscribes to name, also while it is demoted, to notice its recovery.
 func (n *Node) watchPeer(name string) (isUsable bool) {
 	n.treePeers = append(n.treePeers, name)
-	if p := n.getPeer(name); n.now.Before(p.slowUntil) || p.avoidedUntil.Sub(n.now) > busyBackoff {
+	// One late fetch is weak evidence, but near the end a slow peer no longer lags.
+	isNearEnd := !slices.ContainsFunc(n.contents, func(c *content) bool { return c.isIncomplete() && c.missingCount > minLeadPieces })
+	if p := n.getPeer(name); (isNearEnd && n.now.Before(p.slowUntil)) || p.avoidedUntil.Sub(n.now) > busyBackoff {
 		n.demotePeer(name)
 	} else if until, isExcluded := n.excluded[name]; isExcluded && until.After(n.demotedUntil[name]) {
 		// The margin lets a redial fail before the peer counts as recovered.
