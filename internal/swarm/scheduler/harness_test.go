@@ -18,8 +18,6 @@ const (
 	testPieceBytes = 64 << 10
 	// tickInterval is the delay of a message and the period of each member's reports.
 	tickInterval = 10 * time.Millisecond
-	// transferTime is how long a lease takes.
-	transferTime = 50 * time.Millisecond
 )
 
 // A testMember executes leases and reports. Members do not trade within their
@@ -46,17 +44,21 @@ type grant struct {
 type testFleet struct {
 	*topology.Fleet
 
-	now        time.Time
-	members    map[string]*testMember
-	schedulers map[string]*Scheduler // by site
-	deliveries []func()
-	grants     []grant
+	now          time.Time
+	transferTime time.Duration // of each lease
+	members      map[string]*testMember
+	schedulers   map[string]*Scheduler // by site
+	deliveries   []func()
+	grants       []grant
 }
 
 // startFleet locates each node by its name: "a1-x" is in rack 1 of site a, and
 // "a-origin" is an origin at that site's core. An origin holds every piece.
 func startFleet(limits Limits, links []topology.SiteLink, names ...string) *testFleet {
-	f := &testFleet{now: time.Unix(1_000_000, 0), members: map[string]*testMember{}, schedulers: map[string]*Scheduler{}}
+	f := &testFleet{
+		now: time.Unix(1_000_000, 0), transferTime: 50 * time.Millisecond,
+		members: map[string]*testMember{}, schedulers: map[string]*Scheduler{},
+	}
 	var nodes []topology.Member
 	for _, name := range names {
 		location, role, _ := strings.Cut(name, "-")
@@ -98,7 +100,7 @@ func (f *testFleet) deliverMessage(sender topology.Member, receiver *testMember,
 }
 
 // buildReport completes the transfers that are due, and returns m's report.
-func (m *testMember) buildReport(now time.Time) *swarmpb.Report {
+func (m *testMember) buildReport(now time.Time, transferTime time.Duration) *swarmpb.Report {
 	report, added := m.report, bitset.New(testPieceCount)
 	m.running = slices.DeleteFunc(m.running, func(g grant) bool {
 		isStored := now.Sub(g.issuedAt) >= transferTime && !g.source.isStopped && !g.source.isStalling && g.source.held.Test(g.piece)
@@ -134,7 +136,7 @@ func (f *testFleet) advanceTime(duration time.Duration) {
 		}
 		for _, node := range f.Members() {
 			if m := f.members[node.Name]; !m.isStopped {
-				f.schedulers[m.Site].HandleReport(f.now, m.Name, m.buildReport(f.now))
+				f.schedulers[m.Site].HandleReport(f.now, m.Name, m.buildReport(f.now, f.transferTime))
 			}
 		}
 		for _, site := range f.Sites() {

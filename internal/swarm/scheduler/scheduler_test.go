@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/swarm/pieceset"
+	"rackswarm/internal/swarm/swarmpb"
 	"rackswarm/internal/topology"
 )
 
@@ -66,6 +68,19 @@ func TestCapsBoundTheBytesLeased(t *testing.T) {
 			require.LessOrEqual(t, len(f.grants), maxCount)
 			require.Greater(t, len(f.grants), maxCount*3/4, "the cap is mostly used")
 		})
+	}
+}
+
+func TestCapsCoverTransfersThatOutlastTheirOffers(t *testing.T) {
+	const expectedCount, duration = 50, 100 * time.Second
+	const bitsPerSecond = expectedCount * testPieceBytes * 8 / int64(duration/time.Second)
+	for _, limits := range []Limits{{SiteLinkBitsPerSecond: bitsPerSecond}, {RackEgressBitsPerSecond: bitsPerSecond}} {
+		f := startFleet(limits, nil, "a1-origin", "b1-x", "b2-x")
+		f.transferTime = offerTimeout + 500*time.Millisecond
+		f.advanceTime(duration)
+		exportCount := f.countGrants(func(g grant) bool { return g.source.Site == "a" })
+		require.LessOrEqual(t, exportCount, expectedCount, "limits %+v", limits)
+		require.Greater(t, exportCount, expectedCount/2, "limits %+v", limits)
 	}
 }
 
@@ -137,4 +152,51 @@ func TestStarvedMemberIsLeasedAPieceFromItsRack(t *testing.T) {
 	f.members["a1-y"].report.StarvedContents = []uint64{testContent}
 	f.advanceTime(time.Second)
 	require.Positive(t, f.countPieces("a1-y"))
+}
+
+func TestResultOfCancelledLeaseDoesNotEndItsReplacement(t *testing.T) {
+	f := startFleet(Limits{}, nil, "a1-x", "a1-y", "a2-x")
+	f.members["a1-x"].held.SetAll()
+	f.members["a1-y"].held.SetAll()
+	f.members["a2-x"].held.SetAll().Clear(5)
+	for len(f.grants) == 0 {
+		f.advanceTime(tickInterval)
+	}
+	failed := f.grants[0].source
+	failed.isStopped = true
+	f.schedulers["a"].HandleDisconnect(f.now, failed.Name)
+	f.advanceTime(tickInterval)
+	f.members["a2-x"].report.Results = []*swarmpb.Result{
+		{Content: testContent, Piece: 5, Source: failed.Name, Status: swarmpb.Status_STATUS_SOURCE_FAILED},
+	}
+	f.advanceTime(completionTimeout)
+	require.Equal(t, testPieceCount, f.countPieces("a2-x"))
+	require.Len(t, f.grants, 2)
+}
+
+// reportContents delivers one snapshot of contentCount contents from name, which then stops.
+func (f *testFleet) reportContents(name string, firstID, contentCount uint64, pieceCount uint32) {
+	have := &swarmpb.Have{IsSnapshot: true}
+	for offset := range contentCount {
+		have.Holdings = append(have.Holdings, &swarmpb.Holdings{Content: firstID + offset, PieceCount: pieceCount})
+	}
+	f.members[name].isStopped = true
+	f.schedulers[f.members[name].Site].HandleReport(f.now, name, &swarmpb.Report{Have: have})
+}
+
+func TestFalsePieceCountDoesNotBlockTheSite(t *testing.T) {
+	f := startFleet(Limits{}, nil, "a-origin", "a1-x", "a1-y")
+	f.reportContents("a1-x", testContent, 1, 1)
+	f.advanceTime(completionTimeout)
+	require.Equal(t, testPieceCount, f.countPieces("a1-y"))
+}
+
+func TestInventedContentsAreBoundedAndDoNotBlockTheSite(t *testing.T) {
+	f := startFleet(Limits{}, nil, "a-origin", "b1-x", "b1-y")
+	for round := range uint64(10) {
+		f.reportContents("b1-y", 1000*(1+round), 1000, 1)
+	}
+	require.LessOrEqual(t, len(f.schedulers["b"].contents), 2*pieceset.MaxContentCount)
+	f.advanceTime(completionTimeout)
+	require.Equal(t, testPieceCount, f.countPieces("b1-x"))
 }
