@@ -15,7 +15,9 @@ const (
 	// carry on when one stalls, and few enough to keep handshakes off the uplink.
 	importerCount = 3
 
-	maxContentCount = 2 * pieceset.MaxContentCount
+	// maxContentCount bounds the contents of a site, except for this node's own.
+	maxContentCount       = 2 * pieceset.MaxContentCount
+	maxRemoteContentCount = maxContentCount + pieceset.MaxContentCount
 
 	// A rack imports nothing until its members have said what they hold. It
 	// waits for all of them, or for most and then reportQuietPeriod, or for reportTimeout.

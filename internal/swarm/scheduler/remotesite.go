@@ -178,7 +178,8 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 		return
 	}
 	n.silentAt = now.Add(parseInterval(update.GetIntervalMs()) + silenceMargin)
-	for _, holdings := range pieceset.LimitContents(update.GetHoldings()) {
+	// Each content can be removed and added in one update.
+	for _, holdings := range update.GetHoldings()[:min(len(update.GetHoldings()), 2*maxRemoteContentCount)] {
 		s.applySiteHoldings(n, holdings)
 	}
 	for _, result := range update.GetResults() {
@@ -194,7 +195,7 @@ func (s *Scheduler) applySiteHoldings(n *remoteSite, holdings *swarmpb.SiteHoldi
 		s.endOffers(n, func(o *offer) bool { return o.content.id == id })
 		delete(n.contents, id)
 	}
-	if count := uint(holdings.GetPieceCount()); count > 0 && count <= pieceset.MaxPieceCount && len(n.contents) < pieceset.MaxContentCount {
+	if count := uint(holdings.GetPieceCount()); count > 0 && count <= pieceset.MaxPieceCount && len(n.contents) < maxRemoteContentCount {
 		n.contents[id] = &remoteContent{claimed: bitset.New(count), offered: bitset.New(count)}
 	}
 	if remote := n.contents[id]; remote != nil {

@@ -192,11 +192,13 @@ func TestFalsePieceCountDoesNotBlockTheSite(t *testing.T) {
 }
 
 func TestInventedContentsAreBoundedAndDoNotBlockTheSite(t *testing.T) {
-	f := startFleet(Limits{}, nil, "a-origin", "b1-x", "b1-y")
-	for round := range uint64(10) {
-		f.reportContents("b1-y", 1000*(1+round), 1000, 1)
+	for _, roundCount := range []uint64{1, 10} {
+		f := startFleet(Limits{}, nil, "a-origin", "b1-x", "b1-y")
+		for round := range roundCount {
+			f.reportContents("b1-y", 1000*(1+round), 1000, 1)
+		}
+		require.LessOrEqual(t, len(f.schedulers["b"].contents), 2*pieceset.MaxContentCount)
+		f.advanceTime(completionTimeout)
+		require.Equal(t, testPieceCount, f.countPieces("b1-x"), "after %d rounds", roundCount)
 	}
-	require.LessOrEqual(t, len(f.schedulers["b"].contents), 2*pieceset.MaxContentCount)
-	f.advanceTime(completionTimeout)
-	require.Equal(t, testPieceCount, f.countPieces("b1-x"))
 }
