@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -18,10 +19,18 @@ var (
 	seedCount = flag.Uint64("seed-count", 200, "number of random fault schedules")
 )
 
+// regressionSeeds each stalled a rollout: a peer with false holdings or one that
+// stalls, or time owed under a cap that had been lifted.
+var regressionSeeds = []uint64{298, 345, 436, 829, 1596, 2750, 5084, 6312, 6448}
+
 // TestRandomFaults checks the invariants throughout random fault schedules on
 // random fleets, and that every server completes once the faults have ended.
 func TestRandomFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	seeds := slices.Clone(regressionSeeds)
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))

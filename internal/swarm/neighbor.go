@@ -225,7 +225,9 @@ func (n *Node) listStarvedContents() []uint64 {
 	var ids []uint64
 	for _, c := range n.contents {
 		isIdle := c.isIncomplete() && !n.limits.IsPaused && n.now.Sub(c.progressAt) >= starvationTimeout
-		if isIdle && !slices.ContainsFunc(n.fetches, func(f *fetch) bool { return f.content == c && !f.isLate }) {
+		// A fetch that has only just started may be about to be refused, like those before it.
+		isReceiving := func(f *fetch) bool { return f.content == c && !f.isLate && n.now.Sub(f.startedAt) > busyBackoff }
+		if isIdle && !slices.ContainsFunc(n.fetches, isReceiving) {
 			ids = append(ids, uint64(c.id))
 		}
 	}

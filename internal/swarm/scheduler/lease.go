@@ -124,6 +124,11 @@ func (s *Scheduler) endLease(l *lease, status swarmpb.Status, wireBytes uint32) 
 func (s *Scheduler) endUpload(source *member, issuedAt time.Time, status swarmpb.Status) {
 	isStored := status == swarmpb.Status_STATUS_STORED
 	source.uploads.endTransfer(s.now, issuedAt, isStored, isStored)
+	s.judgeSource(source, issuedAt, status)
+}
+
+// judgeSource applies the outcome of an upload to the health of its source.
+func (s *Scheduler) judgeSource(source *member, issuedAt time.Time, status swarmpb.Status) {
 	switch status {
 	case swarmpb.Status_STATUS_LATE:
 		if !source.uploads.provenAt.After(issuedAt) {

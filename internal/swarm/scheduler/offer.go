@@ -174,6 +174,9 @@ func (s *Scheduler) handleOfferResult(n *remoteSite, result *swarmpb.Result) {
 	if index >= 0 {
 		s.endOffer(n, n.offers[index], result.GetStatus(), result.GetWireBytes())
 		n.offers = slices.Delete(n.offers, index, index+1)
+	} else if source := s.members[result.GetSource()]; source != nil {
+		// The offer has expired, which a source that stalls makes likely.
+		s.judgeSource(source, s.now.Add(-offerTimeout), result.GetStatus())
 	}
 }
 

@@ -104,8 +104,18 @@ func (s *Scheduler) SetFleet(now time.Time, fleet *topology.Fleet) {
 	s.checkAt = now
 }
 
-// SetLimits replaces the operator's limits.
+// SetLimits replaces the operator's limits. Time that is owed at the previous
+// rates is forgiven.
 func (s *Scheduler) SetLimits(limits Limits) {
+	if limits == s.Limits {
+		return
+	}
+	for _, r := range s.racks {
+		r.ingress.pacedUntil, r.egress.pacedUntil = s.now, s.now
+	}
+	for _, n := range s.remoteSites {
+		n.link.pacedUntil = s.now
+	}
 	s.Limits, s.needsPass = limits, true
 }
 
