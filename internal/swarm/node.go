@@ -27,10 +27,10 @@ type Policy string
 const (
 	// PolicyLeases, the default, imports pieces under a site scheduler's leases.
 	PolicyLeases Policy = "leases"
-	// PolicyTrees sends each piece along a tree of racks that a hash selects, and
-	// gains independence from a scheduler. It is off because it is slower on small
-	// releases and around slow servers, and enforces no bandwidth cap; use it for
-	// comparison only.
+	// PolicyTrees sends each piece along a tree of racks that a hash selects. It
+	// needs no scheduler, and gains about 5% when one uplink is very slow. It is off
+	// because it is otherwise 4-30% slower and enforces no bandwidth cap; use it
+	// for comparison only.
 	PolicyTrees Policy = "trees"
 	// PolicyRandom ignores the topology. It gains nothing, and exists to measure
 	// how often a piece then crosses an uplink.
