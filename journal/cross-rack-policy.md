@@ -83,7 +83,7 @@ Simulated floors unless marked. The rows come from different stages of the work,
 | Demote a peer that lacks a piece that it announced | 10 or more of 1,000 random fault schedules never completed | none | yes |
 
 The simulator models no CPU, so it never showed the false demotions that contention causes. They are the likely reason, not traced further,
-why trees send up to 1.3 copies into a site in the lab and 1.03 in the simulator.
+why trees send 1.19 copies into a site on `wide` in the lab, and 1.01 in the simulator.
 
 ## Decision
 
