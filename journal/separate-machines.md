@@ -59,9 +59,18 @@ After `faults/combined`, two added steps resumed the paused servers and waited f
 | Machines | Sites × racks, servers | Commit | Faults | Floors | Copies into a rack / out of a rack / into a site | Tracker cores |
 |---|---|---|---|---|---|---|
 | 499 | 4 × 3, 480 | ee86501 | None | 1.026 | 1.004 / 0.75 / 1.011 | 0.038 |
-| 499 | 4 × 3, 480 | ee86501 | `faults/combined` | 1.068 | 1.018 / 0.88 / 1.027 | 0.024, until killed at 0.8 floors and averaged over the rollout |
+| 499 | 4 × 3, 480 | ee86501 | `faults/combined` | 1.068 | 1.018 / 0.88 / 1.027 | 0.024 |
+| 1,000 | 4 × 6, 969 | 7db84d1 | None | 1.032 | 1.006 / 0.88 / 1.021 | 0.035, then 0.019 idle |
+| 1,000 | 4 × 6, 969 | 7db84d1 | `faults/combined` | 1.055 | 1.020 / 0.94 / 1.035 | 0.026 |
 
-Nothing failed that had passed on one machine. In the clean run every uplink carried payload at 98 to 99% of its rate from the sixth second on,
-and a new record reached all nodes within 0.14 s of the first. With faults, uplinks fell to 86 to 98% for about 16 s after the urgent fix. The site behind the
-cut link took three quarters of its remaining pieces from one of its two neighbours, whose uplinks then sent at 95% and which finished 3 s after the rest.
-The 24 paused servers caught up in 21.5 s without a tracker, and added at most 0.004 copies to an uplink.
+With faults, the floors are those of the servers that were not paused, and the tracker's mean includes the time after it is killed at 0.8 floors.
+No machine was late or missing, and no run missed a limit of its scenario.
+
+- **Clean runs.** Uplinks carried payload at 97 to 99% of their rate after the first seconds. A new record reached all nodes within 0.14 s of the first.
+- **The urgent fix.** Uplinks fell to as little as 86% for about 16 s after it. Behind the cut link, where no tracker is reachable, its record took up to 1.3 s.
+- **The cut link.** At 480 servers, the site behind it took three quarters of its remaining pieces from one of its two neighbours, whose uplinks then sent at 95%
+  and which finished 3 s after the rest. At 969 servers, with a later commit, it took half from each.
+- **Paused servers.** They caught up without a tracker in 21.5 s (24 servers) and 23.5 s (48), and added at most 0.007 copies into a rack.
+- **Idle agents.** The mean was 0.09% of a core over 12 s, but 13 of 969 exceeded the target of 0.2%. One in each site used 0.6 to 1.1%; these are probably the schedulers.
+- **The next limit is a rack's egress.** In a site without the origin, each of n racks sends (n - 1) / n copies to the others, and more if the site is in transit:
+  0.94 at six racks, when its uplinks sent at over 90% of their rate.
