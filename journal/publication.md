@@ -104,3 +104,6 @@ fixed gap of 100 covers only a short history. The sequence number now jumps to t
 wrong clock falls back to the fixed gap. Every `publish` and `rollback` follows the clock, since otherwise an early rollback on
 the minority side outranks all later publications. The cost is cosmetic: logs show numbers of thirteen digits. Seconds were tried first:
 one gap of 100 put the sequence 100 s ahead of the clock, and the test with empty disks lost its publication again.
+
+The clock was first applied to the announcement of an upload. That record, like a staged release, restates the active release, so a publication
+that was only staged or was killed undid a rollback on the other side. Only the record that replaces the active release now follows the clock.

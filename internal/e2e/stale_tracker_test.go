@@ -123,3 +123,29 @@ func TestPublishToRestoredOriginOutranksRecordsOfAbsentServers(t *testing.T) {
 		})
 	}
 }
+
+func TestStagingAtRestoredOriginKeepsAnUnseenRollback(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	agent, backups := fleet.Agents[0], map[*Node]string{}
+	first := publishEverywhere(t, fleet, "v1", 1)
+	publishEverywhere(t, fleet, "v2", 2)
+	for _, node := range slices.Concat(fleet.Trackers, fleet.Origins) {
+		backups[node] = copyDataDirectory(t, node)
+	}
+	fleet.MustRun("rollback", "v1", "--wait")
+	agent.Stop()
+	for node, backup := range backups {
+		node.Kill()
+		node.EraseDataDirectory()
+		require.NoError(t, os.Rename(backup, node.DataDirectory))
+	}
+	for node := range backups {
+		node.Start()
+	}
+
+	fleet.MustRun("publish", WriteRelease(t, 3, largeSize), "--name", "v3", "--stage")
+	agent.Start()
+	WaitUntil(t, "the rollback is the newest record", func() bool { return fleet.GetStatus().TargetRelease == "v1" })
+	agent.RequireActive(first)
+}

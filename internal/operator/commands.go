@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"rackswarm/internal/fleetstatus"
 	"rackswarm/internal/record"
@@ -17,7 +18,7 @@ func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) 
 	if err != nil {
 		return nil, err
 	}
-	newest, err := o.issueRecord(ctx, releaseRule, func(next *record.State) error { return rollBackTo(next, *release) })
+	newest, err := o.issueRecord(ctx, newReleaseRule(time.Now()), func(next *record.State) error { return rollBackTo(next, *release) })
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,7 @@ type publisher struct {
 
 	operator  *Operator
 	request   PublishRequest
+	startTime time.Time
 	connector *originConnector
 	existing  *record.Release // an earlier release of the same name
 
@@ -51,6 +52,7 @@ func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Rollou
 	p := &publisher{
 		operator:  o,
 		request:   request,
+		startTime: time.Now(),
 		connector: &originConnector{operator: o, releaseName: request.Name, failures: map[string]error{}},
 	}
 	defer p.connector.disconnect()

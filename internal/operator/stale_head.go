@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// minSequenceGap is the number of unseen records that outrankUnseenRecords passes whatever the clock reads.
+	// minSequenceGap is the number of unseen records that outrankRecordsBefore passes whatever the clock reads.
 	minSequenceGap = 100
 	// maxNonceStep keeps concurrent records distinct, and leaves room for billions of steps.
 	maxNonceStep = 1 << 32
@@ -27,27 +27,34 @@ type staleHeadRule struct {
 	needsQuorum bool
 	// needsQuorumForNewKey applies after a failed rotate-key, when any position outranks the fleet's.
 	needsQuorumForNewKey bool
-	// replacesReleases is set if the command is right whatever releases an unseen record names.
-	replacesReleases bool
+	// adjustWithQuorum applies if an origin answers and the trackers have a quorum.
+	adjustWithQuorum positionAdjustment
 	// warning tells the operator what an unseen record does to the command.
 	warning        string
 	adjustPosition positionAdjustment
 }
 
 var (
-	// releaseRule is for a rollback and for the first record of a publication.
-	releaseRule = staleHeadRule{replacesReleases: true, adjustPosition: outrankUnseenRecords}
 	// limitRule needs no quorum: an unseen publication undoes the limits, and not the reverse.
 	limitRule = staleHeadRule{
-		needsQuorumForNewKey: true, adjustPosition: yieldToUnseenRecords,
+		needsQuorumForNewKey: true, adjustWithQuorum: keepPosition, adjustPosition: yieldToUnseenRecords,
 		warning: "a record that the trackers have not seen would undo this command; check with \"rackswarm limit\" when an origin is back",
 	}
 	// defaultRule is for activations and revocations, which nodes cannot undo.
 	defaultRule = staleHeadRule{
-		needsQuorum: true, adjustPosition: outrankUnseenRecords,
+		needsQuorum: true, adjustWithQuorum: keepPosition,
+		adjustPosition: func(previous, next record.Position) record.Position {
+			return outrankRecordsBefore(time.Now())(previous, next)
+		},
 		warning: "this command undoes any publication that the trackers have not seen; check with \"rackswarm status\" when an origin is back",
 	}
 )
+
+// newReleaseRule returns the rule of a record that replaces the active release, for
+// a command that started at startTime. Across a partition, the later start wins.
+func newReleaseRule(startTime time.Time) staleHeadRule {
+	return staleHeadRule{adjustWithQuorum: followClock(startTime), adjustPosition: outrankRecordsBefore(startTime)}
+}
 
 // checkHead returns an error if the rule forbids a successor of the trackers' newest record.
 func (r staleHeadRule) checkHead(head *trackerclient.Head, keyGeneration uint64) error {
@@ -60,29 +67,28 @@ func (r staleHeadRule) checkHead(head *trackerclient.Head, keyGeneration uint64)
 
 // selectOriginAdjustment allows for an origin with an old disk, unless the trackers have a quorum.
 func (r staleHeadRule) selectOriginAdjustment(hasQuorum bool) positionAdjustment {
-	switch {
-	case !hasQuorum && !r.needsQuorum:
-		return r.adjustPosition
-	case r.replacesReleases:
-		return followClock
-	default:
-		return keepPosition
+	if hasQuorum || r.needsQuorum {
+		return r.adjustWithQuorum
 	}
+	return r.adjustPosition
 }
 
 func keepPosition(_, next record.Position) record.Position { return next }
 
-// followClock raises the sequence number to the Unix time in milliseconds, which exceeds
-// the records of any history. Of two such records on both sides of a partition, the
-// later one is higher. A wrong clock only loses that order.
-func followClock(_, next record.Position) record.Position {
-	next.Sequence = max(next.Sequence, uint64(max(time.Now().UnixMilli(), 0)))
-	return next
+// followClock raises the sequence number to instant in Unix milliseconds, which
+// exceeds the records of any history. A wrong clock only loses the order across a partition.
+func followClock(instant time.Time) positionAdjustment {
+	return func(_, next record.Position) record.Position {
+		next.Sequence = max(next.Sequence, uint64(max(instant.UnixMilli(), 0)))
+		return next
+	}
 }
 
-func outrankUnseenRecords(previous, next record.Position) record.Position {
-	next.Sequence = max(next.Sequence, next.Sequence+minSequenceGap) // never wraps around
-	return followClock(previous, next)
+func outrankRecordsBefore(instant time.Time) positionAdjustment {
+	return func(previous, next record.Position) record.Position {
+		next.Sequence = max(next.Sequence, next.Sequence+minSequenceGap) // never wraps around
+		return followClock(instant)(previous, next)
+	}
 }
 
 // yieldToUnseenRecords raises only the nonce, so that every regular successor of previous is higher.

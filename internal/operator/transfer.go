@@ -49,17 +49,12 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 	}
 	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), time.Since(startTime).Round(time.Millisecond))
 	p.isCommitSent = true
-	return p.commitChange(ctx, p.commitRelease)
-}
-
-// commitChange commits change at the connected origin. Only the first record outranks
-// unseen ones, so that a rollback during the upload wins across a partition too.
-func (p *publisher) commitChange(ctx context.Context, change stateChange) (*record.Record, error) {
+	// An announcement and a staged release restate the active release, so they must not outrank an unseen rollback.
 	adjustPosition := keepPosition
-	if !p.isAnnounced {
-		adjustPosition = releaseRule.selectOriginAdjustment(p.hasQuorum)
+	if !p.isStaged {
+		adjustPosition = newReleaseRule(p.startTime).selectOriginAdjustment(p.hasQuorum)
 	}
-	return p.operator.commitChange(ctx, p.connector.client, p.connector.newest, change, adjustPosition)
+	return p.operator.commitChange(ctx, client, p.connector.newest, p.commitRelease, adjustPosition)
 }
 
 // uploadPieces returns once the release is durable. It announces the upload
@@ -87,7 +82,7 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		}
 		// A retry announces nothing, since it might displace a publication that started later.
 		if !p.isAnnounced {
-			announcement, err := p.commitChange(ctx, p.announceUpload)
+			announcement, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload, keepPosition)
 			if err != nil {
 				return err
 			}
