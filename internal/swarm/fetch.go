@@ -125,6 +125,7 @@ func (n *Node) finishFetch(event FetchFinished) {
 		status, backoff = swarmpb.Status_STATUS_DECLINED, 0
 		n.suspendedUntil = n.now.Add(failureBackoff / 4)
 	case OutcomeUnreachable:
+		status = swarmpb.Status_STATUS_SILENT
 		if f.isCancelled {
 			backoff = 0
 		}
@@ -166,7 +167,7 @@ func (n *Node) checkFetches() {
 		if n.now.Sub(f.peer.progressAt) > max(silenceTimeout, lateAge) {
 			isAnySilent = true
 			n.avoidPeer(f.peer, failureBackoff)
-			n.reportResult(f, swarmpb.Status_STATUS_SOURCE_FAILED, 0)
+			n.reportResult(f, swarmpb.Status_STATUS_SILENT, 0)
 			return true
 		}
 		if !f.isLeased && !f.isLate && n.now.Sub(f.startedAt) > lateAge {

@@ -31,7 +31,7 @@ func TestLeaseIsExecutedAndItsOutcomeReported(t *testing.T) {
 		OutcomeBusy:        swarmpb.Status_STATUS_BUSY,
 		OutcomeMissing:     swarmpb.Status_STATUS_SOURCE_FAILED,
 		OutcomeCorrupt:     swarmpb.Status_STATUS_SOURCE_FAILED,
-		OutcomeUnreachable: swarmpb.Status_STATUS_SOURCE_FAILED,
+		OutcomeUnreachable: swarmpb.Status_STATUS_SILENT,
 		OutcomeLocalError:  swarmpb.Status_STATUS_DECLINED,
 	} {
 		n := startDownload("a2-scheduler", "b1-x")

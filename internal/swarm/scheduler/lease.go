@@ -130,9 +130,10 @@ func (s *Scheduler) endUpload(source *member, issuedAt time.Time, status swarmpb
 // judgeSource applies the outcome of an upload to the health of its source.
 func (s *Scheduler) judgeSource(source *member, issuedAt time.Time, status swarmpb.Status) {
 	switch status {
-	case swarmpb.Status_STATUS_LATE:
+	case swarmpb.Status_STATUS_LATE, swarmpb.Status_STATUS_SILENT:
 		if !source.uploads.provenAt.After(issuedAt) {
 			s.penalizeSource(source, issuedAt)
+			source.refusedUntil = s.now.Add(refusalPeriod)
 		}
 	case swarmpb.Status_STATUS_SOURCE_FAILED:
 		s.penalizeSource(source, issuedAt)

@@ -209,7 +209,7 @@ func compareOffers(a, b *swarmpb.Offer) int {
 // offers would fail too, and are returned.
 func (s *Scheduler) answerOffer(n *remoteSite, offered *swarmpb.Lease, status swarmpb.Status, wireBytes uint32) {
 	n.addResult(offered, status, wireBytes)
-	if status == swarmpb.Status_STATUS_SOURCE_FAILED || status == swarmpb.Status_STATUS_LATE {
+	if status >= swarmpb.Status_STATUS_SOURCE_FAILED { // or late, or silent
 		n.returnOffers(func(l *swarmpb.Lease) bool { return l.GetSource() == offered.GetSource() })
 	}
 }

@@ -30,10 +30,12 @@ const (
 	Status_STATUS_DECLINED Status = 1
 	// The source had no free upload slot.
 	Status_STATUS_BUSY Status = 2
-	// The source was unreachable or slow, lacked the piece, or sent wrong bytes.
+	// The source lacked the piece, or sent wrong bytes.
 	Status_STATUS_SOURCE_FAILED Status = 3
 	// The transfer took too long, through the fault of either end.
 	Status_STATUS_LATE Status = 4
+	// No bytes arrived, which a congested link in between can cause too.
+	Status_STATUS_SILENT Status = 5
 )
 
 // Enum value maps for Status.
@@ -44,6 +46,7 @@ var (
 		2: "STATUS_BUSY",
 		3: "STATUS_SOURCE_FAILED",
 		4: "STATUS_LATE",
+		5: "STATUS_SILENT",
 	}
 	Status_value = map[string]int32{
 		"STATUS_STORED":        0,
@@ -51,6 +54,7 @@ var (
 		"STATUS_BUSY":          2,
 		"STATUS_SOURCE_FAILED": 3,
 		"STATUS_LATE":          4,
+		"STATUS_SILENT":        5,
 	}
 )
 
@@ -1173,13 +1177,14 @@ const file_internal_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x05Offer\x12/\n" +
 	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12 \n" +
 	"\fis_from_core\x18\x02 \x01(\bR\n" +
-	"isFromCore*l\n" +
+	"isFromCore*\x7f\n" +
 	"\x06Status\x12\x11\n" +
 	"\rSTATUS_STORED\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x01\x12\x0f\n" +
 	"\vSTATUS_BUSY\x10\x02\x12\x18\n" +
 	"\x14STATUS_SOURCE_FAILED\x10\x03\x12\x0f\n" +
-	"\vSTATUS_LATE\x10\x04B\"Z rackswarm/internal/swarm/swarmpbb\x06proto3"
+	"\vSTATUS_LATE\x10\x04\x12\x11\n" +
+	"\rSTATUS_SILENT\x10\x05B\"Z rackswarm/internal/swarm/swarmpbb\x06proto3"
 
 var (
 	file_internal_swarm_swarmpb_swarm_proto_rawDescOnce sync.Once
