@@ -114,9 +114,31 @@ func (s *Scheduler) handleComplaint(reporter, accused *member) {
 	}
 	isConfirmed := accused.accuser != reporter && s.now.Sub(accused.accusedAt) < complaintPeriod
 	accused.accuser, accused.accusedAt = reporter, s.now
-	if isConfirmed || len(accused.rack.members) == 2 {
+	if (isConfirmed || len(accused.rack.members) == 2) && s.isSupplier(accused, reporter) && !s.isOverloaded(accused.rack) {
 		s.penalizeMember(accused)
 	}
+}
+
+// isSupplier reports whether receiver may depend on m: m has imported lately,
+// or has finished a content that receiver has not.
+func (s *Scheduler) isSupplier(m, receiver *member) bool {
+	return s.now.Before(m.busyUntil) || slices.ContainsFunc(s.contents, func(c *content) bool {
+		held, received := m.holdings[c.id], receiver.holdings[c.id]
+		return held != nil && received != nil && held.pieces.All() && !received.pieces.All()
+	})
+}
+
+// isOverloaded reports whether all importers of r have just been replaced. If
+// their successors are slow too, the cause is common to the rack, and further
+// penalties would only repeat imports.
+func (s *Scheduler) isOverloaded(r *rack) bool {
+	penalizedCount := 0
+	for _, m := range r.members {
+		if s.now.Sub(m.penalizedAt) < complaintPeriod {
+			penalizedCount++
+		}
+	}
+	return penalizedCount >= importerCount
 }
 
 // A sample is the progress of one rack at one time.
