@@ -65,6 +65,8 @@ it now counts as a scarce rack: 1.20. The nine is an assumption, since latency d
 | A late lease penalized both ends for 4 s | A stalling peer came back every few seconds: 1.24 | Blame the end with no later success, for 20 s, and let rack mates report it: 1.11 |
 | The rate of a slow uplink was smoothed over 200 ms | Bursts passed for speed; a rack at a tenth of the rate kept taking entries: up to 1.32 for the others | Lengthen the smoothing with the latency, and bar slow racks from entries: 1.10 |
 | Only slow ingress barred a rack | With egress at 15%, a rack collected pieces that it could not send: 2.72 | Also bar a slow sender with a backlog: 1.38 |
+| Silence always blamed the source | Importers behind a slow uplink got healthy sources penalized: 1.137 for the other racks (measured, 2 × 3 × 30) | Blame a silent source only if it has served nobody since: 1.112 |
+| Any two complaints caused a penalty | With every CPU busy copying a fix, dozens of servers were penalized in two seconds | Only for suppliers, and three per rack at a time. Copies did not fall in a saturated run (0.048 against 0.045), where heartbeats were late too. |
 | Requests to rack mates ignored congestion | With a shared rack pool, everything timed out and pieces were imported twice: 5.76 (measured, `wide`) | Shrink the requests while they take over 120 ms: 4.35 (measured, 2 sites) |
 
 ## What random faults found
@@ -72,3 +74,15 @@ it now counts as a scarce rack: 1.20. The nine is an assumption, since latency d
 Of the first 1,000 random schedules, 11 failed. Two were faults of the simulator. The others had a peer that claimed every piece and delivered none.
 Its pieces counted as present when no other site advertised them, and a site whose only copy is in a scarce rack advertises nothing, so the site never asked.
 A member that fails again as a last resort now counts as absent until the site has been idle for 2 s.
+
+Of the next 10,000, 7 failed, for three reasons. A server that kept asking such a peer always had a request in flight when it reported, so it never
+counted as starved. A stalling source escaped blame when its offer had expired. And time owed under a cap of 1% outlived the cap.
+After those fixes, 12,000 of 12,000 passed.
+
+An independent review found five faults that no schedule had, since the simulated peers lie only about pieces: among them, one report with a false
+piece count blocked a site, and a result in flight could end the lease that had replaced it.
+
+## Left open
+
+A healthy server that is penalized by mistake stays so for 20 s, since deliveries inside a rack do not lift a penalty. If it is then its rack's only
+complete copy, the rack imports again what it has: 0.15 copies in one run of `faults/senders-throttled` on `long`.
