@@ -101,7 +101,7 @@ first touch of its pages. On recently freed memory the origin took 1 GB in 1.0 s
 
 With two servers at 1 Gbit/s an agent peaked at 112 MiB for 2 GB and at 152 MiB for 8 GB, since the runtime lets garbage grow to the size of the
 piece buffers. `GOGC=33` saved 3 to 6 MiB with small pieces, but cost 1% more CPU time at wide's rates and 3 to 11% at long's, and was dropped.
-A collection every 10 s, only while the cache holds over 24 MiB, gave 118 MiB for 8 GB (measured, one run each). It is not in the code yet.
+A collection every 10 s, only while the cache holds over 24 MiB, gave 118 MiB for 8 GB (measured, one run each). That one is shipped.
 
 ## Bursts into short queues
 

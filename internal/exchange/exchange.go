@@ -24,6 +24,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -76,6 +77,7 @@ type Exchange struct {
 	pendingEvents          []swarm.Event
 	nodeDeadline           time.Time // what nodeTimer is armed for; zero if stopped
 	isMaintenanceScheduled bool
+	maintenanceCount       int
 	fleet                  *topology.Fleet
 	contents               map[swarm.ContentID]*sharedContent
 	sessions               map[string]*controlSession
@@ -245,6 +247,8 @@ func (e *Exchange) runMaintenance() {
 		downloader.closeIfStalledOrIdle(now)
 	}
 	isCacheReleased := e.cache.evictAllIfIdle()
+	e.maintenanceCount++
+	isCollectionDue := e.maintenanceCount%checksPerCollection == 0 && e.cache.sizeBytes > maxCachedBytes/2
 	e.isMaintenanceScheduled = false
 	if len(e.downloaders) > 0 || e.cache.checksUntilIdle > 0 {
 		e.scheduleMaintenance()
@@ -253,5 +257,7 @@ func (e *Exchange) runMaintenance() {
 
 	if isCacheReleased {
 		e.goroutines.Go(freePooledBuffers)
+	} else if isCollectionDue {
+		e.goroutines.Go(runtime.GC)
 	}
 }

@@ -41,6 +41,10 @@ const (
 	maxCachedPieces = 96
 	maxCachedBytes  = 48 << 20
 
+	// checksPerCollection is the number of maintenance runs between garbage collections
+	// while the cache is large. The runtime would let garbage grow to the size of the buffers.
+	checksPerCollection = 10
+
 	// maxInlineBytes is the largest piece that a connection's own goroutine
 	// hashes, codes, reads or writes. The socket buffers keep the wire busy for
 	// that long; a larger piece gets a goroutine.
