@@ -35,7 +35,7 @@ func (s *Scheduler) scheduleContent(c *content) {
 	}
 	s.classifyPieces(c)
 	s.declineOffers(c)
-	if s.Limits.IsPaused {
+	if s.Limits.IsPaused || s.isAwaitingRival() {
 		return
 	}
 	s.leaseImports(c)

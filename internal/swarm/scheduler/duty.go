@@ -14,6 +14,8 @@ const (
 	// slowRoundTrip is the reply time, to the nearest member, of a slow scheduler.
 	slowRoundTrip = 150 * time.Millisecond
 	standbyCount  = 3
+	// rivalTimeout is how long two schedulers of one site may take to meet after a partition.
+	rivalTimeout = 2 * announceInterval
 )
 
 // CountFollowers returns the number of members that report to this scheduler.
@@ -25,6 +27,13 @@ func (s *Scheduler) CountFollowers() int {
 		}
 	}
 	return followerCount
+}
+
+// isAwaitingRival reports whether this node may have taken the duty only
+// because it was cut off. The site's other scheduler paces the same uplink, so
+// leases from both would double a cap.
+func (s *Scheduler) isAwaitingRival() bool {
+	return s.Limits.hasCap() && s.now.Sub(s.isolatedAt) < rivalTimeout && len(s.members) > 1 && s.CountFollowers() <= 1
 }
 
 // GetPredecessor returns the scheduler that this one has just succeeded, or "".

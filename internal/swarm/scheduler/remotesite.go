@@ -211,6 +211,9 @@ func (s *Scheduler) checkRemoteSites() {
 	if !slices.ContainsFunc(s.contents, func(c *content) bool { return c.needsOffers && !c.claimed.All() }) {
 		s.localOfferAt = s.now
 	}
+	if !slices.ContainsFunc(s.remoteSites, func(n *remoteSite) bool { return n.isConnected }) {
+		s.isolatedAt = s.now
+	}
 	for _, n := range s.remoteSites {
 		if n.scheduler != "" && s.now.After(n.silentAt) {
 			s.disconnectRemoteSite(n)

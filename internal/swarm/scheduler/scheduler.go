@@ -71,6 +71,7 @@ type Scheduler struct {
 	standbys     []*member
 	handoverAt   time.Time // earliest time of the next handover
 	localOfferAt time.Time // when an adjacent site last had something to offer
+	isolatedAt   time.Time // last check that found no other site connected
 }
 
 // New returns a scheduler that announces itself in its first Advance.
