@@ -143,6 +143,14 @@ func FuzzParse(f *testing.F) {
 		reparsed, err := Parse(parsed.Marshal())
 		require.NoError(t, err)
 		require.Equal(t, parsed, reparsed)
+
+		for _, file := range parsed.Files {
+			var coveredBytes int64
+			for _, index := range file.Pieces {
+				coveredBytes += int64(parsed.Pieces[index].Size)
+			}
+			require.Equal(t, file.Size, coveredBytes, file.Path)
+		}
 	})
 }
 

@@ -13,6 +13,10 @@ func TestScreenFitsTerminalHeight(t *testing.T) {
 	require.Contains(t, screen, "(22 more lines)")
 }
 
+func TestLineOverwritesThePreviousOneWithoutWrapping(t *testing.T) {
+	require.Equal(t, "\r\x1b[K\x1b[?7lHashing\x1b[?7h", FormatLine("Hashing"))
+}
+
 func TestBarClampsFraction(t *testing.T) {
 	for fraction, expected := range map[float64]string{-1: "░░░░", 0.5: "██░░", 0.99: "███░", 2: "████"} {
 		require.Equal(t, expected, FormatBar(fraction, 4))
