@@ -55,3 +55,30 @@ summed to 5.0, since busy time is sampled at ticks. It now comes from idle time.
   carries an empty marker file, and benchmarks hash after the last activation. Tests hash at once.
 
 The slow-disk scenario found that a server whose every write took 250 ms gave no reason in `status`.
+
+## The machine's share of the CPU
+
+`wide` first read 26 cores for the machine against 19.5 for the fleet, and the lab's shaping was the suspect. It was not. On a quiet machine the first run
+used 22.7 cores, with 3.9 of steal time, and the second 13.6 against 12.7 for the fleet, with 0.1 of steal (baseline, measured). The host maps a virtual
+machine's memory at its first touch, and the guest counts that as busy. The second run also had `fs.fanotify.max_user_groups` raised from 128, and the
+two changes were not measured apart. Shaping and sampling therefore cost at most one core.
+
+Filling 110 GB of tmpfs before a series did not remove the steal time of later runs; the machine seems to return free pages to its host.
+A reserve file, with holes punched just ahead of the fleet's writes, might. It was not built, since the fleet now needs only 8 cores.
+
+## Labs side by side
+
+To fit more runs, `wide` ran on cores 0 to 19 and a smaller profile on cores 20 to 31. The baseline, measured in floors:
+
+| Profile | Alone | Beside other labs |
+|---|---|---|
+| `wide` | 1.148, 1.134, 1.139 | 1.137 unpinned; 1.135, 1.162 and 2.101 pinned |
+| `long` | 1.120, 1.135 | 1.132, 1.106 unpinned; 1.112, 1.098 and 1.225 pinned |
+
+The last value of each row is from the first minute of a fresh machine. The others differ by at most 0.03.
+Three labs on a machine with a load average above 100 are another matter: compressible releases then took up to 0.3 floors longer.
+
+## One disk for nine nodes
+
+`full-rate` missed its target on disk and met it on tmpfs. A `dd` of 13.5 GB wrote 1.6 to 2.0 GB/s, which seemed to clear the disk.
+That was its burst rate: 45 GB, the amount that the profile writes, average 0.9 GB/s.
