@@ -58,6 +58,10 @@ type view struct {
 	sourceCost float64 // scratch space of listSourceRacks
 	isEndgame  bool    // every missing piece is leased
 
+	// expectedBytes is the smoothed wire size of this rack's imports. A rack that
+	// lags may import large pieces while the others import tiny ones.
+	expectedBytes float64
+
 	createdAt  time.Time
 	reportedAt time.Time
 	isReady    bool
@@ -135,7 +139,7 @@ func (c *content) addView(r *rack, now time.Time) *view {
 	v := c.findView(r)
 	if v == nil {
 		v = &view{
-			rack: r, createdAt: now,
+			rack: r, createdAt: now, expectedBytes: c.expectedBytes,
 			present: bitset.New(c.pieceCount), leased: bitset.New(c.pieceCount),
 		}
 		c.views = append(c.views, v)

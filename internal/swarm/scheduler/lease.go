@@ -71,7 +71,7 @@ func (s *Scheduler) recordLease(l *lease) {
 		l.remoteSite.importCount++
 	}
 	if l.isCrossRack() {
-		l.ingress = l.view.rack.admitIngress(s.now, c.expectedBytes, s.Limits)
+		l.ingress = l.view.rack.admitIngress(s.now, l.view.expectedBytes, s.Limits)
 	}
 	if l.source != nil {
 		l.source.uploads.inFlight++
@@ -158,6 +158,7 @@ func (s *Scheduler) handleLeaseResult(importer *member, result *swarmpb.Result) 
 	s.endLease(l, result.GetStatus(), result.GetWireBytes())
 	if result.GetWireBytes() > 0 && l.isCrossRack() {
 		l.content.observeWireBytes(result.GetWireBytes())
+		l.view.expectedBytes = smoothWireBytes(l.view.expectedBytes, result.GetWireBytes())
 		l.content.progressAt = s.now
 		for _, queued := range s.leases {
 			if queued.importer == importer && queued.sourceName == l.sourceName {
@@ -179,7 +180,11 @@ func (v *view) observeImport(now time.Time, latency time.Duration) {
 }
 
 func (c *content) observeWireBytes(wireBytes uint32) {
-	c.expectedBytes += (float64(wireBytes) - c.expectedBytes) / 8
+	c.expectedBytes = smoothWireBytes(c.expectedBytes, wireBytes)
+}
+
+func smoothWireBytes(expectedBytes float64, wireBytes uint32) float64 {
+	return expectedBytes + (float64(wireBytes)-expectedBytes)/8
 }
 
 // cancelLeases ends the leases that shouldCancel selects, and tells their importers.
