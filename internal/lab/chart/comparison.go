@@ -38,5 +38,6 @@ func WriteComparison(path, title string, bars []Bar) error {
 		return fmt.Errorf("draw the comparison: %w", err)
 	}
 	panel.NominalY(names...)
+	panel.Y.Padding = 30 // The names need this space if the viewer substitutes a wider font.
 	return writePanels(path, vg.Length(len(bars)+2)*1.5*barHeight, panel)
 }
