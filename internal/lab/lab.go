@@ -19,6 +19,7 @@ import (
 	"rackswarm/internal/lab/history"
 	"rackswarm/internal/lab/scenario"
 	"rackswarm/internal/lab/testbed"
+	"rackswarm/internal/wakeup"
 )
 
 const (
@@ -262,10 +263,8 @@ func waitUntil(ctx context.Context, interval time.Duration, check func() error) 
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
+	if !wakeup.Sleep(ctx, duration) {
 		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
 	}
+	return nil
 }

@@ -2,11 +2,11 @@ package simulator
 
 import (
 	"cmp"
-	"path"
 	"slices"
 	"strings"
 
 	"rackswarm/internal/lab/scenario"
+	"rackswarm/internal/lab/testbed"
 )
 
 // selectServers resolves the nodes and except keys of step as the lab does.
@@ -25,16 +25,9 @@ func (s *simulation) selectServers(step scenario.Step) []*server {
 }
 
 func (s *simulation) matchServer(selectors []string, machine *server) bool {
-	return matchName(selectors, machine.Name) || slices.ContainsFunc(selectors, func(selector string) bool {
+	return testbed.MatchName(selectors, machine.Name) || slices.ContainsFunc(selectors, func(selector string) bool {
 		label, isGroup := strings.CutPrefix(selector, "@")
 		return isGroup && slices.Contains(s.groups[label], machine)
-	})
-}
-
-func matchName(patterns []string, name string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		isMatch, _ := path.Match(pattern, name) // a malformed pattern matches nothing
-		return isMatch
 	})
 }
 

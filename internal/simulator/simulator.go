@@ -86,13 +86,9 @@ func (s *simulation) buildSites(roundTrip time.Duration) []topology.SiteLink {
 	for index := range s.Topology.Sites {
 		s.sites = append(s.sites, &site{name: fmt.Sprintf("s%d", index+1), routes: map[*site][]*link{}})
 	}
-	rate := s.Topology.SiteLinkRate
-	if rate == 0 {
-		rate = 2 * s.Topology.UplinkRate
-	}
 	var declared []topology.SiteLink
 	for _, pair := range s.Topology.ListSiteLinks() {
-		a, b, pipe := s.sites[pair[0]], s.sites[pair[1]], newDuplex(float64(rate), roundTrip/2)
+		a, b, pipe := s.sites[pair[0]], s.sites[pair[1]], newDuplex(float64(s.Topology.SiteLinkRate), roundTrip/2)
 		s.links[a.name+":"+b.name] = pipe
 		a.routes[b], b.ingress = []*link{pipe.in}, append(b.ingress, pipe.in)
 		b.routes[a], a.ingress = []*link{pipe.out}, append(a.ingress, pipe.out)

@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/chunking"
 	"rackswarm/internal/lab/scenario"
+	"rackswarm/internal/lab/testbed"
 	"rackswarm/internal/swarm"
 )
 
@@ -66,7 +67,7 @@ func (s *simulation) executeStep(step scenario.Step) error {
 		s.resetClock()
 	case step.Action == "set-rate" && len(step.Links) > 0:
 		for name, d := range s.links {
-			if matchName(step.Links, name) {
+			if testbed.MatchName(step.Links, name) {
 				d.setShare(step.Share)
 			}
 		}

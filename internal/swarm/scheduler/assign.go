@@ -133,7 +133,9 @@ func (s *Scheduler) leaseWithinSite(c *content, r *receiver) bool {
 			}
 			r.nextPieces[holder] = piece + 1
 			if source := s.chooseSourceMember(c, holder, piece); source != nil && s.leasePiece(c, r.view, piece, source) {
-				c.relaying.SetTo(piece, c.unique.Test(piece) || c.relaying.Test(piece))
+				if c.unique.Test(piece) {
+					c.relaying.Set(piece)
+				}
 				return true
 			}
 		}

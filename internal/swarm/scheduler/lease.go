@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/swarm/pieceset"
 	"rackswarm/internal/swarm/swarmpb"
 )
 
@@ -270,9 +271,7 @@ func (s *Scheduler) leaseWithinRack(m *member, c *content) {
 	if v == nil || m.holdings[c.id] == nil || m.imports.inFlight > 0 || s.Limits.IsPaused {
 		return
 	}
-	missing := v.present.Difference(m.holdings[c.id].pieces)
-	missing.InPlaceDifference(v.leased)
-	if piece, isFound := missing.NextSet(0); isFound {
+	if piece, isFound := pieceset.FindNext(v.present, 0, m.holdings[c.id].pieces, v.leased); isFound {
 		if source := s.chooseSourceMember(c, v, piece); source != nil {
 			s.issueLease(&lease{content: c, view: v, piece: piece, importer: m, source: source, sourceName: source.Name})
 			s.needsPass = true

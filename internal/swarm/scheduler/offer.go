@@ -65,6 +65,9 @@ func (s *Scheduler) makeOffers(c *content) {
 			targets = append(targets, target)
 		}
 	}
+	if len(targets) == 0 {
+		return
+	}
 	computeCost := func(t *exportTarget) float64 { return t.link.estimateWait(s.now) }
 	sources := s.listSourceRacks(c, nil)
 	for _, isRepeatAllowed := range []bool{false, true} {
