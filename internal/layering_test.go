@@ -4,7 +4,6 @@ import (
 	"go/build"
 	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -12,35 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const importPrefix = "rackswarm/internal/"
+const modulePrefix = "rackswarm/"
 
-// layers lists the packages from the top down. A package imports only lower
-// layers and its own subpackages. An unlisted subpackage counts as its parent.
-var layers = [][]string{
-	{"simulator"},
-	{"cli", "e2e", "lab"},
-	{"agent", "demo", "operator"},
-	{"tracker", "trackerclient", "upload", "activation", "exchange"},
-	{"dashboard", "membership"},
-	{"swarm", "storage", "fleetstatus", "tracker/trackerpb"},
-	{"record", "transport", "monitoring", "chunking"},
-	{"credentials", "manifest", "codec", "synthetic"},
-	{"topology", "durable", "wakeup", "parallel", "timerslack", "terminal"},
-}
+// layers lists the directories of internal from the top down. A package
+// imports only from its own layer and from lower ones.
+var layers = []string{"command", "service", "core", "format", "support"}
 
-// testPackages must not be linked into the rackswarm binary.
-var testPackages = []string{"e2e", "lab", "simulator"}
-
-// findComponent returns the entry of layers that covers a package, and its layer.
-func findComponent(t *testing.T, packagePath string) (component string, layerIndex int) {
+// findLayerIndex returns the index in layers of a path that is relative to internal.
+func findLayerIndex(t *testing.T, packagePath string) int {
 	t.Helper()
-	for component = packagePath; component != "."; component = path.Dir(component) {
-		if index := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) }); index >= 0 {
-			return component, index
-		}
-	}
-	t.Fatalf("package %s is in no layer; add it to layers", packagePath)
-	return "", 0
+	layer, _, _ := strings.Cut(packagePath, "/")
+	require.Contains(t, layers, layer, "package %s is in no layer", packagePath)
+	return slices.Index(layers, layer)
 }
 
 // listImports maps each package to the imports of its non-test files.
@@ -61,24 +43,21 @@ func listImports(t *testing.T) map[string][]string {
 		imports[directory] = parsed.Imports
 		return err
 	}))
-	require.Contains(t, imports, "cli")
+	require.Contains(t, imports, "command/cli")
 	return imports
 }
 
-func TestPackagesImportOnlyLowerLayers(t *testing.T) {
+func TestPackagesImportNoHigherLayer(t *testing.T) {
 	for importer, imports := range listImports(t) {
-		importerComponent, importerLayer := findComponent(t, importer)
 		for _, importPath := range imports {
-			imported, isInternal := strings.CutPrefix(importPath, importPrefix)
-			if !isInternal {
+			if !strings.HasPrefix(importPath, modulePrefix) {
 				continue
 			}
-			component, layer := findComponent(t, imported)
-			if component != importerComponent && layer <= importerLayer {
-				t.Errorf("%s imports %s, which is not in a lower layer", importer, imported)
-			}
-			if slices.Contains(testPackages, component) && !slices.Contains(testPackages, importerComponent) {
-				t.Errorf("%s imports %s, which must stay out of the rackswarm binary", importer, imported)
+			imported, isInternal := strings.CutPrefix(importPath, modulePrefix+"internal/")
+			if !isInternal {
+				t.Errorf("%s imports %s, which must stay out of the rackswarm binary", importer, importPath)
+			} else if findLayerIndex(t, imported) < findLayerIndex(t, importer) {
+				t.Errorf("%s imports %s, which is in a higher layer", importer, imported)
 			}
 		}
 	}
@@ -86,7 +65,7 @@ func TestPackagesImportOnlyLowerLayers(t *testing.T) {
 
 // The simulator can run the scheduler only while it performs no I/O.
 func TestSwarmImportsNoIOPackage(t *testing.T) {
-	imports := listImports(t)["swarm"]
+	imports := listImports(t)["core/swarm"]
 	require.NotEmpty(t, imports)
 	for _, forbidden := range []string{"net", "net/http", "os", "syscall", "crypto/rand"} {
 		require.NotContains(t, imports, forbidden)

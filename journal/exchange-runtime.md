@@ -12,7 +12,7 @@ All figures are measured on a shared 32-core virtual machine. Other jobs ran bes
 By the per-byte figures, a 64 KiB piece costs about 0.12 ms for TLS at both ends. `BenchmarkFetchPiece` agreed, with both
 nodes in one busy thread. Letting the runtime use more threads more than tripled the cost, with no more work done:
 
-| `go test -bench . -cpu N ./internal/exchange`, CPU µs for both ends | N = 1 | N = 2 | N = 8 |
+| `go test -bench . -cpu N ./internal/service/exchange`, CPU µs for both ends | N = 1 | N = 2 | N = 8 |
 |---|---|---|---|
 | One 64 KiB piece | 77 | 271 | 278 |
 | One 1 MiB piece | 1,497 | 1,863 | 1,783 |
@@ -33,7 +33,7 @@ In the profile of the last row, AES was 5% and switching and waking threads 34%.
 
 - **A mutex, not an event loop.** The CPU difference is within the noise, but the loop adds a fifth more context switches once there
   are two threads, and it needs a queue limit and reply channels.
-- **Raw socket calls** (`internal/transport/direct.go`). An ordinary system call in an idle Go process wakes the runtime's monitor thread,
+- **Raw socket calls** (`internal/service/transport/direct.go`). An ordinary system call in an idle Go process wakes the runtime's monitor thread,
   which then polls in 20 µs sleeps. The sockets never block, so the runtime need not know. This alone saves a third.
 - **Cached whole frames.** The header names the piece, not the request, so one buffer serves every receiver in one write.
   Forwarding reads no disk and hashes nothing.

@@ -7,7 +7,7 @@ bytes are predictable. The codec must also cost nothing on incompressible releas
 
 ## Design and what each part gained
 
-Byte planes with `huff0` from klauspost/compress. Measured with `go test ./internal/codec -bench Codec -cpu 1`, once each on a
+Byte planes with `huff0` from klauspost/compress. Measured with `go test ./internal/format/codec -bench Codec -cpu 1`, once each on a
 shared machine, so treat differences under 30% as noise.
 
 | Step | bf16 encode / decode, MB/s | fp32 encode / decode, MB/s |
@@ -28,7 +28,7 @@ and the 88 MB ISNet to 0.861 and 0.863. Large models have large tensors, so smal
 
 ## Generated and trained weights
 
-`go test ./internal/codec -bench Codec -cpu 1 -weights 'DIR/*.onnx'` measures the codec, here with 64 KiB pieces on one core.
+`go test ./internal/format/codec -bench Codec -cpu 1 -weights 'DIR/*.onnx'` measures the codec, here with 64 KiB pieces on one core.
 The trained models are whole ONNX files, and small: no large speech model and no trained bf16 model was measured.
 
 | Data | Encoded size | Encode, MB/s | Decode, MB/s |

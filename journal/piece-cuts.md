@@ -9,10 +9,10 @@ A fix of 2% of the bytes should cost under 3%, and the time spent finding cuts c
 
 - **Fixed** offsets.
 - **Content**-defined: a gear hash with normalized chunking, from a quarter of the piece size to four times it. It is kept as
-  `cutByContent` in `internal/chunking/compare_test.go`.
+  `cutByContent` in `internal/format/chunking/compare_test.go`.
 - **Tensors**: parse the file's layout, cut at selected tensor boundaries, and at fixed steps between them.
 
-Measured with `go test ./internal/chunking -bench CutPolicies`: generated bf16 transformers of 100 MB, 64 KiB pieces, files written
+Measured with `go test ./internal/format/chunking -bench CutPolicies`: generated bf16 transformers of 100 MB, 64 KiB pieces, files written
 by our own encoders in `layouttest`. The smallest matrices are 0.8, 2 and 4.9 pieces in the narrow, medium and wide model.
 Cells are the percentage of the file downloaded, as narrow / medium / wide. "Retrain" replaces scattered matrices that add up to at most 2%.
 

@@ -7,7 +7,7 @@ Two operators may also publish at once, and any step may be killed.
 
 ## Upload path
 
-Measured with `go test ./internal/upload -bench Upload` (loopback TLS and verification, no disk; a shared 32-core AMD EPYC; three runs each).
+Measured with `go test ./internal/service/upload -bench Upload` (loopback TLS and verification, no disk; a shared 32-core AMD EPYC; three runs each).
 
 | Connections | 64 KiB pieces | 1 MiB pieces |
 |---|---|---|

@@ -32,7 +32,7 @@ The first design asked the whole rack only after a lane mate had failed, to save
 so a hook that fails everywhere took down a quarter of every rack before any failure was known.
 
 Slow start makes the rack one lane until a hook has succeeded there. A rack of 40 with 10 lanes and a hook of 5 s (simulated, virtual time,
-`go test ./internal/activation -run 'SlowStart|FailingHooks' -v`):
+`go test ./internal/service/activation -run 'SlowStart|FailingHooks' -v`):
 
 | | Servers that load a bad release | Time for a good release |
 |---|---|---|

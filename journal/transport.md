@@ -16,7 +16,7 @@ Each cell is the CPU time of both ends per piece, in microseconds, for three alt
 | Records joined in a pooled buffer (chosen) | 103, 114, 107 | 75, 99, 82 |
 | The same with a 128 KiB read buffer | not run | 93, 93, 89 |
 
-The streaming column is `go test ./internal/transport -run '^$' -bench WritePiece -cpu 2`. The other came from a
+The streaming column is `go test ./internal/service/transport -run '^$' -bench WritePiece -cpu 2`. The other came from a
 temporary variant in which the receiver acknowledges each piece.
 
 - Joining records saves about a fifth of the CPU time, by the medians. An earlier run that read only wall time

@@ -36,7 +36,7 @@ revoke every node. A node keeps the union of the lists it has accepted, so lists
 
 - **JSON envelopes.** The first version used the standard JSON form. Each record crosses each uplink once per agent,
   base64 adds a third, and it shifts repeated bytes so that compression against the previous record finds little.
-  A record with five releases is 893 bytes in binary (measured: `internal/record/testdata/v1.record`).
+  A record with five releases is 893 bytes in binary (measured: `internal/format/record/testdata/v1.record`).
   The DSSE envelope document permits other encodings, though it recommends only JSON.
 - **Unsigned padding.** The ledger first stored envelopes as received. Any relaying node could add unknown protobuf
   fields up to the size limit, which every other node would store and forward. `Verify` now re-encodes the envelope.

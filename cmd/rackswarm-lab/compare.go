@@ -14,11 +14,11 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"rackswarm/internal/lab"
-	"rackswarm/internal/lab/chart"
-	"rackswarm/internal/lab/scenario"
-	"rackswarm/internal/lab/testbed"
-	"rackswarm/internal/synthetic"
+	"rackswarm/test/lab"
+	"rackswarm/test/lab/chart"
+	"rackswarm/test/lab/scenario"
+	"rackswarm/test/lab/testbed"
+	"rackswarm/test/synthetic"
 )
 
 // largeRackSize is the number of servers from which a distributor that ignores racks takes many floors.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/lab"
+	"rackswarm/test/lab"
 )
 
 func TestCompareReportsEveryDistributor(t *testing.T) {

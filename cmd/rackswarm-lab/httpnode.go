@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"rackswarm/internal/lab/peers"
+	"rackswarm/test/lab/peers"
 )
 
 // httpNodeCommand is the process of a node under the http distributor.

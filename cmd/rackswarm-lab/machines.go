@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"rackswarm/internal/lab"
+	"rackswarm/test/lab"
 )
 
 type machinesCommand struct {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/lab"
-	"rackswarm/internal/lab/network"
+	"rackswarm/test/lab"
+	"rackswarm/test/lab/network"
 )
 
 const machinesScenario = `

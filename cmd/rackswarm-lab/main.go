@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"rackswarm/internal/lab/scenario"
+	"rackswarm/test/lab/scenario"
 )
 
 // Exit codes.

@@ -21,9 +21,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/e2e"
-	"rackswarm/internal/lab"
-	"rackswarm/internal/lab/scenario"
+	"rackswarm/test/e2e"
+	"rackswarm/test/lab"
+	"rackswarm/test/lab/scenario"
 )
 
 // labModeVariable makes the test binary act as rackswarm-lab.

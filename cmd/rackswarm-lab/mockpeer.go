@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"os"
 
-	"rackswarm/internal/lab/mockpeer"
-	"rackswarm/internal/swarm"
-	"rackswarm/internal/topology"
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/format/topology"
+	"rackswarm/test/lab/mockpeer"
 )
 
 // mockPeerCommand is the process that the step start-mock-peer starts in a node's namespace.

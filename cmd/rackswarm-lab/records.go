@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"rackswarm/internal/lab"
+	"rackswarm/test/lab"
 )
 
 // recordSuffix ends the name of each machine's record file.

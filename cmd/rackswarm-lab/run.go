@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"rackswarm/internal/lab"
-	"rackswarm/internal/lab/chart"
-	"rackswarm/internal/lab/scenario"
-	"rackswarm/internal/lab/testbed"
+	"rackswarm/test/lab"
+	"rackswarm/test/lab/chart"
+	"rackswarm/test/lab/scenario"
+	"rackswarm/test/lab/testbed"
 )
 
 // scenarioFlags select a scenario and override its settings.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"rackswarm/internal/simulator"
+	"rackswarm/test/simulator"
 )
 
 type simulateCommand struct {

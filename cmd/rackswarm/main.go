@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"rackswarm/internal/cli"
+	"rackswarm/internal/command/cli"
 )
 
 func main() {

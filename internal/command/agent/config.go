@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"log/slog"
+
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/activation"
+)
+
+// Config configures an agent or an origin.
+type Config struct {
+	// Self describes the node, and Self.IsOrigin selects its role. An empty
+	// Self.Address is derived from the listener and the route to a tracker.
+	Self             topology.Member
+	ListenAddress    string
+	MetricsAddress   string // empty for no metrics and health endpoints
+	TrackerAddresses []string
+	DataDirectory    string
+	Credentials      *credentials.Credentials
+	Logger           *slog.Logger
+
+	DSCP                  int
+	ScrubBytesPerSecond   int64 // zero checks only file sizes and timestamps
+	Policy                swarm.Policy
+	IsCompressionDisabled bool
+
+	// The fields that only an agent uses; see activation.LaneConfig.
+	Hook             activation.Hook
+	MaxReloadPercent int
+	MaxHookFailures  int
+
+	// RetainedReleaseCount is the number of newest releases that an origin keeps.
+	RetainedReleaseCount int
+}

@@ -1,0 +1,248 @@
+// Package agent runs the two roles that hold releases: the agent, which
+// downloads, serves and activates them, and the origin, which accepts uploads
+// and never activates.
+//
+// A node is a reconciler from the newest signed record to local state. The
+// record arrives from a tracker or by gossip. The reconciler keeps one replica
+// for each release that the record names, and asks the switcher to activate and
+// the collector to delete.
+//
+// # Invariants
+//
+//   - A node activates, collects and accepts uploads only after it has caught up.
+//   - A provisional release is never activated and never delays a committed one.
+//   - A node that makes no progress reports a reason.
+//
+// # Concurrency
+//
+// The reconciler's goroutine owns the set of replicas and the switcher's task.
+// Other goroutines wake it through a signal or send it a command, and read its
+// decisions from an immutable plan. Run returns after every goroutine has exited.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"rackswarm/internal/command/agent/agentpb"
+	"rackswarm/internal/core/storage"
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/activation"
+	"rackswarm/internal/service/activation/activationpb"
+	"rackswarm/internal/service/exchange"
+	"rackswarm/internal/service/monitoring"
+	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/service/upload"
+	"rackswarm/internal/support/timerslack"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	reloadPath           = "/v1/reload"
+	maxReloadMessageSize = 1 << 10
+	ledgerDirectoryName  = "records"
+)
+
+// node holds the components of one agent or origin.
+type node struct {
+	config   Config
+	store    *storage.Store
+	ledger   *record.Ledger
+	dialer   *transport.Dialer
+	server   *transport.Server
+	routes   *http.ServeMux
+	exchange *exchange.Exchange
+	peers    *peerDirectory
+	session  *trackerclient.Session
+	gossip   *gossip
+
+	reconciler *reconciler
+	switcher   *switcher      // nil on an origin
+	uploads    *upload.Server // nil on an agent
+}
+
+// Run runs a node until ctx ends, and returns nil after a clean shutdown.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.Credentials.GetIdentity().CheckNodeName(config.Self.Name); err != nil {
+		return err
+	}
+	if err := timerslack.Raise(); err != nil {
+		config.Logger.Debug("timer slack is unchanged, which costs CPU time", "error", err)
+	}
+	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger, IsPageCacheUnbounded: config.Self.IsOrigin})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	listener, err := transport.Listen(ctx, config.ListenAddress, transport.Options{DSCP: config.DSCP})
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+	config.Self.Address = cmp.Or(config.Self.Address, listener.Addr().String())
+
+	n := &node{config: config, store: store}
+	if err := n.createComponents(); err != nil {
+		return err
+	}
+	defer n.dialer.Close()
+	return n.runComponents(ctx, listener)
+}
+
+// createComponents creates the components that both roles have.
+func (n *node) createComponents() (err error) {
+	config := n.config
+	if n.ledger, err = openLedger(n.store.GetStateDirectory(), config.Credentials); err != nil {
+		return err
+	}
+	n.dialer = transport.NewDialer(config.Credentials, transport.Options{DSCP: config.DSCP})
+	n.server, n.routes = transport.NewServer(config.Credentials, config.Logger), http.NewServeMux()
+	n.server.HandleHTTP(n.routes)
+	n.exchange = exchange.New(exchange.Config{
+		Self: config.Self, Policy: config.Policy, Dialer: n.dialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
+	})
+	n.exchange.Register(n.server)
+	n.peers = newPeerDirectory(config.Self, n.exchange.SetFleet)
+	n.session, err = trackerclient.NewSession(trackerclient.Config{
+		Addresses: config.TrackerAddresses, Dialer: n.dialer, Self: config.Self, Ledger: n.ledger,
+		StateDirectory: n.store.GetStateDirectory(), GetStatus: n.getReport, OnFleet: n.peers.setFleet, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+
+	n.gossip = &gossip{
+		ledger: n.ledger, session: n.session, peers: n.peers, logger: config.Logger, caughtUp: make(chan struct{}),
+		callPeer: func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+			response := new(agentpb.GossipResponse)
+			return response, n.dialer.Call(ctx, address, GossipPath, request, response, maxGossipResponseSize)
+		},
+	}
+	n.routes.Handle("POST "+GossipPath, transport.NewHandler(maxGossipRequestSize, n.gossip.handleRequest))
+
+	wake := wakeup.NewSignal()
+	n.reconciler = &reconciler{
+		replicaConfig: replicaConfig{
+			store: n.store, exchange: n.exchange, logger: config.Logger, onChange: wake.Notify,
+			collector: &collector{store: n.store, logger: config.Logger, wake: wakeup.NewSignal()},
+		},
+		self:         config.Self,
+		ledger:       n.ledger,
+		caughtUp:     n.gossip.caughtUp,
+		onPass:       n.session.NotifyStatusChanged,
+		wake:         wake,
+		commands:     make(chan func(context.Context)),
+		replicas:     map[manifest.Digest]*replica{},
+		uploadCounts: map[manifest.Digest]int{},
+	}
+	n.reconciler.plan.Store(&plan{})
+	return nil
+}
+
+// addAgentRole adds activation. An agent retains its previous release for a rollback.
+func (n *node) addAgentRole() error {
+	config, onChange := n.config, n.reconciler.onChange
+	lane := activation.NewLane(activation.LaneConfig{
+		Self: config.Self, MaxReloadPercent: config.MaxReloadPercent, MaxHookFailures: config.MaxHookFailures,
+		GetFleet: n.peers.getFleet, OnChange: onChange,
+		QueryMate: func(ctx context.Context, address string, request *activationpb.ReloadRequest) (*activationpb.ReloadResponse, error) {
+			response := new(activationpb.ReloadResponse)
+			return response, n.dialer.Call(ctx, address, reloadPath, request, response, maxReloadMessageSize)
+		},
+	})
+	n.routes.Handle("POST "+reloadPath, transport.NewHandler(maxReloadMessageSize, lane.HandleRequest))
+	activeDigest, _ := n.store.GetActive()
+	activator, err := activation.Open(activation.Config{
+		StateDirectory: n.store.GetStateDirectory(), ActiveDigest: activeDigest, Hook: config.Hook, Lane: lane, OnChange: onChange, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.switcher = &switcher{
+		self: config.Self, activator: activator, lane: lane, store: n.store, ledger: n.ledger, logger: config.Logger, onChange: onChange,
+	}
+	n.reconciler.switcher = n.switcher
+	n.reconciler.collector.listRetained = func() []manifest.Digest {
+		status := activator.GetStatus()
+		return []manifest.Digest{status.ManifestDigest, status.PreviousDigest}
+	}
+	return nil
+}
+
+// addOriginRole adds the publication protocol. stopping is closed when the node shuts down.
+func (n *node) addOriginRole(stopping <-chan struct{}) (err error) {
+	n.uploads, err = upload.NewServer(upload.ServerConfig{
+		Credentials: n.config.Credentials, Ledger: n.ledger, Backend: &uploadBackend{reconciler: n.reconciler, stopping: stopping},
+		StateDirectory: n.store.GetStateDirectory(), Logger: n.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.uploads.Register(n.server)
+	n.reconciler.collector.listRetained = func() []manifest.Digest {
+		return listNewestDigests(n.ledger.ListHistory(), n.config.RetainedReleaseCount)
+	}
+	return nil
+}
+
+func (n *node) runComponents(ctx context.Context, listener net.Listener) (err error) {
+	config := n.config
+	group, ctx := errgroup.WithContext(ctx)
+	if config.Self.IsOrigin {
+		err = n.addOriginRole(ctx.Done())
+	} else {
+		err = n.addAgentRole()
+	}
+	if err != nil {
+		return err
+	}
+	endpoints, err := monitoring.Listen(ctx, monitoring.Config{
+		Address: config.MetricsAddress, Collectors: []prometheus.Collector{nodeMetrics{n}},
+		CheckReadiness: n.checkReadiness, Credentials: config.Credentials, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+
+	group.Go(func() error { return n.server.Serve(ctx, listener) })
+	for _, run := range []func(context.Context) error{n.exchange.Run, n.session.Run, endpoints.Run} {
+		group.Go(func() error { return run(ctx) })
+	}
+	if n.uploads != nil {
+		group.Go(func() error { return n.uploads.Run(ctx) })
+	}
+	<-n.peers.loaded // a resumed hook needs the rack's members for its turn
+	scrub := func(ctx context.Context) { n.store.Scrub(ctx, config.ScrubBytesPerSecond) }
+	for _, run := range []func(context.Context){n.reconciler.run, n.reconciler.collector.run, n.gossip.catchUp, n.gossip.run, scrub} {
+		group.Go(func() error {
+			run(ctx)
+			return nil
+		})
+	}
+	config.Logger.Info("node started", "node_name", config.Self.Name, "location", config.Self.String(),
+		"is_origin", config.Self.IsOrigin, "listen_address", listener.Addr().String())
+	monitoring.NotifyStarted(config.Logger)
+	return group.Wait()
+}
+
+func (n *node) checkReadiness() error {
+	if !n.gossip.isCaughtUp() {
+		return errors.New(reasonCatchingUp)
+	}
+	return nil
+}
+
+func openLedger(stateDirectory string, trusted *credentials.Credentials) (*record.Ledger, error) {
+	return record.OpenLedger(filepath.Join(stateDirectory, ledgerDirectoryName), trusted)
+}

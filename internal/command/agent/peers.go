@@ -1,0 +1,147 @@
+package agent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"rackswarm/internal/command/agent/agentpb"
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+)
+
+const (
+	// sampleSize is the number of random rack mates, and of peers in other
+	// racks, that a node offers a record to or catches up with.
+	sampleSize = 3
+	// rackOfferCount is the mean number of offers of one record that a rack makes to other racks.
+	rackOfferCount = 24
+	// rackExchangeCount is the mean number of periodic exchanges per interval that a rack makes with other racks.
+	rackExchangeCount = 3
+)
+
+// peerDirectory holds the current membership and selects gossip peers. Each
+// rack makes a bounded number of calls to other racks, whatever its size.
+type peerDirectory struct {
+	selfName string
+	onFleet  func(*topology.Fleet)
+	loaded   chan struct{} // closed by the first setFleet, which brings the persisted peer list
+
+	mutex sync.Mutex // serializes writers
+	fleet atomic.Pointer[topology.Fleet]
+}
+
+func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peerDirectory {
+	directory := &peerDirectory{selfName: self.Name, onFleet: onFleet, loaded: make(chan struct{})}
+	directory.fleet.Store(topology.NewFleet([]topology.Member{self}, nil))
+	return directory
+}
+
+// setFleet replaces the membership with fleet, which contains this node.
+func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.fleet.Store(fleet)
+	// A node that has yet to hear of its peers would elect itself scheduler, and
+	// then dial its whole site (journal/record-gossip.md).
+	if !d.isAlone() {
+		d.onFleet(fleet)
+	}
+	if !isClosed(d.loaded) {
+		close(d.loaded)
+	}
+}
+
+func (d *peerDirectory) getFleet() *topology.Fleet { return d.fleet.Load() }
+
+func (d *peerDirectory) getSelf() topology.Member {
+	self, _ := d.getFleet().FindMember(d.selfName)
+	return self
+}
+
+// isAlone reports whether the node knows no peer, as with an empty disk and no tracker.
+func (d *peerDirectory) isAlone() bool { return len(d.getFleet().Members()) == 1 }
+
+func (d *peerDirectory) encodeMembers(response *agentpb.GossipResponse) {
+	fleet := d.getFleet()
+	for _, member := range fleet.Members() {
+		response.Members = append(response.Members, trackerpb.NewMember(member))
+	}
+	response.Topology = trackerpb.NewTopology(fleet.SiteLinks())
+}
+
+// adoptMembers uses a peer's member list, in memory, until a tracker supplies one.
+func (d *peerDirectory) adoptMembers(response *agentpb.GossipResponse) error {
+	var table membership.Table
+	for _, member := range response.GetMembers() {
+		if err := table.Add(member.ToTopologyMember()); err != nil {
+			return fmt.Errorf("member list of peer: %w", err)
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isAlone() {
+		fleet := topology.NewFleet(append(slices.DeleteFunc(table.ListMembers(), d.isSelf), d.getSelf()), response.GetTopology().ToSiteLinks())
+		d.fleet.Store(fleet)
+		d.onFleet(fleet)
+	}
+	return nil
+}
+
+// selectOfferTargets returns the peers to offer a new record to. The successor
+// by name completes the coverage that random rack mates only make likely.
+func (d *peerDirectory) selectOfferTargets() []topology.Member {
+	mates, remotePeers := d.listPeers()
+	var targets []topology.Member
+	if len(mates) > 0 {
+		successor := max(0, slices.IndexFunc(mates, func(mate topology.Member) bool { return mate.Name > d.selfName }))
+		targets = append(targets, mates[successor])
+		mates = slices.Delete(mates, successor, successor+1)
+	}
+	remoteCount := divideRandomly(rackOfferCount, len(mates)+len(targets)+1)
+	return slices.Concat(targets, samplePeers(mates, sampleSize), samplePeers(remotePeers, remoteCount))
+}
+
+// selectPeriodicTargets returns one rack mate, and this node's share of the rack's remote exchanges.
+func (d *peerDirectory) selectPeriodicTargets() []topology.Member {
+	mates, remotePeers := d.listPeers()
+	return slices.Concat(samplePeers(mates, 1), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(mates)+1)))
+}
+
+// selectCatchUpSample returns the origins and some agents, inside and outside this node's rack.
+func (d *peerDirectory) selectCatchUpSample() (mates, remotePeers []topology.Member) {
+	selectFrom := func(peers []topology.Member) []topology.Member {
+		origins := slices.DeleteFunc(slices.Clone(peers), func(peer topology.Member) bool { return !peer.IsOrigin })
+		agents := slices.DeleteFunc(peers, func(peer topology.Member) bool { return peer.IsOrigin })
+		return append(origins, samplePeers(agents, sampleSize)...)
+	}
+	mates, remotePeers = d.listPeers()
+	return selectFrom(mates), selectFrom(remotePeers)
+}
+
+// listPeers returns the other members of this rack, ordered by name, and the members of other racks.
+func (d *peerDirectory) listPeers() (mates, remotePeers []topology.Member) {
+	location := d.getSelf().Location
+	for _, member := range d.getFleet().Members() {
+		if member.Location != location {
+			remotePeers = append(remotePeers, member)
+		} else if !d.isSelf(member) {
+			mates = append(mates, member)
+		}
+	}
+	return mates, remotePeers
+}
+
+func (d *peerDirectory) isSelf(member topology.Member) bool { return member.Name == d.selfName }
+
+// samplePeers reorders peers and returns up to count random ones.
+func samplePeers(peers []topology.Member, count int) []topology.Member {
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:min(count, len(peers))]
+}
+
+// divideRandomly returns an integer whose mean is dividend / divisor.
+func divideRandomly(dividend, divisor int) int { return (dividend + rand.N(divisor)) / divisor }

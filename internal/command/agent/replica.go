@@ -1,0 +1,238 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/storage"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/service/exchange"
+	"rackswarm/internal/support/wakeup"
+)
+
+// minOpenRetryDelay and maxOpenRetryDelay bound the time between attempts to open a release.
+const (
+	minOpenRetryDelay = 250 * time.Millisecond
+	maxOpenRetryDelay = 4 * time.Second
+)
+
+// replicaConfig is common to the replicas of a node.
+type replicaConfig struct {
+	store     *storage.Store
+	exchange  *exchange.Exchange
+	collector *collector
+	logger    *slog.Logger
+	onChange  func() // called after a replicaStatus has changed; must not block
+}
+
+// replicaMode is the source of a replica's missing pieces.
+type replicaMode uint8
+
+const (
+	// modeDeferred fetches only the manifest, while a release of higher priority
+	// is incomplete. Opening later also lets the store reuse all of that release.
+	modeDeferred replicaMode = iota
+	modeDownload
+	modeUpload // a publish command writes the pieces
+)
+
+// replicaStatus is a snapshot of a replica.
+type replicaStatus struct {
+	mode          replicaMode
+	hasManifest   bool
+	manifestError error            // permanent: the signed manifest is invalid
+	openError     error            // of the last attempt, which is repeated
+	release       *storage.Release // nil until the release is open and shared
+	wasSealed     bool             // at least once; damage does not reset it
+}
+
+func (s replicaStatus) isSealed() bool { return s.release != nil && s.release.IsSealed() }
+
+// replica is the local copy of one release. Its goroutine obtains the manifest,
+// opens the release, and shares both with the swarm until it is stopped.
+type replica struct {
+	replicaConfig
+
+	digest        manifest.Digest
+	manifestPiece *manifestContent
+	wake          wakeup.Signal
+	// openAttempted is closed once release, openError or manifestError is set.
+	openAttempted chan struct{}
+	task          *task
+
+	mutex  sync.Mutex
+	status replicaStatus
+}
+
+func startReplica(ctx context.Context, config replicaConfig, digest manifest.Digest, manifestSize int) *replica {
+	r := &replica{
+		replicaConfig: config,
+		digest:        digest,
+		manifestPiece: newManifestContent(digest, manifestSize),
+		wake:          wakeup.NewSignal(),
+		openAttempted: make(chan struct{}),
+	}
+	r.logger = config.logger.With("release_digest", digest.String())
+	// A manifest that cannot be loaded is fetched again.
+	encoded, err := r.store.LoadManifest(digest)
+	isHeld := err == nil && r.manifestPiece.WritePiece(0, encoded) == nil
+	r.exchange.AddContent(GetManifestID(digest), r.manifestPiece, bitset.New(1).SetTo(0, isHeld), true)
+	r.task = startTask(ctx, r.run)
+	return r
+}
+
+// stop returns once the release is closed and no longer shared.
+func (r *replica) stop() {
+	r.task.stop()
+	r.exchange.RemoveContent(GetManifestID(r.digest))
+}
+
+// supplyManifest adds the manifest of an upload.
+func (r *replica) supplyManifest(encoded []byte) error {
+	if isClosed(r.manifestPiece.received) {
+		return nil
+	}
+	if err := r.manifestPiece.WritePiece(0, encoded); err != nil {
+		return err
+	}
+	r.exchange.AddPieces(GetManifestID(r.digest), []int{0})
+	return nil
+}
+
+func (r *replica) run(ctx context.Context) {
+	select {
+	case <-r.manifestPiece.received:
+	case <-ctx.Done():
+		return
+	}
+	parsed, err := manifest.Parse(*r.manifestPiece.encoded.Load())
+	r.updateStatus(func(status *replicaStatus) { status.hasManifest, status.manifestError = true, err })
+	if err != nil {
+		r.logger.Error("signed manifest is invalid", "error", err)
+		return
+	}
+	release := r.openRelease(ctx, parsed)
+	if release == nil {
+		return
+	}
+	r.shareRelease(ctx, &filesContent{manifest: parsed, release: release})
+	if err := release.Close(); err != nil {
+		r.logger.Warn("last pieces of a closed release are not durable", "error", err)
+	}
+}
+
+// openRelease retries until the release is open. It returns nil if ctx ends first.
+func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *storage.Release {
+	callbacks := storage.Callbacks{
+		OnPiecesLost:    func(pieces []int) { r.exchange.WithdrawPieces(GetFilesID(r.digest), pieces) },
+		OnStatusChanged: r.wake.Notify,
+	}
+	for delay := minOpenRetryDelay; ; delay = min(2*delay, maxOpenRetryDelay) {
+		for r.getStatus().mode == modeDeferred {
+			if !r.wake.Wait(ctx) {
+				return nil
+			}
+		}
+		release, err := r.store.OpenRelease(ctx, r.digest, parsed, callbacks)
+		if errors.Is(err, storage.ErrDiskFull) && r.collector.freeSpace() {
+			release, err = r.store.OpenRelease(ctx, r.digest, parsed, callbacks)
+		}
+		if err == nil || ctx.Err() != nil {
+			return release
+		}
+		if r.getStatus().openError == nil {
+			r.logger.Warn("cannot open release; retrying", "error", err)
+		}
+		r.updateStatus(func(status *replicaStatus) { status.openError = err })
+		if !wakeup.Sleep(ctx, delay) {
+			return nil
+		}
+	}
+}
+
+// shareRelease serves content until ctx ends, and downloads while the mode and the disk allow it.
+func (r *replica) shareRelease(ctx context.Context, content *filesContent) {
+	id, release := GetFilesID(r.digest), content.release
+	canDownload := func() bool { return r.getStatus().mode == modeDownload && release.GetFault() == nil }
+	held, isDownloading := release.GetHeldPieces(), canDownload()
+	r.exchange.AddContent(id, content, held, isDownloading)
+	defer r.exchange.RemoveContent(id)
+	r.logger.Info("release opened", "piece_count", content.GetPieceCount(), "held_piece_count", held.Count())
+	for {
+		if isDownloading != canDownload() {
+			isDownloading = !isDownloading
+			if isDownloading && !release.IsSealed() {
+				r.addReusablePieces(ctx, release)
+			}
+			r.exchange.SetDownloading(id, isDownloading)
+		}
+		isSealed := release.IsSealed()
+		if isSealed && !r.getStatus().wasSealed {
+			r.logger.Info("release sealed")
+		}
+		r.updateStatus(func(status *replicaStatus) {
+			status.release, status.openError, status.wasSealed = release, nil, status.wasSealed || isSealed
+		})
+		if !r.wake.Wait(ctx) {
+			return
+		}
+	}
+}
+
+// addReusablePieces offers the pieces that other local releases gained while this one was suspended.
+func (r *replica) addReusablePieces(ctx context.Context, release *storage.Release) {
+	pieces, err := release.FindReusablePieces(ctx)
+	if err != nil {
+		r.logger.Debug("search for reusable pieces failed; they are downloaded instead", "error", err)
+	}
+	if len(pieces) > 0 {
+		r.exchange.AddPieces(GetFilesID(r.digest), pieces)
+	}
+}
+
+// waitOpen returns the open release, or the reason why the last attempt to open it failed.
+func (r *replica) waitOpen(ctx context.Context) (*storage.Release, error) {
+	select {
+	case <-r.openAttempted:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	status := r.getStatus()
+	if status.manifestError != nil {
+		return nil, fmt.Errorf("invalid manifest: %w", status.manifestError)
+	}
+	return status.release, status.openError
+}
+
+func (r *replica) setMode(mode replicaMode) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.status.mode != mode {
+		r.status.mode = mode
+		r.wake.Notify()
+	}
+}
+
+func (r *replica) getStatus() replicaStatus {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.status
+}
+
+// updateStatus is called only by the replica's goroutine.
+func (r *replica) updateStatus(update func(*replicaStatus)) {
+	r.mutex.Lock()
+	update(&r.status)
+	isAttempted := r.status.release != nil || r.status.openError != nil || r.status.manifestError != nil
+	r.mutex.Unlock()
+	if isAttempted && !isClosed(r.openAttempted) {
+		close(r.openAttempted)
+	}
+	r.onChange()
+}

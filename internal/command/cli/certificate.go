@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+	"unicode"
+
+	"rackswarm/internal/format/credentials"
+)
+
+// maxLifetimeDays keeps a certificate within the lifetime of a new authority.
+const maxLifetimeDays = 36500
+
+type certificateCommand struct {
+	Issue  certificateIssueCommand  `cmd:"" help:"Write a credentials directory for each named node or operator."`
+	Renew  certificateRenewCommand  `cmd:"" help:"Replace the key and certificate in credentials directories."`
+	Revoke certificateRevokeCommand `cmd:"" help:"Make the fleet refuse node certificates, permanently."`
+	Show   certificateShowCommand   `cmd:"" help:"Describe the certificate in a credentials directory."`
+}
+
+// authorityFlags are embedded, beside credentialsFlags, by commands that use the authority key.
+type authorityFlags struct {
+	AuthorityKey string `help:"Authority key, if it was moved out of the operator directory." placeholder:"FILE"`
+}
+
+// lifetimeFlags are embedded by commands that issue certificates.
+type lifetimeFlags struct {
+	LifetimeDays dayCount `default:"1825" help:"Days until the new certificate expires." placeholder:"DAYS"`
+}
+
+type dayCount int
+
+// Validate is called by kong after it has applied the flag.
+func (d dayCount) Validate() error {
+	if d < 1 || d > maxLifetimeDays {
+		return fmt.Errorf("%d days: expected 1 to %d", d, maxLifetimeDays)
+	}
+	return nil
+}
+
+func (d dayCount) toDuration() time.Duration { return time.Duration(d) * 24 * time.Hour }
+
+type certificateIssueCommand struct {
+	credentialsFlags
+	authorityFlags
+	lifetimeFlags
+
+	Names     []string `arg:"" help:"Node names, as given to --node-name; or operator names, with --operator." name:"name"`
+	OutputDir string   `help:"Directory in which to create one subdirectory per name." placeholder:"DIR" required:""`
+	Operator  bool     `env:"-" help:"Issue operator credentials, which can publish but cannot issue certificates."`
+}
+
+// Validate is called by kong after parsing.
+func (c *certificateIssueCommand) Validate() error {
+	for _, name := range c.Names {
+		if !filepath.IsLocal(name) || name == "." || strings.Contains(name, "/") || strings.ContainsFunc(name, unicode.IsControl) {
+			return fmt.Errorf("name %q cannot be used as a directory name", name)
+		}
+	}
+	return nil
+}
+
+func (c *certificateIssueCommand) Run(_ context.Context, environment *environment) error {
+	authority, err := credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
+	if err != nil {
+		return err
+	}
+	subject := credentials.Identity{Role: credentials.RoleNode}
+	if c.Operator {
+		issuer, err := credentials.LoadIgnoringExpiry(c.Credentials)
+		if err != nil {
+			return err
+		}
+		key, err := issuer.GetSigningKey()
+		if err != nil {
+			return err
+		}
+		subject = key.Identity
+	}
+	for _, subject.Name = range c.Names {
+		directory := filepath.Join(c.OutputDir, subject.Name)
+		issued, err := authority.WriteDirectory(directory, subject, c.LifetimeDays.toDuration())
+		if err != nil {
+			return err
+		}
+		printCertificate(environment.stdout, directory, issued)
+	}
+	return nil
+}
+
+type certificateRenewCommand struct {
+	credentialsFlags
+	authorityFlags
+	lifetimeFlags
+
+	Directories []string `arg:"" help:"Credentials directories to renew in place." name:"dir"`
+}
+
+func (c *certificateRenewCommand) Run(_ context.Context, environment *environment) error {
+	authority, err := credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
+	if err != nil {
+		return err
+	}
+	for _, directory := range c.Directories {
+		expiring, err := credentials.LoadIgnoringExpiry(directory)
+		if err != nil {
+			return err
+		}
+		renewed, err := authority.ReplaceIdentity(directory, expiring.GetIdentity(), c.LifetimeDays.toDuration())
+		if err != nil {
+			return err
+		}
+		printCertificate(environment.stdout, directory, renewed)
+	}
+	return nil
+}
+
+type certificateShowCommand struct {
+	Directory string `arg:"" help:"Credentials directory." name:"dir"`
+	JSON      bool   `help:"Print one JSON document."`
+}
+
+type certificateDocument struct {
+	FleetID       string           `json:"fleet_id"`
+	Role          credentials.Role `json:"role"`
+	Name          string           `json:"name"`
+	KeyGeneration uint64           `json:"key_generation"`
+	Serial        string           `json:"serial"`
+	ExpiresAt     time.Time        `json:"expires_at"`
+	IsNearExpiry  bool             `json:"is_near_expiry"`
+}
+
+func (c *certificateShowCommand) Run(_ context.Context, environment *environment) error {
+	loaded, err := credentials.LoadIgnoringExpiry(c.Directory)
+	if err != nil {
+		return err
+	}
+	identity := loaded.GetIdentity()
+	if c.JSON {
+		return json.NewEncoder(environment.stdout).Encode(certificateDocument{
+			FleetID:       loaded.GetFleetID(),
+			Role:          identity.Role,
+			Name:          identity.Name,
+			KeyGeneration: identity.Generation,
+			Serial:        identity.Serial,
+			ExpiresAt:     identity.ExpiresAt,
+			IsNearExpiry:  credentials.IsNearExpiry(identity.ExpiresAt, time.Now()),
+		})
+	}
+	fmt.Fprintf(environment.stdout, "Fleet %s\n", loaded.GetFleetID())
+	printCertificate(environment.stdout, c.Directory, identity)
+	return nil
+}
+
+func printCertificate(output io.Writer, directory string, identity credentials.Identity) {
+	holder := fmt.Sprintf("node %s", cmp.Or(identity.Name, "(any name)"))
+	if identity.IsOperator() {
+		holder = fmt.Sprintf("%s, key generation %d", strings.TrimSpace("operator "+identity.Name), identity.Generation)
+	}
+	warning := ""
+	if credentials.IsNearExpiry(identity.ExpiresAt, time.Now()) {
+		warning = " (due for renewal)"
+	}
+	fmt.Fprintf(output, "%s: %s, serial %s, expires %s%s\n",
+		directory, holder, identity.Serial, identity.ExpiresAt.Format(time.DateOnly), warning)
+}

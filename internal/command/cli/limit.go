@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"rackswarm/internal/format/record"
+)
+
+// limitCommand changes only the limits whose flags are set. The flags are scoped
+// because --site-link means a link of the topology to a tracker.
+type limitCommand struct {
+	RackUplink  *bitRate `env:"RACKSWARM_LIMIT_RACK_UPLINK" help:"Cap on each rack uplink in each direction, such as 500Mbit, or unlimited." placeholder:"RATE" scoped:""`
+	RackIngress *bitRate `env:"RACKSWARM_LIMIT_RACK_INGRESS" help:"Cap on the traffic into each rack. Overrides --rack-uplink." placeholder:"RATE" scoped:""`
+	RackEgress  *bitRate `env:"RACKSWARM_LIMIT_RACK_EGRESS" help:"Cap on the traffic out of each rack. Overrides --rack-uplink." placeholder:"RATE" scoped:""`
+	SiteLink    *bitRate `env:"RACKSWARM_LIMIT_SITE_LINK" help:"Cap on each site link in each direction." placeholder:"RATE" scoped:""`
+
+	operatorFlags
+}
+
+func (c *limitCommand) Run(ctx context.Context, environment *environment) error {
+	if cmp.Or(c.RackUplink, c.RackIngress, c.RackEgress, c.SiteLink) == nil {
+		return c.changeLimits(ctx, environment, record.ActionLimit, nil)
+	}
+	return c.changeLimits(ctx, environment, record.ActionLimit, func(limits *record.Limits) {
+		cmp.Or(c.RackIngress, c.RackUplink).storeIfSet(&limits.RackIngressBitsPerSecond)
+		cmp.Or(c.RackEgress, c.RackUplink).storeIfSet(&limits.RackEgressBitsPerSecond)
+		c.SiteLink.storeIfSet(&limits.SiteLinkBitsPerSecond)
+	})
+}
+
+type pauseCommand struct{ operatorFlags }
+
+func (c *pauseCommand) Run(ctx context.Context, environment *environment) error {
+	return c.changeLimits(ctx, environment, record.ActionPause, func(limits *record.Limits) { limits.IsPaused = true })
+}
+
+type resumeCommand struct{ operatorFlags }
+
+func (c *resumeCommand) Run(ctx context.Context, environment *environment) error {
+	return c.changeLimits(ctx, environment, record.ActionResume, func(limits *record.Limits) { limits.IsPaused = false })
+}
+
+// changeLimits applies change, unless it is nil, and prints the fleet's limits.
+func (f operatorFlags) changeLimits(ctx context.Context, environment *environment, action record.Action, change func(*record.Limits)) error {
+	commander, err := f.newOperator(environment)
+	if err != nil {
+		return err
+	}
+	defer commander.Close()
+	var limits record.Limits
+	if change == nil {
+		limits, err = commander.GetLimits(ctx)
+	} else {
+		limits, err = commander.ChangeLimits(ctx, action, change)
+	}
+	if err != nil {
+		return err
+	}
+	transfers := "running"
+	if limits.IsPaused {
+		transfers = "paused"
+	}
+	_, err = fmt.Fprintf(environment.stdout, "Transfers:    %s\nRack ingress: %s\nRack egress:  %s\nSite link:    %s\n", transfers,
+		bitRate(limits.RackIngressBitsPerSecond), bitRate(limits.RackEgressBitsPerSecond), bitRate(limits.SiteLinkBitsPerSecond))
+	return err
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"rackswarm/internal/command/operator"
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/service/transport"
+)
+
+// loadOperatorCredentials refuses node credentials, and warns if the certificate is due for renewal.
+func (f operatorFlags) loadOperatorCredentials(environment *environment) (*credentials.Credentials, error) {
+	loaded, err := credentials.Load(f.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if !loaded.IsOperator() {
+		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrNotOperator)
+	}
+	if expiresAt := loaded.GetIdentity().ExpiresAt; credentials.IsNearExpiry(expiresAt, time.Now()) {
+		environment.logger.Warn("operator certificate is due for renewal", "expires_at", expiresAt)
+	}
+	return loaded, nil
+}
+
+// newOperator returns an Operator, which the caller closes.
+func (f operatorFlags) newOperator(environment *environment) (*operator.Operator, error) {
+	loaded, err := f.loadOperatorCredentials(environment)
+	if err != nil {
+		return nil, err
+	}
+	return operator.New(operator.Config{Credentials: loaded, Trackers: f.Tracker, Progress: environment.stderr})
+}
+
+func (f operatorFlags) newTrackerClient(environment *environment) (*trackerclient.Client, error) {
+	operator, err := f.loadOperatorCredentials(environment)
+	if err != nil {
+		return nil, err
+	}
+	return trackerclient.NewClient(f.Tracker, transport.NewDialer(operator, transport.Options{})), nil
+}

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"context"
+
+	"rackswarm/internal/command/agent"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+)
+
+type originCommand struct {
+	peerFlags
+
+	Rack           string `help:"Rack of the origin. Without it, the origin is attached to the core of its site." placeholder:"NAME"`
+	RetainReleases int    `default:"8" help:"Number of newest releases to keep for rollbacks."`
+}
+
+// Validate is called by kong after it has applied the flags.
+func (c *originCommand) Validate() error {
+	return checkRange("--retain-releases", c.RetainReleases, 1, record.MaxHistoryCount)
+}
+
+func (c *originCommand) Run(ctx context.Context, environment *environment) error {
+	return c.runNode(ctx, environment, agent.Config{
+		Self:                 topology.Member{Location: topology.Location{Rack: c.Rack}, IsOrigin: true},
+		RetainedReleaseCount: c.RetainReleases,
+	})
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"rackswarm/internal/command/agent"
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/service/transport"
+)
+
+// peerFlags are common to the agent and the origin.
+type peerFlags struct {
+	dataDirectoryFlags
+	credentialsFlags
+	trackerFlags
+	metricsFlags
+
+	Listen    string   `default:"0.0.0.0:7071" help:"Address for peers." placeholder:"HOST:PORT"`
+	Advertise string   `help:"Address given to peers. Default: the local address of the route to the tracker, with the listen port." placeholder:"HOST:PORT"`
+	NodeName  string   `help:"Unique name of the node. Default: the host name." placeholder:"NAME"`
+	Site      string   `help:"Site of the node." placeholder:"NAME" required:""`
+	DSCP      int      `help:"Differentiated Services mark of every packet sent, 0 to 63; 8 (CS1) is the usual class for bulk traffic." name:"dscp" placeholder:"N"`
+	ScrubRate byteSize `default:"4MB" help:"Bytes per second that the background scrub rehashes; 0 checks only file sizes and timestamps." placeholder:"SIZE"`
+
+	// The two switches below exist for comparisons; docs/benchmarks.md has their results.
+	Policy        swarm.Policy `default:"leases" enum:"leases,trees,random" help:"How pieces cross racks." hidden:""`
+	NoCompression bool         `help:"Send and request only raw pieces." hidden:""`
+}
+
+// runNode completes config, which holds the settings of the role, and runs the node.
+func (f *peerFlags) runNode(ctx context.Context, environment *environment, config agent.Config) error {
+	if err := f.applyTo(&config); err != nil {
+		return exitError{err, exitUsage}
+	}
+	var err error
+	if config.Credentials, err = f.loadNodeCredentials(environment); err != nil {
+		return err
+	}
+	config.Logger = environment.logger
+	return agent.Run(ctx, config)
+}
+
+func (f *peerFlags) applyTo(config *agent.Config) (err error) {
+	config.Self.Name, config.Self.Site, config.Self.Address = f.NodeName, f.Site, f.Advertise
+	config.ListenAddress, config.MetricsAddress, config.TrackerAddresses, config.DataDirectory = f.Listen, f.MetricsListen, f.Tracker, f.DataDir
+	config.DSCP, config.ScrubBytesPerSecond, config.Policy, config.IsCompressionDisabled = f.DSCP, int64(f.ScrubRate), f.Policy, f.NoCompression
+	if f.NodeName == "" {
+		if config.Self.Name, err = os.Hostname(); err != nil {
+			return fmt.Errorf("default of --node-name: %w", err)
+		}
+	}
+	if err := checkAddress(f.Listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	member := config.Self
+	member.Address = cmp.Or(f.Advertise, f.Listen)
+	if err := checkAddress(member.Address); err != nil {
+		return fmt.Errorf("--advertise: %w", err)
+	}
+	if member.Rack == "" && !member.IsOrigin {
+		return errors.New("--rack is empty")
+	}
+	if err := checkRange("--dscp", f.DSCP, 0, transport.MaxDSCP); err != nil {
+		return err
+	}
+	return membership.ValidateMember(member)
+}

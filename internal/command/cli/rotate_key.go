@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"rackswarm/internal/command/operator"
+	"rackswarm/internal/format/credentials"
+)
+
+type rotateKeyCommand struct {
+	operatorFlags
+	authorityFlags
+	lifetimeFlags
+}
+
+func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) error {
+	authority, err := credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
+	if err != nil {
+		return err
+	}
+	loaded, err := credentials.LoadIgnoringExpiry(c.Credentials) // the expired certificate is never presented
+	if err != nil {
+		return err
+	}
+	commander, err := operator.New(operator.Config{Credentials: loaded, Trackers: c.Tracker, Progress: environment.stderr})
+	if err != nil {
+		return err
+	}
+	defer commander.Close()
+	issued, err := commander.RotateKey(ctx, authority, c.Credentials, c.LifetimeDays.toDuration())
+	if err != nil {
+		return err
+	}
+	printCertificate(environment.stdout, c.Credentials, loaded.GetIdentity())
+	fmt.Fprintf(environment.stdout, "Record %s revokes every earlier signing key. Issue new credentials to any other operators.\n", issued.State.Position)
+	if active := issued.State.Active; active != nil {
+		fmt.Fprintf(environment.stdout, "Release %q stays active. If an earlier key was stolen, check `rackswarm releases`.\n", active.Name)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/service/transport"
+)
+
+const anyLoopbackPort = "127.0.0.1:0"
+
+// fleet is the child processes of a demo.
+type fleet struct {
+	executable string
+	directory  string
+	fail       context.CancelCauseFunc // called when a node exits
+	processes  sync.WaitGroup
+
+	trackerAddress string
+	client         *trackerclient.Client
+}
+
+func (f *fleet) getCredentialsRoot() string { return filepath.Join(f.directory, "credentials") }
+
+func (f *fleet) getOperatorCredentials() string {
+	return filepath.Join(f.getCredentialsRoot(), credentials.OperatorDirectory)
+}
+
+func (f *fleet) getDataDirectory(name string) string { return filepath.Join(f.directory, name) }
+
+// startNodes creates the credentials and starts every node. The nodes run until ctx ends.
+func (f *fleet) startNodes(ctx context.Context) error {
+	if err := credentials.Init(f.getCredentialsRoot()); err != nil {
+		return err
+	}
+	operator, err := credentials.Load(f.getOperatorCredentials())
+	if err != nil {
+		return err
+	}
+	if f.trackerAddress, err = findFreeAddress(); err != nil {
+		return err
+	}
+	f.client = trackerclient.NewClient([]string{f.trackerAddress}, transport.NewDialer(operator, transport.Options{}))
+
+	f.startNode(ctx, "tracker", "tracker", "--listen", f.trackerAddress)
+	// Nodes that start first would back off, and one could take the tracker's port.
+	if _, err := f.client.GetStatus(ctx); err != nil {
+		return fmt.Errorf("wait for the tracker: %w", err)
+	}
+	startPeer := func(name string, args ...string) {
+		f.startNode(ctx, name, append(args, "--node-name", name, "--listen", anyLoopbackPort, "--tracker", f.trackerAddress)...)
+	}
+	startPeer("origin", "origin", "--site", siteNames[0])
+	for _, site := range siteNames {
+		for _, rack := range rackNames {
+			for index := range serversPerRack {
+				startPeer(fmt.Sprintf("%s-%s-%d", site, rack, index+1), "agent", "--site", site, "--rack", rack)
+			}
+		}
+	}
+	return nil
+}
+
+func findFreeAddress() (string, error) {
+	listener, err := net.Listen("tcp", anyLoopbackPort)
+	if err != nil {
+		return "", fmt.Errorf("find a free port: %w", err)
+	}
+	return listener.Addr().String(), listener.Close()
+}
+
+func (f *fleet) startNode(ctx context.Context, name string, args ...string) {
+	args = append(args, "--data-dir", f.getDataDirectory(name), "--credentials", filepath.Join(f.getCredentialsRoot(), credentials.NodeDirectory))
+	f.processes.Go(func() {
+		err := f.runProcess(ctx, name, args)
+		if err == nil {
+			err = fmt.Errorf("%s exited", name)
+		}
+		f.fail(err)
+	})
+}
+
+func (f *fleet) runOperatorCommand(ctx context.Context, args ...string) error {
+	return f.runProcess(ctx, args[0], append(args, "--credentials", f.getOperatorCredentials(), "--tracker", f.trackerAddress))
+}
+
+// runProcess runs rackswarm with args until it exits, killing it when ctx ends.
+// Its output goes to NAME.log, whose last line an error quotes.
+func (f *fleet) runProcess(ctx context.Context, name string, args []string) error {
+	log, err := os.Create(filepath.Join(f.directory, name+".log"))
+	if err != nil {
+		return fmt.Errorf("create log of %s: %w", name, err)
+	}
+	defer log.Close()
+	command := exec.CommandContext(ctx, f.executable, args...)
+	command.Stdout, command.Stderr = log, log
+	// The user's settings may point at a real fleet.
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "RACKSWARM_") })
+	// Its own process group keeps Ctrl-C from the child, whose exit would look like a failure.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := command.Run(); err != nil {
+		output, _ := os.ReadFile(log.Name()) // The error is complete without it.
+		text := strings.TrimSpace(string(output))
+		return fmt.Errorf("%s: %w; last output: %s", name, err, text[strings.LastIndexByte(text, '\n')+1:])
+	}
+	return nil
+}
+
+// waitForStatus returns the first status that satisfies condition.
+func (f *fleet) waitForStatus(ctx context.Context, condition func(*fleetstatus.Fleet) bool) (status *fleetstatus.Fleet, err error) {
+	err = f.client.WatchStatus(ctx, func(update *fleetstatus.Fleet) (isDone bool, err error) {
+		status = update
+		return condition(update), nil
+	})
+	return status, err
+}

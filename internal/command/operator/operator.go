@@ -1,0 +1,74 @@
+// Package operator implements the commands that change the desired state of a
+// fleet: publish, activate, rollback, limit, pause, resume and key management.
+//
+// Each command derives a state from the newest record, signs it, and commits it
+// by compare-and-swap at the origin; after a conflict it derives the state again.
+// Only publish needs the origin: the others fall back to the trackers. A command
+// whose effect is already in the newest record issues nothing, so every command
+// is safe to repeat. An Operator runs one command at a time.
+package operator
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/user"
+
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/service/transport"
+)
+
+var (
+	// ErrSuperseded reports that a later command has replaced the effect of this one.
+	ErrSuperseded = errors.New("superseded")
+	// ErrOutcomeUnknown reports a failure after a signed record may have reached the fleet.
+	ErrOutcomeUnknown = errors.New("the outcome is unknown, and the command is safe to repeat")
+)
+
+// Config holds the dependencies of an Operator.
+type Config struct {
+	Credentials *credentials.Credentials
+	Trackers    []string  // HOST:PORT
+	Progress    io.Writer // redrawn in place if it is a terminal
+}
+
+// Operator runs commands against one fleet.
+type Operator struct {
+	credentials      *credentials.Credentials
+	dialer           *transport.Dialer
+	trackers         *trackerclient.Client
+	trackerAddresses []string
+	progress         *progressPrinter
+}
+
+// New returns an Operator, or an error if the credentials cannot sign.
+func New(config Config) (*Operator, error) {
+	if _, err := config.Credentials.GetSigningKey(); err != nil {
+		return nil, err
+	}
+	dialer := transport.NewDialer(config.Credentials, transport.Options{})
+	return &Operator{
+		credentials:      config.Credentials,
+		dialer:           dialer,
+		trackers:         trackerclient.NewClient(config.Trackers, dialer),
+		trackerAddresses: config.Trackers,
+		progress:         newProgressPrinter(config.Progress),
+	}, nil
+}
+
+// Close closes the idle connections.
+func (o *Operator) Close() { o.dialer.Close() }
+
+// describeOperator returns USER@HOST, which records carry for the history.
+func describeOperator() string {
+	userName := "unknown"
+	if current, err := user.Current(); err == nil {
+		userName = current.Username
+	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return userName
+	}
+	return userName + "@" + hostName
+}

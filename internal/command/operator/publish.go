@@ -1,0 +1,209 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/upload"
+)
+
+// PublishRequest describes a release to publish.
+type PublishRequest struct {
+	Directory string
+	Name      string
+	PieceSize int  // in bytes; 0 selects one
+	IsStaged  bool // distribute the release without activating it
+	// MaxUploadBitsPerSecond caps the upload to the origin. Zero is unlimited.
+	MaxUploadBitsPerSecond int64
+}
+
+// publisher is one run of Publish.
+type publisher struct {
+	publication
+
+	operator  *Operator
+	request   PublishRequest
+	startTime time.Time
+	connector *originConnector
+	existing  *record.Release // an earlier release of the same name
+
+	source          *chunking.Source
+	encodedManifest []byte
+
+	remainingBytes int64 // the least that any origin has lacked so far
+	hasQuorum      bool  // at the start
+	isAnnounced    bool
+	isCommitSent   bool
+}
+
+// Publish returns once the release is durable at an origin, and active or staged
+// in the newest record.
+func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Rollout, error) {
+	if err := record.ValidateReleaseName(request.Name); err != nil {
+		return nil, err
+	}
+	p := &publisher{
+		operator:  o,
+		request:   request,
+		startTime: time.Now(),
+		connector: &originConnector{operator: o, releaseName: request.Name, failures: map[string]error{}},
+	}
+	defer p.connector.disconnect()
+	if err := p.prepareRelease(ctx); err != nil {
+		return nil, err
+	}
+	committed, err := p.uploadWithRetries(ctx)
+	if err != nil && p.isCommitSent && isRetryable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.connector.disconnect()
+	newest, err := o.confirmRecord(ctx, committed, p.commitRelease)
+	if err != nil {
+		return nil, err
+	}
+	return newRollout(newest.State, request.Name, nil), nil
+}
+
+// prepareRelease hashes the source directory while it connects to the fleet. The
+// piece size depends on the fleet's releases, so hashing starts with the default
+// one, which is nearly always the same, and restarts if it is not.
+func (p *publisher) prepareRelease(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	scan := startScan(ctx, p.request.Directory, chunking.Options{PieceSize: p.request.PieceSize}, cancel)
+	defer func() { scan.stop() }()
+	if err := p.connectToFleet(ctx); err != nil {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return err
+	}
+	if options := p.selectScanOptions(); !scan.hasPieceSizeOf(options) && ctx.Err() == nil {
+		scan.stop()
+		scan = startScan(ctx, p.request.Directory, options, cancel)
+	}
+	stopStatus := p.operator.progress.showStatus(scan.describeProgress)
+	source, err := scan.waitForSource()
+	stopStatus()
+	if err != nil {
+		return err
+	}
+
+	p.source, p.encodedManifest, p.isStaged = source, source.Manifest.Marshal(), p.request.IsStaged
+	p.release = record.Release{
+		Name:           p.request.Name,
+		ManifestDigest: manifest.ComputeDigest(p.encodedManifest),
+		ManifestSize:   int64(len(p.encodedManifest)),
+		SizeBytes:      source.Manifest.GetSizeBytes(),
+		PieceSize:      source.PieceSize,
+	}
+	for _, path := range source.FollowedSymlinks {
+		p.operator.progress.printLinef("Followed symlink %s", path)
+	}
+	p.operator.progress.printLinef("Hashed %s, %s in %s.",
+		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), scan.elapsed.Round(time.Millisecond))
+	return p.checkName(p.connector.newest.GetState())
+}
+
+// connectToFleet sets start and existing.
+func (p *publisher) connectToFleet(ctx context.Context) error {
+	head, err := p.operator.trackers.GetHead(ctx)
+	if err != nil {
+		return err
+	}
+	p.connector.newest, p.connector.origins = head.Newest, head.Origins
+	p.hasQuorum = p.operator.warnWithoutQuorum(head)
+	if err := p.connector.connect(ctx); err != nil {
+		return err
+	}
+	p.start = p.connector.newest.GetState()
+	if p.existing = findRecent(p.start, p.request.Name); p.existing == nil {
+		p.existing = p.connector.named
+	}
+	// An origin with a new disk has not seen the names that Recent has evicted.
+	if p.existing == nil && len(p.start.Recent) == record.MaxRecentCount {
+		p.existing, err = p.operator.findInHistory(ctx, p.request.Name)
+	}
+	return err
+}
+
+// selectScanOptions keeps the piece size of an earlier release: that of the same
+// name, so that equal content has an equal manifest, or else the newest one, so
+// that unchanged pieces are reused.
+func (p *publisher) selectScanOptions() chunking.Options {
+	options := chunking.Options{PieceSize: p.request.PieceSize}
+	if p.existing != nil {
+		options.PieceSize = p.existing.PieceSize
+	}
+	previous := getTarget(p.start)
+	if previous == nil {
+		previous = p.start.Uploading
+	}
+	if previous != nil {
+		options.PreviousPieceSize, options.PreviousSizeBytes = previous.PieceSize, previous.SizeBytes
+	}
+	return options
+}
+
+// checkName applies the rules for a repeated name to existing, which Recent may have evicted.
+func (p *publisher) checkName(state record.State) error {
+	if err := upload.CheckNameReuse(p.existing, p.release.ManifestDigest); err != nil {
+		return err
+	}
+	if p.existing != nil && !p.isRelease(state.Active) && !p.isRelease(state.Staged) {
+		return explainRepublication(p.release.Name, state)
+	}
+	return nil
+}
+
+// uploadWithRetries repeats uploadAndCommit after each failure of the origin.
+func (p *publisher) uploadWithRetries(ctx context.Context) (*record.Record, error) {
+	p.remainingBytes = p.release.SizeBytes + 1
+	for {
+		if err := p.connector.connect(ctx); err != nil {
+			return nil, err
+		}
+		previousRemainingBytes := p.remainingBytes
+		committed, err := p.uploadAndCommit(ctx)
+		if err == nil || ctx.Err() != nil {
+			return committed, err
+		}
+		// The origin sees a changed file only as a piece with another hash.
+		if sourceErr := p.source.CheckUnchanged(); sourceErr != nil && !errors.Is(err, ErrSuperseded) {
+			return nil, sourceErr
+		}
+		if !isOriginError(err) {
+			return nil, err
+		}
+		if !isRetryable(err) {
+			return nil, fmt.Errorf("origin at %s: %w", p.connector.address, err)
+		}
+		hasProgressed := p.remainingBytes < previousRemainingBytes
+		if hasProgressed {
+			p.operator.progress.printLinef("Retrying after a failure of the origin at %s: %v", p.connector.address, err)
+		}
+		p.connector.reportFailure(err, hasProgressed)
+	}
+}
+
+// findInHistory returns the release called name from the trackers' records, or nil.
+func (o *Operator) findInHistory(ctx context.Context, name string) (*record.Release, error) {
+	history, err := o.trackers.ListRecords(ctx)
+	var release *record.Release
+	for _, stored := range slices.Backward(history) {
+		if release = findRecent(stored.State, name); release != nil {
+			break
+		}
+	}
+	return release, err
+}

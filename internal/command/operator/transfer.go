@@ -1,0 +1,125 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/upload"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	// An upload of at most smallUploadBytes is announced only if it is not durable
+	// after smallUploadDelay, which usually saves one record on every link.
+	smallUploadBytes = 256 << 10
+	smallUploadDelay = 50 * time.Millisecond
+
+	supersessionCheckInterval = time.Second
+)
+
+// uploadAndCommit makes the release durable at the connected origin and commits it.
+func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error) {
+	client, startTime := p.connector.client, time.Now()
+	if err := p.checkNotSuperseded(); err != nil {
+		return nil, err
+	}
+	missing, err := client.OpenUpload(ctx, p.encodedManifest, p.source.Manifest)
+	if err != nil {
+		return nil, originError{err}
+	}
+	var missingBytes int64
+	for _, index := range missing {
+		missingBytes += int64(p.source.Manifest.Pieces[index].Size)
+	}
+	if missingBytes < p.remainingBytes {
+		p.remainingBytes = missingBytes
+		p.operator.progress.printLinef("%s of %s is new to the origin (%.1f%%).", fleetstatus.FormatSize(missingBytes),
+			fleetstatus.FormatSize(p.release.SizeBytes), 100*float64(missingBytes)/float64(max(p.release.SizeBytes, 1)))
+	}
+	if err := p.uploadPieces(ctx, missing, missingBytes); err != nil {
+		return nil, err
+	}
+	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), time.Since(startTime).Round(time.Millisecond))
+	p.isCommitSent = true
+	// An announcement and a staged release restate the active release, so they must not outrank an unseen rollback.
+	adjustPosition := keepPosition
+	if !p.isStaged {
+		adjustPosition = newReleaseRule(p.startTime).selectOriginAdjustment(p.hasQuorum)
+	}
+	return p.operator.commitChange(ctx, client, p.connector.newest, p.commitRelease, adjustPosition)
+}
+
+// uploadPieces returns once the release is durable. It announces the upload
+// meanwhile, so that the swarm starts with the first piece.
+func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingBytes int64) error {
+	var sentBytes atomic.Int64
+	startTime := time.Now()
+	defer p.operator.progress.showStatus(func() string {
+		if sentBytes.Load() == missingBytes {
+			return "Waiting for the origin to make the release durable"
+		}
+		return "Uploading: " + describeTransfer(sentBytes.Load(), missingBytes, startTime)
+	})()
+
+	group, ctx := errgroup.WithContext(ctx)
+	announcerCtx, stopAnnouncer := context.WithCancel(ctx)
+	defer stopAnnouncer()
+	group.Go(func() error {
+		defer stopAnnouncer()
+		return p.sendPieces(ctx, missing, &sentBytes)
+	})
+	group.Go(func() error {
+		if missingBytes <= smallUploadBytes && !wakeup.Sleep(announcerCtx, smallUploadDelay) {
+			return nil
+		}
+		// A retry announces nothing, since it might displace a publication that started later.
+		if !p.isAnnounced {
+			announcement, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload, keepPosition)
+			if err != nil {
+				return err
+			}
+			p.isAnnounced = true
+			// Trackers also fetch the record from the origin, but only in their next batch.
+			_ = p.operator.trackers.SubmitRecord(announcerCtx, announcement.Envelope)
+		}
+		for wakeup.Sleep(announcerCtx, supersessionCheckInterval) {
+			if err := p.checkNotSuperseded(); err != nil {
+				return err // frees the link for the later release
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// sendPieces returns once the origin has made the pieces durable, unless the source has changed.
+func (p *publisher) sendPieces(ctx context.Context, indexes []int, sentBytes *atomic.Int64) error {
+	err := p.connector.client.SendPieces(ctx, upload.Transfer{
+		Indexes: indexes, ReadPiece: p.source.ReadPiece, SentBytes: sentBytes, MaxBitsPerSecond: p.request.MaxUploadBitsPerSecond,
+	})
+	if _, isSourceError := errors.AsType[*fs.PathError](err); isSourceError {
+		return err
+	}
+	if err != nil {
+		return originError{err}
+	}
+	// Nothing more is read from the source, so its last check overlaps the origin's syncs.
+	var check errgroup.Group
+	check.Go(p.source.CheckUnchanged)
+	if err = p.connector.client.WaitDurable(ctx); err != nil {
+		err = originError{err}
+	}
+	return cmp.Or(check.Wait(), err)
+}
+
+func (p *publisher) checkNotSuperseded() error {
+	return p.checkAllowed(record.SelectNewer(p.connector.newest, p.connector.client.GetNewest()).GetState())
+}

@@ -1,0 +1,200 @@
+// Package membership is the list of known nodes, which every tracker and every
+// node replicates.
+//
+// Merging is commutative, associative and idempotent: per name, the entry with
+// the highest generation wins. An entry therefore disappears only behind a
+// tombstone, and an empty or old replica can never shrink another replica.
+// A Table is not safe for concurrent use. Entries are immutable.
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+)
+
+const (
+	// MaxEntryCount limits the members and tombstones of a table.
+	MaxEntryCount = 50_000
+	// MaxFieldSize limits a node name, site, rack or address, in bytes.
+	MaxFieldSize = 255
+)
+
+type entry struct {
+	member  *trackerpb.Member
+	hash    uint64
+	version uint64 // of the table, when the entry was stored
+}
+
+// Table is one replica. The zero value is an empty table.
+type Table struct {
+	entries map[string]entry
+	digest  uint64
+	version uint64
+}
+
+// GetDigest returns a hash of the entries. Equal tables have equal digests.
+func (t *Table) GetDigest() uint64 { return t.digest }
+
+// GetVersion returns the number of changes to this replica.
+func (t *Table) GetVersion() uint64 { return t.version }
+
+// FindMember returns the member called name, unless it is unknown or removed.
+func (t *Table) FindMember(name string) (topology.Member, bool) {
+	member := t.entries[name].member
+	return member.ToTopologyMember(), member != nil && !member.GetIsRemoved()
+}
+
+// IsRemoved reports whether the entry of name is a tombstone.
+func (t *Table) IsRemoved(name string) bool { return t.entries[name].member.GetIsRemoved() }
+
+// ListMembers returns the members that are not removed, in no defined order.
+func (t *Table) ListMembers() []topology.Member {
+	members := make([]topology.Member, 0, len(t.entries))
+	for _, stored := range t.entries {
+		if !stored.member.GetIsRemoved() {
+			members = append(members, stored.member.ToTopologyMember())
+		}
+	}
+	return members
+}
+
+// ListChanges returns the entries stored after version, in no defined order. Version 0 selects all.
+func (t *Table) ListChanges(version uint64) *trackerpb.Membership {
+	return &trackerpb.Membership{Members: t.selectEntries(func(stored entry) bool { return stored.version > version })}
+}
+
+// ListDifferences returns the entries that other lacks or holds with other content.
+func (t *Table) ListDifferences(other *Table) []*trackerpb.Member {
+	return t.selectEntries(func(stored entry) bool { return other.entries[stored.member.GetName()].hash != stored.hash })
+}
+
+func (t *Table) selectEntries(isSelected func(entry) bool) []*trackerpb.Member {
+	var members []*trackerpb.Member
+	for _, stored := range t.entries {
+		if isSelected(stored) {
+			members = append(members, stored.member)
+		}
+	}
+	return slices.Clip(members)
+}
+
+// Merge stores the entries of changes that supersede the table's own. It stops
+// at the first invalid entry, and retains the entries before it.
+func (t *Table) Merge(changes *trackerpb.Membership) error {
+	for _, member := range changes.GetMembers() {
+		if err := t.mergeEntry(member); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Add makes member the entry of its name, superseding any tombstone or other address.
+func (t *Table) Add(member topology.Member) error {
+	if current, isKnown := t.FindMember(member.Name); isKnown && current == member {
+		return nil
+	}
+	added := trackerpb.NewMember(member)
+	added.Generation = t.entries[member.Name].member.GetGeneration() + 1
+	return t.mergeEntry(added)
+}
+
+// Remove replaces the entry of name with a tombstone.
+func (t *Table) Remove(name string) error {
+	return t.mergeEntry(&trackerpb.Member{Name: name, IsRemoved: true, Generation: t.entries[name].member.GetGeneration() + 1})
+}
+
+func (t *Table) mergeEntry(member *trackerpb.Member) error {
+	if err := validateEntry(member); err != nil {
+		return err
+	}
+	candidate := entry{member: member, hash: hashEntry(member), version: t.version + 1}
+	current, isKnown := t.entries[member.GetName()]
+	if isKnown && compareEntries(candidate, current) <= 0 {
+		return nil
+	}
+	if !isKnown && len(t.entries) >= MaxEntryCount {
+		return fmt.Errorf("add node %q: the fleet has reached the limit of %d node names", member.GetName(), MaxEntryCount)
+	}
+	if t.entries == nil {
+		t.entries = map[string]entry{}
+	}
+	t.entries[member.GetName()] = candidate
+	t.digest ^= current.hash ^ candidate.hash
+	t.version++
+	return nil
+}
+
+// compareEntries is a total order. In one generation a tombstone wins, which
+// is safe because the tracker of a live node adds it again.
+func compareEntries(a, b entry) int {
+	if order := cmp.Compare(a.member.GetGeneration(), b.member.GetGeneration()); order != 0 {
+		return order
+	}
+	if a.member.GetIsRemoved() == b.member.GetIsRemoved() {
+		return cmp.Compare(a.hash, b.hash)
+	}
+	if a.member.GetIsRemoved() {
+		return 1
+	}
+	return -1
+}
+
+// hashEntry hashes a text form, because protobuf encodings are not canonical.
+// Valid fields contain no newline.
+func hashEntry(member *trackerpb.Member) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%s\n%s\n%s\n%s\n%t\n%d\n%t", member.GetName(), member.GetSite(), member.GetRack(),
+		member.GetAddress(), member.GetIsOrigin(), member.GetGeneration(), member.GetIsRemoved()))
+}
+
+func validateEntry(member *trackerpb.Member) error {
+	if member.GetGeneration() == 0 {
+		return fmt.Errorf("node %.255q: generation is 0", member.GetName())
+	}
+	if member.GetIsRemoved() {
+		return validateFields(member.ToTopologyMember())
+	}
+	return ValidateMember(member.ToTopologyMember())
+}
+
+// ValidateMember returns an error that names the first invalid field of member.
+func ValidateMember(member topology.Member) error {
+	if err := validateFields(member); err != nil {
+		return err
+	}
+	if member.Site == "" {
+		return fmt.Errorf("node %q: site is empty", member.Name)
+	}
+	if _, _, err := net.SplitHostPort(member.Address); err != nil {
+		return fmt.Errorf("node %q: address %q: expected HOST:PORT", member.Name, member.Address)
+	}
+	return nil
+}
+
+func validateFields(member topology.Member) error {
+	if member.Name == "" {
+		return fmt.Errorf("node at %.255q: name is empty", member.Address)
+	}
+	fields := [...]struct{ name, value string }{
+		{"node name", member.Name}, {"site", member.Site}, {"rack", member.Rack}, {"address", member.Address},
+	}
+	for _, field := range fields {
+		if len(field.value) > MaxFieldSize {
+			return fmt.Errorf("%s %.40q...: size of %d bytes exceeds the limit of %d", field.name, field.value, len(field.value), MaxFieldSize)
+		}
+		if !utf8.ValidString(field.value) || strings.ContainsFunc(field.value, unicode.IsControl) {
+			return fmt.Errorf("%s %q: expected UTF-8 without control characters", field.name, field.value)
+		}
+	}
+	return nil
+}

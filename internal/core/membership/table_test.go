@@ -1,0 +1,86 @@
+package membership
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+)
+
+func newMember(name string, port int) topology.Member {
+	return topology.Member{Location: topology.Location{Site: "ams"}, Name: name, Address: fmt.Sprintf("192.0.2.1:%d", port)}
+}
+
+func TestReplicasConvergeInAnyMergeOrder(t *testing.T) {
+	if seed := flag.Lookup("rapid.seed"); seed.Value.String() == "0" {
+		require.NoError(t, seed.Value.Set("1"))
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		replicas := []*Table{{}, {}, {}}
+		replica, name := rapid.SampledFrom(replicas), rapid.SampledFrom([]string{"a", "b", "c"})
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				table, member := replica.Draw(t, "replica"), newMember(name.Draw(t, "name"), rapid.IntRange(1, 2).Draw(t, "port"))
+				require.NoError(t, table.Add(member))
+				require.Contains(t, table.ListMembers(), member)
+			},
+			"remove": func(t *rapid.T) {
+				table, removed := replica.Draw(t, "replica"), name.Draw(t, "name")
+				require.NoError(t, table.Remove(removed))
+				require.True(t, table.IsRemoved(removed))
+			},
+			"merge": func(t *rapid.T) {
+				require.NoError(t, replica.Draw(t, "destination").Merge(replica.Draw(t, "source").ListChanges(0)))
+			},
+		})
+		var forward, backward Table
+		for index := range replicas {
+			require.NoError(t, forward.Merge(replicas[index].ListChanges(0)))
+			require.NoError(t, backward.Merge(replicas[len(replicas)-1-index].ListChanges(0)))
+		}
+		require.ElementsMatch(t, forward.ListMembers(), backward.ListMembers())
+		for _, table := range append(slices.Clone(replicas), &backward) {
+			require.NoError(t, table.Merge(&trackerpb.Membership{Members: forward.ListDifferences(table)}))
+			require.Equal(t, forward.GetDigest(), table.GetDigest())
+		}
+	})
+}
+
+func TestListChangesReturnsOnlyNewerEntries(t *testing.T) {
+	var table Table
+	require.NoError(t, table.Add(newMember("a", 1)))
+	version := table.GetVersion()
+	require.NoError(t, table.Add(newMember("a", 1)))
+	require.Empty(t, table.ListChanges(version).GetMembers())
+	require.NoError(t, table.Add(newMember("b", 1)))
+	require.Len(t, table.ListChanges(version).GetMembers(), 1)
+}
+
+func TestAddRejectsInvalidMember(t *testing.T) {
+	cases := map[string]topology.Member{
+		"name is empty":              newMember("", 1),
+		"exceeds the limit of 255":   newMember(strings.Repeat("x", MaxFieldSize+1), 1),
+		"without control characters": newMember("a\nb", 1),
+		"site is empty":              {Name: "a", Address: "192.0.2.1:1"},
+		"expected HOST:PORT":         {Name: "a", Location: topology.Location{Site: "ams"}, Address: "192.0.2.1"},
+	}
+	for expected, member := range cases {
+		require.ErrorContains(t, new(Table).Add(member), expected)
+	}
+}
+
+func TestAddRejectsEntryAboveLimit(t *testing.T) {
+	var table Table
+	for index := range MaxEntryCount {
+		require.NoError(t, table.Add(newMember(fmt.Sprint(index), 1)))
+	}
+	require.ErrorContains(t, table.Add(newMember("extra", 1)), "limit of 50000 node names")
+	require.NoError(t, table.Remove("0"))
+}

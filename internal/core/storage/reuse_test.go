@@ -1,0 +1,180 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// refuseClones makes a test use hard links on any file system.
+func refuseClones(op operation, path string, execute func() error) error {
+	if op == operationClone {
+		return syscall.EOPNOTSUPP
+	}
+	return skipSyncs(op, path, execute)
+}
+
+func replacePiece(data []byte, index int) []byte {
+	changed := slices.Clone(data)
+	copy(changed[index*testPieceSize:], generateBytes(byte(100+index), testPieceSize))
+	return changed
+}
+
+func TestOnlyChangedPiecesAreDownloaded(t *testing.T) {
+	weights := generateBytes(1, 20*testPieceSize)
+	parent := newFixture(content{"model.bin": weights})
+	fix := newFixture(content{"renamed/model.bin": replacePiece(weights, 7)})
+	for name, prepareStore := range map[string]func(t *testing.T, store *Store) *Store{
+		"open donor": func(_ *testing.T, store *Store) *Store { return store },
+		"donor without index after a restart": func(t *testing.T, store *Store) *Store {
+			t.Helper()
+			require.NoError(t, store.Close())
+			require.NoError(t, os.Remove(store.getIndexPath(parent.digest)))
+			return openStore(t, store.directory, Options{intercept: skipSyncs})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openTemporaryStore(t)
+			installRelease(t, store, parent)
+			d := installRelease(t, prepareStore(t, store), fix)
+			require.Equal(t, 1, d.writtenCount)
+			requireTree(t, store.GetReleasePath(parent.digest), parent)
+		})
+	}
+}
+
+func TestUnfinishedReleaseSuppliesPieces(t *testing.T) {
+	weights, store := generateBytes(1, 20*testPieceSize), openTemporaryStore(t)
+	parent := openDownload(t, store, newFixture(content{"model.bin": weights}))
+	parent.writePieces(0, 10)
+	fix := openDownload(t, store, newFixture(content{"model.bin": replacePiece(weights, 7)}))
+	require.Equal(t, uint(9), fix.GetHeldPieces().Count())
+
+	parent.writePieces(10, 12)
+	adopted, err := fix.FindReusablePieces(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []int{10, 11}, adopted)
+	fix.activate()
+	require.Equal(t, 9, fix.writtenCount)
+}
+
+func TestDamagedDonorOnlyCostsADownload(t *testing.T) {
+	weights, store := generateBytes(1, 20*testPieceSize), openTemporaryStore(t)
+	parent := installRelease(t, store, newFixture(content{"model.bin": weights}))
+	flipByte(t, parent.getPath("model.bin"), 0)
+	fix := installRelease(t, store, newFixture(content{"model.bin": replacePiece(weights, 7)}))
+	require.Equal(t, 2, fix.writtenCount)
+}
+
+func TestIdenticalFilesShareAnInodeAndASeal(t *testing.T) {
+	weights, script := generateBytes(1, 20*testPieceSize), generateBytes(2, 50)
+	store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
+	first := installRelease(t, store, newFixture(content{"a.bin": weights, "twin.bin": weights, "tool": script}))
+	original, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
+	second := installRelease(t, store, newFixture(content{"b.bin": weights, "tool.sh": script}))
+
+	require.Zero(t, second.writtenCount)
+	require.Equal(t, uint64(3), mustStatFile(t, second.getPath("b.bin")).linkCount)
+	require.Equal(t, uint64(1), mustStatFile(t, second.getPath("tool.sh")).linkCount, "the executable bit differs")
+	requireTree(t, first.directory, first.fixture)
+
+	// Neither the links nor their removal may force a rollback to hash again.
+	_, err := store.Activate(first.Release)
+	require.NoError(t, err)
+	require.NoError(t, second.Close())
+	require.NoError(t, store.Collect(nil))
+	require.NoDirExists(t, second.directory)
+	_, err = store.Activate(first.Release)
+	require.NoError(t, err)
+	actual, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
+	require.Equal(t, original.verifiedAt, actual.verifiedAt)
+}
+
+func TestExpiredSealIsNotInherited(t *testing.T) {
+	weights, store := generateBytes(1, 5*testPieceSize), openTemporaryStore(t)
+	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
+	expired, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
+	flipByte(t, first.getPath("a.bin"), 0)
+	expired.status, expired.verifiedAt = mustStatFile(t, first.getPath("a.bin")), time.Now().Add(-maxSealAge)
+	store.seals.add(expired)
+	require.Equal(t, 1, installRelease(t, store, newFixture(content{"b.bin": weights})).writtenCount)
+}
+
+func TestRepairOfALinkedFileLeavesBothReleasesIntact(t *testing.T) {
+	weights := generateBytes(1, 20*testPieceSize)
+	store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
+	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
+	flipByte(t, first.getPath("a.bin"), 3*testPieceSize)
+	second := installRelease(t, store, newFixture(content{"b.bin": weights}))
+	require.Equal(t, 1, second.writtenCount)
+	first.activate()
+	require.Equal(t, 20, first.writtenCount)
+	requireTree(t, second.directory, second.fixture)
+}
+
+func TestFileIsCopiedWhereLinksFail(t *testing.T) {
+	weights := generateBytes(1, 20*testPieceSize)
+	store := openStore(t, t.TempDir(), Options{intercept: func(op operation, path string, execute func() error) error {
+		if op == operationLink {
+			return syscall.EMLINK
+		}
+		return refuseClones(op, path, execute)
+	}})
+	installRelease(t, store, newFixture(content{"a.bin": weights, "twin.bin": weights}))
+	require.Zero(t, installRelease(t, store, newFixture(content{"b.bin": weights})).writtenCount)
+}
+
+func TestRollbackAfterRestartDownloadsNothing(t *testing.T) {
+	store, previous := openTemporaryStore(t), newMixedFixture()
+	installRelease(t, store, previous)
+	installRelease(t, store, newFixture(content{"other.bin": generateBytes(7, 100)}))
+	require.NoError(t, store.Close())
+	store = openStore(t, store.directory, Options{intercept: skipSyncs})
+	require.Zero(t, installRelease(t, store, previous).writtenCount)
+}
+
+func TestCollectSparesWhatIsInUse(t *testing.T) {
+	var isCopyBlocked atomic.Bool
+	copyGate := make(chan struct{})
+	store := openStore(t, t.TempDir(), Options{intercept: func(op operation, path string, execute func() error) error {
+		if op == operationWrite && filepath.Base(path) == "model.bin" && isCopyBlocked.Load() {
+			<-copyGate
+		}
+		return skipSyncs(op, path, execute)
+	}})
+	var closed []*download
+	for seed := range byte(4) {
+		closed = append(closed, installRelease(t, store, newFixture(content{"model.bin": generateBytes(seed, 3*testPieceSize)})))
+		require.NoError(t, closed[seed].Close())
+	}
+	unused, kept, donor, active := closed[0], closed[1], closed[2], closed[3]
+	isCopyBlocked.Store(true)
+	open := openDownload(t, store, newFixture(content{"model.bin": replacePiece(donor.fixture.content["model.bin"], 2)}))
+
+	collectErr := store.Collect([]manifest.Digest{kept.digest})
+	piece, readErr := open.ReadPiece(0, nil)
+	close(copyGate)
+	require.NoError(t, collectErr)
+	require.NoError(t, readErr)
+	require.Equal(t, donor.fixture.pieces[0], piece.GetBytes(), "a piece is served from its donor before it is copied")
+	require.NoDirExists(t, unused.directory)
+	require.NoFileExists(t, store.getManifestPath(unused.digest))
+	require.NoFileExists(t, store.getIndexPath(unused.digest))
+	for _, d := range []*download{kept, donor, active} {
+		requireTree(t, d.directory, d.fixture)
+	}
+
+	open.complete()
+	require.NoError(t, store.Collect(nil))
+	actual, err := store.ListReleases()
+	require.NoError(t, err)
+	require.ElementsMatch(t, []manifest.Digest{active.digest, open.digest}, actual)
+}

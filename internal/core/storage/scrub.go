@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"rackswarm/internal/format/manifest"
+)
+
+const (
+	// scrubInterval is the time between the steps of a scrub.
+	scrubInterval = 5 * time.Second
+	// maxScrubStatCount is how many files of a release one step checks for changes.
+	maxScrubStatCount = 256
+	// minScrubAge is how long after its last verification a file is hashed again.
+	minScrubAge = time.Hour
+)
+
+// scrubCursor is the progress of the scrub through one release.
+type scrubCursor struct {
+	statFile int // the next file to check for changes
+	hashFile int // the file being hashed
+	// hashedCount extents of hashFile were found intact since it had startSeal.
+	hashedCount int
+	startSeal   seal
+}
+
+// Scrub looks for damage in the files of the open releases until ctx is
+// cancelled. It notices a changed, truncated or deleted file from its status, and bit
+// rot by hashing bytesPerSecond. Damage is reported through OnPiecesLost. It also
+// restores the "current" symlink.
+func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
+	cursors := make(map[manifest.Digest]scrubCursor)
+	ticker := time.NewTicker(scrubInterval)
+	defer ticker.Stop()
+	var budgetBytes int64
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		budgetBytes = min(budgetBytes, 0) + bytesPerSecond*int64(scrubInterval/time.Second)
+		advanced := make(map[manifest.Digest]scrubCursor)
+		for _, r := range s.listOpenReleases() {
+			cursor := cursors[r.digest]
+			r.scrubStatuses(&cursor)
+			budgetBytes -= r.scrubContent(ctx, &cursor, budgetBytes, minScrubAge)
+			advanced[r.digest] = cursor
+		}
+		cursors = advanced
+		s.restoreSymlink()
+	}
+}
+
+func (r *Release) scrubStatuses(cursor *scrubCursor) {
+	end := min(cursor.statFile+maxScrubStatCount, len(r.files))
+	r.checkSeals(cursor.statFile, end)
+	for file := cursor.statFile; file < end; file++ {
+		if writtenSize := r.getWrittenSize(file); writtenSize > 0 && getStoredSize(r.getFilePath(file)) < writtenSize {
+			r.invalidateFile(file)
+		}
+	}
+	if cursor.statFile = end; end == len(r.files) {
+		cursor.statFile = 0
+	}
+}
+
+// getWrittenSize returns the end of the last written extent of a file that is not sealed.
+func (r *Release) getWrittenSize(file int) int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.files[file].isSealed || r.countFileExtents(r.written, file) == 0 {
+		return 0
+	}
+	last, _ := r.written.PreviousSet(uint(r.fileStarts[file+1] - 1))
+	return r.getExtentEnd(int(last))
+}
+
+// scrubContent hashes files that were last verified at least minAge ago, until
+// budgetBytes is reached. It returns the number of bytes read.
+func (r *Release) scrubContent(ctx context.Context, cursor *scrubCursor, budgetBytes int64, minAge time.Duration) (readBytes int64) {
+	for range min(maxScrubStatCount, len(r.files)) {
+		file := cursor.hashFile
+		current, isIntact := r.store.seals.findIntact(r.getFilePath(file), r.contentKeys[file])
+		if current != cursor.startSeal {
+			cursor.startSeal, cursor.hashedCount = current, 0
+		}
+		if isIntact && r.isFileSealed(file) && time.Since(current.verifiedAt) >= minAge {
+			buffer := make([]byte, min(int64(r.largestPieceSize), r.getFileSize(file)))
+			for ; isIntact && cursor.hashedCount < len(r.manifest.Files[file].Pieces); cursor.hashedCount++ {
+				if readBytes >= budgetBytes || ctx.Err() != nil || r.ctx.Err() != nil {
+					return readBytes
+				}
+				index := int(r.fileStarts[file]) + cursor.hashedCount
+				readBytes += r.getExtentSize(index)
+				// After an error the next pass tries the file again.
+				isIntact, _ = r.verifyExtent(index, current.status.inode, buffer)
+			}
+			if isIntact {
+				r.store.seals.renew(current)
+			}
+		}
+		cursor.hashFile, cursor.hashedCount = (file+1)%len(r.files), 0
+	}
+	return readBytes
+}

@@ -1,0 +1,132 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// Verification is the result of VerifyActive.
+type Verification struct {
+	Digest    manifest.Digest
+	Path      string // the release's directory
+	FileCount int
+	SizeBytes int64
+	Problems  []Problem // ordered by path; empty if the release is intact
+}
+
+// Problem is one difference between a release's directory and its manifest.
+type Problem struct {
+	Path   string // relative to the release's directory
+	Reason string
+}
+
+// VerifyActive hashes the active release on all cores. It changes nothing and takes no
+// lock, so an agent may be running. The caller checks Digest against a signed record.
+func VerifyActive(ctx context.Context, dataDirectory string) (*Verification, error) {
+	l, err := loadActiveLayout(dataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("verify data directory %q: %w", dataDirectory, err)
+	}
+	result := &Verification{Digest: l.digest, Path: l.directory, FileCount: len(l.manifest.Files), SizeBytes: l.manifest.GetSizeBytes()}
+	var extents []int32
+	for file, description := range l.manifest.Files {
+		reason, canHash := l.describeStatusProblem(file)
+		if reason != "" {
+			result.Problems = append(result.Problems, Problem{description.Path, reason})
+		}
+		if canHash {
+			for index := range l.listFileExtents(file) {
+				extents = append(extents, int32(index))
+			}
+		}
+	}
+	differences, err := l.compareTree()
+	if err != nil {
+		return nil, fmt.Errorf("list release %s: %w", l.digest, err)
+	}
+	for _, path := range differences.unlistedEntries {
+		result.Problems = append(result.Problems, Problem{path, "is not in the manifest"})
+	}
+	for _, path := range differences.missingDirectories {
+		result.Problems = append(result.Problems, Problem{path, "is a missing directory"})
+	}
+	damagedCounts, err := countDamagedExtents(ctx, l, extents)
+	if err != nil {
+		return nil, fmt.Errorf("hash release %s: %w", l.digest, err)
+	}
+	for file, count := range damagedCounts {
+		description := l.manifest.Files[file]
+		reason := fmt.Sprintf("%d of %d pieces do not match the manifest", count, len(description.Pieces))
+		result.Problems = append(result.Problems, Problem{description.Path, reason})
+	}
+	slices.SortStableFunc(result.Problems, func(a, b Problem) int { return cmp.Compare(a.Path, b.Path) })
+	return result, nil
+}
+
+func loadActiveLayout(dataDirectory string) (*layout, error) {
+	directory, err := filepath.Abs(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkFormat(directory); err != nil {
+		return nil, err
+	}
+	digest, isActive := readActiveDigest(directory)
+	if !isActive {
+		return nil, ErrNoActiveRelease
+	}
+	l, err := loadLayout(directory, digest)
+	if err != nil {
+		return nil, err
+	}
+	// The files to verify are those that users of the symlink see.
+	l.directory, err = filepath.EvalSymlinks(filepath.Join(directory, currentName))
+	return l, err
+}
+
+func (l *layout) describeStatusProblem(file int) (reason string, canHash bool) {
+	status, err := statFile(l.getFilePath(file))
+	switch {
+	case os.IsNotExist(err):
+		return "is missing", false
+	case err != nil:
+		return err.Error(), false
+	case !status.mode.IsRegular():
+		return "is not a regular file", false
+	case status.size != l.getFileSize(file):
+		return fmt.Sprintf("has %d bytes, expected %d", status.size, l.getFileSize(file)), false
+	case status.mode != l.getSealedMode(file):
+		return fmt.Sprintf("has mode %s, expected %s", status.mode, l.getSealedMode(file)), true
+	}
+	return "", true
+}
+
+// countDamagedExtents returns the number of damaged extents by file.
+func countDamagedExtents(ctx context.Context, l *layout, extents []int32) (map[int]int, error) {
+	reader := &Store{handles: newHandleCache()}
+	reader.pages = newPageCache(reader.handles)
+	reader.pages.setLiveDirectory(l.directory)
+	defer reader.handles.evictDirectory(l.directory)
+	var mutex sync.Mutex
+	counts := make(map[int]int)
+	err := l.processExtents(ctx, maxHashWorkers, extents, func(index int, buffer []byte) error {
+		err := reader.checkExtent(l, index, buffer)
+		if err == nil || isTransientReadError(err) || errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		counts[int(l.extents[index].file)]++
+		return nil
+	})
+	return counts, err
+}

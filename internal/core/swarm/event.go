@@ -1,0 +1,144 @@
+package swarm
+
+import (
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/swarm/scheduler"
+	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/format/topology"
+)
+
+// ContentID identifies a sequence of pieces that the fleet distributes: the
+// files of a release, or its manifest as a single piece.
+type ContentID uint64
+
+// Transfer identifies one fetch of one piece from one peer.
+type Transfer struct {
+	Peer    string
+	Content ContentID
+	Piece   int
+}
+
+// Event is an input of Node.HandleEvent.
+type Event interface{ isEvent() }
+
+// FleetChanged replaces the membership.
+type FleetChanged struct{ Fleet *topology.Fleet }
+
+// LimitsChanged replaces the operator's limits.
+type LimitsChanged struct{ Limits Limits }
+
+// Limits are the operator's fleet-wide limits.
+type Limits = scheduler.Limits
+
+// ContentAdded starts sharing a content. The node takes ownership of Held.
+type ContentAdded struct {
+	Content       ContentID
+	PieceCount    int
+	SizeBytes     int64 // sum of the piece sizes
+	Held          *bitset.BitSet
+	IsDownloading bool // false: serve only
+}
+
+// ContentRemoved stops sharing a content and cancels its fetches.
+type ContentRemoved struct{ Content ContentID }
+
+// DownloadingChanged suspends or resumes the download of a content, for
+// example while the disk is full. The node keeps serving what it holds.
+type DownloadingChanged struct {
+	Content       ContentID
+	IsDownloading bool
+}
+
+// PiecesAcquired reports pieces that arrived outside the swarm, by upload.
+type PiecesAcquired struct {
+	Content ContentID
+	Pieces  []int
+}
+
+// PiecesLost withdraws pieces that failed verification on the local disk.
+type PiecesLost struct {
+	Content ContentID
+	Pieces  []int
+}
+
+// MessageReceived delivers a control message. The node does not modify it.
+type MessageReceived struct {
+	Peer    string
+	Message *swarmpb.Message
+}
+
+// PeerDisconnected reports that the control connection to Peer failed or could
+// not be established, so messages in either direction may have been lost.
+type PeerDisconnected struct{ Peer string }
+
+// BytesReceived reports piece bytes read from Peer since its previous
+// BytesReceived, whether or not they completed a piece. The caller sends one
+// before each TimerFired for every peer whose counter advanced.
+type BytesReceived struct {
+	Peer      string
+	ByteCount int
+}
+
+// FetchFinished ends a FetchPiece. Every FetchPiece gets exactly one,
+// cancelled or not.
+type FetchFinished struct {
+	Transfer
+	Outcome   Outcome
+	WireBytes int // payload size as transferred, after compression
+}
+
+// Outcome is the result of a fetch.
+type Outcome uint8
+
+// The outcomes of a fetch.
+const (
+	OutcomeStored      Outcome = iota // verified, and servable from now on
+	OutcomeBusy                       // the peer has no free upload slot
+	OutcomeMissing                    // the peer does not hold the piece
+	OutcomeCorrupt                    // the bytes did not decode or match the hash
+	OutcomeUnreachable                // the connection failed
+	OutcomeCancelled                  // CancelFetch took effect
+	OutcomeLocalError                 // the local store rejected the write
+)
+
+// TimerFired tells the node that Node.NextDeadline has passed.
+type TimerFired struct{}
+
+func (FleetChanged) isEvent()       {}
+func (LimitsChanged) isEvent()      {}
+func (ContentAdded) isEvent()       {}
+func (ContentRemoved) isEvent()     {}
+func (DownloadingChanged) isEvent() {}
+func (PiecesAcquired) isEvent()     {}
+func (PiecesLost) isEvent()         {}
+func (MessageReceived) isEvent()    {}
+func (PeerDisconnected) isEvent()   {}
+func (BytesReceived) isEvent()      {}
+func (FetchFinished) isEvent()      {}
+func (TimerFired) isEvent()         {}
+
+// Action is an output of Node.HandleEvent, which the caller performs in order.
+type Action interface{ isAction() }
+
+// SendMessage sends Message on the control connection to Peer, dialling if
+// needed. Delivery is in order until a PeerDisconnected. Several actions may
+// share one Message, so the caller must not modify it.
+type SendMessage struct {
+	Peer    string
+	Message *swarmpb.Message
+}
+
+// FetchPiece requests a piece. Requests to one peer are pipelined on one data
+// connection and answered in order.
+type FetchPiece struct {
+	Transfer
+	IsCrossRack bool // the transfer crosses an uplink, so compression pays
+}
+
+// CancelFetch abandons a FetchPiece whose result is no longer needed.
+type CancelFetch struct{ Transfer }
+
+func (SendMessage) isAction() {}
+func (FetchPiece) isAction()  {}
+func (CancelFetch) isAction() {}

@@ -1,0 +1,119 @@
+package swarm
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/swarm/pieceset"
+	"rackswarm/internal/core/swarm/swarmpb"
+)
+
+func TestRarestPiecesAreFetchedFirst(t *testing.T) {
+	n := startDownload("a1-x", "a1-y")
+	n.deliverEvent(LimitsChanged{Limits: Limits{IsPaused: true}})
+	n.receiveHave("a1-x", 0, 1, 2, 3, 8)
+	n.receiveHave("a1-y", 0, 1, 2, 3, 9)
+	require.Empty(t, n.takeFetches(), "fetches while paused")
+
+	n.deliverEvent(LimitsChanged{})
+	require.ElementsMatch(t, []Transfer{buildTransfer("a1-x", 8), buildTransfer("a1-y", 9)}, n.takeFetches()[:2])
+}
+
+func TestNoPieceCrossesAnUplinkWithoutALease(t *testing.T) {
+	n := startDownload("a1-x", "a2-x", "b1-x")
+	n.receiveHave("a2-x", 0)
+	n.receiveHave("b1-x", 0)
+	n.advanceTime(5 * time.Second)
+	require.Empty(t, n.takeFetches())
+}
+
+// startContestedFetch returns a node that fetches piece 5 from "a1-x", which "a1-y" holds too.
+func startContestedFetch(t *testing.T) *testNode {
+	t.Helper()
+	n := startDownload("a1-x", "a1-y")
+	n.receiveHave("a1-x", 5)
+	n.receiveHave("a1-y", 5)
+	require.Equal(t, []Transfer{buildTransfer("a1-x", 5)}, n.takeFetches())
+	return n
+}
+
+func TestLateFetchIsDuplicatedAndLoserCancelled(t *testing.T) {
+	n := startContestedFetch(t)
+	n.advanceTime(3*time.Second, "a1-x", "a1-y")
+	require.Equal(t, []Transfer{buildTransfer("a1-y", 5)}, n.takeFetches())
+	require.Empty(t, takeActions[CancelFetch](n), "a fetch that makes progress continues")
+
+	n.finishFetch(buildTransfer("a1-y", 5), OutcomeStored)
+	require.Equal(t, []CancelFetch{{buildTransfer("a1-x", 5)}}, takeActions[CancelFetch](n))
+	n.finishFetch(buildTransfer("a1-x", 5), OutcomeCancelled)
+	n.advanceTime(3 * time.Second)
+	require.Empty(t, n.takeFetches())
+}
+
+func TestFetchFromSilentPeerIsCancelled(t *testing.T) {
+	n := startContestedFetch(t)
+	n.advanceTime(3*time.Second, "a1-y")
+	require.Equal(t, []CancelFetch{{buildTransfer("a1-x", 5)}}, takeActions[CancelFetch](n))
+	require.Equal(t, []Transfer{buildTransfer("a1-y", 5)}, n.takeFetches())
+}
+
+func TestOwnPauseIsNotBlamedOnPeer(t *testing.T) {
+	n := startContestedFetch(t)
+	n.now = n.now.Add(time.Minute)
+	n.deliverEvent(TimerFired{})
+	require.Empty(t, takeActions[CancelFetch](n))
+}
+
+func TestFailedFetchMovesToAnotherHolder(t *testing.T) {
+	for name, outcome := range map[string]Outcome{
+		"busy": OutcomeBusy, "missing": OutcomeMissing, "corrupt": OutcomeCorrupt, "unreachable": OutcomeUnreachable,
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startContestedFetch(t)
+			n.finishFetch(buildTransfer("a1-x", 5), outcome)
+			require.Equal(t, []Transfer{buildTransfer("a1-y", 5)}, n.takeFetches())
+		})
+	}
+}
+
+func TestSenderOfCorruptPieceIsAvoided(t *testing.T) {
+	n := startDownload("a1-x")
+	n.receiveHave("a1-x", 5)
+	n.finishFetch(n.takeFetches()[0], OutcomeCorrupt)
+	n.receiveHave("a1-x", 5, 6)
+	n.advanceTime(10 * time.Second)
+	require.Empty(t, n.takeFetches())
+}
+
+func TestRemovingContentCancelsItsFetches(t *testing.T) {
+	n := startContestedFetch(t)
+	n.deliverEvent(ContentRemoved{Content: testContent})
+	require.Equal(t, []CancelFetch{{buildTransfer("a1-x", 5)}}, takeActions[CancelFetch](n))
+}
+
+func TestSubscriberLearnsOfStoredAndLostPieces(t *testing.T) {
+	n := startContestedFetch(t)
+	announced := map[uint]bool{}
+	collectAnnouncements := func() map[uint]bool {
+		n.advanceTime(time.Second, "a1-x")
+		for _, sent := range takeActions[SendMessage](n) {
+			if sent.Message.GetHave().GetIsSnapshot() {
+				clear(announced)
+			}
+			for _, holdings := range sent.Message.GetHave().GetHoldings() {
+				for piece := range pieceset.EachPiece(holdings.GetRuns()) {
+					announced[piece] = true
+				}
+			}
+		}
+		return announced
+	}
+	n.deliverEvent(MessageReceived{Peer: "a1-y", Message: &swarmpb.Message{Kind: &swarmpb.Message_Subscribe{}}})
+	require.Empty(t, collectAnnouncements())
+	n.finishFetch(buildTransfer("a1-x", 5), OutcomeStored)
+	require.Equal(t, map[uint]bool{5: true}, collectAnnouncements())
+	n.deliverEvent(PiecesLost{Content: testContent, Pieces: []int{5}})
+	require.Empty(t, collectAnnouncements())
+}

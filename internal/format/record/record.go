@@ -1,0 +1,164 @@
+// Package record signs, verifies, orders and stores the desired state of a fleet.
+//
+// A record is a DSSE envelope around a State and the signer's certificate, so
+// it is verifiable with the authority certificate alone, and the newest record
+// is all that a node needs. Positions order records totally, and no node
+// consults a clock. A Record is immutable, and a Ledger is safe for concurrent use.
+package record
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/secure-systems-lab/go-securesystemslib/dsse"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record/recordpb"
+)
+
+// PayloadType identifies the format and version of a record's payload.
+const PayloadType = "application/vnd.rackswarm.record.v1+protobuf"
+
+// ErrInvalid is wrapped by every error that the contents of an envelope cause.
+var ErrInvalid = errors.New("invalid record")
+
+// Record is a verified State. Callers must not modify it; see State.Clone.
+type Record struct {
+	State    State
+	Envelope []byte
+	Signer   credentials.Identity
+	// RevokedSerials are the contents of State.RevocationList.
+	RevokedSerials []string
+}
+
+// GetState returns the state of r, or the state of a new fleet if r is nil.
+func (r *Record) GetState() State {
+	if r == nil {
+		return State{}
+	}
+	return r.State
+}
+
+// ComparePositions orders two records. nil is below every record.
+func ComparePositions(a, b *Record) int { return a.GetState().Position.Compare(b.GetState().Position) }
+
+// SelectNewer returns the higher of two records, or a if they are equal. Either may be nil.
+func SelectNewer(a, b *Record) *Record {
+	if ComparePositions(b, a) > 0 {
+		return b
+	}
+	return a
+}
+
+// Sign returns a record of state. It sets FleetID and, if they are zero,
+// CreatedAt and Position.Generation. ComputeNextPosition supplies
+// state.Position.
+func Sign(operator *credentials.Credentials, state State) (*Record, error) {
+	key, err := operator.GetSigningKey()
+	if err != nil {
+		return nil, err
+	}
+	state.FleetID = operator.GetFleetID()
+	if state.CreatedAt.IsZero() {
+		state.CreatedAt = time.Now()
+	}
+	if state.Position.Generation == 0 {
+		state.Position.Generation = key.Identity.Generation
+	}
+	if err := state.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	envelope, err := signPayload(key.PrivateKey, encodeState(state, key.Certificate))
+	if err != nil {
+		return nil, fmt.Errorf("sign record %s: %w", state.Position, err)
+	}
+	return Verify(operator, envelope)
+}
+
+func signPayload(privateKey ed25519.PrivateKey, message *recordpb.State) ([]byte, error) {
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	signature := ed25519.Sign(privateKey, dsse.PAE(PayloadType, payload))
+	return encodeEnvelope(payload, signature)
+}
+
+func encodeEnvelope(payload, signature []byte) ([]byte, error) {
+	return proto.Marshal(&recordpb.Envelope{Payload: payload, PayloadType: PayloadType, Signatures: []*recordpb.Signature{{Sig: signature}}})
+}
+
+// Verify checks that an operator of the fleet signed envelope. The result does
+// not depend on the time or on other records: a record of a replaced key is
+// valid, and is below every record of the new key.
+func Verify(trusted *credentials.Credentials, envelope []byte) (*Record, error) {
+	verified, err := verifyEnvelope(trusted, envelope)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return verified, nil
+}
+
+func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, error) {
+	envelope, message, err := parseEnvelope(encoded)
+	if err != nil {
+		return nil, err
+	}
+	publicKey, signer, err := trusted.VerifySigner(message.GetSignerCertificate())
+	if err != nil {
+		return nil, err
+	}
+	signature := envelope.GetSignatures()[0].GetSig()
+	if !ed25519.Verify(publicKey, dsse.PAE(PayloadType, envelope.GetPayload()), signature) {
+		return nil, errors.New("signature does not match the payload")
+	}
+
+	state, err := decodeState(message)
+	if err != nil {
+		return nil, err
+	}
+	if state.FleetID != trusted.GetFleetID() {
+		return nil, fmt.Errorf("fleet ID is %q, expected %q", state.FleetID, trusted.GetFleetID())
+	}
+	if state.Position.Generation != signer.Generation {
+		return nil, fmt.Errorf("position %s is signed by a key of generation %d", state.Position, signer.Generation)
+	}
+	if err := state.validate(); err != nil {
+		return nil, err
+	}
+	revokedSerials, err := trusted.VerifyRevocationList(state.RevocationList)
+	if err != nil {
+		return nil, err
+	}
+	// The envelope's own fields are unsigned, so a relaying node could pad them.
+	canonical, err := encodeEnvelope(envelope.GetPayload(), signature)
+	if err != nil {
+		return nil, err
+	}
+	return &Record{State: state, Envelope: canonical, Signer: signer, RevokedSerials: revokedSerials}, nil
+}
+
+// parseEnvelope decodes without verifying, since the payload holds the signer's certificate.
+func parseEnvelope(encoded []byte) (*recordpb.Envelope, *recordpb.State, error) {
+	if len(encoded) > MaxEnvelopeSize {
+		return nil, nil, fmt.Errorf("envelope of %d bytes exceeds the limit of %d", len(encoded), MaxEnvelopeSize)
+	}
+	var envelope recordpb.Envelope
+	if err := proto.Unmarshal(encoded, &envelope); err != nil {
+		return nil, nil, fmt.Errorf("parse envelope: %w", err)
+	}
+	if envelope.GetPayloadType() != PayloadType {
+		return nil, nil, fmt.Errorf("unsupported payload type %.100q, expected %q", envelope.GetPayloadType(), PayloadType)
+	}
+	if len(envelope.GetSignatures()) != 1 {
+		return nil, nil, fmt.Errorf("envelope has %d signatures, expected 1", len(envelope.GetSignatures()))
+	}
+	var message recordpb.State
+	if err := proto.Unmarshal(envelope.GetPayload(), &message); err != nil {
+		return nil, nil, fmt.Errorf("parse payload: %w", err)
+	}
+	return &envelope, &message, nil
+}

@@ -1,0 +1,57 @@
+package trackerpb
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/support/durable"
+)
+
+// FileFormatVersion is the version of PeerFile and TrackerFile.
+const FileFormatVersion = 1
+
+// ErrCorruptFile reports a file that cannot be decoded. Its content is
+// recoverable from other nodes, so callers continue without it.
+var ErrCorruptFile = errors.New("file is corrupt")
+
+// File is a PeerFile or a TrackerFile.
+type File interface {
+	proto.Message
+	GetFormatVersion() uint32
+}
+
+// ReadFile decodes the file at path into file. If the file is missing or
+// corrupt, file is empty; only the second case is an error.
+func ReadFile(path string, file File) error {
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(encoded, file); err != nil || file.GetFormatVersion() == 0 {
+		proto.Reset(file)
+		return fmt.Errorf("read %s: %w", path, ErrCorruptFile)
+	}
+	if file.GetFormatVersion() != FileFormatVersion {
+		return fmt.Errorf("read %s: format version is %d, expected %d", path, file.GetFormatVersion(), FileFormatVersion)
+	}
+	return nil
+}
+
+// WriteFile replaces the file at path atomically and durably.
+func WriteFile(path string, file File) error {
+	encoded, err := proto.Marshal(file)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	if err := durable.WriteFile(path, encoded, 0o600); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}

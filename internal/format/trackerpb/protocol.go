@@ -1,0 +1,130 @@
+// Package trackerpb holds the messages, constants and encodings that a tracker
+// and its clients share. docs/formats/tracker-protocol.md is the specification.
+package trackerpb
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	// The standard library can emit the dictionary as part of incompressible input.
+	"github.com/klauspost/compress/flate"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+)
+
+// StreamProtocol is the ALPN name, with the version, of the stream between a node and a tracker.
+const StreamProtocol = "rackswarm-tracker/1"
+
+// The paths of the operator API.
+const (
+	PathHead       = "/v1/tracker/head"
+	PathRecords    = "/v1/tracker/records"
+	PathSubmit     = "/v1/tracker/submit"
+	PathRemoveNode = "/v1/tracker/remove-node"
+	PathStatus     = "/v1/tracker/status"
+)
+
+const (
+	// MaxMessageSize is the size limit of a message in either direction, in bytes.
+	MaxMessageSize = 8 << 20
+	// StatusWindowSize is the Zstandard window of the status stream, in bytes. It
+	// spans the previous document of 3,000 nodes, so that only differences are sent.
+	StatusWindowSize = 2 << 20
+	// MinReportInterval is the shortest report interval that a tracker sets.
+	MinReportInterval = time.Second
+	// ProbeTimeout is how long a node may take to answer a probe before it is unreachable.
+	ProbeTimeout = 2 * time.Second
+)
+
+// GetReportInterval returns the mean time between the reports of a node that is not downloading.
+func (x *Settings) GetReportInterval() time.Duration {
+	return max(time.Duration(x.GetReportIntervalMilliseconds())*time.Millisecond, MinReportInterval)
+}
+
+// GetReportTimeout returns the time without a report after which a node is
+// unreachable. It allows for retransmissions on a saturated uplink.
+func (x *Settings) GetReportTimeout() time.Duration {
+	return 2*x.GetReportInterval() + 3*time.Second
+}
+
+// NewMember converts member to its wire form, without a generation.
+func NewMember(member topology.Member) *Member {
+	return &Member{Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address, IsOrigin: member.IsOrigin}
+}
+
+// ToTopologyMember is the inverse of NewMember.
+func (x *Member) ToTopologyMember() topology.Member {
+	return topology.Member{
+		Location: topology.Location{Site: x.GetSite(), Rack: x.GetRack()},
+		Name:     x.GetName(),
+		Address:  x.GetAddress(),
+		IsOrigin: x.GetIsOrigin(),
+	}
+}
+
+// NewTopology converts links to their wire form.
+func NewTopology(links []topology.SiteLink) *Topology {
+	converted := &Topology{}
+	for _, link := range links {
+		converted.SiteLinks = append(converted.SiteLinks, &SiteLink{A: link.A, B: link.B})
+	}
+	return converted
+}
+
+// ToSiteLinks is the inverse of NewTopology.
+func (x *Topology) ToSiteLinks() []topology.SiteLink {
+	var links []topology.SiteLink
+	for _, link := range x.GetSiteLinks() {
+		links = append(links, topology.SiteLink{A: link.GetA(), B: link.GetB()})
+	}
+	return links
+}
+
+// CompressEnvelope compresses envelope with previous as the dictionary.
+// Consecutive records share most of their bytes.
+func CompressEnvelope(envelope, previous []byte) ([]byte, error) {
+	var compressed bytes.Buffer
+	writer, err := flate.NewWriterDict(&compressed, flate.BestCompression, previous)
+	if err != nil {
+		return nil, fmt.Errorf("compress record: %w", err)
+	}
+	_, err = writer.Write(envelope)
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return nil, fmt.Errorf("compress record: %w", err)
+	}
+	return compressed.Bytes(), nil
+}
+
+// DecompressEnvelope is the inverse of CompressEnvelope.
+func DecompressEnvelope(compressed, previous []byte) ([]byte, error) {
+	envelope, err := io.ReadAll(io.LimitReader(flate.NewReaderDict(bytes.NewReader(compressed), previous), record.MaxEnvelopeSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("decompress record: %w", err)
+	}
+	if len(envelope) > record.MaxEnvelopeSize {
+		return nil, fmt.Errorf("decompress record: size exceeds the limit of %d bytes", record.MaxEnvelopeSize)
+	}
+	return envelope, nil
+}
+
+// NewRecords returns the newest records of ledger above the position after, in
+// ascending order. It omits older records that would not fit in half a message.
+func NewRecords(ledger *record.Ledger, after record.Position) *Records {
+	history := ledger.ListHistory()
+	first, size := len(history), 0
+	for first > 0 && history[first-1].State.Position.Compare(after) > 0 {
+		if size += len(history[first-1].Envelope); size > MaxMessageSize/2 {
+			break
+		}
+		first--
+	}
+	records := &Records{}
+	for _, entry := range history[first:] {
+		records.Envelopes = append(records.Envelopes, entry.Envelope)
+	}
+	return records
+}

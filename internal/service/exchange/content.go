@@ -1,0 +1,116 @@
+package exchange
+
+import (
+	"sync"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/swarm"
+)
+
+// Content is a sequence of pieces in local storage. Its methods are called
+// concurrently. ReadPiece and WritePiece may block, and may call any Exchange
+// method but RemoveContent; GetPieceCount and GetPieceSize may do neither.
+type Content interface {
+	GetPieceCount() int
+	GetPieceSize(index int) int
+	// ReadPiece returns the verified piece, preferably in buffer, whose length
+	// is GetPieceSize(index).
+	ReadPiece(index int, buffer []byte) ([]byte, error)
+	// WritePiece verifies and stores data, which it must not retain. An error
+	// that matches manifest.ErrHashMismatch blames the peer; others are local.
+	WritePiece(index int, data []byte) error
+}
+
+// sharedContent is a Content between AddContent and RemoveContent.
+type sharedContent struct {
+	Content
+
+	id         swarm.ContentID
+	pieceCount int
+	calls      sync.WaitGroup // ReadPiece and WritePiece calls in progress
+
+	// Guarded by Exchange.mutex.
+	held      *bitset.BitSet
+	writes    map[*fetch]struct{} // fetches whose piece is being written
+	isRemoved bool
+}
+
+// AddContent starts sharing content, of which the pieces in held are servable.
+// The identifier id must not be in use.
+func (e *Exchange) AddContent(id swarm.ContentID, content Content, held *bitset.BitSet, isDownloading bool) {
+	shared := &sharedContent{
+		Content:    content,
+		id:         id,
+		pieceCount: content.GetPieceCount(),
+		held:       held.Clone(),
+		writes:     map[*fetch]struct{}{},
+	}
+	added := swarm.ContentAdded{Content: id, PieceCount: shared.pieceCount, Held: held.Clone(), IsDownloading: isDownloading}
+	for index := range shared.pieceCount {
+		added.SizeBytes += int64(content.GetPieceSize(index))
+	}
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.contents[id] = shared
+	e.dispatchEvent(added)
+}
+
+// RemoveContent stops sharing id. It returns once the Content is no longer called.
+func (e *Exchange) RemoveContent(id swarm.ContentID) {
+	e.mutex.Lock()
+	content := e.contents[id]
+	if content == nil {
+		e.mutex.Unlock()
+		return
+	}
+	delete(e.contents, id)
+	content.isRemoved = true
+	e.cache.evictMatching(func(key pieceKey) bool { return key.content == id })
+	e.dispatchEvent(swarm.ContentRemoved{Content: id})
+	e.mutex.Unlock()
+	content.calls.Wait()
+}
+
+// SetDownloading suspends or resumes the download of id. Serving continues.
+func (e *Exchange) SetDownloading(id swarm.ContentID, isDownloading bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.contents[id] != nil {
+		e.dispatchEvent(swarm.DownloadingChanged{Content: id, IsDownloading: isDownloading})
+	}
+}
+
+// AddPieces offers pieces of id that arrived outside the swarm.
+func (e *Exchange) AddPieces(id swarm.ContentID, pieces []int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	content := e.contents[id]
+	if content == nil {
+		return
+	}
+	for _, index := range pieces {
+		content.held.Set(uint(index))
+	}
+	e.dispatchEvent(swarm.PiecesAcquired{Content: id, Pieces: pieces})
+}
+
+// WithdrawPieces stops offering pieces of id that local storage lost.
+func (e *Exchange) WithdrawPieces(id swarm.ContentID, pieces []int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	content := e.contents[id]
+	if content == nil {
+		return
+	}
+	for _, index := range pieces {
+		content.held.Clear(uint(index))
+		e.cache.evictPiece(pieceKey{id, index})
+		// Storage may have lost a piece whose write has not been reported yet.
+		for fetch := range content.writes {
+			fetch.isWithdrawn = fetch.isWithdrawn || fetch.Piece == index
+		}
+	}
+	e.dispatchEvent(swarm.PiecesLost{Content: id, Pieces: pieces})
+}

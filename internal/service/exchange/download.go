@@ -1,0 +1,208 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"rackswarm/internal/core/swarm"
+)
+
+var (
+	errIdle            = errors.New("no requests for the idle timeout")
+	errStalled         = errors.New("no bytes received for the stall timeout")
+	errOnlyCancelled   = errors.New("every unanswered request is cancelled")
+	errUnrequestedData = errors.New("response without a request")
+)
+
+// fetch is one FetchPiece. Its flags are guarded by Exchange.mutex.
+type fetch struct {
+	swarm.Transfer
+
+	request   header
+	content   *sharedContent
+	sizeBytes int
+
+	// isFinished is set with FetchFinished. A cancelled fetch finishes at once,
+	// but stays listed until the peer answers it.
+	isFinished  bool
+	isWithdrawn bool // WithdrawPieces named the piece during its write
+}
+
+// downloader sends this node's requests to one peer over a data connection that
+// it dials. Plain fields are guarded by Exchange.mutex.
+type downloader struct {
+	exchange *Exchange
+	peer     string
+	cancel   context.CancelFunc
+	outbox   outbox
+
+	waiting   []*fetch // not sent, since the pipeline is full
+	sent      []*fetch // unanswered, oldest first
+	sentBytes int
+
+	unreportedBytes atomic.Int64 // piece bytes since the last BytesReceived
+	hasProgressed   atomic.Bool  // bytes arrived since the last maintenance run
+	isBlocked       atomic.Bool  // the reader waits for memory or the disk, not for the peer
+
+	lastActiveTime   time.Time
+	wasOnlyCancelled bool // at the previous maintenance run
+}
+
+// The functions of this file are called under Exchange.mutex, except runConnection.
+
+func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
+	fetch := &fetch{
+		Transfer: action.Transfer,
+		request:  header{kind: e.selectRequestKind(action), key: pieceKey{action.Content, action.Piece}},
+		content:  e.contents[action.Content],
+	}
+	if fetch.content == nil {
+		e.finishFetch(fetch, swarm.OutcomeCancelled, 0)
+		return
+	}
+	fetch.sizeBytes = fetch.content.GetPieceSize(action.Piece)
+
+	d := e.downloaders[action.Peer]
+	if d == nil {
+		ctx, cancel := context.WithCancel(e.lifetime)
+		d = &downloader{exchange: e, peer: action.Peer, cancel: cancel, outbox: newOutbox()}
+		e.downloaders[action.Peer] = d
+		e.scheduleMaintenance()
+		e.goroutines.Go(func() { d.runConnection(ctx) })
+	}
+	if len(d.sent) == 0 {
+		d.lastActiveTime = now
+	}
+	d.wasOnlyCancelled = false
+	d.waiting = append(d.waiting, fetch)
+	d.fillPipeline()
+}
+
+func (e *Exchange) selectRequestKind(action swarm.FetchPiece) frameKind {
+	switch {
+	case !action.IsCrossRack:
+		return kindRequestInRack
+	case e.config.IsCompressionDisabled:
+		return kindRequestCrossRack
+	default:
+		return kindRequestEncoded
+	}
+}
+
+// cancelFetch finishes the fetch of transfer at once, whatever the state of the
+// peer. A piece that has arrived already finishes with the result of its write.
+func (e *Exchange) cancelFetch(transfer swarm.Transfer) {
+	d := e.downloaders[transfer.Peer]
+	if d == nil {
+		return
+	}
+	isMatch := func(fetch *fetch) bool { return fetch.Transfer == transfer && !fetch.isFinished }
+	if index := slices.IndexFunc(d.sent, isMatch); index >= 0 {
+		d.sendHeader(header{kind: kindCancel, key: d.sent[index].request.key})
+		e.finishFetch(d.sent[index], swarm.OutcomeCancelled, 0)
+	} else if index := slices.IndexFunc(d.waiting, isMatch); index >= 0 {
+		fetch := d.waiting[index]
+		d.waiting = slices.Delete(d.waiting, index, index+1)
+		e.finishFetch(fetch, swarm.OutcomeCancelled, 0)
+	}
+}
+
+// finishFetch reports the outcome of fetch, unless one has been reported.
+func (e *Exchange) finishFetch(fetch *fetch, outcome swarm.Outcome, wireBytes int) {
+	if !fetch.isFinished {
+		fetch.isFinished = true
+		e.dispatchEvent(swarm.FetchFinished{Transfer: fetch.Transfer, Outcome: outcome, WireBytes: wireBytes})
+	}
+}
+
+func (d *downloader) sendHeader(h header) {
+	d.outbox.queued = h.appendTo(d.outbox.queued)
+	d.outbox.wakeups.Notify()
+}
+
+// fillPipeline sends waiting requests up to the limits of the pipeline.
+func (d *downloader) fillPipeline() {
+	for len(d.waiting) > 0 && len(d.sent) < maxPipelinedRequests && d.sentBytes < maxPipelinedBytes {
+		fetch := d.waiting[0]
+		d.waiting = slices.Delete(d.waiting, 0, 1)
+		d.sent = append(d.sent, fetch)
+		d.sentBytes += fetch.sizeBytes
+		d.sendHeader(fetch.request)
+	}
+}
+
+// removeAnswered removes the oldest sent request. It reports false if the
+// connection has been closed, which finished that fetch.
+func (d *downloader) removeAnswered() bool {
+	if len(d.sent) == 0 {
+		return false
+	}
+	d.sentBytes -= d.sent[0].sizeBytes
+	d.sent = slices.Delete(d.sent, 0, 1)
+	d.fillPipeline()
+	return true
+}
+
+// closeIfStalledOrIdle is the downloader's part of a maintenance run.
+func (d *downloader) closeIfStalledOrIdle(now time.Time) {
+	if d.hasProgressed.Swap(false) || d.isBlocked.Load() {
+		d.lastActiveTime = now
+	}
+	limits, silence := d.exchange.limits, now.Sub(d.lastActiveTime)
+	isOnlyCancelled := len(d.sent) > 0 && len(d.waiting) == 0 &&
+		!slices.ContainsFunc(d.sent, func(fetch *fetch) bool { return !fetch.isFinished })
+	switch {
+	case len(d.sent) == 0 && silence >= limits.idleTimeout:
+		d.closeConnection(errIdle)
+	case len(d.sent) > 0 && silence >= limits.stallTimeout:
+		d.closeConnection(errStalled)
+	case isOnlyCancelled && d.wasOnlyCancelled:
+		// A slow peer would keep using the link for pieces that are discarded.
+		d.closeConnection(errOnlyCancelled)
+	}
+	d.wasOnlyCancelled = isOnlyCancelled
+}
+
+// closeConnection fails every unanswered fetch. The next fetch dials again.
+func (d *downloader) closeConnection(cause error) {
+	e := d.exchange
+	if e.downloaders[d.peer] != d {
+		return
+	}
+	delete(e.downloaders, d.peer)
+	d.cancel()
+	e.config.Logger.Debug("download connection closed", "peer", d.peer, "error", cause)
+	unanswered := slices.Concat(d.sent, d.waiting)
+	d.sent, d.waiting = nil, nil
+	for _, fetch := range unanswered {
+		e.finishFetch(fetch, swarm.OutcomeUnreachable, 0)
+	}
+}
+
+// runConnection dials the peer and receives its responses until the connection fails.
+func (d *downloader) runConnection(ctx context.Context) {
+	e := d.exchange
+	failConnection := func(cause error) {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		d.closeConnection(cause)
+	}
+	conn, err := e.dialPeer(ctx, d.peer, dataProtocol)
+	if err != nil {
+		failConnection(err)
+		return
+	}
+	d.hasProgressed.Store(true)
+	e.mutex.Lock()
+	err = d.outbox.prependMessage(e.buildHello(d.peer))
+	e.mutex.Unlock()
+	e.goroutines.Go(func() { failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })
+	for err == nil {
+		err = d.receiveResponse(ctx, conn.reader)
+	}
+	failConnection(fmt.Errorf("receive response: %w", err))
+}

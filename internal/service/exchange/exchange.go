@@ -1,0 +1,263 @@
+// Package exchange drives a swarm.Node with real sockets: it turns network
+// input into the node's events and performs the node's actions.
+//
+// Two nodes talk over a control connection, which carries swarm messages in
+// both directions, and over one data connection per direction, which carries
+// pieces. docs/formats/peer-protocol.md specifies both.
+//
+// # Invariants
+//
+//   - Every FetchPiece gets exactly one FetchFinished.
+//   - Only bytes that Content verified are cached or sent.
+//   - Control messages to a peer arrive in order until a PeerDisconnected.
+//   - Piece memory is bounded by the cache, the upload limits and maxDownloadBytes.
+//
+// # Concurrency
+//
+// Exchange.mutex guards the node and all bookkeeping. The goroutine that reads
+// an input applies it to the node itself, so an event costs no goroutine switch.
+// Nothing blocks under the mutex: socket writes, hashing, compression and disk
+// access happen outside it. Every exported method is safe for concurrent use.
+package exchange
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/transport"
+)
+
+// Config configures an Exchange.
+type Config struct {
+	Self   topology.Member
+	Policy swarm.Policy
+	Dialer *transport.Dialer
+	Logger *slog.Logger
+
+	// IsCompressionDisabled makes this node request and send raw pieces only.
+	// It saves the codec's CPU time but sends weights across uplinks at full
+	// size, so it is meant for measuring that gain (journal/exchange-runtime.md).
+	IsCompressionDisabled bool
+}
+
+// stateMachine is the part of swarm.Node that an Exchange drives.
+type stateMachine interface {
+	HandleEvent(now time.Time, event swarm.Event) []swarm.Action
+	NextDeadline() time.Time
+	IsScheduler() bool
+	ExplainStall(now time.Time, id swarm.ContentID) string
+}
+
+// Exchange trades pieces with the other nodes of a fleet.
+type Exchange struct {
+	config Config
+	limits connectionLimits
+
+	// lifetime ends when Run returns. Connections start on demand from any
+	// method, so they cannot take a caller's context.
+	lifetime   context.Context
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+
+	downloadMemory   *semaphore.Weighted
+	loadSlots        chan struct{}
+	nodeTimer        *time.Timer
+	maintenanceTimer *time.Timer
+
+	mutex                  sync.Mutex
+	node                   stateMachine
+	pendingEvents          []swarm.Event
+	nodeDeadline           time.Time // what nodeTimer is armed for; zero if stopped
+	isMaintenanceScheduled bool
+	maintenanceCount       int
+	fleet                  *topology.Fleet
+	contents               map[swarm.ContentID]*sharedContent
+	sessions               map[string]*controlSession
+	redialTimes            map[string]time.Time
+	downloaders            map[string]*downloader
+	uploaders              map[string]*uploader
+	inRackUploads          uploadQuota
+	crossRackUploads       uploadQuota
+	cache                  pieceCache
+	statistics             Statistics
+}
+
+// New returns an Exchange that shares no content yet. The caller must call Run.
+func New(config Config) *Exchange {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // Peer choice is not a secret.
+	return newExchange(config, swarm.NewNode(swarm.Config{Self: config.Self, Policy: config.Policy, Random: random}))
+}
+
+func newExchange(config Config, node stateMachine) *Exchange {
+	lifetime, stop := context.WithCancel(context.Background())
+	return &Exchange{
+		config:           config,
+		limits:           defaultLimits,
+		lifetime:         lifetime,
+		stop:             stop,
+		downloadMemory:   semaphore.NewWeighted(maxDownloadBytes),
+		loadSlots:        make(chan struct{}, maxConcurrentLoads),
+		nodeTimer:        newStoppedTimer(),
+		maintenanceTimer: newStoppedTimer(),
+		node:             node,
+		fleet:            topology.NewFleet(nil, nil),
+		contents:         map[swarm.ContentID]*sharedContent{},
+		sessions:         map[string]*controlSession{},
+		redialTimes:      map[string]time.Time{},
+		downloaders:      map[string]*downloader{},
+		uploaders:        map[string]*uploader{},
+		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
+		crossRackUploads: uploadQuota{maxBytes: maxCrossRackUploadBytes},
+		cache:            pieceCache{pieces: map[pieceKey]*cachedPiece{}},
+		statistics:       Statistics{Traffic: map[topology.Location]Traffic{}},
+	}
+}
+
+func newStoppedTimer() *time.Timer {
+	timer := time.NewTimer(time.Hour)
+	timer.Stop()
+	return timer
+}
+
+// Register makes server accept the control and data connections of peers.
+func (e *Exchange) Register(server *transport.Server) {
+	server.HandleStream(controlProtocol, e.buildHandler(e.serveControl))
+	server.HandleStream(dataProtocol, e.buildHandler(e.serveData))
+}
+
+// Run fires the timers until ctx ends. It then closes every connection and
+// returns nil once no Content is in use.
+func (e *Exchange) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-e.nodeTimer.C:
+			e.fireNodeTimer()
+		case <-e.maintenanceTimer.C:
+			e.runMaintenance()
+		case <-ctx.Done():
+			e.mutex.Lock()
+			e.stop()
+			e.mutex.Unlock()
+			e.goroutines.Wait()
+			return nil
+		}
+	}
+}
+
+// SetFleet replaces the membership.
+func (e *Exchange) SetFleet(fleet *topology.Fleet) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.fleet = fleet
+	e.dispatchEvent(swarm.FleetChanged{Fleet: fleet})
+}
+
+// SetLimits replaces the operator's limits.
+func (e *Exchange) SetLimits(limits swarm.Limits) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.dispatchEvent(swarm.LimitsChanged{Limits: limits})
+}
+
+// ExplainStall returns why the download of id makes no progress, or "".
+func (e *Exchange) ExplainStall(id swarm.ContentID) string {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.node.ExplainStall(time.Now(), id)
+}
+
+// dispatchEvent applies event to the node and performs the resulting actions.
+// An event that an action raises is applied after the remaining actions, since
+// the node reuses the action slice. The caller holds e.mutex.
+func (e *Exchange) dispatchEvent(event swarm.Event) {
+	if e.lifetime.Err() != nil {
+		return
+	}
+	e.pendingEvents = append(e.pendingEvents, event)
+	if len(e.pendingEvents) > 1 {
+		return
+	}
+	now := time.Now()
+	for index := 0; index < len(e.pendingEvents); index++ { //nolint:intrange // The slice grows.
+		for _, action := range e.node.HandleEvent(now, e.pendingEvents[index]) {
+			e.performAction(now, action)
+		}
+	}
+	clear(e.pendingEvents)
+	e.pendingEvents = e.pendingEvents[:0]
+	e.armNodeTimer(now)
+}
+
+func (e *Exchange) performAction(now time.Time, action swarm.Action) {
+	switch action := action.(type) {
+	case swarm.SendMessage:
+		e.sendMessage(action.Peer, action.Message)
+	case swarm.FetchPiece:
+		e.startFetch(now, action)
+	case swarm.CancelFetch:
+		e.cancelFetch(action.Transfer)
+	}
+}
+
+func (e *Exchange) armNodeTimer(now time.Time) {
+	deadline := e.node.NextDeadline()
+	if deadline.Equal(e.nodeDeadline) {
+		return
+	}
+	e.nodeDeadline = deadline
+	if deadline.IsZero() {
+		e.nodeTimer.Stop()
+		return
+	}
+	e.nodeTimer.Reset(deadline.Sub(now))
+}
+
+func (e *Exchange) fireNodeTimer() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for peer, downloader := range e.downloaders {
+		if byteCount := downloader.unreportedBytes.Swap(0); byteCount > 0 {
+			e.dispatchEvent(swarm.BytesReceived{Peer: peer, ByteCount: int(byteCount)})
+		}
+	}
+	e.nodeDeadline = time.Time{}
+	e.dispatchEvent(swarm.TimerFired{})
+}
+
+// scheduleMaintenance arms the maintenance timer. The caller holds e.mutex.
+func (e *Exchange) scheduleMaintenance() {
+	if !e.isMaintenanceScheduled {
+		e.isMaintenanceScheduled = true
+		e.maintenanceTimer.Reset(e.limits.maintenanceInterval)
+	}
+}
+
+func (e *Exchange) runMaintenance() {
+	e.mutex.Lock()
+	now := time.Now()
+	for _, downloader := range e.downloaders {
+		downloader.closeIfStalledOrIdle(now)
+	}
+	isCacheReleased := e.cache.evictAllIfIdle()
+	e.maintenanceCount++
+	isCollectionDue := e.maintenanceCount%checksPerCollection == 0 && e.cache.sizeBytes > maxCachedBytes/2
+	e.isMaintenanceScheduled = false
+	if len(e.downloaders) > 0 || e.cache.checksUntilIdle > 0 {
+		e.scheduleMaintenance()
+	}
+	e.mutex.Unlock()
+
+	if isCacheReleased {
+		e.goroutines.Go(freePooledBuffers)
+	} else if isCollectionDue {
+		e.goroutines.Go(runtime.GC)
+	}
+}

@@ -1,0 +1,103 @@
+package exchange
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+
+	"rackswarm/internal/core/swarm"
+)
+
+// headerBytes is the size of a frame header on a data connection.
+const headerBytes = 20
+
+// frameKind is the first field of a frame header.
+type frameKind uint32
+
+// The frames that a downloader sends.
+const (
+	kindRequestInRack    frameKind = iota + 1
+	kindRequestCrossRack           // answered with a raw piece
+	kindRequestEncoded             // cross-rack; answered with an encoded piece if that is smaller
+	kindCancel
+)
+
+// The frames that an uploader sends, one per request and in request order.
+const (
+	kindRawPiece frameKind = iota + 16
+	kindEncodedPiece
+	kindBusy
+	kindMissing
+	kindCancelled
+)
+
+// pieceKey identifies a piece on this node and on the wire.
+type pieceKey struct {
+	content swarm.ContentID
+	index   int
+}
+
+// header starts every frame. It names no request, so the frame of a piece is
+// the same for every receiver and is cached whole.
+type header struct {
+	kind         frameKind
+	key          pieceKey
+	payloadBytes int
+}
+
+// appendTo appends the encoded header to destination.
+func (h header) appendTo(destination []byte) []byte {
+	destination = binary.BigEndian.AppendUint32(destination, uint32(h.kind))
+	destination = binary.BigEndian.AppendUint64(destination, uint64(h.key.content))
+	destination = binary.BigEndian.AppendUint32(destination, uint32(h.key.index))
+	return binary.BigEndian.AppendUint32(destination, uint32(h.payloadBytes))
+}
+
+// readHeader reads a header. The caller validates its fields.
+func readHeader(reader *bufio.Reader) (header, error) {
+	encoded, err := reader.Peek(headerBytes)
+	if err != nil {
+		return header{}, fmt.Errorf("read frame header: %w", err)
+	}
+	decoded := header{
+		kind: frameKind(binary.BigEndian.Uint32(encoded)),
+		key: pieceKey{
+			content: swarm.ContentID(binary.BigEndian.Uint64(encoded[4:])),
+			index:   int(binary.BigEndian.Uint32(encoded[12:])),
+		},
+		payloadBytes: int(binary.BigEndian.Uint32(encoded[16:])),
+	}
+	_, err = reader.Discard(headerBytes)
+	return decoded, err
+}
+
+// validateRequest checks a header that a downloader sent.
+func (h header) validateRequest() error {
+	if h.kind < kindRequestInRack || h.kind > kindCancel || h.payloadBytes != 0 {
+		return fmt.Errorf("frame of kind %d with %d payload bytes is not a request", h.kind, h.payloadBytes)
+	}
+	return nil
+}
+
+// validateResponse checks that the header answers request, for a piece of pieceBytes.
+func (h header) validateResponse(request header, pieceBytes int) error {
+	if h.key != request.key {
+		return fmt.Errorf("response is for piece %d of content %d, expected piece %d of content %d",
+			h.key.index, h.key.content, request.key.index, request.key.content)
+	}
+	isValid := false
+	switch h.kind {
+	case kindRawPiece:
+		isValid = h.payloadBytes == pieceBytes
+	case kindEncodedPiece:
+		isValid = request.kind == kindRequestEncoded && h.payloadBytes > 0 && h.payloadBytes < pieceBytes
+	case kindBusy, kindMissing, kindCancelled:
+		isValid = h.payloadBytes == 0
+	default:
+	}
+	if !isValid {
+		return fmt.Errorf("frame of kind %d with %d payload bytes does not answer a request of kind %d for %d bytes",
+			h.kind, h.payloadBytes, request.kind, pieceBytes)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package exchange
+
+import (
+	"time"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// Limits on control messages.
+const (
+	maxHelloBytes          = 4 << 10
+	maxControlMessageBytes = 4 << 20
+	// maxControlQueueBytes bounds the unsent messages to one peer. A peer that
+	// falls further behind is disconnected.
+	maxControlQueueBytes = 2 * maxControlMessageBytes
+)
+
+// Limits on pieces in memory. A byte limit admits a piece while any of it is
+// free, so a piece larger than the limit still moves.
+const (
+	// maxPipelinedRequests and maxPipelinedBytes bound the unanswered requests
+	// of one data connection.
+	maxPipelinedRequests = 64
+	maxPipelinedBytes    = 8 << 20
+
+	// In-rack and cross-rack uploads have separate quotas, so neither starves the other.
+	maxUploadSlots          = 512
+	maxInRackUploadBytes    = 32 << 20
+	maxCrossRackUploadBytes = 64 << 20
+
+	// readAheadCount is how many queued pieces of a connection are read before their turn.
+	readAheadCount = 2
+
+	// maxDownloadBytes bounds the pieces that are being received or written.
+	// It is a strict limit, which the largest manifest fits.
+	maxDownloadBytes = manifest.MaxEncodedSize
+
+	// maxConcurrentLoads bounds the disk reads for uploads.
+	maxConcurrentLoads = 4
+
+	maxCachedPieces = 96
+	maxCachedBytes  = 48 << 20
+
+	// checksPerCollection is the number of maintenance runs between garbage collections
+	// while the cache is large. The runtime would let garbage grow to the size of the buffers.
+	checksPerCollection = 10
+
+	// maxInlineBytes is the largest piece that a connection's own goroutine
+	// hashes, codes, reads or writes. The socket buffers keep the wire busy for
+	// that long; a larger piece gets a goroutine.
+	maxInlineBytes = 128 << 10
+
+	// maxUnsentSocketBytes is the TCP_NOTSENT_LOWAT of data connections. Later
+	// pieces wait in user space, where a cancellation still removes them.
+	maxUnsentSocketBytes = 128 << 10
+)
+
+// The slowest receivers that keep their upload slots, in bytes per second. An
+// uplink is shared by many transfers, so its minimum is lower.
+const (
+	minInRackUploadRate    = 128 << 10
+	minCrossRackUploadRate = 4 << 10
+)
+
+// connectionLimits bound the number and the durations of connections. Tests lower them.
+type connectionLimits struct {
+	maxControlSessions   int
+	maxUploadConnections int
+
+	// stallTimeout bounds a dial, a hello, unacknowledged TCP data and the
+	// silence of a peer that owes a piece.
+	stallTimeout time.Duration
+	// redialDelay is the least time from a lost control connection to the next dial.
+	redialDelay time.Duration
+	// idleTimeout is how long a data connection without requests stays open.
+	idleTimeout time.Duration
+	// maintenanceInterval is the period of the stall and idle checks. They run
+	// only while a data connection is open or a piece is cached.
+	maintenanceInterval time.Duration
+}
+
+// A stall timeout of 4 s fits the three round trips of a connection setup at
+// 1.1 s each, and ends TCP's exponential backoff before a gap exceeds 2 s.
+var defaultLimits = connectionLimits{
+	maxControlSessions:   4096,
+	maxUploadConnections: 2048,
+	stallTimeout:         4 * time.Second,
+	redialDelay:          200 * time.Millisecond,
+	idleTimeout:          time.Minute,
+	maintenanceInterval:  time.Second,
+}

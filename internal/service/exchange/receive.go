@@ -1,0 +1,172 @@
+package exchange
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/format/codec"
+	"rackswarm/internal/format/manifest"
+)
+
+var refusalOutcomes = map[frameKind]swarm.Outcome{
+	kindBusy:    swarm.OutcomeBusy,
+	kindMissing: swarm.OutcomeMissing,
+	// A fetch that this node cancelled has finished already, so this outcome
+	// applies only if the peer cancelled on its own.
+	kindCancelled: swarm.OutcomeMissing,
+}
+
+// receiveResponse reads the answer to the oldest sent request.
+func (d *downloader) receiveResponse(ctx context.Context, reader *bufio.Reader) error {
+	response, err := readHeader(reader)
+	if err != nil {
+		return err
+	}
+	d.hasProgressed.Store(true)
+	fetch, err := d.matchResponse(response)
+	if fetch == nil {
+		return err
+	}
+
+	e := d.exchange
+	reservedBytes := int64(min(fetch.sizeBytes, maxDownloadBytes))
+	d.isBlocked.Store(true)
+	err = e.downloadMemory.Acquire(ctx, reservedBytes)
+	d.isBlocked.Store(false)
+	if err != nil {
+		return fmt.Errorf("wait for download memory: %w", err)
+	}
+	frame := allocateFrame(response)
+	err = d.readPayload(reader, frame.getPayload())
+	if err != nil || !d.beginWrite(fetch, response) {
+		frame.release()
+		e.downloadMemory.Release(reservedBytes)
+		return err
+	}
+
+	if fetch.sizeBytes > maxInlineBytes {
+		e.goroutines.Go(func() {
+			e.storePiece(fetch, response, frame)
+			e.downloadMemory.Release(reservedBytes)
+		})
+		return nil
+	}
+	d.isBlocked.Store(true)
+	e.storePiece(fetch, response, frame)
+	d.isBlocked.Store(false)
+	e.downloadMemory.Release(reservedBytes)
+	return nil
+}
+
+// matchResponse returns the fetch whose piece follows response. It finishes the
+// fetch and returns nil if response is a refusal.
+func (d *downloader) matchResponse(response header) (*fetch, error) {
+	e := d.exchange
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(d.sent) == 0 {
+		return nil, errUnrequestedData
+	}
+	fetch := d.sent[0]
+	if err := response.validateResponse(fetch.request, fetch.sizeBytes); err != nil {
+		e.config.Logger.Warn("invalid response from peer", "peer", d.peer, "error", err)
+		return nil, err
+	}
+	if response.payloadBytes > 0 {
+		return fetch, nil
+	}
+	d.removeAnswered()
+	e.finishFetch(fetch, refusalOutcomes[response.kind], 0)
+	return nil, nil //nolint:nilnil // A refusal is neither a piece nor an error.
+}
+
+// readPayload fills payload, and counts the bytes as they arrive.
+func (d *downloader) readPayload(reader io.Reader, payload []byte) error {
+	for len(payload) > 0 {
+		byteCount, err := reader.Read(payload)
+		payload = payload[byteCount:]
+		if err != nil && len(payload) > 0 {
+			return fmt.Errorf("read piece with %d bytes left: %w", len(payload), err)
+		}
+		d.unreportedBytes.Add(int64(byteCount))
+		d.hasProgressed.Store(true)
+	}
+	return nil
+}
+
+// beginWrite accounts for the received piece of fetch, and reports whether the
+// piece is still needed. If so, the caller must call storePiece.
+func (d *downloader) beginWrite(fetch *fetch, response header) bool {
+	e := d.exchange
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.statistics.DownloadedBytes += int64(fetch.sizeBytes)
+	e.addTraffic(d.peer, Traffic{ReceivedBytes: int64(response.payloadBytes)})
+	if !d.removeAnswered() || fetch.isFinished || fetch.content.isRemoved {
+		e.finishFetch(fetch, swarm.OutcomeCancelled, response.payloadBytes)
+		return false
+	}
+	fetch.content.calls.Add(1)
+	fetch.content.writes[fetch] = struct{}{}
+	return true
+}
+
+// storePiece decodes, verifies and writes the piece in frame, caches it for
+// forwarding, and finishes fetch. It takes ownership of frame.
+func (e *Exchange) storePiece(fetch *fetch, response header, frame *frameBuffer) {
+	content := fetch.content
+	defer content.calls.Done()
+	piece := &cachedPiece{key: response.key, content: content, sizeBytes: fetch.sizeBytes, raw: frame, referenceCount: 1}
+	piece.loadOnce.Do(func() {})
+	if fetch.request.kind == kindRequestEncoded {
+		piece.encodeOnce.Do(func() {}) // Either frame is the encoding, or encoding does not pay.
+	}
+	if response.kind == kindEncodedPiece {
+		piece.raw, piece.encoded = allocateFrame(header{kindRawPiece, piece.key, piece.sizeBytes}), frame
+	}
+	outcome, err := decodeAndWritePiece(piece)
+	if outcome == swarm.OutcomeCorrupt {
+		e.config.Logger.Warn("corrupt piece from peer", "peer", fetch.Peer, "piece_index", fetch.Piece, "error", err)
+	} else if err != nil {
+		e.config.Logger.Debug("piece not stored", "piece_index", fetch.Piece, "error", err)
+	}
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(content.writes, fetch)
+	switch {
+	case outcome == swarm.OutcomeCorrupt:
+		e.statistics.CorruptPieces++
+	case content.isRemoved || fetch.isWithdrawn:
+		outcome = swarm.OutcomeCancelled
+	case outcome == swarm.OutcomeStored:
+		content.held.Set(uint(fetch.Piece))
+		e.cache.insertPiece(piece)
+		if piece.encoded != nil {
+			e.cache.chargeBytes(piece, response.payloadBytes)
+		}
+		e.scheduleMaintenance()
+	}
+	piece.release()
+	e.finishFetch(fetch, outcome, response.payloadBytes)
+}
+
+func decodeAndWritePiece(piece *cachedPiece) (swarm.Outcome, error) {
+	if piece.encoded != nil {
+		if err := codec.Decode(piece.raw.getPayload(), piece.encoded.getPayload()); err != nil {
+			return swarm.OutcomeCorrupt, err
+		}
+	}
+	switch err := piece.content.WritePiece(piece.key.index, piece.raw.getPayload()); {
+	case err == nil:
+		return swarm.OutcomeStored, nil
+	case errors.Is(err, manifest.ErrHashMismatch):
+		return swarm.OutcomeCorrupt, err
+	default:
+		return swarm.OutcomeLocalError, err
+	}
+}

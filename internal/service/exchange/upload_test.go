@@ -1,0 +1,165 @@
+package exchange
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/swarm"
+)
+
+func TestPieceIsReadOnceAndWithdrawn(t *testing.T) {
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	content := node.shareContent(generatePieces(1, smallPieceBytes, 0xff), true)
+	conn := fleet.dialNode("mock", node, dataProtocol)
+	requestPiece := func(piece int) frameKind {
+		conn.sendFrame(kindRequestInRack, piece, 0, nil)
+		return conn.receiveFrame().kind
+	}
+	require.Equal(t, kindRawPiece, requestPiece(0))
+	require.Equal(t, kindRawPiece, requestPiece(0))
+	require.EqualValues(t, 1, content.readCount.Load())
+	require.Equal(t, kindMissing, requestPiece(1<<30))
+
+	node.WithdrawPieces(testContent, []int{0})
+	require.Equal(t, kindMissing, requestPiece(0))
+	node.AddPieces(testContent, []int{0})
+	require.Equal(t, kindRawPiece, requestPiece(0))
+	node.RemoveContent(testContent)
+	require.Equal(t, kindMissing, requestPiece(0))
+}
+
+func TestFailedReadIsNeitherSentNorCached(t *testing.T) {
+	fleet := newTestFleet(t)
+	source, sink := fleet.startNode("source"), fleet.startNode("sink")
+	content := source.shareContent(generatePieces(1, smallPieceBytes, 0xff), true)
+	content.beforeRead = func(int) error {
+		if content.readCount.Load() == 1 {
+			return errors.New("input/output error")
+		}
+		return nil
+	}
+	sink.shareContent(content.pieces, false)
+	require.Equal(t, swarm.OutcomeMissing, sink.fetchPiece("source", 0, false).Outcome)
+	require.Equal(t, swarm.OutcomeStored, sink.fetchPiece("source", 0, false).Outcome)
+	source.requireQuotasFree()
+}
+
+func TestCancelDropsQueuedRequest(t *testing.T) {
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	diskResumed := make(chan struct{})
+	node.shareContent(generatePieces(3, smallPieceBytes, 0xff), true).beforeRead = func(int) error {
+		<-diskResumed
+		return nil
+	}
+	conn := fleet.dialNode("mock", node, dataProtocol)
+	conn.sendFrame(kindRequestInRack, 0, 0, nil)
+	conn.sendFrame(kindRequestInRack, 1, 0, nil)
+	conn.sendFrame(kindCancel, 1, 0, nil)
+	conn.sendFrame(kindRequestInRack, 2, 0, nil)
+	waitUntil(t, func() bool {
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		u := node.uploaders["mock"]
+		return u != nil && len(u.queue) > 0 && u.queue[len(u.queue)-1].request.key.index == 2
+	})
+	close(diskResumed)
+	for _, expected := range []frameKind{kindRawPiece, kindCancelled, kindRawPiece} {
+		require.Equal(t, expected, conn.receiveFrame().kind)
+	}
+	node.requireQuotasFree()
+}
+
+func TestQueuedRequestsBeyondTheQuotaAreServed(t *testing.T) {
+	const pieceBytes, requestCount = 1 << 20, maxPipelinedBytes >> 20
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	node.shareContent(generatePieces(1, pieceBytes, 0xff), true)
+	conns := make([]*mockConn, 2*maxInRackUploadBytes/maxPipelinedBytes)
+	for index := range conns {
+		conns[index] = fleet.dialNode(fmt.Sprint("mock", index), node, dataProtocol)
+		for range requestCount {
+			conns[index].sendFrame(kindRequestInRack, 0, 0, nil)
+		}
+	}
+	for _, conn := range conns {
+		for range requestCount {
+			require.Equal(t, kindRawPiece, conn.receiveFrame().kind)
+		}
+	}
+	node.requireQuotasFree()
+}
+
+// startStalledReceivers exhausts the in-rack quota of node with peers that never read.
+func startStalledReceivers(fleet *testFleet, node *testNode) {
+	pieces := slices.Repeat(generatePieces(1, maxPipelinedBytes, 0xff), 2)
+	node.shareContent(pieces, true)
+	const receiverCount = maxInRackUploadBytes / maxPipelinedBytes
+	for index := range receiverCount {
+		fleet.dialNode(fmt.Sprint("stalled", index), node, dataProtocol).sendFrame(kindRequestInRack, 0, 0, nil)
+	}
+	waitUntil(fleet.tb, func() bool {
+		statistics := node.GetStatistics()
+		return statistics.CacheHits+statistics.CacheMisses == receiverCount
+	})
+}
+
+func TestInRackLoadDoesNotStarveCrossRackRequests(t *testing.T) {
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	startStalledReceivers(fleet, node)
+	conn := fleet.dialNode("mock", node, dataProtocol)
+	conn.sendFrame(kindRequestInRack, 1, 0, nil)
+	require.Equal(t, kindBusy, conn.receiveFrame().kind)
+	conn.sendFrame(kindRequestCrossRack, 1, 0, nil)
+	require.Equal(t, kindRawPiece, conn.receiveFrame().kind)
+}
+
+func TestStalledReceiversLoseTheirSlots(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.limits.stallTimeout = time.Second
+	node := fleet.startNode("node")
+	startStalledReceivers(fleet, node)
+	node.requireQuotasFree()
+	require.Zero(t, node.GetStatistics().UploadedBytes)
+}
+
+func TestInvalidRequestsCloseTheConnection(t *testing.T) {
+	request := header{kindRequestInRack, pieceKey{testContent, 0}, 0}.appendTo(nil)
+	for name, data := range map[string][]byte{
+		"unknown kind":      header{kind: 99}.appendTo(nil),
+		"response kind":     header{kind: kindRawPiece}.appendTo(nil),
+		"payload":           header{kind: kindRequestInRack, payloadBytes: 1}.appendTo(nil),
+		"too many requests": slices.Repeat(request, 100*maxPipelinedRequests),
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			node := fleet.startNode("node")
+			node.shareContent(generatePieces(1, largePieceBytes, 0xff), true)
+			conn := fleet.dialNode("mock", node, dataProtocol)
+			_, _ = conn.Write(data) // The node may close during the write.
+			conn.requireClosed()
+			node.requireQuotasFree()
+		})
+	}
+}
+
+func TestCacheStaysWithinItsLimits(t *testing.T) {
+	for _, sizeBytes := range []int{smallPieceBytes, largePieceBytes, 2 * maxCachedBytes} {
+		cache := pieceCache{pieces: map[pieceKey]*cachedPiece{}}
+		const pieceCount = 3 * maxCachedPieces
+		for index := range pieceCount {
+			cache.insertPiece(&cachedPiece{key: pieceKey{index: index}, sizeBytes: sizeBytes})
+		}
+		expectedCount := max(1, min(maxCachedPieces, maxCachedBytes/sizeBytes))
+		require.Len(t, cache.pieces, expectedCount)
+		require.Equal(t, expectedCount*sizeBytes, cache.sizeBytes)
+		require.NotNil(t, cache.findPiece(pieceKey{index: pieceCount - expectedCount}))
+	}
+}

@@ -1,0 +1,89 @@
+package tracker
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"rackswarm/internal/format/trackerpb"
+)
+
+const (
+	fileName = "tracker.pb"
+	// saveInterval bounds what a crash loses. The nodes restore all of it,
+	// except the last report of a node that stays down.
+	saveInterval = time.Second
+)
+
+func (t *Tracker) load() error {
+	var file trackerpb.TrackerFile
+	err := trackerpb.ReadFile(t.filePath, &file)
+	if err != nil && !errors.Is(err, trackerpb.ErrCorruptFile) {
+		return err
+	}
+	if err := errors.Join(err, t.replica.mergeTable(file.GetMembership())); err != nil {
+		t.logger.Warn("tracker state is damaged; it will be restored from the nodes", "error", err)
+	}
+	for _, saved := range file.GetReports() {
+		t.getOrCreateNode(saved.GetName()).lastReport = &report{details: saved.GetDetails(), progress: saved.GetProgress()}
+	}
+	t.links.decode(&file)
+	return nil
+}
+
+// runSaver also samples the link rates, which need the same period.
+func (t *Tracker) runSaver(ctx context.Context) {
+	ticker := time.NewTicker(saveInterval)
+	defer ticker.Stop()
+	var previousError error
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		t.mutex.Lock()
+		t.links.sampleRates(time.Now())
+		t.mutex.Unlock()
+		err := t.save()
+		if err != nil && previousError == nil {
+			t.logger.Error("tracker state not saved; retrying", "error", err)
+		}
+		previousError = err
+	}
+}
+
+// save returns once every change that preceded the call is durable.
+func (t *Tracker) save() error {
+	t.saveMutex.Lock()
+	defer t.saveMutex.Unlock()
+	file := t.takeDirtyState()
+	if file == nil {
+		return nil
+	}
+	err := trackerpb.WriteFile(t.filePath, file)
+	if err != nil {
+		t.mutex.Lock()
+		t.isDirty = true
+		t.mutex.Unlock()
+	}
+	return err
+}
+
+// takeDirtyState returns the state to save, or nil if the file is up to date.
+func (t *Tracker) takeDirtyState() *trackerpb.TrackerFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isDirty {
+		return nil
+	}
+	t.isDirty = false
+	file := &trackerpb.TrackerFile{FormatVersion: trackerpb.FileFormatVersion, Membership: t.replica.ListChanges(0)}
+	for name, known := range t.nodes {
+		if !t.replica.IsRemoved(name) {
+			file.Reports = append(file.Reports, &trackerpb.LastReport{Name: name, Details: known.lastReport.details, Progress: known.lastReport.progress})
+		}
+	}
+	t.links.encode(file)
+	return file
+}

@@ -1,0 +1,103 @@
+package tracker
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"rackswarm/internal/core/fleetstatus"
+)
+
+// counters count the work of the tracker itself.
+type counters struct {
+	connections, reports, tableUploads prometheus.Counter
+}
+
+func newCounters() counters {
+	newCounter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: "rackswarm_tracker_" + name, Help: help})
+	}
+	return counters{
+		connections:  newCounter("connections_total", "Streams accepted from nodes."),
+		reports:      newCounter("reports_total", "Messages received from nodes."),
+		tableUploads: newCounter("membership_uploads_total", "Membership tables received from nodes."),
+	}
+}
+
+// ListCollectors returns the Prometheus collectors of the tracker and the fleet.
+func (t *Tracker) ListCollectors() []prometheus.Collector {
+	return []prometheus.Collector{t.counters.connections, t.counters.reports, t.counters.tableUploads, fleetCollector{t}}
+}
+
+var (
+	caughtUpMetric      = newMetric("tracker_caught_up", "1 once the tracker has caught up. The fleet metrics are absent until then.")
+	targetMetric        = newMetric("fleet_target_size_bytes", "Size of the target release.", "release")
+	pausedMetric        = newMetric("fleet_paused", "1 while distribution is paused.")
+	readyOriginsMetric  = newMetric("fleet_ready_origins", "Origins that accept publications.")
+	duplicatesMetric    = newMetric("fleet_duplicate_nodes", "Live nodes whose name belongs to another live node.")
+	expiryMetric        = newMetric("fleet_certificate_expiry_timestamp_seconds", "Earliest expiry of a node certificate.")
+	serversMetric       = newMetric("fleet_servers", "Servers by state.", "site", "rack", "state")
+	verifiedBytesMetric = newMetric("fleet_verified_bytes", "Verified bytes of the target release, summed over servers.", "site", "rack")
+	failedHooksMetric   = newMetric("fleet_failed_hooks", "Servers whose activation hook failed.", "site", "rack")
+	linkBytesMetric     = newMetric("fleet_link_bytes_total", "Bytes that crossed one direction of a link.", "kind", "from", "to")
+)
+
+func newMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("rackswarm_"+name, help, labels, nil)
+}
+
+// fleetCollector derives its metrics from the status document at each scrape.
+type fleetCollector struct{ *Tracker }
+
+// Describe describes nothing, which makes the collector unchecked: its set of metrics varies.
+func (fleetCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect labels by rack and never by server, which bounds the number of series.
+func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(metric *prometheus.Desc, value int64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
+	}
+	isCaughtUp := t.CheckReadiness() == nil
+	if sendGauge(caughtUpMetric, countIf(isCaughtUp)); !isCaughtUp {
+		return
+	}
+	fleet := t.GetStatus()
+	sendGauge(pausedMetric, countIf(fleet.IsPaused))
+	if fleet.TargetRelease != "" {
+		sendGauge(targetMetric, fleet.TargetSizeBytes, fleet.TargetRelease)
+	}
+	nodes := slices.Concat(fleet.Origins, fleet.Servers)
+	sendGauge(readyOriginsMetric, countMatches(fleet.Origins, func(node fleetstatus.Node) bool { return node.IsReady }))
+	sendGauge(duplicatesMetric, countMatches(nodes, func(node fleetstatus.Node) bool { return node.IsDuplicate }))
+	if nodes = slices.DeleteFunc(nodes, func(node fleetstatus.Node) bool { return node.CertificateExpiresAt.IsZero() }); len(nodes) > 0 {
+		earliest := slices.MinFunc(nodes, func(a, b fleetstatus.Node) int { return a.CertificateExpiresAt.Compare(b.CertificateExpiresAt) })
+		sendGauge(expiryMetric, earliest.CertificateExpiresAt.Unix())
+	}
+	for _, site := range fleetstatus.Summarize(fleet).Children {
+		for _, rack := range site.Children {
+			for _, state := range fleetstatus.States {
+				sendGauge(serversMetric, int64(rack.StateCounts[state]), rack.Site, rack.Rack, string(state))
+			}
+			sendGauge(verifiedBytesMetric, rack.VerifiedBytes, rack.Site, rack.Rack)
+			failedCount := countMatches(rack.Servers, func(node *fleetstatus.Node) bool { return node.HookState == fleetstatus.HookFailed })
+			sendGauge(failedHooksMetric, failedCount, rack.Site, rack.Rack)
+		}
+	}
+	for _, link := range fleet.Links {
+		metrics <- prometheus.MustNewConstMetric(linkBytesMetric, prometheus.CounterValue, float64(link.TotalBytes), string(link.Kind), link.From, link.To)
+	}
+}
+
+func countMatches[T any](values []T, isMatch func(T) bool) (count int64) {
+	for _, value := range values {
+		count += countIf(isMatch(value))
+	}
+	return count
+}
+
+func countIf(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

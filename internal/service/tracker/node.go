@@ -1,0 +1,117 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/trackerpb"
+)
+
+const (
+	// maxSessionsPerName limits the processes that claim one name.
+	maxSessionsPerName = 64
+	// rateWindow is the time over which a rate is measured.
+	rateWindow = 3 * time.Second
+)
+
+// node is what a tracker knows about one name.
+type node struct {
+	sessions []*session // oldest first; more than one after a restart, or for a duplicate name
+	owner    *session   // the session that the name stands for; nil if none is open
+	// lastReport is the report of the owner, or of the previous owner. It is never nil.
+	lastReport *report
+}
+
+// report is the accumulated status of one process.
+type report struct {
+	details    *trackerpb.Details
+	progress   *trackerpb.Progress
+	receivedAt time.Time // zero for a report loaded from the tracker's file
+	rate       rateMeter // of the verified bytes
+}
+
+// isBusy reports whether the node is expected to change its state soon.
+func (r *report) isBusy() bool {
+	state := fleetstatus.State(r.details.GetState())
+	return state == fleetstatus.StateDownloading || state == fleetstatus.StateVerifying ||
+		fleetstatus.HookState(r.details.GetHookState()).IsUnfinished()
+}
+
+// addSession probes the other sessions of the name: after a power loss, the
+// connection of the previous process is still open, but does not answer.
+func (n *node) addSession(added *session, now time.Time) error {
+	if len(n.sessions) >= maxSessionsPerName {
+		return fmt.Errorf("node name %q has reached the limit of %d connections", added.member.Name, maxSessionsPerName)
+	}
+	n.sessions = slices.DeleteFunc(n.sessions, func(other *session) bool {
+		isSameProcess := other.instanceID == added.instanceID
+		if isSameProcess {
+			other.close()
+		} else {
+			other.sendProbe(now)
+		}
+		return isSameProcess
+	})
+	n.sessions = append(n.sessions, added)
+	return nil
+}
+
+// electOwner gives the name to the oldest live session. A session with an open
+// probe yields at once to a newer one at its address, which it cannot still hold.
+func (n *node) electOwner(now time.Time) {
+	n.owner = nil
+	for _, candidate := range n.sessions {
+		isReplaced := n.owner != nil && !n.owner.probedAt.IsZero() && n.owner.member.Address == candidate.member.Address
+		if n.owner == nil || isReplaced || !n.owner.isLive(now) && candidate.isLive(now) {
+			n.owner = candidate
+		}
+	}
+	if n.owner != nil && n.owner.base != nil {
+		n.lastReport = n.owner.report
+	}
+}
+
+// isReachable reports whether the owner of the name is reporting, and the
+// tracker includes its membership table. Without the second condition, the first
+// node to reach an emptied tracker would appear to be the whole fleet.
+func (n *node) isReachable(now time.Time) bool {
+	return n.owner != nil && n.owner.base != nil && n.owner.isLive(now)
+}
+
+// isDuplicate reports whether other and the owner are both known to be running.
+func (n *node) isDuplicate(other *session, now time.Time) bool {
+	return other != n.owner && other.isLive(now) && other.probedAt.IsZero() && n.isReachable(now) && n.owner.probedAt.IsZero()
+}
+
+// rateMeter measures the growth of a counter.
+type rateMeter struct {
+	previous, current rateSample // at least rateWindow apart, once both are set
+	latest            rateSample
+}
+
+type rateSample struct {
+	at    time.Time
+	value int64
+}
+
+func (m *rateMeter) addSample(now time.Time, value int64) {
+	sample := rateSample{at: now, value: value}
+	switch {
+	case m.current.at.IsZero() || value < m.latest.value:
+		m.previous, m.current = sample, sample
+	case now.Sub(m.current.at) >= rateWindow:
+		m.previous, m.current = m.current, sample
+	}
+	m.latest = sample
+}
+
+// getRate returns the growth per second over the last one to two windows.
+func (m *rateMeter) getRate() int64 {
+	elapsed := m.latest.at.Sub(m.previous.at)
+	if elapsed < rateWindow/10 {
+		return 0
+	}
+	return int64(float64(m.latest.value-m.previous.value) / elapsed.Seconds())
+}

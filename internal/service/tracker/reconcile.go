@@ -1,0 +1,225 @@
+package tracker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	// reconcileInterval is the resolution of the timeouts in this file.
+	reconcileInterval = 500 * time.Millisecond
+	// quietReconcileInterval replaces it after a pass that found no timeout running.
+	quietReconcileInterval = 5 * time.Second
+	// batchDelayPerSession separates two passes, and so batches membership
+	// deltas: the tracker writes at most 2,000 of them per second.
+	batchDelayPerSession = 500 * time.Microsecond
+	// sessionsPerInterval sets the report interval: idle nodes send the tracker
+	// at most this many reports per MinReportInterval.
+	sessionsPerInterval = 250
+	// sessionTimeout is the time, after the report timeout, until a silent session is closed.
+	sessionTimeout = 30 * time.Second
+
+	// requestTimeout is the time after which another node is asked for the same state.
+	requestTimeout = 2 * time.Second
+	// requestRetryDelay is the time after which the same node is asked again.
+	requestRetryDelay = 5 * time.Second
+	// maxTableRequestCount limits concurrent uploads of membership tables.
+	maxTableRequestCount = 8
+
+	// minCatchUpTime covers a node's report interval, reconnection delay and handshake.
+	minCatchUpTime = 2500 * time.Millisecond
+	// maxCatchUpTime is when a tracker stops waiting for absent nodes.
+	maxCatchUpTime = 6 * time.Second
+	// maxUploadWaitTime is when it stops waiting for state that a node announced but has not uploaded.
+	maxUploadWaitTime = 12 * time.Second
+)
+
+func (t *Tracker) runReconciler(ctx context.Context) {
+	for ctx.Err() == nil {
+		minDelay, maxDelay := t.reconcile(time.Now())
+		wakeup.Sleep(ctx, minDelay)
+		select {
+		case <-time.After(maxDelay - minDelay):
+		case <-t.reconcileRequests:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// reconcile makes one pass over the sessions, and returns the bounds of the delay until the next.
+func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var sources []*session // of state that the tracker lacks
+	hasContestedName := false
+	for _, known := range t.nodes {
+		hasContestedName = hasContestedName || len(known.sessions) > 1
+		for _, open := range known.sessions {
+			if t.resolveDigest(open); open.isLive(now) && t.hasNewerState(open) {
+				sources = append(sources, open)
+			}
+		}
+		t.reconcileNode(known, now)
+	}
+	t.requestState(sources, now)
+
+	isCaughtUp := t.settings.GetIsCaughtUp()
+	if !isCaughtUp && t.hasCaughtUp(sources, now) {
+		isCaughtUp = true
+		close(t.caughtUp)
+		t.logger.Info("caught up", "connected_count", t.sessionCount, "known_count", len(t.replica.ListMembers()))
+	}
+	t.updateSettings(isCaughtUp)
+	for _, known := range t.nodes {
+		for _, open := range known.sessions {
+			if t.needsMembership(open) || open.settings != t.selectSettings(open) {
+				open.wake.Notify()
+			}
+		}
+	}
+	minDelay = min(time.Duration(t.sessionCount)*batchDelayPerSession, reconcileInterval)
+	if isCaughtUp && len(sources) == 0 && !hasContestedName {
+		return minDelay, quietReconcileInterval
+	}
+	return minDelay, reconcileInterval
+}
+
+// reconcileNode elects the owner of a name, and makes the membership agree with it.
+func (t *Tracker) reconcileNode(known *node, now time.Time) {
+	for _, open := range known.sessions {
+		if now.Sub(open.reportDeadline) > sessionTimeout {
+			open.close()
+		}
+	}
+	known.electOwner(now)
+	if !known.isReachable(now) {
+		return
+	}
+	owner := known.owner
+	if member, isKnown := t.replica.FindMember(owner.member.Name); isKnown && member == owner.member || !owner.claimLimiter.AllowN(now, 1) {
+		return
+	}
+	if err := t.replica.Add(owner.member); err != nil {
+		t.logger.Warn("membership not updated", "node_name", owner.member.Name, "error", err)
+		return
+	}
+	t.replica.rememberVersion()
+	t.isDirty = true
+	t.logger.Debug("node added", "node_name", owner.member.Name, "location", owner.member.Location, "address", owner.member.Address)
+}
+
+func (t *Tracker) getOrCreateNode(name string) *node {
+	if t.nodes[name] == nil {
+		t.nodes[name] = &node{lastReport: &report{}}
+	}
+	return t.nodes[name]
+}
+
+// resolveDigest sets the base of a session once the tracker includes the node's table.
+func (t *Tracker) resolveDigest(current *session) {
+	if !current.isDigestUnknown {
+		return
+	}
+	found, isKnown := t.replica.findBase(current.digest)
+	if !isKnown {
+		return
+	}
+	current.isDigestUnknown = false
+	if current.base == nil || found.version > current.base.version {
+		current.base = &found
+	}
+}
+
+// hasNewerState reports whether the node holds a record or an entry that the tracker may lack.
+func (t *Tracker) hasNewerState(current *session) bool {
+	return current.isDigestUnknown || t.hasNewerRecord(current)
+}
+
+func (t *Tracker) hasNewerRecord(current *session) bool {
+	return current.position.Compare(t.ledger.GetNewestPosition()) > 0
+}
+
+// requestState asks one node per distinct table and per distinct record to upload it.
+func (t *Tracker) requestState(sources []*session, now time.Time) {
+	requestedDigests := map[uint64]bool{}
+	requestedPositions := map[record.Position]bool{}
+	for _, source := range sources {
+		if now.Sub(source.requestedAt) < requestTimeout {
+			requestedDigests[source.digest], requestedPositions[source.position] = true, true
+		}
+	}
+	newest := t.ledger.GetNewestPosition()
+	for _, source := range sources {
+		isTableNeeded := source.isDigestUnknown && !requestedDigests[source.digest] && len(requestedDigests) < maxTableRequestCount
+		isRecordNeeded := t.hasNewerRecord(source) && !requestedPositions[source.position]
+		if !isTableNeeded && !isRecordNeeded || now.Sub(source.requestedAt) < requestRetryDelay {
+			continue
+		}
+		if isTableNeeded {
+			source.outbox.IsMembershipRequested, requestedDigests[source.digest] = true, true
+		}
+		if isRecordNeeded {
+			source.outbox.RecordsRequest, requestedPositions[source.position] = record.EncodePosition(newest), true
+		}
+		source.requestedAt = now
+		source.wake.Notify()
+	}
+}
+
+// hasCaughtUp decides when the nodes' answers suffice. A tracker cannot tell a
+// new fleet from one whose nodes have yet to reconnect, so it always waits for
+// minCatchUpTime. It waits longer if most of the known nodes are absent.
+func (t *Tracker) hasCaughtUp(sources []*session, now time.Time) bool {
+	elapsed := now.Sub(t.startedAt)
+	if elapsed < minCatchUpTime {
+		return false
+	}
+	// Only first tables count: while nodes join through another tracker, some digest is always new.
+	if slices.ContainsFunc(sources, func(source *session) bool { return source.base == nil || t.hasNewerRecord(source) }) {
+		return elapsed >= maxUploadWaitTime
+	}
+	members := t.replica.ListMembers()
+	reachableCount := 0
+	for _, member := range members {
+		if t.getOrCreateNode(member.Name).isReachable(now) {
+			reachableCount++
+		}
+	}
+	hasMajority := len(members) == 0 || 2*reachableCount > len(members)
+	return hasMajority || elapsed >= maxCatchUpTime
+}
+
+// updateSettings replaces t.settings only on a change, so that sessions can compare pointers.
+func (t *Tracker) updateSettings(isCaughtUp bool) {
+	interval := trackerpb.MinReportInterval * time.Duration(1+max(t.sessionCount-1, 0)/sessionsPerInterval)
+	settings := &trackerpb.Settings{ReportIntervalMilliseconds: uint32(interval.Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology}
+	if !proto.Equal(settings, t.settings) {
+		t.settings = settings
+	}
+}
+
+// notifyIfSettled wakes the status streams when changed was the last busy node.
+// They then report the end of a rollout without waiting for their interval.
+func (t *Tracker) notifyIfSettled(changed *session, now time.Time) {
+	newest := t.ledger.GetNewestPosition()
+	isUnsettled := func(status *report) bool {
+		return status.isBusy() || record.DecodePosition(status.details.GetRecordPosition()) != newest
+	}
+	if isUnsettled(changed.report) {
+		return
+	}
+	for _, known := range t.nodes {
+		if known.isReachable(now) && isUnsettled(known.lastReport) {
+			return
+		}
+	}
+	close(t.settled)
+	t.settled = make(chan struct{})
+}

@@ -1,0 +1,91 @@
+package tracker
+
+import (
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/trackerpb"
+)
+
+const (
+	// maxBaseCount is the size of each of the two generations of remembered digests.
+	maxBaseCount = 4096
+	// maxBaseDifferenceCount limits the entries stored with one digest.
+	maxBaseDifferenceCount = 64
+)
+
+// base describes a table that a node holds, relative to the tracker's: the
+// node lacks at most the changes after version, and the entries in missing.
+type base struct {
+	version uint64
+	missing []*trackerpb.Member
+}
+
+// replica is the tracker's membership table with the digests of the tables that
+// it includes. A node with such a digest has nothing to upload, and needs only
+// a delta. This keeps a tracker's return cheap, even with an empty disk.
+type replica struct {
+	membership.Table
+
+	bases, olderBases map[uint64]base // by digest
+
+	// Most sessions need the same delta, so the last one is cached.
+	delta                *trackerpb.Membership
+	deltaFrom, deltaUpTo uint64
+}
+
+// findBase returns the base for digest, if the replica includes that table.
+func (r *replica) findBase(digest uint64) (base, bool) {
+	switch digest {
+	case r.GetDigest():
+		return base{version: r.GetVersion()}, true
+	case 0:
+		return base{}, true
+	}
+	if found, isKnown := r.bases[digest]; isKnown {
+		return found, true
+	}
+	found, isKnown := r.olderBases[digest]
+	return found, isKnown
+}
+
+func (r *replica) addBase(digest uint64, added base) {
+	if r.bases == nil || len(r.bases) >= maxBaseCount {
+		r.bases, r.olderBases = map[uint64]base{}, r.bases
+	}
+	r.bases[digest] = added
+}
+
+// rememberVersion must follow every change to the table.
+func (r *replica) rememberVersion() { r.addBase(r.GetDigest(), base{version: r.GetVersion()}) }
+
+// mergeTable merges the whole table of a node or of the tracker's file.
+func (r *replica) mergeTable(entries *trackerpb.Membership) error {
+	var other membership.Table
+	if err := other.Merge(entries); err != nil {
+		return err
+	}
+	if err := r.Merge(entries); err != nil {
+		return err
+	}
+	otherBase := base{version: r.GetVersion(), missing: r.ListDifferences(&other)}
+	if len(otherBase.missing) > maxBaseDifferenceCount {
+		otherBase = base{}
+	}
+	r.addBase(other.GetDigest(), otherBase)
+	r.rememberVersion()
+	return nil
+}
+
+// getDelta returns the entries that a node with the base from lacks, or nil if there are none.
+func (r *replica) getDelta(from base) *trackerpb.Membership {
+	if from.version == r.GetVersion() && len(from.missing) == 0 {
+		return nil
+	}
+	if r.delta == nil || r.deltaFrom != from.version || r.deltaUpTo != r.GetVersion() {
+		r.delta, r.deltaFrom, r.deltaUpTo = r.ListChanges(from.version), from.version, r.GetVersion()
+	}
+	if len(from.missing) == 0 {
+		return r.delta
+	}
+	// ListChanges clips its result, so append copies it.
+	return &trackerpb.Membership{Members: append(r.delta.GetMembers(), from.missing...)}
+}

@@ -1,0 +1,233 @@
+package tracker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	helloTimeout = 10 * time.Second
+	// refusalLogInterval keeps the retries of a refused node from flooding the log.
+	refusalLogInterval = 10 * time.Second
+	// maxReportSize limits a message that the tracker did not request, in bytes.
+	maxReportSize = 256 << 10
+	// maxDetailsSize limits the encoded details of a report, in bytes.
+	maxDetailsSize = 4 << 10
+	// A session overrides entries that other trackers wrote for its name at a
+	// limited rate, because two trackers can elect different duplicates.
+	claimInterval   = 30 * time.Second
+	claimBurstCount = 3
+)
+
+// session is the stream of one process. Tracker.mutex guards its mutable fields.
+type session struct {
+	member     topology.Member
+	instanceID uint64
+	node       *node
+	close      context.CancelFunc
+	wake       wakeup.Signal // signals the writer
+
+	report         *report
+	reportDeadline time.Time // when the node becomes unreachable
+	probedAt       time.Time // zero unless a probe is unanswered
+	claimLimiter   *rate.Limiter
+
+	// What the node holds, as far as the tracker knows.
+	position record.Position
+	digest   uint64
+	// isDigestUnknown is set while the node's table may have entries that the tracker lacks.
+	isDigestUnknown bool
+	base            *base               // nil until the first digest is known
+	settings        *trackerpb.Settings // last sent
+	sentRecord      *record.Record      // last sent; the dictionary of the next
+
+	requestedAt time.Time // of the last request for records or membership
+	// outbox holds the requests that the writer has yet to send.
+	outbox *trackerpb.TrackerMessage
+}
+
+func (s *session) isLive(now time.Time) bool {
+	return now.Before(s.reportDeadline) && (s.probedAt.IsZero() || now.Sub(s.probedAt) < trackerpb.ProbeTimeout)
+}
+
+// sendProbe requests a message at once, unless a probe is unanswered.
+func (s *session) sendProbe(now time.Time) {
+	if s.probedAt.IsZero() {
+		s.probedAt, s.outbox.IsProbe = now, true
+		s.wake.Notify()
+	}
+}
+
+// serveSession serves the stream of one node until it fails or ctx is cancelled.
+func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current, err := t.openSession(conn, cancel)
+	if err != nil {
+		t.refusalLog.Do(func() { t.logger.Warn("node refused", "remote_address", conn.RemoteAddr().String(), "error", err) })
+		return
+	}
+	defer t.closeSession(current)
+
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	group.Go(func() error { return t.writeMessages(ctx, current, conn) })
+	group.Go(func() error { return t.readMessages(current, conn) })
+	t.logger.Debug("node disconnected", "node_name", current.member.Name, "error", group.Wait())
+}
+
+func (t *Tracker) openSession(conn *transport.Conn, cancel context.CancelFunc) (*session, error) {
+	message := &trackerpb.NodeMessage{}
+	if err := conn.SetReadDeadline(time.Now().Add(helloTimeout)); err != nil {
+		return nil, err
+	}
+	if err := conn.ReadMessage(message, maxReportSize); err != nil {
+		return nil, fmt.Errorf("read hello: %w", err)
+	}
+	if err := conn.SetReadDeadline(time.Time{}); err != nil { // reconcile closes a silent session
+		return nil, err
+	}
+	if err := conn.GetPeer().CheckNodeName(message.GetHello().GetMember().GetName()); err != nil {
+		return nil, err
+	}
+	return t.handleHello(message, cancel, time.Now())
+}
+
+func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.CancelFunc, now time.Time) (*session, error) {
+	if message.GetHello() == nil || message.GetInventory() == nil || message.GetDetails() == nil {
+		return nil, errors.New("the first message lacks hello, inventory or details")
+	}
+	opened := &session{
+		member:       message.GetHello().GetMember().ToTopologyMember(),
+		instanceID:   message.GetHello().GetInstanceId(),
+		close:        cancel,
+		wake:         wakeup.NewSignal(),
+		report:       &report{},
+		claimLimiter: rate.NewLimiter(rate.Every(claimInterval), claimBurstCount),
+		outbox:       &trackerpb.TrackerMessage{},
+	}
+	if err := errors.Join(membership.ValidateMember(opened.member), validateReport(message)); err != nil {
+		return nil, err
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.nodes[opened.member.Name] == nil && len(t.nodes) >= membership.MaxEntryCount {
+		return nil, fmt.Errorf("node %q: the fleet has reached the limit of %d node names", opened.member.Name, membership.MaxEntryCount)
+	}
+	opened.node = t.getOrCreateNode(opened.member.Name)
+	if err := opened.node.addSession(opened, now); err != nil {
+		return nil, err
+	}
+	t.sessionCount++
+	t.counters.connections.Inc()
+	t.applyReport(opened, message, now)
+	t.reconcileNode(opened.node, now)
+	t.reconcileRequests.Notify()
+	return opened, nil
+}
+
+func (t *Tracker) closeSession(closed *session) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sessionCount--
+	closed.node.sessions = slices.DeleteFunc(closed.node.sessions, func(other *session) bool { return other == closed })
+	t.reconcileNode(closed.node, time.Now())
+	t.reconcileRequests.Notify()
+}
+
+func (t *Tracker) readMessages(current *session, conn *transport.Conn) error {
+	for {
+		message := &trackerpb.NodeMessage{}
+		if err := conn.ReadMessage(message, trackerpb.MaxMessageSize); err != nil {
+			return err
+		}
+		if err := t.handleMessage(current, message, time.Now()); err != nil {
+			t.logger.Warn("invalid message from node", "node_name", current.member.Name, "error", err)
+			return err
+		}
+	}
+}
+
+func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage, now time.Time) error {
+	if err := validateReport(message); err != nil {
+		return err
+	}
+	for _, envelope := range message.GetEnvelopes() {
+		if _, err := t.ledger.Accept(envelope); err != nil {
+			t.logger.Warn("record from node not accepted", "node_name", current.member.Name, "error", err)
+		}
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if table := message.GetMembership(); table != nil {
+		if err := t.replica.mergeTable(table); err != nil {
+			return fmt.Errorf("merge membership: %w", err)
+		}
+		t.isDirty = true
+		t.counters.tableUploads.Inc()
+	}
+	t.applyReport(current, message, now)
+	if message.GetMembership() != nil || len(message.GetEnvelopes()) > 0 || t.hasNewerState(current) {
+		t.reconcileNode(current.node, now)
+		t.reconcileRequests.Notify()
+	}
+	return nil
+}
+
+func validateReport(message *trackerpb.NodeMessage) error {
+	if details := message.GetDetails(); details != nil {
+		if size := proto.Size(details); size > maxDetailsSize {
+			return fmt.Errorf("details of %d bytes exceed the limit of %d", size, maxDetailsSize)
+		}
+		if state := fleetstatus.State(details.GetState()); !slices.Contains(fleetstatus.States, state) {
+			return fmt.Errorf("unknown state %q", state)
+		}
+	}
+	return nil
+}
+
+// applyReport requires t.mutex.
+func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, now time.Time) {
+	t.counters.reports.Inc()
+	status := current.report
+	status.receivedAt, current.probedAt = now, time.Time{}
+	current.reportDeadline = now.Add(current.settings.GetReportTimeout())
+	if inventory := message.GetInventory(); inventory != nil {
+		if position := record.DecodePosition(inventory.GetRecordPosition()); position.Compare(current.position) > 0 {
+			current.position = position
+		}
+		current.digest, current.isDigestUnknown = inventory.GetMembershipDigest(), true
+	}
+	t.resolveDigest(current)
+	if progress := message.GetProgress(); progress != nil {
+		status.progress = progress
+	}
+	if details := message.GetDetails(); details != nil {
+		if details.GetTargetRelease() != status.details.GetTargetRelease() || !status.isBusy() {
+			status.rate = rateMeter{}
+		}
+		status.details, t.isDirty = details, true
+		t.notifyIfSettled(current, now)
+	}
+	status.rate.addSample(now, status.progress.GetVerifiedBytes())
+	for _, traffic := range message.GetTraffic() {
+		t.links.addTraffic(topology.Location{Site: traffic.GetSite(), Rack: traffic.GetRack()}, current.member.Location, traffic.GetByteCount())
+	}
+}

@@ -1,0 +1,143 @@
+// Package tracker holds the membership, the newest signed record and the status
+// of a fleet. It is never on the path of a piece, and is trusted only for hints.
+//
+// Trackers share nothing: nodes carry records and membership between them. A
+// tracker cannot tell whether its disk is current, so after every start it
+// collects both from the nodes, and answers operators only once it has caught up.
+//
+// Tracker.mutex guards all mutable state and is never held during I/O. Each
+// session has a reader, which applies the node's messages, and a writer, which
+// sends the difference between the tracker's state and what the node has. There
+// are no queues, so a slow node costs no memory. One goroutine reconciles the
+// sessions, and one saves the state.
+package tracker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
+)
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	StateDirectory string // must exist, and be used by no other process
+	Credentials    *credentials.Credentials
+	Ledger         *record.Ledger
+	DashboardURL   string              // reported in the status document
+	SiteLinks      []topology.SiteLink // empty for a full mesh
+	Logger         *slog.Logger
+}
+
+// Tracker is the state of one tracker process.
+type Tracker struct {
+	logger       *slog.Logger
+	ledger       *record.Ledger
+	filePath     string
+	credentials  *credentials.Credentials
+	dashboardURL string
+	topology     *trackerpb.Topology
+	refusalLog   rate.Sometimes
+	counters     counters
+
+	reconcileRequests wakeup.Signal
+	caughtUp          chan struct{} // closed by reconcile
+	saveMutex         sync.Mutex    // orders the writes of filePath; taken before mutex
+
+	mutex        sync.Mutex
+	startedAt    time.Time
+	replica      replica
+	nodes        map[string]*node
+	sessionCount int
+	settings     *trackerpb.Settings // immutable; replaced on change
+	links        linkCounters
+	compression  envelopeCache
+	isDirty      bool          // the saved file is out of date
+	settled      chan struct{} // closed and replaced when the last busy node finishes
+}
+
+// New loads the state of a tracker. Call Register, then Run.
+func New(config Config) (*Tracker, error) {
+	tracker := &Tracker{
+		logger:            config.Logger,
+		ledger:            config.Ledger,
+		filePath:          filepath.Join(config.StateDirectory, fileName),
+		credentials:       config.Credentials,
+		dashboardURL:      config.DashboardURL,
+		topology:          trackerpb.NewTopology(config.SiteLinks),
+		refusalLog:        rate.Sometimes{Interval: refusalLogInterval},
+		counters:          newCounters(),
+		reconcileRequests: wakeup.NewSignal(),
+		caughtUp:          make(chan struct{}),
+		startedAt:         time.Now(),
+		nodes:             map[string]*node{},
+		settled:           make(chan struct{}),
+	}
+	tracker.updateSettings(false)
+	if err := tracker.load(); err != nil {
+		return nil, err
+	}
+	return tracker, nil
+}
+
+// Register mounts the node stream and the operator API on server.
+func (t *Tracker) Register(server *transport.Server) {
+	server.HandleStream(trackerpb.StreamProtocol, t.serveSession)
+	server.HandleHTTP(t.newAPIHandler())
+}
+
+// Run reconciles the sessions and saves the state until ctx is cancelled.
+func (t *Tracker) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	workers.Go(func() { t.runReconciler(ctx) })
+	workers.Go(func() { t.runRecordBroadcast(ctx) })
+	t.runSaver(ctx)
+	workers.Wait()
+	return t.save()
+}
+
+var errCatchingUp = errors.New("tracker is collecting the newest record and the server list from the nodes")
+
+// CheckReadiness returns an error until the tracker has caught up.
+func (t *Tracker) CheckReadiness() error {
+	select {
+	case <-t.caughtUp:
+		return nil
+	default:
+		return errCatchingUp
+	}
+}
+
+// runRecordBroadcast wakes every writer when the ledger accepts a record, without batching.
+func (t *Tracker) runRecordBroadcast(ctx context.Context) {
+	for {
+		changed := t.ledger.WatchChanges()
+		t.mutex.Lock()
+		if newest := t.ledger.GetNewest(); newest != nil {
+			t.links.selectRelease(&newest.State)
+			t.logger.Info("newest record", "position", newest.State.Position, "action", newest.State.Action)
+		}
+		for _, known := range t.nodes {
+			for _, open := range known.sessions {
+				open.wake.Notify()
+			}
+		}
+		t.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package tracker
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+)
+
+// writeMessages sends what the node lacks, each time that the session is woken.
+func (t *Tracker) writeMessages(ctx context.Context, current *session, conn *transport.Conn) error {
+	for {
+		message, err := t.takeMessage(current)
+		if err == nil && proto.Size(message) > 0 {
+			err = conn.WriteMessage(message)
+		}
+		if err != nil {
+			return err
+		}
+		if !current.wake.Wait(ctx) {
+			return ctx.Err()
+		}
+	}
+}
+
+// takeMessage returns what the node lacks, and marks it as sent.
+func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	message := current.outbox
+	current.outbox = &trackerpb.TrackerMessage{}
+	if t.needsMembership(current) {
+		message.Membership = t.replica.getDelta(*current.base)
+		current.base = &base{version: t.replica.GetVersion()}
+	}
+	if newest := t.ledger.GetNewest(); newest != nil && newest.State.Position.Compare(current.position) > 0 {
+		compressed, err := t.compression.compress(newest, current.sentRecord)
+		if err != nil {
+			return nil, err
+		}
+		message.CompressedEnvelope, current.sentRecord, current.position = compressed, newest, newest.State.Position
+	}
+	settings := t.selectSettings(current)
+	if !proto.Equal(settings, current.settings) {
+		message.Settings = settings
+	}
+	current.settings = settings
+	return message, nil
+}
+
+// needsMembership is false for a duplicate, which must not contact peers under another node's name.
+func (t *Tracker) needsMembership(current *session) bool {
+	return current == current.node.owner && current.base != nil &&
+		(current.base.version != t.replica.GetVersion() || len(current.base.missing) > 0)
+}
+
+// selectSettings withholds is_caught_up from a node that cannot be sent the membership yet.
+func (t *Tracker) selectSettings(current *session) *trackerpb.Settings {
+	if current == current.node.owner && current.base != nil {
+		return t.settings
+	}
+	settings := proto.CloneOf(t.settings)
+	settings.IsCaughtUp = false
+	if current.node.isDuplicate(current, time.Now()) {
+		settings.NameOwnerAddress = current.node.owner.member.Address
+	}
+	return settings
+}
+
+// envelopeCache holds the compressed forms of one record, by dictionary.
+type envelopeCache struct {
+	position   record.Position
+	compressed map[record.Position][]byte
+}
+
+func (c *envelopeCache) compress(newest, previous *record.Record) ([]byte, error) {
+	if c.compressed == nil || c.position != newest.State.Position {
+		c.position, c.compressed = newest.State.Position, map[record.Position][]byte{}
+	}
+	var key record.Position
+	var dictionary []byte
+	if previous != nil {
+		key, dictionary = previous.State.Position, previous.Envelope
+	}
+	if c.compressed[key] == nil {
+		compressed, err := trackerpb.CompressEnvelope(newest.Envelope, dictionary)
+		if err != nil {
+			return nil, err
+		}
+		c.compressed[key] = compressed
+	}
+	return c.compressed[key], nil
+}

@@ -1,0 +1,201 @@
+// Package trackerclient connects nodes and operator commands to the trackers.
+//
+// A Session belongs to an agent or origin. It keeps one stream to each tracker,
+// reports status, and replicates records and membership in both directions.
+// Each stream has a reader and a writer goroutine, and Session.mutex guards
+// what the streams share. A Client makes the calls of an operator command.
+//
+// Trackers are trusted only for hints: every record is verified, and a tracker
+// that has lost its state cannot shrink the persisted peer list.
+package trackerclient
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	peerFileName = "peers.pb"
+	// minSaveInterval bounds the syncs of the peer list while many nodes join.
+	minSaveInterval = 2 * time.Second
+	saveBurstCount  = 4
+)
+
+// Config describes the node that a Session represents.
+type Config struct {
+	Addresses []string // of the trackers
+	Dialer    *transport.Dialer
+	// Self describes this node. If the host of Self.Address is empty or
+	// unspecified, as in "0.0.0.0:7071", the session replaces it with the local
+	// address of its first tracker connection.
+	Self           topology.Member
+	Ledger         *record.Ledger
+	StateDirectory string // must exist; holds the peer list
+	// GetStatus must be fast and safe for concurrent use.
+	GetStatus func() fleetstatus.Report
+	// OnFleet receives the persisted membership when Run starts, then every
+	// change. The fleet always contains Self. Calls are serialized.
+	OnFleet func(*topology.Fleet)
+	Logger  *slog.Logger
+}
+
+// Session is the connection of one node to all trackers.
+type Session struct {
+	config       Config
+	instanceID   uint64
+	streams      []*stream
+	saveRequests wakeup.Signal
+	caughtUp     chan struct{}
+	markCaughtUp func()
+
+	mutex    sync.Mutex
+	self     topology.Member
+	table    membership.Table
+	topology *trackerpb.Topology
+}
+
+// NewSession validates config.Self and loads the persisted peer list.
+func NewSession(config Config) (*Session, error) {
+	if err := membership.ValidateMember(config.Self); err != nil {
+		return nil, err
+	}
+	session := &Session{
+		config:       config,
+		instanceID:   rand.Uint64(),
+		saveRequests: wakeup.NewSignal(),
+		caughtUp:     make(chan struct{}),
+		self:         config.Self,
+	}
+	session.markCaughtUp = sync.OnceFunc(func() { close(session.caughtUp) })
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(config.Addresses))) {
+		session.streams = append(session.streams, newStream(session, address))
+	}
+	var file trackerpb.PeerFile
+	err := trackerpb.ReadFile(session.getPeerFilePath(), &file)
+	if err != nil && !errors.Is(err, trackerpb.ErrCorruptFile) {
+		return nil, err
+	}
+	if err := errors.Join(err, session.table.Merge(file.GetMembership())); err != nil {
+		config.Logger.Warn("peer list is damaged; it will be restored from a tracker", "error", err)
+	}
+	session.topology = file.GetTopology()
+	return session, nil
+}
+
+// Run maintains the streams until ctx is cancelled, and then returns nil.
+func (s *Session) Run(ctx context.Context) error {
+	s.mutex.Lock()
+	s.publishFleet()
+	s.mutex.Unlock()
+
+	var workers sync.WaitGroup
+	for _, trackerStream := range s.streams {
+		workers.Go(func() { trackerStream.run(ctx) })
+	}
+	limiter := rate.NewLimiter(rate.Every(minSaveInterval), saveBurstCount)
+	for ctx.Err() == nil && s.saveRequests.Wait(ctx) {
+		_ = limiter.Wait(ctx) // on cancellation, save without delay
+		s.savePeers()
+	}
+	workers.Wait()
+	if len(s.saveRequests) > 0 {
+		s.savePeers()
+	}
+	return nil
+}
+
+// NotifyStatusChanged sends a report at once if more than its byte counts changed. It does not block.
+func (s *Session) NotifyStatusChanged() {
+	for _, trackerStream := range s.streams {
+		trackerStream.wake.Notify()
+	}
+}
+
+// WatchCaughtUp returns a channel that is closed once the ledger and the fleet are
+// at least as new as those of a tracker that has itself caught up.
+func (s *Session) WatchCaughtUp() <-chan struct{} { return s.caughtUp }
+
+// IsConnected reports whether a tracker has answered on a stream that is still open.
+func (s *Session) IsConnected() bool {
+	return slices.ContainsFunc(s.streams, func(trackerStream *stream) bool { return trackerStream.isConnected.Load() })
+}
+
+// resolveSelf returns this node, with the host of localAddress if it has none yet.
+func (s *Session) resolveSelf(localAddress net.Addr) topology.Member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	host, port, _ := net.SplitHostPort(s.self.Address) // validated by NewSession
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(localAddress.String())
+		s.self.Address = net.JoinHostPort(host, port)
+		s.publishFleet()
+	}
+	return s.self
+}
+
+// mergeFleet applies the membership and topology of message.
+func (s *Session) mergeFleet(message *trackerpb.TrackerMessage) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	version := s.table.GetVersion()
+	err := s.table.Merge(message.GetMembership())
+	isChanged := s.table.GetVersion() != version
+	if links := message.GetSettings().GetTopology(); links != nil && !proto.Equal(links, s.topology) {
+		s.topology, isChanged = links, true
+	}
+	if isChanged {
+		s.publishFleet()
+		s.saveRequests.Notify()
+	}
+	return err
+}
+
+// publishFleet requires s.mutex.
+func (s *Session) publishFleet() {
+	peers := slices.DeleteFunc(s.table.ListMembers(), func(member topology.Member) bool { return member.Name == s.self.Name })
+	s.config.OnFleet(topology.NewFleet(append(peers, s.self), s.topology.ToSiteLinks()))
+}
+
+// getInventory returns the identity of the replicated state and, on request, the matching table.
+func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *trackerpb.Membership) {
+	inventory := &trackerpb.Inventory{RecordPosition: record.EncodePosition(s.config.Ledger.GetNewestPosition())}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	inventory.MembershipDigest = s.table.GetDigest()
+	if isTableRequested {
+		return inventory, s.table.ListChanges(0)
+	}
+	return inventory, nil
+}
+
+func (s *Session) savePeers() {
+	s.mutex.Lock()
+	file := &trackerpb.PeerFile{FormatVersion: trackerpb.FileFormatVersion, Membership: s.table.ListChanges(0), Topology: s.topology}
+	s.mutex.Unlock()
+	if err := trackerpb.WriteFile(s.getPeerFilePath(), file); err != nil {
+		s.config.Logger.Warn("peer list not saved; retrying", "error", err)
+		s.saveRequests.Notify()
+	}
+}
+
+func (s *Session) getPeerFilePath() string {
+	return filepath.Join(s.config.StateDirectory, peerFileName)
+}

@@ -1,0 +1,162 @@
+package trackerclient
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/test/e2e"
+)
+
+func TestNodeHasRecordAndPeersWhenCaughtUp(t *testing.T) {
+	t.Parallel()
+	f, address := newFixture(t), e2e.ReserveAddress(t)
+	first := f.startNode("first", t.TempDir(), address) // before its tracker
+	link := topology.SiteLink{A: "ams", B: "fra"}
+	f.startTracker(address, link)
+	f.waitForCatchUp(first)
+	signed := f.signRecord(1, "v1")
+	require.NoError(t, f.newClient(address).SubmitRecord(t.Context(), signed.Envelope))
+
+	second := f.startNode("second", t.TempDir(), address)
+	f.waitForCatchUp(second)
+	require.True(t, second.IsConnected())
+	require.Equal(t, signed.Envelope, second.config.Ledger.GetNewest().Envelope)
+	peer, _ := second.fleet.Load().FindMember("first")
+	require.Equal(t, "127.0.0.1:7071", peer.Address)
+	require.Equal(t, []topology.SiteLink{link}, second.fleet.Load().SiteLinks())
+}
+
+func TestPeerListSurvivesRestartAndEmptiedTracker(t *testing.T) {
+	t.Parallel()
+	f, address, directory := newFixture(t), e2e.ReserveAddress(t), t.TempDir()
+	stopTracker := f.startTracker(address)
+	absent, node := f.startNode("absent", t.TempDir(), address), f.startNode("node", directory, address)
+	f.waitForMemberCount(node, 2)
+	stopTracker()
+	absent.stop()
+	node.stop()
+
+	node = f.startNode("node", directory, address)
+	f.waitForMemberCount(node, 2)
+	f.startTracker(address)
+	fleet, err := f.newClient(address).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Len(t, fleet.Servers, 2)
+	require.Equal(t, fleetstatus.StateUnreachable, fleet.Servers[0].State)
+	require.Len(t, node.fleet.Load().Members(), 2)
+}
+
+func TestCorruptPeerListIsRestored(t *testing.T) {
+	t.Parallel()
+	f, address, directory := newFixture(t), e2e.ReserveAddress(t), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, peerFileName), []byte("\xff"), 0o600))
+	f.startTracker(address)
+	f.startNode("other", t.TempDir(), address)
+	f.waitForMemberCount(f.startNode("node", directory, address), 2)
+}
+
+func TestRecordIsRetriedAfterDiskFault(t *testing.T) {
+	t.Parallel()
+	f, address, directory := newFixture(t), e2e.ReserveAddress(t), t.TempDir()
+	node := f.startNode("node", directory, address)
+	require.NoError(t, os.Remove(directory))
+	f.startTracker(address)
+	client := f.newClient(address)
+	require.NoError(t, client.SubmitRecord(t.Context(), f.signRecord(1, "v1").Envelope))
+	f.waitForStatus(client, func(fleet *fleetstatus.Fleet) bool {
+		return len(fleet.Servers) == 1 && strings.Contains(fleet.Servers[0].Reason, "cannot accept the newest record: store record")
+	})
+
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	e2e.WaitUntil(t, "the record is stored", func() bool { return node.config.Ledger.GetNewest() != nil })
+	f.waitForCatchUp(node)
+}
+
+func TestNodesCarryStateBetweenTrackers(t *testing.T) {
+	t.Parallel()
+	f, first, second := newFixture(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)
+	f.startTracker(first)
+	f.startTracker(second)
+	f.startNode("both", t.TempDir(), first, second)
+	onlyFirst, onlySecond := f.startNode("only-first", t.TempDir(), first), f.startNode("only-second", t.TempDir(), second)
+	require.NoError(t, f.newClient(first).SubmitRecord(t.Context(), f.signRecord(1, "v1").Envelope))
+	e2e.WaitUntil(t, "the record crosses trackers", func() bool { return onlySecond.config.Ledger.GetNewest() != nil })
+	f.waitForMemberCount(onlySecond, 3)
+	f.waitForStatus(f.newClient(first, second), func(fleet *fleetstatus.Fleet) bool {
+		return fleetstatus.Summarize(fleet).StateCounts[fleetstatus.StateDownloading] == 3
+	})
+
+	onlyFirst.stop()
+	require.NoError(t, f.newClient(first).RemoveNode(t.Context(), "only-first"))
+	f.waitForMemberCount(onlySecond, 2)
+}
+
+func TestReportReachesStatus(t *testing.T) {
+	t.Parallel()
+	f, address := newFixture(t), e2e.ReserveAddress(t)
+	f.startTracker(address)
+	client, node, signed := f.newClient(address), f.startNode("node", t.TempDir(), address), f.signRecord(1, "v1")
+	require.NoError(t, client.SubmitRecord(t.Context(), signed.Envelope))
+	node.report.Store(&fleetstatus.Report{
+		State: fleetstatus.StateFailed, Reason: "\xff" + strings.Repeat("é", fleetstatus.MaxReasonSize), HookState: fleetstatus.HookFailed,
+		RecordPosition: signed.State.Position, TargetRelease: "v1", VerifiedBytes: 600, DownloadedBytes: 700,
+		ActiveRelease: "v0", ActivePosition: signed.State.Position,
+		ReceivedBytes: map[topology.Location]int64{{Site: "ams"}: 500, {Site: "ams", Rack: "r1"}: 200},
+	})
+	node.NotifyStatusChanged()
+	f.waitForStatus(client, func(fleet *fleetstatus.Fleet) bool {
+		return len(fleet.Servers) == 1 && fleet.Servers[0].State == fleetstatus.StateFailed
+	})
+
+	fleet, err := client.GetStatus(t.Context())
+	require.NoError(t, err)
+	identity := f.Node.GetIdentity()
+	require.Equal(t, fleetstatus.Node{
+		Name: "node", Site: "ams", Rack: "r1", Address: "127.0.0.1:7071", State: fleetstatus.StateFailed,
+		Reason: "?" + strings.Repeat("é", fleetstatus.MaxReasonSize/2-1) + "?", HookState: fleetstatus.HookFailed,
+		ActiveRelease: "v0", ActivePosition: signed.State.Position, RecordPosition: signed.State.Position,
+		VerifiedBytes: 600, TotalBytes: 1000, DownloadedBytes: 700,
+		CertificateSerial: identity.Serial, CertificateExpiresAt: identity.ExpiresAt.UTC(),
+	}, fleet.Servers[0])
+	require.Len(t, fleet.Links, 1)
+	require.EqualValues(t, 500, fleet.Links[0].TotalBytes)
+}
+
+func TestEncoderSendsOnlyChanges(t *testing.T) {
+	t.Parallel()
+	encoder, core := reportEncoder{credentials: newFixture(t).Node}, topology.Location{Site: "ams"}
+	encode := func(byteCount int64) *trackerpb.NodeMessage {
+		message := &trackerpb.NodeMessage{}
+		report := fleetstatus.Report{VerifiedBytes: byteCount, ReceivedBytes: map[topology.Location]int64{core: byteCount}}
+		encoder.encode(message, &report, &trackerpb.Inventory{})
+		return message
+	}
+	require.NotNil(t, encode(100).GetDetails())
+	require.Zero(t, proto.Size(encode(100)))
+	progress := encode(130)
+	require.Nil(t, progress.GetDetails())
+	require.EqualValues(t, 30, progress.GetTraffic()[0].GetByteCount())
+
+	encoder.reset()
+	reconnection := encode(130)
+	require.NotNil(t, reconnection.GetInventory())
+	require.Empty(t, reconnection.GetTraffic())
+}
+
+func TestReportDelayIsAlignedAndNearInterval(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 123_456_789, time.UTC)
+	for range 100 {
+		delay := computeReportDelay(now, time.Second)
+		require.InDelta(t, time.Second, delay, reportJitter*float64(time.Second)+float64(reportSlot/2))
+		require.Zero(t, now.Add(delay).UnixNano()%int64(reportSlot))
+	}
+}

@@ -1,0 +1,263 @@
+package trackerclient
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	// The reconnection delay is uniform and does not grow: a tracker that starts
+	// relies on hearing from every reachable node within maxReconnectDelay.
+	minReconnectDelay = 250 * time.Millisecond
+	maxReconnectDelay = time.Second
+	// dialTimeout is short so that SYN backoff does not outlast a partition.
+	dialTimeout = 3 * time.Second
+	// acknowledgementTimeout ends a connection whose reports TCP cannot deliver.
+	// Trackers send no heartbeats, so this is what reveals a partition.
+	acknowledgementTimeout = 5 * time.Second
+
+	// Unscheduled reports are limited to one per minReportGap after a burst.
+	minReportGap     = 250 * time.Millisecond
+	reportBurstCount = 12
+	// minDownloadInterval keeps the reports of 40 servers under 0.5% of a 20 Mbit uplink.
+	minDownloadInterval = 600 * time.Millisecond
+	// reportJitter is the relative deviation of the report interval.
+	reportJitter = 0.2
+	// reportSlot is the wall-clock period to which scheduled reports are aligned.
+	// A wake-up costs the tracker far more than a report, so reports should arrive
+	// in small groups (journal/tracker.md). Skewed clocks lose only that saving.
+	reportSlot = 200 * time.Millisecond
+)
+
+// stream is the connection to one tracker, across reconnections.
+type stream struct {
+	session     *Session
+	address     string
+	logger      *slog.Logger
+	wake        wakeup.Signal
+	isConnected atomic.Bool
+	encoder     reportEncoder // owned by the writer
+}
+
+func newStream(session *Session, address string) *stream {
+	return &stream{
+		session: session,
+		address: address,
+		logger:  session.config.Logger.With("tracker", address),
+		wake:    wakeup.NewSignal(),
+		encoder: reportEncoder{location: session.config.Self.Location, credentials: session.config.Dialer.GetCredentials()},
+	}
+}
+
+// run reconnects until ctx is cancelled. It logs once per outage, and once
+// more if the cause becomes a refused certificate.
+func (s *stream) run(ctx context.Context) {
+	wasRefused := false
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		err := s.connect(ctx)
+		isNewOutage, isRefused := s.isConnected.Swap(false) || isFirstAttempt, transport.IsAuthenticationError(err)
+		if (isNewOutage || isRefused && !wasRefused) && ctx.Err() == nil {
+			s.logger.Warn("tracker unreachable; retrying", "error", err)
+		}
+		wasRefused = isRefused || wasRefused && !isNewOutage
+		if !wakeup.Sleep(ctx, minReconnectDelay+rand.N(maxReconnectDelay-minReconnectDelay)) {
+			return
+		}
+	}
+}
+
+// connect serves one connection until it fails.
+func (s *stream) connect(ctx context.Context) error {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := s.session.config.Dialer.DialStream(dialContext, s.address, trackerpb.StreamProtocol)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	current := &connection{stream: s, conn: conn}
+	messages := make(chan *trackerpb.TrackerMessage)
+	group.Go(func() error { return readMessages(ctx, conn, messages) })
+	group.Go(func() error { return current.serve(ctx, messages) })
+	<-ctx.Done()
+	_ = conn.Close() // unblocks both goroutines; the first of their errors is the cause
+	return group.Wait()
+}
+
+func readMessages(ctx context.Context, conn *transport.Conn, messages chan<- *trackerpb.TrackerMessage) error {
+	for {
+		message := &trackerpb.TrackerMessage{}
+		if err := conn.ReadMessage(message, trackerpb.MaxMessageSize); err != nil {
+			return err
+		}
+		select {
+		case messages <- message:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// connection is the state of one connection. One goroutine owns it.
+type connection struct {
+	*stream
+
+	conn     *transport.Conn
+	settings *trackerpb.Settings
+	envelope []byte // the last one received, and the dictionary of the next
+	// acceptError is why the ledger refused envelope. A disk fault clears, so every report retries it.
+	acceptError error
+	reportTimer *time.Timer
+	// isReportAdvanced is set while reportTimer stands in for a rate-limited urgent report.
+	isReportAdvanced bool
+}
+
+// serve handles messages and sends reports until either fails.
+func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.TrackerMessage) error {
+	c.reportTimer = time.NewTimer(trackerpb.MinReportInterval)
+	defer c.reportTimer.Stop()
+	c.encoder.reset()
+	ledger := c.session.config.Ledger
+	ledgerChanged := ledger.WatchChanges()
+	self := c.session.resolveSelf(c.conn.LocalAddr())
+	err := c.conn.SetUserTimeout(acknowledgementTimeout)
+	if err == nil {
+		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{Member: trackerpb.NewMember(self), InstanceId: c.session.instanceID}}, false)
+	}
+	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case message := <-messages:
+			err = c.handleMessage(message)
+		case <-c.reportTimer.C:
+			if c.acceptError != nil {
+				c.acceptEnvelope()
+				c.checkCaughtUp()
+			}
+			err = c.sendReport(&trackerpb.NodeMessage{}, false)
+		case <-ledgerChanged:
+			ledgerChanged = ledger.WatchChanges()
+			c.wake.Notify()
+		case <-c.wake:
+			err = c.sendUrgentReport(limiter)
+		}
+	}
+	return err
+}
+
+func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
+	if !c.isConnected.Swap(true) {
+		c.logger.Info("connected to tracker")
+	}
+	// The membership precedes the record, so that a rollout starts with the newest peers.
+	if err := c.session.mergeFleet(message); err != nil {
+		return fmt.Errorf("merge membership: %w", err)
+	}
+	if compressed := message.GetCompressedEnvelope(); len(compressed) > 0 {
+		envelope, err := trackerpb.DecompressEnvelope(compressed, c.envelope)
+		if err != nil {
+			return err
+		}
+		c.envelope, c.acceptError = envelope, nil
+		c.acceptEnvelope()
+	}
+	if settings := message.GetSettings(); settings != nil {
+		c.applySettings(settings)
+	}
+	c.checkCaughtUp()
+
+	response := &trackerpb.NodeMessage{}
+	if after := message.GetRecordsRequest(); after != nil {
+		response.Envelopes = trackerpb.NewRecords(c.session.config.Ledger, record.DecodePosition(after)).GetEnvelopes()
+	} else if !message.GetIsMembershipRequested() && !message.GetIsProbe() {
+		return nil
+	}
+	return c.sendReport(response, message.GetIsMembershipRequested())
+}
+
+func (c *connection) acceptEnvelope() {
+	_, err := c.session.config.Ledger.Accept(c.envelope)
+	if err != nil && c.acceptError == nil {
+		c.logger.Warn("record from tracker not accepted", "error", err)
+	}
+	c.acceptError = err
+}
+
+func (c *connection) checkCaughtUp() {
+	if c.settings.GetIsCaughtUp() && c.acceptError == nil {
+		c.session.markCaughtUp()
+	}
+}
+
+func (c *connection) applySettings(settings *trackerpb.Settings) {
+	if owner := settings.GetNameOwnerAddress(); owner != "" && owner != c.settings.GetNameOwnerAddress() {
+		c.logger.Error("node name is in use by another live node; set a unique --node-name",
+			"node_name", c.session.config.Self.Name, "other_address", owner)
+	}
+	if settings.GetReportInterval() < c.settings.GetReportInterval() {
+		c.reportTimer.Reset(rand.N(settings.GetReportInterval()))
+	}
+	c.settings = settings
+}
+
+// getStatus returns the node's status, with the reason why it lacks the newest record, if it does.
+func (c *connection) getStatus() fleetstatus.Report {
+	report := c.session.config.GetStatus()
+	if c.acceptError != nil {
+		report.Reason = "cannot accept the newest record: " + c.acceptError.Error()
+	}
+	return report
+}
+
+// sendUrgentReport sends a report if the node's details have changed. Above the
+// rate of limiter it brings the next scheduled report forward instead.
+func (c *connection) sendUrgentReport(limiter *rate.Limiter) error {
+	report := c.getStatus()
+	inventory, _ := c.session.getInventory(false)
+	if c.isReportAdvanced || !c.encoder.isUrgent(&report, inventory) {
+		return nil
+	}
+	if !limiter.Allow() {
+		c.isReportAdvanced = true
+		c.reportTimer.Reset(minReportGap)
+		return nil
+	}
+	return c.sendReport(&trackerpb.NodeMessage{}, false)
+}
+
+// sendReport completes message with the node's status, sends it and schedules the next report.
+func (c *connection) sendReport(message *trackerpb.NodeMessage, isTableRequested bool) error {
+	report := c.getStatus()
+	var inventory *trackerpb.Inventory
+	inventory, message.Membership = c.session.getInventory(isTableRequested)
+	c.encoder.encode(message, &report, inventory)
+
+	interval := c.settings.GetReportInterval()
+	if report.State == fleetstatus.StateDownloading {
+		interval = max(interval/2, minDownloadInterval)
+	}
+	c.isReportAdvanced = false
+	c.reportTimer.Reset(computeReportDelay(time.Now(), interval))
+	return c.conn.WriteMessage(message)
+}
+
+// computeReportDelay returns a random delay near interval that ends on a multiple of reportSlot.
+func computeReportDelay(now time.Time, interval time.Duration) time.Duration {
+	jittered := time.Duration(float64(interval) * (1 + reportJitter*(2*rand.Float64()-1)))
+	return now.Add(jittered).Round(reportSlot).Sub(now)
+}

@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"rackswarm/internal/format/credentials"
+)
+
+const (
+	httpProtocol = "http/1.1"
+	// clientIdleTimeout is below serverIdleTimeout, so a request never races the server's close.
+	clientIdleTimeout         = time.Minute
+	maxIdleConnectionsPerHost = 32
+)
+
+// Dialer opens authenticated connections. It is safe for concurrent use.
+type Dialer struct {
+	trusted    *credentials.Credentials
+	tcp        net.Dialer
+	httpClient *http.Client
+}
+
+// NewDialer returns a Dialer that presents and trusts the given credentials.
+func NewDialer(trusted *credentials.Credentials, options Options) *Dialer {
+	dialer := &Dialer{trusted: trusted, tcp: net.Dialer{Timeout: HandshakeTimeout, Control: options.configureSocket}}
+	dialHTTP := func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := dialer.DialStream(ctx, address, httpProtocol)
+		if err != nil {
+			return nil, err
+		}
+		return conn, nil
+	}
+	dialer.httpClient = &http.Client{
+		Transport: &http.Transport{
+			DialContext:         dialHTTP, // no URL scheme yields an unencrypted connection
+			DialTLSContext:      dialHTTP,
+			DisableCompression:  true,
+			IdleConnTimeout:     clientIdleTimeout,
+			MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	return dialer
+}
+
+// GetCredentials returns the credentials that the Dialer presents.
+func (d *Dialer) GetCredentials() *credentials.Credentials { return d.trusted }
+
+// DialStream connects to the handler of protocol at address (HOST:PORT). ctx
+// bounds only the connection setup.
+func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Conn, error) {
+	socket, err := d.tcp.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	config := d.trusted.ClientTLSConfig()
+	config.NextProtos = []string{protocol}
+	conn, err := performHandshake(ctx, socket, d.trusted, tls.Client, config)
+	if err != nil {
+		return nil, fmt.Errorf("TLS handshake with %s for protocol %q: %w", address, protocol, err)
+	}
+	if conn.protocol != protocol {
+		conn.Close()
+		return nil, fmt.Errorf("%s does not serve protocol %q", address, protocol)
+	}
+	return conn, nil
+}
+
+// GetHTTPClient returns the client for https://HOST:PORT URLs of the fleet. It has
+// no timeout and uses no proxy.
+func (d *Dialer) GetHTTPClient() *http.Client { return d.httpClient }
+
+// Close closes the idle HTTP connections. Streams belong to their callers.
+func (d *Dialer) Close() { d.httpClient.CloseIdleConnections() }

@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"rackswarm/internal/format/credentials"
+)
+
+const (
+	// MaxConnectionCount bounds the open connections of a Server.
+	MaxConnectionCount = 16384
+	// MaxHandshakeCount bounds the connections that are not authenticated yet.
+	// Further ones wait in the kernel's accept queue.
+	MaxHandshakeCount = 1024
+
+	acceptRetryDelay = 50 * time.Millisecond
+	warningInterval  = 10 * time.Second
+)
+
+// StreamHandler serves one connection. The Server closes conn when the handler
+// returns or ctx ends.
+type StreamHandler func(ctx context.Context, conn *Conn)
+
+// Server dispatches authenticated connections by protocol. Register every
+// handler before calling Serve.
+type Server struct {
+	trusted         *credentials.Credentials
+	logger          *slog.Logger
+	handlers        map[string]StreamHandler
+	connectionSlots *semaphore.Weighted
+	handshakeSlots  *semaphore.Weighted
+	warnings        rate.Sometimes // unauthenticated clients must not flood the log
+}
+
+// NewServer returns a Server that presents and trusts the given credentials.
+func NewServer(trusted *credentials.Credentials, logger *slog.Logger) *Server {
+	return &Server{
+		trusted:         trusted,
+		logger:          logger,
+		handlers:        map[string]StreamHandler{},
+		connectionSlots: semaphore.NewWeighted(MaxConnectionCount),
+		handshakeSlots:  semaphore.NewWeighted(MaxHandshakeCount),
+		warnings:        rate.Sometimes{Interval: warningInterval},
+	}
+}
+
+// HandleStream registers handler for an ALPN protocol name, which includes a version.
+func (s *Server) HandleStream(protocol string, handler StreamHandler) {
+	s.handlers[protocol] = handler
+}
+
+// HandleHTTP registers the one handler of HTTP/1.1 requests.
+func (s *Server) HandleHTTP(handler http.Handler) {
+	s.HandleStream(httpProtocol, func(ctx context.Context, conn *Conn) {
+		serveHTTP(ctx, conn, handler, s.logger)
+	})
+}
+
+// Serve accepts connections until ctx ends, then closes listener and every
+// connection, waits for the handlers, and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	defer listener.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { listener.Close() })
+
+	config := s.trusted.ServerTLSConfig()
+	config.NextProtos = slices.Sorted(maps.Keys(s.handlers))
+	for ctx.Err() == nil {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			if s.reserveSlots(ctx, socket) {
+				connections.Go(func() { s.serveConnection(ctx, socket, config) })
+			}
+		case ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
+		default: // such as EMFILE, which ends when connections close
+			s.warnings.Do(func() { s.logger.Warn("accept failed", "error", err) })
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+// reserveSlots takes a connection slot and a handshake slot, or closes socket.
+func (s *Server) reserveSlots(ctx context.Context, socket net.Conn) (isReserved bool) {
+	if !s.connectionSlots.TryAcquire(1) {
+		s.warnings.Do(func() { s.logger.Warn("connection limit reached", "remote_address", socket.RemoteAddr().String()) })
+		socket.Close()
+		return false
+	}
+	if s.handshakeSlots.Acquire(ctx, 1) != nil {
+		s.connectionSlots.Release(1)
+		socket.Close()
+		return false
+	}
+	return true
+}
+
+func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *tls.Config) {
+	defer s.connectionSlots.Release(1)
+	conn, err := performHandshake(ctx, socket, s.trusted, tls.Server, config)
+	s.handshakeSlots.Release(1)
+	if err != nil {
+		// A client that disconnects is a port probe or a cancelled dial.
+		if ctx.Err() == nil && !errors.Is(err, io.EOF) {
+			s.warnings.Do(func() {
+				s.logger.Warn("TLS handshake failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+			})
+		}
+		return
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
+	defer stopClosing()
+
+	protocol := conn.protocol
+	if protocol == "" {
+		protocol = httpProtocol // the default of clients without ALPN
+	}
+	if handler, isRegistered := s.handlers[protocol]; isRegistered {
+		handler(ctx, conn)
+	}
+}

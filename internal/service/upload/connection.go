@@ -1,0 +1,128 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/service/upload/uploadpb"
+)
+
+// maxUnsentBytes keeps a slow connection from taking megabytes of early pieces
+// into its socket buffer while the other connections send later ones.
+const maxUnsentBytes = 256 << 10
+
+// connection is one connection of a Client. A goroutine reads it continuously, so
+// that a failure or silence also interrupts a blocked write.
+type connection struct {
+	conn      *transport.Conn
+	responses chan *uploadpb.Response // holds the response to the one outstanding request
+	closed    chan struct{}           // closed once the reader has set err and exited
+	err       error
+}
+
+// dialConnection calls onEnvelope for each record that the origin sends, before
+// the response that carries it is delivered.
+func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, onEnvelope func([]byte) error) (*connection, error) {
+	conn, err := dialer.DialStream(ctx, address, protocolName)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.SetUnsentLimit(maxUnsentBytes); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	c := &connection{conn: conn, responses: make(chan *uploadpb.Response, 1), closed: make(chan struct{})}
+	go func() {
+		defer close(c.closed)
+		defer conn.Close()
+		for c.err == nil {
+			c.err = c.readResponse(onEnvelope)
+		}
+	}()
+	return c, nil
+}
+
+func (c *connection) readResponse(onEnvelope func([]byte) error) error {
+	if err := c.conn.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		return err
+	}
+	response := &uploadpb.Response{}
+	switch err := c.conn.ReadMessage(response, maxResponseSize); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return fmt.Errorf("no heartbeat for %s", silenceTimeout)
+	case errors.Is(err, io.EOF):
+		return errors.New("connection closed")
+	case err != nil:
+		return err
+	}
+	if failure := response.GetFailure(); failure.GetIsTransient() {
+		return errors.New(fleetstatus.EscapeText(failure.GetMessage()))
+	} else if failure != nil {
+		return &RefusedError{Message: fleetstatus.EscapeText(failure.GetMessage())}
+	}
+	if envelope := response.GetNewestEnvelope(); len(envelope) > 0 {
+		if err := onEnvelope(envelope); err != nil {
+			return err
+		}
+	}
+	if response.GetIsHeartbeat() {
+		return nil
+	}
+	select {
+	case c.responses <- response:
+		return nil
+	default:
+		return errors.New("received a response without a request")
+	}
+}
+
+// sendRequest writes request and the payload that follows it.
+func (c *connection) sendRequest(request *uploadpb.Request, payload []byte) error {
+	header, err := transport.AppendMessage(nil, request)
+	if err != nil {
+		return err
+	}
+	if c.conn.WriteBuffers(header, payload) != nil {
+		<-c.closed // the reader fails too, and knows the cause
+		return c.err
+	}
+	return nil
+}
+
+// callOrigin sends request and returns its response. Cancelling ctx closes the connection.
+func (c *connection) callOrigin(ctx context.Context, request *uploadpb.Request, payload []byte) (*uploadpb.Response, error) {
+	defer c.closeOnCancel(ctx)()
+	if c.sendRequest(request, payload) == nil {
+		select {
+		case response := <-c.responses:
+			return response, nil
+		case <-c.closed:
+		}
+	}
+	return nil, c.explainFailure(ctx)
+}
+
+// closeOnCancel closes the connection if ctx ends before stop is called.
+func (c *connection) closeOnCancel(ctx context.Context) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { c.conn.Close() })
+}
+
+// explainFailure closes the connection and returns why it failed.
+func (c *connection) explainFailure(ctx context.Context) error {
+	c.close()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return c.err
+}
+
+func (c *connection) close() {
+	c.conn.Close()
+	<-c.closed
+}

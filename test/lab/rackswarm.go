@@ -1,0 +1,154 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"rackswarm/test/lab/testbed"
+)
+
+const (
+	trackerPort = 7070
+	peerPort    = 7071
+)
+
+// rackswarm drives the product through its command line only.
+type rackswarm struct {
+	bed    *testbed.Testbed
+	binary string
+}
+
+func newRackswarm(ctx context.Context, bed *testbed.Testbed, options Options) (Distributor, error) {
+	product := &rackswarm{bed: bed, binary: options.Binary}
+	if hasSkew := len(bed.Scenario.Fleet.ClockOffsets) > 0; hasSkew || product.binary == "" {
+		product.binary = filepath.Join(bed.Directory, "rackswarm")
+		if err := BuildProduct(ctx, product.binary, hasSkew); err != nil {
+			return nil, err
+		}
+	}
+	for _, fleet := range []string{"fleet", "other-fleet"} {
+		if _, err := product.runOnOperator(ctx, "init", filepath.Join(bed.Directory, fleet)); err != nil {
+			return nil, err
+		}
+	}
+	return product, nil
+}
+
+// expandArgs replaces ${lab} in args with the testbed's directory, which holds
+// the credentials in fleet/ and those of an unrelated fleet in other-fleet/.
+func (r *rackswarm) expandArgs(args []string) []string {
+	expanded := make([]string, len(args))
+	for index, arg := range args {
+		expanded[index] = strings.ReplaceAll(arg, "${lab}", r.bed.Directory)
+	}
+	return expanded
+}
+
+func (r *rackswarm) listTrackerArgs() []string {
+	var args []string
+	for _, tracker := range r.bed.Trackers {
+		args = append(args, "--tracker", netip.AddrPortFrom(tracker.Address, trackerPort).String())
+	}
+	return args
+}
+
+func (r *rackswarm) buildEnvironment(node *testbed.Node) []string {
+	environment := os.Environ()
+	if node.Role == testbed.RoleServer {
+		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(r.bed.Scenario.Fleet.AgentThreads))
+	}
+	for pattern, offset := range r.bed.Scenario.Fleet.ClockOffsets {
+		if testbed.MatchName([]string{pattern}, node.Name) {
+			environment = append(environment, clockOffsetVariable+"="+offset.String())
+		}
+	}
+	return environment
+}
+
+func (r *rackswarm) BuildCommand(node *testbed.Node, extraArgs []string) *exec.Cmd {
+	fleet := r.bed.Scenario.Fleet
+	var args []string
+	switch node.Role {
+	case testbed.RoleOperator:
+		return nil
+	case testbed.RoleTracker:
+		args = []string{"tracker", "--listen", fmt.Sprintf("0.0.0.0:%d", trackerPort)}
+		for _, link := range r.bed.Network.SiteLinks {
+			args = append(args, "--site-link", link.Name)
+		}
+	case testbed.RoleOrigin:
+		args = slices.Concat([]string{"origin"}, r.listPeerArgs(node), fleet.OriginArgs)
+	case testbed.RoleServer:
+		args = slices.Concat([]string{"agent"}, r.listPeerArgs(node), fleet.AgentArgs)
+	}
+	args = append(args, "--data-dir", node.DataDirectory, "--credentials", "${lab}/fleet/node")
+	command := exec.Command(r.binary, r.expandArgs(append(args, extraArgs...))...) // The testbed kills it.
+	command.Env = r.buildEnvironment(node)
+	return command
+}
+
+// buildMockPeerCommand returns a process of the lab's own binary that stands in for the agent of node.
+func (r *rackswarm) buildMockPeerCommand(node *testbed.Node, mode string) *exec.Cmd {
+	args := slices.Concat([]string{"mock-peer", mode}, r.listPeerArgs(node), []string{
+		"--listen", netip.AddrPortFrom(node.Address, peerPort).String(), "--data-dir", node.DataDirectory, "--credentials", "${lab}/fleet/node",
+	})
+	command := exec.Command("/proc/self/exe", r.expandArgs(args)...)
+	command.Env = r.buildEnvironment(node)
+	return command
+}
+
+func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
+	args := append(r.listTrackerArgs(), "--listen", fmt.Sprintf("0.0.0.0:%d", peerPort), "--node-name", node.Name, "--site", node.GetSite())
+	if rack := node.GetRack(); rack != "" {
+		args = append(args, "--rack", rack)
+	}
+	if policy := r.bed.Scenario.Fleet.Policy; policy != "" {
+		args = append(args, "--policy", policy)
+	}
+	return args
+}
+
+func (r *rackswarm) Publish(ctx context.Context, release *Release, extraArgs []string) error {
+	args := []string{release.Directory, "--name", release.Name}
+	if pieceSize := r.bed.Scenario.Release.PieceSize; pieceSize > 0 {
+		args = append(args, "--piece-size", fmt.Sprintf("%dKiB", pieceSize>>10))
+	}
+	_, err := r.runOperatorCommand(ctx, "publish", append(args, extraArgs...)...)
+	return err
+}
+
+// runOperatorCommand runs a command with the operator's credentials, which args may override.
+func (r *rackswarm) runOperatorCommand(ctx context.Context, name string, args ...string) ([]byte, error) {
+	common := append([]string{name, "--credentials", "${lab}/fleet/operator"}, r.listTrackerArgs()...)
+	return r.runOnOperator(ctx, r.expandArgs(append(common, args...))...)
+}
+
+// runOnOperator runs the binary on the operator's host and returns its standard
+// output. Ending ctx kills it with SIGKILL.
+func (r *rackswarm) runOnOperator(ctx context.Context, args ...string) ([]byte, error) {
+	log, err := r.bed.Operator.OpenLog()
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(ctx, r.binary, args...)
+	command.Env, command.Stdout, command.Stderr = r.buildEnvironment(r.bed.Operator), &stdout, io.MultiWriter(&stderr, log)
+	if err := r.bed.Operator.StartCommand(command); err != nil {
+		return nil, err
+	}
+	if err := command.Wait(); err != nil {
+		output := strings.TrimSpace(stderr.String())
+		return nil, fmt.Errorf("rackswarm %s: %w: %s", args[0], err, output[strings.LastIndex(output, "\n")+1:])
+	}
+	return stdout.Bytes(), nil
+}

@@ -1,0 +1,80 @@
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rackswarm/test/lab/testbed"
+)
+
+const statusInterval = 200 * time.Millisecond
+
+// fleetStatus is the part of `rackswarm status --json` that the lab reads.
+type fleetStatus struct {
+	Origins []struct {
+		IsReady bool `json:"is_ready"`
+	} `json:"origins"`
+	Servers []serverStatus `json:"servers"`
+}
+
+type serverStatus struct {
+	Name          string `json:"name"`
+	State         string `json:"state"`
+	VerifiedBytes int64  `json:"verified_bytes"`
+	IsScheduler   bool   `json:"is_scheduler"`
+	Reason        string `json:"reason"`
+}
+
+// WaitReady waits until the tracker lists every running server and a ready origin.
+func (r *rackswarm) WaitReady(ctx context.Context) error {
+	return r.waitForNodes(ctx, (*testbed.Node).IsRunning)
+}
+
+func (r *rackswarm) waitForNodes(ctx context.Context, isExpected func(*testbed.Node) bool) error {
+	return r.waitForStatus(ctx, func(status *fleetStatus) error {
+		if isExpected(r.bed.Origin) && (len(status.Origins) == 0 || !status.Origins[0].IsReady) {
+			return errors.New("the origin is not ready")
+		}
+		for _, server := range r.bed.Servers {
+			if state := status.findServer(server.Name).State; isExpected(server) && (state == "" || state == "unreachable") {
+				return fmt.Errorf("%s has not reported to the tracker", server.Name)
+			}
+		}
+		return nil
+	})
+}
+
+func (r *rackswarm) getStatus(ctx context.Context) (*fleetStatus, error) {
+	output, err := r.runOperatorCommand(ctx, "status", "--json")
+	if err != nil {
+		return nil, err
+	}
+	var status fleetStatus
+	if err := json.Unmarshal(output, &status); err != nil {
+		return nil, fmt.Errorf("parse the output of rackswarm status --json: %w", err)
+	}
+	return &status, nil
+}
+
+// waitForStatus polls the status until check returns nil.
+func (r *rackswarm) waitForStatus(ctx context.Context, check func(*fleetStatus) error) error {
+	return waitUntil(ctx, statusInterval, func() error {
+		status, err := r.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return check(status)
+	})
+}
+
+// findServer returns the zero value for a server that is not listed.
+func (s *fleetStatus) findServer(name string) serverStatus {
+	if index := slices.IndexFunc(s.Servers, func(server serverStatus) bool { return server.Name == name }); index >= 0 {
+		return s.Servers[index]
+	}
+	return serverStatus{}
+}

@@ -1,0 +1,194 @@
+// Package testbed turns a scenario into named nodes: hosts on a shaped network,
+// each with a data directory and at most one long-running process. It knows
+// nothing about the software under test.
+//
+// Sites are called s1, s2 and so on, racks s1-r1, and servers s1-r1-01. The other
+// nodes are origin-1, tracker-1 and operator-1. A Testbed is changed by one goroutine at a time.
+package testbed
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"rackswarm/test/lab/network"
+	"rackswarm/test/lab/scenario"
+)
+
+// Role is what a node does in a rollout.
+type Role string
+
+// The roles. The operator's host runs commands, and is attached beside the origin.
+const (
+	RoleServer   Role = "server"
+	RoleOrigin   Role = "origin"
+	RoleTracker  Role = "tracker"
+	RoleOperator Role = "operator"
+)
+
+// Testbed is a network and its nodes.
+type Testbed struct {
+	Scenario *scenario.Scenario
+	Network  *network.Network
+	// Directory holds the data directories and any other file of the run. Close deletes it.
+	Directory string
+
+	Nodes    []*Node
+	Servers  []*Node
+	Trackers []*Node
+	Origin   *Node
+	Operator *Node
+
+	builder      networkBuilder
+	logDirectory string
+	isMounted    bool
+}
+
+// networkBuilder is Testbed.Network itself, or the network.Overlay that fills it.
+type networkBuilder interface {
+	AddSite(name string) (*network.Switch, error)
+	AddRack(site *network.Switch, name string) (*network.Switch, error)
+	AddSiteLink(a, b *network.Switch) error
+	UpdateRoutes() error
+	AddHost(parent *network.Switch, name string) (*network.Host, error)
+}
+
+// New builds the testbed with its files below parentDirectory and one log per
+// node in logDirectory. It starts no process.
+func New(description *scenario.Scenario, parentDirectory, logDirectory string) (*Testbed, error) {
+	directory, err := os.MkdirTemp(parentDirectory, "rackswarm-lab-")
+	if err != nil {
+		return nil, err
+	}
+	local := network.New(buildNetworkConfig(description.Topology))
+	bed := &Testbed{Scenario: description, Network: local, Directory: directory, builder: local, logDirectory: logDirectory}
+	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.Network.InstallNeighbors} {
+		if err := stage(); err != nil {
+			return nil, errors.Join(err, bed.Close())
+		}
+	}
+	return bed, nil
+}
+
+func buildNetworkConfig(topology scenario.Topology) network.Config {
+	config := network.Config{
+		UplinkRate: int64(topology.UplinkRate), SiteLinkRate: int64(topology.SiteLinkRate), PortRate: int64(topology.GetPortRate()),
+		IsPortShaped: topology.IsPortShaped, Queue: topology.Queue.Duration, CongestionControl: topology.CongestionControl,
+	}
+	if topology.HasRackPool {
+		config.RackPoolRate = config.PortRate
+	}
+	return config
+}
+
+func (t *Testbed) mountStorage() error {
+	if t.Scenario.Fleet.Storage != "tmpfs" {
+		return nil
+	}
+	// The limit turns a scenario that is too large into full disks, not into an exhausted machine.
+	if err := unix.Mount("rackswarm-lab", t.Directory, "tmpfs", unix.MS_NOATIME, "size=80%,huge=within_size"); err != nil {
+		return fmt.Errorf("mount tmpfs on %s: %w", t.Directory, err)
+	}
+	t.isMounted = true
+	return nil
+}
+
+func (t *Testbed) addSwitches() error {
+	topology := t.Scenario.Topology
+	for siteIndex := range topology.Sites {
+		site, err := t.builder.AddSite(fmt.Sprintf("s%d", siteIndex+1))
+		if err != nil {
+			return err
+		}
+		for rackIndex := range topology.RacksPerSite {
+			if _, err := t.builder.AddRack(site, fmt.Sprintf("%s-r%d", site.Name, rackIndex+1)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, pair := range topology.ListSiteLinks() {
+		if err := t.builder.AddSiteLink(t.Network.Sites[pair[0]], t.Network.Sites[pair[1]]); err != nil {
+			return err
+		}
+	}
+	return t.builder.UpdateRoutes()
+}
+
+func (t *Testbed) addNodes() (err error) {
+	sites, racks := t.Network.Sites, t.Network.Racks
+	for index := range t.Scenario.Fleet.Trackers {
+		tracker, err := t.addNode(sites[index%len(sites)], RoleTracker, fmt.Sprintf("tracker-%d", index+1))
+		if err != nil {
+			return err
+		}
+		t.Trackers = append(t.Trackers, tracker)
+	}
+	for rackIndex, rack := range racks {
+		for index := range t.Scenario.Topology.GetRackSize(rackIndex) {
+			server, err := t.addNode(rack, RoleServer, fmt.Sprintf("%s-%02d", rack.Name, index+1))
+			if err != nil {
+				return err
+			}
+			t.Servers = append(t.Servers, server)
+		}
+	}
+	switches, location := slices.Concat(sites, racks), t.Scenario.Topology.Origin
+	index := slices.IndexFunc(switches, func(candidate *network.Switch) bool { return candidate.Name == location })
+	if index < 0 {
+		return fmt.Errorf("topology.origin is %q: expected a site such as s1 or a rack such as s1-r1", location)
+	}
+	if t.Origin, err = t.addNode(switches[index], RoleOrigin, "origin-1"); err != nil {
+		return err
+	}
+	t.Operator, err = t.addNode(switches[index], RoleOperator, "operator-1")
+	return err
+}
+
+func (t *Testbed) addNode(parent *network.Switch, role Role, name string) (*Node, error) {
+	host, err := t.builder.AddHost(parent, name)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{
+		Host: host, Name: name, Role: role,
+		DataDirectory: filepath.Join(t.Directory, "nodes", name),
+		LogPath:       filepath.Join(t.logDirectory, name+".log"),
+	}
+	node.BackingDirectory = node.DataDirectory
+	t.Nodes = append(t.Nodes, node)
+	if err := os.MkdirAll(node.DataDirectory, 0o750); err != nil {
+		return nil, err
+	}
+	if MatchName(t.Scenario.Fleet.FaultyDisks, name) {
+		node.BackingDirectory += ".backing"
+		node.Disk, err = mountFaultyDisk(node.BackingDirectory, node.DataDirectory)
+	}
+	return node, err
+}
+
+// MatchName reports whether name matches any of the shell patterns.
+func MatchName(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		isMatch, err := path.Match(pattern, name)
+		return isMatch && err == nil
+	})
+}
+
+// Close kills every process and deletes the network and the files, except the logs.
+func (t *Testbed) Close() error {
+	err := KillNodes(t.Nodes)
+	for _, node := range t.Nodes {
+		if node.Disk != nil {
+			err = errors.Join(err, node.Disk.unmount())
+		}
+	}
+	if t.isMounted {
+		err = errors.Join(err, unix.Unmount(t.Directory, unix.MNT_DETACH))
+	}
+	return errors.Join(err, t.Network.Close(), os.RemoveAll(t.Directory))
+}

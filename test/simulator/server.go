@@ -1,0 +1,151 @@
+package simulator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/format/topology"
+)
+
+// redialDelay is the least time from a failed control connection to the next dial.
+const redialDelay = 200 * time.Millisecond
+
+// The modes of the start-mock-peer step.
+const (
+	misbehaviorWrongBytes    = "wrong-bytes"
+	misbehaviorStall         = "stall"
+	misbehaviorFalseHoldings = "false-holdings"
+)
+
+// A server is one machine, and the process that drives its swarm.Node.
+type server struct {
+	*simulation
+	topology.Member
+
+	rack *rack
+	port duplex
+	disk
+
+	node        *swarm.Node // nil while no process runs
+	misbehavior string
+	isPaused    bool
+	backlog     []func() // deferred until the process resumes
+	timerAt     time.Duration
+
+	connections []*connection
+	sessions    map[*server]*connection
+	downloads   []*download
+	fetches     map[swarm.Transfer]bool
+}
+
+func (s *server) start() {
+	if s.node != nil {
+		return
+	}
+	s.node = swarm.NewNode(swarm.Config{
+		Self: s.Member, Policy: swarm.Policy(s.Fleet.Policy), Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+	})
+	s.sessions, s.fetches, s.timerAt, s.shared = map[*server]*connection{}, map[swarm.Transfer]bool{}, 0, nil
+	s.handleEvent(swarm.FleetChanged{Fleet: s.fleet})
+	s.applyRecord()
+}
+
+func (s *server) kill() {
+	s.node, s.isPaused, s.backlog, s.downloads = nil, false, nil, nil
+	for _, c := range s.connections {
+		c.close()
+	}
+}
+
+func (s *server) resume() {
+	backlog := s.backlog
+	s.isPaused, s.backlog = false, nil
+	for _, callback := range backlog {
+		s.execute(callback)
+	}
+}
+
+// execute runs callback in the server's process: now, on resumption, or never.
+func (s *server) execute(callback func()) {
+	if s.isPaused {
+		s.backlog = append(s.backlog, callback)
+	} else if s.node != nil {
+		callback()
+	}
+}
+
+func (s *server) addConnection(c *connection) {
+	s.connections = append(slices.DeleteFunc(s.connections, func(other *connection) bool { return other.isClosed }), c)
+}
+
+func (s *server) handleEvent(event swarm.Event) {
+	var cancelled []swarm.Transfer
+	for _, action := range s.node.HandleEvent(epoch.Add(s.now), event) {
+		s.checkAction(action)
+		switch action := action.(type) {
+		case swarm.SendMessage:
+			s.sendMessage(action)
+		case swarm.FetchPiece:
+			s.fetches[action.Transfer] = true
+			s.openDownload(s.serversByName[action.Peer]).requestPiece(action.Transfer)
+		case swarm.CancelFetch:
+			if slices.ContainsFunc(s.downloads, func(d *download) bool { return d.cancelRequest(action.Transfer) }) {
+				cancelled = append(cancelled, action.Transfer)
+			}
+		}
+	}
+	for _, transfer := range cancelled {
+		s.finishFetch(swarm.FetchFinished{Transfer: transfer, Outcome: swarm.OutcomeCancelled})
+	}
+	if deadline := s.node.NextDeadline().Sub(epoch); s.timerAt == 0 || deadline < s.timerAt {
+		s.timerAt = max(deadline, s.now+time.Microsecond)
+		dueAt := s.timerAt
+		s.runAfter(dueAt-s.now, func() { s.execute(func() { s.fireTimer(dueAt) }) })
+	}
+}
+
+func (s *server) fireTimer(dueAt time.Duration) {
+	if dueAt != s.timerAt {
+		return
+	}
+	for _, d := range s.downloads {
+		if byteCount := d.receivedBytes; byteCount > 0 {
+			d.receivedBytes = 0
+			s.handleEvent(swarm.BytesReceived{Peer: d.ends[1].Name, ByteCount: byteCount})
+		}
+	}
+	s.timerAt = 0
+	s.handleEvent(swarm.TimerFired{})
+}
+
+func (s *server) sendMessage(action swarm.SendMessage) {
+	peer := s.serversByName[action.Peer]
+	s.openSession(peer).send(s, proto.Size(action.Message), func() {
+		peer.handleEvent(swarm.MessageReceived{Peer: s.Name, Message: action.Message})
+	})
+}
+
+func (s *server) openSession(peer *server) *connection {
+	var delay time.Duration
+	if session := s.sessions[peer]; session != nil {
+		if !session.isClosed {
+			return session
+		}
+		delay = redialDelay
+	}
+	var session *connection
+	session = s.dial(s, peer, delay, func() {
+		s.execute(func() { s.handleEvent(swarm.PeerDisconnected{Peer: peer.Name}) })
+		if session.isEstablished || len(session.queues[1]) > 0 {
+			peer.execute(func() { peer.handleEvent(swarm.PeerDisconnected{Peer: s.Name}) })
+		}
+	})
+	if s.sessions[peer] = session; peer.node != nil {
+		peer.sessions[s] = session
+	}
+	return session
+}

@@ -1,0 +1,158 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/format/chunking"
+	"rackswarm/test/lab/scenario"
+	"rackswarm/test/lab/testbed"
+)
+
+const (
+	pollInterval = 50 * time.Millisecond
+	// maxRecordDelay bounds the time that a record takes to reach a server.
+	maxRecordDelay = 50 * time.Millisecond
+	// manifestBytesPerPiece is a piece's hash and size.
+	manifestBytesPerPiece = 36
+	// fixDivisor selects the 2% of the pieces that a fix changes.
+	fixDivisor = 50
+)
+
+// serverActions holds the steps that act on each selected server.
+var serverActions = map[string]func(*server, scenario.Step){
+	"start":  func(s *server, _ scenario.Step) { s.start() },
+	"kill":   func(s *server, _ scenario.Step) { s.kill() },
+	"pause":  func(s *server, _ scenario.Step) { s.isPaused = s.node != nil },
+	"resume": func(s *server, _ scenario.Step) { s.resume() },
+	"damage": func(s *server, _ scenario.Step) { s.damagePieces() },
+	"start-mock-peer": func(s *server, step scenario.Step) {
+		s.misbehavior = step.Mode
+		s.start()
+	},
+	"set-rate":     func(s *server, step scenario.Step) { s.port.setShare(step.Share) },
+	"set-disk":     func(s *server, step scenario.Step) { s.setDiskFull(step.Mode == "full" || step.Mode == "read-only") },
+	"replace-disk": func(s *server, _ scenario.Step) { s.eraseDisk() },
+}
+
+// ignoredActions check or await what the simulator does not model.
+var ignoredActions = []string{"expect-log", "join-commands", "wait-ready", "wait-reason", "wait-traffic"}
+
+func (s *simulation) executeStep(step scenario.Step) error {
+	if step.Action == "hold" {
+		s.resetClock()
+	}
+	if step.AtProgress > 0 {
+		if err := s.waitUntil(func() bool { return s.computeProgress(step.Except) >= step.AtProgress }); err != nil {
+			return err
+		}
+	}
+	s.advance(step.After.Duration + time.Duration(step.AfterFloors*float64(s.computeFloor())))
+	servers := s.selectServers(step)
+	switch {
+	case step.Action == "publish":
+		return s.publishRelease(step)
+	case step.Action == "wait":
+		return s.waitForRelease(servers)
+	case step.Action == "command":
+		return s.executeCommand(step)
+	case step.Action == "hold":
+		s.recordMeasurement(servers, s.now-s.startedAt)
+	case step.Action == "reset-clock":
+		s.resetClock()
+	case step.Action == "set-rate" && len(step.Links) > 0:
+		for name, d := range s.links {
+			if testbed.MatchName(step.Links, name) {
+				d.setShare(step.Share)
+			}
+		}
+	case serverActions[step.Action] != nil:
+		for _, machine := range servers {
+			serverActions[step.Action](machine, step)
+		}
+	case !slices.Contains(ignoredActions, step.Action):
+		return errors.ErrUnsupported
+	}
+	return nil
+}
+
+func (s *simulation) waitUntil(isDone func() bool) error {
+	for deadline := s.now + s.Timeout.Duration; s.violation == nil && !isDone(); s.advance(pollInterval) {
+		if s.now > deadline {
+			return fmt.Errorf("timeout after %s", s.Timeout)
+		}
+	}
+	return s.violation
+}
+
+func (s *simulation) waitForRelease(servers []*server) error {
+	c, lastAt := s.newest.files, s.startedAt
+	pending := slices.Clone(servers)
+	err := s.waitUntil(func() bool {
+		pending = slices.DeleteFunc(pending, func(machine *server) bool {
+			lastAt = max(lastAt, machine.completedAt[c])
+			return machine.completedAt[c] > 0
+		})
+		return len(pending) == 0
+	})
+	if err != nil && s.violation == nil {
+		return fmt.Errorf("%w: %d servers are incomplete; %s holds %.3f of the release", err, len(pending), pending[0].Name, pending[0].computeShare(c))
+	}
+	s.recordMeasurement(servers, lastAt-s.startedAt)
+	return err
+}
+
+func (s *simulation) publishRelease(step scenario.Step) error {
+	pieceBytes, err := chunking.SelectPieceSize(int64(s.Release.Size), chunking.Options{PieceSize: int(s.Release.PieceSize)})
+	if err != nil {
+		return err
+	}
+	id, pieceCount := swarm.ContentID(2*s.publicationCount), (int(s.Release.Size)+pieceBytes-1)/pieceBytes
+	s.publicationCount++
+	published := &release{
+		manifest: &content{id: id + 1, pieceCount: 1, pieceBytes: pieceCount * manifestBytesPerPiece},
+		files:    &content{id: id + 2, pieceCount: pieceCount, pieceBytes: pieceBytes},
+	}
+	if derived, isDerived := s.Derived[step.Release]; isDerived {
+		published.files.parent, published.files.unchanged = s.releases[derived.Parent].files, bitset.New(uint(pieceCount)).SetAll()
+		for piece := 0; derived.Change == "fix" && piece < pieceCount; piece += fixDivisor {
+			published.files.unchanged.Clear(uint(piece))
+		}
+	}
+	for _, c := range []*content{published.manifest, published.files} {
+		s.servers[len(s.servers)-1].held[c.id] = bitset.New(uint(c.pieceCount)).SetAll()
+	}
+	if s.releases[step.Release], s.newest = published, published; !step.KeepsClock {
+		s.resetClock()
+	}
+	s.broadcastRecord()
+	return nil
+}
+
+// executeCommand applies the operator commands pause, resume and limit.
+func (s *simulation) executeCommand(step scenario.Step) error {
+	rate := int64(step.Share * float64(s.Topology.UplinkRate)) // zero is unlimited
+	switch {
+	case step.Args[0] == "pause" || step.Args[0] == "resume":
+		s.limits.IsPaused = step.Args[0] == "pause"
+	case slices.Contains(step.Args, "--rack-uplink"):
+		s.limits.RackIngressBitsPerSecond, s.limits.RackEgressBitsPerSecond = rate, rate
+	case slices.Contains(step.Args, "--site-link"):
+		s.limits.SiteLinkBitsPerSecond = rate
+	default:
+		return errors.ErrUnsupported
+	}
+	s.broadcastRecord()
+	return nil
+}
+
+func (s *simulation) broadcastRecord() {
+	for _, machine := range s.servers {
+		s.runAfter(time.Duration(s.random.Int64N(int64(maxRecordDelay))), func() { machine.execute(machine.applyRecord) })
+	}
+}
