@@ -7,10 +7,11 @@ of these, come within a few percent of it. That model had no TCP, no announcemen
 
 ## Options
 
-All three share the trading within a rack, the fetch tracking and the transport. `--policy` selects one.
+All three share the trading within a rack, the fetch tracking and the transport. Commit `3abcfed` is the last that holds
+trees and random, behind `--policy`. They ignored bandwidth caps, so they left the binary.
 
 - **leases**: a site's scheduler assigns every transfer that crosses an uplink.
-- **trees** (`internal/core/swarm/trees.go`, `treeshape.go`): piece *i* belongs to stripe *i* mod 24. Rendezvous hashing gives each stripe a path
+- **trees** (`internal/swarm/trees.go`, `treeshape.go`): piece *i* belongs to stripe *i* mod 24. Rendezvous hashing gives each stripe a path
   through the racks along the site links, and an importer in each rack, which subscribes to the importer before it. An origin at a core feeds
   each linked site. Each node demotes a peer that lags, fails or is late: a demoted parent is skipped and becomes a leaf, and a standby
   imports for a demoted rack mate. Without an origin the path closes into a ring, so any holder feeds the rest.

@@ -116,11 +116,6 @@ func TestScenarioKeepsPromises(t *testing.T) {
 	}
 }
 
-func TestRandomPeeringCrossesUplinksRepeatedly(t *testing.T) {
-	result := runLab(t, "quick", "--policy", "random", "--size", "2MB", "--servers-per-rack", "6")
-	require.Greater(t, result.Measurements[0].Metrics["rack_ingress_copies"], 1.5)
-}
-
 func TestInterruptRemovesProcessesAndFiles(t *testing.T) {
 	command, dataDirectory := prepareLab(t, "quick", "--uplink-rate", "1Mbit")
 	stderr, err := command.StderrPipe()

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 
-	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/topology"
 	"rackswarm/test/lab/mockpeer"
 )
@@ -13,7 +12,6 @@ import (
 // mockPeerCommand is the process that the step start-mock-peer starts in a node's namespace.
 type mockPeerCommand struct {
 	Mode        mockpeer.Mode `arg:""`
-	Policy      swarm.Policy  `default:"leases"`
 	Tracker     []string      `required:""`
 	Listen      string        `required:""`
 	NodeName    string        `required:""`
@@ -25,7 +23,7 @@ type mockPeerCommand struct {
 
 func (c *mockPeerCommand) Run(ctx context.Context) error {
 	return mockpeer.Run(ctx, mockpeer.Config{
-		Mode: c.Mode, Policy: c.Policy, Trackers: c.Tracker,
+		Mode: c.Mode, Trackers: c.Tracker,
 		Self:                 topology.Member{Location: topology.Location{Site: c.Site, Rack: c.Rack}, Name: c.NodeName, Address: c.Listen},
 		CredentialsDirectory: c.Credentials, DataDirectory: c.DataDir,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),

@@ -31,7 +31,6 @@ type scenarioFlags struct {
 	Size              string   `group:"Scenario" help:"Release size, such as 100MB."`
 	Kind              string   `group:"Scenario" help:"Release content: random, bf16, fp16 or fp32."`
 	Distributor       string   `group:"Scenario" help:"Software under test."`
-	Policy            string   `group:"Scenario" help:"Swarm policy of rackswarm: leases, trees or random."`
 	Storage           string   `group:"Scenario" help:"File system of the data directories: tmpfs, or disk for that of --data-dir."`
 	Timeout           string   `group:"Scenario" help:"Timeout of each step, such as 2m."`
 	AgentArg          []string `group:"Scenario" help:"Extra argument for every agent, as --agent-arg=--flag=value. Repeatable." sep:"none"`
@@ -118,7 +117,6 @@ func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 		"topology.site_graph":         f.SiteGraph,
 		"topology.origin":             f.Origin,
 		"fleet.distributor":           f.Distributor,
-		"fleet.policy":                f.Policy,
 		"fleet.storage":               f.Storage,
 		"release.size":                f.Size,
 		"release.kind":                f.Kind,

@@ -111,9 +111,6 @@ func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
 	if rack := node.GetRack(); rack != "" {
 		args = append(args, "--rack", rack)
 	}
-	if policy := r.bed.Scenario.Fleet.Policy; policy != "" {
-		args = append(args, "--policy", policy)
-	}
 	return args
 }
 

@@ -79,7 +79,7 @@ func (r *Result) WriteReport(output io.Writer) error {
 	var report strings.Builder
 	topology, fleet := r.Scenario.Topology, r.Scenario.Fleet
 	fmt.Fprintf(&report, "%s: %s, %d servers in %d racks, %d sites (%s), origin at %s\n", r.Scenario.Name,
-		strings.TrimSpace(fleet.Distributor+" "+fleet.Policy), r.ServerCount, topology.Sites*topology.RacksPerSite,
+		fleet.Distributor, r.ServerCount, topology.Sites*topology.RacksPerSite,
 		topology.Sites, topology.SiteGraph, topology.Origin)
 	hardware := fmt.Sprintf("%s, %d cores", fleet.Storage, runtime.NumCPU())
 	if r.MachineCount > 0 {

@@ -47,7 +47,7 @@ func (s *server) start() {
 		return
 	}
 	s.node = swarm.NewNode(swarm.Config{
-		Self: s.Member, Policy: swarm.Policy(s.Fleet.Policy), Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Self: s.Member, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	s.sessions, s.fetches, s.timerAt, s.shared = map[*server]*connection{}, map[swarm.Transfer]bool{}, 0, nil
 	s.handleEvent(swarm.FleetChanged{Fleet: s.fleet})

@@ -3,7 +3,6 @@ package agent
 import (
 	"log/slog"
 
-	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
@@ -23,7 +22,6 @@ type Config struct {
 
 	DSCP                  int
 	ScrubBytesPerSecond   int64 // zero checks only file sizes and timestamps
-	Policy                swarm.Policy
 	IsCompressionDisabled bool
 
 	// The fields that only an agent uses; see activation.LaneConfig.

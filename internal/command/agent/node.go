@@ -110,7 +110,7 @@ func (n *node) createComponents() (err error) {
 	n.server, n.routes = transport.NewServer(config.Credentials, config.Logger), http.NewServeMux()
 	n.server.HandleHTTP(n.routes)
 	n.exchange = exchange.New(exchange.Config{
-		Self: config.Self, Policy: config.Policy, Dialer: n.dialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
+		Self: config.Self, Dialer: n.dialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
 	})
 	n.exchange.Register(n.server)
 	n.peers = newPeerDirectory(config.Self, n.exchange.SetFleet)

@@ -9,7 +9,6 @@ import (
 
 	"rackswarm/internal/command/agent"
 	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/service/transport"
 )
 
@@ -28,8 +27,7 @@ type peerFlags struct {
 	ScrubRate byteSize `default:"4MB" help:"Bytes per second that the background scrub rehashes; 0 checks only file sizes and timestamps." placeholder:"SIZE"`
 
 	// The two switches below exist for comparisons; docs/benchmarks.md has their results.
-	Policy        swarm.Policy `default:"leases" enum:"leases,trees,random" help:"How pieces cross racks." hidden:""`
-	NoCompression bool         `help:"Send and request only raw pieces." hidden:""`
+	NoCompression bool `help:"Send and request only raw pieces." hidden:""`
 }
 
 // runNode completes config, which holds the settings of the role, and runs the node.
@@ -48,7 +46,7 @@ func (f *peerFlags) runNode(ctx context.Context, environment *environment, confi
 func (f *peerFlags) applyTo(config *agent.Config) (err error) {
 	config.Self.Name, config.Self.Site, config.Self.Address = f.NodeName, f.Site, f.Advertise
 	config.ListenAddress, config.MetricsAddress, config.TrackerAddresses, config.DataDirectory = f.Listen, f.MetricsListen, f.Tracker, f.DataDir
-	config.DSCP, config.ScrubBytesPerSecond, config.Policy, config.IsCompressionDisabled = f.DSCP, int64(f.ScrubRate), f.Policy, f.NoCompression
+	config.DSCP, config.ScrubBytesPerSecond, config.IsCompressionDisabled = f.DSCP, int64(f.ScrubRate), f.NoCompression
 	if f.NodeName == "" {
 		if config.Self.Name, err = os.Hostname(); err != nil {
 			return fmt.Errorf("default of --node-name: %w", err)

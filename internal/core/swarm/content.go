@@ -191,7 +191,7 @@ func (n *Node) ExplainStall(now time.Time, id ContentID) string {
 	if index := slices.IndexFunc(n.fetches, func(f *fetch) bool { return f.content == c }); index >= 0 {
 		return fmt.Sprintf("waiting for a slow transfer from %q", n.fetches[index].Peer)
 	}
-	if n.Policy == PolicyLeases && !n.isSchedulerResponsive(now) {
+	if !n.isSchedulerResponsive(now) {
 		return fmt.Sprintf("no scheduler of site %q is reachable", n.Self.Site)
 	}
 	return fmt.Sprintf("no reachable peer holds the %d missing pieces", c.missingCount)

@@ -42,9 +42,6 @@ func comparePreference(a, b topology.Member) int {
 // rankCandidacy finds this node's position among its site's candidates. With
 // no scheduler known, it asks the neighbours for theirs.
 func (n *Node) rankCandidacy() {
-	if n.Policy != PolicyLeases {
-		return
-	}
 	n.candidacyRank = 0
 	for _, location := range n.fleet.ListRacks(n.Self.Site) {
 		for _, member := range n.fleet.ListRackMembers(location) {
@@ -116,7 +113,7 @@ func (n *Node) follow(name string) {
 
 func (n *Node) handleDirective(sender string, directive *swarmpb.Directive) {
 	claimant, _ := n.fleet.FindMember(sender)
-	if n.Policy != PolicyLeases || claimant.Site != n.Self.Site {
+	if claimant.Site != n.Self.Site {
 		return
 	}
 	if sender != n.schedulerName {
@@ -159,7 +156,6 @@ func (n *Node) sendRedirect(receiver string) {
 func (n *Node) handleRedirect(sender, name string) {
 	named, _ := n.fleet.FindMember(name)
 	switch {
-	case n.Policy != PolicyLeases:
 	case named.Site != n.Self.Site:
 		if n.scheduler != nil {
 			n.scheduler.HandleRedirect(n.now, sender, name)

@@ -21,7 +21,7 @@ type testSite struct {
 func startSite() *testSite {
 	site := &testSite{names: []string{"a-origin", "a1-x", "a1-y", "a1-z", "a2-x", "a2-y", "a2-z"}, nodes: map[string]*testNode{}}
 	for _, name := range site.names {
-		site.nodes[name] = startNode(name, PolicyLeases, buildFleet(site.names...), testEpoch)
+		site.nodes[name] = startNode(name, buildFleet(site.names...), testEpoch)
 		site.nodes[name].addContent()
 	}
 	site.advanceTime(5 * time.Second)

@@ -114,7 +114,6 @@ func (n *Node) finishFetch(event FetchFinished) {
 	case OutcomeMissing:
 		// The peer may just have withdrawn a damaged piece; the rest is still good.
 		n.forgetNeighborPiece(f.Transfer)
-		n.demotePeer(f.Peer)
 		backoff = busyBackoff
 	case OutcomeCorrupt:
 		backoff = corruptBackoff
@@ -143,9 +142,7 @@ func (n *Node) avoidPeer(p *peer, backoff time.Duration) {
 
 func (n *Node) storePiece(f *fetch, wireBytes int) {
 	f.peer.progressAt, n.silenceCount = n.now, 0
-	if f.isLeased {
-		n.observeImportLatency(n.now.Sub(f.startedAt))
-	} else {
+	if !f.isLeased {
 		n.observeNeighborLatency(n.now.Sub(f.startedAt))
 	}
 	n.reportResult(f, swarmpb.Status_STATUS_STORED, wireBytes)

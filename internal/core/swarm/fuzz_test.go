@@ -154,11 +154,10 @@ func (n *fuzzedNode) checkActions(t *rapid.T) {
 }
 
 func checkArbitraryEvents(t *rapid.T) {
-	policy := rapid.SampledFrom([]Policy{PolicyLeases, PolicyLeases, PolicyLeases, PolicyTrees}).Draw(t, "policy")
-	n := &fuzzedNode{testNode: startNode("a1-self", policy, buildFleet(append(fuzzPeers, "a1-self")...), testEpoch)}
+	n := &fuzzedNode{testNode: startNode("a1-self", buildFleet(append(fuzzPeers, "a1-self")...), testEpoch)}
 	n.addContent()
 	n.advanceTime(3 * time.Second)
-	require.Equal(t, policy == PolicyLeases, n.node.IsScheduler())
+	require.True(t, n.node.IsScheduler())
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

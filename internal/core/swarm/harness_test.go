@@ -42,16 +42,16 @@ type testNode struct {
 	actions []Action
 }
 
-func startNode(name string, policy Policy, fleet *topology.Fleet, now time.Time) *testNode {
+func startNode(name string, fleet *topology.Fleet, now time.Time) *testNode {
 	self, _ := fleet.FindMember(name)
-	n := &testNode{node: NewNode(Config{Self: self, Policy: policy, Random: rand.New(rand.NewPCG(1, 2))}), now: now}
+	n := &testNode{node: NewNode(Config{Self: self, Random: rand.New(rand.NewPCG(1, 2))}), now: now}
 	n.deliverEvent(FleetChanged{Fleet: fleet})
 	return n
 }
 
 // startDownload returns the node "a1-self", which needs every piece of testContent.
 func startDownload(peers ...string) *testNode {
-	n := startNode("a1-self", PolicyLeases, buildFleet(append(peers, "a1-self")...), testEpoch)
+	n := startNode("a1-self", buildFleet(append(peers, "a1-self")...), testEpoch)
 	n.addContent()
 	return n
 }

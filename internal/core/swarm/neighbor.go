@@ -1,16 +1,13 @@
 package swarm
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/swarm/pieceset"
-	"rackswarm/internal/core/swarm/scheduler"
 	"rackswarm/internal/core/swarm/swarmpb"
-	"rackswarm/internal/format/topology"
 )
 
 const (
@@ -71,17 +68,10 @@ type neighbor struct {
 	holdings map[ContentID]*bitset.BitSet
 	// isLagging is set while it is far behind, so that it has a substitute.
 	isLagging bool
-	// isRemote marks a source in another rack, which only PolicyTrees subscribes to.
-	isRemote bool
 }
 
 func (n *Node) regroup() {
 	members := n.fleet.ListRackMembers(n.Self.Location)
-	if n.Policy == PolicyRandom {
-		members = slices.SortedFunc(slices.Values(n.fleet.Members()), func(a, b topology.Member) int {
-			return cmp.Compare(scheduler.ComputeRank(a.Name), scheduler.ComputeRank(b.Name))
-		})
-	}
 	n.group = n.group[:0]
 	for _, member := range members {
 		n.group = append(n.group, member.Name)
@@ -113,11 +103,6 @@ func (n *Node) chooseNeighbors() []string {
 			chosen = append(chosen, name)
 		}
 	}
-	for _, name := range n.treePeers {
-		if isUsable(name) {
-			chosen = append(chosen, name)
-		}
-	}
 	return chosen
 }
 
@@ -132,7 +117,7 @@ func (n *Node) updateSubscriptions() {
 	})
 	for _, name := range chosen {
 		if n.findNeighbor(name) == nil {
-			n.neighbors = append(n.neighbors, &neighbor{name: name, peer: n.getPeer(name), isRemote: !slices.Contains(n.group, name)})
+			n.neighbors = append(n.neighbors, &neighbor{name: name, peer: n.getPeer(name)})
 			n.sendSubscribe(name, false)
 		}
 	}

@@ -20,23 +20,6 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-// Policy selects how pieces cross racks. Every node of a fleet must use the same one.
-type Policy string
-
-// The policies. journal/cross-rack-policy.md compares them.
-const (
-	// PolicyLeases, the default, imports pieces under a site scheduler's leases.
-	PolicyLeases Policy = "leases"
-	// PolicyTrees sends each piece along a tree of racks that a hash selects. It
-	// needs no scheduler, and gains about 5% when one uplink is very slow. It is off
-	// because it is otherwise 4-30% slower and enforces no bandwidth cap; use it
-	// for comparison only.
-	PolicyTrees Policy = "trees"
-	// PolicyRandom ignores the topology. It gains nothing, and exists to measure
-	// how often a piece then crosses an uplink.
-	PolicyRandom Policy = "random"
-)
-
 const (
 	// checkInterval spaces the checks for stalls while a download is incomplete.
 	checkInterval = 200 * time.Millisecond
@@ -50,7 +33,6 @@ const (
 // Config configures a Node.
 type Config struct {
 	Self   topology.Member
-	Policy Policy // PolicyLeases if empty
 	Random *rand.Rand
 }
 
@@ -72,15 +54,11 @@ type Node struct {
 
 	neighborhood
 	follower
-	trees
 	scheduler *scheduler.Scheduler // nil unless this node holds the duty
 }
 
 // NewNode returns a node that knows no peer and shares no content yet.
 func NewNode(config Config) *Node {
-	if config.Policy == "" {
-		config.Policy = PolicyLeases
-	}
 	return &Node{Config: config, fleet: topology.NewFleet(nil, nil), peers: map[string]*peer{}}
 }
 
@@ -143,7 +121,6 @@ func (n *Node) applyEvent(event Event) {
 			n.checkAt = n.now.Add(checkInterval)
 			n.checkFetches()
 			n.checkNeighbors()
-			n.checkTrees()
 		}
 	}
 }
@@ -151,7 +128,6 @@ func (n *Node) applyEvent(event Event) {
 func (n *Node) setFleet(fleet *topology.Fleet) {
 	n.fleet = fleet
 	n.regroup()
-	n.buildTrees()
 	n.rankCandidacy()
 	if n.scheduler != nil {
 		n.scheduler.SetFleet(n.now, fleet)
@@ -189,10 +165,8 @@ func (n *Node) handleMessage(sender string, message *swarmpb.Message) {
 func (n *Node) advance() {
 	n.pickPieces()
 	n.flushHaves()
-	if n.Policy == PolicyLeases {
-		n.checkElection()
-		n.flushReport()
-	}
+	n.checkElection()
+	n.flushReport()
 	if n.scheduler != nil {
 		n.scheduler.Advance(n.now)
 	}
@@ -211,13 +185,11 @@ func (n *Node) computeDeadline() time.Time {
 	if n.forSubscribers.isPending() {
 		consider(n.haveAt.Add(haveSlack))
 	}
-	if n.Policy == PolicyLeases {
-		if n.schedulerName != "" {
-			consider(n.reportAt)
-		}
-		if !n.unansweredSince.IsZero() {
-			consider(n.computeTakeoverTime())
-		}
+	if n.schedulerName != "" {
+		consider(n.reportAt)
+	}
+	if !n.unansweredSince.IsZero() {
+		consider(n.computeTakeoverTime())
 	}
 	if n.scheduler != nil {
 		consider(n.scheduler.NextDeadline())

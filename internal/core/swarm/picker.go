@@ -53,7 +53,6 @@ func (n *Node) pickPieces() {
 	for _, c := range n.contents {
 		if c.isIncomplete() {
 			n.fillPipelines(c)
-			n.importPieces(c)
 		}
 	}
 }
@@ -70,7 +69,7 @@ type supplier struct {
 func (n *Node) fillPipelines(c *content) {
 	suppliers := make([]supplier, 0, 2*neighborCount+extraNeighborCount)
 	for _, candidate := range n.neighbors {
-		if pieces := candidate.holdings[c.id]; pieces != nil && !candidate.isRemote && pieces.Len() == c.held.Len() && !n.now.Before(candidate.avoidedUntil) {
+		if pieces := candidate.holdings[c.id]; pieces != nil && pieces.Len() == c.held.Len() && !n.now.Before(candidate.avoidedUntil) {
 			suppliers = append(suppliers, supplier{neighbor: candidate, pieces: pieces, isSlow: n.now.Before(candidate.slowUntil)})
 		}
 	}

@@ -38,7 +38,6 @@ import (
 // Config configures an Exchange.
 type Config struct {
 	Self   topology.Member
-	Policy swarm.Policy
 	Dialer *transport.Dialer
 	Logger *slog.Logger
 
@@ -93,7 +92,7 @@ type Exchange struct {
 // New returns an Exchange that shares no content yet. The caller must call Run.
 func New(config Config) *Exchange {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // Peer choice is not a secret.
-	return newExchange(config, swarm.NewNode(swarm.Config{Self: config.Self, Policy: config.Policy, Random: random}))
+	return newExchange(config, swarm.NewNode(swarm.Config{Self: config.Self, Random: random}))
 }
 
 func newExchange(config Config, node stateMachine) *Exchange {

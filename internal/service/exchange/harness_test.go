@@ -184,7 +184,6 @@ func (f *testFleet) startTasks(tasks ...func(context.Context) error) (stop func(
 func (f *testFleet) buildConfig(member topology.Member) Config {
 	return Config{
 		Self:   member,
-		Policy: swarm.PolicyLeases,
 		Dialer: transport.NewDialer(f.authority.Node, transport.Options{}),
 		Logger: discardLogger,
 	}

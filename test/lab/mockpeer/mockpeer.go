@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -44,7 +43,6 @@ const misbehaviorMessage = "mock peer misbehaved"
 // Config configures a mock peer.
 type Config struct {
 	Mode                 Mode
-	Policy               swarm.Policy
 	Self                 topology.Member // Address is also the listen address
 	Trackers             []string
 	CredentialsDirectory string
@@ -77,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	mock.exchange = exchange.New(exchange.Config{
-		Self: config.Self, Policy: config.Policy, Dialer: mock.dialer, Logger: config.Logger, IsCompressionDisabled: true,
+		Self: config.Self, Dialer: mock.dialer, Logger: config.Logger, IsCompressionDisabled: true,
 	})
 	session, err := trackerclient.NewSession(trackerclient.Config{
 		Addresses: config.Trackers, Dialer: mock.dialer, Self: config.Self, Ledger: mock.ledger,

@@ -42,7 +42,6 @@ type Topology struct {
 // Fleet describes the processes and their disks.
 type Fleet struct {
 	Distributor  string   `toml:"distributor"   json:"distributor"`
-	Policy       string   `toml:"policy"        json:"policy,omitempty"`
 	Trackers     int      `toml:"trackers"      json:"trackers"`
 	AgentThreads int      `toml:"agent_threads" json:"agent_threads"` // GOMAXPROCS of each agent
 	AgentArgs    []string `toml:"agent_args"    json:"agent_args,omitempty"`
