@@ -20,6 +20,8 @@ type content struct {
 	sizeBytes     int64
 	held          *bitset.BitSet
 	missingCount  int
+	knownCount    int // length of the prefix whose hashes are known
+	hasBase       bool
 	earlierCount  uint // pieces held at the last check for lagging neighbours
 	isDownloading bool
 	progressAt    time.Time
@@ -55,6 +57,7 @@ func (n *Node) addContent(event ContentAdded) {
 	}
 	n.contents = append(n.contents, &content{
 		id: event.Content, sizeBytes: event.SizeBytes, isDownloading: event.IsDownloading, progressAt: n.now,
+		knownCount: event.PieceCount - event.UnknownPieceCount, hasBase: event.HasBase,
 		held: held, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
 	})
 	n.announceSnapshot()
@@ -71,6 +74,20 @@ func (n *Node) removeContent(id ContentID) {
 func (n *Node) setDownloading(id ContentID, isDownloading bool) {
 	if c := n.findContent(id); c != nil && c.isDownloading != isDownloading {
 		c.isDownloading, c.progressAt = isDownloading, n.now
+		n.announceSnapshot()
+	}
+}
+
+func (n *Node) learnHashes(id ContentID, knownCount int) {
+	if c := n.findContent(id); c != nil && knownCount > c.knownCount {
+		c.knownCount = min(knownCount, int(c.held.Len()))
+		n.announceSnapshot()
+	}
+}
+
+func (n *Node) setBase(id ContentID, hasBase bool) {
+	if c := n.findContent(id); c != nil && c.hasBase != hasBase {
+		c.hasBase = hasBase
 		n.announceSnapshot()
 	}
 }
@@ -133,6 +150,7 @@ func (n *Node) buildSnapshot() *swarmpb.Have {
 		have.Holdings = append(have.Holdings, &swarmpb.Holdings{
 			Content: uint64(c.id), Runs: pieceset.Encode(c.held.EachSet()),
 			PieceCount: uint32(c.held.Len()), SizeBytes: uint64(c.sizeBytes), IsDownloading: c.isDownloading,
+			UnknownPieceCount: uint32(int(c.held.Len()) - c.knownCount), HasBase: c.hasBase,
 		})
 	}
 	return have

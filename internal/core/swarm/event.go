@@ -38,6 +38,25 @@ type ContentAdded struct {
 	SizeBytes     int64 // sum of the piece sizes
 	Held          *bitset.BitSet
 	IsDownloading bool // false: serve only
+	// UnknownPieceCount is the number of trailing pieces whose hashes the node
+	// does not know yet. It fetches none of them until HashesLearned.
+	UnknownPieceCount int
+	// HasBase is set if the node can decode and supply the delta form of the pieces.
+	HasBase bool
+}
+
+// HashesLearned reports that the node knows the hashes of the first
+// KnownPieceCount pieces. The caller first reports those that it holds by local
+// reuse, in PiecesAcquired, since its rack imports the others from now on.
+type HashesLearned struct {
+	Content         ContentID
+	KnownPieceCount int
+}
+
+// BaseChanged replaces ContentAdded.HasBase.
+type BaseChanged struct {
+	Content ContentID
+	HasBase bool
 }
 
 // ContentRemoved stops sharing a content and cancels its fetches.
@@ -50,7 +69,7 @@ type DownloadingChanged struct {
 	IsDownloading bool
 }
 
-// PiecesAcquired reports pieces that arrived outside the swarm, by upload.
+// PiecesAcquired reports pieces that arrived outside the swarm, by upload or local reuse.
 type PiecesAcquired struct {
 	Content ContentID
 	Pieces  []int
@@ -108,6 +127,8 @@ type TimerFired struct{}
 func (FleetChanged) isEvent()       {}
 func (LimitsChanged) isEvent()      {}
 func (ContentAdded) isEvent()       {}
+func (HashesLearned) isEvent()      {}
+func (BaseChanged) isEvent()        {}
 func (ContentRemoved) isEvent()     {}
 func (DownloadingChanged) isEvent() {}
 func (PiecesAcquired) isEvent()     {}

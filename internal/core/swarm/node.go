@@ -87,6 +87,12 @@ func (n *Node) NextDeadline() time.Time { return n.deadline }
 // IsScheduler reports whether this node holds its site's scheduler duty.
 func (n *Node) IsScheduler() bool { return n.scheduler != nil }
 
+// HasPiece reports whether the node holds piece of the content id.
+func (n *Node) HasPiece(id ContentID, piece int) bool {
+	c := n.findContent(id)
+	return c != nil && c.containsPiece(piece) && c.held.Test(uint(piece))
+}
+
 func (n *Node) applyEvent(event Event) {
 	switch event := event.(type) {
 	case FleetChanged:
@@ -102,6 +108,10 @@ func (n *Node) applyEvent(event Event) {
 		n.removeContent(event.Content)
 	case DownloadingChanged:
 		n.setDownloading(event.Content, event.IsDownloading)
+	case HashesLearned:
+		n.learnHashes(event.Content, event.KnownPieceCount)
+	case BaseChanged:
+		n.setBase(event.Content, event.HasBase)
 	case PiecesAcquired:
 		n.acquirePieces(event.Content, event.Pieces)
 	case PiecesLost:

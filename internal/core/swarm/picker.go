@@ -112,6 +112,9 @@ func (n *Node) chooseRarestPiece(c *content, from *supplier, suppliers []supplie
 	for wordIndex := c.firstWord; wordIndex < len(offered); wordIndex++ {
 		for word := offered[wordIndex] &^ unneeded[wordIndex]; word != 0; word &= word - 1 {
 			candidate := wordIndex*64 + bits.TrailingZeros64(word)
+			if candidate >= c.knownCount {
+				return piece, isFound
+			}
 			holderCount := 0
 			for index := range suppliers {
 				if other := &suppliers[index]; other != from && !other.isSlow && other.pieces.Test(uint(candidate)) {

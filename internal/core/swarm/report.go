@@ -139,7 +139,7 @@ func (n *Node) executeLease(transfer Transfer) {
 	c := n.findContent(transfer.Content)
 	source, isKnown := n.fleet.FindMember(transfer.Peer)
 	switch {
-	case c == nil || !c.isDownloading || !c.containsPiece(transfer.Piece) || c.held.Test(uint(transfer.Piece)):
+	case c == nil || !c.isDownloading || !c.containsPiece(transfer.Piece) || transfer.Piece >= c.knownCount || c.held.Test(uint(transfer.Piece)):
 		n.addResult(transfer, swarmpb.Status_STATUS_DECLINED, 0)
 	case !isKnown || transfer.Peer == n.Self.Name:
 		n.addResult(transfer, swarmpb.Status_STATUS_SOURCE_FAILED, 0)

@@ -83,7 +83,7 @@ func (s *Scheduler) chooseImporter(c *content, v *view, piece uint, sourceName s
 		if index == paired {
 			cost /= pairingBias
 		}
-		if !m.hasPiece(c, piece) && (best == nil || cost < bestCost) {
+		if piece < v.knownCount && !m.hasPiece(c, piece) && (best == nil || cost < bestCost) {
 			best, bestCost = m, cost
 		}
 	}

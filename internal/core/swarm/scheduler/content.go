@@ -54,6 +54,7 @@ type view struct {
 	importers  []*member
 	isStale    bool // present and importers need recomputing
 	hasOrigin  bool
+	knownCount uint // pieces whose hashes every healthy member knows
 	isScarce   bool
 	sourceCost float64 // scratch space of listSourceRacks
 	isEndgame  bool    // every missing piece is leased
@@ -161,6 +162,11 @@ func (s *Scheduler) invalidateRack(r *rack) {
 func (s *Scheduler) refreshView(c *content, v *view) {
 	v.isStale, v.hasOrigin = false, false
 	v.present.ClearAll()
+	v.knownCount = c.pieceCount
+	hasBase := slices.ContainsFunc(v.rack.members, func(m *member) bool {
+		h := m.holdings[c.id]
+		return h != nil && h.hasBase && h.isDownloading && m.isHealthy(s.now) && !h.pieces.All()
+	})
 	var healthy, lagging, penalized []*member // that need pieces
 	lastResort := c.scratch.ClearAll()
 	for _, m := range v.rack.members {
@@ -179,7 +185,10 @@ func (s *Scheduler) refreshView(c *content, v *view) {
 		} else if m.isLastResort(s.now, c) {
 			lastResort.InPlaceUnion(h.pieces)
 		}
-		if h.isDownloading && len(*group) < importerCount && !h.pieces.All() {
+		if h.isDownloading && group == &healthy {
+			v.knownCount = min(v.knownCount, h.knownCount)
+		}
+		if h.isDownloading && (h.hasBase || !hasBase) && len(*group) < importerCount && !h.pieces.All() {
 			*group = append(*group, m)
 		}
 	}

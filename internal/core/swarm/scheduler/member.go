@@ -57,6 +57,8 @@ type member struct {
 type holding struct {
 	pieces        *bitset.BitSet
 	isDownloading bool
+	knownCount    uint
+	hasBase       bool
 	isLagging     bool // far behind the rack's best member
 }
 
@@ -122,7 +124,10 @@ func (s *Scheduler) replaceHoldings(m *member, snapshot []*swarmpb.Holdings) {
 			continue
 		}
 		if c := s.addContent(m, reported); c != nil {
-			m.holdings[c.id] = &holding{pieces: pieces, isDownloading: reported.GetIsDownloading()}
+			m.holdings[c.id] = &holding{
+				pieces: pieces, isDownloading: reported.GetIsDownloading(), hasBase: reported.GetHasBase(),
+				knownCount: pieces.Len() - min(uint(reported.GetUnknownPieceCount()), pieces.Len()),
+			}
 			c.addView(m.rack, s.now).reportedAt = s.now
 		}
 	}

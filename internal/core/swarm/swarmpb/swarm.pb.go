@@ -360,6 +360,10 @@ type Holdings struct {
 	PieceCount    uint32 `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
 	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	IsDownloading bool   `protobuf:"varint,5,opt,name=is_downloading,json=isDownloading,proto3" json:"is_downloading,omitempty"`
+	// Trailing pieces whose hashes the sender does not know yet.
+	UnknownPieceCount uint32 `protobuf:"varint,6,opt,name=unknown_piece_count,json=unknownPieceCount,proto3" json:"unknown_piece_count,omitempty"`
+	// The sender can decode and supply the delta form of the pieces.
+	HasBase       bool `protobuf:"varint,7,opt,name=has_base,json=hasBase,proto3" json:"has_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +429,20 @@ func (x *Holdings) GetSizeBytes() uint64 {
 func (x *Holdings) GetIsDownloading() bool {
 	if x != nil {
 		return x.IsDownloading
+	}
+	return false
+}
+
+func (x *Holdings) GetUnknownPieceCount() uint32 {
+	if x != nil {
+		return x.UnknownPieceCount
+	}
+	return 0
+}
+
+func (x *Holdings) GetHasBase() bool {
+	if x != nil {
+		return x.HasBase
 	}
 	return false
 }
@@ -1110,7 +1128,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\x9f\x01\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xea\x01\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1118,7 +1136,9 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"pieceCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12%\n" +
-	"\x0eis_downloading\x18\x05 \x01(\bR\risDownloading\"\xd3\x02\n" +
+	"\x0eis_downloading\x18\x05 \x01(\bR\risDownloading\x12.\n" +
+	"\x13unknown_piece_count\x18\x06 \x01(\rR\x11unknownPieceCount\x12\x19\n" +
+	"\bhas_base\x18\a \x01(\bR\ahasBase\"\xd3\x02\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
