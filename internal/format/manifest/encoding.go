@@ -18,7 +18,9 @@ const (
 )
 
 // Marshal returns the encoded manifest, whose hash is the release's digest.
-func (m *Manifest) Marshal() []byte {
+func (m *Manifest) Marshal() []byte { return marshalMessage(m.buildMessage()) }
+
+func (m *Manifest) buildMessage() *manifestpb.Manifest {
 	message := &manifestpb.Manifest{
 		Version:     formatVersion,
 		PieceHashes: make([]byte, 0, len(m.Pieces)*sha256.Size),
@@ -41,7 +43,10 @@ func (m *Manifest) Marshal() []byte {
 	for _, path := range m.EmptyDirectories {
 		message.EmptyDirectoryPaths = append(message.EmptyDirectoryPaths, path+pathTerminator...)
 	}
+	return message
+}
 
+func marshalMessage(message proto.Message) []byte {
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
 		// Only string fields and required fields can fail, and the message has neither.
@@ -63,26 +68,34 @@ func Parse(encoded []byte) (*Manifest, error) {
 }
 
 func decodeManifest(encoded []byte) (*Manifest, error) {
-	if len(encoded) > MaxEncodedSize {
-		return nil, fmt.Errorf("size of %d bytes is above the limit of %d", len(encoded), MaxEncodedSize)
-	}
 	var message manifestpb.Manifest
-	if err := proto.Unmarshal(encoded, &message); err != nil {
+	if err := unmarshalMessage(encoded, &message); err != nil {
 		return nil, err
 	}
-	if message.Version != formatVersion {
-		return nil, fmt.Errorf("unsupported format version %d, expected %d", message.Version, formatVersion)
+	return decodeMessage(&message)
+}
+
+func unmarshalMessage(encoded []byte, message proto.Message) error {
+	if len(encoded) > MaxEncodedSize {
+		return fmt.Errorf("size of %d bytes is above the limit of %d", len(encoded), MaxEncodedSize)
+	}
+	return proto.Unmarshal(encoded, message)
+}
+
+func decodeMessage(message *manifestpb.Manifest) (*Manifest, error) {
+	if message.GetVersion() != formatVersion {
+		return nil, fmt.Errorf("unsupported format version %d, expected %d", message.GetVersion(), formatVersion)
 	}
 	if len(message.ProtoReflect().GetUnknown()) > 0 {
 		// Ignoring a field could produce a tree that differs from the signed one.
 		return nil, fmt.Errorf("unknown field in format version %d", formatVersion)
 	}
 
-	pieces, err := decodePieces(&message)
+	pieces, err := decodePieces(message)
 	if err != nil {
 		return nil, err
 	}
-	files, err := decodeFiles(&message, pieces)
+	files, err := decodeFiles(message, pieces)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,14 @@ import (
 
 // Validate checks the paths, the pieces and the limits on counts and sizes.
 func (m *Manifest) Validate() error {
+	if err := m.validateLayout(); err != nil {
+		return err
+	}
+	return m.validateHashes()
+}
+
+// validateLayout checks everything but the hashes.
+func (m *Manifest) validateLayout() error {
 	if len(m.Files) == 0 {
 		return errors.New("release has no files")
 	}
@@ -95,11 +103,17 @@ func (m *Manifest) validatePieces() error {
 	if err := CheckPieceCount(len(m.Pieces)); err != nil {
 		return err
 	}
-	hashes := make(map[Digest]struct{}, len(m.Pieces))
 	for index, piece := range m.Pieces {
 		if piece.Size < 1 || piece.Size > MaxPieceSize {
 			return fmt.Errorf("piece %d has size %d, expected 1 to %d bytes", index, piece.Size, MaxPieceSize)
 		}
+	}
+	return nil
+}
+
+func (m *Manifest) validateHashes() error {
+	hashes := make(map[Digest]struct{}, len(m.Pieces))
+	for index, piece := range m.Pieces {
 		hashes[piece.Hash] = struct{}{}
 		if len(hashes) != index+1 {
 			return fmt.Errorf("piece %d has duplicate hash %s", index, piece.Hash)

@@ -8,15 +8,19 @@ import (
 // ErrHashMismatch reports data that differs from the piece in the manifest.
 var ErrHashMismatch = errors.New("hash mismatch")
 
-// VerifiedPiece is data that matched a piece of a manifest. Only VerifyPiece
-// constructs one. It shares memory with the data passed to VerifyPiece.
+// VerifiedPiece is data that matched a piece of a manifest or a draft. Only their
+// VerifyPiece methods construct one. It shares memory with the data passed to them.
 type VerifiedPiece struct {
 	index int
+	hash  Digest
 	data  []byte
 }
 
 // GetIndex returns the piece's index in Manifest.Pieces.
 func (p VerifiedPiece) GetIndex() int { return p.index }
+
+// GetHash returns the hash of the piece's data.
+func (p VerifiedPiece) GetHash() Digest { return p.hash }
 
 // GetBytes returns the piece's data.
 func (p VerifiedPiece) GetBytes() []byte { return p.data }
@@ -27,12 +31,15 @@ func (m *Manifest) VerifyPiece(index int, data []byte) (VerifiedPiece, error) {
 	if index < 0 || index >= len(m.Pieces) {
 		return VerifiedPiece{}, fmt.Errorf("piece index %d is out of range for %d pieces", index, len(m.Pieces))
 	}
-	expected := &m.Pieces[index]
+	return verifyData(index, m.Pieces[index], data)
+}
+
+func verifyData(index int, expected Piece, data []byte) (VerifiedPiece, error) {
 	if len(data) != expected.Size {
 		return VerifiedPiece{}, fmt.Errorf("piece %d has %d bytes, expected %d: %w", index, len(data), expected.Size, ErrHashMismatch)
 	}
 	if ComputeDigest(data) != expected.Hash {
 		return VerifiedPiece{}, fmt.Errorf("piece %d: %w", index, ErrHashMismatch)
 	}
-	return VerifiedPiece{index: index, data: data}, nil
+	return VerifiedPiece{index: index, hash: expected.Hash, data: data}, nil
 }

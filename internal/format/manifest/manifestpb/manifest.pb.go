@@ -132,6 +132,71 @@ func (x *Manifest) GetEmptyDirectoryPaths() []byte {
 	return nil
 }
 
+// Draft describes a release whose source is still being read.
+type Draft struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The files and cuts, with one piece per extent and no piece_hashes. The field
+	// numbers differ from Manifest's, so that neither message parses as the other.
+	Layout *Manifest `protobuf:"bytes,16,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The Ed25519 key that signs the hash segments.
+	PublicKey []byte `protobuf:"bytes,17,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The number of pieces in each hash segment.
+	SegmentPieceCounts []uint32 `protobuf:"varint,18,rep,packed,name=segment_piece_counts,json=segmentPieceCounts,proto3" json:"segment_piece_counts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Draft) Reset() {
+	*x = Draft{}
+	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Draft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Draft) ProtoMessage() {}
+
+func (x *Draft) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_manifest_manifestpb_manifest_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Draft.ProtoReflect.Descriptor instead.
+func (*Draft) Descriptor() ([]byte, []int) {
+	return file_internal_format_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Draft) GetLayout() *Manifest {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Draft) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Draft) GetSegmentPieceCounts() []uint32 {
+	if x != nil {
+		return x.SegmentPieceCounts
+	}
+	return nil
+}
+
 var File_internal_format_manifest_manifestpb_manifest_proto protoreflect.FileDescriptor
 
 const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
@@ -147,7 +212,12 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x12file_is_executable\x18\x05 \x03(\bR\x10fileIsExecutable\x12*\n" +
 	"\x11file_piece_counts\x18\x06 \x03(\rR\x0ffilePieceCounts\x12,\n" +
 	"\x12piece_index_deltas\x18\a \x03(\x11R\x10pieceIndexDeltas\x122\n" +
-	"\x15empty_directory_paths\x18\b \x01(\fR\x13emptyDirectoryPathsB/Z-rackswarm/internal/format/manifest/manifestpbb\x06proto3"
+	"\x15empty_directory_paths\x18\b \x01(\fR\x13emptyDirectoryPaths\"\x91\x01\n" +
+	"\x05Draft\x127\n" +
+	"\x06layout\x18\x10 \x01(\v2\x1f.rackswarm.manifest.v1.ManifestR\x06layout\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x11 \x01(\fR\tpublicKey\x120\n" +
+	"\x14segment_piece_counts\x18\x12 \x03(\rR\x12segmentPieceCountsB/Z-rackswarm/internal/format/manifest/manifestpbb\x06proto3"
 
 var (
 	file_internal_format_manifest_manifestpb_manifest_proto_rawDescOnce sync.Once
@@ -161,16 +231,18 @@ func file_internal_format_manifest_manifestpb_manifest_proto_rawDescGZIP() []byt
 	return file_internal_format_manifest_manifestpb_manifest_proto_rawDescData
 }
 
-var file_internal_format_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_format_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_format_manifest_manifestpb_manifest_proto_goTypes = []any{
 	(*Manifest)(nil), // 0: rackswarm.manifest.v1.Manifest
+	(*Draft)(nil),    // 1: rackswarm.manifest.v1.Draft
 }
 var file_internal_format_manifest_manifestpb_manifest_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: rackswarm.manifest.v1.Draft.layout:type_name -> rackswarm.manifest.v1.Manifest
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_manifest_manifestpb_manifest_proto_init() }
@@ -184,7 +256,7 @@ func file_internal_format_manifest_manifestpb_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_manifest_manifestpb_manifest_proto_rawDesc), len(file_internal_format_manifest_manifestpb_manifest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
