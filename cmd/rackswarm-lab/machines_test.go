@@ -81,7 +81,7 @@ func runMachines(t *testing.T, startDelay time.Duration) (scenarioPath, director
 	require.NoError(t, err)
 	var addresses []string
 	for index := range bytes.Count(plan, []byte("\n")) {
-		host, err := underlay.AddHost(site, fmt.Sprintf("machine%d", index))
+		host, err := underlay.AddHost(site, fmt.Sprintf("machine%d", index), 0, false)
 		require.NoError(t, err)
 		addresses = append(addresses, host.Address.String())
 	}

@@ -31,6 +31,7 @@ type commandLine struct {
 	Compare  compareCommand  `cmd:"" help:"Run a scenario with rackswarm, libtorrent and plain HTTP. Needs root."`
 	Machines machinesCommand `cmd:"" help:"Run a scenario with each node and router on a separate machine."`
 	Simulate simulateCommand `cmd:"" help:"Run a scenario in virtual time, without processes or root."`
+	Sweep    sweepCommand    `cmd:"" help:"Simulate a rollout on each of many generated networks, and compare its time with the bound."`
 	List     listCommand     `cmd:"" help:"List the built-in scenarios."`
 
 	HTTPNode httpNodeCommand `cmd:"" name:"http-node" hidden:""`

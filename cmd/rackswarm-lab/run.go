@@ -18,11 +18,12 @@ import (
 
 // scenarioFlags select a scenario and override its settings.
 type scenarioFlags struct {
-	Scenario string `arg:"" help:"A built-in scenario, or a path ending in .toml."`
+	Scenario string `arg:"" help:"A built-in scenario, random/SEED for a generated network, or a path ending in .toml."`
 
 	Profile           string   `group:"Scenario" help:"Take the topology and release from this profile: wide, long, full-rate, thousand, quick or a path."`
 	UplinkRate        string   `group:"Scenario" help:"Rack uplink rate, such as 10Mbit. Site links default to twice this."`
 	SiteLinkRate      string   `group:"Scenario" help:"Site link rate."`
+	SiteRoundTrip     string   `group:"Scenario" help:"Propagation delay of each site link, both ways, such as 80ms."`
 	Queue             string   `group:"Scenario" help:"Queue length of each link, such as 50ms."`
 	CongestionControl string   `group:"Scenario" help:"TCP congestion control, such as cubic or bbr."`
 	SiteGraph         string   `group:"Scenario" help:"mesh, ring, chain or star."`
@@ -112,6 +113,7 @@ func (f *scenarioFlags) loadScenario() (*scenario.Scenario, error) {
 		"timeout":                     f.Timeout,
 		"topology.uplink_rate":        f.UplinkRate,
 		"topology.site_link_rate":     f.SiteLinkRate,
+		"topology.site_round_trip":    f.SiteRoundTrip,
 		"topology.queue":              f.Queue,
 		"topology.congestion_control": f.CongestionControl,
 		"topology.site_graph":         f.SiteGraph,

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"time"
 
 	"rackswarm/test/simulator"
 )
@@ -12,9 +11,8 @@ import (
 type simulateCommand struct {
 	scenarioFlags
 
-	Seed          uint64        `help:"Seed of every random choice." default:"1"`
-	SiteRoundTrip time.Duration `help:"Propagation delay of each site link, both ways."`
-	JSON          bool          `help:"Print the measurements as one line of JSON."`
+	Seed uint64 `help:"Seed of every random choice." default:"1"`
+	JSON bool   `help:"Print the measurements as one line of JSON."`
 }
 
 func (c *simulateCommand) Run() error {
@@ -22,7 +20,7 @@ func (c *simulateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	measurements, err := simulator.Run(description, simulator.Options{Seed: c.Seed, SiteRoundTrip: c.SiteRoundTrip})
+	measurements, err := simulator.Run(description, simulator.Options{Seed: c.Seed})
 	if err != nil {
 		return err
 	}

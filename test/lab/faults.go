@@ -94,7 +94,7 @@ func (r *run) damageFiles(_ context.Context, step scenario.Step, nodes []*testbe
 			if err != nil || !info.Mode().IsRegular() {
 				return err
 			}
-			if step.Pattern == "" && isReleaseSize[info.Size()] || testbed.MatchName([]string{filepath.Join(node.BackingDirectory, step.Pattern)}, path) {
+			if step.Pattern == "" && isReleaseSize[info.Size()] || scenario.MatchName([]string{filepath.Join(node.BackingDirectory, step.Pattern)}, path) {
 				damagedCount++
 				return damageFile(path, info.Size(), step.Mode)
 			}

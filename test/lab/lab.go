@@ -57,7 +57,7 @@ type run struct {
 	abort    context.CancelCauseFunc // ends the run with an error
 	clock    *snapshot               // the start of the rollout being measured
 	target   *Release                // of the latest publish or rollback
-	groups   map[string][]*testbed.Node
+	selector *scenario.Selector[*testbed.Node]
 	damaged  map[*testbed.Node]bool
 	verified map[*testbed.Node]history.Activation // the latest that was rehashed
 	resumes  map[*testbed.Node]resumePoint
@@ -106,8 +106,8 @@ func runOnce(ctx context.Context, description *scenario.Scenario, options Option
 
 	r := &run{
 		options: options, scenario: description, bed: bed, control: control,
-		result: &Result{Scenario: description, ServerCount: len(bed.Servers)},
-		groups: map[string][]*testbed.Node{}, damaged: map[*testbed.Node]bool{}, resumes: map[*testbed.Node]resumePoint{},
+		result:   &Result{Scenario: description, ServerCount: len(bed.Servers)},
+		selector: newSelector(bed), damaged: map[*testbed.Node]bool{}, resumes: map[*testbed.Node]resumePoint{},
 		verified: map[*testbed.Node]history.Activation{},
 	}
 	if err := r.prepare(ctx); err != nil {
@@ -168,6 +168,7 @@ func (r *run) execute(ctx context.Context) (err error) {
 	if r.clock, err = r.takeSnapshot(); err != nil {
 		return err
 	}
+	defer startStalls(ctx, r.bed).stop()
 	r.sampler = startSampler(ctx, r.bed, r.clock, r.getFloor())
 	defer func() {
 		r.commands.kill()
@@ -195,7 +196,7 @@ func (r *run) startFleet(ctx context.Context) error {
 		}
 	}
 	online := slices.DeleteFunc(slices.Clone(r.bed.Nodes), func(node *testbed.Node) bool {
-		return testbed.MatchName(r.scenario.Fleet.Offline, node.Name)
+		return scenario.MatchName(r.scenario.Fleet.Offline, node.Name)
 	})
 	if err := r.startNodes(online, nil); err != nil {
 		return err

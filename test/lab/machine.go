@@ -85,7 +85,7 @@ func RunMachine(ctx context.Context, description *scenario.Scenario, options Mac
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 
 	m.run = &run{
-		options: options.Options, scenario: description, bed: bed, recorder: recorder, groups: map[string][]*testbed.Node{},
+		options: options.Options, scenario: description, bed: bed, recorder: recorder, selector: newSelector(bed),
 		distributor: &rackswarm{bed: bed, binary: options.Binary},
 		// The other machines continue after a failure, so this one keeps recording.
 		abort: func(cause error) { recorder.AddViolation("%v", cause) },
@@ -114,7 +114,7 @@ func (m *machineRun) startLocalNode(ctx context.Context) (err error) {
 	if m.node.Role == testbed.RoleServer {
 		err = m.recorder.Watch(m.node.Name, m.node.DataDirectory)
 	}
-	if err != nil || testbed.MatchName(m.scenario.Fleet.Offline, m.node.Name) {
+	if err != nil || scenario.MatchName(m.scenario.Fleet.Offline, m.node.Name) {
 		return err
 	}
 	return m.startNodes([]*testbed.Node{m.node}, nil)
@@ -136,7 +136,7 @@ func (m *machineRun) prepareOperator(ctx context.Context) (err error) {
 	// The margin lets a failed wait end before the first sample is due.
 	ctx, cancel := context.WithDeadline(ctx, m.options.Start.Add(-settleDuration))
 	defer cancel()
-	isExpected := func(node *testbed.Node) bool { return !testbed.MatchName(m.scenario.Fleet.Offline, node.Name) }
+	isExpected := func(node *testbed.Node) bool { return !scenario.MatchName(m.scenario.Fleet.Offline, node.Name) }
 	if err := product.waitForNodes(ctx, isExpected); err != nil {
 		m.recorder.AddViolation("the fleet was not ready before the start: %v", err)
 	}

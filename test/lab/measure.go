@@ -19,8 +19,8 @@ const bytesPerMiB = 1 << 20
 
 // metricNames lists the keys of Measurement.Metrics, which docs/lab.md defines.
 var metricNames = []string{
-	"seconds", "floors", "p50_seconds", "p99_seconds", "added_seconds", "slowdown", "fill_gbit_per_second",
-	"rack_ingress_copies", "rack_egress_copies", "site_ingress_copies", "server_ingress_copies", "progress_spread",
+	"seconds", "floors", "bounds", "p50_seconds", "p99_seconds", "added_seconds", "slowdown", "fill_gbit_per_second",
+	"rack_ingress_copies", "rack_egress_copies", "site_ingress_copies", "server_ingress_copies", "origin_egress_copies", "progress_spread",
 	"rack_ingress_share", "rack_egress_share", "site_link_share", "drops", "latency_p50_ms", "latency_p99_ms",
 	"machine_cores", "fleet_cores", "agent_mean_cores", "agent_max_cores", "origin_cores", "tracker_cores", "lab_cores",
 	"agent_peak_mib", "origin_peak_mib", "tracker_peak_mib", "tracker_bytes_per_server",
@@ -106,6 +106,7 @@ func (r *run) measureBetween(start, end *snapshot, nodes []*testbed.Node) *Measu
 	r.addLinkMetrics(measurement, traffic, nodes)
 	r.addProcessMetrics(measurement, start, end, nodes)
 
+	measurement.Metrics["origin_egress_copies"] = r.countCopies(traffic[scenario.OriginName].Reverse)
 	var progress []float64
 	for _, node := range nodes {
 		measurement.raiseMetric("server_ingress_copies", r.countCopies(traffic[node.Name].Forward))
@@ -177,6 +178,7 @@ func (r *run) addActivationMetrics(measurement *Measurement, servers []*testbed.
 	}
 	last, metrics := slices.Max(times), measurement.Metrics
 	metrics["seconds"], metrics["floors"] = last, last/measurement.FloorSeconds
+	metrics["bounds"] = last / r.scenario.Topology.ComputeBound(measurement.ReleaseBytes).Seconds()
 	metrics["p50_seconds"], metrics["p99_seconds"] = computePercentile(times, 0.5), computePercentile(times, 0.99)
 	if last > 0 {
 		metrics["fill_gbit_per_second"] = 8 * float64(measurement.ReleaseBytes) / last / 1e9

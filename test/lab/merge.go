@@ -43,7 +43,7 @@ func MergeMachines(ctx context.Context, description *scenario.Scenario, records 
 
 	machineNames := overlay.ListMachineNames()
 	m := &merger{replayedCounts: map[string]int{}, run: &run{
-		scenario: description, bed: bed, recorder: recorder, groups: map[string][]*testbed.Node{},
+		scenario: description, bed: bed, recorder: recorder, selector: newSelector(bed),
 		result: &Result{Scenario: description, ServerCount: len(bed.Servers), MachineCount: len(machineNames)},
 	}}
 	if err := m.loadRecords(records, machineNames); err != nil {

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"rackswarm/test/lab/scenario"
 	"rackswarm/test/lab/testbed"
 )
 
@@ -67,7 +68,7 @@ func (r *rackswarm) buildEnvironment(node *testbed.Node) []string {
 		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(r.bed.Scenario.Fleet.AgentThreads))
 	}
 	for pattern, offset := range r.bed.Scenario.Fleet.ClockOffsets {
-		if testbed.MatchName([]string{pattern}, node.Name) {
+		if scenario.MatchName([]string{pattern}, node.Name) {
 			environment = append(environment, clockOffsetVariable+"="+offset.String())
 		}
 	}

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime"
@@ -79,8 +80,8 @@ func (r *Result) WriteReport(output io.Writer) error {
 	var report strings.Builder
 	topology, fleet := r.Scenario.Topology, r.Scenario.Fleet
 	fmt.Fprintf(&report, "%s: %s, %d servers in %d racks, %d sites (%s), origin at %s\n", r.Scenario.Name,
-		fleet.Distributor, r.ServerCount, topology.Sites*topology.RacksPerSite,
-		topology.Sites, topology.SiteGraph, topology.Origin)
+		fleet.Distributor, r.ServerCount, len(topology.BuildLayout().Racks),
+		topology.Sites, cmp.Or(strings.Join(topology.SiteLinks, " "), topology.SiteGraph), topology.Origin)
 	hardware := fmt.Sprintf("%s, %d cores", fleet.Storage, runtime.NumCPU())
 	if r.MachineCount > 0 {
 		hardware = fmt.Sprintf("%d machines", r.MachineCount)

@@ -141,7 +141,7 @@ func (r *run) checkProgress(share float64, except []string) error {
 	}
 	var shares []float64
 	for _, server := range r.bed.Servers {
-		if r.matchNode(except, server) {
+		if r.selector.MatchNode(except, server) {
 			continue
 		}
 		if r.target != nil && r.recorder.GetActive(server.Name).Release == r.target.Name {

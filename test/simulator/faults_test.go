@@ -36,7 +36,8 @@ func TestRandomFaults(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			description := generateFleet(t, random)
 			description.Steps = generateSteps(description, random)
-			measurements, err := Run(description, Options{Seed: seed, SiteRoundTrip: time.Duration(random.IntN(80)) * time.Millisecond})
+			description.Topology.SiteRoundTrip.Duration = time.Duration(random.IntN(80)) * time.Millisecond
+			measurements, err := Run(description, Options{Seed: seed})
 			require.NoError(t, err, "topology %+v, steps %+v", description.Topology, description.Steps)
 			// A server may have to start from nothing, and a star or chain takes more than a floor.
 			maxSeconds := 3*description.Topology.ComputeFloor(int64(description.Release.Size)).Seconds() + 15

@@ -4,21 +4,25 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"rackswarm/test/lab/scenario"
 )
 
 // Measurement is the outcome of one wait or hold step. The fields have the
 // meaning of the lab's metrics, and cover the step's servers.
 type Measurement struct {
-	Seconds           float64 `json:"seconds"`
-	Floors            float64 `json:"floors"`
-	RackIngressCopies float64 `json:"rack_ingress_copies"`
-	RackEgressCopies  float64 `json:"rack_egress_copies"`
-	SiteIngressCopies float64 `json:"site_ingress_copies"`
+	Seconds            float64 `json:"seconds"`
+	Floors             float64 `json:"floors"`
+	Bounds             float64 `json:"bounds"`
+	OriginEgressCopies float64 `json:"origin_egress_copies"`
+	RackIngressCopies  float64 `json:"rack_ingress_copies"`
+	RackEgressCopies   float64 `json:"rack_egress_copies"`
+	SiteIngressCopies  float64 `json:"site_ingress_copies"`
 }
 
 func (m Measurement) String() string {
-	return fmt.Sprintf("%.2f s = %.3f floors; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site",
-		m.Seconds, m.Floors, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies)
+	return fmt.Sprintf("%.2f s = %.3f floors = %.3f bounds; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site, %.3f out of the origin",
+		m.Seconds, m.Floors, m.Bounds, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies, m.OriginEgressCopies)
 }
 
 func (s *simulation) resetClock() {
@@ -51,7 +55,11 @@ func (s *simulation) computeFloor() time.Duration {
 }
 
 func (s *simulation) recordMeasurement(servers []*server, duration time.Duration) {
-	m := Measurement{Seconds: duration.Seconds(), Floors: duration.Seconds() / s.computeFloor().Seconds()}
+	m := Measurement{
+		Seconds: duration.Seconds(), Floors: duration.Seconds() / s.computeFloor().Seconds(),
+		Bounds:             duration.Seconds() / s.Topology.ComputeBound(int64(s.Release.Size)).Seconds(),
+		OriginEgressCopies: s.countCopies(s.serversByName[scenario.OriginName].port.out),
+	}
 	for _, machine := range servers {
 		m.RackIngressCopies = max(m.RackIngressCopies, s.countCopies(machine.rack.uplink.in))
 		m.RackEgressCopies = max(m.RackEgressCopies, s.countCopies(machine.rack.uplink.out))
@@ -65,7 +73,7 @@ func (s *simulation) recordMeasurement(servers []*server, duration time.Duration
 func (s *simulation) computeProgress(except []string) float64 {
 	shares := []float64{}
 	for _, machine := range s.servers {
-		if machine.node != nil && !machine.IsOrigin && !s.matchServer(except, machine) {
+		if machine.node != nil && !machine.IsOrigin && !s.selector.MatchNode(except, machine) {
 			shares = append(shares, machine.computeShare(s.newest.files))
 		}
 	}

@@ -10,6 +10,7 @@ package simulator
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,8 +24,7 @@ const startupDuration = 5 * time.Second
 
 // Options are the settings that a scenario does not have.
 type Options struct {
-	Seed          uint64
-	SiteRoundTrip time.Duration // propagation delay of each site link, both ways
+	Seed uint64
 }
 
 type simulation struct {
@@ -43,7 +43,7 @@ type simulation struct {
 	publicationCount int
 	newest           *release
 	limits           swarm.Limits
-	groups           map[string][]*server
+	selector         scenario.Selector[*server]
 
 	startedAt    time.Duration
 	startBytes   map[*link]int64
@@ -61,11 +61,11 @@ func startSimulation(description *scenario.Scenario, options Options) *simulatio
 	s := &simulation{
 		Scenario: description, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		serversByName: map[string]*server{}, links: map[string]duplex{},
-		releases: map[string]*release{}, groups: map[string][]*server{},
+		releases: map[string]*release{},
 	}
-	s.buildFleet(s.buildSites(options.SiteRoundTrip))
+	s.buildFleet(s.Topology.BuildLayout())
 	for _, machine := range s.servers {
-		if !s.matchServer(s.Fleet.Offline, machine) {
+		if !s.selector.MatchNode(s.Fleet.Offline, machine) {
 			s.runAfter(time.Duration(s.random.Int64N(int64(time.Second))), machine.start)
 		}
 	}
@@ -82,14 +82,14 @@ func (s *simulation) executeSteps() ([]Measurement, error) {
 	return s.measurements, s.violation
 }
 
-func (s *simulation) buildSites(roundTrip time.Duration) []topology.SiteLink {
-	for index := range s.Topology.Sites {
-		s.sites = append(s.sites, &site{name: fmt.Sprintf("s%d", index+1), routes: map[*site][]*link{}})
+func (s *simulation) buildSites(layout scenario.Layout) []topology.SiteLink {
+	for _, name := range layout.Sites {
+		s.sites = append(s.sites, &site{name: name, routes: map[*site][]*link{}})
 	}
 	var declared []topology.SiteLink
-	for _, pair := range s.Topology.ListSiteLinks() {
-		a, b, pipe := s.sites[pair[0]], s.sites[pair[1]], newDuplex(float64(s.Topology.SiteLinkRate), roundTrip/2)
-		s.links[a.name+":"+b.name] = pipe
+	for _, planned := range layout.SiteLinks {
+		a, b, pipe := s.sites[planned.A], s.sites[planned.B], newDuplex(float64(planned.Rate), planned.RoundTrip/2)
+		s.links[planned.Name] = pipe
 		a.routes[b], b.ingress = []*link{pipe.in}, append(b.ingress, pipe.in)
 		b.routes[a], a.ingress = []*link{pipe.out}, append(a.ingress, pipe.out)
 		declared = append(declared, topology.SiteLink{A: a.name, B: b.name})
@@ -98,27 +98,27 @@ func (s *simulation) buildSites(roundTrip time.Duration) []topology.SiteLink {
 	return declared
 }
 
-func (s *simulation) buildFleet(siteLinks []topology.SiteLink) {
+func (s *simulation) buildFleet(layout scenario.Layout) {
+	siteLinks := s.buildSites(layout)
 	var originRack *rack
-	for _, parent := range s.sites {
-		if parent.name == s.Topology.Origin {
-			originRack = &rack{name: parent.name, site: parent}
-		}
-		for index := range s.Topology.RacksPerSite {
-			r := &rack{name: fmt.Sprintf("%s-r%d", parent.name, index+1), site: parent, uplink: newDuplex(float64(s.Topology.UplinkRate), 0)}
-			if s.Topology.HasRackPool {
-				r.pool = &link{bitsPerSecond: float64(s.Topology.GetPortRate()), share: 1}
-			}
-			if r.name == s.Topology.Origin {
-				originRack = r
-			}
-			for number := range s.Topology.GetRackSize(len(s.racks)) {
-				s.addServer(fmt.Sprintf("%s-%02d", r.name, number+1), r)
-			}
-			s.racks, s.links[r.name] = append(s.racks, r), r.uplink
-		}
+	if index := slices.Index(layout.Sites, s.Topology.Origin); index >= 0 {
+		originRack = &rack{name: s.Topology.Origin, site: s.sites[index]}
 	}
-	s.addServer("origin-1", originRack).IsOrigin = true
+	for _, planned := range layout.Racks {
+		r := &rack{name: planned.Name, site: s.sites[planned.SiteIndex], uplink: newDuplex(float64(planned.UplinkRate), 0)}
+		if s.Topology.HasRackPool {
+			r.pool = &link{bitsPerSecond: float64(s.Topology.GetRackPoolRate()), share: 1}
+		}
+		if r.name == s.Topology.Origin {
+			originRack = r
+		}
+		for _, name := range planned.Servers {
+			s.addServer(name, r)
+		}
+		s.racks, s.links[r.name] = append(s.racks, r), r.uplink
+	}
+	s.addServer(scenario.OriginName, originRack).IsOrigin = true
+	s.selector = scenario.Selector[*server]{Nodes: s.servers, GetName: func(machine *server) string { return machine.Name }}
 	members := make([]topology.Member, len(s.servers))
 	for index, machine := range s.servers {
 		members[index] = machine.Member
@@ -128,8 +128,9 @@ func (s *simulation) buildFleet(siteLinks []topology.SiteLink) {
 
 func (s *simulation) addServer(name string, parent *rack) *server {
 	_, rackName, _ := strings.Cut(parent.name, "-")
+	portRate, _ := s.Topology.GetPortRate(name)
 	machine := &server{
-		simulation: s, rack: parent, port: newDuplex(float64(s.Topology.GetPortRate()), hopDelay),
+		simulation: s, rack: parent, port: newDuplex(float64(portRate), hopDelay),
 		Member: topology.Member{Name: name, Location: topology.Location{Site: parent.site.name, Rack: rackName}},
 	}
 	machine.eraseDisk()

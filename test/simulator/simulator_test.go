@@ -23,7 +23,8 @@ func loadSmallScenario(t *testing.T, name string) *scenario.Scenario {
 // runScenario returns the last measurement of description.
 func runScenario(t *testing.T, description *scenario.Scenario, seed uint64) Measurement {
 	t.Helper()
-	measurements, err := Run(description, Options{Seed: seed, SiteRoundTrip: 20 * time.Millisecond})
+	description.Topology.SiteRoundTrip.Duration = 20 * time.Millisecond
+	measurements, err := Run(description, Options{Seed: seed})
 	require.NoError(t, err)
 	return measurements[len(measurements)-1]
 }

@@ -11,7 +11,6 @@ import (
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/test/lab/scenario"
-	"rackswarm/test/lab/testbed"
 )
 
 const (
@@ -67,7 +66,7 @@ func (s *simulation) executeStep(step scenario.Step) error {
 		s.resetClock()
 	case step.Action == "set-rate" && len(step.Links) > 0:
 		for name, d := range s.links {
-			if testbed.MatchName(step.Links, name) {
+			if scenario.MatchName(step.Links, name) {
 				d.setShare(step.Share)
 			}
 		}

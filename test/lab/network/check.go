@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,11 +19,11 @@ const (
 	checkDuration = 700 * time.Millisecond
 )
 
-// CheckLinks saturates every uplink and site link with one plain TCP connection,
+// CheckLinks saturates every uplink and undelayed site link with one plain TCP connection,
 // one direction at a time. It returns each payload rate as a share of the nominal
 // rate; headers limit that to 0.956.
 func (n *Network) CheckLinks(ctx context.Context) ([]float64, error) {
-	links := n.ListLinks()
+	links := slices.DeleteFunc(n.ListLinks(), func(link *Link) bool { return link.RoundTrip > 0 })
 	shares := make([]float64, 2*len(links))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, link := range links {

@@ -24,6 +24,7 @@ const (
 type Link struct {
 	Name          string
 	BitsPerSecond int64 // nominal rate of each direction
+	RoundTrip     time.Duration
 
 	a, b  *device
 	queue time.Duration

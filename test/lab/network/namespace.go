@@ -61,7 +61,12 @@ func createNamespace(isRouter bool) (*Namespace, error) {
 
 // applySysctls configures the namespace of the calling thread.
 func applySysctls(isRouter bool) error {
-	settings := map[string]string{"ipv6/conf/default/disable_ipv6": "1"}
+	settings := map[string]string{
+		"ipv6/conf/default/disable_ipv6": "1",
+		// Debian's socket buffers, whatever the machine's own are.
+		"ipv4/tcp_rmem": "4096 131072 6291456",
+		"ipv4/tcp_wmem": "4096 16384 4194304",
+	}
 	if isRouter {
 		settings["ipv4/ip_forward"] = "1"
 		// Paths around a ring may be asymmetric.

@@ -32,11 +32,8 @@ const gatewayOctet = 254
 
 var defaultRoute = netip.MustParsePrefix("0.0.0.0/0")
 
-// Config holds the rates, in bits per second, and the behavior of all links.
+// Config holds what all links have in common. Every rate in this package is in bits per second.
 type Config struct {
-	UplinkRate, SiteLinkRate, PortRate int64
-
-	IsPortShaped      bool  // unshaped ports cost no CPU, and can still be throttled later
 	RackPoolRate      int64 // shared by everything that the hosts of a rack send; 0 for none
 	Queue             time.Duration
 	CongestionControl string
@@ -50,6 +47,7 @@ type Network struct {
 
 	config     Config
 	namespaces []*Namespace
+	delayLines []*delayLine
 	linkCount  int
 }
 
@@ -90,6 +88,9 @@ func New(config Config) *Network {
 // Close releases every namespace.
 func (n *Network) Close() error {
 	var err error
+	for _, line := range n.delayLines {
+		err = errors.Join(err, line.close())
+	}
 	for _, namespace := range n.namespaces {
 		err = errors.Join(err, namespace.close())
 	}
@@ -133,12 +134,12 @@ func (n *Network) AddSite(name string) (*Switch, error) {
 }
 
 // AddRack adds a rack and its uplink to site.
-func (n *Network) AddRack(site *Switch, name string) (*Switch, error) {
+func (n *Network) AddRack(site *Switch, name string, uplinkRate int64) (*Switch, error) {
 	site.rackCount++
 	rack, err := n.createSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
 	if err == nil {
 		rack.Site = site
-		err = n.connectRack(rack)
+		err = n.connectRack(rack, uplinkRate)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("add rack %s: %w", name, err)
@@ -147,8 +148,8 @@ func (n *Network) AddRack(site *Switch, name string) (*Switch, error) {
 	return rack, nil
 }
 
-func (n *Network) connectRack(rack *Switch) (err error) {
-	if rack.Uplink, err = n.joinRouters(rack.Name, rack.Site, rack, n.config.UplinkRate); err != nil {
+func (n *Network) connectRack(rack *Switch, uplinkRate int64) (err error) {
+	if rack.Uplink, err = n.joinRouters(rack.Name, rack.Site, rack, uplinkRate, 0); err != nil {
 		return err
 	}
 	siteEnd, rackEnd := rack.Uplink.a, rack.Uplink.b
@@ -167,8 +168,8 @@ func (n *Network) connectRack(rack *Switch) (err error) {
 }
 
 // AddSiteLink joins two sites. Call UpdateRoutes after adding the last link.
-func (n *Network) AddSiteLink(a, b *Switch) error {
-	link, err := n.joinRouters(a.Name+":"+b.Name, a, b, n.config.SiteLinkRate)
+func (n *Network) AddSiteLink(a, b *Switch, rate int64, roundTrip time.Duration) error {
+	link, err := n.joinRouters(a.Name+":"+b.Name, a, b, rate, roundTrip)
 	if err != nil {
 		return fmt.Errorf("link sites %s and %s: %w", a.Name, b.Name, err)
 	}
@@ -182,15 +183,21 @@ func getLinkAddress(linkNumber int) netip.Addr {
 }
 
 // joinRouters creates a shaped point-to-point link.
-func (n *Network) joinRouters(name string, a, b *Switch, bitsPerSecond int64) (*Link, error) {
+func (n *Network) joinRouters(name string, a, b *Switch, bitsPerSecond int64, roundTrip time.Duration) (*Link, error) {
 	n.linkCount++
 	deviceName := strings.ReplaceAll(name, ":", "_")
-	endA, endB, err := createVethPair(a.bridge.namespace, deviceName, b.bridge.namespace, deviceName)
+	var endA, endB *device
+	var err error
+	if roundTrip > 0 {
+		endA, endB, err = n.createDelayedPair(a.bridge.namespace, b.bridge.namespace, deviceName, roundTrip/2)
+	} else {
+		endA, endB, err = createVethPair(a.bridge.namespace, deviceName, b.bridge.namespace, deviceName)
+	}
 	if err != nil {
 		return nil, err
 	}
 	addressA := getLinkAddress(n.linkCount)
-	link := &Link{Name: name, BitsPerSecond: bitsPerSecond, a: endA, b: endB, queue: n.config.Queue}
+	link := &Link{Name: name, BitsPerSecond: bitsPerSecond, RoundTrip: roundTrip, a: endA, b: endB, queue: n.config.Queue}
 	return link, errors.Join(
 		endA.assignAddress(netip.PrefixFrom(addressA, 31), n.config.CongestionControl),
 		endB.assignAddress(netip.PrefixFrom(addressA.Next(), 31), n.config.CongestionControl),
@@ -201,8 +208,9 @@ func (n *Network) joinRouters(name string, a, b *Switch, bitsPerSecond int64) (*
 }
 
 // AddHost attaches a new host to a switch. The name has at most 15 bytes.
-// Call InstallNeighbors after adding the last host.
-func (n *Network) AddHost(parent *Switch, name string) (*Host, error) {
+// An unshaped port costs no CPU, and can still be throttled later. Call
+// InstallNeighbors after adding the last host.
+func (n *Network) AddHost(parent *Switch, name string, portRate int64, isPortShaped bool) (*Host, error) {
 	namespace, err := n.addNamespace(false)
 	if err != nil {
 		return nil, err
@@ -214,14 +222,14 @@ func (n *Network) AddHost(parent *Switch, name string) (*Host, error) {
 	prefix := parent.getPrefix(byte(len(parent.Hosts) + 1))
 	host := &Host{
 		Namespace: namespace, Address: prefix.Addr(), Switch: parent,
-		Port: &Link{Name: name, BitsPerSecond: n.config.PortRate, a: port, b: hostEnd, queue: n.config.Queue},
+		Port: &Link{Name: name, BitsPerSecond: portRate, a: port, b: hostEnd, queue: n.config.Queue},
 	}
 	err = errors.Join(
 		port.namespace.netlink.LinkSetMaster(port.link, parent.bridge.link),
 		hostEnd.assignAddress(prefix, n.config.CongestionControl),
 		hostEnd.replaceRoute(defaultRoute, parent.bridge.address, n.config.CongestionControl),
 	)
-	if err == nil && n.config.IsPortShaped {
+	if err == nil && isPortShaped {
 		err = host.Port.SetRateShare(1)
 	}
 	if err == nil && parent.pool != nil {

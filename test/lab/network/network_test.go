@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,28 +17,25 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // buildRing returns three sites in a ring, each with one rack of two hosts.
-func buildRing(t *testing.T, rackPoolRate int64) *Network {
+func buildRing(t *testing.T, rackPoolRate int64, roundTrip time.Duration) *Network {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")
 	}
-	ring := New(Config{
-		UplinkRate: 200e6, SiteLinkRate: 400e6, PortRate: 2e9, RackPoolRate: rackPoolRate,
-		Queue: 50 * time.Millisecond, CongestionControl: "reno",
-	})
+	ring := New(Config{RackPoolRate: rackPoolRate, Queue: 50 * time.Millisecond, CongestionControl: "reno"})
 	t.Cleanup(func() { require.NoError(t, ring.Close()) })
 	for siteIndex := range 3 {
 		site, err := ring.AddSite(fmt.Sprint("s", siteIndex))
 		require.NoError(t, err)
-		rack, err := ring.AddRack(site, site.Name+"-r")
+		rack, err := ring.AddRack(site, site.Name+"-r", 200e6)
 		require.NoError(t, err)
 		for hostIndex := range 2 {
-			_, err := ring.AddHost(rack, fmt.Sprint(rack.Name, "-", hostIndex))
+			_, err := ring.AddHost(rack, fmt.Sprint(rack.Name, "-", hostIndex), 2e9, false)
 			require.NoError(t, err)
 		}
 	}
 	for index, site := range ring.Sites {
-		require.NoError(t, ring.AddSiteLink(site, ring.Sites[(index+1)%3]))
+		require.NoError(t, ring.AddSiteLink(site, ring.Sites[(index+1)%3], 400e6, roundTrip))
 	}
 	require.NoError(t, ring.InstallNeighbors())
 	require.NoError(t, ring.UpdateRoutes())
@@ -69,7 +67,7 @@ func transfer(t *testing.T, ring *Network, from, to *Host) Counters {
 }
 
 func TestCountersExcludeHeadersOnEveryHop(t *testing.T) {
-	ring := buildRing(t, 0)
+	ring := buildRing(t, 0, 0)
 	traffic := transfer(t, ring, ring.Racks[0].Hosts[0], ring.Racks[1].Hosts[0])
 
 	for _, counter := range []Counter{traffic["s0-r"].Reverse, traffic["s0:s1"].Forward, traffic["s1-r"].Forward, traffic["s1-r-0"].Forward} {
@@ -82,7 +80,7 @@ func TestCountersExcludeHeadersOnEveryHop(t *testing.T) {
 }
 
 func TestCutLinkDropsPacketsUntilRoutesAreUpdated(t *testing.T) {
-	ring := buildRing(t, 0)
+	ring := buildRing(t, 0, 0)
 	from, to := ring.Racks[0].Hosts[0], ring.Racks[1].Hosts[0]
 	transfer(t, ring, from, to)
 	require.NoError(t, ring.SiteLinks[0].SetRateShare(0))
@@ -100,8 +98,21 @@ func TestCutLinkDropsPacketsUntilRoutesAreUpdated(t *testing.T) {
 	require.GreaterOrEqual(t, transfer(t, ring, from, to)["s1:s2"].Reverse.PayloadBytes, int64(transferBytes))
 }
 
+func TestDelayedLinkHoldsEveryPacket(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	ring := buildRing(t, 0, roundTrip)
+	from, to := ring.Racks[0].Hosts[0], ring.Racks[1].Hosts[0]
+
+	start := time.Now()
+	dialed, accepted, err := connectPair(t.Context(), from.Namespace, to.Namespace, to.Address)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(start), roundTrip)
+	require.NoError(t, errors.Join(dialed.Close(), accepted.Close()))
+	require.GreaterOrEqual(t, transfer(t, ring, from, to)["s0:s1"].Forward.PayloadBytes, int64(transferBytes))
+}
+
 func TestRackPoolCarriesLocalTraffic(t *testing.T) {
-	ring := buildRing(t, 1e9)
+	ring := buildRing(t, 1e9, 0)
 	rack := ring.Racks[0]
 	traffic := transfer(t, ring, rack.Hosts[0], rack.Hosts[1])
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // Overlay is a Network whose routers and hosts each have a machine of their
@@ -50,10 +51,10 @@ type route struct {
 	local, remote *endpoint
 }
 
-// NewOverlay returns an empty overlay. It supports neither rack pools nor shaped ports.
+// NewOverlay returns an empty overlay. It does not support rack pools.
 func NewOverlay(config Config) (*Overlay, error) {
-	if config.IsPortShaped || config.RackPoolRate != 0 {
-		return nil, errors.New("separate machines support neither shaped ports nor rack pools")
+	if config.RackPoolRate != 0 {
+		return nil, errors.New("separate machines do not support rack pools")
 	}
 	return &Overlay{Network: New(config), segments: map[string]*segment{}}, nil
 }
@@ -109,10 +110,10 @@ func (o *Overlay) AddSite(name string) (*Switch, error) {
 }
 
 // AddRack is like Network.AddRack.
-func (o *Overlay) AddRack(site *Switch, name string) (*Switch, error) {
+func (o *Overlay) AddRack(site *Switch, name string, uplinkRate int64) (*Switch, error) {
 	site.rackCount++
 	rack := o.addSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
-	rack.Site, rack.Uplink = site, &Link{Name: name, BitsPerSecond: o.Network.config.UplinkRate}
+	rack.Site, rack.Uplink = site, &Link{Name: name, BitsPerSecond: uplinkRate}
 	rackEnd := o.getGateway(rack)
 	rackEnd.link, rackEnd.isForward = rack.Uplink, true
 	// On the core's bridge, gateways take the addresses below the router's, and hosts those from 1.
@@ -123,9 +124,9 @@ func (o *Overlay) AddRack(site *Switch, name string) (*Switch, error) {
 	return rack, nil
 }
 
-// AddSiteLink is like Network.AddSiteLink.
-func (o *Overlay) AddSiteLink(a, b *Switch) error {
-	link := &Link{Name: a.Name + ":" + b.Name, BitsPerSecond: o.Network.config.SiteLinkRate}
+// AddSiteLink is like Network.AddSiteLink, but the round trip is that of the machines' own network.
+func (o *Overlay) AddSiteLink(a, b *Switch, rate int64, _ time.Duration) error {
+	link := &Link{Name: a.Name + ":" + b.Name, BitsPerSecond: rate}
 	joining := o.addSegment(link.Name)
 	address := getLinkAddress(joining.id)
 	endA := joining.attachMachine(o.getGateway(a).machine, netip.PrefixFrom(address, 31))
@@ -148,10 +149,15 @@ func (o *Overlay) UpdateRoutes() error {
 }
 
 // AddHost is like Network.AddHost. The host gets its Namespace from StartMachine, on its own machine only.
-func (o *Overlay) AddHost(parent *Switch, name string) (*Host, error) {
+// A shaped port limits only what the host sends.
+func (o *Overlay) AddHost(parent *Switch, name string, portRate int64, isPortShaped bool) (*Host, error) {
 	prefix, gateway := parent.getPrefix(byte(len(parent.Hosts)+1)), o.getGateway(parent)
 	host := &Host{Address: prefix.Addr(), Switch: parent}
-	gateway.segment.attachMachine(o.addMachine(name, host), prefix).addRoute(defaultRoute, gateway)
+	port := gateway.segment.attachMachine(o.addMachine(name, host), prefix)
+	port.addRoute(defaultRoute, gateway)
+	if isPortShaped {
+		port.link = &Link{Name: name, BitsPerSecond: portRate}
+	}
 	parent.Hosts = append(parent.Hosts, host)
 	return host, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 )
 
 const fileSuffix = ".toml"
+
+// siteLinkRateFactor is the ratio of a nominal site link to the nominal uplink.
+const siteLinkRateFactor = 2
 
 // extraHostCount is the number of addresses that a switch reserves for the origin and the operator.
 const extraHostCount = 2
@@ -35,7 +39,7 @@ func ListNames() ([]string, error) {
 }
 
 // Load reads the built-in scenario called name, or the file name if that ends in
-// ".toml". A non-empty profile replaces the scenario's own. Each override is a TOML document.
+// ".toml", or generates the network that RandomPrefix and a seed name. A non-empty profile replaces the scenario's own. Each override is a TOML document.
 func Load(name, profile string, overrides ...string) (*Scenario, error) {
 	var own Scenario
 	if err := own.applyFile(name); err != nil {
@@ -44,7 +48,7 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 	loaded := &Scenario{
 		Timeout:  Duration{10 * time.Minute},
 		Topology: Topology{SiteGraph: "mesh", Origin: "s1", Queue: Duration{50 * time.Millisecond}, CongestionControl: "cubic"},
-		Fleet:    Fleet{Distributor: "rackswarm", Trackers: 1, AgentThreads: 2, Storage: "tmpfs"},
+		Fleet:    Fleet{Distributor: "rackswarm", Trackers: 1, AgentThreads: 2, Storage: "tmpfs", MaxStall: Duration{2 * time.Second}},
 		Release:  Release{Kind: "random"},
 	}
 	layers := []string{name}
@@ -63,7 +67,7 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 		}
 	}
 	loaded.Name, loaded.Profile = name, profile
-	loaded.Topology.SiteLinkRate = cmp.Or(loaded.Topology.SiteLinkRate, 2*loaded.Topology.UplinkRate)
+	loaded.Topology.SiteLinkRate = cmp.Or(loaded.Topology.SiteLinkRate, siteLinkRateFactor*loaded.Topology.UplinkRate)
 	if err := loaded.validate(); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", name, err)
 	}
@@ -71,6 +75,14 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 }
 
 func (s *Scenario) applyFile(name string) error {
+	if seedText, isRandom := strings.CutPrefix(name, RandomPrefix); isRandom {
+		seed, err := strconv.ParseUint(seedText, 10, 64)
+		if err != nil {
+			return fmt.Errorf("scenario %s: expected a seed after %s", name, RandomPrefix)
+		}
+		s.generateRollout(seed)
+		return nil
+	}
 	var document []byte
 	var err error
 	if strings.HasSuffix(name, fileSuffix) {
@@ -104,7 +116,6 @@ func (s *Scenario) validate() error {
 	topology := s.Topology
 	problems := []error{
 		checkRange("topology.sites", topology.Sites, 1, network.MaxSiteCount),
-		checkRange("topology.racks_per_site", topology.RacksPerSite, 1, network.MaxRacksPerSite),
 		checkRange("topology.uplink_rate", topology.UplinkRate, 100e3, 100e9),
 		checkRange("topology.site_link_rate", topology.SiteLinkRate, 100e3, 200e9),
 		checkRange("topology.queue", topology.Queue.Duration, time.Millisecond, 10*time.Second),
@@ -112,8 +123,16 @@ func (s *Scenario) validate() error {
 		checkRange("fleet.trackers", s.Fleet.Trackers, 1, 9),
 		checkRange("fleet.agent_threads", s.Fleet.AgentThreads, 1, 1024),
 		CheckChoice("fleet.storage", s.Fleet.Storage, "tmpfs", "disk"),
+		checkRange("fleet.stall_share", s.Fleet.StallShare, 0, 0.9),
+		checkRange("fleet.max_stall", s.Fleet.MaxStall.Duration, time.Millisecond, time.Minute),
 		checkRange("release.size", s.Release.Size, 1, 1e12),
 		checkRange("the number of steps", len(s.Steps), 1, 1000),
+	}
+	for siteIndex := range max(1, len(topology.RackCounts)) {
+		problems = append(problems, checkRange("racks per site", selectCyclic(topology.RackCounts, siteIndex, topology.RacksPerSite), 1, network.MaxRacksPerSite))
+	}
+	for pattern, factor := range topology.RelativeRates {
+		problems = append(problems, checkRange("topology.relative_rates."+pattern, factor, 0.001, 1000))
 	}
 	for rackIndex := range max(1, len(topology.RackSizes)) {
 		problems = append(problems, checkRange("servers per rack", topology.GetRackSize(rackIndex), 1, network.MaxHostsPerSwitch-extraHostCount))

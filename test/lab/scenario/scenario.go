@@ -5,8 +5,6 @@
 // is a scenario whose steps are ignored.
 package scenario
 
-import "time"
-
 // Scenario is a topology, the releases to distribute, and a script of steps.
 type Scenario struct {
 	Name        string   `toml:"-"           json:"name"`
@@ -26,14 +24,23 @@ type Topology struct {
 	Sites          int    `toml:"sites"            json:"sites"`
 	RacksPerSite   int    `toml:"racks_per_site"   json:"racks_per_site"`
 	ServersPerRack int    `toml:"servers_per_rack" json:"servers_per_rack"`
-	RackSizes      []int  `toml:"rack_sizes"       json:"rack_sizes,omitempty"` // repeated over all racks; replaces ServersPerRack
-	SiteGraph      string `toml:"site_graph"       json:"site_graph"`           // mesh, ring, chain or star (s1 is the hub)
-	Origin         string `toml:"origin"           json:"origin"`               // a site such as s1, or a rack such as s1-r1
+	SiteGraph      string `toml:"site_graph"       json:"site_graph"` // mesh, ring, chain or star (s1 is the hub)
+	Origin         string `toml:"origin"           json:"origin"`     // a site such as s1, or a rack such as s1-r1
+
+	// These replace RacksPerSite, ServersPerRack and SiteGraph. The first two repeat over all sites and racks.
+	RackCounts []int    `toml:"rack_counts" json:"rack_counts,omitempty"`
+	RackSizes  []int    `toml:"rack_sizes"  json:"rack_sizes,omitempty"`
+	SiteLinks  []string `toml:"site_links"  json:"site_links,omitempty"`
 
 	UplinkRate   Rate `toml:"uplink_rate"    json:"uplink_bits_per_second"`
 	SiteLinkRate Rate `toml:"site_link_rate" json:"site_link_bits_per_second"` // 0 is twice UplinkRate
 	IsPortShaped bool `toml:"shape_ports"    json:"shape_ports"`
 	HasRackPool  bool `toml:"rack_pool"      json:"rack_pool"`
+	// RelativeRates holds multiples of UplinkRate, by pattern of a host, a rack or a site link.
+	RelativeRates map[string]float64 `toml:"relative_rates" json:"relative_rates,omitempty"`
+
+	SiteRoundTrip Duration            `toml:"site_round_trip" json:"site_round_trip"`
+	RoundTrips    map[string]Duration `toml:"round_trips"     json:"round_trips,omitempty"` // by pattern of a site link
 
 	Queue             Duration `toml:"queue"              json:"queue"`
 	CongestionControl string   `toml:"congestion_control" json:"congestion_control"`
@@ -51,6 +58,10 @@ type Fleet struct {
 	// The following hold patterns of node names.
 	Offline     []string `toml:"offline"      json:"offline,omitempty"`      // not started until a step starts them
 	FaultyDisks []string `toml:"faulty_disks" json:"faulty_disks,omitempty"` // subject to the set-disk step
+
+	// Each agent is stopped for StallShare of the time, in random intervals of up to MaxStall.
+	StallShare float64  `toml:"stall_share" json:"stall_share,omitempty"`
+	MaxStall   Duration `toml:"max_stall"   json:"max_stall,omitzero"`
 
 	ClockOffsets map[string]Duration `toml:"clock_offsets" json:"clock_offsets,omitempty"` // by pattern
 }
@@ -100,42 +111,4 @@ type Step struct {
 	// Limits on metrics, checked only in benchmark mode.
 	Max map[string]float64 `toml:"max"`
 	Min map[string]float64 `toml:"min"`
-}
-
-// portRateFactor is the ratio of a server's port, and of a shared rack pool, to the rack's uplink.
-const portRateFactor = 10
-
-// GetPortRate returns the nominal rate of a server's port.
-func (t Topology) GetPortRate() Rate { return portRateFactor * t.UplinkRate }
-
-// GetRackSize returns the number of servers in the rack at rackIndex, counted over all sites.
-func (t Topology) GetRackSize(rackIndex int) int {
-	if len(t.RackSizes) == 0 {
-		return t.ServersPerRack
-	}
-	return t.RackSizes[rackIndex%len(t.RackSizes)]
-}
-
-// ListSiteLinks returns the pairs of site indexes that are linked directly.
-func (t Topology) ListSiteLinks() [][2]int {
-	var links [][2]int
-	for a := range t.Sites {
-		for b := a + 1; b < t.Sites; b++ {
-			isLinked := map[string]bool{
-				"mesh":  true,
-				"star":  a == 0,
-				"chain": b == a+1,
-				"ring":  b == a+1 || b-a == t.Sites-1,
-			}[t.SiteGraph]
-			if isLinked {
-				links = append(links, [2]int{a, b})
-			}
-		}
-	}
-	return links
-}
-
-// ComputeFloor returns the time that sizeBytes take through one uplink, without headers.
-func (t Topology) ComputeFloor(sizeBytes int64) time.Duration {
-	return time.Duration(8 * float64(sizeBytes) / float64(t.UplinkRate) * float64(time.Second))
 }

@@ -42,14 +42,18 @@ func TestLoadNamesTheInvalidSetting(t *testing.T) {
 	}
 }
 
-func TestListSiteLinksBuildsEachGraph(t *testing.T) {
+func TestLayoutHasEachGraph(t *testing.T) {
 	for graph, expected := range map[string][][2]int{
 		"mesh":  {{0, 1}, {0, 2}, {0, 3}, {1, 2}, {1, 3}, {2, 3}},
 		"ring":  {{0, 1}, {0, 3}, {1, 2}, {2, 3}},
 		"chain": {{0, 1}, {1, 2}, {2, 3}},
 		"star":  {{0, 1}, {0, 2}, {0, 3}},
 	} {
-		require.Equal(t, expected, Topology{Sites: 4, SiteGraph: graph}.ListSiteLinks(), graph)
+		var actual [][2]int
+		for _, link := range (Topology{Sites: 4, SiteGraph: graph}).BuildLayout().SiteLinks {
+			actual = append(actual, [2]int{link.A, link.B})
+		}
+		require.Equal(t, expected, actual, graph)
 	}
 }
 

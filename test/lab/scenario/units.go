@@ -26,6 +26,10 @@ func (r *Rate) UnmarshalText(text []byte) error {
 // String returns the rate with a decimal prefix.
 func (r Rate) String() string { return humanize.SIWithDigits(float64(r), 3, "bit") }
 
+func (r Rate) computeDuration(sizeBytes int64) time.Duration {
+	return time.Duration(8 * float64(sizeBytes) / float64(r) * float64(time.Second))
+}
+
 // Size is a number of bytes, written as "100MB" or "64KiB".
 type Size int64
 

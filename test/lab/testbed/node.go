@@ -119,6 +119,14 @@ func (n *Node) SendSignal(signal syscall.Signal) error {
 	return nil
 }
 
+// BindSignals returns a function that signals the node's current process. Any goroutine may call it.
+func (n *Node) BindSignals() func(os.Signal) error {
+	if n.process == nil {
+		return func(os.Signal) error { return os.ErrProcessDone }
+	}
+	return n.process.command.Process.Signal
+}
+
 // KillNodes sends SIGKILL to the processes of nodes, and waits for them to exit.
 func KillNodes(nodes []*Node) error {
 	var killed []*process

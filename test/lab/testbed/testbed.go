@@ -10,9 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -52,10 +52,10 @@ type Testbed struct {
 // networkBuilder is Testbed.Network itself, or the network.Overlay that fills it.
 type networkBuilder interface {
 	AddSite(name string) (*network.Switch, error)
-	AddRack(site *network.Switch, name string) (*network.Switch, error)
-	AddSiteLink(a, b *network.Switch) error
+	AddRack(site *network.Switch, name string, uplinkRate int64) (*network.Switch, error)
+	AddSiteLink(a, b *network.Switch, rate int64, roundTrip time.Duration) error
 	UpdateRoutes() error
-	AddHost(parent *network.Switch, name string) (*network.Host, error)
+	AddHost(parent *network.Switch, name string, portRate int64, isPortShaped bool) (*network.Host, error)
 }
 
 // New builds the testbed with its files below parentDirectory and one log per
@@ -76,14 +76,7 @@ func New(description *scenario.Scenario, parentDirectory, logDirectory string) (
 }
 
 func buildNetworkConfig(topology scenario.Topology) network.Config {
-	config := network.Config{
-		UplinkRate: int64(topology.UplinkRate), SiteLinkRate: int64(topology.SiteLinkRate), PortRate: int64(topology.GetPortRate()),
-		IsPortShaped: topology.IsPortShaped, Queue: topology.Queue.Duration, CongestionControl: topology.CongestionControl,
-	}
-	if topology.HasRackPool {
-		config.RackPoolRate = config.PortRate
-	}
-	return config
+	return network.Config{RackPoolRate: int64(topology.GetRackPoolRate()), Queue: topology.Queue.Duration, CongestionControl: topology.CongestionControl}
 }
 
 func (t *Testbed) mountStorage() error {
@@ -99,20 +92,20 @@ func (t *Testbed) mountStorage() error {
 }
 
 func (t *Testbed) addSwitches() error {
-	topology := t.Scenario.Topology
-	for siteIndex := range topology.Sites {
-		site, err := t.builder.AddSite(fmt.Sprintf("s%d", siteIndex+1))
-		if err != nil {
+	layout := t.Scenario.Topology.BuildLayout()
+	for _, name := range layout.Sites {
+		if _, err := t.builder.AddSite(name); err != nil {
 			return err
 		}
-		for rackIndex := range topology.RacksPerSite {
-			if _, err := t.builder.AddRack(site, fmt.Sprintf("%s-r%d", site.Name, rackIndex+1)); err != nil {
-				return err
-			}
+	}
+	sites := t.Network.Sites
+	for _, rack := range layout.Racks {
+		if _, err := t.builder.AddRack(sites[rack.SiteIndex], rack.Name, int64(rack.UplinkRate)); err != nil {
+			return err
 		}
 	}
-	for _, pair := range topology.ListSiteLinks() {
-		if err := t.builder.AddSiteLink(t.Network.Sites[pair[0]], t.Network.Sites[pair[1]]); err != nil {
+	for _, link := range layout.SiteLinks {
+		if err := t.builder.AddSiteLink(sites[link.A], sites[link.B], int64(link.Rate), link.RoundTrip); err != nil {
 			return err
 		}
 	}
@@ -128,9 +121,9 @@ func (t *Testbed) addNodes() (err error) {
 		}
 		t.Trackers = append(t.Trackers, tracker)
 	}
-	for rackIndex, rack := range racks {
-		for index := range t.Scenario.Topology.GetRackSize(rackIndex) {
-			server, err := t.addNode(rack, RoleServer, fmt.Sprintf("%s-%02d", rack.Name, index+1))
+	for rackIndex, rack := range t.Scenario.Topology.BuildLayout().Racks {
+		for _, name := range rack.Servers {
+			server, err := t.addNode(racks[rackIndex], RoleServer, name)
 			if err != nil {
 				return err
 			}
@@ -142,7 +135,7 @@ func (t *Testbed) addNodes() (err error) {
 	if index < 0 {
 		return fmt.Errorf("topology.origin is %q: expected a site such as s1 or a rack such as s1-r1", location)
 	}
-	if t.Origin, err = t.addNode(switches[index], RoleOrigin, "origin-1"); err != nil {
+	if t.Origin, err = t.addNode(switches[index], RoleOrigin, scenario.OriginName); err != nil {
 		return err
 	}
 	t.Operator, err = t.addNode(switches[index], RoleOperator, "operator-1")
@@ -150,7 +143,8 @@ func (t *Testbed) addNodes() (err error) {
 }
 
 func (t *Testbed) addNode(parent *network.Switch, role Role, name string) (*Node, error) {
-	host, err := t.builder.AddHost(parent, name)
+	portRate, isPortShaped := t.Scenario.Topology.GetPortRate(name)
+	host, err := t.builder.AddHost(parent, name, int64(portRate), isPortShaped)
 	if err != nil {
 		return nil, err
 	}
@@ -164,19 +158,11 @@ func (t *Testbed) addNode(parent *network.Switch, role Role, name string) (*Node
 	if err := os.MkdirAll(node.DataDirectory, 0o750); err != nil {
 		return nil, err
 	}
-	if MatchName(t.Scenario.Fleet.FaultyDisks, name) {
+	if scenario.MatchName(t.Scenario.Fleet.FaultyDisks, name) {
 		node.BackingDirectory += ".backing"
 		node.Disk, err = mountFaultyDisk(node.BackingDirectory, node.DataDirectory)
 	}
 	return node, err
-}
-
-// MatchName reports whether name matches any of the shell patterns.
-func MatchName(patterns []string, name string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		isMatch, err := path.Match(pattern, name)
-		return isMatch && err == nil
-	})
 }
 
 // Close kills every process and deletes the network and the files, except the logs.

@@ -1,0 +1,107 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxTapFrameBytes holds an offloaded batch of segments and its virtio header.
+	maxTapFrameBytes = 66 << 10
+	// maxDelayedFrameCount bounds the frames in flight in one direction, and the queue of a tap device.
+	maxDelayedFrameCount = 1 << 14
+)
+
+// delayLine joins two tap devices and holds each frame for a fixed time. It
+// replaces netem, which some kernels lack. Frames stay offloaded, so it costs
+// two copies per batch of up to 64 KiB.
+type delayLine struct {
+	taps    [2]*os.File
+	workers sync.WaitGroup
+}
+
+type delayedFrame struct {
+	data  []byte
+	dueAt time.Time
+}
+
+// createDelayedPair is like createVethPair with a one-way delay.
+func (n *Network) createDelayedPair(local, remote *Namespace, name string, delay time.Duration) (localEnd, remoteEnd *device, err error) {
+	line := new(delayLine)
+	n.delayLines = append(n.delayLines, line)
+	var ends [2]*device
+	for index, namespace := range []*Namespace{local, remote} {
+		if line.taps[index], err = openTap(namespace, name); err != nil {
+			return nil, nil, fmt.Errorf("create tap device %s: %w", name, err)
+		}
+		if ends[index], err = enableDevice(namespace, name); err != nil {
+			return nil, nil, err
+		}
+		if err := namespace.netlink.LinkSetTxQLen(ends[index].link, maxDelayedFrameCount); err != nil {
+			return nil, nil, err
+		}
+	}
+	line.forwardFrames(line.taps[0], line.taps[1], delay)
+	line.forwardFrames(line.taps[1], line.taps[0], delay)
+	return ends[0], ends[1], nil
+}
+
+func openTap(namespace *Namespace, name string) (tap *os.File, err error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	err = namespace.Run(func() error {
+		descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(
+			unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request),
+			unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4),
+		)
+		if err != nil {
+			return errors.Join(err, unix.Close(descriptor))
+		}
+		tap = os.NewFile(uintptr(descriptor), name)
+		return nil
+	})
+	return tap, err
+}
+
+// forwardFrames starts the goroutines of one direction, which end when source is closed.
+func (l *delayLine) forwardFrames(source, destination *os.File, delay time.Duration) {
+	frames := make(chan delayedFrame, maxDelayedFrameCount)
+	l.workers.Go(func() {
+		defer close(frames)
+		for buffer := make([]byte, maxTapFrameBytes); ; {
+			size, err := source.Read(buffer)
+			if err != nil {
+				return
+			}
+			frames <- delayedFrame{data: append([]byte(nil), buffer[:size]...), dueAt: time.Now().Add(delay)}
+		}
+	})
+	l.workers.Go(func() {
+		for frame := range frames {
+			time.Sleep(time.Until(frame.dueAt))
+			_, _ = destination.Write(frame.data) // A refused frame is a lost packet.
+		}
+	})
+}
+
+func (l *delayLine) close() (err error) {
+	for _, tap := range l.taps {
+		if tap != nil {
+			err = errors.Join(err, tap.Close())
+		}
+	}
+	l.workers.Wait()
+	return err
+}
