@@ -104,8 +104,7 @@ func (d *downloader) beginWrite(fetch *fetch, response header) bool {
 	e := d.exchange
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.statistics.DownloadedBytes += int64(fetch.sizeBytes)
-	e.addTraffic(d.peer, Traffic{ReceivedBytes: int64(response.payloadBytes)})
+	e.countReceivedPiece(d.peer, response.key.content, ReceivedBytes{WireBytes: int64(response.payloadBytes), DecodedBytes: int64(fetch.sizeBytes)})
 	if !d.removeAnswered() || fetch.isFinished || fetch.content.isRemoved {
 		e.finishFetch(fetch, swarm.OutcomeCancelled, response.payloadBytes)
 		return false
