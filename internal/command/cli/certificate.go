@@ -3,9 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"path/filepath"
 	"strings"
 	"time"
@@ -18,7 +16,7 @@ import (
 const maxLifetimeDays = 36500
 
 type certificateCommand struct {
-	Issue  certificateIssueCommand  `cmd:"" help:"Write a credentials directory for each named node or operator."`
+	Issue  certificateIssueCommand  `cmd:"" help:"Write a credentials directory for each named node, operator or viewer."`
 	Renew  certificateRenewCommand  `cmd:"" help:"Replace the key and certificate in credentials directories."`
 	Revoke certificateRevokeCommand `cmd:"" help:"Make the fleet refuse node certificates, permanently."`
 	Show   certificateShowCommand   `cmd:"" help:"Describe the certificate in a credentials directory."`
@@ -50,10 +48,12 @@ type certificateIssueCommand struct {
 	credentialsFlags
 	authorityFlags
 	lifetimeFlags
+	jsonFlags
 
-	Names     []string `arg:"" help:"Node names, as given to --node-name; or operator names, with --operator." name:"name"`
+	Names     []string `arg:"" help:"Node names, as given to --node-name; or any names, with --operator or --viewer." name:"name"`
 	OutputDir string   `help:"Directory in which to create one subdirectory per name." placeholder:"DIR" required:""`
-	Operator  bool     `env:"-" help:"Issue operator credentials, which can publish but cannot issue certificates."`
+	Operator  bool     `env:"-" help:"Issue operator credentials, which can publish but cannot issue certificates." xor:"role"`
+	Viewer    bool     `env:"-" help:"Issue viewer credentials, which can only run status, releases and report." xor:"role"`
 }
 
 // Validate is called by kong after parsing.
@@ -72,6 +72,9 @@ func (c *certificateIssueCommand) Run(_ context.Context, environment *environmen
 		return err
 	}
 	subject := credentials.Identity{Role: credentials.RoleNode}
+	if c.Viewer {
+		subject.Role = credentials.RoleViewer
+	}
 	if c.Operator {
 		issuer, err := credentials.LoadIgnoringExpiry(c.Credentials)
 		if err != nil {
@@ -83,13 +86,16 @@ func (c *certificateIssueCommand) Run(_ context.Context, environment *environmen
 		}
 		subject = key.Identity
 	}
+	var written certificateList
 	for _, subject.Name = range c.Names {
 		directory := filepath.Join(c.OutputDir, subject.Name)
 		issued, err := authority.WriteDirectory(directory, subject, c.LifetimeDays.toDuration())
+		if err == nil {
+			err = written.addCertificate(environment, directory, issued)
+		}
 		if err != nil {
 			return err
 		}
-		printCertificate(environment.stdout, directory, issued)
 	}
 	return nil
 }
@@ -98,6 +104,7 @@ type certificateRenewCommand struct {
 	credentialsFlags
 	authorityFlags
 	lifetimeFlags
+	jsonFlags
 
 	Directories []string `arg:"" help:"Credentials directories to renew in place." name:"dir"`
 }
@@ -107,27 +114,43 @@ func (c *certificateRenewCommand) Run(_ context.Context, environment *environmen
 	if err != nil {
 		return err
 	}
+	var written certificateList
 	for _, directory := range c.Directories {
 		expiring, err := credentials.LoadIgnoringExpiry(directory)
 		if err != nil {
 			return err
 		}
 		renewed, err := authority.ReplaceIdentity(directory, expiring.GetIdentity(), c.LifetimeDays.toDuration())
+		if err == nil {
+			err = written.addCertificate(environment, directory, renewed)
+		}
 		if err != nil {
 			return err
 		}
-		printCertificate(environment.stdout, directory, renewed)
 	}
 	return nil
 }
 
 type certificateShowCommand struct {
 	Directory string `arg:"" help:"Credentials directory." name:"dir"`
-	JSON      bool   `help:"Print one JSON document."`
+
+	jsonFlags
 }
 
-type certificateDocument struct {
-	FleetID       string           `json:"fleet_id"`
+func (c *certificateShowCommand) Run(_ context.Context, environment *environment) error {
+	loaded, err := credentials.LoadIgnoringExpiry(c.Directory)
+	if err != nil {
+		return err
+	}
+	result := newCertificateResult(c.Directory, loaded.GetIdentity())
+	result.FleetID = loaded.GetFleetID()
+	return environment.printResult(fmt.Sprintf("Fleet %s\n%s", result.FleetID, result.formatLine()), result)
+}
+
+// certificateResult describes the certificate in a credentials directory.
+type certificateResult struct {
+	FleetID       string           `json:"fleet_id,omitempty"`
+	Directory     string           `json:"directory"`
 	Role          credentials.Role `json:"role"`
 	Name          string           `json:"name"`
 	KeyGeneration uint64           `json:"key_generation"`
@@ -136,37 +159,33 @@ type certificateDocument struct {
 	IsNearExpiry  bool             `json:"is_near_expiry"`
 }
 
-func (c *certificateShowCommand) Run(_ context.Context, environment *environment) error {
-	loaded, err := credentials.LoadIgnoringExpiry(c.Directory)
-	if err != nil {
-		return err
+func newCertificateResult(directory string, identity credentials.Identity) certificateResult {
+	return certificateResult{
+		Directory: directory, Role: identity.Role, Name: identity.Name, KeyGeneration: identity.Generation,
+		Serial: identity.Serial, ExpiresAt: identity.ExpiresAt, IsNearExpiry: credentials.IsNearExpiry(identity.ExpiresAt, time.Now()),
 	}
-	identity := loaded.GetIdentity()
-	if c.JSON {
-		return json.NewEncoder(environment.stdout).Encode(certificateDocument{
-			FleetID:       loaded.GetFleetID(),
-			Role:          identity.Role,
-			Name:          identity.Name,
-			KeyGeneration: identity.Generation,
-			Serial:        identity.Serial,
-			ExpiresAt:     identity.ExpiresAt,
-			IsNearExpiry:  credentials.IsNearExpiry(identity.ExpiresAt, time.Now()),
-		})
-	}
-	fmt.Fprintf(environment.stdout, "Fleet %s\n", loaded.GetFleetID())
-	printCertificate(environment.stdout, c.Directory, identity)
-	return nil
 }
 
-func printCertificate(output io.Writer, directory string, identity credentials.Identity) {
-	holder := fmt.Sprintf("node %s", cmp.Or(identity.Name, "(any name)"))
-	if identity.IsOperator() {
-		holder = fmt.Sprintf("%s, key generation %d", strings.TrimSpace("operator "+identity.Name), identity.Generation)
+func (c certificateResult) formatLine() string {
+	holder := fmt.Sprintf("%s %s", c.Role, cmp.Or(c.Name, "(any name)"))
+	if c.Role == credentials.RoleOperator {
+		holder = fmt.Sprintf("%s, key generation %d", strings.TrimSpace("operator "+c.Name), c.KeyGeneration)
 	}
 	warning := ""
-	if credentials.IsNearExpiry(identity.ExpiresAt, time.Now()) {
+	if c.IsNearExpiry {
 		warning = " (due for renewal)"
 	}
-	fmt.Fprintf(output, "%s: %s, serial %s, expires %s%s\n",
-		directory, holder, identity.Serial, identity.ExpiresAt.Format(time.DateOnly), warning)
+	return fmt.Sprintf("%s: %s, serial %s, expires %s%s\n", c.Directory, holder, c.Serial, c.ExpiresAt.Format(time.DateOnly), warning)
+}
+
+// certificateList is the result of a command that writes certificates. After a
+// failure it lists those that were written.
+type certificateList struct {
+	Certificates []certificateResult `json:"certificates"`
+}
+
+func (l *certificateList) addCertificate(environment *environment, directory string, identity credentials.Identity) error {
+	added := newCertificateResult(directory, identity)
+	l.Certificates = append(l.Certificates, added)
+	return environment.printResult(added.formatLine(), l)
 }

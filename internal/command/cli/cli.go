@@ -4,14 +4,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -33,6 +34,8 @@ type environment struct {
 	stdout io.Writer
 	stderr io.Writer
 	logger *slog.Logger
+	// document is nil without --json.
+	document *resultDocument
 }
 
 // exitError is an error with an exit code other than exitFailure.
@@ -69,17 +72,25 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 	if isAnswered {
 		return exitSuccess
 	}
+	process := &environment{stdout: stdout, stderr: stderr, logger: root.newLogger(stderr)}
+	if err != nil && slices.Contains(args, "--json") || err == nil && isJSONRequested(command) {
+		process.enableJSON()
+	}
 	if err != nil {
-		fmt.Fprintf(stderr, "%s: %v (see --help)\n", programName, err)
-		return exitUsage
+		err = exitError{fmt.Errorf("%w (see --help)", err), exitUsage}
+	} else {
+		command.BindTo(ctx, (*context.Context)(nil))
+		err = command.Run(process)
 	}
-
-	command.BindTo(ctx, (*context.Context)(nil))
-	if err := command.Run(&environment{stdout: stdout, stderr: stderr, logger: root.newLogger(stderr)}); err != nil {
+	if err = cmp.Or(err, process.writeDocument(ctx, err)); err != nil {
 		fmt.Fprintf(stderr, "%s: %v\n", programName, err)
-		return selectExitCode(ctx, err)
 	}
-	return exitSuccess
+	return selectExitCode(ctx, err)
+}
+
+func isJSONRequested(command *kong.Context) bool {
+	flags, hasJSONFlag := command.Selected().Target.Addr().Interface().(interface{ isJSON() bool })
+	return hasJSONFlag && flags.isJSON()
 }
 
 // newParser returns a parser that calls onAnswered where kong would exit.
@@ -96,6 +107,9 @@ func newParser(root *rootCommand, stdout, stderr io.Writer, onAnswered func()) *
 }
 
 func selectExitCode(ctx context.Context, err error) int {
+	if err == nil {
+		return exitSuccess
+	}
 	if ctx.Err() != nil {
 		return exitInterrupted
 	}
@@ -103,10 +117,4 @@ func selectExitCode(ctx context.Context, err error) int {
 		return coded.code
 	}
 	return exitFailure
-}
-
-func writeIndentedJSON(output io.Writer, document any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(document)
 }

@@ -30,9 +30,12 @@ type credentialsFlags struct {
 	Credentials string `help:"Credentials directory written by init: DIR/operator for operator commands, DIR/node for nodes." placeholder:"DIR" required:""`
 }
 
-// loadNodeCredentials warns of operator credentials, with which a compromised node could publish.
+// loadNodeCredentials refuses viewer credentials. It warns of operator credentials, with which a compromised node could publish.
 func (f credentialsFlags) loadNodeCredentials(environment *environment) (*credentials.Credentials, error) {
 	loaded, err := credentials.Load(f.Credentials)
+	if err == nil && loaded.GetIdentity().IsViewer() {
+		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrViewer)
+	}
 	if err == nil && loaded.IsOperator() {
 		environment.logger.Warn("the node runs with operator credentials, which can sign releases; use the node directory", "credentials", f.Credentials)
 	}
@@ -78,6 +81,7 @@ func checkAddress(address string) error {
 type operatorFlags struct {
 	credentialsFlags
 	trackerFlags
+	jsonFlags
 }
 
 func checkRange(flag string, value, lowest, highest int) error {

@@ -10,6 +10,8 @@ import (
 
 type initCommand struct {
 	Directory string `arg:"" help:"Directory in which to write operator/ and node/." name:"dir"`
+
+	jsonFlags
 }
 
 func (c *initCommand) Run(_ context.Context, environment *environment) error {
@@ -21,9 +23,12 @@ func (c *initCommand) Run(_ context.Context, environment *environment) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(environment.stdout, "Created fleet %s.\n", operator.GetFleetID())
-	fmt.Fprintf(environment.stdout, "Keep %s secret and back it up: it signs releases and issues certificates.\n", operatorDirectory)
-	fmt.Fprintf(environment.stdout, "Copy %s to every tracker, origin and agent: it can read releases but not publish.\n",
-		filepath.Join(c.Directory, credentials.NodeDirectory))
-	return nil
+	nodeDirectory := filepath.Join(c.Directory, credentials.NodeDirectory)
+	text := fmt.Sprintf(`Created fleet %s.
+Keep %s secret and back it up: it signs releases and issues certificates.
+Copy %s to every tracker, origin and agent: it can read releases but not publish.
+`, operator.GetFleetID(), operatorDirectory, nodeDirectory)
+	return environment.printResult(text, map[string]string{
+		"fleet_id": operator.GetFleetID(), "operator_directory": operatorDirectory, "node_directory": nodeDirectory,
+	})
 }

@@ -19,10 +19,27 @@ func (f operatorFlags) loadOperatorCredentials(environment *environment) (*crede
 	if !loaded.IsOperator() {
 		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrNotOperator)
 	}
-	if expiresAt := loaded.GetIdentity().ExpiresAt; credentials.IsNearExpiry(expiresAt, time.Now()) {
-		environment.logger.Warn("operator certificate is due for renewal", "expires_at", expiresAt)
-	}
+	warnIfNearExpiry(environment, loaded.GetIdentity())
 	return loaded, nil
+}
+
+func warnIfNearExpiry(environment *environment, identity credentials.Identity) {
+	if credentials.IsNearExpiry(identity.ExpiresAt, time.Now()) {
+		environment.logger.Warn("certificate is due for renewal", "role", identity.Role, "expires_at", identity.ExpiresAt)
+	}
+}
+
+// newViewerClient returns a client for a command that only reads, with operator or viewer credentials.
+func (f operatorFlags) newViewerClient(environment *environment) (*trackerclient.Client, error) {
+	loaded, err := credentials.Load(f.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	if !loaded.IsOperator() && !loaded.GetIdentity().IsViewer() {
+		return nil, fmt.Errorf("--credentials %s: viewer or operator credentials are required, not those of a node", f.Credentials)
+	}
+	warnIfNearExpiry(environment, loaded.GetIdentity())
+	return trackerclient.NewClient(f.Tracker, transport.NewDialer(loaded, transport.Options{})), nil
 }
 
 // newOperator returns an Operator, which the caller closes.

@@ -3,19 +3,16 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
 
 	"rackswarm/internal/core/fleetstatus"
 )
 
 type releasesCommand struct {
 	operatorFlags
-
-	JSON bool `help:"Print a JSON document."`
 }
 
 func (c *releasesCommand) Run(ctx context.Context, environment *environment) error {
-	client, err := c.newTrackerClient(environment)
+	client, err := c.newViewerClient(environment)
 	if err != nil {
 		return err
 	}
@@ -27,9 +24,5 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 		fmt.Fprintf(environment.stderr, "Warning: %v.\n", head.CheckQuorum())
 	}
 	history := fleetstatus.NewHistory(records)
-	if c.JSON {
-		return writeIndentedJSON(environment.stdout, history)
-	}
-	_, err = io.WriteString(environment.stdout, fleetstatus.FormatHistory(history))
-	return err
+	return environment.printResult(fleetstatus.FormatHistory(history), history)
 }

@@ -32,7 +32,10 @@ func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) er
 	if err != nil {
 		return err
 	}
-	printCertificate(environment.stdout, c.Credentials, loaded.GetIdentity())
+	certificate := newCertificateResult(c.Credentials, loaded.GetIdentity())
+	if err := environment.printResult(certificate.formatLine(), certificate); err != nil {
+		return err
+	}
 	fmt.Fprintf(environment.stdout, "Record %s revokes every earlier signing key. Issue new credentials to any other operators.\n", issued.State.Position)
 	if active := issued.State.Active; active != nil {
 		fmt.Fprintf(environment.stdout, "Release %q stays active. If an earlier key was stolen, check `rackswarm releases`.\n", active.Name)

@@ -18,15 +18,17 @@ const pipedWatchInterval = time.Second
 type statusCommand struct {
 	operatorFlags
 
-	JSON  bool `help:"Print a JSON document; with --watch, one per line."`
-	Watch bool `help:"Print updates until interrupted."`
+	Watch bool `help:"Print updates until interrupted; with --json, one document per line."`
 	All   bool `help:"List every server and every straggler."`
 }
 
 func (c *statusCommand) Run(ctx context.Context, environment *environment) error {
-	client, err := c.newTrackerClient(environment)
+	client, err := c.newViewerClient(environment)
 	if err != nil {
 		return err
+	}
+	if c.Watch && c.JSON {
+		return client.WatchStatus(ctx, c.newWatchHandler(environment.takeJSONOutput()))
 	}
 	if c.Watch {
 		return client.WatchStatus(ctx, c.newWatchHandler(environment.stdout))
@@ -35,11 +37,7 @@ func (c *statusCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
-	if c.JSON {
-		return writeIndentedJSON(environment.stdout, fleet)
-	}
-	_, err = io.WriteString(environment.stdout, fleetstatus.FormatStatus(fleet, c.buildTextOptions(terminal.IsTerminal(environment.stdout))))
-	return err
+	return environment.printResult(fleetstatus.FormatStatus(fleet, c.buildTextOptions(terminal.IsTerminal(environment.stdout))), fleet)
 }
 
 func (c *statusCommand) buildTextOptions(isTerminal bool) fleetstatus.TextOptions {

@@ -17,6 +17,9 @@ const (
 	errorNameCount  = 50
 )
 
+// ErrActivationFailed reports that an activation hook failed, or that a rack halted its activation.
+var ErrActivationFailed = errors.New("activation failed")
+
 // WaitForRollout returns the number of servers once every known server that the
 // rollout concerns, and at least one, has completed it. It fails if an activation
 // hook fails or the release is superseded. Its errors name the pending servers.
@@ -34,7 +37,7 @@ func (o *Operator) WaitForRollout(ctx context.Context, rollout *Rollout) (server
 		}
 		progress = new(rollout.measureProgress(fleet))
 		if len(progress.failedHooks) > 0 {
-			return false, fmt.Errorf("the activation hook failed on %s", describeServers(progress.failedHooks, errorNameCount))
+			return false, fmt.Errorf("%w: the activation hook failed on %s", ErrActivationFailed, describeServers(progress.failedHooks, errorNameCount))
 		}
 		status.Store(new(describeRollout(fleet, *progress)))
 		if isFirst && !progress.isComplete() {

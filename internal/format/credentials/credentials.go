@@ -35,8 +35,11 @@ const (
 
 const fleetIDSizeBytes = 16
 
-// ErrNotOperator means that an operation was attempted with node credentials.
-var ErrNotOperator = errors.New("operator credentials are required; node credentials cannot sign or publish")
+// ErrNotOperator means that an operation was attempted with node or viewer credentials.
+var ErrNotOperator = errors.New("operator credentials are required; viewer and node credentials cannot sign or publish")
+
+// ErrViewer means that viewer credentials were used for anything but a read-only call to a tracker.
+var ErrViewer = errors.New("viewer credentials can only run status, releases and report")
 
 // ErrForeignFleet means that a certificate was not issued by this fleet's authority.
 var ErrForeignFleet = errors.New("certificate belongs to another fleet")

@@ -20,14 +20,16 @@ const (
 	RoleNode Role = "node"
 	// RoleOperator also signs records and uploads releases.
 	RoleOperator Role = "operator"
+	// RoleViewer only reads the status, the history and the rollout reports from a tracker.
+	RoleViewer Role = "viewer"
 )
 
 // Identity is what the fleet authority states about the holder of a certificate.
 type Identity struct {
 	Role Role
-	// Name is the node or the operator. It is empty in a certificate that nodes share.
+	// Name is the node, the operator or the viewer. It is empty in a certificate that nodes share.
 	Name string
-	// Generation counts signing key rotations, starting at 1. It is 0 for a node.
+	// Generation counts signing key rotations, starting at 1. It is 0 for the other roles.
 	Generation uint64
 	// Serial is the certificate's serial number in lowercase hexadecimal.
 	Serial    string
@@ -36,6 +38,9 @@ type Identity struct {
 
 // IsOperator reports whether the holder may change the state of the fleet.
 func (i Identity) IsOperator() bool { return i.Role == RoleOperator }
+
+// IsViewer reports whether the holder is limited to the read-only calls of a tracker.
+func (i Identity) IsViewer() bool { return i.Role == RoleViewer }
 
 // CheckNodeName returns an error if the certificate is bound to a node other than nodeName.
 func (i Identity) CheckNodeName(nodeName string) error {
@@ -70,6 +75,9 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	switch {
 	case slices.Equal(subject.OrganizationalUnit, []string{string(RoleNode)}):
+		return identity, nil
+	case slices.Equal(subject.OrganizationalUnit, []string{string(RoleViewer)}):
+		identity.Role = RoleViewer
 		return identity, nil
 	case slices.Equal(subject.OrganizationalUnit, []string{string(RoleOperator)}):
 		generation, err := strconv.ParseUint(subject.SerialNumber, 10, 64)

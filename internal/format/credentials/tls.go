@@ -8,7 +8,7 @@ import (
 
 // ServerTLSConfig returns a new configuration that accepts only clients of this fleet.
 func (c *Credentials) ServerTLSConfig() *tls.Config {
-	config := c.buildTLSConfig()
+	config := c.buildTLSConfig(true)
 	config.ClientAuth = tls.RequireAnyClientCert // verifyPeer checks it
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return c.getTLSCertificate(), nil
@@ -17,8 +17,9 @@ func (c *Credentials) ServerTLSConfig() *tls.Config {
 }
 
 // ClientTLSConfig returns a new configuration that accepts only servers of this fleet.
+// A viewer is never a server.
 func (c *Credentials) ClientTLSConfig() *tls.Config {
-	config := c.buildTLSConfig()
+	config := c.buildTLSConfig(false)
 	// Certificates name no host, so verifyPeer replaces the default verification.
 	config.InsecureSkipVerify = true
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -27,10 +28,10 @@ func (c *Credentials) ClientTLSConfig() *tls.Config {
 	return config
 }
 
-func (c *Credentials) buildTLSConfig() *tls.Config {
+func (c *Credentials) buildTLSConfig(isViewerAccepted bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:       tls.VersionTLS13,
-		VerifyConnection: c.verifyPeer,
+		VerifyConnection: func(state tls.ConnectionState) error { return c.verifyPeer(state, isViewerAccepted) },
 		// Connections are long-lived, and a resumed session would keep the
 		// certificate from before a renewal.
 		SessionTicketsDisabled: true,
@@ -44,7 +45,7 @@ func (c *Credentials) getTLSCertificate() *tls.Certificate {
 	return &tls.Certificate{Certificate: [][]byte{pair.certificate.Raw}, PrivateKey: pair.privateKey, Leaf: pair.certificate}
 }
 
-func (c *Credentials) verifyPeer(state tls.ConnectionState) error {
+func (c *Credentials) verifyPeer(state tls.ConnectionState, isViewerAccepted bool) error {
 	if len(state.PeerCertificates) == 0 {
 		return errors.New("peer sent no certificate")
 	}
@@ -52,6 +53,9 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState) error {
 	identity, err := c.verifyIssuer(certificate)
 	if err != nil {
 		return err
+	}
+	if identity.IsViewer() && !isViewerAccepted {
+		return ErrViewer
 	}
 	if err := checkValidity(certificate, time.Now()); err != nil {
 		return err

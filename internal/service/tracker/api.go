@@ -26,15 +26,20 @@ const (
 	statusWriteTimeout = 30 * time.Second
 )
 
-// newAPIHandler returns the operator API. Only a submission is served before
+// newAPIHandler returns the operator API, and opens its read-only calls to the viewers of server.
+// Only a submission is served before
 // the tracker has caught up, because a signed record can only move it forwards.
-func (t *Tracker) newAPIHandler() http.Handler {
+func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	mux := http.NewServeMux()
+	handleReadOnly := func(pattern string, handler http.Handler) {
+		mux.Handle(pattern, handler)
+		server.AllowViewers(pattern, handler)
+	}
 	mux.Handle("POST "+trackerpb.PathSubmit, transport.NewHandler(maxRequestSize, t.submitRecord))
-	mux.Handle("POST "+trackerpb.PathHead, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.getHead)))
-	mux.Handle("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listEnvelopes)))
+	handleReadOnly("POST "+trackerpb.PathHead, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.getHead)))
+	handleReadOnly("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listEnvelopes)))
 	mux.Handle("POST "+trackerpb.PathRemoveNode, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.removeNode)))
-	mux.Handle("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))
+	handleReadOnly("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))
 	return transport.RequireOperator(mux)
 }
 

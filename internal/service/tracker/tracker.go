@@ -94,7 +94,7 @@ func New(config Config) (*Tracker, error) {
 // Register mounts the node stream and the operator API on server.
 func (t *Tracker) Register(server *transport.Server) {
 	server.HandleStream(trackerpb.StreamProtocol, t.serveSession)
-	server.HandleHTTP(t.newAPIHandler())
+	server.HandleHTTP(t.newAPIHandler(server))
 }
 
 // Run reconciles the sessions and saves the state until ctx is cancelled.

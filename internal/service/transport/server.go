@@ -41,6 +41,7 @@ type Server struct {
 	trusted         *credentials.Credentials
 	logger          *slog.Logger
 	handlers        map[string]StreamHandler
+	viewerRoutes    *http.ServeMux
 	connectionSlots *semaphore.Weighted
 	handshakeSlots  *semaphore.Weighted
 	warnings        rate.Sometimes // unauthenticated clients must not flood the log
@@ -52,6 +53,7 @@ func NewServer(trusted *credentials.Credentials, logger *slog.Logger) *Server {
 		trusted:         trusted,
 		logger:          logger,
 		handlers:        map[string]StreamHandler{},
+		viewerRoutes:    newViewerRoutes(),
 		connectionSlots: semaphore.NewWeighted(MaxConnectionCount),
 		handshakeSlots:  semaphore.NewWeighted(MaxHandshakeCount),
 		warnings:        rate.Sometimes{Interval: warningInterval},
@@ -138,7 +140,9 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *t
 	if protocol == "" {
 		protocol = httpProtocol // the default of clients without ALPN
 	}
-	if handler, isRegistered := s.handlers[protocol]; isRegistered {
+	if conn.peer.IsViewer() {
+		s.serveViewer(ctx, conn, protocol)
+	} else if handler, isRegistered := s.handlers[protocol]; isRegistered {
 		handler(ctx, conn)
 	}
 }
