@@ -22,12 +22,13 @@ const (
 type Dialer struct {
 	trusted    *credentials.Credentials
 	tcp        net.Dialer
+	resolver   *resolver
 	httpClient *http.Client
 }
 
 // NewDialer returns a Dialer that presents and trusts the given credentials.
 func NewDialer(trusted *credentials.Credentials, options Options) *Dialer {
-	dialer := &Dialer{trusted: trusted, tcp: net.Dialer{Timeout: HandshakeTimeout, Control: options.configureSocket}}
+	dialer := &Dialer{trusted: trusted, resolver: newResolver(), tcp: net.Dialer{Timeout: HandshakeTimeout, Control: options.configureSocket}}
 	dialHTTP := func(ctx context.Context, _, address string) (net.Conn, error) {
 		conn, err := dialer.DialStream(ctx, address, httpProtocol)
 		if err != nil {
@@ -54,7 +55,7 @@ func (d *Dialer) GetCredentials() *credentials.Credentials { return d.trusted }
 // DialStream connects to the handler of protocol at address (HOST:PORT). ctx
 // bounds only the connection setup.
 func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Conn, error) {
-	socket, err := d.tcp.DialContext(ctx, "tcp", address)
+	socket, err := d.dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -75,5 +76,8 @@ func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Con
 // no timeout and uses no proxy.
 func (d *Dialer) GetHTTPClient() *http.Client { return d.httpClient }
 
-// Close closes the idle HTTP connections. Streams belong to their callers.
-func (d *Dialer) Close() { d.httpClient.CloseIdleConnections() }
+// Close closes the idle HTTP connections and ends name lookups. Streams belong to their callers.
+func (d *Dialer) Close() {
+	d.httpClient.CloseIdleConnections()
+	d.resolver.close()
+}
