@@ -5,6 +5,7 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 )
@@ -39,6 +40,12 @@ type Member struct {
 	Name     string
 	Address  string // HOST:PORT that peers dial
 	IsOrigin bool
+}
+
+// HasHost reports whether Address names a host, unlike "0.0.0.0:7071" and ":7071".
+func (m Member) HasHost() bool {
+	host, _, _ := net.SplitHostPort(m.Address)
+	return host != "" && !net.ParseIP(host).IsUnspecified()
 }
 
 // SiteLink is a direct, bidirectional link between two sites.

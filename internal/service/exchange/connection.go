@@ -31,6 +31,7 @@ type connection struct {
 	*transport.Conn
 
 	reader *bufio.Reader
+	hello  *exchangepb.Hello // nil on a dialled connection
 }
 
 // newConnection makes the kernel fail conn once sent data stays unacknowledged,
@@ -71,6 +72,9 @@ func (c *connection) readHandshake(message proto.Message, timeout time.Duration)
 func (e *Exchange) dialPeer(ctx context.Context, peer, protocol string) (*connection, error) {
 	e.mutex.Lock()
 	member, isKnown := e.fleet.FindMember(peer)
+	if session := e.sessions[peer]; session != nil && session.peerAddress != "" && session.listedAddress == member.Address {
+		member.Address = session.peerAddress
+	}
 	e.mutex.Unlock()
 	if !isKnown {
 		return nil, fmt.Errorf("dial %q: not a member of the fleet", peer)
@@ -91,7 +95,12 @@ func (e *Exchange) dialPeer(ctx context.Context, peer, protocol string) (*connec
 }
 
 func (e *Exchange) buildHello(peer string) *exchangepb.Hello {
-	return &exchangepb.Hello{Version: protocolVersion, Sender: e.config.Self.Name, Recipient: peer}
+	self, _ := e.fleet.FindMember(e.config.Self.Name)
+	hello := &exchangepb.Hello{Version: protocolVersion, Sender: e.config.Self.Name, Recipient: peer}
+	if self.HasHost() {
+		hello.SenderAddress = self.Address
+	}
+	return hello
 }
 
 // buildHandler returns a stream handler that checks the hello and calls serve
@@ -133,7 +142,10 @@ func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection
 		return "", nil, fmt.Errorf("recipient is %q, expected %q", hello.GetRecipient(), self)
 	case hello.GetSender() == "" || hello.GetSender() == self:
 		return "", nil, fmt.Errorf("sender %q is not the name of a peer", hello.GetSender())
+	case hello.GetStripe() >= maxStripeCount:
+		return "", nil, fmt.Errorf("stripe is %d, expected less than %d", hello.GetStripe(), maxStripeCount)
 	}
+	connection.hello = &hello
 	if err := conn.GetPeer().CheckNodeName(hello.GetSender()); err != nil {
 		return "", nil, err
 	}

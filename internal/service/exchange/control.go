@@ -28,6 +28,10 @@ type controlSession struct {
 	cancelDial    context.CancelFunc // nil if the peer dialled first
 	hasSendConn   bool
 	isPeerSending bool // the connection on which the peer sends is known
+
+	// peerAddress is what the peer advertised when it dialled. It replaces listedAddress, the
+	// peer's address in the membership at that time, which no tracker may be left to update.
+	peerAddress, listedAddress string
 }
 
 // The methods below are called under e.mutex, unless they take it.
@@ -164,7 +168,8 @@ func (e *Exchange) attachConnection(peer string, conn *connection) (session *con
 		session = e.createSession(peer)
 		e.reportSessionEnd(previous, errSessionReplaced)
 	}
-	session.isPeerSending = true
+	member, _ := e.fleet.FindMember(peer)
+	session.isPeerSending, session.peerAddress, session.listedAddress = true, conn.hello.GetSenderAddress(), member.Address
 	if session.hasSendConn {
 		return session, false
 	}

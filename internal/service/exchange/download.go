@@ -35,14 +35,16 @@ type fetch struct {
 // downloader sends this node's requests to one peer over a data connection that
 // it dials. Plain fields are guarded by Exchange.mutex.
 type downloader struct {
+	stripeKey
+
 	exchange *Exchange
-	peer     string
 	cancel   context.CancelFunc
 	outbox   outbox
 
 	waiting   []*fetch // not sent, since the pipeline is full
 	sent      []*fetch // unanswered, oldest first
 	sentBytes int
+	roundTrip time.Duration // without queueing; zero if unknown
 
 	unreportedBytes atomic.Int64 // piece bytes since the last BytesReceived
 	hasProgressed   atomic.Bool  // bytes arrived since the last maintenance run
@@ -66,14 +68,7 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	}
 	fetch.sizeBytes = fetch.content.GetPieceSize(action.Piece)
 
-	d := e.downloaders[action.Peer]
-	if d == nil {
-		ctx, cancel := context.WithCancel(e.lifetime)
-		d = &downloader{exchange: e, peer: action.Peer, cancel: cancel, outbox: newOutbox()}
-		e.downloaders[action.Peer] = d
-		e.scheduleMaintenance()
-		e.goroutines.Go(func() { d.runConnection(ctx) })
-	}
+	d := e.selectStripe(action.Peer)
 	if len(d.sent) == 0 {
 		d.lastActiveTime = now
 	}
@@ -96,10 +91,15 @@ func (e *Exchange) selectRequestKind(action swarm.FetchPiece) frameKind {
 // cancelFetch finishes the fetch of transfer at once, whatever the state of the
 // peer. A piece that has arrived already finishes with the result of its write.
 func (e *Exchange) cancelFetch(transfer swarm.Transfer) {
-	d := e.downloaders[transfer.Peer]
-	if d == nil {
-		return
+	for index := range maxStripeCount {
+		if d := e.downloaders[stripeKey{transfer.Peer, index}]; d != nil {
+			d.cancelFetch(transfer)
+		}
 	}
+}
+
+func (d *downloader) cancelFetch(transfer swarm.Transfer) {
+	e := d.exchange
 	isMatch := func(fetch *fetch) bool { return fetch.Transfer == transfer && !fetch.isFinished }
 	if index := slices.IndexFunc(d.sent, isMatch); index >= 0 {
 		d.sendHeader(header{kind: kindCancel, key: d.sent[index].request.key})
@@ -170,10 +170,10 @@ func (d *downloader) closeIfStalledOrIdle(now time.Time) {
 // closeConnection fails every unanswered fetch. The next fetch dials again.
 func (d *downloader) closeConnection(cause error) {
 	e := d.exchange
-	if e.downloaders[d.peer] != d {
+	if e.downloaders[d.stripeKey] != d {
 		return
 	}
-	delete(e.downloaders, d.peer)
+	delete(e.downloaders, d.stripeKey)
 	d.cancel()
 	e.config.Logger.Debug("download connection closed", "peer", d.peer, "error", cause)
 	unanswered := slices.Concat(d.sent, d.waiting)
@@ -197,8 +197,14 @@ func (d *downloader) runConnection(ctx context.Context) {
 		return
 	}
 	d.hasProgressed.Store(true)
+	roundTrip := conn.GetMinRoundTrip()
 	e.mutex.Lock()
-	err = d.outbox.prependMessage(e.buildHello(d.peer))
+	if d.roundTrip == 0 || roundTrip < d.roundTrip {
+		d.roundTrip = roundTrip
+	}
+	hello := e.buildHello(d.peer)
+	hello.Stripe = uint32(d.index)
+	err = d.outbox.prependMessage(hello)
 	e.mutex.Unlock()
 	e.goroutines.Go(func() { failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })
 	for err == nil {

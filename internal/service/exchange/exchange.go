@@ -2,7 +2,7 @@
 // input into the node's events and performs the node's actions.
 //
 // Two nodes talk over a control connection, which carries swarm messages in
-// both directions, and over one data connection per direction, which carries
+// both directions, and over data connections for each direction, which carry
 // pieces. docs/formats/peer-protocol.md specifies both.
 //
 // # Invariants
@@ -81,8 +81,8 @@ type Exchange struct {
 	contents               map[swarm.ContentID]*sharedContent
 	sessions               map[string]*controlSession
 	redialTimes            map[string]time.Time
-	downloaders            map[string]*downloader
-	uploaders              map[string]*uploader
+	downloaders            map[stripeKey]*downloader
+	uploaders              map[stripeKey]*uploader
 	inRackUploads          uploadQuota
 	crossRackUploads       uploadQuota
 	cache                  pieceCache
@@ -111,8 +111,8 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		contents:         map[swarm.ContentID]*sharedContent{},
 		sessions:         map[string]*controlSession{},
 		redialTimes:      map[string]time.Time{},
-		downloaders:      map[string]*downloader{},
-		uploaders:        map[string]*uploader{},
+		downloaders:      map[stripeKey]*downloader{},
+		uploaders:        map[stripeKey]*uploader{},
 		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
 		crossRackUploads: uploadQuota{maxBytes: maxCrossRackUploadBytes},
 		cache:            pieceCache{pieces: map[pieceKey]*cachedPiece{}},
@@ -222,9 +222,9 @@ func (e *Exchange) armNodeTimer(now time.Time) {
 func (e *Exchange) fireNodeTimer() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for peer, downloader := range e.downloaders {
+	for key, downloader := range e.downloaders {
 		if byteCount := downloader.unreportedBytes.Swap(0); byteCount > 0 {
-			e.dispatchEvent(swarm.BytesReceived{Peer: peer, ByteCount: int(byteCount)})
+			e.dispatchEvent(swarm.BytesReceived{Peer: key.peer, ByteCount: int(byteCount)})
 		}
 	}
 	e.nodeDeadline = time.Time{}

@@ -51,8 +51,9 @@ func (u *upload) isAdmitted() bool { return u.piece != nil || u.refusal != 0 }
 // queues them, and its writer sends the answers in order. A request takes
 // memory and quota only near the head of the queue.
 type uploader struct {
+	stripeKey
+
 	exchange *Exchange
-	peer     string
 	conn     *connection
 	cancel   context.CancelCauseFunc
 	wakeups  wakeup.Signal
@@ -79,11 +80,11 @@ func (e *Exchange) serveData(peer string, conn *connection) {
 
 func (e *Exchange) newUploader(peer string, conn *connection, cancel context.CancelCauseFunc) *uploader {
 	return &uploader{
-		exchange: e,
-		peer:     peer,
-		conn:     conn,
-		cancel:   cancel,
-		wakeups:  wakeup.NewSignal(),
+		exchange:  e,
+		stripeKey: stripeKey{peer, int(conn.hello.GetStripe())},
+		conn:      conn,
+		cancel:    cancel,
+		wakeups:   wakeup.NewSignal(),
 	}
 }
 
@@ -91,8 +92,8 @@ func (e *Exchange) newUploader(peer string, conn *connection, cancel context.Can
 func (e *Exchange) removeUploader(u *uploader) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.uploaders[u.peer] == u {
-		delete(e.uploaders, u.peer)
+	if e.uploaders[u.stripeKey] == u {
+		delete(e.uploaders, u.stripeKey)
 	}
 	for index := range u.queue {
 		u.releaseUpload(&u.queue[index])
@@ -100,16 +101,16 @@ func (e *Exchange) removeUploader(u *uploader) {
 	u.queue = nil
 }
 
-// registerUploader makes u the only uploader for its peer, unless the limit is reached.
+// registerUploader makes u the only uploader for its stripe, unless the limit is reached.
 func (e *Exchange) registerUploader(u *uploader) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if previous := e.uploaders[u.peer]; previous != nil {
+	if previous := e.uploaders[u.stripeKey]; previous != nil {
 		previous.cancel(errUploaderReplaced)
 	} else if len(e.uploaders) >= e.limits.maxUploadConnections {
 		return false
 	}
-	e.uploaders[u.peer] = u
+	e.uploaders[u.stripeKey] = u
 	return true
 }
 

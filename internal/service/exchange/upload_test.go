@@ -66,7 +66,7 @@ func TestCancelDropsQueuedRequest(t *testing.T) {
 	waitUntil(t, func() bool {
 		node.mutex.Lock()
 		defer node.mutex.Unlock()
-		u := node.uploaders["mock"]
+		u := node.uploaders[stripeKey{peer: "mock"}]
 		return u != nil && len(u.queue) > 0 && u.queue[len(u.queue)-1].request.key.index == 2
 	})
 	close(diskResumed)

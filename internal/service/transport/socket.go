@@ -70,12 +70,28 @@ func (c *Conn) EnablePacing() error {
 	return c.setOption(unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, math.MaxInt32)
 }
 
-func (c *Conn) setOption(level, option, value int) error {
+// GetMinRoundTrip returns the shortest round trip that TCP has measured, or 0 if it is unknown.
+func (c *Conn) GetMinRoundTrip() (roundTrip time.Duration) {
+	if raw, err := c.getRawSocket(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+			}
+		})
+	}
+	return roundTrip
+}
+
+func (c *Conn) getRawSocket() (syscall.RawConn, error) {
 	socket, isSocket := c.GetSocket().(syscall.Conn)
 	if !isSocket {
-		return fmt.Errorf("set socket option %d on %T: %w", option, c.GetSocket(), errors.ErrUnsupported)
+		return nil, fmt.Errorf("socket options of %T: %w", c.GetSocket(), errors.ErrUnsupported)
 	}
-	raw, err := socket.SyscallConn()
+	return socket.SyscallConn()
+}
+
+func (c *Conn) setOption(level, option, value int) error {
+	raw, err := c.getRawSocket()
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// RandomPrefix, followed by a seed, is the name of a rollout on a generated network.
+// RandomPrefix and a seed name a rollout on a generated network.
 const RandomPrefix = "random/"
 
 // The ranges of a generated network.

@@ -30,7 +30,11 @@ type Hello struct {
 	// Node name of the dialler.
 	Sender string `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
 	// Node name that the dialler expects at this address.
-	Recipient     string `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Recipient string `protobuf:"bytes,3,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// Distinguishes the data connections of one dialler, from 0.
+	Stripe uint32 `protobuf:"varint,4,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// The HOST:PORT that the dialler advertises, if it knows its host.
+	SenderAddress string `protobuf:"bytes,5,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +90,20 @@ func (x *Hello) GetRecipient() string {
 	return ""
 }
 
+func (x *Hello) GetStripe() uint32 {
+	if x != nil {
+		return x.Stripe
+	}
+	return 0
+}
+
+func (x *Hello) GetSenderAddress() string {
+	if x != nil {
+		return x.SenderAddress
+	}
+	return ""
+}
+
 // HelloReply is the first message that the acceptor sends on a control connection.
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -137,11 +155,13 @@ var File_internal_service_exchange_exchangepb_hello_proto protoreflect.FileDescr
 
 const file_internal_service_exchange_exchangepb_hello_proto_rawDesc = "" +
 	"\n" +
-	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"W\n" +
+	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"\x96\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1c\n" +
-	"\trecipient\x18\x03 \x01(\tR\trecipient\"7\n" +
+	"\trecipient\x18\x03 \x01(\tR\trecipient\x12\x16\n" +
+	"\x06stripe\x18\x04 \x01(\rR\x06stripe\x12%\n" +
+	"\x0esender_address\x18\x05 \x01(\tR\rsenderAddress\"7\n" +
 	"\n" +
 	"HelloReply\x12)\n" +
 	"\x10is_bidirectional\x18\x01 \x01(\bR\x0fisBidirectionalB0Z.rackswarm/internal/service/exchange/exchangepbb\x06proto3"
