@@ -21,15 +21,9 @@ type collector struct {
 	listRetained func() []manifest.Digest
 	logger       *slog.Logger
 
-	wake      wakeup.Signal
-	retention atomic.Pointer[retention] // nil until the node has caught up and needs a release
-}
-
-// retention is the outcome of one pass of the reconciler.
-type retention struct {
-	digests []manifest.Digest
+	wake wakeup.Signal
 	// isDeferred is set while a release is about to open, and may reuse pieces of a superseded one.
-	isDeferred bool
+	isDeferred atomic.Bool
 }
 
 // setRetention names the releases that have replicas, and requests a collection unless isDeferred.
@@ -37,7 +31,8 @@ func (c *collector) setRetention(digests []manifest.Digest, isDeferred bool) {
 	if len(digests) == 0 {
 		return
 	}
-	c.retention.Store(&retention{digests: digests, isDeferred: isDeferred})
+	c.store.SetRetention(storage.Retention{Keep: slices.Concat(digests, c.listRetained())})
+	c.isDeferred.Store(isDeferred)
 	if !isDeferred {
 		c.wake.Notify()
 	}
@@ -46,27 +41,15 @@ func (c *collector) setRetention(digests []manifest.Digest, isDeferred bool) {
 func (c *collector) run(ctx context.Context) {
 	var lastError error
 	for c.wake.Wait(ctx) {
-		current := c.retention.Load()
-		if current.isDeferred {
+		if c.isDeferred.Load() {
 			continue
 		}
-		err := c.collectAllBut(current.digests)
+		err := c.store.Collect(ctx)
 		if err != nil && lastError == nil {
 			c.logger.Warn("collection of old releases failed", "error", err)
 		}
 		lastError = err
 	}
-}
-
-// freeSpace collects at once, deferred or not, for a release that does not fit.
-// It reports whether a collection succeeded.
-func (c *collector) freeSpace() bool {
-	current := c.retention.Load()
-	return current != nil && c.collectAllBut(current.digests) == nil
-}
-
-func (c *collector) collectAllBut(digests []manifest.Digest) error {
-	return c.store.Collect(slices.Concat(digests, c.listRetained()))
 }
 
 // listNewestDigests returns the content of the last count releases that were

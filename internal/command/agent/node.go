@@ -162,7 +162,7 @@ func (n *node) addAgentRole() error {
 		},
 	})
 	n.routes.Handle("POST "+reloadPath, transport.NewHandler(maxReloadMessageSize, lane.HandleRequest))
-	activeDigest, _ := n.store.GetActive()
+	activeDigest, _ := n.store.GetActive(storage.DefaultChannel)
 	activator, err := activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), ActiveDigest: activeDigest, Hook: config.Hook, Lane: lane, OnChange: onChange, Logger: config.Logger,
 	})
@@ -223,8 +223,8 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) (err er
 		group.Go(func() error { return n.uploads.Run(ctx) })
 	}
 	<-n.peers.loaded // a resumed hook needs the rack's members for its turn
-	scrub := func(ctx context.Context) { n.store.Scrub(ctx, config.ScrubBytesPerSecond) }
-	for _, run := range []func(context.Context){n.reconciler.run, n.reconciler.collector.run, n.gossip.catchUp, n.gossip.run, scrub} {
+	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
+	for _, run := range []func(context.Context){n.reconciler.run, n.reconciler.collector.run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -129,20 +128,13 @@ func (r *replica) run(ctx context.Context) {
 
 // openRelease retries until the release is open. It returns nil if ctx ends first.
 func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *storage.Release {
-	callbacks := storage.Callbacks{
-		OnPiecesLost:    func(pieces []int) { r.exchange.WithdrawPieces(GetFilesID(r.digest), pieces) },
-		OnStatusChanged: r.wake.Notify,
-	}
 	for delay := minOpenRetryDelay; ; delay = min(2*delay, maxOpenRetryDelay) {
 		for r.getStatus().mode == modeDeferred {
 			if !r.wake.Wait(ctx) {
 				return nil
 			}
 		}
-		release, err := r.store.OpenRelease(ctx, r.digest, parsed, callbacks)
-		if errors.Is(err, storage.ErrDiskFull) && r.collector.freeSpace() {
-			release, err = r.store.OpenRelease(ctx, r.digest, parsed, callbacks)
-		}
+		release, err := r.store.OpenRelease(ctx, r.digest, parsed, r.wake.Notify)
 		if err == nil || ctx.Err() != nil {
 			return release
 		}
@@ -165,6 +157,9 @@ func (r *replica) shareRelease(ctx context.Context, content *filesContent) {
 	defer r.exchange.RemoveContent(id)
 	r.logger.Info("release opened", "piece_count", content.GetPieceCount(), "held_piece_count", held.Count())
 	for {
+		if lost := release.TakeLostPieces(); len(lost) > 0 {
+			r.exchange.WithdrawPieces(id, lost)
+		}
 		if isDownloading != canDownload() {
 			isDownloading = !isDownloading
 			if isDownloading && !release.IsSealed() {

@@ -75,7 +75,7 @@ func (s *switcher) activateRelease(ctx context.Context, target *record.Release, 
 			selected := s.ledger.GetNewest().State.SelectRelease(s.self)
 			return selected != nil && selected.Position == target.Position
 		},
-		Switch: func() (string, error) { return s.store.Activate(release) },
+		Switch: func() (string, error) { return s.store.Activate(storage.DefaultChannel, release) },
 	}
 	defer s.switchError.Store(nil)
 	for release.WaitSealed(ctx) == nil {

@@ -21,7 +21,7 @@ type Verification struct {
 // that a record signed for this fleet names its manifest. It changes nothing,
 // so an agent may be running.
 func VerifyActiveRelease(ctx context.Context, dataDirectory string, trusted *credentials.Credentials) (*Verification, error) {
-	verification, err := storage.VerifyActive(ctx, dataDirectory)
+	verification, err := storage.VerifyActive(ctx, dataDirectory, storage.DefaultChannel)
 	if err != nil {
 		return nil, err
 	}

@@ -2,27 +2,24 @@ package storage
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
-
-	"rackswarm/internal/format/manifest"
 )
 
-// Activate points the "current" symlink at r, durably and by one atomic rename, and
+// Activate points the symlink of channel at r, durably and by one atomic rename, and
 // returns the release's directory. The error matches ErrNotSealed if the release is
 // incomplete or a file changed after sealing; the caller then repeats WaitSealed.
 // Activating a retained release is a rollback. The caller decides the order.
-func (s *Store) Activate(r *Release) (string, error) {
+func (s *Store) Activate(channel string, r *Release) (string, error) {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	if err := s.switchSymlink(r); err != nil {
+	if err := s.switchSymlink(channel, r); err != nil {
 		return "", fmt.Errorf("activate release %s: %w", r.digest, err)
 	}
 	return r.directory, nil
 }
 
 // switchSymlink is Activate for a caller that holds activationMutex.
-func (s *Store) switchSymlink(r *Release) error {
+func (s *Store) switchSymlink(channel string, r *Release) error {
 	if r.ctx.Err() != nil {
 		return ErrClosed
 	}
@@ -37,44 +34,33 @@ func (s *Store) switchSymlink(r *Release) error {
 	}
 	// A descriptor open for writing would keep a file from being executed.
 	s.handles.evictDirectory(r.directory)
-	if err := s.disk.replaceSymlink(filepath.Join(releasesName, r.digest.String()), s.getPath(currentName)); err != nil {
+	path := getSymlinkPath(s.directory, channel)
+	target, _ := filepath.Rel(filepath.Dir(path), r.directory)
+	if err := s.disk.makeDirectories(filepath.Dir(path), publicDirectoryMode); err != nil {
 		return newDiskError(err)
 	}
-	s.setActivated(r.digest)
-	if err := s.disk.syncPath(s.directory); err != nil {
+	if err := s.disk.replaceSymlink(target, path); err != nil {
+		return newDiskError(err)
+	}
+	s.activated[channel] = r.digest
+	s.pages.setLiveDirectory(r.directory)
+	batch := newCommitBatch()
+	batch.addPath(filepath.Dir(path), filepath.Dir(s.directory))
+	if err := r.syncBatch(batch); err != nil {
 		return newDiskError(err)
 	}
 	return nil
 }
 
-func (s *Store) setActivated(digest manifest.Digest) {
-	s.activatedDigest = digest
-	s.pages.setLiveDirectory(s.GetReleasePath(digest))
-}
-
-// restoreSymlink activates the last activated release again if another program has
-// removed or redirected the symlink. It does nothing until that release is open and sealed.
-func (s *Store) restoreSymlink() {
+// restoreSymlinks activates the last activated release of each channel again if another program
+// has removed or redirected its symlink. It does nothing until that release is open and sealed.
+func (s *Store) restoreSymlinks() {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	r := s.getOpenRelease(s.activatedDigest)
-	if r == nil {
-		return
+	for channel, expected := range s.activated {
+		r := s.getOpenRelease(expected)
+		if actual, _ := s.GetActive(channel); r != nil && actual != expected && s.switchSymlink(channel, r) == nil {
+			r.logger.Warn("restored the current symlink, which another program had changed", "channel", channel)
+		}
 	}
-	if digest, _ := s.GetActive(); digest != r.digest && s.switchSymlink(r) == nil {
-		r.logger.Warn("restored the current symlink, which another program had changed")
-	}
-}
-
-// GetActive returns the digest of the release that "current" points at, if there is one.
-func (s *Store) GetActive() (digest manifest.Digest, isActive bool) {
-	return readActiveDigest(s.directory)
-}
-
-func readActiveDigest(dataDirectory string) (manifest.Digest, bool) {
-	target, err := os.Readlink(filepath.Join(dataDirectory, currentName))
-	if err != nil {
-		return manifest.Digest{}, false
-	}
-	return parseDigest(filepath.Base(target))
 }

@@ -60,7 +60,7 @@ func (g *generatedRelease) hashPieces(pieceSize int) {
 // download opens the release and writes the pieces that are not held.
 func (g *generatedRelease) download(tb testing.TB, store *Store) *Release {
 	tb.Helper()
-	r, err := store.OpenRelease(tb.Context(), manifest.ComputeDigest(g.manifest.Marshal()), g.manifest, Callbacks{})
+	r, err := store.OpenRelease(tb.Context(), manifest.ComputeDigest(g.manifest.Marshal()), g.manifest, nil)
 	require.NoError(tb, err)
 	buffer, held := generateBytes(0, g.manifest.Pieces[0].Size), r.GetHeldPieces()
 	for index, seed := range g.seeds {
@@ -87,7 +87,7 @@ func (g *generatedRelease) install(tb testing.TB, store *Store) *Release {
 func activateRelease(tb testing.TB, r *Release) {
 	tb.Helper()
 	require.NoError(tb, r.WaitSealed(tb.Context()))
-	_, err := r.store.Activate(r)
+	_, err := r.store.Activate(DefaultChannel, r)
 	require.NoError(tb, err)
 }
 
@@ -176,7 +176,7 @@ func BenchmarkInstalledRelease(b *testing.B) {
 		}},
 		{"verify", func(b *testing.B, store *Store) {
 			b.Helper()
-			result, err := VerifyActive(b.Context(), store.directory)
+			result, err := VerifyActive(b.Context(), store.directory, DefaultChannel)
 			require.NoError(b, err)
 			require.Empty(b, result.Problems)
 		}},
@@ -224,7 +224,7 @@ func BenchmarkSharedDisk(b *testing.B) {
 		initialCPUTime, start := measureCPUTime(b), time.Now()
 		for _, store := range stores {
 			group.Go(func() error {
-				r, err := store.OpenRelease(b.Context(), f.digest, f.manifest, Callbacks{})
+				r, err := store.OpenRelease(b.Context(), f.digest, f.manifest, nil)
 				for index := 0; index < len(pieces) && err == nil; index++ {
 					time.Sleep(time.Until(start.Add(time.Duration(index+1) * time.Second / piecesPerSecond)))
 					err = r.WritePiece(pieces[index])
@@ -233,7 +233,7 @@ func BenchmarkSharedDisk(b *testing.B) {
 					err = r.WaitSealed(b.Context())
 				}
 				if err == nil {
-					_, err = store.Activate(r)
+					_, err = store.Activate(DefaultChannel, r)
 				}
 				return err
 			})

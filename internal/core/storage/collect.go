@@ -1,22 +1,33 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 
 	"rackswarm/internal/format/manifest"
 )
 
-// Collect removes every release and manifest except those in keep, the active release,
-// the open releases, and the releases that open ones still copy from.
-func (s *Store) Collect(keep []manifest.Digest) error {
+// Collect deletes the releases that are garbage under the Retention.
+func (s *Store) Collect(ctx context.Context) error {
+	defer s.refreshInventory()
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
+	retention := s.retention.Load()
+	if retention == nil {
+		return nil
+	}
+	return s.deleteAllBut(ctx, slices.Concat(retention.Keep, retention.Evictable), false)
+}
+
+func (s *Store) deleteAllBut(ctx context.Context, keep []manifest.Digest, isForSpace bool) error {
 	keep = append(s.listReleasesInUse(), keep...)
 	var paths []string
+	var deleted []manifest.Digest
 	// Indexes go first: what an interrupted collection leaves is then hashed, not trusted.
 	for _, directoryName := range []string{indexesName, releasesName, manifestsName} {
 		digests, err := s.listDigests(directoryName)
@@ -26,11 +37,19 @@ func (s *Store) Collect(keep []manifest.Digest) error {
 		for _, digest := range digests {
 			if !slices.Contains(keep, digest) {
 				paths = append(paths, s.getPath(directoryName, digest.String()))
+				if directoryName == releasesName {
+					deleted = append(deleted, digest)
+				}
 			}
 		}
 	}
-	if err := s.removeTrees(paths); err != nil {
+	if err := errors.Join(ctx.Err(), s.removeTrees(paths)); err != nil {
 		return fmt.Errorf("collect releases: %w", newDiskError(err))
+	}
+	for _, digest := range deleted {
+		if s.onDeleted != nil {
+			s.onDeleted(Deletion{Digest: digest, IsForSpace: isForSpace})
+		}
 	}
 	return nil
 }
@@ -59,8 +78,7 @@ func (s *Store) listReleasesInUse() []manifest.Digest {
 	// Only an open release can become active, so reading the symlink last misses none.
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	linkedDigest, _ := s.GetActive()
-	return append(digests, linkedDigest, s.activatedDigest)
+	return slices.AppendSeq(slices.AppendSeq(digests, maps.Values(s.ListActive())), maps.Values(s.activated))
 }
 
 // removeTree removes a file or directory. Files that other releases share through hard

@@ -93,7 +93,7 @@ func recordCrashPoints(t *testing.T) []crashPoint {
 		recorder.setPromises(d, active)
 		require.NoError(t, d.Close())
 	}
-	require.NoError(t, store.Collect(nil))
+	require.NoError(t, collectAllBut(store))
 	return recorder.points
 }
 
@@ -115,7 +115,7 @@ func TestPowerLossAfterEveryOperation(t *testing.T) {
 func checkRecovery(t *testing.T, point crashPoint, directory string) {
 	t.Helper()
 	store := openStore(t, directory, Options{intercept: skipSyncs})
-	digest, isActive := store.GetActive()
+	digest, isActive := store.GetActive(DefaultChannel)
 	position := slices.IndexFunc(point.allowedActive, func(f *fixture) bool {
 		return f == nil && !isActive || f != nil && f.digest == digest
 	})
@@ -139,7 +139,7 @@ func checkRecovery(t *testing.T, point crashPoint, directory string) {
 	}
 	d.activate()
 	require.Zero(t, d.GetDamagedPieceCount(), "the index named a piece that was not durable")
-	require.NoError(t, store.Collect(nil))
+	require.NoError(t, collectAllBut(store))
 	remaining, err := store.ListReleases()
 	require.NoError(t, err)
 	require.Equal(t, []manifest.Digest{d.digest}, remaining)

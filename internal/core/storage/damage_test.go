@@ -138,7 +138,7 @@ func TestDamageAfterSealingIsNeverActivated(t *testing.T) {
 			d := openDownload(t, store, f)
 			d.complete()
 			damage.apply(t, d.getPath(watchedPath))
-			_, err := store.Activate(d.Release)
+			_, err := store.Activate(DefaultChannel, d.Release)
 			require.ErrorIs(t, err, ErrNotSealed)
 			d.activate()
 		})
@@ -237,7 +237,7 @@ func TestScrubFindsChangedFiles(t *testing.T) {
 
 		ctx, cancel := context.WithCancel(t.Context())
 		var scrubber sync.WaitGroup
-		scrubber.Go(func() { store.Scrub(ctx, 0) })
+		scrubber.Go(func() { _ = store.Scrub(ctx, 0) })
 		active.waitForLoss(2)
 		unfinished.waitForLoss(0)
 		cancel()
@@ -252,14 +252,14 @@ func TestScrubRestoresTheSymlinkOnlyForAnIntactRelease(t *testing.T) {
 	linkPath := store.getPath(currentName)
 
 	require.NoError(t, errors.Join(os.Remove(linkPath), os.Symlink(previous.directory, linkPath)))
-	store.restoreSymlink()
+	store.restoreSymlinks()
 	requireCurrent(t, store.directory, f)
 
 	require.NoError(t, errors.Join(os.Remove(linkPath), os.Remove(active.getPath("model.bin"))))
-	store.restoreSymlink()
+	store.restoreSymlinks()
 	require.NoFileExists(t, linkPath)
 	active.complete()
-	store.restoreSymlink()
+	store.restoreSymlinks()
 	requireCurrent(t, store.directory, f)
 }
 

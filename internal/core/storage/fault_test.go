@@ -132,7 +132,7 @@ func TestOpenReleaseReportsTheBytesNeeded(t *testing.T) {
 		Files:  []manifest.File{{Path: "huge.bin", Size: sizeBytes, Pieces: make([]int32, pieceCount)}},
 	}
 	store := openTemporaryStore(t)
-	_, err := store.OpenRelease(t.Context(), manifest.Digest{1}, m, Callbacks{})
+	_, err := store.OpenRelease(t.Context(), manifest.Digest{1}, m, nil)
 	var spaceErr *SpaceError
 	require.ErrorAs(t, err, &spaceErr)
 	require.ErrorIs(t, err, ErrDiskFull)

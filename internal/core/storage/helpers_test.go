@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -116,24 +115,14 @@ type download struct {
 	fixture      *fixture
 	lossSignal   wakeup.Signal
 	writtenCount int
-
-	lostMutex  sync.Mutex
-	lostPieces []int
+	lostPieces   []int
 }
 
 func openDownload(t testingT, store *Store, f *fixture) *download {
 	t.Helper()
 	d := &download{t: t, fixture: f, lossSignal: wakeup.NewSignal()}
 	var err error
-	d.Release, err = store.OpenRelease(t.Context(), f.digest, f.manifest, Callbacks{
-		OnStatusChanged: d.lossSignal.Notify,
-		OnPiecesLost: func(pieces []int) {
-			d.lostMutex.Lock()
-			defer d.lostMutex.Unlock()
-			d.lostPieces = append(d.lostPieces, pieces...)
-			d.lossSignal.Notify()
-		},
-	})
+	d.Release, err = store.OpenRelease(t.Context(), f.digest, f.manifest, d.lossSignal.Notify)
 	require.NoError(t, err)
 	return d
 }
@@ -178,7 +167,7 @@ func (d *download) complete() {
 func (d *download) activate() {
 	d.t.Helper()
 	d.complete()
-	path, err := d.store.Activate(d.Release)
+	path, err := d.store.Activate(DefaultChannel, d.Release)
 	require.NoError(d.t, err)
 	require.Equal(d.t, d.store.GetReleasePath(d.digest), path)
 	requireCurrent(d.t, d.store.directory, d.fixture)
@@ -189,8 +178,7 @@ func (d *download) getPath(path string) string { return filepath.Join(d.director
 func (d *download) waitForLoss(piece int) {
 	d.t.Helper()
 	waitUntilTrue(d.t, func() bool {
-		d.lostMutex.Lock()
-		defer d.lostMutex.Unlock()
+		d.lostPieces = append(d.lostPieces, d.TakeLostPieces()...)
 		return slices.Contains(d.lostPieces, piece)
 	})
 }
@@ -293,4 +281,9 @@ func mustStatFile(t testingT, path string) fileStatus {
 	status, err := statFile(path)
 	require.NoError(t, err)
 	return status
+}
+
+func collectAllBut(store *Store, keep ...manifest.Digest) error {
+	store.SetRetention(Retention{Keep: keep})
+	return store.Collect(context.Background())
 }

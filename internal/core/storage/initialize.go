@@ -50,6 +50,18 @@ func (s *Store) initialize() error {
 	return durable.WriteFile(s.getPath(formatName), []byte(formatVersion+"\n"), sealedFileMode)
 }
 
+// checkDirectory returns an error unless the data directory is the one that Open locked.
+func (s *Store) checkDirectory() error {
+	locked, err := s.lock.Stat()
+	if err != nil {
+		return err
+	}
+	if actual, err := os.Stat(s.lock.Path()); err != nil || !os.SameFile(locked, actual) {
+		return fmt.Errorf("data directory %q was emptied or replaced while in use", s.directory)
+	}
+	return nil
+}
+
 func checkFormat(directory string) error {
 	content, err := os.ReadFile(filepath.Join(directory, formatName))
 	if err != nil {

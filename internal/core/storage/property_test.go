@@ -92,7 +92,7 @@ func (m *storeMachine) activateRelease(t *rapid.T) {
 	for err := ErrNotSealed; err != nil; {
 		require.ErrorIs(t, err, ErrNotSealed)
 		d.complete()
-		_, err = m.store.Activate(d.Release)
+		_, err = m.store.Activate(DefaultChannel, d.Release)
 	}
 	for _, other := range m.downloads {
 		other.commitNow()
@@ -104,7 +104,7 @@ func (m *storeMachine) closeAndCollect(t *rapid.T) {
 	d := m.drawDownload(t)
 	require.NoError(t, d.Close())
 	delete(m.downloads, d.fixture)
-	require.NoError(t, m.store.Collect(nil))
+	require.NoError(t, collectAllBut(m.store))
 }
 
 func (m *storeMachine) restartStore(t *rapid.T) {

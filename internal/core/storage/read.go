@@ -9,7 +9,7 @@ import (
 
 // ReadPiece reads a piece into buffer, which it replaces if the capacity is too small,
 // and hashes it. A damaged copy is withdrawn; if no other local copy is intact, the
-// error matches ErrPieceNotHeld and OnPiecesLost follows.
+// error matches ErrPieceNotHeld and TakeLostPieces follows.
 func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
 	if index < 0 || index >= len(r.manifest.Pieces) {
 		return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: the release has %d pieces", index, len(r.manifest.Pieces))

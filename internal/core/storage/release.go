@@ -2,8 +2,11 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,9 +33,9 @@ type fileState struct {
 // Release is an open release, complete or not.
 type Release struct {
 	*layout
-	store     *Store
-	logger    *slog.Logger
-	callbacks Callbacks
+	store    *Store
+	logger   *slog.Logger
+	onChange func()
 
 	ctx       context.Context // cancelled by Close
 	cancel    context.CancelFunc
@@ -70,21 +73,30 @@ type Release struct {
 	failedWrite *failedWrite
 	isSlow      bool
 	retryDelay  time.Duration
-	lost        map[int]struct{} // pieces to report through OnPiecesLost
+	lost        map[int]struct{} // pieces to report through TakeLostPieces
 }
 
 // OpenRelease resumes or starts the release with the given manifest, which must match
 // digest. It finds the pieces that other local releases can supply, and returns a
 // *SpaceError if the rest does not fit. The context bounds only the call itself. A
-// release can be open once at a time.
-func (s *Store) OpenRelease(ctx context.Context, digest manifest.Digest, m *manifest.Manifest, callbacks Callbacks) (*Release, error) {
+// release can be open once at a time. onChange is called when GetFault, IsSealed or
+// TakeLostPieces may have a new result; it must not block or call the store.
+func (s *Store) OpenRelease(ctx context.Context, digest manifest.Digest, m *manifest.Manifest, onChange func()) (*Release, error) {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	if s.getOpenRelease(digest) != nil {
 		return nil, fmt.Errorf("open release %s: already open", digest)
 	}
-	r := newRelease(s, newLayout(s.directory, digest, m), callbacks)
-	if err := r.load(ctx); err != nil {
+	r := newRelease(s, newLayout(s.directory, digest, m), onChange)
+	err := r.load(ctx)
+	if retention := s.retention.Load(); retention != nil && errors.Is(err, ErrDiskFull) {
+		r.cancel()
+		r = newRelease(s, r.layout, onChange)
+		if err = s.deleteAllBut(ctx, slices.Concat(retention.Keep, retention.Evictable, []manifest.Digest{digest}), true); err == nil {
+			err = r.load(ctx)
+		}
+	}
+	if err != nil {
 		r.cancel()
 		return nil, fmt.Errorf("open release %s: %w", digest, err)
 	}
@@ -98,12 +110,12 @@ func (s *Store) OpenRelease(ctx context.Context, digest manifest.Digest, m *mani
 	return r, nil
 }
 
-func newRelease(s *Store, l *layout, callbacks Callbacks) *Release {
+func newRelease(s *Store, l *layout, onChange func()) *Release {
 	r := &Release{
 		layout:        l,
 		store:         s,
 		logger:        s.logger.With("release_digest", l.digest.String()),
-		callbacks:     callbacks,
+		onChange:      onChange,
 		copySignal:    wakeup.NewSignal(),
 		sealSignal:    wakeup.NewSignal(),
 		monitorSignal: wakeup.NewSignal(),
@@ -186,6 +198,15 @@ func (r *Release) GetHeldPieces() *bitset.BitSet {
 		held.SetTo(uint(piece), r.isHeldLocked(piece))
 	}
 	return held
+}
+
+// TakeLostPieces returns the pieces that were held and must be downloaded again. It
+// returns each loss once.
+func (r *Release) TakeLostPieces() []int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer clear(r.lost)
+	return slices.Sorted(maps.Keys(r.lost))
 }
 
 // GetDurableBytes returns how many bytes of the release's files are verified and synced.

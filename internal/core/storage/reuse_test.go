@@ -87,12 +87,12 @@ func TestIdenticalFilesShareAnInodeAndASeal(t *testing.T) {
 	requireTree(t, first.directory, first.fixture)
 
 	// Neither the links nor their removal may force a rollback to hash again.
-	_, err := store.Activate(first.Release)
+	_, err := store.Activate(DefaultChannel, first.Release)
 	require.NoError(t, err)
 	require.NoError(t, second.Close())
-	require.NoError(t, store.Collect(nil))
+	require.NoError(t, collectAllBut(store))
 	require.NoDirExists(t, second.directory)
-	_, err = store.Activate(first.Release)
+	_, err = store.Activate(DefaultChannel, first.Release)
 	require.NoError(t, err)
 	actual, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
 	require.Equal(t, original.verifiedAt, actual.verifiedAt)
@@ -159,7 +159,7 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 	isCopyBlocked.Store(true)
 	open := openDownload(t, store, newFixture(content{"model.bin": replacePiece(donor.fixture.content["model.bin"], 2)}))
 
-	collectErr := store.Collect([]manifest.Digest{kept.digest})
+	collectErr := collectAllBut(store, kept.digest)
 	piece, readErr := open.ReadPiece(0, nil)
 	close(copyGate)
 	require.NoError(t, collectErr)
@@ -173,7 +173,7 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 	}
 
 	open.complete()
-	require.NoError(t, store.Collect(nil))
+	require.NoError(t, collectAllBut(store))
 	actual, err := store.ListReleases()
 	require.NoError(t, err)
 	require.ElementsMatch(t, []manifest.Digest{active.digest, open.digest}, actual)

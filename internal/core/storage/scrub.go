@@ -27,9 +27,9 @@ type scrubCursor struct {
 
 // Scrub looks for damage in the files of the open releases until ctx is
 // cancelled. It notices a changed, truncated or deleted file from its status, and bit
-// rot by hashing bytesPerSecond. Damage is reported through OnPiecesLost. It also
-// restores the "current" symlink.
-func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
+// rot by hashing bytesPerSecond. Damage is reported through TakeLostPieces. It also
+// restores the "current" symlinks. It fails if the data directory was emptied or replaced.
+func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	cursors := make(map[manifest.Digest]scrubCursor)
 	ticker := time.NewTicker(scrubInterval)
 	defer ticker.Stop()
@@ -38,7 +38,10 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
-			return
+			return nil
+		}
+		if err := s.checkDirectory(); err != nil {
+			return err
 		}
 		budgetBytes = min(budgetBytes, 0) + bytesPerSecond*int64(scrubInterval/time.Second)
 		advanced := make(map[manifest.Digest]scrubCursor)
@@ -49,7 +52,8 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) {
 			advanced[r.digest] = cursor
 		}
 		cursors = advanced
-		s.restoreSymlink()
+		s.restoreSymlinks()
+		s.refreshInventory()
 	}
 }
 

@@ -27,7 +27,7 @@ func (r *Release) isSealedLocked() bool {
 }
 
 // WaitSealed blocks until the release is sealed and no file has changed since. Damage
-// found meanwhile is reported through OnPiecesLost, and the wait continues.
+// found meanwhile is reported through TakeLostPieces, and the wait continues.
 func (r *Release) WaitSealed(ctx context.Context) error {
 	for {
 		if err := r.waitUntil(ctx, r.isSealedLocked); err != nil {

@@ -30,6 +30,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -41,6 +42,7 @@ const (
 	formatName    = "format"
 	lockName      = "lock"
 	currentName   = "current"
+	channelsName  = "channels"
 	probeName     = "probe"
 	releasesName  = "releases"
 	manifestsName = "manifests"
@@ -65,6 +67,8 @@ type Options struct {
 	// IsPageCacheUnbounded leaves all pages to the kernel. It spares disk reads on a node
 	// that serves each piece several times, and has no model to keep resident.
 	IsPageCacheUnbounded bool
+	// OnDeleted is called after each deletion of a release. It may be nil.
+	OnDeleted func(Deletion)
 
 	intercept       interceptor
 	isWatchDisabled bool
@@ -86,7 +90,10 @@ type Store struct {
 	catalogMutex sync.Mutex
 	// activationMutex serializes changes of the "current" symlink.
 	activationMutex sync.Mutex
-	activatedDigest manifest.Digest // the target that the symlink should have; zero if none
+	activated       map[string]manifest.Digest // by channel: the target that its symlink should have
+	retention       atomic.Pointer[Retention]
+	inventory       atomic.Pointer[Inventory]
+	onDeleted       func(Deletion)
 
 	mutex    sync.Mutex
 	releases map[manifest.Digest]*Release
@@ -107,6 +114,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		handles:   newHandleCache(),
 		seals:     newSealTable(),
 		canWatch:  isLocalFileSystem(directory) && !options.isWatchDisabled,
+		onDeleted: options.OnDeleted,
 		releases:  make(map[manifest.Digest]*Release),
 	}
 	s.pages = newPageCache(s.handles)
@@ -124,9 +132,9 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", dataDirectory, err), s.lock.Close())
 	}
-	if digest, isActive := s.GetActive(); isActive {
-		s.setActivated(digest)
-	}
+	s.activated = s.ListActive()
+	s.pages.setLiveDirectory(s.GetReleasePath(s.activated[DefaultChannel]))
+	s.refreshInventory()
 	return s, nil
 }
 

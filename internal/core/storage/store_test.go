@@ -21,7 +21,7 @@ func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "new", "data")
 	store, f := openStore(t, directory, Options{}), newMixedFixture()
 	d := openDownload(t, store, f)
-	_, err := store.Activate(d.Release)
+	_, err := store.Activate(DefaultChannel, d.Release)
 	require.ErrorIs(t, err, ErrNotSealed)
 	require.NoFileExists(t, filepath.Join(directory, currentName))
 
@@ -37,7 +37,7 @@ func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, directory).mode)
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, store.getPath(releasesName)).mode)
 	require.NoError(t, exec.CommandContext(t.Context(), d.getPath("run.sh")).Run())
-	actual, isActive := store.GetActive()
+	actual, isActive := store.GetActive(DefaultChannel)
 	require.True(t, isActive)
 	require.Equal(t, f.digest, actual)
 }
@@ -73,7 +73,7 @@ func TestLoadManifestTreatsDamageAsAbsence(t *testing.T) {
 func TestReleaseRejectsInvalidCalls(t *testing.T) {
 	store, f := openTemporaryStore(t), newMixedFixture()
 	d := openDownload(t, store, f)
-	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, Callbacks{})
+	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, nil)
 	require.ErrorContains(t, err, "already open")
 	_, err = d.ReadPiece(0, nil)
 	require.ErrorIs(t, err, ErrPieceNotHeld)
@@ -84,7 +84,7 @@ func TestReleaseRejectsInvalidCalls(t *testing.T) {
 	require.NoError(t, d.Close())
 	require.ErrorIs(t, d.attemptPiece(0), ErrClosed)
 	require.ErrorIs(t, d.WaitSealed(t.Context()), ErrClosed)
-	_, err = store.Activate(d.Release)
+	_, err = store.Activate(DefaultChannel, d.Release)
 	require.ErrorIs(t, err, ErrClosed)
 }
 
@@ -190,10 +190,10 @@ func TestManyFilesUseBoundedDescriptors(t *testing.T) {
 
 func TestVerifyActiveNamesEveryProblem(t *testing.T) {
 	store, f := openTemporaryStore(t), newMixedFixture()
-	_, err := VerifyActive(t.Context(), store.directory)
+	_, err := VerifyActive(t.Context(), store.directory, DefaultChannel)
 	require.ErrorIs(t, err, ErrNoActiveRelease)
 	d := installRelease(t, store, f)
-	result, err := VerifyActive(t.Context(), store.directory)
+	result, err := VerifyActive(t.Context(), store.directory, DefaultChannel)
 	require.NoError(t, err)
 	require.Equal(t, &Verification{Digest: f.digest, Path: d.directory, FileCount: 6, SizeBytes: f.manifest.GetSizeBytes()}, result)
 
@@ -203,7 +203,7 @@ func TestVerifyActiveNamesEveryProblem(t *testing.T) {
 	require.NoError(t, os.Remove(d.getPath("logs/empty")))
 	require.NoError(t, os.Chmod(d.getPath("run.sh"), 0o444))
 	require.NoError(t, os.WriteFile(d.getPath("stray"), nil, 0o644))
-	result, err = VerifyActive(t.Context(), store.directory)
+	result, err = VerifyActive(t.Context(), store.directory, DefaultChannel)
 	require.NoError(t, err)
 	require.Equal(t, []Problem{
 		{"logs/empty", "is a missing directory"},

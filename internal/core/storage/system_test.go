@@ -94,7 +94,7 @@ func TestFullFileSystem(t *testing.T) {
 	f := newFixture(content{"model.bin": generateBytes(1, 512<<10)})
 	fillerPath := filepath.Join(directory, "filler")
 	require.NoError(t, os.WriteFile(fillerPath, make([]byte, 800<<10), 0o600))
-	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, Callbacks{})
+	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, nil)
 	require.Equal(t, fmt.Errorf("open release %s: %w", f.digest, &SpaceError{512 << 10, getAvailableBytes(t, directory)}), err)
 
 	// tmpfs reserves nothing, so the download waits for space that others have taken.

@@ -29,10 +29,10 @@ type Problem struct {
 	Reason string
 }
 
-// VerifyActive hashes the active release on all cores. It changes nothing and takes no
+// VerifyActive hashes the active release of channel on all cores. It changes nothing and takes no
 // lock, so an agent may be running. The caller checks Digest against a signed record.
-func VerifyActive(ctx context.Context, dataDirectory string) (*Verification, error) {
-	l, err := loadActiveLayout(dataDirectory)
+func VerifyActive(ctx context.Context, dataDirectory, channel string) (*Verification, error) {
+	l, err := loadActiveLayout(dataDirectory, channel)
 	if err != nil {
 		return nil, fmt.Errorf("verify data directory %q: %w", dataDirectory, err)
 	}
@@ -72,7 +72,7 @@ func VerifyActive(ctx context.Context, dataDirectory string) (*Verification, err
 	return result, nil
 }
 
-func loadActiveLayout(dataDirectory string) (*layout, error) {
+func loadActiveLayout(dataDirectory, channel string) (*layout, error) {
 	directory, err := filepath.Abs(dataDirectory)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func loadActiveLayout(dataDirectory string) (*layout, error) {
 	if err := checkFormat(directory); err != nil {
 		return nil, err
 	}
-	digest, isActive := readActiveDigest(directory)
+	digest, isActive := readActiveDigest(directory, channel)
 	if !isActive {
 		return nil, ErrNoActiveRelease
 	}
@@ -89,7 +89,7 @@ func loadActiveLayout(dataDirectory string) (*layout, error) {
 		return nil, err
 	}
 	// The files to verify are those that users of the symlink see.
-	l.directory, err = filepath.EvalSymlinks(filepath.Join(directory, currentName))
+	l.directory, err = filepath.EvalSymlinks(getSymlinkPath(directory, channel))
 	return l, err
 }
 

@@ -1,0 +1,60 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// DefaultChannel is the channel whose symlink is directly in the data directory.
+const DefaultChannel = "default"
+
+// getSymlinkPath returns the "current" symlink of channel, whose name is one path component.
+func getSymlinkPath(dataDirectory, channel string) string {
+	if channel == DefaultChannel {
+		return filepath.Join(dataDirectory, currentName)
+	}
+	return filepath.Join(dataDirectory, channelsName, channel, currentName)
+}
+
+// GetActive returns the digest of the release that the symlink of channel points at, if there is one.
+func (s *Store) GetActive(channel string) (digest manifest.Digest, isActive bool) {
+	return readActiveDigest(s.directory, channel)
+}
+
+// ListActive returns the active release of every channel that has a symlink.
+func (s *Store) ListActive() map[string]manifest.Digest { return ListActive(s.directory) }
+
+// ListActive is Store.ListActive for a reader that does not lock dataDirectory.
+func ListActive(dataDirectory string) map[string]manifest.Digest {
+	active, _ := listActive(dataDirectory)
+	return active
+}
+
+// listActive returns an error if the result may lack a channel.
+func listActive(dataDirectory string) (map[string]manifest.Digest, error) {
+	channels := []string{DefaultChannel}
+	entries, err := os.ReadDir(filepath.Join(dataDirectory, channelsName))
+	if os.IsNotExist(err) {
+		err = nil
+	}
+	for _, entry := range entries {
+		channels = append(channels, entry.Name())
+	}
+	active := make(map[string]manifest.Digest)
+	for _, channel := range channels {
+		if digest, isActive := readActiveDigest(dataDirectory, channel); isActive {
+			active[channel] = digest
+		}
+	}
+	return active, err
+}
+
+func readActiveDigest(dataDirectory, channel string) (manifest.Digest, bool) {
+	target, err := os.Readlink(getSymlinkPath(dataDirectory, channel))
+	if err != nil {
+		return manifest.Digest{}, false
+	}
+	return parseDigest(filepath.Base(target))
+}
