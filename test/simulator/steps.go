@@ -107,7 +107,7 @@ func (s *simulation) waitForRelease(servers []*server) error {
 }
 
 func (s *simulation) publishRelease(step scenario.Step) error {
-	pieceBytes, err := chunking.SelectPieceSize(int64(s.Release.Size), chunking.Options{PieceSize: int(s.Release.PieceSize)})
+	pieceBytes, err := chunking.SelectPieceSize(int64(s.Release.Size), int(s.Release.PieceSize))
 	if err != nil {
 		return err
 	}

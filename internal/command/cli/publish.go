@@ -12,10 +12,11 @@ import (
 type publishCommand struct {
 	Directory  string      `arg:"" help:"Directory with the files of the release." name:"source-dir"`
 	Name       releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:""`
-	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the previous release." placeholder:"SIZE"`
+	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the releases that the fleet holds." placeholder:"SIZE"`
 	Stage      bool        `help:"Distribute the release without activating it."`
 	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`
 
+	sourceFlags
 	rolloutFlags
 }
 
@@ -24,17 +25,21 @@ func (c *publishCommand) Validate() error {
 	if c.PieceSize != 0 && (c.PieceSize < chunking.MinPieceSize || c.PieceSize > manifest.MaxPieceSize) {
 		return fmt.Errorf("--piece-size of %d bytes is outside the range of %d to %d", c.PieceSize, chunking.MinPieceSize, manifest.MaxPieceSize)
 	}
-	return nil
+	return c.validateExcludes()
 }
 
 func (c *publishCommand) Run(ctx context.Context, environment *environment) error {
+	listOptions, err := c.buildListOptions(c.Credentials)
+	if err != nil {
+		return err
+	}
 	request := operator.PublishRequest{
-		Directory: c.Directory, Name: string(c.Name), PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
+		Directory: c.Directory, Listing: listOptions, Name: string(c.Name), PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
 	}
 	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
 		rollout, err := commander.Publish(ctx, request)
 		if err != nil {
-			return nil, err
+			return nil, explainSourceError(err)
 		}
 		verb := "Published"
 		if rollout.IsStaged {

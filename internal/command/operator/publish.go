@@ -18,6 +18,7 @@ import (
 type PublishRequest struct {
 	Directory string
 	Name      string
+	Listing   chunking.ListOptions
 	PieceSize int  // in bytes; 0 selects one
 	IsStaged  bool // distribute the release without activating it
 	// MaxUploadBitsPerSecond caps the upload to the origin. Zero is unlimited.
@@ -74,26 +75,27 @@ func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Rollou
 	return newRollout(newest.State, request.Name, nil), nil
 }
 
-// prepareRelease hashes the source directory while it connects to the fleet. The
-// piece size depends on the fleet's releases, so hashing starts with the default
-// one, which is nearly always the same, and restarts if it is not.
+// prepareRelease hashes the source directory while it connects to the fleet. It
+// starts again if an earlier release calls for another piece size.
 func (p *publisher) prepareRelease(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	scan := startScan(ctx, p.request.Directory, chunking.Options{PieceSize: p.request.PieceSize}, cancel)
-	defer func() { scan.stop() }()
+	options := chunking.Options{ListOptions: p.request.Listing, CutOptions: chunking.CutOptions{PieceSize: p.request.PieceSize}}
+	scan := startScan(ctx, p.request.Directory, options, cancel)
+	defer scan.stop()
 	if err := p.connectToFleet(ctx); err != nil {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		return err
 	}
-	if options := p.selectScanOptions(); !scan.hasPieceSizeOf(options) && ctx.Err() == nil {
-		scan.stop()
-		scan = startScan(ctx, p.request.Directory, options, cancel)
-	}
 	stopStatus := p.operator.progress.showStatus(scan.describeProgress)
 	source, err := scan.waitForSource()
+	if err == nil {
+		if options.PieceSize = p.selectPieceSize(source.PieceSize); options.PieceSize != source.PieceSize {
+			source, err = chunking.ScanDirectory(ctx, p.request.Directory, options)
+		}
+	}
 	stopStatus()
 	if err != nil {
 		return err
@@ -107,9 +109,7 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 		SizeBytes:      source.Manifest.GetSizeBytes(),
 		PieceSize:      source.PieceSize,
 	}
-	for _, path := range source.FollowedSymlinks {
-		p.operator.progress.printLinef("Followed symlink %s", path)
-	}
+	p.operator.reportListing(source.Listing, p.request.Listing)
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
 		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), scan.elapsed.Round(time.Millisecond))
 	return p.checkName(p.connector.newest.GetState())
@@ -137,22 +137,17 @@ func (p *publisher) connectToFleet(ctx context.Context) error {
 	return err
 }
 
-// selectScanOptions keeps the piece size of an earlier release: that of the same
-// name, so that equal content has an equal manifest, or else the newest one, so
-// that unchanged pieces are reused.
-func (p *publisher) selectScanOptions() chunking.Options {
-	options := chunking.Options{PieceSize: p.request.PieceSize}
+// selectPieceSize keeps the piece size of an earlier release: that of the same
+// name, so that equal content has an equal manifest, or else a similar one of the newest.
+func (p *publisher) selectPieceSize(defaultSize int) int {
 	if p.existing != nil {
-		options.PieceSize = p.existing.PieceSize
+		return p.existing.PieceSize
 	}
 	previous := getTarget(p.start)
-	if previous == nil {
-		previous = p.start.Uploading
+	if previous != nil && p.request.PieceSize == 0 && max(previous.PieceSize, defaultSize) <= 4*min(previous.PieceSize, defaultSize) {
+		return previous.PieceSize
 	}
-	if previous != nil {
-		options.PreviousPieceSize, options.PreviousSizeBytes = previous.PieceSize, previous.SizeBytes
-	}
-	return options
+	return defaultSize
 }
 
 // checkName applies the rules for a repeated name to existing, which Recent may have evicted.

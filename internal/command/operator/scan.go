@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,12 +10,10 @@ import (
 
 // sourceScan hashes a directory in the background.
 type sourceScan struct {
-	options   chunking.Options
 	startTime time.Time
 	cancel    context.CancelFunc
 
 	hashedBytes, totalBytes atomic.Int64
-	measured                chan struct{} // closed once totalBytes is set
 
 	finished chan struct{} // closed once source or err, and elapsed, are set
 	elapsed  time.Duration
@@ -27,16 +24,13 @@ type sourceScan struct {
 // startScan calls onFailure if the scan fails for a reason other than stop.
 func startScan(ctx context.Context, directory string, options chunking.Options, onFailure func(error)) *sourceScan {
 	ctx, cancel := context.WithCancel(ctx)
-	scan := &sourceScan{options: options, startTime: time.Now(), cancel: cancel, measured: make(chan struct{}), finished: make(chan struct{})}
-	closeMeasured := sync.OnceFunc(func() { close(scan.measured) })
+	scan := &sourceScan{startTime: time.Now(), cancel: cancel, finished: make(chan struct{})}
 	options.OnProgress = func(hashedBytes, totalBytes int64) {
 		scan.hashedBytes.Store(hashedBytes)
 		scan.totalBytes.Store(totalBytes)
-		closeMeasured()
 	}
 	go func() {
 		defer close(scan.finished)
-		defer closeMeasured()
 		if scan.source, scan.err = chunking.ScanDirectory(ctx, directory, options); scan.err == nil {
 			scan.elapsed = time.Since(scan.startTime)
 			scan.totalBytes.Store(scan.source.Manifest.GetSizeBytes())
@@ -45,14 +39,6 @@ func startScan(ctx context.Context, directory string, options chunking.Options, 
 		}
 	}()
 	return scan
-}
-
-// hasPieceSizeOf reports whether a scan with options would select the same piece size.
-func (s *sourceScan) hasPieceSizeOf(options chunking.Options) bool {
-	<-s.measured
-	actual, actualErr := chunking.SelectPieceSize(s.totalBytes.Load(), s.options)
-	expected, expectedErr := chunking.SelectPieceSize(s.totalBytes.Load(), options)
-	return actualErr == nil && expectedErr == nil && actual == expected
 }
 
 func (s *sourceScan) waitForSource() (*chunking.Source, error) {

@@ -1,11 +1,10 @@
 package chunking
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,21 +15,35 @@ import (
 	"rackswarm/test/synthetic"
 )
 
-// cutPolicy returns the pieces of a file, without hashes.
-type cutPolicy func(fileName string, data []byte, pieceSize int) []manifest.Piece
-
-func cutAtTensors(fileName string, data []byte, pieceSize int) []manifest.Piece {
-	tensors := layout.ListTensors(fileName, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
-	return cutFile(int64(len(data)), tensors, int64(pieceSize))
+// modelFile is the file that holds a model's tensors.
+type modelFile struct {
+	data    []byte
+	tensors []layout.Tensor
 }
 
-func cutAtFixedOffsets(_ string, data []byte, pieceSize int) []manifest.Piece {
-	return cutFile(int64(len(data)), nil, int64(pieceSize))
+func encodeModel(tb testing.TB, format layouttest.Format, source model) modelFile {
+	tb.Helper()
+	contents := format.EncodeFiles(source.metadata, source.tensors)
+	tables, err := layout.ReadTables(tb.Context(), layouttest.OpenFiles(contents))
+	require.NoError(tb, err)
+	return modelFile{data: contents[format.FileName], tensors: tables[len(tables)-1].Tensors}
+}
+
+// cutPolicy returns the pieces of a file, without hashes.
+type cutPolicy func(file modelFile, pieceSize int) []manifest.Piece
+
+func cutAtTensors(file modelFile, pieceSize int) []manifest.Piece {
+	return cutFile(int64(len(file.data)), file.tensors, int64(pieceSize))
+}
+
+func cutAtFixedOffsets(file modelFile, pieceSize int) []manifest.Piece {
+	return cutFile(int64(len(file.data)), nil, int64(pieceSize))
 }
 
 // cutByContent is the alternative in journal/piece-cuts.md: a gear hash with
 // normalized chunking, as in FastCDC, whose mean piece size is near pieceSize.
-func cutByContent(_ string, data []byte, pieceSize int) []manifest.Piece {
+func cutByContent(file modelFile, pieceSize int) []manifest.Piece {
+	data := file.data
 	var gear [256]uint64
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range gear {
@@ -86,13 +99,19 @@ var modelEdits = []struct {
 	name  string
 	apply func(model) (model, int)
 }{
-	{"header", func(original model) (model, int) { return model{"a longer header", original.tensors}, 0 }},
+	{"header", func(original model) (model, int) { return model{strings.Repeat("x", 600), original.tensors}, 0 }},
 	{"insert", func(original model) (model, int) {
 		added := generateTensor("adapter.weight", 3002, 2)
 		return model{"", slices.Insert(slices.Clone(original.tensors), 5, added)}, len(added.Data)
 	}},
 	{"remove", func(original model) (model, int) {
 		return model{"", slices.Delete(slices.Clone(original.tensors), 3, 4)}, 0
+	}},
+	{"row", func(original model) (model, int) {
+		tensors := slices.Clone(original.tensors)
+		row := generateTensor("row", len(tensors[0].Data), 2).Data
+		tensors[1].Data = slices.Concat(tensors[1].Data, row)
+		return model{"", tensors}, len(row)
 	}},
 	{"retrain", retrainTensors},
 }
@@ -114,10 +133,11 @@ func retrainTensors(original model) (model, int) {
 }
 
 // countNewBytes returns the size of the pieces of edited that original lacks.
-func countNewBytes(policy cutPolicy, fileName string, original, edited []byte, pieceSize int) int {
+func countNewBytes(policy cutPolicy, original, edited modelFile, pieceSize int) int {
 	isKnown := make(map[manifest.Digest]bool)
-	addPieces := func(data []byte) (newBytes int) {
-		for _, piece := range policy(fileName, data, pieceSize) {
+	addPieces := func(file modelFile) (newBytes int) {
+		data := file.data
+		for _, piece := range policy(file, pieceSize) {
 			if hash := manifest.ComputeDigest(data[:piece.Size]); !isKnown[hash] {
 				isKnown[hash] = true
 				newBytes += piece.Size
@@ -136,19 +156,20 @@ func TestEditedModelReusesUnchangedTensors(t *testing.T) {
 	for _, width := range []int{40, 104} {
 		original := generateModel(sizeBytes, width)
 		for _, format := range layouttest.Formats {
-			originalFile := format.Encode(original.metadata, original.tensors)
-			pieces := cutAtTensors(format.FileName, originalFile, pieceSize)
-			require.Less(t, len(pieces), len(originalFile)/pieceSize*3/2, "too many short pieces")
+			originalFile := encodeModel(t, format, original)
+			pieces := cutAtTensors(originalFile, pieceSize)
+			require.Less(t, len(pieces), len(originalFile.data)/pieceSize*3/2, "too many short pieces")
 
 			for _, edit := range modelEdits {
-				if format.Name == "pytorch" && (edit.name == "insert" || edit.name == "remove") && width == 40 {
+				if (format.Name == "pytorch" || format.Name == "nemo") && (edit.name == "insert" || edit.name == "remove") && width == 40 {
 					continue // Renumbering changes the member headers inside every piece.
 				}
 				t.Run(fmt.Sprintf("%s/width=%d/%s", format.Name, width, edit.name), func(t *testing.T) {
 					edited, changedBytes := edit.apply(original)
-					editedFile := format.Encode(edited.metadata, edited.tensors)
-					newBytes := countNewBytes(cutAtTensors, format.FileName, originalFile, editedFile, pieceSize)
-					require.Less(t, newBytes, changedBytes*3/2+sizeBytes/25)
+					editedFile := encodeModel(t, format, edited)
+					newBytes := countNewBytes(cutAtTensors, originalFile, editedFile, pieceSize)
+					const maxHeaderBytesPerTensor = 200
+					require.Less(t, newBytes, changedBytes*3/2+sizeBytes/50+maxHeaderBytesPerTensor*len(edited.tensors))
 				})
 			}
 		}
@@ -167,13 +188,13 @@ func BenchmarkCutPolicies(b *testing.B) {
 	for _, width := range []int{160, 256, 400} {
 		original := generateModel(100e6, width)
 		for _, format := range layouttest.Formats {
-			file := format.Encode(original.metadata, original.tensors)
+			file := encodeModel(b, format, original)
 			for _, policy := range policies {
 				b.Run(fmt.Sprintf("width=%d/%s/%s", width, format.Name, policy.name), func(b *testing.B) {
-					b.SetBytes(int64(len(file)))
+					b.SetBytes(int64(len(file.data)))
 					var pieces []manifest.Piece
 					for b.Loop() {
-						pieces = policy.cut(format.FileName, file, pieceSize)
+						pieces = policy.cut(file, pieceSize)
 					}
 					slices.SortFunc(pieces, func(a, b manifest.Piece) int { return a.Size - b.Size })
 					b.ReportMetric(float64(len(pieces)), "pieces")
@@ -181,8 +202,8 @@ func BenchmarkCutPolicies(b *testing.B) {
 					b.ReportMetric(float64(pieces[len(pieces)-1].Size>>10), "max-KiB")
 					for _, edit := range modelEdits {
 						edited, _ := edit.apply(original)
-						newBytes := countNewBytes(policy.cut, format.FileName, file, format.Encode(edited.metadata, edited.tensors), pieceSize)
-						b.ReportMetric(100*float64(newBytes)/float64(len(file)), edit.name+"-%")
+						newBytes := countNewBytes(policy.cut, file, encodeModel(b, format, edited), pieceSize)
+						b.ReportMetric(100*float64(newBytes)/float64(len(file.data)), edit.name+"-%")
 					}
 				})
 			}

@@ -1,9 +1,11 @@
 package chunking
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -24,36 +26,97 @@ const (
 	endCutPieces = 4
 )
 
-// cutFiles returns the pieces of each file, with sizes but without hashes.
-func cutFiles(ctx context.Context, listing *listing, pieceSize int) ([][]manifest.Piece, error) {
-	checkPieceCount := func(pieceCount int64) error {
-		if err := manifest.CheckPieceCount(int(pieceCount)); err != nil {
-			return fmt.Errorf("piece size of %d bytes is too small: %w", pieceSize, err)
-		}
-		return nil
+// CutOptions configures Cut. The zero value is valid.
+type CutOptions struct {
+	// PieceSize is the size of a full piece in bytes, or 0 to select one per file.
+	PieceSize int
+	// History holds releases that the fleet retains, the most relevant first. A
+	// file is cut so that it shares as many pieces with them as possible.
+	History []*manifest.Manifest
+	// BaseFiles belong to the release besides the listed files, and are not cut.
+	// Only small files that refer to other files are read, if they have a Reader.
+	BaseFiles []layout.File
+}
+
+// Cuts is the division of the listed files into pieces. Slices are in the order of the listing.
+type Cuts struct {
+	// FilePieces have sizes but no hashes.
+	FilePieces [][]manifest.Piece
+	Tables     []layout.Table
+	// PieceSize is the default size of a full piece, or the largest piece if that is larger.
+	PieceSize int
+}
+
+// Cut divides the files into pieces. It reads their headers, and a few samples
+// if History offers several ways to cut. It refuses an incomplete release.
+func (l *Listing) Cut(ctx context.Context, options CutOptions) (*Cuts, error) {
+	if len(l.files)+len(options.BaseFiles) == 0 {
+		return nil, fmt.Errorf("source directory %q is empty: it contains no files", l.directory)
 	}
-	if err := checkPieceCount(listing.sizeBytes / int64(pieceSize)); err != nil {
+	sizeBytes := l.sizeBytes
+	for _, file := range options.BaseFiles {
+		sizeBytes += file.Size
+	}
+	pieceSize, err := SelectPieceSize(sizeBytes, options.PieceSize)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPieceCount(int(l.sizeBytes/int64(pieceSize)), pieceSize); err != nil {
+		return nil, err
+	}
+	tables, err := l.inspectFiles(ctx, options.BaseFiles)
+	if err != nil {
 		return nil, err
 	}
 
-	filePieces := make([][]manifest.Piece, len(listing.files))
+	cuts := &Cuts{Tables: tables, PieceSize: pieceSize}
+	selector := newCutSelector(options.History, pieceSize, options.PieceSize != 0)
+	if cuts.FilePieces, err = l.cutFiles(ctx, tables, selector); errors.Is(err, errTooManyPieces) {
+		// Inherited cuts are too fine for a release that has grown this much.
+		selector.minPieceSize = pieceSize
+		cuts.FilePieces, err = l.cutFiles(ctx, tables, selector)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, pieces := range cuts.FilePieces {
+		cuts.PieceSize = max(cuts.PieceSize, getLargestSize(pieces))
+	}
+	return cuts, nil
+}
+
+func (l *Listing) cutFiles(ctx context.Context, tables []layout.Table, selector *cutSelector) ([][]manifest.Piece, error) {
+	filePieces := make([][]manifest.Piece, len(tables))
 	var pieceCount atomic.Int64
-	err := parallel.RunJobs(ctx, getWorkerCount(), len(listing.files), func(_, fileIndex int) error {
-		source := &listing.files[fileIndex]
-		var tensors []layout.Tensor
-		if source.version.size > int64(pieceSize) {
-			err := listing.readFile(fileIndex, func(file io.ReaderAt) error {
-				tensors = layout.ListTensors(source.path, io.NewSectionReader(file, 0, source.version.size))
-				return nil
-			})
-			if err != nil {
+	err := parallel.RunJobs(ctx, getWorkerCount(), len(tables), func(_, fileIndex int) (err error) {
+		candidates, defaultIndex := selector.listCandidates(&tables[fileIndex])
+		filePieces[fileIndex] = candidates[defaultIndex].pieces
+		if len(candidates) > 1 {
+			err = l.readFile(fileIndex, func(file io.ReaderAt) (err error) {
+				filePieces[fileIndex], err = selector.selectCuts(file, tables[fileIndex].Size, candidates, defaultIndex)
 				return err
-			}
+			})
 		}
-		filePieces[fileIndex] = cutFile(source.version.size, tensors, int64(pieceSize))
-		return checkPieceCount(pieceCount.Add(int64(len(filePieces[fileIndex]))))
+		return cmp.Or(err, checkPieceCount(int(pieceCount.Add(int64(len(filePieces[fileIndex])))), selector.pieceSize))
 	})
 	return filePieces, err
+}
+
+var errTooManyPieces = errors.New("is too small")
+
+func checkPieceCount(pieceCount, pieceSize int) error {
+	if err := manifest.CheckPieceCount(pieceCount); err != nil {
+		return fmt.Errorf("piece size of %d bytes %w: %w", pieceSize, errTooManyPieces, err)
+	}
+	return nil
+}
+
+func getLargestSize(pieces []manifest.Piece) int {
+	largest := 0
+	for _, piece := range pieces {
+		largest = max(largest, piece.Size)
+	}
+	return largest
 }
 
 // cutFile cuts at selected tensor boundaries, and every pieceSize bytes after

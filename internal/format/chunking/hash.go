@@ -27,7 +27,7 @@ type hashJob struct {
 }
 
 // hashFiles sets the hash of every piece in filePieces.
-func hashFiles(ctx context.Context, listing *listing, filePieces [][]manifest.Piece, pieceSize int, onProgress func(int64, int64)) error {
+func hashFiles(ctx context.Context, listing *Listing, filePieces [][]manifest.Piece, pieceSize int, onProgress func(int64, int64)) error {
 	jobs := planHashJobs(filePieces)
 	buffers := make([][]byte, getWorkerCount())
 	var progressMutex sync.Mutex

@@ -16,17 +16,35 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// listing is the metadata of a source directory at one time.
-type listing struct {
+// ListOptions selects and checks the files of a release. The zero value is valid.
+type ListOptions struct {
+	// Excludes are patterns that satisfy ValidateExclude.
+	Excludes []string
+	// AllowsIncomplete accepts files that Cut would refuse with ErrIncomplete.
+	AllowsIncomplete bool
+	// CheckRead, if set, is called with the result of every read of a source file,
+	// before the caller sees it. Its error fails the read. Calls overlap.
+	CheckRead func(file io.ReaderAt, offset int64, data []byte) error
+}
+
+// Listing is the metadata of a source directory at one time.
+type Listing struct {
+	// FollowedSymlinks lists the files and directories that are symbolic links.
+	FollowedSymlinks []string
+	// SkippedPaths lists the version-control directories and lost+found.
+	SkippedPaths []string
+	// ExcludedCounts has the number of files and directories that each of ListOptions.Excludes matched.
+	ExcludedCounts []int
+
 	directory        string
+	options          ListOptions
 	files            []sourceFile // Largest first, then by path: the download order.
 	emptyDirectories []string
-	followedSymlinks []string
 	sizeBytes        int64
 }
 
 type sourceFile struct {
-	path         string // Relative to listing.directory.
+	path         string // Relative to Listing.directory.
 	isExecutable bool
 	version      fileVersion
 }
@@ -44,7 +62,8 @@ func getFileVersion(info fs.FileInfo) fileVersion {
 	return fileVersion{inode: stat.Ino, size: stat.Size, modificationTime: stat.Mtim, changeTime: stat.Ctim}
 }
 
-func listDirectory(ctx context.Context, directory string) (*listing, error) {
+// ListDirectory lists the files below directory, following symbolic links.
+func ListDirectory(ctx context.Context, directory string, options ListOptions) (*Listing, error) {
 	info, err := os.Stat(directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -55,8 +74,8 @@ func listDirectory(ctx context.Context, directory string) (*listing, error) {
 		return nil, fmt.Errorf("source %q is not a directory", directory)
 	}
 
-	result := &listing{directory: directory}
-	if err := result.addDirectory(ctx, ""); err != nil {
+	result := &Listing{directory: directory, options: options, ExcludedCounts: make([]int, len(options.Excludes))}
+	if err := result.addDirectory(ctx, "", listAncestors(directory)); err != nil {
 		return nil, fmt.Errorf("read source directory %q: %w", directory, err)
 	}
 	slices.SortFunc(result.files, func(a, b sourceFile) int {
@@ -65,51 +84,76 @@ func listDirectory(ctx context.Context, directory string) (*listing, error) {
 	return result, nil
 }
 
+// listAncestors returns directory and the directories that contain it, so that
+// a link to one of them is refused before it is traversed.
+func listAncestors(directory string) []fs.FileInfo {
+	var ancestors []fs.FileInfo
+	for ; ; directory += "/.." {
+		info, err := os.Stat(directory)
+		if err != nil || containsFile(ancestors, info) {
+			return ancestors
+		}
+		ancestors = append(ancestors, info)
+	}
+}
+
+func containsFile(infos []fs.FileInfo, info fs.FileInfo) bool {
+	return slices.ContainsFunc(infos, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
+}
+
 // resolvePath does not clean the result as filepath.Join does, since that would
 // change the meaning of ".." after a symbolic link in the directory's name.
-func (l *listing) resolvePath(relativePath string) string {
+func (l *Listing) resolvePath(relativePath string) string {
 	return l.directory + string(filepath.Separator) + relativePath
 }
 
-func (l *listing) addDirectory(ctx context.Context, relativePath string) error {
+func (l *Listing) countEntries() int { return len(l.files) + len(l.emptyDirectories) }
+
+// addDirectory lists the directory at relativePath, which is in ancestors.
+func (l *Listing) addDirectory(ctx context.Context, relativePath string, ancestors []fs.FileInfo) error {
 	entries, err := os.ReadDir(l.resolvePath(relativePath))
 	if err != nil {
 		return err
 	}
-	if len(entries) == 0 && relativePath != "" {
-		l.emptyDirectories = append(l.emptyDirectories, relativePath)
-	}
+	previousCount := l.countEntries()
 	for _, entry := range entries {
-		entryPath := path.Join(relativePath, entry.Name())
-		if err := cmp.Or(ctx.Err(), manifest.ValidatePath(entryPath)); err != nil {
+		err := l.addEntry(ctx, path.Join(relativePath, entry.Name()), entry.Type() == fs.ModeSymlink, ancestors)
+		if err := cmp.Or(ctx.Err(), err, manifest.CheckFileCount(l.countEntries())); err != nil {
 			return err
 		}
-		if entry.IsDir() {
-			err = l.addDirectory(ctx, entryPath)
-		} else {
-			err = l.addFile(entryPath, entry.Type() == fs.ModeSymlink)
-		}
-		if err := cmp.Or(err, manifest.CheckFileCount(len(l.files)+len(l.emptyDirectories))); err != nil {
-			return err
-		}
+	}
+	if l.countEntries() == previousCount && relativePath != "" {
+		l.emptyDirectories = append(l.emptyDirectories, relativePath)
 	}
 	return nil
 }
 
-func (l *listing) addFile(relativePath string, isSymlink bool) error {
+func (l *Listing) addEntry(ctx context.Context, relativePath string, isSymlink bool, ancestors []fs.FileInfo) error {
 	info, err := os.Stat(l.resolvePath(relativePath))
-	switch {
-	case err != nil && isSymlink:
+	if index := findExclude(l.options.Excludes, relativePath, err == nil && info.IsDir()); index >= 0 {
+		l.ExcludedCounts[index]++
+		return nil
+	}
+	if slices.Contains(skippedNames, path.Base(relativePath)) {
+		l.SkippedPaths = append(l.SkippedPaths, relativePath)
+		return nil
+	}
+	if err != nil && isSymlink {
 		return fmt.Errorf("follow symbolic link %q: %w", relativePath, errors.Unwrap(err))
-	case err != nil:
+	}
+	if err := cmp.Or(manifest.ValidatePath(relativePath), err); err != nil {
 		return err
-	case info.IsDir():
-		return fmt.Errorf("%q is a symbolic link to a directory; only links to regular files are followed", relativePath)
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("%q is a special file (%s), not a regular file", relativePath, describeFileType(info.Mode()))
 	}
 	if isSymlink {
-		l.followedSymlinks = append(l.followedSymlinks, relativePath)
+		l.FollowedSymlinks = append(l.FollowedSymlinks, relativePath)
+	}
+	switch {
+	case info.IsDir() && containsFile(ancestors, info):
+		return fmt.Errorf("%q forms a cycle: it is a symbolic link to a directory that contains it", relativePath)
+	case info.IsDir():
+		return l.addDirectory(ctx, relativePath, append(ancestors, info))
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%q is a special file (%s), not a regular file", relativePath, describeFileType(info.Mode()))
 	}
 	l.files = append(l.files, sourceFile{path: relativePath, isExecutable: info.Mode()&0o111 != 0, version: getFileVersion(info)})
 	l.sizeBytes += info.Size()
@@ -132,7 +176,7 @@ func describeFileType(mode fs.FileMode) string {
 // readFile calls read with the open file, and then checks that the file is
 // still the listed version. A change takes precedence over the read's error,
 // which it probably caused.
-func (l *listing) readFile(fileIndex int, read func(io.ReaderAt) error) error {
+func (l *Listing) readFile(fileIndex int, read func(io.ReaderAt) error) error {
 	source := &l.files[fileIndex]
 	// O_NONBLOCK keeps open from blocking if the file has become a named pipe.
 	file, err := os.OpenFile(l.resolvePath(source.path), os.O_RDONLY|syscall.O_NONBLOCK, 0)
@@ -144,7 +188,7 @@ func (l *listing) readFile(fileIndex int, read func(io.ReaderAt) error) error {
 	}
 	defer file.Close()
 
-	readErr := read(file)
+	readErr := read(checkedReader{file: file, checkRead: l.options.CheckRead})
 	info, statErr := file.Stat()
 	if statErr == nil && getFileVersion(info) != source.version {
 		return newChangedError(source.path, "modified")
@@ -155,8 +199,38 @@ func (l *listing) readFile(fileIndex int, read func(io.ReaderAt) error) error {
 	return nil
 }
 
+// checkedReader applies ListOptions.CheckRead.
+type checkedReader struct {
+	file      io.ReaderAt
+	checkRead func(file io.ReaderAt, offset int64, data []byte) error
+}
+
+func (r checkedReader) ReadAt(data []byte, offset int64) (int, error) {
+	readBytes, err := r.file.ReadAt(data, offset)
+	if r.checkRead != nil {
+		if err := r.checkRead(r.file, offset, data[:readBytes]); err != nil {
+			clear(data)
+			return 0, err
+		}
+	}
+	return readBytes, err
+}
+
+// CheckUnchanged lists the directory again. If it differs, the error names a
+// differing path and wraps ErrSourceChanged.
+func (l *Listing) CheckUnchanged(ctx context.Context) error {
+	current, err := ListDirectory(ctx, l.directory, l.options)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil:
+		return fmt.Errorf("source directory %q %w: %w", l.directory, ErrSourceChanged, err)
+	}
+	return l.checkEqual(current)
+}
+
 // checkEqual returns an error that names a path in which current differs.
-func (l *listing) checkEqual(current *listing) error {
+func (l *Listing) checkEqual(current *Listing) error {
 	if slices.Equal(l.files, current.files) && slices.Equal(l.emptyDirectories, current.emptyDirectories) {
 		return nil
 	}
@@ -176,7 +250,7 @@ func (l *listing) checkEqual(current *listing) error {
 }
 
 // indexVersions maps each path to its version, which is zero for a directory.
-func (l *listing) indexVersions() map[string]fileVersion {
+func (l *Listing) indexVersions() map[string]fileVersion {
 	versions := make(map[string]fileVersion, len(l.files))
 	for _, file := range l.files {
 		versions[file.path] = file.version

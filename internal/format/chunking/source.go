@@ -1,11 +1,10 @@
 // Package chunking turns a source directory into a manifest: it lists the
 // files, cuts them into pieces and hashes the pieces on all allowed cores.
 //
-// Cuts depend only on a file's content, its name's extension and the piece
-// size, never on the core count, so equal directories give equal manifests. No
-// piece is larger than the piece size. Model files are cut at tensor boundaries
-// (see package layout), so that an unchanged tensor keeps its pieces when it
-// moves within its file.
+// Cuts depend only on the files and on the releases that the fleet holds, never
+// on the core count, so equal directories give equal manifests. Model files are
+// cut at tensor boundaries (see package layout), so that an unchanged tensor
+// keeps its pieces when it moves within its file.
 //
 // A Source is safe for concurrent use. It holds no open files.
 package chunking
@@ -25,13 +24,8 @@ var ErrSourceChanged = errors.New("changed during publication")
 
 // Options configures ScanDirectory. The zero value is valid.
 type Options struct {
-	// PieceSize is the size of a full piece in bytes, or 0 to select one.
-	PieceSize int
-	// PreviousPieceSize and PreviousSizeBytes describe the preceding release, if
-	// any. Its piece size is kept where reasonable, because pieces can only be
-	// reused between releases of equal piece size.
-	PreviousPieceSize int
-	PreviousSizeBytes int64
+	ListOptions
+	CutOptions
 	// OnProgress, if set, is called after every few MiB. Calls do not overlap,
 	// and must return quickly.
 	OnProgress func(hashedBytes, totalBytes int64)
@@ -41,10 +35,8 @@ type Options struct {
 type Source struct {
 	Manifest  *manifest.Manifest
 	PieceSize int
-	// FollowedSymlinks lists the paths in the manifest that are symbolic links in the directory.
-	FollowedSymlinks []string
+	Listing   *Listing
 
-	listing   *listing
 	locations []pieceLocation // by piece index
 }
 
@@ -56,26 +48,20 @@ type pieceLocation struct {
 
 // ScanDirectory lists, cuts and hashes every file below directory.
 func ScanDirectory(ctx context.Context, directory string, options Options) (*Source, error) {
-	listing, err := listDirectory(ctx, directory)
+	listing, err := ListDirectory(ctx, directory, options.ListOptions)
 	if err != nil {
 		return nil, err
 	}
-	if len(listing.files) == 0 {
-		return nil, fmt.Errorf("source directory %q is empty: it contains no files", directory)
-	}
-	pieceSize, err := SelectPieceSize(listing.sizeBytes, options)
+	cuts, err := listing.Cut(ctx, options.CutOptions)
 	if err != nil {
 		return nil, err
 	}
-	filePieces, err := cutFiles(ctx, listing, pieceSize)
-	if err != nil {
-		return nil, err
-	}
+	filePieces, pieceSize := cuts.FilePieces, cuts.PieceSize
 	if err := hashFiles(ctx, listing, filePieces, pieceSize, options.OnProgress); err != nil {
 		return nil, err
 	}
 
-	source := &Source{PieceSize: pieceSize, FollowedSymlinks: listing.followedSymlinks, listing: listing}
+	source := &Source{PieceSize: pieceSize, Listing: listing}
 	source.Manifest, source.locations = buildManifest(listing, filePieces)
 	if size := len(source.Manifest.Marshal()); size > manifest.MaxEncodedSize {
 		return nil, fmt.Errorf("manifest of %q has %d bytes, above the limit of %d: use a larger piece size or shorter paths",
@@ -88,7 +74,7 @@ func ScanDirectory(ctx context.Context, directory string, options Options) (*Sou
 }
 
 // buildManifest numbers the distinct pieces in order of first occurrence.
-func buildManifest(listing *listing, filePieces [][]manifest.Piece) (*manifest.Manifest, []pieceLocation) {
+func buildManifest(listing *Listing, filePieces [][]manifest.Piece) (*manifest.Manifest, []pieceLocation) {
 	result := &manifest.Manifest{
 		Files:            make([]manifest.File, len(listing.files)),
 		EmptyDirectories: listing.emptyDirectories,
@@ -124,7 +110,7 @@ func (s *Source) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	size := s.Manifest.Pieces[index].Size
 	data := slices.Grow(buffer[:0], size)[:size]
 	location := s.locations[index]
-	err := s.listing.readFile(location.fileIndex, func(file io.ReaderAt) error {
+	err := s.Listing.readFile(location.fileIndex, func(file io.ReaderAt) error {
 		_, err := file.ReadAt(data, location.offset)
 		return err
 	})
@@ -137,9 +123,5 @@ func (s *Source) ReadPiece(index int, buffer []byte) ([]byte, error) {
 // CheckUnchanged lists the directory again. If it differs from the listing that
 // was hashed, the error names a differing path and wraps ErrSourceChanged.
 func (s *Source) CheckUnchanged() error {
-	current, err := listDirectory(context.Background(), s.listing.directory)
-	if err != nil {
-		return fmt.Errorf("source directory %q %w: %w", s.listing.directory, ErrSourceChanged, err)
-	}
-	return s.listing.checkEqual(current)
+	return s.Listing.CheckUnchanged(context.Background())
 }

@@ -73,14 +73,14 @@ func TestScanDirectoryListsTree(t *testing.T) {
 	require.NoError(t, os.Symlink("../blobs/1", root+"/snapshot/model"))
 	require.NoError(t, os.Symlink("snapshot", root+"/latest"))
 
-	source := scanDirectory(t, root+"/latest", Options{PieceSize: MinPieceSize})
+	source := scanDirectory(t, root+"/latest", Options{CutOptions: CutOptions{PieceSize: MinPieceSize}})
 	require.Equal(t, []manifest.File{
 		{Path: "model", Size: 2*MinPieceSize + 4, Pieces: []int32{0, 0, 1}},
 		{Path: "é \xff/run", Size: 4, IsExecutable: true, Pieces: []int32{1}},
 		{Path: ".empty"},
 	}, source.Manifest.Files)
 	require.Equal(t, []string{"cache/inner"}, source.Manifest.EmptyDirectories)
-	require.Equal(t, []string{"model"}, source.FollowedSymlinks)
+	require.Equal(t, []string{"model"}, source.Listing.FollowedSymlinks)
 }
 
 func TestScanDirectoryRejectsInvalidSource(t *testing.T) {
@@ -89,7 +89,7 @@ func TestScanDirectoryRejectsInvalidSource(t *testing.T) {
 		"is empty":                           func(directory string) error { return os.Mkdir(directory+"/nested", 0o755) },
 		`"a" is a special file (named pipe)`: func(directory string) error { return syscall.Mkfifo(directory+"/a", 0o644) },
 		`"a" is a special file (device)`:     func(directory string) error { return os.Symlink(os.DevNull, directory+"/a") },
-		`"a" is a symbolic link to a dir`:    func(directory string) error { return os.Symlink(".", directory+"/a") },
+		`"a" forms a cycle`:                  func(directory string) error { return os.Symlink(".", directory+"/a") },
 		`follow symbolic link "a": no such`:  func(directory string) error { return os.Symlink("absent", directory+"/a") },
 		`follow symbolic link "a": too many`: func(directory string) error { return os.Symlink("a", directory+"/a") },
 		"above the limit of 2048": func(directory string) error {
@@ -107,7 +107,7 @@ func TestScanDirectoryRejectsInvalidSource(t *testing.T) {
 	for expectedError, prepare := range tests {
 		directory := t.TempDir()
 		require.NoError(t, prepare(directory))
-		_, err := ScanDirectory(t.Context(), directory, Options{PieceSize: MinPieceSize})
+		_, err := ScanDirectory(t.Context(), directory, Options{CutOptions: CutOptions{PieceSize: MinPieceSize}})
 		require.ErrorContains(t, err, expectedError)
 	}
 }
@@ -173,7 +173,7 @@ func TestSourceDetectsChange(t *testing.T) {
 
 func TestDerivedReleasesReusePieces(t *testing.T) {
 	const sizeBytes = 8 << 20
-	options := Options{PieceSize: 4 << 10}
+	options := Options{CutOptions: CutOptions{PieceSize: 4 << 10}}
 	spec := synthetic.Spec{SizeBytes: sizeBytes, Kind: synthetic.KindBF16}
 	parentDirectory := t.TempDir()
 	require.NoError(t, synthetic.WriteRelease(parentDirectory, spec))
@@ -205,29 +205,13 @@ func TestDerivedReleasesReusePieces(t *testing.T) {
 }
 
 func TestSelectPieceSize(t *testing.T) {
-	tests := map[string]struct {
-		sizeBytes int64
-		options   Options
-		expected  int
-	}{
-		"empty files only":           {0, Options{}, 64 << 10},
-		"100 MB":                     {100e6, Options{}, 64 << 10},
-		"5 GB":                       {5e9, Options{}, 1 << 20},
-		"60 GB":                      {60e9, Options{}, 1 << 20},
-		"1 TB":                       {1e12, Options{}, 4 << 20},
-		"explicit size":              {60e9, Options{PieceSize: 300_000, PreviousPieceSize: 1 << 20}, 300_000},
-		"growth across a threshold":  {5e9, Options{PreviousPieceSize: 512 << 10, PreviousSizeBytes: 2e9}, 512 << 10},
-		"fix of an explicit size":    {5e9, Options{PreviousPieceSize: 64 << 10, PreviousSizeBytes: 5e9}, 64 << 10},
-		"unrelated previous release": {5e9, Options{PreviousPieceSize: 64 << 10, PreviousSizeBytes: 1e6}, 1 << 20},
-		"too many pieces":            {60e9, Options{PreviousPieceSize: 64 << 10, PreviousSizeBytes: 50e9}, 1 << 20},
-	}
-	for name, test := range tests {
-		actual, err := SelectPieceSize(test.sizeBytes, test.options)
-		require.NoError(t, err, name)
-		require.Equal(t, test.expected, actual, name)
+	for sizeBytes, expected := range map[int64]int{0: 64 << 10, 100e6: 64 << 10, 5e9: 1 << 20, 60e9: 1 << 20, 1e12: 4 << 20} {
+		actual, err := SelectPieceSize(sizeBytes, 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "release of %d bytes", sizeBytes)
 	}
 	for _, pieceSize := range []int{-1, MinPieceSize - 1, manifest.MaxPieceSize + 1} {
-		_, err := SelectPieceSize(1e6, Options{PieceSize: pieceSize})
+		_, err := SelectPieceSize(1e6, pieceSize)
 		require.ErrorContains(t, err, "outside the range")
 	}
 }

@@ -1,60 +1,100 @@
-package layout
+package layout_test
 
 import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/chunking/layout/layouttest"
 )
 
 var exampleTensors = []layouttest.Tensor{
-	{Name: "z.weight", Data: bytes.Repeat([]byte{'z'}, 5000)},
+	{Name: "z.weight", Data: bytes.Repeat([]byte{'z'}, 5000), ColumnCount: 50},
 	{Name: "empty"},
-	{Name: "a.weight", Data: bytes.Repeat([]byte{'a'}, minONNXTensorSize)},
+	{Name: "a.weight", Data: bytes.Repeat([]byte{'a'}, 1024), ColumnCount: 4},
 }
 
-func listTensors(fileName string, file []byte) []Tensor {
-	return ListTensors(fileName, io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))))
+// readTable returns the table of the file called fileName in contents.
+func readTable(t *testing.T, contents map[string][]byte, fileName string) layout.Table {
+	t.Helper()
+	tables, err := layout.ReadTables(t.Context(), layouttest.OpenFiles(contents))
+	require.NoError(t, err)
+	return tables[slices.IndexFunc(tables, func(table layout.Table) bool { return table.Path == fileName })]
 }
 
-func TestListTensorsLocatesData(t *testing.T) {
+func parseFile(t *testing.T, fileName string, content []byte) layout.Table {
+	t.Helper()
+	return readTable(t, map[string][]byte{fileName: content}, fileName)
+}
+
+func TestReadTablesDescribesTensors(t *testing.T) {
 	for _, format := range layouttest.Formats {
 		t.Run(format.Name, func(t *testing.T) {
-			file := format.Encode("metadata", exampleTensors)
-			var actual [][]byte
-			for _, tensor := range listTensors(format.FileName, file) {
-				if tensor.Name != "data.pkl" {
-					actual = append(actual, file[tensor.Offset:tensor.Offset+tensor.Size])
+			files := format.EncodeFiles("metadata", exampleTensors)
+			var actual []layouttest.Tensor
+			for _, tensor := range readTable(t, files, format.FileName).Tensors {
+				if tensor.Type == layout.FP16 {
+					require.Equal(t, tensor.Size, 2*tensor.Shape[0]*tensor.Shape[1])
+					data := files[format.FileName][tensor.Offset:][:tensor.Size]
+					actual = append(actual, layouttest.Tensor{Name: tensor.Name, Data: data, ColumnCount: int(tensor.Shape[1])})
 				}
 			}
-			require.Equal(t, [][]byte{exampleTensors[0].Data, exampleTensors[2].Data}, actual)
-			require.Empty(t, listTensors(format.FileName, file[:len(file)/2]), "truncated file")
+			require.Equal(t, []layouttest.Tensor{exampleTensors[0], exampleTensors[2]}, actual)
 		})
 	}
 }
 
-func TestListTensorsIgnoresMalformedSafetensors(t *testing.T) {
+func TestReadTablesDetectsTruncation(t *testing.T) {
+	for _, format := range layouttest.Formats {
+		t.Run(format.Name, func(t *testing.T) {
+			files := format.EncodeFiles("metadata", exampleTensors)
+			content := files[format.FileName]
+			require.False(t, readTable(t, files, format.FileName).IsTruncated)
+			firstSize, lastSize := 32, len(content)-1
+			if format.Name == "nemo" { // A tar archive may end between members, and needs no trailer.
+				firstSize, lastSize = 1024+1, len(bytes.TrimRight(content, "\x00"))-1
+			}
+			for size := lastSize; size >= firstSize; size -= 7 {
+				files[format.FileName] = content[:size]
+				table := readTable(t, files, format.FileName)
+				require.True(t, table.IsTruncated, "%d of %d bytes", size, len(content))
+				require.Empty(t, table.Tensors)
+			}
+		})
+	}
+}
+
+func TestReadTablesDoesNotRecognizeRandomBytes(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	content := make([]byte, 2000)
+	for range 2000 {
+		_, _ = random.Read(content)
+		require.Empty(t, parseFile(t, "model.onnx", content).Format)
+	}
+}
+
+func TestReadTablesIgnoresMalformedSafetensors(t *testing.T) {
 	for _, header := range []string{
 		`{"a":{"data_offsets":[0,4]}`,
 		`{"a":{"data_offsets":"text"}}`,
 		`{"a":{"data_offsets":[4,2]}}`,
-		`{"a":{"data_offsets":[0,9]}}`,
 		`{"a":{"data_offsets":[-1000,4]}}`,
-		`{"a":{"data_offsets":[1,9223372036854775807]}}`,
-		`{"a":{"data_offsets":[0,4]},"b":{"data_offsets":[3,8]}}`,
+		`{"a":{"data_offsets":[9223372036854775806,9223372036854775807]}}`,
 	} {
 		file := slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), []byte(header), make([]byte, 8))
-		require.Empty(t, listTensors("model.safetensors", file), header)
+		require.Empty(t, parseFile(t, "model.safetensors", file).Format, header)
 	}
 }
 
-func TestListTensorsLimitsONNXSubgraphDepth(t *testing.T) {
+func TestReadTablesLimitsONNXSubgraphDepth(t *testing.T) {
 	// nestMessages wraps message in the given fields, innermost first.
 	nestMessages := func(message []byte, numbers ...protowire.Number) []byte {
 		for _, number := range numbers {
@@ -62,26 +102,74 @@ func TestListTensorsLimitsONNXSubgraphDepth(t *testing.T) {
 		}
 		return message
 	}
-	for subgraphDepth, expectedCount := range map[int]int{2: 1, maxONNXDepth: 0} {
+	for subgraphDepth, expectedCount := range map[int]int{2: 1, 64: 0} {
 		graph := nestMessages(exampleTensors[0].Data, 9, 5, 5, 1)
 		for range subgraphDepth {
 			graph = nestMessages(graph, 6, 5, 1)
 		}
-		require.Len(t, listTensors("model.ONNX", nestMessages(graph, 7)), expectedCount)
+		require.Len(t, parseFile(t, "model.ONNX", append([]byte{8, 8}, nestMessages(graph, 7)...)).Tensors, expectedCount)
 	}
 }
 
-func FuzzListTensors(f *testing.F) {
+// readerFunc adapts a function to io.ReaderAt.
+type readerFunc func(data []byte, offset int64) (int, error)
+
+func (f readerFunc) ReadAt(data []byte, offset int64) (int, error) { return f(data, offset) }
+
+func TestReadTablesReadsOnlyHeaders(t *testing.T) {
+	tensors := []layouttest.Tensor{{Name: "a", Data: make([]byte, 2<<20)}, {Name: "b", Data: make([]byte, 2<<20)}}
 	for _, format := range layouttest.Formats {
-		f.Add(format.Encode("metadata", exampleTensors[1:]))
+		content, readBytes := format.Encode("", tensors), 0
+		_, err := layout.ReadTable(t.Context(), layout.File{Path: format.FileName, Size: int64(len(content)), Reader: readerFunc(func(data []byte, offset int64) (int, error) {
+			readBytes += len(data)
+			return bytes.NewReader(content).ReadAt(data, offset)
+		})})
+		require.NoError(t, err)
+		require.Less(t, readBytes, 32<<10, format.Name)
 	}
-	f.Fuzz(func(t *testing.T, file []byte) {
-		var previousEnd int64
-		for _, tensor := range listTensors("model.onnx", file) {
-			require.GreaterOrEqual(t, tensor.Offset, previousEnd)
-			previousEnd = tensor.Offset + tensor.Size
-			require.Greater(t, previousEnd, tensor.Offset)
-			require.LessOrEqual(t, previousEnd, int64(len(file)))
+}
+
+func TestReadTablesBoundsReadsOfEndlessHeader(t *testing.T) {
+	// An array of 2^32 - 1 empty strings, in a sparse file of 1 TB.
+	header := slices.Concat([]byte("GGUF\x03\x00\x00\x00"), make([]byte, 8), []byte{1}, make([]byte, 15), []byte{9, 0, 0, 0, 8, 0, 0, 0, 255, 255, 255, 255})
+	readBytes := 0
+	table, err := layout.ReadTable(t.Context(), layout.File{Size: 1e12, Reader: readerFunc(func(data []byte, offset int64) (int, error) {
+		clear(data)
+		copy(data, header[min(offset, int64(len(header))):])
+		readBytes += len(data)
+		return len(data), nil
+	})})
+	require.NoError(t, err)
+	require.Empty(t, table.Format)
+	require.LessOrEqual(t, readBytes, 256<<20)
+}
+
+func TestReadTablesReportsReadError(t *testing.T) {
+	for _, expected := range []error{syscall.EIO, io.EOF} {
+		reader := readerFunc(func([]byte, int64) (int, error) { return 0, expected })
+		_, err := layout.ReadTables(t.Context(), []layout.File{{Path: "model.gguf", Size: 100, Reader: reader}})
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func FuzzReadTables(f *testing.F) {
+	for _, format := range layouttest.Formats {
+		for _, content := range format.EncodeFiles("metadata", exampleTensors[1:]) {
+			f.Add(content)
+		}
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		tables, err := layout.ReadTables(t.Context(), layouttest.OpenFiles(map[string][]byte{"model.onnx": content, "model.onnx.data": make([]byte, 1024)}))
+		require.NoError(t, err)
+		for _, table := range tables {
+			var previousEnd int64
+			for _, tensor := range table.Tensors {
+				require.True(t, tensor.Type.IsValid())
+				require.GreaterOrEqual(t, tensor.Offset, previousEnd)
+				previousEnd = tensor.Offset + tensor.Size
+				require.Greater(t, previousEnd, tensor.Offset)
+				require.LessOrEqual(t, previousEnd, table.Size)
+			}
 		}
 	})
 }

@@ -1,7 +1,10 @@
 package layout
 
 import (
+	"cmp"
 	"io"
+	"path"
+	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -9,8 +12,7 @@ import (
 const (
 	// maxONNXDepth bounds the nesting of messages; a subgraph adds three levels.
 	maxONNXDepth = 64
-	// minONNXTensorSize skips the many shape constants of a graph. It also
-	// bounds the length of a name.
+	// minONNXTensorSize skips the many shape constants of a graph.
 	minONNXTensorSize = 1 << 10
 )
 
@@ -22,7 +24,7 @@ type onnxField struct {
 
 // onnxSubmessages gives the type of each field that leads to tensors.
 var onnxSubmessages = map[onnxField]string{
-	{"ModelProto", 7}:     "GraphProto",     // graph
+	onnxGraph:             "GraphProto",
 	{"GraphProto", 1}:     "NodeProto",      // node
 	{"GraphProto", 5}:     "TensorProto",    // initializer
 	{"NodeProto", 5}:      "AttributeProto", // attribute
@@ -30,63 +32,161 @@ var onnxSubmessages = map[onnxField]string{
 	{"AttributeProto", 6}: "GraphProto",     // g
 }
 
-var onnxTensorName = onnxField{"TensorProto", 8}
+var (
+	onnxVersion    = onnxField{"ModelProto", 1}
+	onnxGraph      = onnxField{"ModelProto", 7}
+	onnxNodeOutput = onnxField{"NodeProto", 2}
+)
+
+// The fields of TensorProto.
+const (
+	onnxDimensions   = 1
+	onnxDataType     = 2
+	onnxFloatData    = 4
+	onnxName         = 8
+	onnxRawData      = 9
+	onnxDoubleData   = 10
+	onnxExternalData = 13
+)
+
+var onnxTypes = map[uint64]ElementType{1: FP32, 2: Uint8, 3: Int8, 10: FP16, 11: FP64, 16: BF16, 17: FP8E4M3, 19: FP8E5M2}
 
 // onnxParser walks the protobuf wire format, since decoding would load up to 2 GiB of weights.
 type onnxParser struct {
 	*scanner
-	tensors []Tensor
+	directory       string // External data paths are relative to it.
+	version         uint64
+	isGraphStarted  bool
+	nodeOutput      string // names a Constant node's tensor
+	tensorCount     int
+	tensors         []Tensor
+	externalTensors map[string][]Tensor
 }
 
-func parseONNX(file *io.SectionReader) ([]Tensor, error) {
-	parser := onnxParser{scanner: newScanner(file)}
+func parseONNX(file *io.SectionReader, directory string) ([]Tensor, map[string][]Tensor, error) {
+	parser := onnxParser{scanner: newScanner(file), directory: directory, externalTensors: map[string][]Tensor{}}
 	parser.parseMessage("ModelProto", file.Size(), 0)
-	return parser.tensors, parser.err
+	if !parser.isGraphStarted {
+		return nil, nil, errMalformed
+	}
+	return parser.tensors, parser.externalTensors, parser.err
 }
 
 // parseMessage reads the fields of one message, which ends at offset end.
 func (p *onnxParser) parseMessage(message string, end int64, depth int) {
-	var tensor Tensor
-	for p.err == nil && p.offset < end && depth <= maxONNXDepth {
-		number, size := p.readFieldHeader()
+	if message == "TensorProto" {
+		p.parseTensor(end)
+		return
+	}
+	for p.offset < end && p.checkCondition(depth <= maxONNXDepth) {
+		number, value, size := p.readField()
 		field := onnxField{message, number}
+		// Arbitrary bytes rarely start with a plausible version and then a graph.
+		p.isGraphStarted = p.isGraphStarted || field == onnxGraph && p.version > 0 && p.version < 32
 		switch {
 		case !p.checkRemaining(size):
-		case size >= minONNXTensorSize && onnxSubmessages[field] != "":
+		case onnxSubmessages[field] != "":
 			p.parseMessage(onnxSubmessages[field], p.offset+int64(size), depth+1)
-		case size >= minONNXTensorSize && message == "TensorProto":
-			// The one large field is raw_data or a packed array such as float_data.
-			tensor.Offset, tensor.Size = p.offset, int64(size)
-			p.skipBytes(size)
-		case field == onnxTensorName:
-			tensor.Name = string(p.readBytes(size))
+		case field == onnxNodeOutput:
+			p.nodeOutput = p.readString(size)
+		case field == onnxVersion:
+			p.version = value
+			fallthrough
 		default:
 			p.skipBytes(size)
 		}
 	}
-	if p.offset != end || len(p.tensors) >= maxTensorCount {
-		p.err = errMalformed
+	p.checkCondition(p.offset == end)
+}
+
+func (p *onnxParser) parseTensor(end int64) {
+	var tensor Tensor
+	var isFixedWidth bool
+	external := map[string]string{}
+	for p.offset < end && p.checkCondition(len(tensor.Shape) <= maxRank) {
+		number, value, size := p.readField()
+		switch {
+		case !p.checkRemaining(size):
+		case number == onnxDimensions && size == 0:
+			tensor.Shape = append(tensor.Shape, int64(value))
+		case number == onnxDimensions: // A proto3 writer packs them.
+			for packedEnd := p.offset + int64(size); p.offset < packedEnd && p.checkCondition(len(tensor.Shape) <= maxRank); {
+				tensor.Shape = append(tensor.Shape, int64(p.readUvarint()))
+			}
+		case number == onnxDataType:
+			tensor.Type = onnxTypes[value]
+		case number == onnxName:
+			tensor.Name = p.readString(size)
+		case number == onnxExternalData:
+			p.parseStringEntry(p.offset+int64(size), external)
+		case size >= minONNXTensorSize:
+			// The one large field holds the data. The other packed arrays consist of varints.
+			tensor.Offset, tensor.Size = p.offset, int64(size)
+			isFixedWidth = number == onnxRawData || number == onnxFloatData || number == onnxDoubleData
+			fallthrough
+		default:
+			p.skipBytes(size)
+		}
 	}
-	if tensor.Size > 0 {
+	p.tensorCount++
+	p.checkCondition(p.offset == end && p.tensorCount <= maxTensorCount)
+	tensor.Name = cmp.Or(tensor.Name, p.nodeOutput)
+	if external["location"] != "" {
+		p.addExternalTensor(tensor, external)
+	} else if tensor.Size > 0 {
+		if !isFixedWidth {
+			tensor.Type = Opaque
+		}
 		p.tensors = append(p.tensors, tensor)
 	}
 }
 
-// readFieldHeader returns the next field's number and the size of its unread value.
-func (p *onnxParser) readFieldHeader() (protowire.Number, uint64) {
+func (p *onnxParser) addExternalTensor(tensor Tensor, external map[string]string) {
+	offset, offsetErr := strconv.ParseInt(cmp.Or(external["offset"], "0"), 10, 64)
+	length, lengthErr := strconv.ParseInt(cmp.Or(external["length"], "0"), 10, 64)
+	p.checkCondition(offsetErr == nil && lengthErr == nil)
+	if length == 0 && tensor.Type != Opaque { // The length is optional.
+		length = countElements(tensor.Shape) * int64(tensor.Type.GetSize())
+	}
+	tensor.Offset, tensor.Size = offset, length
+	dataPath := path.Join(p.directory, external["location"])
+	p.externalTensors[dataPath] = append(p.externalTensors[dataPath], tensor)
+}
+
+// parseStringEntry adds a StringStringEntryProto to entries.
+func (p *onnxParser) parseStringEntry(end int64, entries map[string]string) {
+	var key, value string
+	for p.offset < end && p.checkCondition(len(entries) < 16) {
+		if number, _, size := p.readField(); number == 1 {
+			key = p.readString(size)
+		} else {
+			value = p.readString(size)
+		}
+	}
+	entries[key] = value
+}
+
+// readString consumes size bytes, and returns at most the first maxNameLength.
+func (p *onnxParser) readString(size uint64) string {
+	text := p.readBytes(min(size, maxNameLength))
+	p.skipBytes(size - uint64(len(text)))
+	return string(text)
+}
+
+// readField returns the next field's number, and either its varint or the size of its unread value.
+func (p *onnxParser) readField() (number protowire.Number, value, size uint64) {
 	number, wireType := protowire.DecodeTag(p.readUvarint())
 	switch {
 	case !number.IsValid():
 	case wireType == protowire.BytesType:
-		return number, p.readUvarint()
+		return number, 0, p.readUvarint()
 	case wireType == protowire.Fixed32Type:
-		return number, 4
+		return number, 0, 4
 	case wireType == protowire.Fixed64Type:
-		return number, 8
+		return number, 0, 8
 	case wireType == protowire.VarintType:
-		p.readUvarint()
-		return number, 0
+		return number, p.readUvarint(), 0
 	}
-	p.err = errMalformed
-	return 0, 0
+	p.checkCondition(false)
+	return 0, 0, 0
 }

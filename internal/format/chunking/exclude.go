@@ -1,0 +1,38 @@
+package chunking
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// skippedNames are never published, at any depth. Version-control metadata can
+// hold credentials and a second copy of every file. A linked worktree's .git is a file.
+var skippedNames = []string{".git", ".hg", ".svn", ".bzr", "_darcs", ".jj", ".pijul", ".dvc", "lost+found"}
+
+// ValidateExclude checks a pattern for ListOptions.Excludes. As in .gitignore, a
+// pattern without a slash matches a name at any depth, and any other a path from
+// the top; "**" spans directories, and a trailing slash matches only directories.
+func ValidateExclude(pattern string) error {
+	if strings.Trim(pattern, "/") == "" || !doublestar.ValidatePattern(pattern) {
+		return fmt.Errorf("%q is not a valid glob pattern", pattern)
+	}
+	return nil
+}
+
+// findExclude returns the index of the first pattern that matches, or -1.
+func findExclude(patterns []string, relativePath string, isDirectory bool) int {
+	return slices.IndexFunc(patterns, func(pattern string) bool {
+		pattern, requiresDirectory := strings.CutSuffix(pattern, "/")
+		if requiresDirectory && !isDirectory {
+			return false
+		}
+		if !strings.Contains(pattern, "/") {
+			return doublestar.MatchUnvalidated(pattern, path.Base(relativePath))
+		}
+		return doublestar.MatchUnvalidated(strings.TrimPrefix(path.Clean(pattern), "/"), relativePath)
+	})
+}

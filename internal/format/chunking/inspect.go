@@ -1,0 +1,97 @@
+package chunking
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"rackswarm/internal/format/chunking/layout"
+	"rackswarm/internal/support/parallel"
+)
+
+const (
+	// prefixSize covers a pointer file or a credentials file whole, so that such a
+	// file is refused before publication starts, although small files are sent last.
+	prefixSize = 8 << 10
+	// maxReferrerSize limits the shard indexes that are read, and the ONNX graphs of a base release.
+	maxReferrerSize = 32 << 20
+)
+
+// inspection is what the first bytes and the header of a file reveal.
+type inspection struct {
+	defect     string   // why the file is not what its name says, or empty
+	shardPaths []string // of a shard index
+}
+
+// inspectFiles returns the tables of the listed files, and checks that the release is complete.
+func (l *Listing) inspectFiles(ctx context.Context, baseFiles []layout.File) ([]layout.Table, error) {
+	tables := make([]layout.Table, len(l.files)+len(baseFiles))
+	inspections := make([]inspection, len(tables))
+	err := parallel.RunJobs(ctx, getWorkerCount(), len(tables), func(_, index int) (err error) {
+		if index >= len(l.files) {
+			file := baseFiles[index-len(l.files)]
+			if file.Size > maxReferrerSize || !isShardIndex(file.Path) && path.Ext(file.Path) != ".onnx" {
+				file.Reader = nil
+			}
+			tables[index], inspections[index], err = inspectFile(ctx, file)
+			return err
+		}
+		return l.readFile(index, func(reader io.ReaderAt) (err error) {
+			source := &l.files[index]
+			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	layout.ResolveExternalTensors(tables)
+	if !l.options.AllowsIncomplete {
+		err = checkComplete(tables, inspections)
+	}
+	return tables[:len(l.files)], err
+}
+
+func inspectFile(ctx context.Context, file layout.File) (layout.Table, inspection, error) {
+	var result inspection
+	if file.Reader != nil {
+		limit := int64(prefixSize)
+		if isShardIndex(file.Path) {
+			limit = maxReferrerSize
+		}
+		prefix := make([]byte, min(file.Size, limit))
+		if _, err := io.ReadFull(io.NewSectionReader(file.Reader, 0, file.Size), prefix); err != nil {
+			return layout.Table{}, result, err
+		}
+		result.defect = findDefect(file.Path, prefix)
+		if isShardIndex(file.Path) {
+			result.shardPaths = parseShardIndex(file.Path, prefix)
+		}
+	}
+	table, err := layout.ReadTable(ctx, file)
+	return table, result, err
+}
+
+// isShardIndex matches model.safetensors.index.json, and a variant such as .index.fp16.json.
+func isShardIndex(filePath string) bool {
+	return strings.HasSuffix(filePath, ".json") && strings.Contains(path.Base(filePath), ".index.")
+}
+
+// parseShardIndex returns the files that a Hugging Face index names, or nothing for other content.
+func parseShardIndex(indexPath string, content []byte) []string {
+	var index struct {
+		WeightMap map[string]string `json:"weight_map"`
+	}
+	if json.Unmarshal(content, &index) != nil {
+		return nil
+	}
+	shardPaths := slices.Compact(slices.Sorted(maps.Values(index.WeightMap)))
+	for position, name := range shardPaths {
+		shardPaths[position] = path.Join(path.Dir(indexPath), name)
+	}
+	return shardPaths
+}

@@ -1,0 +1,73 @@
+package layout
+
+import (
+	"archive/tar"
+	"errors"
+	"io"
+	"path"
+	"strings"
+)
+
+const (
+	tarMagicOffset = 257
+	// maxTarMemberCount is low because each member costs a seek before publication starts.
+	maxTarMemberCount = 1 << 12
+)
+
+func hasTarSignature(signature string) bool {
+	return len(signature) > tarMagicOffset && strings.HasPrefix(signature[tarMagicOffset:], "ustar")
+}
+
+// parseTar returns the tensors of each member that is a model file, and every
+// other member as one tensor. A .nemo file is such an archive.
+func parseTar(file *io.SectionReader) ([]Tensor, error) {
+	archive := tar.NewReader(file)
+	var tensors []Tensor
+	for range maxTarMemberCount {
+		header, err := archive.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return tensors, nil
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			return nil, errTruncated
+		case err != nil && !errors.Is(err, tar.ErrInsecurePath): // Names are never used as paths here.
+			return nil, err
+		case header.Typeflag != tar.TypeReg || isSparseMember(header):
+			continue
+		}
+		offset, _ := file.Seek(0, io.SeekCurrent) // This cannot fail on a SectionReader.
+		if header.Size > file.Size()-offset {
+			return nil, errTruncated
+		}
+		memberTensors, isTruncated := parseMember(file, header.Name, offset, header.Size)
+		if isTruncated {
+			return nil, errTruncated
+		}
+		if tensors = append(tensors, memberTensors...); len(tensors) > maxTensorCount {
+			return nil, errMalformed
+		}
+	}
+	return tensors, nil
+}
+
+// isSparseMember reports whether header.Size exceeds the size in the archive.
+func isSparseMember(header *tar.Header) bool {
+	return header.PAXRecords["GNU.sparse.realsize"] != "" || header.PAXRecords["GNU.sparse.size"] != ""
+}
+
+// parseMember returns the tensors of an archive's member, with offsets in the archive.
+func parseMember(archive *io.SectionReader, name string, offset, size int64) (tensors []Tensor, isTruncated bool) {
+	member := Table{Path: name}
+	member.parseFile(io.NewSectionReader(archive, offset, size), false)
+	if len(member.Tensors) == 0 {
+		member.Tensors = []Tensor{{Size: size}}
+	}
+	for index := range member.Tensors {
+		tensor := &member.Tensors[index]
+		tensor.Offset += offset
+		if tensor.Name == "" {
+			tensor.Name = path.Base(name)
+		}
+	}
+	return member.Tensors, member.IsTruncated
+}

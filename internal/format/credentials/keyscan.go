@@ -1,0 +1,142 @@
+package credentials
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+)
+
+// ErrPrivateKey reports content that holds one of the fleet's private keys.
+var ErrPrivateKey = errors.New("contains a private key of this fleet")
+
+const (
+	// Every key is Ed25519 in PKCS #8: a constant prefix and the seed, or in PEM one line of base64.
+	derKeyPrefix = "\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20"
+	pemKeyPrefix = "MC4CAQAwBQYDK2VwBCIEI"
+	derKeySize   = len(derKeyPrefix) + ed25519.SeedSize
+	pemKeySize   = derKeySize / 3 * 4
+	// certificateDistance is how far from a key its certificate is looked for.
+	certificateDistance = 4 << 10
+)
+
+// KeyScanner finds the fleet's private keys in arbitrary content. It needs no
+// secret: a key belongs to the fleet if its public key is known, or is that of
+// a nearby certificate from the fleet's authority, as in every IdentityFile.
+// It is safe for concurrent use.
+type KeyScanner struct {
+	authority  *x509.Certificate
+	publicKeys []any
+}
+
+// NewKeyScanner knows the keys of the authority, of the identity in directory,
+// and of the node directory that Init wrote beside it.
+func NewKeyScanner(directory string) (*KeyScanner, error) {
+	authority, err := readAuthorityCertificate(directory)
+	if err != nil {
+		return nil, err
+	}
+	scanner := &KeyScanner{authority: authority, publicKeys: []any{authority.PublicKey}}
+	for _, identityDirectory := range []string{directory, filepath.Join(directory, "..", NodeDirectory)} {
+		if encoded, err := readPEMFile(filepath.Join(identityDirectory, IdentityFile), pemCertificate); err == nil {
+			scanner.publicKeys = append(scanner.publicKeys, scanner.getCertifiedKey(encoded))
+		}
+	}
+	return scanner, nil
+}
+
+// CheckRead returns ErrPrivateKey if data, which was read from file at offset,
+// holds any part of a key. It reads a few bytes on either side.
+func (s *KeyScanner) CheckRead(file io.ReaderAt, offset int64, data []byte) error {
+	if err := s.checkData(file, offset, data); err != nil {
+		return err
+	}
+	for _, boundary := range []int64{offset, offset + int64(len(data))} {
+		if boundary == 0 {
+			continue
+		}
+		start, window, err := readAround(file, boundary, pemKeySize)
+		if err == nil {
+			err = s.checkData(file, start, window)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkData examines the keys that lie wholly in data.
+func (s *KeyScanner) checkData(file io.ReaderAt, offset int64, data []byte) error {
+	for _, prefix := range []string{pemKeyPrefix, derKeyPrefix} {
+		for start := 0; ; start++ {
+			index := bytes.Index(data[start:], []byte(prefix))
+			if index < 0 {
+				break
+			}
+			start += index
+			if err := s.checkKey(file, offset+int64(start), data[start:]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkKey examines the key at the start of data.
+func (s *KeyScanner) checkKey(file io.ReaderAt, offset int64, data []byte) error {
+	if bytes.HasPrefix(data, []byte(pemKeyPrefix)) {
+		data, _ = base64.StdEncoding.AppendDecode(nil, data[:min(len(data), pemKeySize)]) // An error leaves data short.
+	}
+	if len(data) < derKeySize {
+		return nil
+	}
+	publicKey := ed25519.NewKeyFromSeed(data[len(derKeyPrefix):derKeySize]).Public().(ed25519.PublicKey)
+	_, context, err := readAround(file, offset, certificateDistance)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(slices.Concat(s.publicKeys, s.listCertifiedKeys(context)), func(known any) bool { return publicKey.Equal(known) }) {
+		return fmt.Errorf("it %w at byte %d", ErrPrivateKey, offset)
+	}
+	return nil
+}
+
+// listCertifiedKeys returns the key of each of the fleet's PEM certificates in
+// data. One need not start a line, since it may follow an archive's header.
+func (s *KeyScanner) listCertifiedKeys(data []byte) []any {
+	const header = "-----BEGIN " + pemCertificate + "-----"
+	var publicKeys []any
+	for _, text := range bytes.Split(data, []byte(header))[1:] {
+		if block, _ := pem.Decode(append([]byte(header), text...)); block != nil {
+			publicKeys = append(publicKeys, s.getCertifiedKey(block.Bytes))
+		}
+	}
+	return publicKeys
+}
+
+// getCertifiedKey returns nil unless the fleet's authority signed the certificate, expired or not.
+func (s *KeyScanner) getCertifiedKey(encoded []byte) any {
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil || certificate.CheckSignatureFrom(s.authority) != nil {
+		return nil
+	}
+	return certificate.PublicKey
+}
+
+// readAround returns the bytes of file within distance of offset, and the offset of the first.
+func readAround(file io.ReaderAt, offset int64, distance int) (int64, []byte, error) {
+	start := max(offset-int64(distance), 0)
+	data := make([]byte, offset-start+int64(distance))
+	readBytes, err := file.ReadAt(data, start)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return start, data[:readBytes], err
+}
