@@ -29,14 +29,14 @@ func (c *publishCommand) Validate() error {
 }
 
 func (c *publishCommand) Run(ctx context.Context, environment *environment) error {
-	listOptions, err := c.buildListOptions(c.Credentials)
-	if err != nil {
-		return err
-	}
 	request := operator.PublishRequest{
-		Directory: c.Directory, Listing: listOptions, Name: string(c.Name), PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
+		Directory: c.Directory, Name: string(c.Name), PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
 	}
 	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
+		var err error
+		if request.Listing, err = c.buildListOptions(c.Credentials); err != nil {
+			return nil, err
+		}
 		rollout, err := commander.Publish(ctx, request)
 		if err != nil {
 			return nil, explainSourceError(err)
