@@ -184,7 +184,7 @@ func encodePyTorch(metadata string, tensors []Tensor) []byte {
 			formatInteger(len(tensor.Data)/2), formatInteger(rowCount), formatInteger(columnCount), formatInteger(columnCount))
 		members = append(members, Tensor{Name: fmt.Sprintf("model/data/%d", index), Data: tensor.Data})
 	}
-	members[0].Data = append(pickle, "u."...)
+	members[0].Data = slices.Concat(pickle, []byte("u."))
 	return encodeZip(members)
 }
 
