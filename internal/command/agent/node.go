@@ -37,8 +37,10 @@ import (
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
 	"rackswarm/internal/service/activation/activationpb"
+	"rackswarm/internal/service/advertise"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/monitoring"
 	"rackswarm/internal/service/trackerclient"
@@ -56,16 +58,17 @@ const (
 
 // node holds the components of one agent or origin.
 type node struct {
-	config   Config
-	store    *storage.Store
-	ledger   *record.Ledger
-	dialer   *transport.Dialer
-	server   *transport.Server
-	routes   *http.ServeMux
-	exchange *exchange.Exchange
-	peers    *peerDirectory
-	session  *trackerclient.Session
-	gossip   *gossip
+	config     Config
+	store      *storage.Store
+	ledger     *record.Ledger
+	dialer     *transport.Dialer
+	server     *transport.Server
+	routes     *http.ServeMux
+	exchange   *exchange.Exchange
+	peers      *peerDirectory
+	session    *trackerclient.Session
+	gossip     *gossip
+	advertiser *advertise.Advertiser
 
 	reconciler *reconciler
 	switcher   *switcher      // nil on an origin
@@ -113,9 +116,18 @@ func (n *node) createComponents() (err error) {
 		Self: config.Self, Dialer: n.dialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
 	})
 	n.exchange.Register(n.server)
-	n.peers = newPeerDirectory(config.Self, n.exchange.SetFleet)
+	n.peers = newPeerDirectory(config.Self, func(fleet *topology.Fleet) {
+		n.exchange.SetFleet(fleet)
+		n.advertiser.NotifyFleetChanged()
+	})
+	n.advertiser = advertise.New(advertise.Config{
+		Self: config.Self, Dialer: n.dialer, GetFleet: n.peers.getFleet, Logger: config.Logger,
+		GetDownloadedBytes: func() int64 { return n.exchange.GetStatistics().DownloadedBytes },
+		OnChange:           func() { n.session.SetAddress(n.advertiser.GetAddress()) },
+	})
+	n.advertiser.Register(n.server)
 	n.session, err = trackerclient.NewSession(trackerclient.Config{
-		Addresses: config.TrackerAddresses, Dialer: n.dialer, Self: config.Self, Ledger: n.ledger,
+		Addresses: config.TrackerAddresses, Dialer: n.dialer, Self: config.Self, SelectAddress: n.advertiser.SelectAddress, Ledger: n.ledger,
 		StateDirectory: n.store.GetStateDirectory(), GetStatus: n.getReport, OnFleet: n.peers.setFleet, Logger: config.Logger,
 	})
 	if err != nil {
@@ -224,7 +236,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) (err er
 	}
 	<-n.peers.loaded // a resumed hook needs the rack's members for its turn
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.reconciler.run, n.reconciler.collector.run, n.gossip.catchUp, n.gossip.run} {
+	for _, run := range []func(context.Context){n.reconciler.run, n.reconciler.collector.run, n.advertiser.Run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -30,8 +30,9 @@ type peerDirectory struct {
 	onFleet  func(*topology.Fleet)
 	loaded   chan struct{} // closed by the first setFleet, which brings the persisted peer list
 
-	mutex sync.Mutex // serializes writers
-	fleet atomic.Pointer[topology.Fleet]
+	mutex     sync.Mutex // serializes writers
+	fleet     atomic.Pointer[topology.Fleet]
+	isAdopted bool // fleet is from adoptMembers
 }
 
 func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peerDirectory {
@@ -44,6 +45,10 @@ func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peer
 func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.isAdopted = d.isAdopted && len(fleet.Members()) == 1; d.isAdopted { // Only this node's address has changed.
+		adopted := d.getFleet()
+		fleet = topology.NewFleet(append(slices.DeleteFunc(slices.Clone(adopted.Members()), d.isSelf), fleet.Members()...), adopted.SiteLinks())
+	}
 	d.fleet.Store(fleet)
 	// A node that has yet to hear of its peers would elect itself scheduler, and
 	// then dial its whole site (journal/record-gossip.md).
@@ -85,6 +90,7 @@ func (d *peerDirectory) adoptMembers(response *agentpb.GossipResponse) error {
 	defer d.mutex.Unlock()
 	if d.isAlone() {
 		fleet := topology.NewFleet(append(slices.DeleteFunc(table.ListMembers(), d.isSelf), d.getSelf()), response.GetTopology().ToSiteLinks())
+		d.isAdopted = true
 		d.fleet.Store(fleet)
 		d.onFleet(fleet)
 	}

@@ -47,6 +47,11 @@ func (n *node) getReport() fleetstatus.Report {
 	if !report.IsReady {
 		report.Reason = cmp.Or(report.Reason, reasonCatchingUp)
 	}
+	if problem, isUnreachable := n.advertiser.GetProblem(); problem != "" {
+		report.Reason = cmp.Or(report.Reason, problem)
+		// An agent that only dials out still gets releases, but such an origin cannot supply one.
+		report.IsReady = report.IsReady && (n.switcher != nil || !isUnreachable)
+	}
 	return report
 }
 

@@ -79,6 +79,7 @@ func (f *fixture) startNode(name, directory string, addresses ...string) *testNo
 	node.Session, err = NewSession(Config{
 		Addresses: addresses, Dialer: transport.NewDialer(f.Node, transport.Options{}), Self: self, Ledger: ledger, StateDirectory: directory,
 		GetStatus: func() fleetstatus.Report { return *node.report.Load() }, OnFleet: node.fleet.Store, Logger: discardLogger,
+		SelectAddress: func(local net.Addr) string { return net.JoinHostPort(local.(*net.TCPAddr).IP.String(), "7071") },
 	})
 	require.NoError(f.t, err)
 	node.stop = f.startService(node.Run)

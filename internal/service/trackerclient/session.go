@@ -43,10 +43,10 @@ const (
 type Config struct {
 	Addresses []string // of the trackers
 	Dialer    *transport.Dialer
-	// Self describes this node. If the host of Self.Address is empty or
-	// unspecified, as in "0.0.0.0:7071", the session replaces it with the local
-	// address of its first tracker connection.
-	Self           topology.Member
+	Self      topology.Member
+	// SelectAddress, if not nil, returns the Self.Address to use from now on, given the local
+	// address of a new tracker connection. It must not call the Session.
+	SelectAddress  func(localAddress net.Addr) string
 	Ledger         *record.Ledger
 	StateDirectory string // must exist; holds the peer list
 	// GetStatus must be fast and safe for concurrent use.
@@ -138,17 +138,36 @@ func (s *Session) IsConnected() bool {
 	return slices.ContainsFunc(s.streams, func(trackerStream *stream) bool { return trackerStream.isConnected.Load() })
 }
 
-// resolveSelf returns this node, with the host of localAddress if it has none yet.
+// SetAddress replaces Self.Address, and makes every stream register again. It also does what NotifyStatusChanged does.
+func (s *Session) SetAddress(address string) {
+	s.mutex.Lock()
+	s.storeAddress(address)
+	s.mutex.Unlock()
+	s.NotifyStatusChanged()
+}
+
+// resolveSelf returns this node as a connection from localAddress registers it.
 func (s *Session) resolveSelf(localAddress net.Addr) topology.Member {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	host, port, _ := net.SplitHostPort(s.self.Address) // validated by NewSession
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(localAddress.String())
-		s.self.Address = net.JoinHostPort(host, port)
-		s.publishFleet()
+	if s.config.SelectAddress != nil {
+		s.storeAddress(s.config.SelectAddress(localAddress))
 	}
 	return s.self
+}
+
+// storeAddress requires s.mutex.
+func (s *Session) storeAddress(address string) {
+	if address != s.self.Address {
+		s.self.Address = address
+		s.publishFleet()
+	}
+}
+
+func (s *Session) getAddress() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.self.Address
 }
 
 // mergeFleet applies the membership and topology of message.

@@ -2,6 +2,7 @@ package trackerclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -42,6 +43,8 @@ const (
 	reportSlot = 200 * time.Millisecond
 )
 
+var errAddressChanged = errors.New("the advertised address has changed")
+
 // stream is the connection to one tracker, across reconnections.
 type stream struct {
 	session     *Session
@@ -68,6 +71,9 @@ func (s *stream) run(ctx context.Context) {
 	wasRefused := false
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		err := s.connect(ctx)
+		if errors.Is(err, errAddressChanged) {
+			continue
+		}
 		isNewOutage, isRefused := s.isConnected.Swap(false) || isFirstAttempt, transport.IsAuthenticationError(err)
 		if (isNewOutage || isRefused && !wasRefused) && ctx.Err() == nil {
 			s.logger.Warn("tracker unreachable; retrying", "error", err)
@@ -154,6 +160,9 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			ledgerChanged = ledger.WatchChanges()
 			c.wake.Notify()
 		case <-c.wake:
+			if c.session.getAddress() != self.Address {
+				return errAddressChanged
+			}
 			err = c.sendUrgentReport(limiter)
 		}
 	}
