@@ -4,6 +4,8 @@
 // Merging is commutative, associative and idempotent: per name, the entry with
 // the highest generation wins. An entry therefore disappears only behind a
 // tombstone, and an empty or old replica can never shrink another replica.
+// A table keeps the newest maxTombstoneCount tombstones, so a replica that missed
+// more removals than that can bring a removed name back, as an unreachable node.
 // A Table is not safe for concurrent use. Entries are immutable.
 package membership
 
@@ -24,7 +26,8 @@ import (
 
 const (
 	// MaxEntryCount limits the members and tombstones of a table.
-	MaxEntryCount = 50_000
+	MaxEntryCount     = 50_000
+	maxTombstoneCount = 1024
 	// MaxFieldSize limits a node name, site, rack or address, in bytes.
 	MaxFieldSize = 255
 )
@@ -37,9 +40,10 @@ type entry struct {
 
 // Table is one replica. The zero value is an empty table.
 type Table struct {
-	entries map[string]entry
-	digest  uint64
-	version uint64
+	entries    map[string]entry
+	tombstones []*trackerpb.Member // oldest first
+	digest     uint64
+	version    uint64
 }
 
 // GetDigest returns a hash of the entries. Equal tables have equal digests.
@@ -111,7 +115,11 @@ func (t *Table) Add(member topology.Member) error {
 
 // Remove replaces the entry of name with a tombstone.
 func (t *Table) Remove(name string) error {
-	return t.mergeEntry(&trackerpb.Member{Name: name, IsRemoved: true, Generation: t.entries[name].member.GetGeneration() + 1})
+	generation := t.entries[name].member.GetGeneration()
+	if len(t.tombstones) > 0 {
+		generation = max(generation, t.tombstones[len(t.tombstones)-1].GetGeneration())
+	}
+	return t.mergeEntry(&trackerpb.Member{Name: name, IsRemoved: true, Generation: generation + 1})
 }
 
 func (t *Table) mergeEntry(member *trackerpb.Member) error {
@@ -132,7 +140,27 @@ func (t *Table) mergeEntry(member *trackerpb.Member) error {
 	t.entries[member.GetName()] = candidate
 	t.digest ^= current.hash ^ candidate.hash
 	t.version++
+	t.updateTombstones(current.member, member)
 	return nil
+}
+
+// updateTombstones follows the replacement of previous, which may be nil, with next.
+func (t *Table) updateTombstones(previous, next *trackerpb.Member) {
+	if previous.GetIsRemoved() {
+		t.tombstones = slices.DeleteFunc(t.tombstones, func(tombstone *trackerpb.Member) bool { return tombstone == previous })
+	}
+	if !next.GetIsRemoved() {
+		return
+	}
+	index, _ := slices.BinarySearchFunc(t.tombstones, next, func(a, b *trackerpb.Member) int {
+		return cmp.Or(cmp.Compare(a.GetGeneration(), b.GetGeneration()), cmp.Compare(a.GetName(), b.GetName()))
+	})
+	if t.tombstones = slices.Insert(t.tombstones, index, next); len(t.tombstones) > maxTombstoneCount {
+		oldest := t.tombstones[0].GetName()
+		t.digest ^= t.entries[oldest].hash
+		t.tombstones = t.tombstones[1:]
+		delete(t.entries, oldest)
+	}
 }
 
 // compareEntries is a total order. In one generation a tombstone wins, which

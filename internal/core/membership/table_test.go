@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -83,4 +84,17 @@ func TestAddRejectsEntryAboveLimit(t *testing.T) {
 	}
 	require.ErrorContains(t, table.Add(newMember("extra", 1)), "limit of 50000 node names")
 	require.NoError(t, table.Remove("0"))
+}
+
+func TestReplacedNodesDoNotAccumulate(t *testing.T) {
+	var tracker, node Table
+	for index := range 3 * maxTombstoneCount {
+		version, name := tracker.GetVersion(), "server-"+strconv.Itoa(index)
+		require.NoError(t, tracker.Add(topology.Member{Location: topology.Location{Site: "ams"}, Name: name, Address: "host:1"}))
+		require.NoError(t, tracker.Remove(name))
+		require.True(t, tracker.IsRemoved(name))
+		require.NoError(t, node.Merge(tracker.ListChanges(version)))
+	}
+	require.Len(t, tracker.ListChanges(0).GetMembers(), maxTombstoneCount)
+	require.Equal(t, tracker.GetDigest(), node.GetDigest())
 }

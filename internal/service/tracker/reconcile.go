@@ -59,7 +59,11 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	defer t.mutex.Unlock()
 	var sources []*session // of state that the tracker lacks
 	hasContestedName := false
-	for _, known := range t.nodes {
+	for name, known := range t.nodes {
+		if _, isMember := t.replica.FindMember(name); !isMember && len(known.sessions) == 0 {
+			delete(t.nodes, name)
+			continue
+		}
 		hasContestedName = hasContestedName || len(known.sessions) > 1
 		for _, open := range known.sessions {
 			if t.resolveDigest(open); open.isLive(now) && t.hasNewerState(open) {
