@@ -79,9 +79,9 @@ func (f *hostFleet) startNodes(trackerHost string) {
 	f.runOnHost(0, f.WaitUntilRegistered)
 }
 
-func (f *hostFleet) rollOut(name string, seed byte) (source string) {
-	source = WriteRelease(f.t, seed, 1<<20)
-	f.runOnHost(0, func() { f.MustRun("publish", source, "--name", name, "--wait") })
+func (f *hostFleet) rollOut() (source string) {
+	source = WriteRelease(f.t, 1, 1<<20)
+	f.runOnHost(0, func() { f.MustRun("publish", source, "--name", "v1", "--wait") })
 	f.RequireActive(source)
 	return source
 }
@@ -89,20 +89,20 @@ func (f *hostFleet) rollOut(name string, seed byte) (source string) {
 func TestOriginThatReachesTrackerOverLoopbackIsReachable(t *testing.T) {
 	fleet := newHostFleet(t, 2)
 	fleet.startNodes("127.0.1.1")
-	fleet.rollOut("v1", 1)
+	fleet.rollOut()
 }
 
 func TestOriginLeavesAnAddressThatPeersCannotReach(t *testing.T) {
 	fleet := newHostFleet(t, 2)
 	fleet.runIP(0, "address add 10.99.0.1/32 dev lo")
 	fleet.startNodes("10.99.0.1")
-	fleet.rollOut("v1", 1)
+	fleet.rollOut()
 }
 
 func TestOnlyHolderFollowsItsNewAddress(t *testing.T) {
 	fleet := newHostFleet(t, 2)
 	fleet.startNodes("127.0.0.1")
-	source := fleet.rollOut("v1", 1)
+	source := fleet.rollOut()
 	fleet.Origins[0].Kill()
 	fleet.Agents[1].Kill()
 	fleet.Agents[1].EraseDataDirectory()
@@ -117,7 +117,7 @@ func TestOnlyHolderFollowsItsNewAddress(t *testing.T) {
 func TestRestartedHolderSuppliesEmptyPeersWithoutTracker(t *testing.T) {
 	fleet := newHostFleet(t, 3)
 	fleet.startNodes("127.0.0.1")
-	source := fleet.rollOut("v1", 1)
+	source := fleet.rollOut()
 	for _, node := range slices.Concat(fleet.Agents, fleet.Origins, fleet.Trackers) {
 		node.Stop()
 	}
