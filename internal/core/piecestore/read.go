@@ -1,0 +1,116 @@
+package piecestore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// ErrPieceNotHeld reports a read of a piece that is absent or was found damaged.
+var ErrPieceNotHeld = errors.New("piece is not held")
+
+// ReadPiece returns the verified piece at index, in buffer if its capacity suffices.
+// A damaged piece is removed from every view.
+func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
+	stored, where, err := v.findPiece(index)
+	if err != nil {
+		return nil, err
+	}
+	if where.pack == nil || where.size != v.layout.Pieces[index].Size {
+		return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
+	}
+	data := slices.Grow(buffer[:0], where.size)[:where.size]
+	err = where.readPiece(data)
+	if err == nil && manifest.ComputeDigest(data) != stored.hash {
+		err = manifest.ErrHashMismatch
+	}
+	switch {
+	case err == nil:
+		return data, nil
+	case !isDamage(err):
+		return nil, fmt.Errorf("read piece %d: %w", index, err)
+	}
+	v.store.removeDamaged(stored, where, err)
+	return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
+}
+
+// readPiece opens the pack for each read, which costs 1% of hashing a piece of 1 MiB
+// and needs no cache of descriptors.
+func (l location) readPiece(data []byte) error {
+	file, err := os.Open(l.pack.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(data, l.offset+int64(recordHeaderSize))
+	return err
+}
+
+// isDamage tells an error of the stored bytes from one such as a lack of descriptors.
+func isDamage(err error) bool {
+	// XFS and Btrfs report corrupt metadata as EUCLEAN or EBADMSG.
+	kinds := []error{manifest.ErrHashMismatch, io.EOF, fs.ErrNotExist, syscall.EISDIR, syscall.ENOTDIR, syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG}
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// removeDamaged removes damaged, unless it has left where.
+func (s *Store) removeDamaged(damaged *entry, where location, cause error) {
+	s.mutex.Lock()
+	isCurrent := damaged.location == where
+	if isCurrent {
+		s.removePiece(damaged)
+		s.damagedCount++
+	}
+	s.mutex.Unlock()
+	if isCurrent {
+		s.options.Logger.Warn("stored piece is damaged", "path", where.pack.path, "offset", where.offset, "error", cause)
+	}
+}
+
+// OpenFile returns a reader of the file at fileIndex in the view's layout. It keeps the
+// last piece that it has read.
+func (v *View) OpenFile(fileIndex int) io.ReaderAt {
+	reader := &fileReader{view: v, pieces: v.layout.Files[fileIndex].Pieces, starts: []int64{0}}
+	for position, index := range reader.pieces {
+		reader.starts = append(reader.starts, reader.starts[position]+int64(v.layout.Pieces[index].Size))
+	}
+	return reader
+}
+
+type fileReader struct {
+	view   *View
+	pieces []int32
+	starts []int64 // the offset of each piece, and then the file's size
+
+	mutex          sync.Mutex
+	cached         []byte // nil if no piece is cached
+	cachedPosition int
+}
+
+func (r *fileReader) ReadAt(buffer []byte, offset int64) (readCount int, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for readCount < len(buffer) {
+		next, _ := slices.BinarySearch(r.starts, offset+1)
+		position := next - 1
+		if position < 0 || position == len(r.pieces) {
+			return readCount, io.EOF
+		}
+		if r.cached == nil || r.cachedPosition != position {
+			if r.cached, err = r.view.ReadPiece(int(r.pieces[position]), r.cached); err != nil {
+				return readCount, err
+			}
+			r.cachedPosition = position
+		}
+		copiedCount := copy(buffer[readCount:], r.cached[offset-r.starts[position]:])
+		readCount, offset = readCount+copiedCount, offset+int64(copiedCount)
+	}
+	return readCount, nil
+}

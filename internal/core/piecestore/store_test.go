@@ -1,0 +1,251 @@
+package piecestore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"rackswarm/internal/format/manifest"
+)
+
+func TestSpaceFollowsNewPieces(t *testing.T) {
+	directory := t.TempDir()
+	store, first, fix := openStore(t, directory, Options{}), newTestRelease(1, 2, 3, 4, 5, 6), newTestRelease(1, 7, 8, 9, 5, 6)
+	firstView := storeRelease(t, store, first)
+	require.Equal(t, []int{1, 2, 3}, store.OpenRelease(fix.Manifest, nil).ListMissingPieces(0))
+	fixView := storeRelease(t, store, fix)
+	require.EqualValues(t, 9*testPieceSize, store.GetUsage().StoredBytes)
+
+	allocatedBytes := measureAllocatedBytes(t, directory)
+	require.NoError(t, firstView.Delete())
+	require.EqualValues(t, 6*testPieceSize, store.GetUsage().StoredBytes)
+	require.Less(t, measureAllocatedBytes(t, directory), allocatedBytes-2*testPieceSize)
+	require.True(t, fixView.GetProgress().IsDurable())
+	requireReadable(t, fixView, fix)
+
+	reopened := openStore(t, directory, Options{})
+	require.Equal(t, []int{1, 2, 3}, reopened.OpenRelease(first.Manifest, nil).ListMissingPieces(0))
+	require.NoError(t, reopened.RemoveUnreferenced())
+	require.Len(t, listFiles(t, directory, packExtension), 1)
+}
+
+func TestDraftFindsPiecesAsHashesArrive(t *testing.T) {
+	store, next := openStore(t, t.TempDir(), Options{}), newTestRelease(1, 9, 9, 2)
+	storeRelease(t, store, newTestRelease(1, 2))
+	var hashes []manifest.Digest
+	for _, piece := range next.Pieces {
+		hashes = append(hashes, piece.Hash)
+	}
+	draft := store.OpenDraft(next.Manifest, nil)
+	draft.LearnHashes(hashes[:3])
+	acquired, _ := draft.TakeChanges()
+	require.Equal(t, []int{0}, acquired)
+	require.ErrorContains(t, next.writePiece(draft, 3), "out of range")
+
+	require.NoError(t, next.writePiece(draft, 1))
+	draft.LearnHashes(hashes)
+	acquired, _ = draft.TakeChanges()
+	require.Equal(t, []int{2, 3}, acquired, "the written piece itself is not reported")
+	require.Equal(t, Progress{HeldBytes: 4 * testPieceSize, DurableBytes: 2 * testPieceSize, TotalBytes: 4 * testPieceSize}, draft.GetProgress())
+}
+
+func TestConcurrentWritersStoreEachPieceOnce(t *testing.T) {
+	store, release := openStore(t, t.TempDir(), Options{packSize: 3 * testPieceSize}), newTestRelease([]byte("abcdefghijklmnopqrstuvwxyz")...)
+	view := store.OpenRelease(release.Manifest, nil)
+	var writers errgroup.Group
+	for range 8 {
+		writers.Go(func() (err error) {
+			for index := range release.pieces {
+				err = errors.Join(err, release.writePiece(view, index))
+			}
+			return errors.Join(err, store.Sync(), store.RemoveUnreferenced())
+		})
+	}
+	require.NoError(t, writers.Wait())
+	require.True(t, view.GetProgress().IsDurable())
+	require.Equal(t, release.GetSizeBytes(), store.GetUsage().StoredBytes)
+	requireReadable(t, view, release)
+}
+
+// flipByte damages the second piece of a pack.
+func flipByte(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[testPieceSize*3/2] ^= 1
+	return os.WriteFile(path, content, fileMode)
+}
+
+func TestChangedPackLosesOnlyDamagedPieces(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		damage   func(path string) error
+		expected []int
+	}{
+		"flipped":   {flipByte, []int{1}},
+		"truncated": {func(path string) error { return os.Truncate(path, testPieceSize*3/2) }, []int{1, 2}},
+		"deleted":   {os.Remove, []int{0, 1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, release := t.TempDir(), newTestRelease(1, 2, 3)
+			store := openStore(t, directory, Options{})
+			view, path := storeRelease(t, store, release), listFiles(t, directory, packExtension)[0]
+			require.NoError(t, testCase.damage(path))
+			_ = os.Chtimes(path, time.Time{}, time.Now().Add(time.Second)) // The kernel's clock is coarse.
+
+			require.NoError(t, store.CheckPacks())
+			_, lost := view.TakeChanges()
+			require.Equal(t, testCase.expected, lost)
+			require.EqualValues(t, len(lost), store.GetUsage().DamagedPieceCount)
+			requireReadable(t, storeRelease(t, store, release), release)
+			require.Empty(t, openStore(t, directory, Options{}).OpenRelease(release.Manifest, nil).ListMissingPieces(0))
+		})
+	}
+}
+
+// openWithBitRot returns a view whose second piece is damaged, in a pack with unchanged metadata.
+func openWithBitRot(t *testing.T) (*Store, *View) {
+	t.Helper()
+	directory, release := t.TempDir(), newTestRelease(1, 2, 3)
+	storeRelease(t, openStore(t, directory, Options{}), release)
+	path := listFiles(t, directory, packExtension)[0]
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, flipByte(path))
+	require.NoError(t, os.Chtimes(path, time.Time{}, info.ModTime()))
+	store := openStore(t, directory, Options{})
+	view := store.OpenRelease(release.Manifest, nil)
+	require.Empty(t, view.ListMissingPieces(0), "an intact index spares hashing")
+	return store, view
+}
+
+func TestReadWithdrawsRottenPiece(t *testing.T) {
+	_, view := openWithBitRot(t)
+	_, err := view.ReadPiece(1, nil)
+	require.ErrorIs(t, err, ErrPieceNotHeld)
+	require.Equal(t, []int{1}, view.ListMissingPieces(0))
+}
+
+func TestScrubWithdrawsRottenPiece(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, view := openWithBitRot(t)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*maintenanceInterval)
+		defer cancel()
+		store.Run(ctx, 1<<20)
+		require.Equal(t, []int{1}, view.ListMissingPieces(0))
+	})
+}
+
+func TestLostIndexCostsNoPiece(t *testing.T) {
+	directory, kept := t.TempDir(), newTestRelease(2, 4)
+	store := openStore(t, directory, Options{})
+	evicted := storeRelease(t, store, newTestRelease(1, 2, 3, 4))
+	storeRelease(t, store, kept)
+	require.NoError(t, evicted.Delete())
+	for _, damage := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 30) }} {
+		require.NoError(t, damage(listFiles(t, directory, indexExtension)[0]))
+		view := openStore(t, directory, Options{}).OpenRelease(kept.Manifest, nil)
+		require.True(t, view.GetProgress().IsDurable())
+		requireReadable(t, view, kept)
+	}
+}
+
+func newFailingSync(isFailing *atomic.Bool) Options {
+	return Options{packSize: 2 * testPieceSize, syncFile: func(file *os.File) error {
+		if isFailing.Load() && strings.HasSuffix(file.Name(), packExtension) {
+			return syscall.EIO
+		}
+		return nil
+	}}
+}
+
+func TestFailedSyncWithdrawsPieces(t *testing.T) {
+	var isFailing atomic.Bool
+	directory, release := t.TempDir(), newTestRelease(1)
+	store := openStore(t, directory, newFailingSync(&isFailing))
+	view := store.OpenRelease(release.Manifest, nil)
+	require.NoError(t, release.writePiece(view, 0))
+	isFailing.Store(true)
+	require.ErrorIs(t, store.Sync(), syscall.EIO)
+	require.Equal(t, []int{0}, view.ListMissingPieces(0))
+	require.Empty(t, listFiles(t, directory, packExtension), "its cached pages must not be trusted after a restart")
+}
+
+func TestOpenFileReadsAcrossPieces(t *testing.T) {
+	release := newTestRelease(1, 2, 3)
+	view := storeRelease(t, openStore(t, t.TempDir(), Options{}), release)
+	require.NoError(t, iotest.TestReader(io.NewSectionReader(view.OpenFile(0), 0, release.GetSizeBytes()), bytes.Join(release.pieces, nil)))
+}
+
+func TestDamagedDocumentIsNotLoaded(t *testing.T) {
+	store, digest := openStore(t, t.TempDir(), Options{}), manifest.ComputeDigest([]byte("document"))
+	require.NoError(t, store.SaveDocument([]byte("document")))
+	require.NoError(t, os.Truncate(store.getDocumentPath(digest), 3))
+	_, err := store.LoadDocument(digest)
+	require.ErrorIs(t, err, manifest.ErrHashMismatch)
+	digests, err := store.ListDocuments()
+	require.NoError(t, err)
+	require.Equal(t, []manifest.Digest{digest}, digests)
+}
+
+func writeTree(t *testing.T, release testRelease) string {
+	t.Helper()
+	tree := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(tree, "weights"), bytes.Join(release.pieces, nil), 0o400))
+	return tree
+}
+
+func TestImportTreeSkipsDamageAndKeepsLinkedFile(t *testing.T) {
+	store, release := openStore(t, t.TempDir(), Options{packSize: 2 * testPieceSize}), newTestRelease(1, 2, 3, 4, 5)
+	tree, linkPath := writeTree(t, newTestRelease(1, 2, 99, 4, 5)), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Link(filepath.Join(tree, "weights"), linkPath))
+	require.NoError(t, store.ImportTree(t.Context(), tree, release.Manifest))
+
+	view := store.OpenRelease(release.Manifest, nil)
+	require.Equal(t, []int{2}, view.ListMissingPieces(0))
+	requireReadable(t, view, release)
+	require.Empty(t, listFiles(t, tree, ""))
+	info, err := os.Stat(linkPath)
+	require.NoError(t, err)
+	require.Equal(t, release.GetSizeBytes(), info.Size())
+}
+
+func TestImportTreeKeepsFileAfterFailedSync(t *testing.T) {
+	var isFailing atomic.Bool
+	store, release := openStore(t, t.TempDir(), newFailingSync(&isFailing)), newTestRelease(1, 2, 3, 4, 5)
+	tree := writeTree(t, release)
+	isFailing.Store(true)
+	require.Error(t, store.ImportTree(t.Context(), tree, release.Manifest))
+	isFailing.Store(false)
+	require.NoError(t, store.ImportTree(t.Context(), tree, release.Manifest))
+	require.True(t, store.OpenRelease(release.Manifest, nil).GetProgress().IsDurable())
+}
+
+func FuzzParsePack(f *testing.F) {
+	record := slices.Concat(encodeRecordHeader(0, manifest.ComputeDigest([]byte("piece")), 5), []byte("piece"))
+	version := fileVersion{Size: int64(len(record))}
+	f.Add(record)
+	f.Add(encodeIndex(version, findRecords(record)))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		for _, found := range findRecords(content) {
+			require.Equal(t, found.Hash, manifest.ComputeDigest(content[found.Offset+int64(recordHeaderSize):found.getEnd()]))
+		}
+		if records, isValid := decodeIndex(content, version); isValid {
+			require.Equal(t, content, encodeIndex(version, records))
+		}
+	})
+}
