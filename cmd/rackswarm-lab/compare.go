@@ -33,6 +33,7 @@ type compareCommand struct {
 	runFlags
 
 	Distributors []string `help:"The distributors to compare." default:"rackswarm,libtorrent-gateway,libtorrent-random,http"`
+	Baseline     string   `help:"Another rackswarm binary, which gets a row of its own." type:"existingfile"`
 	Repeat       int      `help:"Number of rounds. Each round runs every distributor once." default:"1"`
 	FullSize     bool     `help:"Give libtorrent-random and http the whole release on large racks, not a quarter and a sixteenth of it."`
 	Charts       string   `help:"Write comparison.svg and a chart of each run to this directory." type:"path" placeholder:"DIR"`
@@ -40,7 +41,9 @@ type compareCommand struct {
 
 // comparisonRow holds the runs of one distributor.
 type comparisonRow struct {
+	name        string
 	description *scenario.Scenario
+	binary      string
 	// measurements holds the last measurement of each run that finished.
 	measurements []*lab.Measurement
 	failures     []string
@@ -56,7 +59,7 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	}
 	for round := range c.Repeat {
 		for _, row := range rows {
-			if err := c.runOnce(ctx, row, fmt.Sprintf("%s-%d", row.description.Fleet.Distributor, round+1)); err != nil {
+			if err := c.runOnce(ctx, row, fmt.Sprintf("%s-%d", row.name, round+1)); err != nil {
 				return err
 			}
 		}
@@ -68,9 +71,9 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	var bars []chart.Bar
 	for _, row := range rows {
 		if len(row.failures) > 0 {
-			err = errors.Join(err, fmt.Errorf("%s failed: %s", row.description.Fleet.Distributor, strings.Join(row.failures, "; ")))
+			err = errors.Join(err, fmt.Errorf("%s failed: %s", row.name, strings.Join(row.failures, "; ")))
 		} else {
-			label := fmt.Sprintf("%s, %s", row.description.Fleet.Distributor, humanize.Bytes(uint64(row.description.Release.Size)))
+			label := fmt.Sprintf("%s, %s", row.name, humanize.Bytes(uint64(row.description.Release.Size)))
 			bars = append(bars, chart.Bar{Label: label, Floors: row.computeMedian("floors")})
 		}
 	}
@@ -100,7 +103,10 @@ func (c *compareCommand) loadRows(ctx context.Context) ([]*comparisonRow, error)
 		if !c.FullSize && description.Topology.GetRackSize(0) >= largeRackSize {
 			description.Release.Size = max(description.Release.Size/cmp.Or(sizeDivisors[distributor], 1), synthetic.MinSizeBytes)
 		}
-		rows = append(rows, &comparisonRow{description: description})
+		rows = append(rows, &comparisonRow{name: distributor, description: description, binary: c.Binary})
+		if distributor == "rackswarm" && c.Baseline != "" {
+			rows = append(rows, &comparisonRow{name: "baseline", description: description, binary: c.Baseline})
+		}
 	}
 	if c.Charts == "" {
 		return rows, nil
@@ -110,7 +116,7 @@ func (c *compareCommand) loadRows(ctx context.Context) ([]*comparisonRow, error)
 
 func (c *compareCommand) runOnce(ctx context.Context, row *comparisonRow, runName string) error {
 	flags := c.runFlags
-	if flags.KeepLogs != "" {
+	if flags.Binary = row.binary; flags.KeepLogs != "" {
 		flags.KeepLogs = filepath.Join(flags.KeepLogs, runName)
 	}
 	result, err := flags.runScenario(ctx, row.description)
@@ -142,10 +148,10 @@ func (r *comparisonRow) computeMedian(metric string) float64 {
 
 func writeComparisonTable(output io.Writer, rows []*comparisonRow) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "distributor\trelease\tfloors\tseconds\tcopies into rack\tout of rack\tinto site\tfleet cores\tfloors of each run")
+	fmt.Fprintln(table, "distributor\trelease\tfloors\tseconds\tcopies into rack\tout of rack\tinto site\tout of origin\tfleet cores\tfloors of each run")
 	for _, row := range rows {
-		fmt.Fprintf(table, "%s\t%s\t", row.description.Fleet.Distributor, humanize.Bytes(uint64(row.description.Release.Size)))
-		for _, metric := range []string{"floors", "seconds", "rack_ingress_copies", "rack_egress_copies", "site_ingress_copies", "fleet_cores"} {
+		fmt.Fprintf(table, "%s\t%s\t", row.name, humanize.Bytes(uint64(row.description.Release.Size)))
+		for _, metric := range []string{"floors", "seconds", "rack_ingress_copies", "rack_egress_copies", "site_ingress_copies", "origin_egress_copies", "fleet_cores"} {
 			if len(row.measurements) == 0 {
 				fmt.Fprint(table, "-\t")
 			} else {

@@ -50,7 +50,7 @@ func (r *run) joinCommands(ctx context.Context, _ scenario.Step, _ []*testbed.No
 
 func (r *run) publishRelease(ctx context.Context, step scenario.Step, nodes []*testbed.Node) error {
 	return r.startCommand(ctx, step, nodes, func(ctx context.Context) error {
-		return r.distributor.Publish(ctx, r.releases[step.Release], step.Args)
+		return r.distributor.Publish(ctx, r.releases[step.Release], step)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 
 	"rackswarm/test/lab/history"
+	"rackswarm/test/lab/scenario"
 	"rackswarm/test/lab/testbed"
 )
 
@@ -17,8 +18,8 @@ type Distributor interface {
 	// WaitReady returns once the started nodes can take part in a rollout. It is not timed.
 	WaitReady(ctx context.Context) error
 	// Publish starts the rollout of release, and may return before it ends. It is
-	// timed. args come from the scenario's publish step.
-	Publish(ctx context.Context, release *Release, args []string) error
+	// timed.
+	Publish(ctx context.Context, release *Release, step scenario.Step) error
 }
 
 // Release is a directory of generated files.

@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"rackswarm/test/lab/peers"
+	"rackswarm/test/lab/scenario"
 	"rackswarm/test/lab/testbed"
 )
 
@@ -82,7 +83,7 @@ func (f httpFleet) BuildCommand(node *testbed.Node, _ []string) *exec.Cmd {
 	}
 }
 
-func (f httpFleet) Publish(_ context.Context, release *Release, _ []string) error {
+func (f httpFleet) Publish(_ context.Context, release *Release, _ scenario.Step) error {
 	announcement := peers.Announcement{Release: release.Name, Modes: map[string]fs.FileMode{}}
 	for path, file := range release.Tree {
 		announcement.Modes[path] = file.Mode
@@ -178,7 +179,7 @@ func (f torrentFleet) BuildCommand(node *testbed.Node, _ []string) *exec.Cmd {
 	return exec.Command(pythonPath, args...)
 }
 
-func (f torrentFleet) Publish(ctx context.Context, release *Release, _ []string) error {
+func (f torrentFleet) Publish(ctx context.Context, release *Release, _ scenario.Step) error {
 	pieceSize := int64(minTorrentPieceSize)
 	for pieceSize < maxTorrentPieceSize && release.Tree.GetSizeBytes() > pieceSize*torrentPieceCount {
 		pieceSize *= 2

@@ -37,7 +37,7 @@ func newRackswarm(ctx context.Context, bed *testbed.Testbed, options Options) (D
 		}
 	}
 	for _, fleet := range []string{"fleet", "other-fleet"} {
-		if _, err := product.runOnOperator(ctx, "init", filepath.Join(bed.Directory, fleet)); err != nil {
+		if _, err := product.runOnOperator(ctx, nil, []string{"init", filepath.Join(bed.Directory, fleet)}); err != nil {
 			return nil, err
 		}
 	}
@@ -115,24 +115,31 @@ func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
 	return args
 }
 
-func (r *rackswarm) Publish(ctx context.Context, release *Release, extraArgs []string) error {
+func (r *rackswarm) Publish(ctx context.Context, release *Release, step scenario.Step) error {
 	args := []string{release.Directory, "--name", release.Name}
 	if pieceSize := r.bed.Scenario.Release.PieceSize; pieceSize > 0 {
 		args = append(args, "--piece-size", fmt.Sprintf("%dKiB", pieceSize>>10))
 	}
-	_, err := r.runOperatorCommand(ctx, "publish", append(args, extraArgs...)...)
+	var environment []string
+	if step.Copies > 0 { // Unlike a flag, the variable leaves a --binary without --copies usable.
+		environment = []string{"RACKSWARM_COPIES=" + strconv.Itoa(step.Copies)}
+	}
+	_, err := r.runOnOperator(ctx, environment, r.listCommandArgs("publish", append(args, step.Args...)))
 	return err
 }
 
-// runOperatorCommand runs a command with the operator's credentials, which args may override.
+// listCommandArgs returns a command line with the operator's credentials, which args may override.
+func (r *rackswarm) listCommandArgs(name string, args []string) []string {
+	return r.expandArgs(slices.Concat([]string{name, "--credentials", "${lab}/fleet/operator"}, r.listTrackerArgs(), args))
+}
+
 func (r *rackswarm) runOperatorCommand(ctx context.Context, name string, args ...string) ([]byte, error) {
-	common := append([]string{name, "--credentials", "${lab}/fleet/operator"}, r.listTrackerArgs()...)
-	return r.runOnOperator(ctx, r.expandArgs(append(common, args...))...)
+	return r.runOnOperator(ctx, nil, r.listCommandArgs(name, args))
 }
 
 // runOnOperator runs the binary on the operator's host and returns its standard
 // output. Ending ctx kills it with SIGKILL.
-func (r *rackswarm) runOnOperator(ctx context.Context, args ...string) ([]byte, error) {
+func (r *rackswarm) runOnOperator(ctx context.Context, environment, args []string) ([]byte, error) {
 	log, err := r.bed.Operator.OpenLog()
 	if err != nil {
 		return nil, err
@@ -140,7 +147,7 @@ func (r *rackswarm) runOnOperator(ctx context.Context, args ...string) ([]byte, 
 	defer log.Close()
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, r.binary, args...)
-	command.Env, command.Stdout, command.Stderr = r.buildEnvironment(r.bed.Operator), &stdout, io.MultiWriter(&stderr, log)
+	command.Env, command.Stdout, command.Stderr = append(r.buildEnvironment(r.bed.Operator), environment...), &stdout, io.MultiWriter(&stderr, log)
 	if err := r.bed.Operator.StartCommand(command); err != nil {
 		return nil, err
 	}

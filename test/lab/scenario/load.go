@@ -67,6 +67,12 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 		}
 	}
 	loaded.Name, loaded.Profile = name, profile
+	for index, next := range loaded.Steps[min(1, len(loaded.Steps)):] {
+		// With two copies, publish returns only at the end of the rollout, which is too late for a fault.
+		if step := &loaded.Steps[index]; step.Action == "publish" && (next.Action != "wait" || next.Release != step.Release) {
+			step.Copies = cmp.Or(step.Copies, 1)
+		}
+	}
 	loaded.Topology.SiteLinkRate = cmp.Or(loaded.Topology.SiteLinkRate, siteLinkRateFactor*loaded.Topology.UplinkRate)
 	if err := loaded.validate(); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", name, err)

@@ -100,6 +100,8 @@ type Step struct {
 	Mode    string   `toml:"mode"`
 	Share   float64  `toml:"share"`
 	Pattern string   `toml:"pattern"`
+	// Copies is the --copies of a publish step. Load makes it 1 unless the next step waits for the release.
+	Copies int `toml:"copies"`
 
 	IsBackground bool `toml:"background"`
 	KeepsClock   bool `toml:"keep_clock"`
