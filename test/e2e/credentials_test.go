@@ -122,8 +122,8 @@ func TestKeyRotationRecoversFromHighestSequenceNumber(t *testing.T) {
 	require.NoError(t, err)
 	state := head.Newest.State.Clone()
 	state.Position.Sequence, state.Position.Nonce = math.MaxUint64, math.MaxUint64
-	*state.Active = state.Recent[slices.IndexFunc(state.Recent, func(release record.Release) bool { return release.Name == "unauthorized" })]
-	state.Active.Position = state.Position
+	*state.GetChannel(record.DefaultChannel).Active = state.GetChannel(record.DefaultChannel).Recent[slices.IndexFunc(state.GetChannel(record.DefaultChannel).Recent, func(release record.Release) bool { return release.Name == "unauthorized" })]
+	state.GetChannel(record.DefaultChannel).Active.Position = state.Position
 	highest, err := record.Sign(stolen, state)
 	require.NoError(t, err)
 	require.NoError(t, trackers.SubmitRecord(t.Context(), highest.Envelope))

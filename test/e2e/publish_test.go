@@ -262,3 +262,13 @@ func TestPublishDeliversManySmallFiles(t *testing.T) {
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	fleet.RequireActive(source)
 }
+
+// copyDataDirectory restarts node, and returns a copy of its data directory.
+func copyDataDirectory(t *testing.T, node *Node) string {
+	t.Helper()
+	directory := filepath.Join(CreateDirectory(t), node.Name)
+	node.Stop()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+	node.Start()
+	return directory
+}

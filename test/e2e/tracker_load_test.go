@@ -57,7 +57,7 @@ func BenchmarkTrackerLoad(b *testing.B) {
 	b.ReportMetric(usage.cpuSeconds/usage.seconds, "idle-cores")
 
 	signed, err := record.Sign(operator, record.State{
-		Position: record.Position{Sequence: 1}, Active: &record.Release{Name: "v1", ManifestSize: 1, SizeBytes: loadReleaseSize},
+		Position: record.Position{Sequence: 1}, Channels: map[string]record.Channel{record.DefaultChannel: {Active: &record.Release{Name: "v1", ManifestSize: 1, SizeBytes: loadReleaseSize}}},
 	})
 	require.NoError(b, err)
 	usage = load.measure(func() {

@@ -57,7 +57,7 @@ func (c *collector) run(ctx context.Context) {
 func listNewestDigests(history []*record.Record, count int) []manifest.Digest {
 	var releases []record.Release
 	for _, stored := range history {
-		releases = append(releases, stored.State.Recent...)
+		releases = append(releases, stored.State.GetChannel(record.DefaultChannel).Recent...)
 	}
 	slices.SortFunc(releases, func(a, b record.Release) int { return b.Position.Compare(a.Position) })
 	var digests []manifest.Digest

@@ -27,9 +27,9 @@ type planItem struct {
 func newPlan(state record.State, self topology.Member) *plan {
 	result := &plan{state: state}
 	if !self.IsOrigin {
-		result.target = state.SelectRelease(self)
+		result.target = state.GetChannel(record.DefaultChannel).SelectRelease(self)
 	}
-	for _, release := range []*record.Release{result.target, state.Active, state.Staged, state.Uploading} {
+	for _, release := range []*record.Release{result.target, state.GetChannel(record.DefaultChannel).Active, state.GetChannel(record.DefaultChannel).Staged, state.GetChannel(record.DefaultChannel).Uploading} {
 		if release != nil && !slices.ContainsFunc(result.items, func(item planItem) bool { return item.release == release }) {
 			result.items = append(result.items, planItem{release: release})
 		}

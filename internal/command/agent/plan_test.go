@@ -16,7 +16,7 @@ func newRelease(name string, sequence uint64) *record.Release {
 
 func TestPlanOrdersReleasesByPriority(t *testing.T) {
 	active, staged, uploading := newRelease("active", 1), newRelease("staged", 2), newRelease("uploading", 3)
-	state := record.State{Active: active, Staged: staged, Uploading: uploading, Canaries: []record.Selector{{Server: "canary"}}}
+	state := record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: active, Staged: staged, Uploading: uploading, Canaries: []record.Selector{{Server: "canary"}}}}}
 	for _, test := range []struct {
 		name           string
 		state          record.State
@@ -27,7 +27,7 @@ func TestPlanOrdersReleasesByPriority(t *testing.T) {
 		{"server", state, topology.Member{Name: "other"}, active, []*record.Release{active, staged, uploading}},
 		{"canary", state, topology.Member{Name: "canary"}, staged, []*record.Release{staged, active, uploading}},
 		{"origin", state, topology.Member{Name: "canary", IsOrigin: true}, nil, []*record.Release{active, staged, uploading}},
-		{"first upload", record.State{Uploading: uploading}, topology.Member{}, nil, []*record.Release{uploading}},
+		{"first upload", record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Uploading: uploading}}}, topology.Member{}, nil, []*record.Release{uploading}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			actual := newPlan(test.state, test.self)
@@ -44,8 +44,8 @@ func TestPlanOrdersReleasesByPriority(t *testing.T) {
 func TestOriginRetainsNewestDistinctReleases(t *testing.T) {
 	v1, v2, v3, rolledBack := newRelease("v1", 1), newRelease("v2", 2), newRelease("v3", 3), newRelease("v1", 4)
 	history := []*record.Record{
-		{State: record.State{Recent: []record.Release{*v2, *v1}}},
-		{State: record.State{Recent: []record.Release{*rolledBack, *v3}}},
+		{State: record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Recent: []record.Release{*v2, *v1}}}}},
+		{State: record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Recent: []record.Release{*rolledBack, *v3}}}}},
 	}
 	require.Equal(t, []manifest.Digest{v1.ManifestDigest, v3.ManifestDigest}, listNewestDigests(history, 2))
 	require.Equal(t, []manifest.Digest{v1.ManifestDigest, v3.ManifestDigest, v2.ManifestDigest}, listNewestDigests(history, 8))

@@ -93,8 +93,9 @@ func (r *reconciler) getDesiredState() record.State {
 	if newest := r.ledger.GetNewest(); newest != nil {
 		state = newest.State
 	}
-	if state.Uploading != nil && len(r.uploadCounts) > 0 && r.uploadCounts[state.Uploading.ManifestDigest] == 0 {
-		state.Uploading = nil
+	if channel := state.GetChannel(record.DefaultChannel); channel.Uploading != nil && len(r.uploadCounts) > 0 && r.uploadCounts[channel.Uploading.ManifestDigest] == 0 {
+		state, channel.Uploading = state.Clone(), nil
+		state.Channels[record.DefaultChannel] = channel
 	}
 	return state
 }

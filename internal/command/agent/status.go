@@ -32,10 +32,10 @@ func (n *node) getReport() fleetstatus.Report {
 	for location, traffic := range statistics.Traffic {
 		report.ReceivedBytes[location] = traffic.ReceivedBytes
 	}
-	if release := cmp.Or(current.state.Staged, current.state.Active, current.state.Uploading); release != nil {
+	if release := cmp.Or(current.state.GetChannel(record.DefaultChannel).Staged, current.state.GetChannel(record.DefaultChannel).Active, current.state.GetChannel(record.DefaultChannel).Uploading); release != nil {
 		n.describeRelease(&report, current, release)
 		isSettled := report.Reason == "" && report.VerifiedBytes == release.SizeBytes && report.State != fleetstatus.StateVerifying
-		if uploading := current.state.Uploading; uploading != nil && uploading != release && isSettled {
+		if uploading := current.state.GetChannel(record.DefaultChannel).Uploading; uploading != nil && uploading != release && isSettled {
 			n.describeRelease(&report, current, uploading)
 		}
 	} else if n.switcher != nil {

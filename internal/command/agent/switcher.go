@@ -72,7 +72,7 @@ func (s *switcher) activateRelease(ctx context.Context, target *record.Release, 
 	candidate := activation.Candidate{
 		Release: target,
 		IsSelected: func() bool {
-			selected := s.ledger.GetNewest().State.SelectRelease(s.self)
+			selected := s.ledger.GetNewest().State.GetChannel(record.DefaultChannel).SelectRelease(s.self)
 			return selected != nil && selected.Position == target.Position
 		},
 		Switch: func() (string, error) { return s.store.Activate(storage.DefaultChannel, release) },

@@ -30,7 +30,7 @@ func VerifyActiveRelease(ctx context.Context, dataDirectory string, trusted *cre
 		return nil, err
 	}
 	for _, stored := range slices.Backward(ledger.ListHistory()) {
-		for _, release := range []*record.Release{stored.State.Active, stored.State.Staged} {
+		for _, release := range []*record.Release{stored.State.GetChannel(record.DefaultChannel).Active, stored.State.GetChannel(record.DefaultChannel).Staged} {
 			if release != nil && release.ManifestDigest == verification.Digest {
 				return &Verification{Verification: verification, ReleaseName: release.Name}, nil
 			}

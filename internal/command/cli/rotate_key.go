@@ -6,6 +6,7 @@ import (
 
 	"rackswarm/internal/command/operator"
 	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
 )
 
 type rotateKeyCommand struct {
@@ -37,7 +38,7 @@ func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) er
 		return err
 	}
 	fmt.Fprintf(environment.stdout, "Record %s revokes every earlier signing key. Issue new credentials to any other operators.\n", issued.State.Position)
-	if active := issued.State.Active; active != nil {
+	if active := issued.State.GetChannel(record.DefaultChannel).Active; active != nil {
 		fmt.Fprintf(environment.stdout, "Release %q stays active. If an earlier key was stolen, check `rackswarm releases`.\n", active.Name)
 	}
 	return nil

@@ -5,158 +5,197 @@ import (
 	"slices"
 
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/upload"
 )
 
-// This file holds the state transitions. They perform no I/O, and each leaves a
-// state that already has its effect unchanged.
+// channelEdit is one channel of the state that a command is about to sign. Its
+// methods are the state transitions. They perform no I/O and read no clock.
+type channelEdit struct {
+	record.Channel
 
-// publication is one run of publish, which is ordered against concurrent commands
-// without clocks: it yields to every release committed after it started, except
-// by a publication that had started before it.
-type publication struct {
-	release  record.Release // without a Position
-	isStaged bool
-	// start is the newest state when the command started.
-	start record.State
+	next *record.State // at the position of the new record
 }
 
-// announceUpload lets servers download the release before it is durable at the origin.
-func (p publication) announceUpload(next *record.State) error {
-	if err := p.checkAllowed(*next); err != nil {
+// editChannel returns the change that applies edit to the channel called name.
+func editChannel(name string, edit func(*channelEdit) error) stateChange {
+	return func(next *record.State) error {
+		next.ActionChannel = name
+		channel := &channelEdit{Channel: next.GetChannel(name), next: next}
+		err := edit(channel)
+		next.Channels[name] = channel.Channel
 		return err
 	}
-	if !p.isRelease(next.Uploading) && !p.isRelease(next.Active) && !p.isRelease(next.Staged) {
-		next.Action, next.Uploading = record.ActionUpload, assignPosition(p.release, next)
-	}
-	return nil
 }
 
-// commitRelease makes the release, which is durable at the origin, active or staged.
-func (p publication) commitRelease(next *record.State) error {
-	if err := p.checkAllowed(*next); err != nil {
-		return err
-	}
-	// A small release is committed without an announcement, so it has not yet
-	// displaced an upload that started before it.
-	isNew := !p.isRelease(next.Active) && !p.isRelease(next.Staged)
-	if p.isRelease(next.Uploading) || isNew && isSameRelease(next.Uploading, p.start.Uploading) {
-		next.Uploading = nil
-	}
-	switch {
-	case p.isRelease(next.Active), p.isRelease(next.Staged) && p.isStaged:
-		next.Action = record.ActionPublish
-	case p.isRelease(next.Staged):
-		promoteStaged(next)
-	case p.isStaged:
-		next.Action, next.Staged, next.Canaries = record.ActionStage, assignPosition(p.release, next), nil
-		addRecent(next, *next.Staged)
-	default:
-		next.Action = record.ActionPublish
-		replaceActive(next, p.release)
-	}
-	return nil
+// addReservation ranks a publication after every earlier record.
+func (c *channelEdit) addReservation(releaseName string) {
+	c.next.Action, c.Reservation = record.ActionReserve, &record.Reservation{ReleaseName: releaseName, Position: c.next.Position}
 }
 
-// checkAllowed returns an error if the name is taken or the publication is superseded.
-func (p publication) checkAllowed(state record.State) error {
-	existing := findRecent(state, p.release.Name)
-	if err := upload.CheckNameReuse(existing, p.release.ManifestDigest); err != nil {
-		return err
-	}
-	if p.isRelease(state.Active) || p.isRelease(state.Staged) {
+// announceUpload lets servers download release before it is committed, unless a
+// publication with a later reservation has announced its own.
+func (c *channelEdit) announceUpload(reservation record.Position, release record.Release) error {
+	if isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged) {
 		return nil
 	}
-	if existing != nil {
-		return explainRepublication(p.release.Name, state)
+	if err := c.checkReservation(reservation, release.Name); err != nil {
+		return err
 	}
-	if p.isRelease(state.Uploading) {
-		return nil // no command that started later has announced or committed a release
-	}
-	for _, committed := range []*record.Release{state.Staged, state.Active} {
-		if committed != nil && committed.Position.Compare(p.start.Position) > 0 && !isSameRelease(committed, p.start.Uploading) {
-			return fmt.Errorf("release %q was %w by release %q during publication, and is not published",
-				p.release.Name, ErrSuperseded, committed.Name)
-		}
+	if c.Uploading == nil || c.Uploading.Position.Compare(reservation) <= 0 {
+		release.Position = reservation
+		c.next.Action, c.Uploading = record.ActionUpload, &release
 	}
 	return nil
 }
 
-func (p publication) isRelease(other *record.Release) bool { return isSameRelease(&p.release, other) }
-
-// explainRepublication is the error of a publish that would move the fleet backwards.
-func explainRepublication(name string, state record.State) error {
-	return fmt.Errorf("release %q is already published and was %w by %s; use rollback to return to it",
-		name, ErrSuperseded, describeTarget(state))
+// withdrawUpload removes what the publication with reservation has left in the channel.
+func (c *channelEdit) withdrawUpload(reservation record.Position) {
+	c.next.Action = record.ActionWithdraw
+	if c.Uploading != nil && c.Uploading.Position == reservation {
+		c.Uploading = nil
+	}
+	if c.Reservation != nil && c.Reservation.Position == reservation {
+		c.Reservation = nil
+	}
 }
 
-// rollBackTo activates release again, and withdraws the staged and uploading releases.
-func rollBackTo(next *record.State, release record.Release) error {
-	if isSameRelease(&release, next.Staged) {
+// commitRelease makes release active or staged, and supersedes every lower reservation.
+func (c *channelEdit) commitRelease(reservation record.Position, release record.Release, isStaged bool) error {
+	if err := c.checkName(release, isStaged); err != nil {
+		return err
+	}
+	hasEffect := isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged) && isStaged
+	if err := c.checkReservation(reservation, release.Name); err != nil {
+		if hasEffect {
+			return nil // a later command has published the same release
+		}
+		return err
+	}
+	c.supersedeReservations(reservation)
+	switch {
+	case hasEffect:
+		c.next.Action = record.ActionWithdraw
+	case isSameRelease(&release, c.Staged):
+		c.promoteStaged()
+	case isStaged:
+		release.Position = c.next.Position
+		c.next.Action, c.Staged, c.Canaries = record.ActionStage, &release, nil
+		c.addRecent(release)
+	default:
+		c.next.Action = record.ActionPublish
+		c.replaceActive(release)
+	}
+	return nil
+}
+
+// checkReservation returns ErrSuperseded if a rollback, or a publication that
+// reserved later, has been committed.
+func (c *channelEdit) checkReservation(reservation record.Position, releaseName string) error {
+	if reservation.Compare(c.MinReservation) >= 0 {
+		return nil
+	}
+	return fmt.Errorf("release %q was %w by %s during publication, and is not published", releaseName, ErrSuperseded, describeTarget(c.Channel))
+}
+
+// checkName refuses other content under a known name. It also refuses to activate
+// a superseded release, so that a repeated publish never moves the fleet backwards.
+func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
+	binding, isBound := c.next.Names.FindBinding(c.next.ActionChannel, release.Name)
+	switch {
+	case !isBound:
+		return nil
+	case !binding.HasDigest(release.ManifestDigest):
+		return fmt.Errorf("release name %q already exists with different content; choose another --name", release.Name)
+	case isStaged || isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged):
+		return nil
+	default:
+		return fmt.Errorf("release %q is already published and was %w by %s; use rollback to return to it, or publish --stage to distribute it again",
+			release.Name, ErrSuperseded, describeTarget(c.Channel))
+	}
+}
+
+// supersedeReservations ends the publications whose reservations are at or below position.
+func (c *channelEdit) supersedeReservations(position record.Position) {
+	c.MinReservation = position
+	if c.Uploading != nil && c.Uploading.Position.Compare(position) <= 0 {
+		c.Uploading = nil
+	}
+	if c.Reservation != nil && c.Reservation.Position.Compare(position) <= 0 {
+		c.Reservation = nil
+	}
+}
+
+// rollBackTo activates release at a new position, even if it is active: that
+// recalls the canaries, and ends every running publication.
+func (c *channelEdit) rollBackTo(release record.Release) error {
+	if isSameRelease(&release, c.Staged) {
 		return fmt.Errorf("release %q is staged; use activate to switch to it", release.Name)
 	}
-	next.Action, next.Uploading = record.ActionRollback, nil
-	// Canaries of a staged release switch back only to a higher position.
-	if !isSameRelease(&release, next.Active) || next.Staged != nil {
-		replaceActive(next, release)
-	}
+	c.next.Action, release.IsRollback = record.ActionRollback, true
+	c.supersedeReservations(c.next.Position)
+	c.replaceActive(release)
 	return nil
 }
 
 // activateStaged activates the staged release where selectors match, or
 // everywhere if there are none.
-func activateStaged(next *record.State, name string, selectors []record.Selector) error {
-	next.Action = record.ActionActivate
+func (c *channelEdit) activateStaged(name string, selectors []record.Selector) error {
+	c.next.Action = record.ActionActivate
 	switch {
-	case next.Active != nil && next.Active.Name == name:
-	case next.Staged == nil:
+	case c.Active != nil && c.Active.Name == name:
+	case c.Staged == nil:
 		return fmt.Errorf("cannot activate release %q: no release is staged; use publish --stage, or rollback for an earlier release", name)
-	case next.Staged.Name != name:
-		return fmt.Errorf("cannot activate release %q: the staged release is %q", name, next.Staged.Name)
+	case c.Staged.Name != name:
+		return fmt.Errorf("cannot activate release %q: the staged release is %q", name, c.Staged.Name)
 	case len(selectors) == 0:
-		promoteStaged(next)
+		c.promoteStaged()
 	default:
 		for _, selector := range selectors {
-			if !slices.Contains(next.Canaries, selector) {
-				next.Canaries = append(next.Canaries, selector)
+			if !slices.Contains(c.Canaries, selector) {
+				c.Canaries = append(c.Canaries, selector)
 			}
 		}
 	}
 	return nil
 }
 
+// clearHalt makes the servers disregard the activations that have failed so far.
+func (c *channelEdit) clearHalt() error {
+	if getTarget(c.Channel) == nil {
+		return fmt.Errorf("channel %q has no release", c.next.ActionChannel)
+	}
+	c.next.Action, c.HaltClearedPosition = record.ActionClearHalt, c.next.Position
+	return nil
+}
+
 // promoteStaged keeps the position of the release, so canaries do not activate it twice.
-func promoteStaged(next *record.State) {
-	next.Action, next.Active, next.Staged, next.Canaries = record.ActionActivate, next.Staged, nil, nil
-	addRecent(next, *next.Active)
+func (c *channelEdit) promoteStaged() {
+	c.next.Action, c.Active, c.Staged, c.Canaries = record.ActionActivate, c.Staged, nil, nil
+	c.addRecent(*c.Active)
 }
 
-func replaceActive(next *record.State, release record.Release) {
-	next.Active, next.Staged, next.Canaries = assignPosition(release, next), nil, nil
-	addRecent(next, *next.Active)
+func (c *channelEdit) replaceActive(release record.Release) {
+	release.Position = c.next.Position
+	c.Active, c.Staged, c.Canaries = &release, nil, nil
+	c.addRecent(release)
 }
 
-// assignPosition returns release with the position of next.
-func assignPosition(release record.Release, next *record.State) *record.Release {
-	release.Position = next.Position
-	return &release
-}
-
-// addRecent puts release first in Recent, and evicts the oldest release that is not active.
-func addRecent(next *record.State, release record.Release) {
-	others := slices.DeleteFunc(next.Recent, func(other record.Release) bool { return other.Name == release.Name })
+// addRecent binds the name of release and puts it first in Recent, from which it
+// evicts the oldest release that is not active.
+func (c *channelEdit) addRecent(release record.Release) {
+	c.next.Names = c.next.Names.Bind(c.next.ActionChannel, release)
+	others := slices.DeleteFunc(c.Recent, func(other record.Release) bool { return other.Name == release.Name })
 	if last := len(others) - 1; len(others) == record.MaxRecentCount {
-		if isSameRelease(&others[last], next.Active) {
+		if isSameRelease(&others[last], c.Active) {
 			last--
 		}
 		others = slices.Delete(others, last, last+1)
 	}
-	next.Recent = slices.Insert(others, 0, release)
+	c.Recent = slices.Insert(others, 0, release)
 }
 
-func findRecent(state record.State, name string) *record.Release {
-	if index := slices.IndexFunc(state.Recent, func(release record.Release) bool { return release.Name == name }); index >= 0 {
-		return &state.Recent[index]
+func findRecent(channel record.Channel, name string) *record.Release {
+	if index := slices.IndexFunc(channel.Recent, func(release record.Release) bool { return release.Name == name }); index >= 0 {
+		return &channel.Recent[index]
 	}
 	return nil
 }
@@ -166,16 +205,20 @@ func isSameRelease(a, b *record.Release) bool {
 }
 
 // getTarget returns the staged release, or else the active release, or nil.
-func getTarget(state record.State) *record.Release {
-	if state.Staged != nil {
-		return state.Staged
+func getTarget(channel record.Channel) *record.Release {
+	if channel.Staged != nil {
+		return channel.Staged
 	}
-	return state.Active
+	return channel.Active
 }
 
-func describeTarget(state record.State) string {
-	if target := getTarget(state); target != nil {
+func describeTarget(channel record.Channel) string {
+	switch target := getTarget(channel); {
+	case target == nil:
+		return "a later record"
+	case target.IsRollback:
+		return fmt.Sprintf("a rollback to release %q", target.Name)
+	default:
 		return fmt.Sprintf("release %q", target.Name)
 	}
-	return "record " + state.Position.String()
 }

@@ -12,13 +12,15 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-// fleetModel is the sequence of states that the origin's compare-and-swap produces.
+// fleetModel is the sequence of states that the trackers' compare-and-swap produces.
 type fleetModel struct{ state record.State }
 
-func (m *fleetModel) applyChange(change stateChange) error {
+func (m *fleetModel) getChannel() record.Channel { return m.state.GetChannel(record.DefaultChannel) }
+
+func (m *fleetModel) applyChange(edit func(*channelEdit) error) error {
 	next := m.state.Clone()
 	next.Position.Sequence++
-	err := change(&next)
+	err := editChannel(record.DefaultChannel, edit)(&next)
 	if err == nil && hasEffect(m.state, next) {
 		m.state = next
 	}
@@ -29,8 +31,26 @@ func newRelease(name string) record.Release {
 	return record.Release{Name: name, ManifestDigest: manifest.ComputeDigest([]byte(name))}
 }
 
-func (m *fleetModel) startPublication(name string, isStaged bool) publication {
-	return publication{release: newRelease(name), isStaged: isStaged, start: m.state}
+type modelPublication struct {
+	reservation record.Position
+	release     record.Release
+	isStaged    bool
+}
+
+func (p modelPublication) announceUpload(channel *channelEdit) error {
+	return channel.announceUpload(p.reservation, p.release)
+}
+
+func (p modelPublication) commitRelease(channel *channelEdit) error {
+	return channel.commitRelease(p.reservation, p.release, p.isStaged)
+}
+
+func (m *fleetModel) startPublication(name string, isStaged bool) modelPublication {
+	_ = m.applyChange(func(channel *channelEdit) error {
+		channel.addReservation(name)
+		return nil
+	})
+	return modelPublication{reservation: m.state.Position, release: newRelease(name), isStaged: isStaged}
 }
 
 func (m *fleetModel) publishRelease(t *testing.T, name string, isStaged bool) {
@@ -38,7 +58,7 @@ func (m *fleetModel) publishRelease(t *testing.T, name string, isStaged bool) {
 	require.NoError(t, m.applyChange(m.startPublication(name, isStaged).commitRelease))
 }
 
-func (m *fleetModel) announceRelease(t *testing.T, name string) publication {
+func (m *fleetModel) announceRelease(t *testing.T, name string) modelPublication {
 	t.Helper()
 	started := m.startPublication(name, false)
 	require.NoError(t, m.applyChange(started.announceUpload))
@@ -46,11 +66,11 @@ func (m *fleetModel) announceRelease(t *testing.T, name string) publication {
 }
 
 func (m *fleetModel) rollBackTo(name string) error {
-	return m.applyChange(func(next *record.State) error { return rollBackTo(next, newRelease(name)) })
+	return m.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(newRelease(name)) })
 }
 
 func (m *fleetModel) activateRelease(name string, selectors ...record.Selector) error {
-	return m.applyChange(func(next *record.State) error { return activateStaged(next, name, selectors) })
+	return m.applyChange(func(channel *channelEdit) error { return channel.activateStaged(name, selectors) })
 }
 
 func TestSlowPublicationYieldsToUrgentFix(t *testing.T) {
@@ -58,7 +78,7 @@ func TestSlowPublicationYieldsToUrgentFix(t *testing.T) {
 	slow, fix := model.announceRelease(t, "slow"), model.announceRelease(t, "fix")
 	require.NoError(t, model.applyChange(fix.commitRelease))
 	require.ErrorIs(t, model.applyChange(slow.commitRelease), ErrSuperseded)
-	require.Equal(t, "fix", model.state.Active.Name)
+	require.Equal(t, "fix", model.getChannel().Active.Name)
 }
 
 func TestSlowPublicationYieldsToUnannouncedFix(t *testing.T) {
@@ -72,10 +92,10 @@ func TestPublicationsMayFinishInStartingOrder(t *testing.T) {
 	var model fleetModel
 	first, second := model.announceRelease(t, "first"), model.announceRelease(t, "second")
 	require.NoError(t, model.applyChange(first.commitRelease), "the second upload may be abandoned, so it must not block the first")
-	require.Equal(t, "second", model.state.Uploading.Name)
+	require.Equal(t, "second", model.getChannel().Uploading.Name)
 	require.NoError(t, model.applyChange(second.commitRelease))
-	require.Equal(t, "second", model.state.Active.Name)
-	require.Nil(t, model.state.Uploading)
+	require.Equal(t, "second", model.getChannel().Active.Name)
+	require.Nil(t, model.getChannel().Uploading)
 }
 
 func TestRollbackSupersedesRunningPublication(t *testing.T) {
@@ -91,7 +111,7 @@ func TestRepeatedNames(t *testing.T) {
 	var model fleetModel
 	model.publishRelease(t, "v1", false)
 	model.publishRelease(t, "v2", false)
-	expected := model.state
+	expected := model.getChannel().Recent
 
 	model.publishRelease(t, "v2", false)
 	model.publishRelease(t, "v2", true)
@@ -99,7 +119,7 @@ func TestRepeatedNames(t *testing.T) {
 	altered := model.startPublication("v2", false)
 	altered.release.ManifestDigest[0]++
 	require.ErrorContains(t, model.applyChange(altered.commitRelease), "different content")
-	require.Equal(t, expected, model.state)
+	require.Equal(t, expected, model.getChannel().Recent)
 }
 
 func TestRollbackRecallsCanaries(t *testing.T) {
@@ -110,11 +130,11 @@ func TestRollbackRecallsCanaries(t *testing.T) {
 	require.ErrorContains(t, model.activateRelease("v3"), `the staged release is "v2"`)
 	require.ErrorContains(t, model.rollBackTo("v2"), "use activate")
 	require.NoError(t, model.activateRelease("v2", record.Selector{Server: canary.Name}))
-	activated := model.state.SelectRelease(canary)
+	activated := model.getChannel().SelectRelease(canary)
 	require.Equal(t, "v2", activated.Name)
 
 	require.NoError(t, model.rollBackTo("v1"))
-	recalled := model.state.SelectRelease(canary)
+	recalled := model.getChannel().SelectRelease(canary)
 	require.Equal(t, "v1", recalled.Name)
 	require.Positive(t, recalled.Position.Compare(activated.Position))
 }
@@ -125,25 +145,25 @@ func TestRecentKeepsTheActiveRelease(t *testing.T) {
 	for index := range 2 * record.MaxRecentCount {
 		model.publishRelease(t, fmt.Sprint("staged-", index), true)
 	}
-	require.Len(t, model.state.Recent, record.MaxRecentCount)
-	require.NotNil(t, findRecent(model.state, "active"))
+	require.Len(t, model.getChannel().Recent, record.MaxRecentCount)
+	require.NotNil(t, findRecent(model.getChannel(), "active"))
 }
 
 func TestInterleavedCommandsAreIdempotentAndOrdered(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var model fleetModel
 		names := rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"})
-		publications := []publication{model.startPublication("a", false)}
-		applyTwice := func(t *rapid.T, change stateChange) {
-			previous := model.state
+		publications := []modelPublication{model.startPublication("a", false)}
+		applyTwice := func(t *rapid.T, change func(*channelEdit) error) {
+			previous := model.getChannel()
 			if model.applyChange(change) != nil {
 				return
 			}
 			expected := model.state
 			require.NoError(t, model.applyChange(change))
 			require.Equal(t, expected, model.state, "a repeated command has no effect")
-			if previous.Active != nil && *previous.Active != *model.state.Active {
-				require.Positive(t, model.state.Active.Position.Compare(previous.Active.Position))
+			if previous.Active != nil && *previous.Active != *model.getChannel().Active {
+				require.Positive(t, model.getChannel().Active.Position.Compare(previous.Active.Position))
 			}
 		}
 		t.Repeat(map[string]func(*rapid.T){
@@ -154,15 +174,15 @@ func TestInterleavedCommandsAreIdempotentAndOrdered(t *testing.T) {
 			"commit":   func(t *rapid.T) { applyTwice(t, rapid.SampledFrom(publications).Draw(t, "publication").commitRelease) },
 			"rollback": func(t *rapid.T) {
 				release := newRelease(names.Draw(t, "name"))
-				applyTwice(t, func(next *record.State) error { return rollBackTo(next, release) })
+				_ = model.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(release) })
 			},
 			"activate": func(t *rapid.T) {
 				name := names.Draw(t, "name")
 				selectors := rapid.SampledFrom([][]record.Selector{nil, {{Percent: 10}}}).Draw(t, "selectors")
-				applyTwice(t, func(next *record.State) error { return activateStaged(next, name, selectors) })
+				applyTwice(t, func(channel *channelEdit) error { return channel.activateStaged(name, selectors) })
 			},
 			"": func(t *rapid.T) {
-				state := model.state
+				state := model.getChannel()
 				require.LessOrEqual(t, len(state.Recent), record.MaxRecentCount)
 				for _, release := range []*record.Release{state.Active, state.Staged} {
 					if release != nil {

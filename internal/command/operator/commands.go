@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
@@ -18,41 +17,53 @@ func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) 
 	if err != nil {
 		return nil, err
 	}
-	newest, err := o.issueRecord(ctx, newReleaseRule(time.Now()), func(next *record.State) error { return rollBackTo(next, *release) })
+	newest, err := o.changeChannel(ctx, func(channel *channelEdit) error { return channel.rollBackTo(*release) })
 	if err != nil {
 		return nil, err
 	}
-	return newRollout(newest.State, name, nil), nil
+	return newRollout(newest.State, o.channel, name, nil), nil
 }
 
-// findRelease searches the newest record, the trackers' history, then the origins.
+// findRelease returns the committed release called name, from the newest record or the trackers' history.
 func (o *Operator) findRelease(ctx context.Context, name string) (*record.Release, error) {
 	head, err := o.trackers.GetHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	state := head.Newest.GetState()
-	if release := findRecent(state, name); release != nil {
+	channel := head.Newest.GetState().GetChannel(o.channel)
+	if release := findRecent(channel, name); release != nil {
 		return release, nil
 	}
-	if release, err := o.findInHistory(ctx, name); release != nil || err != nil {
-		return release, err
+	history, err := o.trackers.ListRecords(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for _, origin := range head.Origins {
-		if client, release, err := o.dialOrigin(ctx, origin.Address, 0, name); err == nil {
-			if client.Close(); release != nil {
-				return release, nil
-			}
+	for _, stored := range slices.Backward(history) {
+		if release := findRecent(stored.State.GetChannel(o.channel), name); release != nil {
+			return release, nil
 		}
 	}
-	if len(state.Recent) == 0 {
-		return nil, fmt.Errorf("unknown release %q: no release has been published", name)
+	if len(channel.Recent) == 0 {
+		return nil, fmt.Errorf("unknown release %q: no release has been published in channel %q", name, o.channel)
 	}
 	var names []string
-	for _, release := range state.Recent {
+	for _, release := range channel.Recent {
 		names = append(names, fmt.Sprintf("%q", release.Name))
 	}
 	return nil, fmt.Errorf("unknown release %q: the recent releases are %s", name, strings.Join(names, ", "))
+}
+
+// ClearHalt lets a rollout continue that failed activations have halted.
+func (o *Operator) ClearHalt(ctx context.Context) (*Rollout, error) {
+	committed, err := o.changeChannel(ctx, (*channelEdit).clearHalt)
+	if err != nil {
+		return nil, err
+	}
+	channel := committed.State.GetChannel(o.channel)
+	if channel.Active == nil || len(channel.Canaries) > 0 {
+		return newRollout(committed.State, o.channel, channel.Staged.Name, channel.Canaries), nil
+	}
+	return newRollout(committed.State, o.channel, channel.Active.Name, nil), nil
 }
 
 // Activate switches the servers that match a selector, or every server if there
@@ -61,11 +72,11 @@ func (o *Operator) Activate(ctx context.Context, name string, selectors []record
 	if err := o.checkSelectors(ctx, selectors); err != nil {
 		return nil, err
 	}
-	newest, err := o.issueRecord(ctx, defaultRule, func(next *record.State) error { return activateStaged(next, name, selectors) })
+	newest, err := o.changeChannel(ctx, func(channel *channelEdit) error { return channel.activateStaged(name, selectors) })
 	if err != nil {
 		return nil, err
 	}
-	return newRollout(newest.State, name, selectors), nil
+	return newRollout(newest.State, o.channel, name, selectors), nil
 }
 
 // checkSelectors refuses a selector that matches no server, which is usually a typing error.
@@ -101,7 +112,7 @@ func describeSelector(selector record.Selector) string {
 
 // ChangeLimits applies change to the fleet's limits, records it as action, and returns the result.
 func (o *Operator) ChangeLimits(ctx context.Context, action record.Action, change func(*record.Limits)) (record.Limits, error) {
-	newest, err := o.issueRecord(ctx, limitRule, func(next *record.State) error {
+	newest, err := o.issueRecord(ctx, func(next *record.State) error {
 		next.Action = action
 		change(&next.Limits)
 		return nil
@@ -115,6 +126,5 @@ func (o *Operator) GetLimits(ctx context.Context) (record.Limits, error) {
 	if err != nil {
 		return record.Limits{}, err
 	}
-	o.warnWithoutQuorum(head)
 	return head.Newest.GetState().Limits, nil
 }

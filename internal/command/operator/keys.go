@@ -102,7 +102,7 @@ func listCertificateHolders(fleet *fleetstatus.Fleet, serial string) (names []st
 // issueRevocations issues the union of serials, the newest record's list and the
 // authority's own. The last restores entries that a stolen signing key has dropped.
 func (o *Operator) issueRevocations(ctx context.Context, authority *credentials.Authority, action record.Action, serials []string) (*record.Record, error) {
-	return o.issueRecord(ctx, defaultRule, func(next *record.State) error {
+	return o.issueRecord(ctx, func(next *record.State) error {
 		next.Action = action
 		published, err := o.credentials.VerifyRevocationList(next.RevocationList)
 		if err != nil {

@@ -9,12 +9,14 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
 	"os/user"
 
 	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 )
@@ -30,6 +32,7 @@ var (
 type Config struct {
 	Credentials *credentials.Credentials
 	Trackers    []string  // HOST:PORT
+	Channel     string    // of the commands that concern releases; empty for record.DefaultChannel
 	Progress    io.Writer // redrawn in place if it is a terminal
 }
 
@@ -39,6 +42,7 @@ type Operator struct {
 	dialer           *transport.Dialer
 	trackers         *trackerclient.Client
 	trackerAddresses []string
+	channel          string
 	progress         *progressPrinter
 }
 
@@ -53,6 +57,7 @@ func New(config Config) (*Operator, error) {
 		dialer:           dialer,
 		trackers:         trackerclient.NewClient(config.Trackers, dialer),
 		trackerAddresses: config.Trackers,
+		channel:          cmp.Or(config.Channel, record.DefaultChannel),
 		progress:         newProgressPrinter(config.Progress),
 	}, nil
 }

@@ -116,7 +116,7 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 // refreshOrigins waits for originRetryDelay, then asks the trackers again. It
 // keeps the known origins if no tracker answers.
 func (c *originConnector) refreshOrigins(ctx context.Context) error {
-	if !wakeup.Sleep(ctx, originRetryDelay) {
+	if len(c.failures) > 0 && !wakeup.Sleep(ctx, originRetryDelay) {
 		return context.Cause(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
@@ -126,6 +126,9 @@ func (c *originConnector) refreshOrigins(ctx context.Context) error {
 		if len(head.Origins) > 0 {
 			c.origins = head.Origins
 		}
+	}
+	if len(c.origins) == 0 {
+		wakeup.Sleep(ctx, originRetryDelay)
 	}
 	return nil
 }

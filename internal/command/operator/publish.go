@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/upload"
 )
 
 // PublishRequest describes a release to publish.
@@ -27,21 +25,17 @@ type PublishRequest struct {
 
 // publisher is one run of Publish.
 type publisher struct {
-	publication
-
-	operator  *Operator
-	request   PublishRequest
-	startTime time.Time
-	connector *originConnector
-	existing  *record.Release // an earlier release of the same name
+	reservation *reservation
+	release     record.Release
+	operator    *Operator
+	request     PublishRequest
+	connector   *originConnector
 
 	source          *chunking.Source
 	encodedManifest []byte
 
 	remainingBytes int64 // the least that any origin has lacked so far
-	hasQuorum      bool  // at the start
 	isAnnounced    bool
-	isCommitSent   bool
 }
 
 // Publish returns once the release is durable at an origin, and active or staged
@@ -50,29 +44,25 @@ func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Rollou
 	if err := record.ValidateReleaseName(request.Name); err != nil {
 		return nil, err
 	}
+	reserved, err := o.reserveOrder(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
 	p := &publisher{
-		operator:  o,
-		request:   request,
-		startTime: time.Now(),
-		connector: &originConnector{operator: o, releaseName: request.Name, failures: map[string]error{}},
+		operator:    o,
+		request:     request,
+		reservation: reserved,
+		connector:   &originConnector{operator: o, releaseName: request.Name, failures: map[string]error{}},
 	}
 	defer p.connector.disconnect()
 	if err := p.prepareRelease(ctx); err != nil {
 		return nil, err
 	}
 	committed, err := p.uploadWithRetries(ctx)
-	if err != nil && p.isCommitSent && isRetryable(err) {
-		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	}
 	if err != nil {
 		return nil, err
 	}
-	p.connector.disconnect()
-	newest, err := o.confirmRecord(ctx, committed, p.commitRelease)
-	if err != nil {
-		return nil, err
-	}
-	return newRollout(newest.State, request.Name, nil), nil
+	return newRollout(committed.State, o.channel, request.Name, nil), nil
 }
 
 // prepareRelease hashes the source directory while it connects to the fleet. It
@@ -83,7 +73,7 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 	options := chunking.Options{ListOptions: p.request.Listing, CutOptions: chunking.CutOptions{PieceSize: p.request.PieceSize}}
 	scan := startScan(ctx, p.request.Directory, options, cancel)
 	defer scan.stop()
-	if err := p.connectToFleet(ctx); err != nil {
+	if err := p.connector.connect(ctx); err != nil {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -101,7 +91,7 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 		return err
 	}
 
-	p.source, p.encodedManifest, p.isStaged = source, source.Manifest.Marshal(), p.request.IsStaged
+	p.source, p.encodedManifest = source, source.Manifest.Marshal()
 	p.release = record.Release{
 		Name:           p.request.Name,
 		ManifestDigest: manifest.ComputeDigest(p.encodedManifest),
@@ -112,53 +102,20 @@ func (p *publisher) prepareRelease(ctx context.Context) error {
 	p.operator.reportListing(source.Listing, p.request.Listing)
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
 		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), scan.elapsed.Round(time.Millisecond))
-	return p.checkName(p.connector.newest.GetState())
-}
-
-// connectToFleet sets start and existing.
-func (p *publisher) connectToFleet(ctx context.Context) error {
-	head, err := p.operator.trackers.GetHead(ctx)
-	if err != nil {
-		return err
-	}
-	p.connector.newest, p.connector.origins = head.Newest, head.Origins
-	p.hasQuorum = p.operator.warnWithoutQuorum(head)
-	if err := p.connector.connect(ctx); err != nil {
-		return err
-	}
-	p.start = p.connector.newest.GetState()
-	if p.existing = findRecent(p.start, p.request.Name); p.existing == nil {
-		p.existing = p.connector.named
-	}
-	// An origin with a new disk has not seen the names that Recent has evicted.
-	if p.existing == nil && len(p.start.Recent) == record.MaxRecentCount {
-		p.existing, err = p.operator.findInHistory(ctx, p.request.Name)
-	}
-	return err
+	return p.reservation.checkName(p.release, p.request.IsStaged)
 }
 
 // selectPieceSize keeps the piece size of an earlier release: that of the same
 // name, so that equal content has an equal manifest, or else a similar one of the newest.
 func (p *publisher) selectPieceSize(defaultSize int) int {
-	if p.existing != nil {
-		return p.existing.PieceSize
+	if binding, isBound := p.reservation.findBinding(); isBound {
+		return binding.PieceSize
 	}
-	previous := getTarget(p.start)
+	previous := getTarget(p.reservation.getChannel())
 	if previous != nil && p.request.PieceSize == 0 && max(previous.PieceSize, defaultSize) <= 4*min(previous.PieceSize, defaultSize) {
 		return previous.PieceSize
 	}
 	return defaultSize
-}
-
-// checkName applies the rules for a repeated name to existing, which Recent may have evicted.
-func (p *publisher) checkName(state record.State) error {
-	if err := upload.CheckNameReuse(p.existing, p.release.ManifestDigest); err != nil {
-		return err
-	}
-	if p.existing != nil && !p.isRelease(state.Active) && !p.isRelease(state.Staged) {
-		return explainRepublication(p.release.Name, state)
-	}
-	return nil
 }
 
 // uploadWithRetries repeats uploadAndCommit after each failure of the origin.
@@ -189,16 +146,4 @@ func (p *publisher) uploadWithRetries(ctx context.Context) (*record.Record, erro
 		}
 		p.connector.reportFailure(err, hasProgressed)
 	}
-}
-
-// findInHistory returns the release called name from the trackers' records, or nil.
-func (o *Operator) findInHistory(ctx context.Context, name string) (*record.Release, error) {
-	history, err := o.trackers.ListRecords(ctx)
-	var release *record.Release
-	for _, stored := range slices.Backward(history) {
-		if release = findRecent(stored.State, name); release != nil {
-			break
-		}
-	}
-	return release, err
 }

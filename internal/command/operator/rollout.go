@@ -17,26 +17,29 @@ type Rollout struct {
 	// IsPaused is set if the fleet's transfers are paused.
 	IsPaused bool
 
+	channel   string
 	selectors []record.Selector // the servers concerned; all if empty
 	position  record.Position   // of the newest record known to keep the release
 }
 
 // newRollout requires that the release called name is active or staged in state.
-func newRollout(state record.State, name string, selectors []record.Selector) *Rollout {
-	rollout := &Rollout{IsPaused: state.Limits.IsPaused, selectors: selectors, position: state.Position}
-	if state.Active != nil && state.Active.Name == name {
-		rollout.Release = *state.Active
+func newRollout(state record.State, channelName, name string, selectors []record.Selector) *Rollout {
+	rollout := &Rollout{IsPaused: state.Limits.IsPaused, channel: channelName, selectors: selectors, position: state.Position}
+	channel := state.GetChannel(channelName)
+	if channel.Active != nil && channel.Active.Name == name {
+		rollout.Release = *channel.Active
 	} else {
-		rollout.Release, rollout.IsStaged = *state.Staged, len(selectors) == 0
+		rollout.Release, rollout.IsStaged = *channel.Staged, len(selectors) == 0
 	}
 	return rollout
 }
 
 // applyState advances to a newer state, or returns ErrSuperseded if it drops the release.
 func (r *Rollout) applyState(state record.State) error {
+	channel := state.GetChannel(r.channel)
 	isKept := func(release *record.Release) bool { return release != nil && release.Position == r.Release.Position }
-	if !isKept(state.Active) && !isKept(state.Staged) {
-		return fmt.Errorf("release %q was %w by %s (%s by %q)", r.Release.Name, ErrSuperseded, describeTarget(state), state.Action, state.Operator)
+	if !isKept(channel.Active) && !isKept(channel.Staged) {
+		return fmt.Errorf("release %q was %w by %s (%s by %q)", r.Release.Name, ErrSuperseded, describeTarget(channel), state.Action, state.Operator)
 	}
 	r.position = state.Position
 	return nil

@@ -21,16 +21,11 @@ const (
 	// after smallUploadDelay, which usually saves one record on every link.
 	smallUploadBytes = 256 << 10
 	smallUploadDelay = 50 * time.Millisecond
-
-	supersessionCheckInterval = time.Second
 )
 
 // uploadAndCommit makes the release durable at the connected origin and commits it.
 func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error) {
 	client, startTime := p.connector.client, time.Now()
-	if err := p.checkNotSuperseded(); err != nil {
-		return nil, err
-	}
 	missing, err := client.OpenUpload(ctx, p.encodedManifest, p.source.Manifest)
 	if err != nil {
 		return nil, originError{err}
@@ -48,13 +43,12 @@ func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error)
 		return nil, err
 	}
 	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), time.Since(startTime).Round(time.Millisecond))
-	p.isCommitSent = true
-	// An announcement and a staged release restate the active release, so they must not outrank an unseen rollback.
-	adjustPosition := keepPosition
-	if !p.isStaged {
-		adjustPosition = newReleaseRule(p.startTime).selectOriginAdjustment(p.hasQuorum)
+	committed, _, err := p.reservation.commitRelease(ctx, p.release, p.request.IsStaged)
+	if err == nil {
+		// The origin keeps the release only while the upload is open or a record names it.
+		_, _ = client.CommitRecord(ctx, client.GetNewest(), committed)
 	}
-	return p.operator.commitChange(ctx, client, p.connector.newest, p.commitRelease, adjustPosition)
+	return committed, err
 }
 
 // uploadPieces returns once the release is durable. It announces the upload
@@ -80,22 +74,13 @@ func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingByte
 		if missingBytes <= smallUploadBytes && !wakeup.Sleep(announcerCtx, smallUploadDelay) {
 			return nil
 		}
-		// A retry announces nothing, since it might displace a publication that started later.
 		if !p.isAnnounced {
-			announcement, err := p.operator.commitChange(ctx, p.connector.client, p.connector.newest, p.announceUpload, keepPosition)
-			if err != nil {
+			if err := p.reservation.announceUpload(ctx, p.release); err != nil {
 				return err
 			}
 			p.isAnnounced = true
-			// Trackers also fetch the record from the origin, but only in their next batch.
-			_ = p.operator.trackers.SubmitRecord(announcerCtx, announcement.Envelope)
 		}
-		for wakeup.Sleep(announcerCtx, supersessionCheckInterval) {
-			if err := p.checkNotSuperseded(); err != nil {
-				return err // frees the link for the later release
-			}
-		}
-		return nil
+		return p.reservation.watchSupersession(announcerCtx)
 	})
 	return group.Wait()
 }
@@ -118,8 +103,4 @@ func (p *publisher) sendPieces(ctx context.Context, indexes []int, sentBytes *at
 		err = originError{err}
 	}
 	return cmp.Or(check.Wait(), err)
-}
-
-func (p *publisher) checkNotSuperseded() error {
-	return p.checkAllowed(record.SelectNewer(p.connector.newest, p.connector.client.GetNewest()).GetState())
 }

@@ -39,6 +39,9 @@ func NewHistory(records []*record.Record) *History {
 	var next HistoryEntry
 	for _, signed := range slices.Backward(records) {
 		entry := newHistoryEntry(signed)
+		if entry.Action == record.ActionReserve || entry.Action == record.ActionWithdraw {
+			continue
+		}
 		if entry.Action != record.ActionUpload || entry.Name != next.Name {
 			history.Entries = append(history.Entries, entry)
 		}
@@ -46,8 +49,8 @@ func NewHistory(records []*record.Record) *History {
 	}
 	if len(records) > 0 {
 		newest := records[len(records)-1].State
-		history.ActiveRelease = cmp.Or(newest.Active, &record.Release{}).Name
-		history.StagedRelease = cmp.Or(newest.Staged, &record.Release{}).Name
+		history.ActiveRelease = cmp.Or(newest.GetChannel(record.DefaultChannel).Active, &record.Release{}).Name
+		history.StagedRelease = cmp.Or(newest.GetChannel(record.DefaultChannel).Staged, &record.Release{}).Name
 	}
 	return history
 }
@@ -60,14 +63,14 @@ func newHistoryEntry(signed *record.Record) HistoryEntry {
 	var release *record.Release
 	switch state.Action {
 	case record.ActionUpload:
-		release, entry.Detail = state.Uploading, "not committed"
+		release, entry.Detail = state.GetChannel(record.DefaultChannel).Uploading, "not committed"
 	case record.ActionStage:
-		release = state.Staged
+		release = state.GetChannel(record.DefaultChannel).Staged
 	case record.ActionPublish, record.ActionRollback:
-		release = state.Active
+		release = state.GetChannel(record.DefaultChannel).Active
 	case record.ActionActivate:
-		if release = state.Active; len(state.Canaries) > 0 {
-			release, entry.Detail = state.Staged, "canaries: "+describeCanaries(state.Canaries)
+		if release = state.GetChannel(record.DefaultChannel).Active; len(state.GetChannel(record.DefaultChannel).Canaries) > 0 {
+			release, entry.Detail = state.GetChannel(record.DefaultChannel).Staged, "canaries: "+describeCanaries(state.GetChannel(record.DefaultChannel).Canaries)
 		}
 	case record.ActionLimit:
 		entry.Detail = fmt.Sprintf("rack ingress %s, rack egress %s, site link %s", FormatBitRate(state.Limits.RackIngressBitsPerSecond),

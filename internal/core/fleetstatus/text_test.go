@@ -75,12 +75,12 @@ func TestHistoryOmitsOnlyCommittedUploads(t *testing.T) {
 	v1, v2, v3 := &record.Release{Name: "v1", SizeBytes: 1000}, &record.Release{Name: "v2"}, &record.Release{Name: "v3"}
 	var records []*record.Record
 	for index, state := range []record.State{
-		{Action: record.ActionUpload, Uploading: v1},
-		{Action: record.ActionPublish, Active: v1},
-		{Action: record.ActionUpload, Active: v1, Uploading: v2},
-		{Action: record.ActionLimit, Active: v1, Limits: record.Limits{SiteLinkBitsPerSecond: 2e9}},
-		{Action: record.ActionStage, Active: v1, Staged: v3},
-		{Action: record.ActionActivate, Active: v1, Staged: v3, Canaries: []record.Selector{{Site: "ams", Percent: 5}}},
+		{Action: record.ActionUpload, Channels: map[string]record.Channel{record.DefaultChannel: {Uploading: v1}}},
+		{Action: record.ActionPublish, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1}}},
+		{Action: record.ActionUpload, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1, Uploading: v2}}},
+		{Action: record.ActionLimit, Limits: record.Limits{SiteLinkBitsPerSecond: 2e9}},
+		{Action: record.ActionStage, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1, Staged: v3}}},
+		{Action: record.ActionActivate, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1, Staged: v3, Canaries: []record.Selector{{Site: "ams", Percent: 5}}}}},
 	} {
 		state.Position, state.Operator, state.CreatedAt = record.Position{Generation: 1, Sequence: uint64(index + 1)}, "ann", testTime
 		records = append(records, &record.Record{State: state})

@@ -99,7 +99,7 @@ func isIntact(encoded []byte) bool {
 	if err != nil {
 		return false
 	}
-	return certificate.CheckSignature(x509.PureEd25519, dsse.PAE(PayloadType, envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) == nil
+	return certificate.CheckSignature(x509.PureEd25519, dsse.PAE(envelope.GetPayloadType(), envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) == nil
 }
 
 // Accept verifies envelope and, if it is above the newest record, makes it

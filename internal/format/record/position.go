@@ -10,14 +10,17 @@ import (
 )
 
 // Position is the index of a record in the fleet's total order. The zero value
-// is below every record. Store and compare all three fields.
+// is below every record. Store and compare all four fields.
 type Position struct {
 	// Generation is that of the signing key. The authority certifies it, so no
 	// sequence number lets a key outrank its successor.
 	Generation uint64 `json:"generation"`
-	// Sequence orders the records of one generation. It is at least 1, and has gaps.
+	// Epoch counts the recoveries of the tracker group in one generation.
+	Epoch uint64 `json:"epoch"`
+	// Sequence is that of the parent plus one, or 1 at the start of an epoch.
 	Sequence uint64 `json:"sequence"`
-	// Nonce is random, and orders records of one sequence number.
+	// Nonce is random, and distinguishes records that were signed for one sequence
+	// number. The trackers commit only one of them.
 	Nonce uint64 `json:"nonce"`
 }
 
@@ -25,13 +28,19 @@ type Position struct {
 func (p Position) Compare(other Position) int {
 	return cmp.Or(
 		cmp.Compare(p.Generation, other.Generation),
+		cmp.Compare(p.Epoch, other.Epoch),
 		cmp.Compare(p.Sequence, other.Sequence),
 		cmp.Compare(p.Nonce, other.Nonce),
 	)
 }
 
-// String returns "GENERATION.SEQUENCE".
-func (p Position) String() string { return fmt.Sprintf("%d.%d", p.Generation, p.Sequence) }
+// String returns "GENERATION.SEQUENCE" in epoch 0, and otherwise "GENERATION.EPOCH.SEQUENCE".
+func (p Position) String() string {
+	if p.Epoch == 0 {
+		return fmt.Sprintf("%d.%d", p.Generation, p.Sequence)
+	}
+	return fmt.Sprintf("%d.%d.%d", p.Generation, p.Epoch, p.Sequence)
+}
 
 // ComputeNextPosition returns a position above previous at which operator can sign.
 func ComputeNextPosition(operator *credentials.Credentials, previous Position) (Position, error) {
@@ -50,7 +59,7 @@ func ComputeNextPosition(operator *credentials.Credentials, previous Position) (
 		return Position{}, fmt.Errorf("record %s has the highest possible sequence number, so the signing key "+
 			"is probably compromised; replace it with `rackswarm rotate-key`", previous)
 	default:
-		next.Sequence = previous.Sequence + 1
+		next.Epoch, next.Sequence = previous.Epoch, previous.Sequence+1
 		return next, nil
 	}
 }

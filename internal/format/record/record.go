@@ -8,6 +8,7 @@ package record
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -19,8 +20,15 @@ import (
 	"rackswarm/internal/format/record/recordpb"
 )
 
-// PayloadType identifies the format and version of a record's payload.
-const PayloadType = "application/vnd.rackswarm.record.v1+protobuf"
+const (
+	// PayloadType identifies the format and version of the payload that Sign writes.
+	PayloadType = "application/vnd.rackswarm.record.v2+protobuf"
+	// version1PayloadType is that of records without channels, a parent or a tracker group.
+	version1PayloadType = "application/vnd.rackswarm.record.v1+protobuf"
+)
+
+// Digest is the SHA-256 of a record's payload.
+type Digest [sha256.Size]byte
 
 // ErrInvalid is wrapped by every error that the contents of an envelope cause.
 var ErrInvalid = errors.New("invalid record")
@@ -29,6 +37,7 @@ var ErrInvalid = errors.New("invalid record")
 type Record struct {
 	State    State
 	Envelope []byte
+	Digest   Digest
 	Signer   credentials.Identity
 	// RevokedSerials are the contents of State.RevocationList.
 	RevokedSerials []string
@@ -40,6 +49,22 @@ func (r *Record) GetState() State {
 		return State{}
 	}
 	return r.State
+}
+
+// GetDigest returns the digest of r, which is zero if r is nil.
+func (r *Record) GetDigest() Digest {
+	if r == nil {
+		return Digest{}
+	}
+	return r.Digest
+}
+
+// GetEnvelope returns the envelope of r, which is nil if r is.
+func (r *Record) GetEnvelope() []byte {
+	if r == nil {
+		return nil
+	}
+	return r.Envelope
 }
 
 // ComparePositions orders two records. nil is below every record.
@@ -84,11 +109,11 @@ func signPayload(privateKey ed25519.PrivateKey, message *recordpb.State) ([]byte
 		return nil, err
 	}
 	signature := ed25519.Sign(privateKey, dsse.PAE(PayloadType, payload))
-	return encodeEnvelope(payload, signature)
+	return encodeEnvelope(PayloadType, payload, signature)
 }
 
-func encodeEnvelope(payload, signature []byte) ([]byte, error) {
-	return proto.Marshal(&recordpb.Envelope{Payload: payload, PayloadType: PayloadType, Signatures: []*recordpb.Signature{{Sig: signature}}})
+func encodeEnvelope(payloadType string, payload, signature []byte) ([]byte, error) {
+	return proto.Marshal(&recordpb.Envelope{Payload: payload, PayloadType: payloadType, Signatures: []*recordpb.Signature{{Sig: signature}}})
 }
 
 // Verify checks that an operator of the fleet signed envelope. The result does
@@ -112,7 +137,7 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 		return nil, err
 	}
 	signature := envelope.GetSignatures()[0].GetSig()
-	if !ed25519.Verify(publicKey, dsse.PAE(PayloadType, envelope.GetPayload()), signature) {
+	if !ed25519.Verify(publicKey, dsse.PAE(envelope.GetPayloadType(), envelope.GetPayload()), signature) {
 		return nil, errors.New("signature does not match the payload")
 	}
 
@@ -134,11 +159,11 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 		return nil, err
 	}
 	// The envelope's own fields are unsigned, so a relaying node could pad them.
-	canonical, err := encodeEnvelope(envelope.GetPayload(), signature)
+	canonical, err := encodeEnvelope(envelope.GetPayloadType(), envelope.GetPayload(), signature)
 	if err != nil {
 		return nil, err
 	}
-	return &Record{State: state, Envelope: canonical, Signer: signer, RevokedSerials: revokedSerials}, nil
+	return &Record{State: state, Envelope: canonical, Digest: sha256.Sum256(envelope.GetPayload()), Signer: signer, RevokedSerials: revokedSerials}, nil
 }
 
 // parseEnvelope decodes without verifying, since the payload holds the signer's certificate.
@@ -150,7 +175,7 @@ func parseEnvelope(encoded []byte) (*recordpb.Envelope, *recordpb.State, error) 
 	if err := proto.Unmarshal(encoded, &envelope); err != nil {
 		return nil, nil, fmt.Errorf("parse envelope: %w", err)
 	}
-	if envelope.GetPayloadType() != PayloadType {
+	if envelope.GetPayloadType() != PayloadType && envelope.GetPayloadType() != version1PayloadType {
 		return nil, nil, fmt.Errorf("unsupported payload type %.100q, expected %q", envelope.GetPayloadType(), PayloadType)
 	}
 	if len(envelope.GetSignatures()) != 1 {
@@ -159,6 +184,9 @@ func parseEnvelope(encoded []byte) (*recordpb.Envelope, *recordpb.State, error) 
 	var message recordpb.State
 	if err := proto.Unmarshal(envelope.GetPayload(), &message); err != nil {
 		return nil, nil, fmt.Errorf("parse payload: %w", err)
+	}
+	if envelope.GetPayloadType() == version1PayloadType {
+		upgradeVersion1(&message)
 	}
 	return &envelope, &message, nil
 }

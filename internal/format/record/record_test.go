@@ -32,20 +32,40 @@ func buildRelease(name string, sequence uint64) *Release {
 	}
 }
 
+// buildVersion1State returns the state of testdata/v1.record, but for FleetID.
+func buildVersion1State() State {
+	return State{
+		Position:      Position{Generation: 1, Sequence: 9, Nonce: 7},
+		Action:        ActionActivate,
+		ActionChannel: DefaultChannel,
+		Operator:      "zoë@build-1",
+		CreatedAt:     time.Date(2027, 1, 7, 5, 0, 0, 0, time.UTC),
+		Channels: map[string]Channel{DefaultChannel: {
+			Active:    buildRelease("v41", 3),
+			Staged:    buildRelease("v42", 6),
+			Canaries:  []Selector{{Site: "ams", Rack: "r1", Server: "ams-r1-07", Percent: 5}},
+			Uploading: buildRelease("v43", 8),
+			Recent:    []Release{*buildRelease("v41", 3), *buildRelease("v40", 1)},
+		}},
+		Limits: Limits{IsPaused: true, RackIngressBitsPerSecond: 1, RackEgressBitsPerSecond: 2, SiteLinkBitsPerSecond: 3},
+	}
+}
+
 // buildFullState sets every field but FleetID and RevocationList.
 func buildFullState() State {
-	return State{
-		Position:  Position{Generation: 1, Sequence: 9, Nonce: 7},
-		Action:    ActionActivate,
-		Operator:  "zoë@build-1",
-		CreatedAt: time.Date(2027, 1, 7, 5, 0, 0, 0, time.UTC),
-		Active:    buildRelease("v41", 3),
-		Staged:    buildRelease("v42", 6),
-		Canaries:  []Selector{{Site: "ams", Rack: "r1", Server: "ams-r1-07", Percent: 5}},
-		Uploading: buildRelease("v43", 8),
-		Recent:    []Release{*buildRelease("v41", 3), *buildRelease("v40", 1)},
-		Limits:    Limits{IsPaused: true, RackIngressBitsPerSecond: 1, RackEgressBitsPerSecond: 2, SiteLinkBitsPerSecond: 3},
+	state, rolledBack := buildVersion1State(), buildRelease("d7", 4)
+	rolledBack.IsRollback, rolledBack.Delta = true, Delta{BaseDigest: manifest.Digest{1}, MapDigest: manifest.Digest{2}, MapSize: 3}
+	state.GetChannel(DefaultChannel).Uploading.IsDraft = true
+	state.Position.Epoch, state.ParentDigest = 2, Digest{1}
+	state.Names = state.Names.Bind("diarization", *rolledBack)
+	state.Trackers = TrackerGroup{ID: 5, Addresses: []string{"ams:7070", "fra:7070"}}
+	state.Channels["diarization"] = Channel{
+		Active:              rolledBack,
+		Reservation:         &Reservation{ReleaseName: "d8", Position: Position{Generation: 1, Sequence: 7}},
+		MinReservation:      rolledBack.Position,
+		HaltClearedPosition: Position{Generation: 1, Sequence: 5},
 	}
+	return state
 }
 
 func signState(tb testing.TB, operator *credentials.Credentials, state State) *Record {
@@ -83,7 +103,7 @@ func TestVerifyReadsVersion1Fixture(t *testing.T) {
 
 	actual, err := Verify(node, envelope)
 	require.NoError(t, err)
-	expected := buildFullState()
+	expected := buildVersion1State()
 	expected.FleetID = node.GetFleetID()
 	require.Equal(t, expected, actual.State)
 }
@@ -154,13 +174,21 @@ func TestVerifyRejectsInvalidSignedPayload(t *testing.T) {
 		"fleet ID is":                       func(s *recordpb.State) { s.FleetId = foreign.Node.GetFleetID() },
 		"signed by a key of generation 1":   func(s *recordpb.State) { s.Position.Generation = 2 },
 		"sequence number is 0":              func(s *recordpb.State) { s.Position.Sequence = 0 },
-		"above its record's position":       func(s *recordpb.State) { s.Active.Position.Generation = 2 },
-		"manifest digest of 1 bytes":        func(s *recordpb.State) { s.Staged.ManifestDigest = []byte{1} },
-		"has a manifest of":                 func(s *recordpb.State) { s.Uploading.ManifestSize = math.MaxInt64 },
-		"invalid size -1":                   func(s *recordpb.State) { s.Recent[0].SizeBytes = -1 },
-		"release name is empty":             func(s *recordpb.State) { s.Active.Name = "" },
+		"above its record's position":       func(s *recordpb.State) { s.Channels[0].Active.Position.Generation = 2 },
+		"manifest digest of 1 bytes":        func(s *recordpb.State) { s.Channels[0].Staged.ManifestDigest = []byte{1} },
+		"has a manifest of":                 func(s *recordpb.State) { s.Channels[0].Uploading.ManifestSize = math.MaxInt64 },
+		"invalid size -1":                   func(s *recordpb.State) { s.Channels[0].Recent[0].SizeBytes = -1 },
+		"release name is empty":             func(s *recordpb.State) { s.Channels[0].Active.Name = "" },
 		"control character":                 func(s *recordpb.State) { s.Operator = "\x1b[2J" },
-		"canary percentage 101":             func(s *recordpb.State) { s.Canaries[0].Percent = 101 },
+		"canary percentage 101":             func(s *recordpb.State) { s.Channels[0].Canaries[0].Percent = 101 },
+		"occurs twice":                      func(s *recordpb.State) { s.Channels[1].Name = DefaultChannel },
+		`channel name "../x" is invalid`:    func(s *recordpb.State) { s.Channels[1].Name = "../x" },
+		"parent digest has 1 bytes":         func(s *recordpb.State) { s.ParentDigest = []byte{1} },
+		"name table of 1 bytes":             func(s *recordpb.State) { s.Names = []byte{1} },
+		"not distinct":                      func(s *recordpb.State) { s.Trackers.Addresses[1] = "ams:7070" },
+		"minimum reservation 2.4":           func(s *recordpb.State) { s.Channels[1].MinReservation.Generation = 2 },
+		"is a draft":                        func(s *recordpb.State) { s.Channels[0].Staged.IsDraft = true },
+		"delta map of 0 bytes":              func(s *recordpb.State) { s.Channels[1].Active.Delta.MapSize = 0 },
 		"negative rate":                     func(s *recordpb.State) { s.Limits.SiteLinkBitsPerSecond = -1 },
 		"not signed by the fleet authority": func(s *recordpb.State) { s.RevocationList = foreignList },
 		"exceeds the limit":                 func(s *recordpb.State) { s.RevocationList = make([]byte, MaxEnvelopeSize) },
@@ -243,9 +271,9 @@ func TestSelectRelease(t *testing.T) {
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
-			state := buildFullState()
-			state.Canaries = testCase.canaries
-			require.Equal(t, testCase.expected, state.SelectRelease(member).Name)
+			channel := buildFullState().GetChannel(DefaultChannel)
+			channel.Canaries = testCase.canaries
+			require.Equal(t, testCase.expected, channel.SelectRelease(member).Name)
 		})
 	}
 }
@@ -263,8 +291,11 @@ func TestPercentSelectsThatShare(t *testing.T) {
 func TestCloneSharesNoMemory(t *testing.T) {
 	original := buildFullState()
 	clone := original.Clone()
-	clone.Active.Name, clone.Staged.Name, clone.Uploading.Name = "", "", ""
-	clone.Recent[0].Name, clone.Canaries[0].Site = "", ""
+	channel := clone.GetChannel(DefaultChannel)
+	clone.Names[0], clone.Trackers.Addresses[0], clone.Channels["diarization"].Reservation.ReleaseName = 0, "", ""
+	delete(clone.Channels, "diarization")
+	channel.Active.Name, channel.Staged.Name, channel.Uploading.Name = "", "", ""
+	channel.Recent[0].Name, channel.Canaries[0].Site = "", ""
 	require.Equal(t, buildFullState(), original)
 }
 

@@ -3,6 +3,7 @@ package record
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ type Action string
 
 // The actions of operator commands.
 const (
+	ActionReserve   Action = "reserve"
+	ActionWithdraw  Action = "withdraw"
 	ActionUpload    Action = "upload"
 	ActionStage     Action = "stage"
 	ActionPublish   Action = "publish"
@@ -26,6 +29,12 @@ const (
 	ActionResume    Action = "resume"
 	ActionRotateKey Action = "rotate-key"
 	ActionRevoke    Action = "revoke"
+	ActionClearHalt Action = "clear-halt"
+
+	ActionFormGroup     Action = "form-group"
+	ActionRecoverGroup  Action = "recover-group"
+	ActionAddTracker    Action = "add-tracker"
+	ActionRemoveTracker Action = "remove-tracker"
 )
 
 // Release names the content of a manifest.
@@ -39,6 +48,18 @@ type Release struct {
 	// assigns a new one. A server switches only to a release whose Position is
 	// above that of its last activation.
 	Position Position
+	// IsRollback is set if the record at Position is a rollback.
+	IsRollback bool
+	// IsDraft is set if ManifestDigest and ManifestSize name a draft, which only Channel.Uploading may do.
+	IsDraft bool
+	Delta   Delta
+}
+
+// Delta names the map from the ranges of a release to those of a base release. It is zero if there is none.
+type Delta struct {
+	BaseDigest manifest.Digest // of the base's manifest
+	MapDigest  manifest.Digest
+	MapSize    int64
 }
 
 // Selector matches the servers that satisfy every field that is not zero.
@@ -71,51 +92,47 @@ type Limits struct {
 	SiteLinkBitsPerSecond    int64
 }
 
+// TrackerGroup is the set of trackers that orders records. It is zero in a version 1 record.
+type TrackerGroup struct {
+	// ID is random, and changes only when the group is formed or recovered.
+	ID        uint64
+	Addresses []string // HOST:PORT, in ascending order
+}
+
 // State is the whole desired state of a fleet.
 type State struct {
-	FleetID   string
-	Position  Position
-	Action    Action
-	Operator  string    // who ran the command
-	CreatedAt time.Time // informational, in milliseconds
+	FleetID  string
+	Position Position
+	// ParentDigest is zero in the first record of a fleet, and in a version 1 record.
+	ParentDigest  Digest
+	Action        Action
+	ActionChannel string    // the channel that Action concerns; empty if it concerns the fleet
+	Operator      string    // who ran the command
+	CreatedAt     time.Time // informational, in milliseconds
 
-	// Active is the release on which every server converges.
-	Active *Release
-	// Staged is durable at the origin, and activated only where Canaries match.
-	Staged   *Release
-	Canaries []Selector
-	// Uploading is provisional: servers may download it but never activate it.
-	Uploading *Release
-	// Recent holds up to MaxRecentCount releases, so that a rollback by name
-	// needs neither the origin nor a tracker's history.
-	Recent []Release
-
-	Limits Limits
+	Channels map[string]Channel // by name
+	Names    NameTable
+	Limits   Limits
+	Trackers TrackerGroup
 	// RevocationList is a DER X.509 list that the fleet authority signed. Each
 	// record carries its predecessor's list forward.
 	RevocationList []byte
 }
 
-// SelectRelease returns the release that member should have active, or nil.
-func (s State) SelectRelease(member topology.Member) *Release {
-	if s.Staged != nil && slices.ContainsFunc(s.Canaries, func(canary Selector) bool { return canary.Matches(member) }) {
-		return s.Staged
-	}
-	return s.Active
-}
+// GetChannel returns the state of the channel called name, which is zero until a command uses it.
+func (s State) GetChannel(name string) Channel { return s.Channels[name] }
 
-// Clone returns a copy that shares no memory with s, from which to derive the next state.
+// ListChannelNames returns the keys of Channels in ascending order.
+func (s State) ListChannelNames() []string { return slices.Sorted(maps.Keys(s.Channels)) }
+
+// Clone returns a copy that shares no memory with s, from which to derive the
+// next state. Its Channels map is never nil.
 func (s State) Clone() State {
-	s.Active, s.Staged, s.Uploading = cloneRelease(s.Active), cloneRelease(s.Staged), cloneRelease(s.Uploading)
-	s.Canaries = slices.Clone(s.Canaries)
-	s.Recent = slices.Clone(s.Recent)
-	s.RevocationList = slices.Clone(s.RevocationList)
-	return s
-}
-
-func cloneRelease(release *Release) *Release {
-	if release == nil {
-		return nil
+	channels := make(map[string]Channel, len(s.Channels))
+	for name, channel := range s.Channels {
+		channels[name] = channel.clone()
 	}
-	return new(*release)
+	s.Channels, s.Names, s.RevocationList = channels, slices.Clone(s.Names), slices.Clone(s.RevocationList)
+	s.Trackers.Addresses = slices.Clone(s.Trackers.Addresses)
+	return s
 }

@@ -3,6 +3,8 @@ package record
 import (
 	"errors"
 	"fmt"
+	"net"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -12,7 +14,11 @@ import (
 
 // Limits of a record.
 const (
-	MaxEnvelopeSize = 256 << 10
+	MaxEnvelopeSize = 1 << 20
+	MaxChannelCount = 64
+	MaxDeltaMapSize = 64 << 20
+	MaxTrackerCount = 9
+	MaxNameCount    = 32768
 	MaxRecentCount  = 8
 	MaxCanaryCount  = 1000
 	MaxNameLength   = 255 // bytes
@@ -37,29 +43,75 @@ func validateText(field, text string) error {
 	return nil
 }
 
+// channelNamePattern admits only names that are safe as a directory name and a metric label.
+var channelNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+
+// ValidateChannelName returns an error unless name matches channelNamePattern.
+func ValidateChannelName(name string) error {
+	if !channelNamePattern.MatchString(name) {
+		return fmt.Errorf(`channel name %.100q is invalid: expected 1 to 63 lower-case letters, digits, ".", "_" or "-", starting with a letter or digit`, name)
+	}
+	return nil
+}
+
 func (s State) validate() error {
 	switch {
 	case s.Position.Sequence == 0:
 		return errors.New("sequence number is 0, expected at least 1")
-	case len(s.Recent) > MaxRecentCount:
-		return fmt.Errorf("%d recent releases exceed the limit of %d", len(s.Recent), MaxRecentCount)
-	case len(s.Canaries) > MaxCanaryCount:
-		return fmt.Errorf("%d canary selectors exceed the limit of %d", len(s.Canaries), MaxCanaryCount)
+	case len(s.Channels) > MaxChannelCount:
+		return fmt.Errorf("%d channels exceed the limit of %d", len(s.Channels), MaxChannelCount)
 	case min(s.Limits.RackIngressBitsPerSecond, s.Limits.RackEgressBitsPerSecond, s.Limits.SiteLinkBitsPerSecond) < 0:
 		return fmt.Errorf("bandwidth limits %+v include a negative rate", s.Limits)
 	}
 	problems := []error{
 		validateText("action", string(s.Action)),
+		validateText("channel of the action", s.ActionChannel),
 		validateText("operator", s.Operator),
-		s.Active.validate(s.Position),
-		s.Staged.validate(s.Position),
-		s.Uploading.validate(s.Position),
+		s.Names.validate(),
+		s.Trackers.validate(),
 	}
-	for _, release := range s.Recent {
-		problems = append(problems, release.validate(s.Position))
+	for _, name := range s.ListChannelNames() {
+		problems = append(problems, ValidateChannelName(name), s.Channels[name].validate(s.Position))
 	}
-	for _, canary := range s.Canaries {
+	return errors.Join(problems...)
+}
+
+func (g TrackerGroup) validate() error {
+	if len(g.Addresses) > MaxTrackerCount {
+		return fmt.Errorf("%d trackers exceed the limit of %d", len(g.Addresses), MaxTrackerCount)
+	}
+	for index, address := range g.Addresses {
+		_, _, err := net.SplitHostPort(address)
+		if err := errors.Join(err, validateText("tracker address", address)); err != nil {
+			return err
+		}
+		if index > 0 && address <= g.Addresses[index-1] {
+			return fmt.Errorf("tracker addresses %q are not distinct and in ascending order", g.Addresses)
+		}
+	}
+	return nil
+}
+
+func (c Channel) validate(recordPosition Position) error {
+	switch {
+	case len(c.Recent) > MaxRecentCount:
+		return fmt.Errorf("%d recent releases exceed the limit of %d", len(c.Recent), MaxRecentCount)
+	case len(c.Canaries) > MaxCanaryCount:
+		return fmt.Errorf("%d canary selectors exceed the limit of %d", len(c.Canaries), MaxCanaryCount)
+	case c.Active != nil && c.Active.IsDraft, c.Staged != nil && c.Staged.IsDraft:
+		return errors.New("the active or the staged release is a draft")
+	case c.MinReservation.Compare(recordPosition) > 0 || c.HaltClearedPosition.Compare(recordPosition) > 0:
+		return fmt.Errorf("minimum reservation %s or cleared halt %s is above its record's position %s", c.MinReservation, c.HaltClearedPosition, recordPosition)
+	}
+	problems := []error{c.Active.validate(recordPosition), c.Staged.validate(recordPosition), c.Uploading.validate(recordPosition)}
+	for _, release := range c.Recent {
+		problems = append(problems, release.validate(recordPosition))
+	}
+	for _, canary := range c.Canaries {
 		problems = append(problems, canary.validate())
+	}
+	if c.Reservation != nil {
+		problems = append(problems, ValidateReleaseName(c.Reservation.ReleaseName))
 	}
 	return errors.Join(problems...)
 }
@@ -73,6 +125,8 @@ func (r *Release) validate(recordPosition Position) error {
 		return fmt.Errorf("release %q has a manifest of %d bytes, expected 1 to %d", r.Name, r.ManifestSize, manifest.MaxEncodedSize)
 	case r.SizeBytes < 0 || r.PieceSize < 0 || r.PieceSize > manifest.MaxPieceSize:
 		return fmt.Errorf("release %q has invalid size %d or piece size %d", r.Name, r.SizeBytes, r.PieceSize)
+	case r.Delta != Delta{} && (r.Delta.MapSize <= 0 || r.Delta.MapSize > MaxDeltaMapSize):
+		return fmt.Errorf("release %q has a delta map of %d bytes, expected 1 to %d", r.Name, r.Delta.MapSize, MaxDeltaMapSize)
 	case r.Position.Compare(recordPosition) > 0:
 		// Otherwise a stolen key could activate a release that no later one can follow.
 		return fmt.Errorf("release %q has position %s, above its record's position %s", r.Name, r.Position, recordPosition)

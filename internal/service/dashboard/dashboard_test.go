@@ -41,7 +41,7 @@ func (fakeSource) GetStatus() *fleetstatus.Fleet {
 }
 
 func (fakeSource) ListRecords() []*record.Record {
-	return []*record.Record{{State: record.State{Action: record.ActionRollback, Operator: markupName, Active: &record.Release{Name: "v41"}}}}
+	return []*record.Record{{State: record.State{Action: record.ActionRollback, Operator: markupName, Channels: map[string]record.Channel{record.DefaultChannel: {Active: &record.Release{Name: "v41"}}}}}}
 }
 
 func sendRequest(t *testing.T, source Source, method, url string) *httptest.ResponseRecorder {

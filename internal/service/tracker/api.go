@@ -57,10 +57,17 @@ func (t *Tracker) requireCaughtUp(next http.Handler) http.Handler {
 }
 
 func (t *Tracker) submitRecord(_ context.Context, request *trackerpb.SubmitRecordRequest) (*trackerpb.Empty, error) {
-	_, err := t.ledger.Accept(request.GetEnvelope())
-	if errors.Is(err, record.ErrInvalid) {
+	submitted, err := record.Verify(t.credentials, request.GetEnvelope())
+	if err != nil {
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
+	t.saveMutex.Lock()
+	defer t.saveMutex.Unlock()
+	if newest := t.ledger.GetNewest(); submitted.State.ParentDigest != (record.Digest{}) && newest != nil && newest.Digest != submitted.Digest &&
+		newest.State.Position.Generation == submitted.State.Position.Generation && newest.State.Position.Sequence >= submitted.State.Position.Sequence {
+		return nil, transport.NewStatusError(http.StatusConflict, "record %s does not extend record %s", submitted.State.Position, newest.State.Position)
+	}
+	_, err = t.ledger.Accept(request.GetEnvelope())
 	return &trackerpb.Empty{}, err
 }
 

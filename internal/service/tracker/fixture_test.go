@@ -162,7 +162,7 @@ func (f *fixture) submit(state record.State) *record.Record {
 }
 
 func (f *fixture) publish(name string) *record.Record {
-	return f.submit(record.State{Action: record.ActionPublish, Active: newRelease(name)})
+	return f.submit(record.State{Action: record.ActionPublish, Channels: map[string]record.Channel{record.DefaultChannel: {Active: newRelease(name)}}})
 }
 
 func newRelease(name string) *record.Release {

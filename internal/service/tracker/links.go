@@ -68,7 +68,7 @@ func (l *linkCounters) addBytes(key linkKey, totalBytes, releaseBytes int64) {
 
 // selectRelease restarts the per-release counts when state distributes another release.
 func (l *linkCounters) selectRelease(state *record.State) {
-	release := cmp.Or(state.Uploading, state.Staged, state.Active)
+	release := cmp.Or(state.GetChannel(record.DefaultChannel).Uploading, state.GetChannel(record.DefaultChannel).Staged, state.GetChannel(record.DefaultChannel).Active)
 	if release == nil {
 		return
 	}

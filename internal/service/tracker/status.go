@@ -36,12 +36,12 @@ func (t *Tracker) GetStatus() *fleetstatus.Fleet {
 }
 
 func describeRecord(fleet *fleetstatus.Fleet, state *record.State) {
-	fleet.RecordPosition, fleet.IsPaused, fleet.IsTargetStaged = state.Position, state.Limits.IsPaused, state.Staged != nil
-	if target := cmp.Or(state.Staged, state.Active, state.Uploading); target != nil {
+	fleet.RecordPosition, fleet.IsPaused, fleet.IsTargetStaged = state.Position, state.Limits.IsPaused, state.GetChannel(record.DefaultChannel).Staged != nil
+	if target := cmp.Or(state.GetChannel(record.DefaultChannel).Staged, state.GetChannel(record.DefaultChannel).Active, state.GetChannel(record.DefaultChannel).Uploading); target != nil {
 		fleet.TargetRelease, fleet.TargetSizeBytes = target.Name, target.SizeBytes
 	}
-	if state.Uploading != nil {
-		fleet.UploadingRelease = state.Uploading.Name
+	if state.GetChannel(record.DefaultChannel).Uploading != nil {
+		fleet.UploadingRelease = state.GetChannel(record.DefaultChannel).Uploading.Name
 	}
 }
 

@@ -64,19 +64,19 @@ func TestRateFollowsProgressAndStall(t *testing.T) {
 
 func TestTrafficIsAttributedToLinks(t *testing.T) {
 	var links linkCounters
-	links.selectRelease(&record.State{Uploading: newRelease("v1")})
+	links.selectRelease(&record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Uploading: newRelease("v1")}}})
 	destination := topology.Location{Site: "ams", Rack: "r1"}
 	links.addTraffic(topology.Location{Site: "fra", Rack: "r2"}, destination, 700)
 	links.addTraffic(topology.Location{Site: "ams"}, destination, 300)
 	links.addTraffic(destination, destination, 5000)
-	links.selectRelease(&record.State{Active: newRelease("v1")})
+	links.selectRelease(&record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: newRelease("v1")}}})
 	require.Equal(t, []fleetstatus.Link{
 		{Kind: fleetstatus.LinkRackEgress, From: "fra/r2", To: "fra", TotalBytes: 700, ReleaseBytes: 700, Copies: 0.7},
 		{Kind: fleetstatus.LinkRackIngress, From: "ams", To: "ams/r1", TotalBytes: 1000, ReleaseBytes: 1000, Copies: 1},
 		{Kind: fleetstatus.LinkSite, From: "fra", To: "ams", TotalBytes: 700, ReleaseBytes: 700, Copies: 0.7},
 	}, links.listLinks())
 
-	links.selectRelease(&record.State{Active: newRelease("v2")})
+	links.selectRelease(&record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: newRelease("v2")}}})
 	require.Equal(t, fleetstatus.Link{Kind: fleetstatus.LinkSite, From: "fra", To: "ams", TotalBytes: 700}, links.listLinks()[2])
 }
 

@@ -37,7 +37,7 @@ func TestClientCombinesTrackers(t *testing.T) {
 		require.NoError(t, err)
 		records, err := client.ListRecords(t.Context())
 		require.NoError(t, err)
-		return head.Newest.State.Active.Name == "v2" && len(head.Origins) == 1 && head.Origins[0].IsReady && len(records) == 2
+		return head.Newest.State.GetChannel(record.DefaultChannel).Active.Name == "v2" && len(head.Origins) == 1 && head.Origins[0].IsReady && len(records) == 2
 	})
 	require.ErrorIs(t, client.RemoveNode(t.Context(), "absent"), ErrUnknownNode)
 }

@@ -107,7 +107,7 @@ func (f *fixture) newClient(addresses ...string) *Client {
 func (f *fixture) signRecord(sequence uint64, name string) *record.Record {
 	signed, err := record.Sign(f.Operator, record.State{
 		Position: record.Position{Sequence: sequence}, Action: record.ActionPublish,
-		Active: &record.Release{Name: name, ManifestSize: 1, SizeBytes: 1000},
+		Channels: map[string]record.Channel{record.DefaultChannel: {Active: &record.Release{Name: name, ManifestSize: 1, SizeBytes: 1000}}},
 	})
 	require.NoError(f.t, err)
 	return signed

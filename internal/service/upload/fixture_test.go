@@ -124,7 +124,7 @@ func (o *testOrigin) signRecord(tb testing.TB, parent *record.Record, action rec
 	active := record.Release{
 		Name: name, ManifestDigest: manifest.ComputeDigest(release.encoded), ManifestSize: int64(len(release.encoded)), Position: position,
 	}
-	signed, err := record.Sign(o.fleet.Operator, record.State{Position: position, Action: action, Active: &active, Recent: []record.Release{active}})
+	signed, err := record.Sign(o.fleet.Operator, record.State{Position: position, Action: action, Channels: map[string]record.Channel{record.DefaultChannel: {Active: &active, Recent: []record.Release{active}}}})
 	require.NoError(tb, err)
 	return signed
 }

@@ -79,7 +79,7 @@ func (n *nameIndex) findRelease(name string) *record.Release {
 // mergeLedger requires the mutex.
 func (n *nameIndex) mergeLedger() {
 	for _, stored := range n.ledger.ListHistory() {
-		for _, release := range stored.State.Recent {
+		for _, release := range stored.State.GetChannel(record.DefaultChannel).Recent {
 			if n.releases[release.Name].Position.Compare(release.Position) < 0 {
 				n.releases[release.Name], n.isDirty = release, true
 			}

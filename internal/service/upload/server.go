@@ -159,7 +159,7 @@ func (s *Server) commitRecord(parentEnvelope, envelope []byte, upload *sharedUpl
 // checkNewReleases checks the releases that the record of state introduces.
 func (s *Server) checkNewReleases(state record.State, upload *sharedUpload) error {
 	isPublication := state.Action == record.ActionPublish || state.Action == record.ActionStage
-	for _, release := range []*record.Release{state.Active, state.Staged, state.Uploading} {
+	for _, release := range []*record.Release{state.GetChannel(record.DefaultChannel).Active, state.GetChannel(record.DefaultChannel).Staged, state.GetChannel(record.DefaultChannel).Uploading} {
 		if release == nil || release.Position != state.Position {
 			continue
 		}

@@ -150,7 +150,7 @@ func TestNamesOutlastTheLedger(t *testing.T) {
 	require.NoError(t, os.WriteFile(origin.names.path, []byte("\xff damaged"), 0o600))
 	restarted, err = NewServer(origin.config)
 	require.NoError(t, err)
-	require.Equal(t, first.State.Active, restarted.names.findRelease("v1"), "a damaged index is rebuilt from the ledger")
+	require.Equal(t, first.State.GetChannel(record.DefaultChannel).Active, restarted.names.findRelease("v1"), "a damaged index is rebuilt from the ledger")
 }
 
 // FuzzSession sends arbitrary bytes after a valid Open. The origin must end the

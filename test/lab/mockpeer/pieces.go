@@ -19,7 +19,7 @@ func (p *peer) claimReleases(ctx context.Context) error {
 	for {
 		changed := p.ledger.WatchChanges()
 		if newest := p.ledger.GetNewest(); newest != nil {
-			for _, release := range []*record.Release{newest.State.Active, newest.State.Staged, newest.State.Uploading} {
+			for _, release := range []*record.Release{newest.State.GetChannel(record.DefaultChannel).Active, newest.State.GetChannel(record.DefaultChannel).Staged, newest.State.GetChannel(record.DefaultChannel).Uploading} {
 				if release != nil && !isKnown[release.ManifestDigest] {
 					isKnown[release.ManifestDigest] = true
 					manifestID := agent.GetManifestID(release.ManifestDigest)

@@ -20,7 +20,7 @@ const (
 // listSupersededRecords returns the records that activate a release, except the newest record.
 func (p *peer) listSupersededRecords() []*record.Record {
 	history := p.ledger.ListHistory()
-	return slices.DeleteFunc(history[:max(0, len(history)-1)], func(old *record.Record) bool { return old.State.Active == nil })
+	return slices.DeleteFunc(history[:max(0, len(history)-1)], func(old *record.Record) bool { return old.State.GetChannel(record.DefaultChannel).Active == nil })
 }
 
 // buildGossipHandler answers that the oldest record is the newest, and that the mock has caught up.

@@ -23,15 +23,17 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Position orders records: by generation, then sequence, then nonce.
+// Position orders records: by generation, then epoch, then sequence, then nonce.
 type Position struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Generation of the signing key.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Counts the records of one generation, from 1.
+	// Counts the records of one epoch, from 1.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Random; orders records that were signed concurrently.
-	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Random; distinguishes records that were signed for one sequence number.
+	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Counts the recoveries of the tracker group in one generation.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +89,13 @@ func (x *Position) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Position) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Release names the content of a manifest.
 type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -97,7 +106,12 @@ type Release struct {
 	SizeBytes      int64  `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	PieceSize      int32  `protobuf:"varint,5,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
 	// Position of the record that committed the release.
-	Position      *Position `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	Position *Position `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	// That record is a rollback.
+	IsRollback bool `protobuf:"varint,7,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	// The manifest fields name a draft. Only in Channel.uploading.
+	IsDraft       bool   `protobuf:"varint,8,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
+	Delta         *Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +188,90 @@ func (x *Release) GetPosition() *Position {
 	return nil
 }
 
+func (x *Release) GetIsRollback() bool {
+	if x != nil {
+		return x.IsRollback
+	}
+	return false
+}
+
+func (x *Release) GetIsDraft() bool {
+	if x != nil {
+		return x.IsDraft
+	}
+	return false
+}
+
+func (x *Release) GetDelta() *Delta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+// Delta names the map from the ranges of a release to those of a base release.
+type Delta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256 of the base's encoded manifest.
+	BaseDigest []byte `protobuf:"bytes,1,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
+	// SHA-256 of the encoded map.
+	MapDigest     []byte `protobuf:"bytes,2,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
+	MapSize       int64  `protobuf:"varint,3,opt,name=map_size,json=mapSize,proto3" json:"map_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delta) Reset() {
+	*x = Delta{}
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delta) ProtoMessage() {}
+
+func (x *Delta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delta.ProtoReflect.Descriptor instead.
+func (*Delta) Descriptor() ([]byte, []int) {
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Delta) GetBaseDigest() []byte {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return nil
+}
+
+func (x *Delta) GetMapDigest() []byte {
+	if x != nil {
+		return x.MapDigest
+	}
+	return nil
+}
+
+func (x *Delta) GetMapSize() int64 {
+	if x != nil {
+		return x.MapSize
+	}
+	return 0
+}
+
 // Selector matches the servers that satisfy every field that is set.
 type Selector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +285,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +297,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +310,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Selector) GetSite() string {
@@ -256,7 +354,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +366,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +379,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Limits) GetIsPaused() bool {
@@ -312,6 +410,221 @@ func (x *Limits) GetSiteLinkBitsPerSecond() int64 {
 	return 0
 }
 
+// Reservation is the rank of a publication in the order of its channel.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReleaseName   string                 `protobuf:"bytes,1,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
+	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Reservation) GetReleaseName() string {
+	if x != nil {
+		return x.ReleaseName
+	}
+	return ""
+}
+
+func (x *Reservation) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// Channel is the state of one sequence of releases.
+type Channel struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Active              *Release               `protobuf:"bytes,2,opt,name=active,proto3" json:"active,omitempty"`
+	Staged              *Release               `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	Canaries            []*Selector            `protobuf:"bytes,4,rep,name=canaries,proto3" json:"canaries,omitempty"`
+	Uploading           *Release               `protobuf:"bytes,5,opt,name=uploading,proto3" json:"uploading,omitempty"`
+	Recent              []*Release             `protobuf:"bytes,6,rep,name=recent,proto3" json:"recent,omitempty"`
+	Reservation         *Reservation           `protobuf:"bytes,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	MinReservation      *Position              `protobuf:"bytes,8,opt,name=min_reservation,json=minReservation,proto3" json:"min_reservation,omitempty"`
+	HaltClearedPosition *Position              `protobuf:"bytes,9,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Channel) Reset() {
+	*x = Channel{}
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Channel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Channel) ProtoMessage() {}
+
+func (x *Channel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Channel.ProtoReflect.Descriptor instead.
+func (*Channel) Descriptor() ([]byte, []int) {
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Channel) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Channel) GetActive() *Release {
+	if x != nil {
+		return x.Active
+	}
+	return nil
+}
+
+func (x *Channel) GetStaged() *Release {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+func (x *Channel) GetCanaries() []*Selector {
+	if x != nil {
+		return x.Canaries
+	}
+	return nil
+}
+
+func (x *Channel) GetUploading() *Release {
+	if x != nil {
+		return x.Uploading
+	}
+	return nil
+}
+
+func (x *Channel) GetRecent() []*Release {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *Channel) GetReservation() *Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+func (x *Channel) GetMinReservation() *Position {
+	if x != nil {
+		return x.MinReservation
+	}
+	return nil
+}
+
+func (x *Channel) GetHaltClearedPosition() *Position {
+	if x != nil {
+		return x.HaltClearedPosition
+	}
+	return nil
+}
+
+// TrackerGroup is the set of trackers that orders records.
+type TrackerGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrackerGroup) Reset() {
+	*x = TrackerGroup{}
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrackerGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrackerGroup) ProtoMessage() {}
+
+func (x *TrackerGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrackerGroup.ProtoReflect.Descriptor instead.
+func (*TrackerGroup) Descriptor() ([]byte, []int) {
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TrackerGroup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TrackerGroup) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // State is the whole desired state of a fleet.
 type State struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -320,24 +633,34 @@ type State struct {
 	Action   string                 `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	Operator string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	// Informational: no decision depends on a clock.
-	CreatedAtUnixMilliseconds int64       `protobuf:"varint,5,opt,name=created_at_unix_milliseconds,json=createdAtUnixMilliseconds,proto3" json:"created_at_unix_milliseconds,omitempty"`
-	Active                    *Release    `protobuf:"bytes,6,opt,name=active,proto3" json:"active,omitempty"`
-	Staged                    *Release    `protobuf:"bytes,7,opt,name=staged,proto3" json:"staged,omitempty"`
-	Canaries                  []*Selector `protobuf:"bytes,8,rep,name=canaries,proto3" json:"canaries,omitempty"`
-	Uploading                 *Release    `protobuf:"bytes,9,opt,name=uploading,proto3" json:"uploading,omitempty"`
-	Recent                    []*Release  `protobuf:"bytes,10,rep,name=recent,proto3" json:"recent,omitempty"`
-	Limits                    *Limits     `protobuf:"bytes,11,opt,name=limits,proto3" json:"limits,omitempty"`
+	CreatedAtUnixMilliseconds int64   `protobuf:"varint,5,opt,name=created_at_unix_milliseconds,json=createdAtUnixMilliseconds,proto3" json:"created_at_unix_milliseconds,omitempty"`
+	Limits                    *Limits `protobuf:"bytes,11,opt,name=limits,proto3" json:"limits,omitempty"`
 	// DER X.509 revocation list, signed by the fleet authority.
 	RevocationList []byte `protobuf:"bytes,12,opt,name=revocation_list,json=revocationList,proto3" json:"revocation_list,omitempty"`
 	// DER X.509 certificate of the key that signs the envelope.
 	SignerCertificate []byte `protobuf:"bytes,13,opt,name=signer_certificate,json=signerCertificate,proto3" json:"signer_certificate,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in version 1, where they are the state of the channel "default".
+	Active    *Release    `protobuf:"bytes,6,opt,name=active,proto3" json:"active,omitempty"`
+	Staged    *Release    `protobuf:"bytes,7,opt,name=staged,proto3" json:"staged,omitempty"`
+	Canaries  []*Selector `protobuf:"bytes,8,rep,name=canaries,proto3" json:"canaries,omitempty"`
+	Uploading *Release    `protobuf:"bytes,9,opt,name=uploading,proto3" json:"uploading,omitempty"`
+	Recent    []*Release  `protobuf:"bytes,10,rep,name=recent,proto3" json:"recent,omitempty"`
+	// Only in version 2.
+	// SHA-256 of the parent's payload; empty in the first record of a fleet.
+	ParentDigest  []byte `protobuf:"bytes,14,opt,name=parent_digest,json=parentDigest,proto3" json:"parent_digest,omitempty"`
+	ActionChannel string `protobuf:"bytes,15,opt,name=action_channel,json=actionChannel,proto3" json:"action_channel,omitempty"`
+	// In ascending order of name.
+	Channels []*Channel    `protobuf:"bytes,16,rep,name=channels,proto3" json:"channels,omitempty"`
+	Trackers *TrackerGroup `protobuf:"bytes,17,opt,name=trackers,proto3" json:"trackers,omitempty"`
+	// 20 bytes for each release ever committed.
+	Names         []byte `protobuf:"bytes,18,opt,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[4]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +672,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[4]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +685,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *State) GetFleetId() string {
@@ -400,6 +723,27 @@ func (x *State) GetCreatedAtUnixMilliseconds() int64 {
 	return 0
 }
 
+func (x *State) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *State) GetRevocationList() []byte {
+	if x != nil {
+		return x.RevocationList
+	}
+	return nil
+}
+
+func (x *State) GetSignerCertificate() []byte {
+	if x != nil {
+		return x.SignerCertificate
+	}
+	return nil
+}
+
 func (x *State) GetActive() *Release {
 	if x != nil {
 		return x.Active
@@ -435,23 +779,37 @@ func (x *State) GetRecent() []*Release {
 	return nil
 }
 
-func (x *State) GetLimits() *Limits {
+func (x *State) GetParentDigest() []byte {
 	if x != nil {
-		return x.Limits
+		return x.ParentDigest
 	}
 	return nil
 }
 
-func (x *State) GetRevocationList() []byte {
+func (x *State) GetActionChannel() string {
 	if x != nil {
-		return x.RevocationList
+		return x.ActionChannel
+	}
+	return ""
+}
+
+func (x *State) GetChannels() []*Channel {
+	if x != nil {
+		return x.Channels
 	}
 	return nil
 }
 
-func (x *State) GetSignerCertificate() []byte {
+func (x *State) GetTrackers() *TrackerGroup {
 	if x != nil {
-		return x.SignerCertificate
+		return x.Trackers
+	}
+	return nil
+}
+
+func (x *State) GetNames() []byte {
+	if x != nil {
+		return x.Names
 	}
 	return nil
 }
@@ -460,13 +818,14 @@ var File_internal_format_record_recordpb_record_proto protoreflect.FileDescripto
 
 const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/format/record/recordpb/record.proto\x12\x13rackswarm.record.v1\"\\\n" +
+	",internal/format/record/recordpb/record.proto\x12\x13rackswarm.record.v1\"r\n" +
 	"\bPosition\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe4\x01\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd2\x02\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12#\n" +
@@ -475,7 +834,17 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x1d\n" +
 	"\n" +
 	"piece_size\x18\x05 \x01(\x05R\tpieceSize\x129\n" +
-	"\bposition\x18\x06 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"d\n" +
+	"\bposition\x18\x06 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1f\n" +
+	"\vis_rollback\x18\a \x01(\bR\n" +
+	"isRollback\x12\x19\n" +
+	"\bis_draft\x18\b \x01(\bR\aisDraft\x120\n" +
+	"\x05delta\x18\t \x01(\v2\x1a.rackswarm.record.v1.DeltaR\x05delta\"b\n" +
+	"\x05Delta\x12\x1f\n" +
+	"\vbase_digest\x18\x01 \x01(\fR\n" +
+	"baseDigest\x12\x1d\n" +
+	"\n" +
+	"map_digest\x18\x02 \x01(\fR\tmapDigest\x12\x19\n" +
+	"\bmap_size\x18\x03 \x01(\x03R\amapSize\"d\n" +
 	"\bSelector\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
@@ -485,22 +854,43 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12>\n" +
 	"\x1crack_ingress_bits_per_second\x18\x02 \x01(\x03R\x18rackIngressBitsPerSecond\x12<\n" +
 	"\x1brack_egress_bits_per_second\x18\x03 \x01(\x03R\x17rackEgressBitsPerSecond\x128\n" +
-	"\x19site_link_bits_per_second\x18\x04 \x01(\x03R\x15siteLinkBitsPerSecond\"\xf8\x04\n" +
+	"\x19site_link_bits_per_second\x18\x04 \x01(\x03R\x15siteLinkBitsPerSecond\"k\n" +
+	"\vReservation\x12!\n" +
+	"\frelease_name\x18\x01 \x01(\tR\vreleaseName\x129\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\x95\x04\n" +
+	"\aChannel\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
+	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
+	"\x06staged\x18\x03 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06staged\x129\n" +
+	"\bcanaries\x18\x04 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\bcanaries\x12:\n" +
+	"\tuploading\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\tuploading\x124\n" +
+	"\x06recent\x18\x06 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\x06recent\x12B\n" +
+	"\vreservation\x18\a \x01(\v2 .rackswarm.record.v1.ReservationR\vreservation\x12F\n" +
+	"\x0fmin_reservation\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eminReservation\x12Q\n" +
+	"\x15halt_cleared_position\x18\t \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\"<\n" +
+	"\fTrackerGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xd3\x06\n" +
 	"\x05State\x12\x19\n" +
 	"\bfleet_id\x18\x01 \x01(\tR\afleetId\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
 	"\x06action\x18\x03 \x01(\tR\x06action\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12?\n" +
-	"\x1ccreated_at_unix_milliseconds\x18\x05 \x01(\x03R\x19createdAtUnixMilliseconds\x124\n" +
+	"\x1ccreated_at_unix_milliseconds\x18\x05 \x01(\x03R\x19createdAtUnixMilliseconds\x123\n" +
+	"\x06limits\x18\v \x01(\v2\x1b.rackswarm.record.v1.LimitsR\x06limits\x12'\n" +
+	"\x0frevocation_list\x18\f \x01(\fR\x0erevocationList\x12-\n" +
+	"\x12signer_certificate\x18\r \x01(\fR\x11signerCertificate\x124\n" +
 	"\x06active\x18\x06 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
 	"\x06staged\x18\a \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06staged\x129\n" +
 	"\bcanaries\x18\b \x03(\v2\x1d.rackswarm.record.v1.SelectorR\bcanaries\x12:\n" +
 	"\tuploading\x18\t \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\tuploading\x124\n" +
 	"\x06recent\x18\n" +
-	" \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\x06recent\x123\n" +
-	"\x06limits\x18\v \x01(\v2\x1b.rackswarm.record.v1.LimitsR\x06limits\x12'\n" +
-	"\x0frevocation_list\x18\f \x01(\fR\x0erevocationList\x12-\n" +
-	"\x12signer_certificate\x18\r \x01(\fR\x11signerCertificateB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	" \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\x06recent\x12#\n" +
+	"\rparent_digest\x18\x0e \x01(\fR\fparentDigest\x12%\n" +
+	"\x0eaction_channel\x18\x0f \x01(\tR\ractionChannel\x128\n" +
+	"\bchannels\x18\x10 \x03(\v2\x1c.rackswarm.record.v1.ChannelR\bchannels\x12=\n" +
+	"\btrackers\x18\x11 \x01(\v2!.rackswarm.record.v1.TrackerGroupR\btrackers\x12\x14\n" +
+	"\x05names\x18\x12 \x01(\fR\x05namesB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_record_proto_rawDescOnce sync.Once
@@ -514,28 +904,44 @@ func file_internal_format_record_recordpb_record_proto_rawDescGZIP() []byte {
 	return file_internal_format_record_recordpb_record_proto_rawDescData
 }
 
-var file_internal_format_record_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_format_record_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_format_record_recordpb_record_proto_goTypes = []any{
-	(*Position)(nil), // 0: rackswarm.record.v1.Position
-	(*Release)(nil),  // 1: rackswarm.record.v1.Release
-	(*Selector)(nil), // 2: rackswarm.record.v1.Selector
-	(*Limits)(nil),   // 3: rackswarm.record.v1.Limits
-	(*State)(nil),    // 4: rackswarm.record.v1.State
+	(*Position)(nil),     // 0: rackswarm.record.v1.Position
+	(*Release)(nil),      // 1: rackswarm.record.v1.Release
+	(*Delta)(nil),        // 2: rackswarm.record.v1.Delta
+	(*Selector)(nil),     // 3: rackswarm.record.v1.Selector
+	(*Limits)(nil),       // 4: rackswarm.record.v1.Limits
+	(*Reservation)(nil),  // 5: rackswarm.record.v1.Reservation
+	(*Channel)(nil),      // 6: rackswarm.record.v1.Channel
+	(*TrackerGroup)(nil), // 7: rackswarm.record.v1.TrackerGroup
+	(*State)(nil),        // 8: rackswarm.record.v1.State
 }
 var file_internal_format_record_recordpb_record_proto_depIdxs = []int32{
-	0, // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
-	0, // 1: rackswarm.record.v1.State.position:type_name -> rackswarm.record.v1.Position
-	1, // 2: rackswarm.record.v1.State.active:type_name -> rackswarm.record.v1.Release
-	1, // 3: rackswarm.record.v1.State.staged:type_name -> rackswarm.record.v1.Release
-	2, // 4: rackswarm.record.v1.State.canaries:type_name -> rackswarm.record.v1.Selector
-	1, // 5: rackswarm.record.v1.State.uploading:type_name -> rackswarm.record.v1.Release
-	1, // 6: rackswarm.record.v1.State.recent:type_name -> rackswarm.record.v1.Release
-	3, // 7: rackswarm.record.v1.State.limits:type_name -> rackswarm.record.v1.Limits
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
+	2,  // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
+	0,  // 2: rackswarm.record.v1.Reservation.position:type_name -> rackswarm.record.v1.Position
+	1,  // 3: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
+	1,  // 4: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
+	3,  // 5: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
+	1,  // 6: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
+	1,  // 7: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
+	5,  // 8: rackswarm.record.v1.Channel.reservation:type_name -> rackswarm.record.v1.Reservation
+	0,  // 9: rackswarm.record.v1.Channel.min_reservation:type_name -> rackswarm.record.v1.Position
+	0,  // 10: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	0,  // 11: rackswarm.record.v1.State.position:type_name -> rackswarm.record.v1.Position
+	4,  // 12: rackswarm.record.v1.State.limits:type_name -> rackswarm.record.v1.Limits
+	1,  // 13: rackswarm.record.v1.State.active:type_name -> rackswarm.record.v1.Release
+	1,  // 14: rackswarm.record.v1.State.staged:type_name -> rackswarm.record.v1.Release
+	3,  // 15: rackswarm.record.v1.State.canaries:type_name -> rackswarm.record.v1.Selector
+	1,  // 16: rackswarm.record.v1.State.uploading:type_name -> rackswarm.record.v1.Release
+	1,  // 17: rackswarm.record.v1.State.recent:type_name -> rackswarm.record.v1.Release
+	6,  // 18: rackswarm.record.v1.State.channels:type_name -> rackswarm.record.v1.Channel
+	7,  // 19: rackswarm.record.v1.State.trackers:type_name -> rackswarm.record.v1.TrackerGroup
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_record_proto_init() }
@@ -549,7 +955,7 @@ func file_internal_format_record_recordpb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_record_recordpb_record_proto_rawDesc), len(file_internal_format_record_recordpb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
