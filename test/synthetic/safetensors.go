@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	layerCount = 4
+	layerCount     = 4
+	embeddingWidth = 256
 	// minLayeredSize is the size of the smallest file that holds transformer layers.
 	minLayeredSize = 64 << 10
 	// maxEntrySize bounds the JSON of one tensor, so that the header's size is
@@ -18,8 +19,9 @@ const (
 )
 
 type tensor struct {
-	name         string
-	elementCount int64
+	name string
+	// The last row of columnCount elements may be incomplete.
+	elementCount, columnCount int64
 }
 
 // planLayers returns transformer layers that fill about 90% of elementCount.
@@ -38,29 +40,30 @@ func planLayers(elementCount int64) []tensor {
 	for layerIndex := range layerCount {
 		for _, matrix := range matrices {
 			name := fmt.Sprintf("layers.%d.%s", layerIndex, matrix.name)
-			tensors = append(tensors, tensor{name + ".bias", matrix.rows}, tensor{name + ".weight", matrix.rows * matrix.columns})
+			tensors = append(tensors, tensor{name + ".bias", matrix.rows, matrix.rows}, tensor{name + ".weight", matrix.rows * matrix.columns, matrix.columns})
 		}
 	}
 	return tensors
 }
 
-// buildSafetensorsHeader returns the header of a valid file of exactly fileSize
-// bytes. An embedding takes the space that the layers leave.
-func buildSafetensorsHeader(fileSize int64, dataType dataType) []byte {
+// planSafetensors returns a valid file of exactly fileSize bytes. An embedding
+// takes the space that the layers leave.
+func planSafetensors(path string, fileSize int64, dataType dataType) *plannedFile {
 	var tensors []tensor
 	if fileSize >= minLayeredSize {
 		tensors = planLayers((fileSize - minLayeredSize/4) / dataType.elementSize)
 	}
 	headerSize := 8 + int64(len(tensors)+1)*maxEntrySize
 	headerSize += (fileSize - headerSize) % dataType.elementSize
-	embedding := tensor{"embedding.weight", (fileSize - headerSize) / dataType.elementSize}
+	embedding := tensor{"embedding.weight", (fileSize - headerSize) / dataType.elementSize, embeddingWidth}
 	for _, tensor := range tensors {
 		embedding.elementCount -= tensor.elementCount
 	}
 
 	var entries []string
 	var offset int64
-	for _, tensor := range append(tensors, embedding) {
+	tensors = append(tensors, embedding)
+	for _, tensor := range tensors {
 		end := offset + tensor.elementCount*dataType.elementSize
 		entries = append(entries, fmt.Sprintf(`%q:{"dtype":%q,"shape":[%d],"data_offsets":[%d,%d]}`,
 			tensor.name, dataType.safetensorsName, tensor.elementCount, offset, end))
@@ -70,5 +73,5 @@ func buildSafetensorsHeader(fileSize int64, dataType dataType) []byte {
 	header := bytes.Repeat([]byte{' '}, int(headerSize))
 	binary.LittleEndian.PutUint64(header, uint64(headerSize-8))
 	copy(header[8:], "{"+strings.Join(entries, ",")+"}")
-	return header
+	return &plannedFile{path: path, prefix: header, dataSize: fileSize - headerSize, tensors: tensors}
 }

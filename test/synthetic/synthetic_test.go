@@ -92,6 +92,7 @@ func TestWriteReleaseRejectsInvalidSpec(t *testing.T) {
 	require.ErrorContains(t, WriteRelease(t.TempDir(), Spec{SizeBytes: 1e6, Kind: "int4"}), `unknown release kind "int4"`)
 	require.ErrorContains(t, WriteRelease(t.TempDir(), Spec{SizeBytes: 100}), "in 100 bytes")
 	require.ErrorContains(t, WriteDerivedRelease(t.TempDir(), Spec{SizeBytes: 1e6}, "shrink"), `unknown release change "shrink"`)
+	require.ErrorContains(t, WriteDerivedRelease(t.TempDir(), Spec{SizeBytes: 1e6}, ChangeLight), "needs weights")
 }
 
 func TestFixChangesTwoPercent(t *testing.T) {
@@ -110,6 +111,42 @@ func TestFixChangesTwoPercent(t *testing.T) {
 	require.InEpsilon(t, 40_000, changedBytes, 0.01)
 }
 
+func TestShardChangesOneFileOfTwoPercent(t *testing.T) {
+	spec, directory := Spec{SizeBytes: 2e6, Kind: KindBF16, WeightFileCount: 24}, t.TempDir()
+	require.NoError(t, WriteDerivedRelease(directory, spec, ChangeLight, ChangeShard))
+	parentDirectory := t.TempDir()
+	require.NoError(t, WriteDerivedRelease(parentDirectory, spec, ChangeLight))
+	parent := readTree(t, parentDirectory)
+	var changedSizes []int
+	for path, content := range readTree(t, directory) {
+		if !bytes.Equal(content, parent[path]) {
+			changedSizes = append(changedSizes, len(content))
+		}
+	}
+	require.Len(t, changedSizes, 1)
+	require.InEpsilon(t, 40_000, changedSizes[0], 0.01)
+}
+
+func TestTrainingGivesExpectedRelativeChange(t *testing.T) {
+	generateValues := func(changes ...Change) []float32 {
+		file := GenerateWeights(KindFP32, 4e6, 1, changes...)
+		checkSafetensors(t, file, 4)
+		data := file[8+binary.LittleEndian.Uint64(file):]
+		values := make([]float32, len(data)/4)
+		require.NoError(t, binary.Read(bytes.NewReader(data), binary.LittleEndian, values))
+		return values
+	}
+	base := generateValues()
+	for change, expected := range map[Change]float64{ChangeLight: 0.02, ChangeHeavy: 0.16, ChangeContinued: 0.32, ChangeRetrained: math.Sqrt2} {
+		var baseSquares, differenceSquares float64
+		for index, value := range generateValues(change) {
+			baseSquares += float64(base[index] * base[index])
+			differenceSquares += math.Pow(float64(value-base[index]), 2)
+		}
+		require.InEpsilon(t, expected, math.Sqrt(differenceSquares/baseSquares), 0.05, change)
+	}
+}
+
 func TestFillBufferGivesGaussianValues(t *testing.T) {
 	values := make([]float32, 1<<16)
 	buffer := make([]byte, 4*len(values))
@@ -124,7 +161,7 @@ func TestFillBufferGivesGaussianValues(t *testing.T) {
 }
 
 func TestConvertToFP16(t *testing.T) {
-	for value, expected := range map[float64]uint16{1: 0x3c00, -2: 0xc000, 0x1p-14: 0x0400, 0x1p-24: 0x0001} {
+	for value, expected := range map[float32]uint16{1: 0x3c00, -2: 0xc000, 0x1p-14: 0x0400, 0x1p-24: 0x0001} {
 		require.Equal(t, expected, convertToFP16(value), "value %g", value)
 	}
 }
@@ -133,6 +170,6 @@ func BenchmarkWriteRelease(b *testing.B) {
 	spec, directory := Spec{SizeBytes: 1e9, Kind: KindBF16}, b.TempDir()
 	b.SetBytes(spec.SizeBytes)
 	for b.Loop() {
-		require.NoError(b, WriteRelease(directory, spec))
+		require.NoError(b, WriteDerivedRelease(directory, spec, ChangeLight))
 	}
 }

@@ -1,0 +1,144 @@
+package synthetic
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// recipe is one stage of training. It turns each value w of a matrix into
+//
+//	slope × w + noise × baseRMS × matrix scale × row scale × column scale × normal
+//
+// where the scales are log-normal with a mean square of 1. The parameters were
+// fitted to a trained transformer of 3.3M parameters; see journal/synthetic-weights.md.
+type recipe struct {
+	slope, noise float64
+	// The spreads are standard deviations of the scales' natural logarithms.
+	matrixSpread, rowSpread, columnSpread float64
+}
+
+const baseRMS = 0.04
+
+var (
+	initialRecipe = recipe{slope: 0, noise: 1, matrixSpread: 0.28, rowSpread: 0.12, columnSpread: 0.12}
+	recipes       = map[Change]recipe{
+		ChangeLight:     {slope: 1, noise: 0.0196, matrixSpread: 0.25, rowSpread: 0.26, columnSpread: 0.14},
+		ChangeHeavy:     {slope: 0.995, noise: 0.16, matrixSpread: 0.31, rowSpread: 0.19, columnSpread: 0.13},
+		ChangeContinued: {slope: 0.97, noise: 0.317, matrixSpread: 0.31, rowSpread: 0.14, columnSpread: 0.14},
+		ChangeRetrained: initialRecipe,
+	}
+)
+
+// matrix is a tensor of trained weights. Its last row may be incomplete.
+type matrix struct {
+	index       int // in the release
+	columnCount int64
+	seed        uint64
+	stages      []recipe
+}
+
+// getNormalTable maps 16 uniform bits to a standard normal value (inverse transform sampling).
+var getNormalTable = sync.OnceValue(func() *[1 << 16]float32 {
+	var table [1 << 16]float32
+	for index := range table {
+		table[index] = float32(math.Sqrt2 * math.Erfinv(2*(float64(index)+0.5)/float64(len(table))-1))
+	}
+	return &table
+})
+
+// fillRows fills data with the rows from firstRow on. Each row is a function of
+// the matrix and its number alone, so rows can be generated in any order.
+func (m *matrix) fillRows(data []byte, kind Kind, firstRow int64) {
+	columnScales := make([][]float32, len(m.stages))
+	for stageIndex, stage := range m.stages {
+		random := m.newRandom(stageIndex, -1)
+		for range m.columnCount {
+			columnScales[stageIndex] = append(columnScales[stageIndex], float32(drawScale(random, stage.columnSpread)))
+		}
+	}
+	values := make([]float32, m.columnCount)
+	elementSize := dataTypes[kind].elementSize
+	row := firstRow
+	for rowData := range slices.Chunk(data, int(m.columnCount*elementSize)) {
+		for stageIndex := range m.stages {
+			m.applyStage(values, stageIndex, row, columnScales[stageIndex])
+		}
+		encodeRow(rowData, values[:int64(len(rowData))/elementSize], kind)
+		row++
+	}
+}
+
+func (m *matrix) newRandom(stageIndex int, row int64) *rand.PCG {
+	// PCG streams with nearly equal seeds are correlated, so the seeds are drawn from one.
+	seeder := rand.NewPCG(m.seed^uint64(stageIndex)<<56, uint64(m.index)<<40^uint64(row))
+	return rand.NewPCG(seeder.Uint64(), seeder.Uint64())
+}
+
+func drawScale(random *rand.PCG, spread float64) float64 {
+	return math.Exp(spread*float64(getNormalTable()[uint16(random.Uint64())]) - spread*spread)
+}
+
+func (m *matrix) applyStage(values []float32, stageIndex int, row int64, columnScales []float32) {
+	stage, random, normals := m.stages[stageIndex], m.newRandom(stageIndex, row), getNormalTable()
+	// A low-discrepancy sequence gives the matrices their spread even in a small release.
+	_, position := math.Modf(0.5 + float64(m.index)/math.Phi)
+	matrixScale := math.Exp(stage.matrixSpread*math.Sqrt(12)*(position-0.5) - stage.matrixSpread*stage.matrixSpread)
+	slope, rowScale := float32(stage.slope), float32(stage.noise*baseRMS*matrixScale*drawScale(random, stage.rowSpread))
+	var bits uint64
+	for index, columnScale := range columnScales {
+		if bits >>= 16; index%4 == 0 {
+			bits = random.Uint64()
+		}
+		values[index] = slope*values[index] + rowScale*columnScale*normals[uint16(bits)]
+	}
+}
+
+// encodeRow rounds to the nearest value.
+func encodeRow(data []byte, values []float32, kind Kind) {
+	switch kind {
+	case KindBF16:
+		for index, value := range values {
+			binary.LittleEndian.PutUint16(data[2*index:], convertToBF16(value))
+		}
+	case KindFP16:
+		for index, value := range values {
+			binary.LittleEndian.PutUint16(data[2*index:], convertToFP16(value))
+		}
+	case KindFP32:
+		for index, value := range values {
+			binary.LittleEndian.PutUint32(data[4*index:], math.Float32bits(value))
+		}
+	case KindInt8:
+		for start := 0; start < len(values); start += int8GroupSize {
+			quantizeGroup(data[start:], values[start:min(start+int8GroupSize, len(values))])
+		}
+	}
+}
+
+// int8GroupSize is the row length of the trained model, so that the delta ratio matches at any width.
+const int8GroupSize = 256
+
+func quantizeGroup(data []byte, values []float32) {
+	var largestBits uint32
+	for _, value := range values {
+		largestBits = max(largestBits, math.Float32bits(value)&math.MaxInt32)
+	}
+	scale := math.MaxInt8 / math.Float32frombits(largestBits)
+	for index, value := range values {
+		data[index] = byte(int(value*scale+128.5) - 128)
+	}
+}
+
+func convertToBF16(value float32) uint16 {
+	return uint16((math.Float32bits(value) + 1<<15) >> 16)
+}
+
+// convertToFP16 requires a magnitude below the largest float16.
+func convertToFP16(value float32) uint16 {
+	// Scaling moves the exponent from the bias of float32, 127, to that of float16, 15.
+	bits := math.Float32bits(value*0x1p-112) + 1<<12
+	return uint16(bits>>16&0x8000 | bits>>13&0x7fff)
+}
