@@ -27,6 +27,8 @@ type Release struct {
 	Name      string
 	Directory string
 	Tree      history.Tree
+	// Partial is set if the release is published against its parent.
+	Partial *PartialRelease
 }
 
 // newDistributor prepares a distributor for a testbed whose nodes have not started.

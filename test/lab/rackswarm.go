@@ -117,6 +117,12 @@ func (r *rackswarm) listPeerArgs(node *testbed.Node) []string {
 
 func (r *rackswarm) Publish(ctx context.Context, release *Release, step scenario.Step) error {
 	args := []string{release.Directory, "--name", release.Name}
+	if partial := release.Partial; partial != nil {
+		args = []string{partial.Directory, "--name", release.Name, "--base", partial.ParentName}
+		for _, path := range partial.DeletedPaths {
+			args = append(args, "--delete", path)
+		}
+	}
 	if pieceSize := r.bed.Scenario.Release.PieceSize; pieceSize > 0 {
 		args = append(args, "--piece-size", fmt.Sprintf("%dKiB", pieceSize>>10))
 	}

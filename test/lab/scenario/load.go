@@ -16,6 +16,7 @@ import (
 
 	"rackswarm/scenarios"
 	"rackswarm/test/lab/network"
+	"rackswarm/test/synthetic"
 )
 
 const fileSuffix = ".toml"
@@ -144,9 +145,12 @@ func (s *Scenario) validate() error {
 		problems = append(problems, checkRange("servers per rack", topology.GetRackSize(rackIndex), 1, network.MaxHostsPerSwitch-extraHostCount))
 	}
 	for name, derived := range s.Derived {
-		problems = append(problems, CheckChoice("derived."+name+".change", derived.Change, "fix", "rename", "config"))
-		if _, isChained := s.Derived[derived.Parent]; derived.Parent == "" || isChained {
-			problems = append(problems, fmt.Errorf("derived.%s.parent is %q: expected a release that is not derived", name, derived.Parent))
+		if !slices.Contains(synthetic.Changes, synthetic.Change(derived.Change)) {
+			problems = append(problems, fmt.Errorf("derived.%s.change is %q: expected one of %q", name, derived.Change, synthetic.Changes))
+		}
+		rootName, _ := s.ListChanges(name)
+		if _, isCyclic := s.Derived[rootName]; derived.Parent == "" || isCyclic {
+			problems = append(problems, fmt.Errorf("derived.%s.parent is %q: expected the name of an earlier release", name, derived.Parent))
 		}
 	}
 	return errors.Join(problems...)

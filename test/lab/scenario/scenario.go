@@ -5,6 +5,12 @@
 // is a scenario whose steps are ignored.
 package scenario
 
+import (
+	"slices"
+
+	"rackswarm/test/synthetic"
+)
+
 // Scenario is a topology, the releases to distribute, and a script of steps.
 type Scenario struct {
 	Name        string   `toml:"-"           json:"name"`
@@ -78,7 +84,20 @@ type Release struct {
 // Derived describes a release as a change to another.
 type Derived struct {
 	Parent string `toml:"parent" json:"parent"`
-	Change string `toml:"change" json:"change"` // fix, rename or config
+	Change string `toml:"change" json:"change"` // a synthetic.Change
+	// IsPartial publishes only the changed files, with the parent as --base.
+	IsPartial bool `toml:"partial" json:"partial,omitempty"`
+}
+
+// ListChanges returns the release that name descends from, and the changes that
+// lead from it to name. If the parents form a cycle, that release is itself derived.
+func (s *Scenario) ListChanges(name string) (rootName string, changes []synthetic.Change) {
+	for range s.Derived {
+		if derived, isDerived := s.Derived[name]; isDerived {
+			name, changes = derived.Parent, slices.Insert(changes, 0, synthetic.Change(derived.Change))
+		}
+	}
+	return name, changes
 }
 
 // Step is one action and its trigger. docs/lab.md lists the fields that each action reads.
