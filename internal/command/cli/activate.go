@@ -11,14 +11,14 @@ import (
 )
 
 // activateCommand keeps its selector flags apart from the --site and --rack of a
-// node, which the same environment or configuration file may set. They are
-// pointers so that an empty value is an error, and never selects every server.
+// node, which the same environment or configuration file may set. An empty
+// value is an error, and never selects every server.
 type activateCommand struct {
 	Name    releaseName `arg:"" help:"Name of the staged release."`
-	Site    *string     `env:"RACKSWARM_ACTIVATE_SITE" help:"Activate only at this site." placeholder:"SITE" scoped:""`
-	Rack    *string     `env:"RACKSWARM_ACTIVATE_RACK" help:"Activate only in this rack of --site." placeholder:"RACK" scoped:""`
+	Site    []string    `env:"RACKSWARM_ACTIVATE_SITE" help:"Activate only at this site. Repeatable." placeholder:"SITE" scoped:"" sep:"none"`
+	Rack    []string    `env:"RACKSWARM_ACTIVATE_RACK" help:"Activate only in this rack of each --site. Repeatable." placeholder:"RACK" scoped:"" sep:"none"`
 	Server  []string    `env:"RACKSWARM_ACTIVATE_SERVER" help:"Activate only on this server. Repeatable." placeholder:"NAME" scoped:"" sep:"none"`
-	Percent *int        `env:"RACKSWARM_ACTIVATE_PERCENT" help:"Activate only on about this share of the selected servers, 1 to 100." placeholder:"N" scoped:""`
+	Percent *int        `env:"RACKSWARM_ACTIVATE_PERCENT" help:"Activate only on about this share of the selected servers, 1 to 100." placeholder:"N" scoped:"" single:""`
 
 	rolloutFlags
 }
@@ -26,10 +26,12 @@ type activateCommand struct {
 // Validate is called by kong after it has applied the flags.
 func (c *activateCommand) Validate() error {
 	switch {
-	case c.Site != nil && *c.Site == "", c.Rack != nil && *c.Rack == "", slices.Contains(c.Server, ""):
+	case slices.Contains(slices.Concat(c.Site, c.Rack, c.Server), ""):
 		return errors.New("--site, --rack and --server must not be empty")
-	case c.Rack != nil && c.Site == nil:
+	case len(c.Rack) > 0 && len(c.Site) == 0:
 		return errors.New("--rack requires --site, because rack names are scoped to their site")
+	case len(c.Site) > 1 && len(c.Rack) > 1:
+		return errors.New("--site and --rack are both repeated, which is ambiguous; run one command for each site")
 	case c.Percent != nil && (*c.Percent < 1 || *c.Percent > 100):
 		return fmt.Errorf("--percent %d is outside the range of 1 to 100", *c.Percent)
 	default:
@@ -53,23 +55,29 @@ func (c *activateCommand) Run(ctx context.Context, environment *environment) err
 	})
 }
 
-// listSelectors returns no selector if the release is for every server.
+// listSelectors returns a selector for each combination of the flags' values, or
+// none if the release is for every server.
 func (c *activateCommand) listSelectors() []record.Selector {
-	selector := record.Selector{Site: getOrZero(c.Site), Rack: getOrZero(c.Rack), Percent: getOrZero(c.Percent)}
-	var selectors []record.Selector
-	for _, server := range c.Server {
-		selector.Server = server
-		selectors = append(selectors, selector)
+	percent := 0
+	if c.Percent != nil {
+		percent = *c.Percent
 	}
-	if len(selectors) == 0 && selector != (record.Selector{}) {
-		selectors = append(selectors, selector)
+	var selectors []record.Selector
+	for _, site := range getValuesOrWildcard(c.Site) {
+		for _, rack := range getValuesOrWildcard(c.Rack) {
+			for _, server := range getValuesOrWildcard(c.Server) {
+				if selector := (record.Selector{Site: site, Rack: rack, Server: server, Percent: percent}); selector != (record.Selector{}) {
+					selectors = append(selectors, selector)
+				}
+			}
+		}
 	}
 	return selectors
 }
 
-func getOrZero[T any](pointer *T) (value T) {
-	if pointer != nil {
-		value = *pointer
+func getValuesOrWildcard(values []string) []string {
+	if len(values) == 0 {
+		return []string{""}
 	}
-	return value
+	return values
 }

@@ -18,12 +18,13 @@ type rootCommand struct {
 	Agent   agentCommand   `cmd:"" group:"Nodes:" help:"Run an agent: download, verify, serve and activate releases."`
 
 	// Commands that change the desired state of the fleet.
-	Publish  publishCommand  `cmd:"" group:"Releases:" help:"Sign a directory as a release, upload it and roll it out."`
-	Activate activateCommand `cmd:"" group:"Releases:" help:"Switch some or all servers to the staged release."`
-	Rollback rollbackCommand `cmd:"" group:"Releases:" help:"Switch every server to an earlier release."`
-	Limit    limitCommand    `cmd:"" group:"Releases:" help:"Show or change the bandwidth caps of the fleet."`
-	Pause    pauseCommand    `cmd:"" group:"Releases:" help:"Pause the transfers of the fleet."`
-	Resume   resumeCommand   `cmd:"" group:"Releases:" help:"Resume the transfers of the fleet."`
+	Publish   publishCommand   `cmd:"" group:"Releases:" help:"Sign a directory as a release, upload it and roll it out."`
+	Activate  activateCommand  `cmd:"" group:"Releases:" help:"Switch some or all servers to the staged release."`
+	Rollback  rollbackCommand  `cmd:"" group:"Releases:" help:"Switch every server to an earlier release."`
+	ClearHalt clearHaltCommand `cmd:"" group:"Releases:" help:"Continue a rollout that failed activations have halted."`
+	Limit     limitCommand     `cmd:"" group:"Releases:" help:"Show or change the bandwidth caps of the fleet."`
+	Pause     pauseCommand     `cmd:"" group:"Releases:" help:"Pause the transfers of the fleet."`
+	Resume    resumeCommand    `cmd:"" group:"Releases:" help:"Resume the transfers of the fleet."`
 
 	// Commands that inspect the fleet.
 	Status   statusCommand   `cmd:"" group:"Inspection:" help:"Show the progress of the fleet by site and rack, and the stragglers."`

@@ -44,11 +44,16 @@ func (f operatorFlags) newViewerClient(environment *environment) (*trackerclient
 
 // newOperator returns an Operator, which the caller closes.
 func (f operatorFlags) newOperator(environment *environment) (*operator.Operator, error) {
+	return f.newChannelOperator(environment, "")
+}
+
+// newChannelOperator is newOperator for a command that concerns one channel.
+func (f operatorFlags) newChannelOperator(environment *environment, channel channelName) (*operator.Operator, error) {
 	loaded, err := f.loadOperatorCredentials(environment)
 	if err != nil {
 		return nil, err
 	}
-	return operator.New(operator.Config{Credentials: loaded, Trackers: f.Tracker, Progress: environment.stderr})
+	return operator.New(operator.Config{Credentials: loaded, Trackers: f.Tracker, Channel: string(channel), Progress: environment.stderr})
 }
 
 func (f operatorFlags) newTrackerClient(environment *environment) (*trackerclient.Client, error) {

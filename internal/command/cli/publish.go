@@ -11,7 +11,7 @@ import (
 
 type publishCommand struct {
 	Directory  string      `arg:"" help:"Directory with the files of the release." name:"source-dir"`
-	Name       releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:""`
+	Name       releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:"" single:""`
 	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the releases that the fleet holds." placeholder:"SIZE"`
 	Stage      bool        `help:"Distribute the release without activating it."`
 	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`

@@ -14,6 +14,7 @@ import (
 // rolloutFlags are embedded by commands that change the release of servers.
 type rolloutFlags struct {
 	operatorFlags
+	channelFlags
 
 	Wait    bool     `help:"Return only once every known server has completed the rollout."`
 	Timeout duration `help:"Exit with code 3 if the command has not finished after this time, such as 40m. Default: no limit." placeholder:"DURATION"`
@@ -24,7 +25,7 @@ type rolloutFlags struct {
 func (f rolloutFlags) runRollout(ctx context.Context, environment *environment,
 	start func(context.Context, *operator.Operator) (*operator.Rollout, error),
 ) error {
-	commander, err := f.newOperator(environment)
+	commander, err := f.newChannelOperator(environment, f.Channel)
 	if err != nil {
 		return err
 	}

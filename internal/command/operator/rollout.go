@@ -37,6 +37,9 @@ func newRollout(state record.State, channelName, name string, selectors []record
 // applyState advances to a newer state, or returns ErrSuperseded if it drops the release.
 func (r *Rollout) applyState(state record.State) error {
 	channel := state.GetChannel(r.channel)
+	if isSameRelease(channel.Active, &r.Release) {
+		r.Release = *channel.Active // a rollback to the release gives it a new position
+	}
 	isKept := func(release *record.Release) bool { return release != nil && release.Position == r.Release.Position }
 	if !isKept(channel.Active) && !isKept(channel.Staged) {
 		return fmt.Errorf("release %q was %w by %s (%s by %q)", r.Release.Name, ErrSuperseded, describeTarget(channel), state.Action, state.Operator)
