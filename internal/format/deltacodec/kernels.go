@@ -1,0 +1,184 @@
+package deltacodec
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// kernelSet holds the loops over the values of a group. The portable functions of
+// this file define what each one does, for hostile input too.
+type kernelSet struct {
+	loadValues     func(g *group, dst *vector, elements []byte)
+	storeValues    func(g *group, elements []byte)
+	sumDifferences func(g *group, exponentOffset int32)
+	predictBins    func(g *group)
+	computeCodes   func(g *group, tables *encodeTables)
+	invertBins     func(g *group)
+	pushSymbols    func(g *group, s *stream)
+	popSymbols     func(g *group, s *stream, tables *decodeTables)
+	pushRawBits    func(g *group, s *stream, firstBit uint32)
+	popRawBits     func(g *group, s *stream, firstBit uint32)
+}
+
+var portableKernels = kernelSet{
+	loadValues, storeValues, sumDifferences, predictBins, computeCodes,
+	invertBins, pushSymbols, popSymbols, pushRawBits, popRawBits,
+}
+
+// sumDifferences clamps float32 exponent fields to this range, so that no
+// square is subnormal and no sum is infinite.
+const (
+	minMeasuredExponent = 64
+	maxMeasuredExponent = 150
+)
+
+// spreadSign returns all ones if signBit is set, and otherwise zero.
+func spreadSign(value uint32) uint32 { return uint32(int32(value) >> 31) }
+
+// loadValues converts count elements into signs and magnitudes.
+func loadValues(g *group, dst *vector, elements []byte) {
+	values := dst[:g.count]
+	switch g.format.size {
+	case 1:
+		for index := range values {
+			values[index] = uint32(elements[index]) << 24
+		}
+	case 2:
+		for index := range values {
+			values[index] = uint32(binary.LittleEndian.Uint16(elements[2*index:])) << 16
+		}
+	default:
+		for index := range values {
+			values[index] = binary.LittleEndian.Uint32(elements[4*index:])
+		}
+	}
+	shift, signFlip, negativeFlip := (31-g.format.getMagnitudeBits())&31, g.format.signFlip, g.format.negativeFlip
+	for index, value := range values {
+		value ^= signFlip
+		value ^= spreadSign(value) & negativeFlip
+		values[index] = value&signBit | value&^signBit>>shift
+	}
+}
+
+// storeValues is the inverse of loadValues.
+func storeValues(g *group, elements []byte) {
+	shift, signFlip, negativeFlip := (31-g.format.getMagnitudeBits())&31, g.format.signFlip, g.format.negativeFlip
+	for index, value := range g.values[:g.count] {
+		value = (value&signBit | value<<shift&^signBit) ^ spreadSign(value)&negativeFlip ^ signFlip
+		switch g.format.size {
+		case 1:
+			elements[index] = byte(value >> 24)
+		case 2:
+			binary.LittleEndian.PutUint16(elements[2*index:], uint16(value>>16))
+		default:
+			binary.LittleEndian.PutUint32(elements[4*index:], value)
+		}
+	}
+}
+
+// convertToFloat returns the significand of value times 2^(exponent+exponentOffset-127).
+func convertToFloat(value, mantissaBits uint32, exponentOffset int32) float32 {
+	magnitude := value &^ signBit
+	exponent := max(magnitude>>mantissaBits, 1)
+	factorExponent := min(max(int32(exponent)+exponentOffset, minMeasuredExponent), maxMeasuredExponent)
+	factor := math.Float32frombits(value&signBit | uint32(factorExponent)<<23)
+	return float32(float32(int32(magnitude-(exponent-1)<<mantissaBits)) * factor)
+}
+
+// sumDifferences sets sums. The float32 conversions prevent fused multiply-adds.
+func sumDifferences(g *group, exponentOffset int32) {
+	g.sums = differenceSums{}
+	mantissaBits := g.format.mantissaBits & 31
+	for index, value := range g.values[:g.count] {
+		base := convertToFloat(g.base[index], mantissaBits, exponentOffset)
+		difference := convertToFloat(value, mantissaBits, exponentOffset) - base
+		g.sums.absolute[index%8] += math.Float32frombits(math.Float32bits(difference) &^ signBit)
+		g.sums.square[index%8] += float32(difference * difference)
+		g.sums.baseAbsolute[index%8] += math.Float32frombits(math.Float32bits(base) &^ signBit)
+	}
+}
+
+// computeBin returns the bin of the magnitude of value, the number of bits below
+// the bin, and the distance of its exponent above floorExponent.
+func computeBin(value, mantissaBits, floorExponent uint32) (bin, rawBitCount, excessExponent uint32) {
+	magnitude := value &^ signBit
+	exponent := max(magnitude>>mantissaBits, 1)
+	clampedExponent := min(exponent, floorExponent)
+	rawBitCount = floorExponent - clampedExponent
+	return (magnitude - (clampedExponent-1)<<mantissaBits) >> rawBitCount, rawBitCount, exponent - clampedExponent
+}
+
+// predictBins sets baseBins, complemented for negative values, and tables.
+func predictBins(g *group) {
+	mantissaBits, floorExponent, topTable := g.format.mantissaBits&31, g.floorExponent, g.topTable
+	for index, base := range g.base[:g.count] {
+		bin, _, excessExponent := computeBin(base, mantissaBits, floorExponent)
+		g.baseBins[index] = bin ^ spreadSign(base)
+		g.tables[index] = uint32(max(int32(topTable-excessExponent*stepsPerOctave), 0))
+	}
+}
+
+// markException gives the value at index no raw bits, and sets its bit in exceptions.
+func (g *group) markException(index int) {
+	g.rawBitCounts[index] = 0
+	g.exceptions[index/8] |= 1 << (index % 8)
+}
+
+// computeCodes sets symbols, rawBitCounts and exceptions for the encoder.
+func computeCodes(g *group, tables *encodeTables) {
+	mantissaBits, floorExponent := g.format.mantissaBits&31, g.floorExponent
+	for index, value := range g.values[:g.count] {
+		bin, rawBitCount, _ := computeBin(value, mantissaBits, floorExponent)
+		code := tables.findCode(g.tables[index], int32(bin^spreadSign(value)-g.baseBins[index]))
+		g.symbols[index], g.rawBitCounts[index] = code, rawBitCount
+		if code&signBit != 0 || bin == g.exceptionBin {
+			g.markException(index)
+		}
+	}
+}
+
+// invertBins sets each value to the first one of its bin, and sets rawBitCounts and exceptions.
+func invertBins(g *group) {
+	mantissaBits, floorExponent := g.format.mantissaBits&31, g.floorExponent
+	for index, symbol := range g.symbols[:g.count] {
+		signedBin := g.baseBins[index] + symbol
+		bin := signedBin ^ spreadSign(signedBin)
+		rawBitCount := min(uint32(max(int(mantissaBits)+1-bits.Len32(bin|1), 0)), floorExponent-1)
+		g.values[index] = signedBin&signBit | (bin<<(rawBitCount&31) + (floorExponent-1-rawBitCount)<<mantissaBits)
+		g.rawBitCounts[index] = rawBitCount
+		if int32(symbol) == escapeSymbol || bin == g.exceptionBin {
+			g.values[index] = signedBin & signBit
+			g.markException(index)
+		}
+	}
+}
+
+func pushSymbols(g *group, s *stream) {
+	for index := g.count - 1; index >= 0; index-- {
+		s.pushSymbol(index%laneCount, g.symbols[index])
+	}
+}
+
+func popSymbols(g *group, s *stream, tables *decodeTables) {
+	for index, table := range g.tables[:g.count] {
+		g.symbols[index] = uint32(s.popSymbol(index%laneCount, tables, table))
+	}
+}
+
+// countPassBits returns how many of rawBitCount bits the pass from firstBit moves.
+func countPassBits(rawBitCount, firstBit uint32) uint32 {
+	return min(max(rawBitCount, firstBit)-firstBit, rawPassBits)
+}
+
+func pushRawBits(g *group, s *stream, firstBit uint32) {
+	for index := g.count - 1; index >= 0; index-- {
+		s.pushBits(index%laneCount, g.values[index]>>(firstBit&31), countPassBits(g.rawBitCounts[index], firstBit))
+	}
+}
+
+func popRawBits(g *group, s *stream, firstBit uint32) {
+	for index, rawBitCount := range g.rawBitCounts[:g.count] {
+		g.values[index] |= s.popBits(index%laneCount, countPassBits(rawBitCount, firstBit)) << (firstBit & 31)
+	}
+}

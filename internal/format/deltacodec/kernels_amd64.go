@@ -1,0 +1,55 @@
+//go:build !purego
+
+package deltacodec
+
+import "golang.org/x/sys/cpu"
+
+var fastestKernels = selectKernels()
+
+func selectKernels() *kernelSet {
+	if !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT {
+		return &portableKernels
+	}
+	fillShuffles()
+	return &kernelSet{
+		loadValuesAVX2, storeValuesAVX2, sumDifferencesAVX2, predictBinsAVX2, computeCodesAVX2,
+		invertBinsAVX2, pushSymbolsAVX2, popSymbolsAVX2, pushRawBitsAVX2, popRawBitsAVX2,
+	}
+}
+
+// These VPSHUFB masks are indexed by the lanes of a vector that move a word.
+// refillShuffles spreads consecutive words over those lanes, and spillShuffles
+// gathers their words at the end of 16 bytes.
+var (
+	refillShuffles [256][8]uint32
+	spillShuffles  [256][8]uint16
+)
+
+func fillShuffles() {
+	const zeroBytes = 0x80808080
+	selectWord := func(word int) uint16 { return uint16(2*word | (2*word+1)<<8) }
+	for mask := range 256 {
+		var lanes []int
+		for lane := range 8 {
+			refillShuffles[mask][lane] = zeroBytes
+			if mask>>lane&1 != 0 {
+				refillShuffles[mask][lane] = zeroBytes&^0xffff | uint32(selectWord(len(lanes)))
+				lanes = append(lanes, lane)
+			}
+		}
+		for index, lane := range lanes {
+			spillShuffles[mask][8-len(lanes)+index] = selectWord(lane)
+		}
+	}
+}
+
+func loadValuesAVX2(current *group, dst *vector, elements []byte)
+func storeValuesAVX2(current *group, elements []byte)
+func sumDifferencesAVX2(current *group, exponentOffset int32)
+func predictBinsAVX2(current *group)
+func computeCodesAVX2(current *group, tables *encodeTables)
+func invertBinsAVX2(current *group)
+func pushSymbolsAVX2(current *group, s *stream)
+func popSymbolsAVX2(current *group, s *stream, tables *decodeTables)
+func pushRawBitsAVX2(current *group, s *stream, firstBit uint32)
+func popRawBitsAVX2(current *group, s *stream, firstBit uint32)
