@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,77 +19,218 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// mockTriton follows Triton's documentation of explicit model control, for one
-// model called whisper. It reloads a loaded model only if its file is newer.
+// mockTriton behaves as the model repository manager of Triton does in explicit mode:
+//   - Loading an ensemble loads its steps, and a loaded model is reloaded only if a timestamp grew.
+//   - unload_dependents unloads a step unless it was loaded by name or another ensemble uses it.
+//   - An unload returns at once, and the model holds its GPU memory for a while.
+//
+// A model is a file NAME/1/model, which lists the steps of an ensemble after "steps:".
 type mockTriton struct {
 	mutex      sync.Mutex
 	repository string
-	model      []byte // nil while unloaded
+	models     map[string]*tritonModel
+}
+
+type tritonModel struct {
+	Name   string `json:"name"`
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+
+	content    string
+	steps      []string
 	modifiedAt time.Time
+	isExplicit bool
+	// remainingPollCount is the number of index requests that an unload lasts.
+	remainingPollCount int
+}
+
+func startTriton(t *testing.T, repository string) (*mockTriton, string) {
+	t.Helper()
+	triton := &mockTriton{repository: repository, models: map[string]*tritonModel{}}
+	server := httptest.NewServer(triton)
+	t.Cleanup(server.Close)
+	return triton, server.URL
 }
 
 func (m *mockTriton) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	var body struct {
+		Parameters struct {
+			UnloadsDependents bool `json:"unload_dependents"`
+		}
+	}
+	_ = json.NewDecoder(request.Body).Decode(&body) // The body is optional.
+	name := filepath.Base(filepath.Dir(request.URL.Path))
 	var err error
-	switch route := request.Method + " " + request.URL.Path; route {
+	switch request.Method + " " + request.URL.Path {
 	case "GET /v2/health/live":
-	case "POST /v2/repository/models/whisper/unload":
-		m.model = nil
-	case "POST /v2/repository/models/whisper/load":
-		err = m.loadModel()
-	case "GET /v2/models/whisper/ready":
-		if m.model == nil {
+	case "POST /v2/repository/index":
+		err = json.NewEncoder(response).Encode(m.listModels())
+	case "POST /v2/repository/models/" + name + "/unload":
+		m.unloadModel(name, body.Parameters.UnloadsDependents)
+	case "POST /v2/repository/models/" + name + "/load":
+		err = m.loadModel(name, true)
+	case "GET /v2/models/" + name + "/ready":
+		if !m.isReady(name) {
 			response.WriteHeader(http.StatusBadRequest)
 		}
 	default:
-		err = fmt.Errorf("unknown route %s", route)
+		http.NotFound(response, request)
 	}
 	if err != nil {
 		http.Error(response, fmt.Sprintf(`{"error":%q}`, err), http.StatusBadRequest)
 	}
 }
 
-func (m *mockTriton) loadModel() error {
-	path := filepath.Join(m.repository, "whisper", "1", "model.onnx")
-	info, err := os.Stat(path)
-	if err != nil {
-		return fmt.Errorf("failed to load 'whisper': %w", err)
-	}
-	if m.model == nil || info.ModTime().After(m.modifiedAt) {
-		m.modifiedAt = info.ModTime()
-		m.model, err = os.ReadFile(path)
-	}
-	return err
+func (m *mockTriton) isReady(name string) bool {
+	return m.models[name] != nil && m.models[name].State == "READY"
 }
 
-func (m *mockTriton) getModel() string {
+func (m *mockTriton) listModels() []any {
+	index := []any{map[string]string{"name": "never-loaded"}}
+	for _, name := range slices.Sorted(maps.Keys(m.models)) {
+		model := m.models[name]
+		if model.remainingPollCount--; model.State == "UNLOADING" && model.remainingPollCount < 0 {
+			model.State, model.Reason = "UNAVAILABLE", "unloaded"
+		}
+		index = append(index, model)
+	}
+	return index
+}
+
+func (m *mockTriton) unloadModel(name string, unloadsDependents bool) {
+	if !m.isReady(name) {
+		return
+	}
+	model := m.models[name]
+	model.State, model.remainingPollCount = "UNLOADING", 1
+	for _, step := range model.steps {
+		isShared := false
+		for _, other := range m.models {
+			isShared = isShared || other.State == "READY" && slices.Contains(other.steps, step)
+		}
+		if unloadsDependents && !isShared && !m.models[step].isExplicit {
+			m.unloadModel(step, true)
+		}
+	}
+}
+
+func (m *mockTriton) loadModel(name string, isExplicit bool) error {
+	model := &tritonModel{Name: name, State: "READY", isExplicit: isExplicit}
+	directory := os.DirFS(filepath.Join(m.repository, name))
+	content, readErr := fs.ReadFile(directory, "1/model")
+	info, statErr := fs.Stat(directory, "1/model")
+	if errors.Join(readErr, statErr) != nil {
+		return fmt.Errorf("failed to load '%s', failed to poll from model repository", name)
+	}
+	_, steps, _ := strings.Cut(string(content), "steps:")
+	model.content, model.steps, model.modifiedAt = string(content), strings.Fields(steps), info.ModTime()
+	for _, step := range model.steps {
+		if err := m.loadModel(step, false); err != nil {
+			return err
+		}
+	}
+	if m.isReady(name) && !model.modifiedAt.After(m.models[name].modifiedAt) {
+		return nil
+	}
+	for _, other := range m.models {
+		if other.State == "UNLOADING" {
+			model.Reason = "Internal: CUDA out of memory"
+		}
+	}
+	if model.content == "corrupt" {
+		model.Reason = `Internal: cannot parse {"name":"x"}`
+	}
+	if m.models[name] = model; model.Reason != "" {
+		model.State = "UNAVAILABLE"
+		return fmt.Errorf("load failed for model '%s': %s", name, model.Reason)
+	}
+	return nil
+}
+
+// listServedVersions returns the first word of each ready model, by name.
+func (m *mockTriton) listServedVersions() map[string]string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return string(m.model)
+	versions := map[string]string{}
+	for name, model := range m.models {
+		if m.isReady(name) {
+			versions[name], _, _ = strings.Cut(model.content, " ")
+		}
+	}
+	return versions
+}
+
+func buildTritonRelease(version string) map[string][]byte {
+	return map[string][]byte{
+		"transcribe/1/model":   []byte(version + " steps: encoder decoder"),
+		"translate/1/model":    []byte(version + " steps: encoder"),
+		"encoder/1/model":      []byte(version),
+		"decoder/1/model":      []byte(version),
+		"vad/1/model":          []byte(version),
+		"never-loaded/1/model": []byte(version),
+	}
 }
 
 func TestTritonHookReloadsAfterPublishAndRollback(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("the hook requires curl")
-	}
-	hookPath, err := filepath.Abs("../../packaging/hooks/reload-triton")
-	require.NoError(t, err)
 	fleet := StartFleet(t, 0)
-	triton := &mockTriton{repository: filepath.Join(fleet.directory, "agent-1", "current")}
-	server := httptest.NewServer(triton)
-	defer server.Close()
-	fleet.StartAgent("ams", "r1", "--activation-hook", fmt.Sprintf("'%s' whisper %s", hookPath, server.URL))
+	triton, url := startTriton(t, filepath.Join(fleet.directory, "agent-1", "current"))
+	fleet.StartAgent("ams", "r1", "--activation-hook", fmt.Sprintf("'%s' transcribe %s", findHook(t, "reload-triton"), url))
 
 	for _, name := range []string{"v1", "v2"} {
-		fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"whisper/1/model.onnx": []byte(name)}), "--name", name, "--wait")
-		require.Equal(t, name, triton.getModel())
+		fleet.MustRun("publish", WriteFiles(t, buildTritonRelease(name)), "--name", name, "--wait")
+		require.Equal(t, map[string]string{"transcribe": name, "encoder": name, "decoder": name}, triton.listServedVersions())
 	}
+	expected := map[string]string{"transcribe": "v1", "encoder": "v1", "decoder": "v1"}
 	fleet.MustRun("rollback", "v1", "--wait")
-	require.Equal(t, "v1", triton.getModel())
+	require.Equal(t, expected, triton.listServedVersions())
 
-	fleet.Run("publish", WriteRelease(t, 3, smallSize), "--name", "no-model", "--wait").RequireFailure(t, 1, "failed to load 'whisper'")
+	fleet.Run("publish", WriteRelease(t, 3, smallSize), "--name", "no-model", "--wait").RequireFailure(t, 1, "failed to load 'transcribe'")
 	fleet.MustRun("rollback", "v1", "--wait")
-	require.Equal(t, "v1", triton.getModel())
+	require.Equal(t, expected, triton.listServedVersions())
+}
+
+func TestTritonHookRollsBackEveryLoadedModel(t *testing.T) {
+	t.Parallel()
+	tests := map[string]struct {
+		hookModels, otherModels, expectedModels []string
+		corruptPath                             string
+	}{
+		"several models":      {[]string{"translate", "vad"}, nil, []string{"translate", "encoder", "vad"}, ""},
+		"step loaded by name": {[]string{"translate"}, []string{"encoder"}, []string{"translate", "encoder"}, ""},
+		"shared step":         {[]string{"translate"}, []string{"transcribe"}, []string{"translate", "transcribe", "encoder", "decoder"}, ""},
+		"other model failed":  {[]string{"translate"}, []string{"vad"}, []string{"translate", "encoder", "vad"}, "vad/1/model"},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			newerFiles := buildTritonRelease("v2")
+			if test.corruptPath != "" {
+				newerFiles[test.corruptPath] = []byte("corrupt")
+			}
+			older, newer := WriteFiles(t, buildTritonRelease("v1")), WriteFiles(t, newerFiles)
+			triton, url := startTriton(t, older)
+			for _, model := range test.otherModels {
+				require.NoError(t, triton.loadModel(model, true))
+			}
+			activateRelease := func(directory string) (string, error) {
+				triton.mutex.Lock()
+				triton.repository = directory
+				triton.mutex.Unlock()
+				return runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + directory}, slices.Concat(test.hookModels, []string{url})...)
+			}
+
+			output, err := activateRelease(newer)
+			require.Equal(t, test.corruptPath != "", err != nil, output)
+			output, err = activateRelease(older)
+			require.NoError(t, err, output)
+			expected := map[string]string{}
+			for _, model := range test.expectedModels {
+				expected[model] = "v1"
+			}
+			require.Equal(t, expected, triton.listServedVersions())
+		})
+	}
 }
