@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"reflect"
 	"slices"
 	"syscall"
 
@@ -89,17 +90,20 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 }
 
 func isJSONRequested(command *kong.Context) bool {
-	flags, hasJSONFlag := command.Selected().Target.Addr().Interface().(interface{ isJSON() bool })
+	flags, hasJSONFlag := reflect.TypeAssert[interface{ isJSON() bool }](command.Selected().Target.Addr())
 	return hasJSONFlag && flags.isJSON()
 }
 
 // newParser returns a parser that calls onAnswered where kong would exit.
 func newParser(root *rootCommand, stdout, stderr io.Writer, onAnswered func()) *kong.Kong {
+	normalizeEnvironment()
 	return kong.Must(root,
 		kong.Name(programName),
 		kong.Description("Distributes signed releases to a fleet of servers, sending each piece over each link once."),
 		kong.Vars{"version": programName + " " + getVersion()},
-		kong.DefaultEnvars("RACKSWARM"),
+		kong.DefaultEnvars(variablePrefix),
+		kong.KindMapper(reflect.Int, kong.MapperFunc(decodeInteger)),
+		kong.ValueFormatter(formatFlagHelp),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Writers(stdout, stderr),
 		kong.Exit(func(int) { onAnswered() }),

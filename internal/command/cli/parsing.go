@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+)
+
+// This file replaces those of kong's defaults that would surprise an operator.
+
+// variablePrefix starts the name of every flag's environment variable.
+const variablePrefix = "RACKSWARM"
+
+// normalizeEnvironment removes the spaces around each variable's value, as for
+// the configuration file, and unsets the empty ones, which templates leave for absent settings.
+func normalizeEnvironment() {
+	for _, variable := range os.Environ() {
+		name, value, _ := strings.Cut(variable, "=")
+		// Neither call can fail for a name that is already in the environment.
+		switch trimmed := strings.TrimSpace(value); {
+		case !strings.HasPrefix(name, variablePrefix+"_"):
+		case trimmed == "":
+			_ = os.Unsetenv(name)
+		case trimmed != value:
+			_ = os.Setenv(name, trimmed)
+		}
+	}
+}
+
+// decodeInteger reads a decimal number, or a hexadecimal one after 0x. A leading zero does not mean octal.
+func decodeInteger(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("integer", &text); err != nil {
+		return err
+	}
+	base := 10
+	digits, isHexadecimal := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), "0x")
+	if isHexadecimal {
+		base = 16
+	}
+	value, err := strconv.ParseInt(digits, base, strconv.IntSize)
+	if err != nil {
+		return fmt.Errorf("invalid number %q: expected a whole number, such as 8", text)
+	}
+	target.SetInt(value)
+	return nil
+}
+
+// formatFlagHelp adds the default value, which kong shows only for a flag without a placeholder.
+func formatFlagHelp(value *kong.Value) string {
+	described := *value
+	if value.Default != "" && value.Tag.PlaceHolder != "" && !strings.Contains(value.Help, "Default:") {
+		described.Help += " Default: " + value.Default + "."
+	}
+	return kong.DefaultHelpValueFormatter(&described)
+}
