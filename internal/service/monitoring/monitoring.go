@@ -18,15 +18,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"rackswarm/internal/format/credentials"
 )
 
 const (
-	maxConnectionCount = 64
-	readTimeout        = 10 * time.Second
-	idleTimeout        = 2 * time.Minute
+	readTimeout = 10 * time.Second
+	idleTimeout = 2 * time.Minute
 )
 
 // Config describes the endpoints of one process.
@@ -71,9 +69,9 @@ func (s *Server) Run(ctx context.Context) error {
 
 // ServeHTTP serves handler on listener, with bounded connections, until ctx is cancelled.
 func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, IdleTimeout: idleTimeout}
+	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, ConnState: new(connectionLimiter).updateState}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnectionCount)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
 	}
 	return nil
