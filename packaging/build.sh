@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds a tarball and a Debian package with the same files.
 #
-# Usage: [GOARCH=arm64] packaging/build.sh [VERSION [OUTPUT_DIRECTORY]]
+# Usage: [GOARCH=arm64] [DEBFULLNAME=NAME DEBEMAIL=ADDRESS] packaging/build.sh [VERSION [OUTPUT_DIRECTORY]]
 set -euo pipefail
 umask 022
 
@@ -17,6 +17,7 @@ if [[ ! $version =~ ^[0-9][0-9A-Za-z.+~-]*$ ]]; then
 	exit 2
 fi
 architecture=$(go env GOARCH)
+maintainer="${DEBFULLNAME:-rackswarm maintainers} <${DEBEMAIL:-maintainers@rackswarm.invalid}>"
 unset GOARCH GOOS # the tools below run on this host
 
 staging_directory=$(mktemp -d)
@@ -31,7 +32,13 @@ install -Dm644 -t "$root/usr/lib/systemd/system" packaging/systemd/*.service
 install -Dm644 packaging/systemd/sysusers.conf "$root/usr/lib/sysusers.d/rackswarm.conf"
 install -Dm755 -t "$share/rackswarm/hooks" packaging/hooks/{reload-triton,restart-service}
 install -Dm644 -t "$share/rackswarm/hooks" packaging/hooks/restart-service.rules
-install -Dm644 -t "$share/doc/rackswarm" README.md CHANGELOG.md LICENSE
+install -Dm644 -t "$share/doc/rackswarm" README.md CHANGELOG.md LICENSE packaging/debian/copyright
+install -Dm644 packaging/debian/lintian-overrides "$share/lintian/overrides/rackswarm"
+changelog=changelog
+[[ $version != *-* ]] || changelog=changelog.Debian # A hyphen starts a Debian revision.
+printf 'rackswarm (%s) unstable; urgency=medium\n\n  * See CHANGELOG.md in this directory.\n\n -- %s  %s\n' \
+	"$version" "$maintainer" "$(date --rfc-email ${SOURCE_DATE_EPOCH:+"--date=@$SOURCE_DATE_EPOCH"})" |
+	gzip -9 --no-name >"$share/doc/rackswarm/$changelog.gz"
 # The relative paths are kept, so that the links in docs/ resolve.
 cp -r --no-preserve=mode --parents docs packaging/{rackswarm.toml,prometheus/alerts.yml,hooks} "$share/doc/rackswarm/"
 
@@ -57,7 +64,7 @@ tar --create --gzip --file "$output_directory/$name.tar.gz" --directory "$stagin
 cp -r packaging/debian "$staging_directory/"
 (
 	cd "$staging_directory"
-	PACKAGE_VERSION=$version PACKAGE_ARCHITECTURE=$architecture \
+	PACKAGE_VERSION=$version PACKAGE_ARCHITECTURE=$architecture PACKAGE_MAINTAINER=$maintainer \
 		go run "$nfpm" package --config debian/nfpm.yaml --target "$output_directory/$name.deb" >&2
 )
 printf '%s\n' "$output_directory/$name".{tar.gz,deb}

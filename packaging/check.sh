@@ -17,6 +17,7 @@ run_rollout() {
 
 "$repository/packaging/build.sh" 1.2.3 dist
 
+lintian --fail-on error dist/*.deb
 dpkg-deb --extract dist/*.deb deb
 mkdir tarball
 tar --extract --file dist/*.tar.gz --directory tarball --strip-components 1

@@ -4,7 +4,7 @@ version: ${PACKAGE_VERSION}
 version_schema: none
 arch: ${PACKAGE_ARCHITECTURE}
 section: net
-maintainer: rackswarm maintainers <root@localhost>
+maintainer: ${PACKAGE_MAINTAINER}
 license: Apache-2.0
 description: |
   topology-aware distribution of signed releases to server fleets

@@ -41,6 +41,7 @@ useradd --system --groups rackswarm transcriber
 cat >/etc/systemd/system/transcriber.service <<-UNIT
 	[Service]
 	User=transcriber
+	Restart=always
 	ExecStart=/usr/bin/python3 /check/transcriber.py
 UNIT
 cp /usr/share/rackswarm/hooks/restart-service.rules /etc/polkit-1/rules.d/50-rackswarm.rules
@@ -57,6 +58,7 @@ curl --silent --fail http://127.0.0.1:7090/ | grep 'ams-r1-07: active'
 : A service that cannot load the release fails the rollout.
 require_failure publish_release broken
 rackswarm status | grep 'transcriber.service exited'
+until systemctl is-failed transcriber; do sleep 0.2; done # It has reached its start limit.
 rackswarm rollback v1 --wait --timeout 1m
 require_loaded_model v1
 
@@ -72,6 +74,12 @@ dpkg --install rackswarm_1.0.1_*.deb
 [[ $(rackswarm --version) == "rackswarm 1.0.1" && $(get_agent_property MainPID) != "$agent_pid" ]]
 rackswarm publish v2 --name v2 --wait --timeout 1m
 [[ $(systemctl show --value --property MainPID transcriber) == "$transcriber_pid" ]]
+
+: An invalid configuration fails the restart, but not the upgrade.
+echo 'unknown-key = 1' >>$config
+dpkg --install rackswarm_1.0.1_*.deb 2>&1 | grep 'rackswarm-agent failed to restart'
+[[ $(dpkg-query --show --showformat '${db:Status-Status}' rackswarm) == installed ]]
+sed --in-place '$d' $config
 
 : A certificate that root renews stays readable for the nodes.
 rackswarm certificate renew /etc/rackswarm/node

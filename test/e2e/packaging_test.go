@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,5 +37,21 @@ func TestPackagedConfigAndAlertRulesMatchTheProduct(t *testing.T) {
 	require.NotEmpty(t, names)
 	for _, name := range names {
 		require.Contains(t, metrics, "# TYPE "+name+" ")
+	}
+}
+
+func TestMaintainerScriptsSucceedWhenUnitsFail(t *testing.T) {
+	t.Parallel()
+	for name, action := range map[string]string{"postinst": "configure", "prerm": "remove"} {
+		script, err := os.ReadFile("../../packaging/debian/" + name)
+		require.NoError(t, err)
+		// Functions stand in for the programs. Their names cannot have hyphens.
+		text := strings.NewReplacer("/run/systemd/system", "/", "deb-systemd-invoke", "systemctl", "systemd-sysusers", "true").Replace(string(script))
+		command := exec.CommandContext(t.Context(), "/bin/sh", "-c", `systemctl() { echo "$@"; return 1; }`+"\n"+text, name, action)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s: %s", name, output)
+		for _, role := range []string{"tracker", "origin", "agent"} {
+			require.Regexp(t, "(try-restart|stop) rackswarm-"+role, string(output))
+		}
 	}
 }
