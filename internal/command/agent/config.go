@@ -24,11 +24,11 @@ type Config struct {
 	ScrubBytesPerSecond   int64 // zero checks only file sizes and timestamps
 	IsCompressionDisabled bool
 
-	// The fields that only an agent uses; see activation.LaneConfig.
-	Hook             activation.Hook
+	// RetainedReleaseCount is the number of releases to keep in each channel.
+	RetainedReleaseCount int
+
+	// The fields that only an agent uses; see activation.ReloadGroupConfig.
+	ChannelHooks     map[string]activation.Hook // an entry for each subscribed channel
 	MaxReloadPercent int
 	MaxHookFailures  int
-
-	// RetainedReleaseCount is the number of newest releases that an origin keeps.
-	RetainedReleaseCount int
 }

@@ -63,13 +63,7 @@ func (m nodeMetrics) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(sequenceMetric, int64(report.RecordPosition.Sequence))
 	sendFlag(trackerMetric, m.node.session.IsConnected())
 	sendFlag(schedulerMetric, report.IsScheduler)
-	var damagedCount int64
-	for _, item := range m.node.reconciler.plan.Load().items {
-		if release := item.replica.getStatus().release; release != nil {
-			damagedCount += release.GetDamagedPieceCount()
-		}
-	}
-	sendGauge(damagedMetric, damagedCount)
+	sendGauge(damagedMetric, m.node.role.countDamagedPieces())
 
 	sendCounter(downloadedMetric, statistics.DownloadedBytes)
 	sendCounter(uploadedMetric, statistics.UploadedBytes)

@@ -4,8 +4,9 @@
 //
 // A node is a reconciler from the newest signed record to local state. The
 // record arrives from a tracker or by gossip. The reconciler keeps one replica
-// for each release that the record names, and asks the switcher to activate and
-// the collector to delete.
+// for each release that the record names in a subscribed channel, and for each
+// release that the server runs. It asks each channel's switcher to activate,
+// and the collector to delete.
 //
 // # Invariants
 //
@@ -15,7 +16,7 @@
 //
 // # Concurrency
 //
-// The reconciler's goroutine owns the set of replicas and the switcher's task.
+// The reconciler's goroutine owns the set of replicas and the switchers' tasks.
 // Other goroutines wake it through a signal or send it a command, and read its
 // decisions from an immutable plan. Run returns after every goroutine has exited.
 package agent
@@ -33,28 +34,29 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/command/agent/agentpb"
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/credentials"
-	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/service/activation"
-	"rackswarm/internal/service/activation/activationpb"
 	"rackswarm/internal/service/advertise"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/monitoring"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
-	"rackswarm/internal/service/upload"
 	"rackswarm/internal/support/timerslack"
-	"rackswarm/internal/support/wakeup"
 )
 
-const (
-	reloadPath           = "/v1/reload"
-	maxReloadMessageSize = 1 << 10
-	ledgerDirectoryName  = "records"
-)
+const ledgerDirectoryName = "records"
+
+// role is what distinguishes an agent from an origin.
+type role interface {
+	// run starts once the persisted membership is loaded, and returns nil when ctx ends.
+	run(ctx context.Context) error
+	// fillReport adds the record position and the releases. It must not wait for the disk.
+	fillReport(report *fleetstatus.Report)
+	countDamagedPieces() int64
+}
 
 // node holds the components of one agent or origin.
 type node struct {
@@ -69,10 +71,7 @@ type node struct {
 	session    *trackerclient.Session
 	gossip     *gossip
 	advertiser *advertise.Advertiser
-
-	reconciler *reconciler
-	switcher   *switcher      // nil on an origin
-	uploads    *upload.Server // nil on an agent
+	role       role
 }
 
 // Run runs a node until ctx ends, and returns nil after a clean shutdown.
@@ -83,7 +82,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := timerslack.Raise(); err != nil {
 		config.Logger.Debug("timer slack is unchanged, which costs CPU time", "error", err)
 	}
-	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger, IsPageCacheUnbounded: config.Self.IsOrigin})
+	store, err := storage.Open(config.DataDirectory, storage.Options{
+		Logger: config.Logger, IsPageCacheUnbounded: config.Self.IsOrigin,
+		OnDeleted: func(deletion storage.Deletion) {
+			config.Logger.Info("release deleted", "release_digest", deletion.Digest.String(), "freed_bytes", deletion.FreedBytes, "is_for_space", deletion.IsForSpace)
+		},
+	})
 	if err != nil {
 		return err
 	}
@@ -103,7 +107,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	return n.runComponents(ctx, listener)
 }
 
-// createComponents creates the components that both roles have.
+// createComponents creates the components that both roles have, and then the role.
 func (n *node) createComponents() (err error) {
 	config := n.config
 	if n.ledger, err = openLedger(n.store.GetStateDirectory(), config.Credentials); err != nil {
@@ -143,82 +147,17 @@ func (n *node) createComponents() (err error) {
 	}
 	n.routes.Handle("POST "+GossipPath, transport.NewHandler(maxGossipRequestSize, n.gossip.handleRequest))
 
-	wake := wakeup.NewSignal()
-	n.reconciler = &reconciler{
-		replicaConfig: replicaConfig{
-			store: n.store, exchange: n.exchange, logger: config.Logger, onChange: wake.Notify,
-			collector: &collector{store: n.store, logger: config.Logger, wake: wakeup.NewSignal()},
-		},
-		self:         config.Self,
-		ledger:       n.ledger,
-		caughtUp:     n.gossip.caughtUp,
-		onPass:       n.session.NotifyStatusChanged,
-		wake:         wake,
-		commands:     make(chan func(context.Context)),
-		replicas:     map[manifest.Digest]*replica{},
-		uploadCounts: map[manifest.Digest]int{},
+	if config.Self.IsOrigin {
+		n.role, err = newOriginRole(n)
+	} else {
+		n.role, err = newAgentRole(n)
 	}
-	n.reconciler.plan.Store(&plan{})
-	return nil
+	return err
 }
 
-// addAgentRole adds activation. An agent retains its previous release for a rollback.
-func (n *node) addAgentRole() error {
-	config, onChange := n.config, n.reconciler.onChange
-	lane := activation.NewLane(activation.LaneConfig{
-		Self: config.Self, MaxReloadPercent: config.MaxReloadPercent, MaxHookFailures: config.MaxHookFailures,
-		GetFleet: n.peers.getFleet, OnChange: onChange,
-		QueryMate: func(ctx context.Context, address string, request *activationpb.ReloadRequest) (*activationpb.ReloadResponse, error) {
-			response := new(activationpb.ReloadResponse)
-			return response, n.dialer.Call(ctx, address, reloadPath, request, response, maxReloadMessageSize)
-		},
-	})
-	n.routes.Handle("POST "+reloadPath, transport.NewHandler(maxReloadMessageSize, lane.HandleRequest))
-	activeDigest, _ := n.store.GetActive(storage.DefaultChannel)
-	activator, err := activation.Open(activation.Config{
-		StateDirectory: n.store.GetStateDirectory(), ActiveDigest: activeDigest, Hook: config.Hook, Lane: lane, OnChange: onChange, Logger: config.Logger,
-	})
-	if err != nil {
-		return err
-	}
-	n.switcher = &switcher{
-		self: config.Self, activator: activator, lane: lane, store: n.store, ledger: n.ledger, logger: config.Logger, onChange: onChange,
-	}
-	n.reconciler.switcher = n.switcher
-	n.reconciler.collector.listRetained = func() []manifest.Digest {
-		status := activator.GetStatus()
-		return []manifest.Digest{status.ManifestDigest, status.PreviousDigest}
-	}
-	return nil
-}
-
-// addOriginRole adds the publication protocol. stopping is closed when the node shuts down.
-func (n *node) addOriginRole(stopping <-chan struct{}) (err error) {
-	n.uploads, err = upload.NewServer(upload.ServerConfig{
-		Credentials: n.config.Credentials, Ledger: n.ledger, Backend: &uploadBackend{reconciler: n.reconciler, stopping: stopping},
-		StateDirectory: n.store.GetStateDirectory(), Logger: n.config.Logger,
-	})
-	if err != nil {
-		return err
-	}
-	n.uploads.Register(n.server)
-	n.reconciler.collector.listRetained = func() []manifest.Digest {
-		return listNewestDigests(n.ledger.ListHistory(), n.config.RetainedReleaseCount)
-	}
-	return nil
-}
-
-func (n *node) runComponents(ctx context.Context, listener net.Listener) (err error) {
+func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	config := n.config
 	group, ctx := errgroup.WithContext(ctx)
-	if config.Self.IsOrigin {
-		err = n.addOriginRole(ctx.Done())
-	} else {
-		err = n.addAgentRole()
-	}
-	if err != nil {
-		return err
-	}
 	endpoints, err := monitoring.Listen(ctx, monitoring.Config{
 		Address: config.MetricsAddress, Collectors: []prometheus.Collector{nodeMetrics{n}},
 		CheckReadiness: n.checkReadiness, Credentials: config.Credentials, Logger: config.Logger,
@@ -231,12 +170,10 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) (err er
 	for _, run := range []func(context.Context) error{n.exchange.Run, n.session.Run, endpoints.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
-	if n.uploads != nil {
-		group.Go(func() error { return n.uploads.Run(ctx) })
-	}
 	<-n.peers.loaded // a resumed hook needs the rack's members for its turn
+	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.reconciler.run, n.reconciler.collector.run, n.advertiser.Run, n.gossip.catchUp, n.gossip.run} {
+	for _, run := range []func(context.Context){n.advertiser.Run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload"
 )
 
@@ -16,6 +19,57 @@ import (
 const faultCheckInterval = 500 * time.Millisecond
 
 var errShuttingDown = errors.New("the origin is shutting down")
+
+// originRole accepts uploads, and holds the releases of every channel.
+type originRole struct {
+	*reconciler
+
+	uploads  *upload.Server
+	stopping chan struct{}
+}
+
+func newOriginRole(n *node) (*originRole, error) {
+	o := &originRole{reconciler: newReconciler(n), stopping: make(chan struct{})}
+	o.commands, o.uploadCounts, o.retainedCount = make(chan func(context.Context)), map[manifest.Digest]int{}, n.config.RetainedReleaseCount
+	var err error
+	if o.uploads, err = upload.NewServer(upload.ServerConfig{
+		Credentials: n.config.Credentials, Ledger: n.ledger, Backend: &uploadBackend{reconciler: o.reconciler, stopping: o.stopping},
+		StateDirectory: n.store.GetStateDirectory(), Logger: n.config.Logger,
+	}); err != nil {
+		return nil, err
+	}
+	o.uploads.Register(n.server)
+	return o, nil
+}
+
+func (o *originRole) run(ctx context.Context) error {
+	defer startTask(ctx, o.reconciler.run).stop()
+	context.AfterFunc(ctx, func() { close(o.stopping) })
+	return o.uploads.Run(ctx)
+}
+
+// listNewestDigests returns the content of the last count releases of each
+// channel that were active or staged in history, which is ordered oldest first.
+func listNewestDigests(history []*record.Record, count int) []manifest.Digest {
+	channels := map[string][]record.Release{}
+	for _, stored := range history {
+		for name, channel := range stored.State.Channels {
+			channels[name] = append(channels[name], channel.Recent...)
+		}
+	}
+	var result []manifest.Digest
+	for _, name := range slices.Sorted(maps.Keys(channels)) {
+		slices.SortFunc(channels[name], func(a, b record.Release) int { return b.Position.Compare(a.Position) })
+		var digests []manifest.Digest
+		for _, release := range channels[name] {
+			if len(digests) < count && !slices.Contains(digests, release.ManifestDigest) {
+				digests = append(digests, release.ManifestDigest)
+			}
+		}
+		result = append(result, digests...)
+	}
+	return result
+}
 
 // uploadBackend lets the publication protocol write to the replicas of an origin.
 type uploadBackend struct {
@@ -37,7 +91,7 @@ func (b *uploadBackend) OpenUpload(ctx context.Context, encodedManifest []byte, 
 	started := make(chan *replica, 1)
 	if !b.sendCommand(func(ctx context.Context) {
 		r.uploadCounts[digest]++
-		started <- r.ensureReplica(ctx, digest, len(encodedManifest))
+		started <- r.ensureReplica(ctx, &record.Release{ManifestDigest: digest, ManifestSize: int64(len(encodedManifest))})
 	}) {
 		return nil, errShuttingDown
 	}

@@ -3,50 +3,98 @@ package agent
 import (
 	"slices"
 
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/activation"
 )
 
 // plan is what one record asks of one node, with the replicas that fulfil it.
 // It is immutable once the reconciler has published it.
 type plan struct {
-	state record.State // zero until the node has a record
-	// target is the release to activate. It is nil on an origin.
+	state    record.State // zero until the node has a record
+	channels []channelPlan
+	// replicas has an entry for every release of channels. Channels share the replica of equal content.
+	replicas map[manifest.Digest]*replica
+}
+
+// channelPlan is the part of a plan for one subscribed channel.
+type channelPlan struct {
+	name string
+	// target is the release that the record selects for this server, or nil.
 	target *record.Release
-	// items are the releases to hold, in download order. Items with equal content share a replica.
-	items []planItem
+	// uploading is the provisional release, or nil.
+	uploading *record.Release
+	// releases are the releases of the record, in download order.
+	releases []*record.Release
+	// activation is the last activation when the plan was made.
+	activation activation.Status
 }
 
-type planItem struct {
-	release *record.Release
-	replica *replica
-}
-
-// newPlan returns the plan of state for self, without replicas. The provisional
-// release comes last, so that an abandoned upload delays no other release.
-func newPlan(state record.State, self topology.Member) *plan {
-	result := &plan{state: state}
+// newChannelPlan orders the provisional release last, so that an abandoned upload delays no other release.
+func newChannelPlan(name string, channel record.Channel, self topology.Member, status activation.Status) channelPlan {
+	result := channelPlan{name: name, uploading: channel.Uploading, activation: status}
 	if !self.IsOrigin {
-		result.target = state.GetChannel(record.DefaultChannel).SelectRelease(self)
+		result.target = channel.SelectRelease(self)
 	}
-	for _, release := range []*record.Release{result.target, state.GetChannel(record.DefaultChannel).Active, state.GetChannel(record.DefaultChannel).Staged, state.GetChannel(record.DefaultChannel).Uploading} {
-		if release != nil && !slices.ContainsFunc(result.items, func(item planItem) bool { return item.release == release }) {
-			result.items = append(result.items, planItem{release: release})
+	for _, release := range []*record.Release{result.target, channel.Active, channel.Staged, channel.Uploading} {
+		if release != nil && !slices.Contains(result.releases, release) {
+			result.releases = append(result.releases, release)
 		}
 	}
 	return result
 }
 
-// getReplica returns the replica of release, which is one of the plan's releases.
-func (p *plan) getReplica(release *record.Release) *replica {
-	return p.items[slices.IndexFunc(p.items, func(item planItem) bool { return item.release == release })].replica
+// listRunningDigests returns the releases that the server's service may be running.
+// They stay open, so that they are scrubbed, repaired and ready for a rollback.
+func (c *channelPlan) listRunningDigests() []manifest.Digest {
+	digests := []manifest.Digest{c.activation.LinkedDigest, c.activation.ManifestDigest, c.activation.LastGoodDigest}
+	return slices.DeleteFunc(digests, func(digest manifest.Digest) bool { return digest == manifest.Digest{} })
 }
 
-// findFirstIncomplete returns the index of the first item that has never been
-// sealed, or len(p.items). The items after it are deferred.
-func (p *plan) findFirstIncomplete() int {
-	if index := slices.IndexFunc(p.items, func(item planItem) bool { return !item.replica.getStatus().wasSealed }); index >= 0 {
-		return index
+// statusFunc returns the status of the replica with digest; zero if there is none.
+type statusFunc func(digest manifest.Digest) replicaStatus
+
+func (p *plan) getStatus(digest manifest.Digest) replicaStatus {
+	if local := p.replicas[digest]; local != nil {
+		return local.getStatus()
 	}
-	return len(p.items)
+	return replicaStatus{}
+}
+
+// listDownloads returns the releases up to the first that has never been sealed.
+// The later ones are deferred. Channels do not wait for each other.
+func (c *channelPlan) listDownloads(getStatus statusFunc) []*record.Release {
+	if index := slices.IndexFunc(c.releases, func(release *record.Release) bool { return !getStatus(release.ManifestDigest).wasSealed }); index >= 0 {
+		return c.releases[:index+1]
+	}
+	return c.releases
+}
+
+// isFrozen reports whether a pause stops the download and the activation of release.
+func isFrozen(limits record.Limits, release *record.Release) bool {
+	return limits.IsPaused && !release.IsRollback
+}
+
+// selectModes returns the mode of each replica. A replica that several channels share takes the highest.
+func (p *plan) selectModes(getStatus statusFunc) map[manifest.Digest]replicaMode {
+	modes := map[manifest.Digest]replicaMode{}
+	raiseMode := func(release *record.Release, mode, pausedMode replicaMode) {
+		if isFrozen(p.state.Limits, release) {
+			mode = pausedMode
+		}
+		modes[release.ManifestDigest] = max(modes[release.ManifestDigest], mode)
+	}
+	for _, channel := range p.channels {
+		for _, release := range channel.releases {
+			raiseMode(release, modeDeferred, modeIdle)
+		}
+		for _, release := range channel.listDownloads(getStatus) {
+			raiseMode(release, modeDownload, modePaused)
+		}
+		for _, digest := range channel.listRunningDigests() {
+			raiseMode(&record.Release{ManifestDigest: digest}, modeDownload, modePaused)
+		}
+	}
+	return modes
 }

@@ -8,6 +8,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/activation"
 )
 
 func newRelease(name string, sequence uint64) *record.Release {
@@ -30,13 +31,9 @@ func TestPlanOrdersReleasesByPriority(t *testing.T) {
 		{"first upload", record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Uploading: uploading}}}, topology.Member{}, nil, []*record.Release{uploading}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			actual := newPlan(test.state, test.self)
+			actual := newChannelPlan(record.DefaultChannel, test.state.GetChannel(record.DefaultChannel), test.self, activation.Status{})
 			require.Equal(t, test.expectedTarget, actual.target)
-			var actualOrder []*record.Release
-			for _, item := range actual.items {
-				actualOrder = append(actualOrder, item.release)
-			}
-			require.Equal(t, test.expectedOrder, actualOrder)
+			require.Equal(t, test.expectedOrder, actual.releases)
 		})
 	}
 }

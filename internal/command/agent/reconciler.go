@@ -3,13 +3,16 @@ package agent
 import (
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"sync/atomic"
 
+	"rackswarm/internal/core/storage"
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/activation"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -18,24 +21,48 @@ import (
 type reconciler struct {
 	replicaConfig
 
-	self     topology.Member
-	ledger   *record.Ledger
-	caughtUp <-chan struct{}
-	switcher *switcher // nil on an origin
+	self      topology.Member
+	ledger    *record.Ledger
+	caughtUp  <-chan struct{}
+	collector *collector
+	switchers map[string]*switcher // by subscribed channel
 	// onPass is called after each pass, since the node's status may have changed.
 	onPass func()
 
-	wake     wakeup.Signal
-	commands chan func(context.Context) // run by the reconciler's goroutine
-	plan     atomic.Pointer[plan]
+	wake wakeup.Signal
+	plan atomic.Pointer[plan]
 
 	// Owned by the reconciler's goroutine.
-	replicas     map[manifest.Digest]*replica
-	uploadCounts map[manifest.Digest]int
+	replicas  map[manifest.Digest]*replica
+	retention *storage.Retention // last set
+
+	// The fields that only an origin uses.
+	commands      chan func(context.Context) // run by the reconciler's goroutine
+	uploadCounts  map[manifest.Digest]int
+	retainedCount int
 }
 
-// run reconciles until ctx ends, and then stops every replica.
+// newReconciler returns a reconciler without channels.
+func newReconciler(n *node) *reconciler {
+	wake, logger := wakeup.NewSignal(), n.config.Logger
+	r := &reconciler{
+		replicaConfig: replicaConfig{store: n.store, exchange: n.exchange, logger: logger, onChange: wake.Notify},
+		self:          n.config.Self,
+		ledger:        n.ledger,
+		caughtUp:      n.gossip.caughtUp,
+		collector:     &collector{store: n.store, logger: logger, wake: wakeup.NewSignal()},
+		switchers:     map[string]*switcher{},
+		onPass:        n.session.NotifyStatusChanged,
+		wake:          wake,
+		replicas:      map[manifest.Digest]*replica{},
+	}
+	r.plan.Store(&plan{})
+	return r
+}
+
+// run reconciles until ctx ends, and then stops every task and replica.
 func (r *reconciler) run(ctx context.Context) {
+	defer startTask(ctx, r.collector.run).stop()
 	caughtUp := r.caughtUp
 	for ctx.Err() == nil {
 		changed := r.ledger.WatchChanges()
@@ -50,8 +77,8 @@ func (r *reconciler) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	if r.switcher != nil {
-		r.switcher.task.stop()
+	for _, running := range r.switchers {
+		running.task.stop()
 	}
 	for _, running := range r.replicas {
 		running.stop()
@@ -59,88 +86,124 @@ func (r *reconciler) run(ctx context.Context) {
 }
 
 func (r *reconciler) reconcile(ctx context.Context) {
-	state := r.getDesiredState()
-	previous, next := r.plan.Load(), newPlan(state, r.self)
-	if state.Position != previous.state.Position {
+	newest, isCaughtUp := r.ledger.GetNewest(), isClosed(r.caughtUp)
+	previous, next := r.plan.Load(), r.newPlan(newest.GetState())
+	if state := next.state; state.Position != previous.state.Position {
 		r.logger.Info("applying record", "position", state.Position.String(), "action", state.Action)
+		// Each replica pauses by itself, so that a rollback can continue.
+		limits := swarm.Limits(state.Limits)
+		limits.IsPaused = false
+		r.exchange.SetLimits(limits)
 	}
-	if state.Limits != previous.state.Limits {
-		r.exchange.SetLimits(swarm.Limits(state.Limits))
-	}
-	isCaughtUp := isClosed(r.caughtUp)
+	// A superseded release closes and becomes garbage before its successor opens, and takes it over.
+	r.collector.isDeferred.Store(true)
 	r.updateReplicas(ctx, next)
-	digests := slices.Collect(maps.Keys(r.replicas))
-	if isCaughtUp {
-		r.collector.setRetention(digests, true) // before setModes lets a release open
+	mayDelete := isCaughtUp && newest != nil && len(r.replicas) > 0
+	if mayDelete {
+		r.setRetention(next)
 	}
-	r.setModes(next)
+	for _, channel := range next.state.Channels {
+		mayDelete = mayDelete && !(r.self.IsOrigin && channel.Reservation != nil) // a finished upload awaits its record
+	}
+	modes := next.selectModes(next.getStatus)
+	for digest, running := range r.replicas {
+		if r.uploadCounts[digest] > 0 {
+			modes[digest] = modeUpload
+		}
+		running.setMode(modes[digest])
+	}
 	r.plan.Store(next)
 
-	if r.switcher != nil {
-		r.switcher.reconcile(ctx, next, isCaughtUp)
+	for index := range next.channels {
+		if channel := &next.channels[index]; r.switchers[channel.name] != nil {
+			r.switchers[channel.name].reconcile(ctx, next, channel, isCaughtUp)
+		}
 	}
-	if isCaughtUp {
-		r.collector.setRetention(digests, r.isAnyReplicaOpening())
-	}
+	r.collector.setDeferred(!mayDelete || r.isAnyReplicaOpening())
 	r.onPass()
 }
 
-// getDesiredState returns the state in the newest record. While other content is being
-// uploaded it omits a provisional release that has no upload of its own: the new upload is
-// about to replace that release, and may need its space.
-func (r *reconciler) getDesiredState() record.State {
-	var state record.State
-	if newest := r.ledger.GetNewest(); newest != nil {
-		state = newest.State
+// newPlan returns the plan of state, without replicas.
+func (r *reconciler) newPlan(state record.State) *plan {
+	result := &plan{state: state}
+	for _, name := range slices.Sorted(maps.Keys(r.switchers)) {
+		result.channels = append(result.channels, newChannelPlan(name, state.GetChannel(name), r.self, r.switchers[name].activator.GetStatus()))
 	}
-	if channel := state.GetChannel(record.DefaultChannel); channel.Uploading != nil && len(r.uploadCounts) > 0 && r.uploadCounts[channel.Uploading.ManifestDigest] == 0 {
-		state, channel.Uploading = state.Clone(), nil
-		state.Channels[record.DefaultChannel] = channel
+	if r.self.IsOrigin {
+		for _, name := range state.ListChannelNames() {
+			channel := state.GetChannel(name)
+			// A new upload is about to replace a provisional release without one, and may need its space.
+			if channel.Uploading != nil && len(r.uploadCounts) > 0 && r.uploadCounts[channel.Uploading.ManifestDigest] == 0 {
+				channel.Uploading = nil
+			}
+			result.channels = append(result.channels, newChannelPlan(name, channel, r.self, activation.Status{}))
+		}
 	}
-	return state
+	return result
 }
 
-// updateReplicas leaves exactly the replicas of next and of the open uploads, and fills them into next.
+// updateReplicas leaves exactly the replicas that next needs, and fills them into next.
 func (r *reconciler) updateReplicas(ctx context.Context, next *plan) {
-	// A superseded release closes first, so that its successor finds all of its pieces.
+	needed := map[manifest.Digest]*record.Release{} // nil for a running release that the record no longer names
+	for _, channel := range next.channels {
+		for _, digest := range channel.listRunningDigests() {
+			needed[digest] = nil
+		}
+	}
+	for _, channel := range next.channels {
+		for _, release := range channel.releases {
+			needed[release.ManifestDigest] = release
+		}
+	}
 	for digest, running := range r.replicas {
-		isPlanned := slices.ContainsFunc(next.items, func(item planItem) bool { return item.release.ManifestDigest == digest })
-		if !isPlanned && r.uploadCounts[digest] == 0 {
+		if _, isNeeded := needed[digest]; !isNeeded && r.uploadCounts[digest] == 0 {
 			running.stop()
 			delete(r.replicas, digest)
 		}
 	}
-	for index, item := range next.items {
-		next.items[index].replica = r.ensureReplica(ctx, item.release.ManifestDigest, int(item.release.ManifestSize))
+	for digest, release := range needed {
+		if release != nil {
+			r.ensureReplica(ctx, release)
+		} else if r.replicas[digest] == nil {
+			// Without its manifest the release is lost, and no record asks for a download.
+			if encoded, err := r.store.LoadManifest(digest); err == nil {
+				r.ensureReplica(ctx, &record.Release{ManifestDigest: digest, ManifestSize: int64(len(encoded))})
+			}
+		}
 	}
+	next.replicas = maps.Clone(r.replicas)
 }
 
-func (r *reconciler) setModes(next *plan) {
-	downloads := next.items[:min(next.findFirstIncomplete()+1, len(next.items))]
-	for digest, running := range r.replicas {
-		switch {
-		case r.uploadCounts[digest] > 0:
-			running.setMode(modeUpload)
-		case slices.ContainsFunc(downloads, func(item planItem) bool { return item.replica == running }):
-			running.setMode(modeDownload)
-		default:
-			running.setMode(modeDeferred)
-		}
+func (r *reconciler) ensureReplica(ctx context.Context, release *record.Release) *replica {
+	digest := release.ManifestDigest
+	if r.replicas[digest] == nil {
+		r.replicas[digest] = startReplica(ctx, r.replicaConfig, release)
+	}
+	r.replicas[digest].setRecordRelease(release)
+	return r.replicas[digest]
+}
+
+// setRetention lets the releases that did not fit try again if the retention has changed.
+func (r *reconciler) setRetention(next *plan) {
+	retention := next.computeRetention()
+	if r.self.IsOrigin {
+		retention.Keep = slices.Concat(retention.Keep, slices.Collect(maps.Keys(r.uploadCounts)), listNewestDigests(r.ledger.ListHistory(), r.retainedCount))
+	}
+	if reflect.DeepEqual(&retention, r.retention) {
+		return
+	}
+	r.retention = &retention
+	r.store.SetRetention(retention)
+	for _, running := range r.replicas {
+		running.openRetries.Notify()
 	}
 }
 
 func (r *reconciler) isAnyReplicaOpening() bool {
 	for _, running := range r.replicas {
-		if running.getStatus().mode != modeDeferred && !isClosed(running.openAttempted) {
+		if !running.getStatus().mode.isDeferred() && !isClosed(running.openAttempted) {
 			return true
 		}
 	}
 	return false
-}
-
-func (r *reconciler) ensureReplica(ctx context.Context, digest manifest.Digest, manifestSize int) *replica {
-	if r.replicas[digest] == nil {
-		r.replicas[digest] = startReplica(ctx, r.replicaConfig, digest, manifestSize)
-	}
-	return r.replicas[digest]
 }

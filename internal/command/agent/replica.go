@@ -10,7 +10,9 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/storage"
+	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/support/wakeup"
 )
@@ -23,27 +25,37 @@ const (
 
 // replicaConfig is common to the replicas of a node.
 type replicaConfig struct {
-	store     *storage.Store
-	exchange  *exchange.Exchange
-	collector *collector
-	logger    *slog.Logger
-	onChange  func() // called after a replicaStatus has changed; must not block
+	store    *storage.Store
+	exchange *exchange.Exchange
+	logger   *slog.Logger
+	onChange func() // called after a replicaStatus has changed; must not block
 }
 
-// replicaMode is the source of a replica's missing pieces.
+// replicaMode is the source of a replica's missing pieces. A higher mode does more.
 type replicaMode uint8
 
 const (
+	// modeIdle is modeDeferred during a pause, and the mode of a new replica. It does nothing.
+	modeIdle replicaMode = iota
 	// modeDeferred fetches only the manifest, while a release of higher priority
 	// is incomplete. Opening later also lets the store reuse all of that release.
-	modeDeferred replicaMode = iota
+	modeDeferred
+	// modePaused is modeDownload during a pause. It opens and serves what is on disk.
+	modePaused
 	modeDownload
 	modeUpload // a publish command writes the pieces
 )
 
+func (m replicaMode) isDeferred() bool { return m <= modeDeferred }
+
+func (m replicaMode) isPaused() bool { return m == modeIdle || m == modePaused }
+
 // replicaStatus is a snapshot of a replica.
 type replicaStatus struct {
-	mode          replicaMode
+	mode replicaMode
+	// recordRelease is the last description of the content in a record. For a running
+	// release that no record has named since the start, it has only the manifest's digest and size.
+	recordRelease *record.Release
 	hasManifest   bool
 	manifestError error            // permanent: the signed manifest is invalid
 	openError     error            // of the last attempt, which is repeated
@@ -61,6 +73,7 @@ type replica struct {
 	digest        manifest.Digest
 	manifestPiece *manifestContent
 	wake          wakeup.Signal
+	openRetries   wakeup.Signal // ends the delay after a failed attempt to open
 	// openAttempted is closed once release, openError or manifestError is set.
 	openAttempted chan struct{}
 	task          *task
@@ -69,11 +82,14 @@ type replica struct {
 	status replicaStatus
 }
 
-func startReplica(ctx context.Context, config replicaConfig, digest manifest.Digest, manifestSize int) *replica {
+func startReplica(ctx context.Context, config replicaConfig, release *record.Release) *replica {
+	digest := release.ManifestDigest
 	r := &replica{
 		replicaConfig: config,
 		digest:        digest,
-		manifestPiece: newManifestContent(digest, manifestSize),
+		manifestPiece: newManifestContent(digest, int(release.ManifestSize)),
+		openRetries:   wakeup.NewSignal(),
+		status:        replicaStatus{recordRelease: release},
 		wake:          wakeup.NewSignal(),
 		openAttempted: make(chan struct{}),
 	}
@@ -81,7 +97,7 @@ func startReplica(ctx context.Context, config replicaConfig, digest manifest.Dig
 	// A manifest that cannot be loaded is fetched again.
 	encoded, err := r.store.LoadManifest(digest)
 	isHeld := err == nil && r.manifestPiece.WritePiece(0, encoded) == nil
-	r.exchange.AddContent(GetManifestID(digest), r.manifestPiece, bitset.New(1).SetTo(0, isHeld), true)
+	r.exchange.AddContent(GetManifestID(digest), r.manifestPiece, bitset.New(1).SetTo(0, isHeld), false)
 	r.task = startTask(ctx, r.run)
 	return r
 }
@@ -105,9 +121,7 @@ func (r *replica) supplyManifest(encoded []byte) error {
 }
 
 func (r *replica) run(ctx context.Context) {
-	select {
-	case <-r.manifestPiece.received:
-	case <-ctx.Done():
+	if !r.fetchDocument(ctx, GetManifestID(r.digest), r.manifestPiece) {
 		return
 	}
 	parsed, err := manifest.Parse(*r.manifestPiece.encoded.Load())
@@ -126,10 +140,27 @@ func (r *replica) run(ctx context.Context) {
 	}
 }
 
+// fetchDocument downloads a shared content of one piece, except during a pause. It reports whether the piece is held.
+func (r *replica) fetchDocument(ctx context.Context, id swarm.ContentID, document *manifestContent) bool {
+	for isDownloading := false; !isClosed(document.received); {
+		if isDownloading == r.getStatus().mode.isPaused() {
+			isDownloading = !isDownloading
+			r.exchange.SetDownloading(id, isDownloading)
+		}
+		select {
+		case <-document.received:
+		case <-r.wake:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // openRelease retries until the release is open. It returns nil if ctx ends first.
 func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *storage.Release {
 	for delay := minOpenRetryDelay; ; delay = min(2*delay, maxOpenRetryDelay) {
-		for r.getStatus().mode == modeDeferred {
+		for r.getStatus().mode.isDeferred() {
 			if !r.wake.Wait(ctx) {
 				return nil
 			}
@@ -142,7 +173,10 @@ func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *s
 			r.logger.Warn("cannot open release; retrying", "error", err)
 		}
 		r.updateStatus(func(status *replicaStatus) { status.openError = err })
-		if !wakeup.Sleep(ctx, delay) {
+		select {
+		case <-time.After(delay):
+		case <-r.openRetries:
+		case <-ctx.Done():
 			return nil
 		}
 	}
@@ -210,6 +244,15 @@ func (r *replica) setMode(mode replicaMode) {
 	defer r.mutex.Unlock()
 	if r.status.mode != mode {
 		r.status.mode = mode
+		r.wake.Notify()
+	}
+}
+
+func (r *replica) setRecordRelease(release *record.Release) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if *r.status.recordRelease != *release {
+		r.status.recordRelease = release
 		r.wake.Notify()
 	}
 }

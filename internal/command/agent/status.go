@@ -5,42 +5,48 @@ import (
 	"fmt"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/activation"
 )
 
-const reasonCatchingUp = "catching up: no tracker or up-to-date peer has confirmed the newest record"
+const (
+	reasonCatchingUp = "catching up: no tracker or up-to-date peer has confirmed the newest record"
+	reasonPaused     = "paused by an operator"
+)
 
-// progress describes one release on this node.
-type progress struct {
-	state         fleetstatus.State
-	reason        string
-	verifiedBytes int64
+type channelReport struct {
+	Name           string
+	ActiveRelease  string
+	ActiveDigest   manifest.Digest
+	ActivePosition record.Position
+	HookState      fleetstatus.HookState
+	Reason         string
+	Releases       []releaseReport
+}
+
+type releaseReport struct {
+	ManifestDigest manifest.Digest
+	State          fleetstatus.State
+	Reason         string
+	VerifiedBytes  int64
+	IsHalted       bool
 }
 
 // getReport returns the node's status. It never waits for the disk or the reconciler.
 func (n *node) getReport() fleetstatus.Report {
-	current, statistics := n.reconciler.plan.Load(), n.exchange.GetStatistics()
+	statistics := n.exchange.GetStatistics()
 	report := fleetstatus.Report{
-		State:           fleetstatus.StateIdle,
 		IsReady:         n.gossip.isCaughtUp(),
 		IsScheduler:     statistics.IsScheduler,
-		RecordPosition:  current.state.Position,
 		DownloadedBytes: statistics.DownloadedBytes,
 		ReceivedBytes:   make(map[topology.Location]int64, len(statistics.Traffic)),
 	}
 	for location, traffic := range statistics.Traffic {
 		report.ReceivedBytes[location] = traffic.ReceivedBytes
 	}
-	if release := cmp.Or(current.state.GetChannel(record.DefaultChannel).Staged, current.state.GetChannel(record.DefaultChannel).Active, current.state.GetChannel(record.DefaultChannel).Uploading); release != nil {
-		n.describeRelease(&report, current, release)
-		isSettled := report.Reason == "" && report.VerifiedBytes == release.SizeBytes && report.State != fleetstatus.StateVerifying
-		if uploading := current.state.GetChannel(record.DefaultChannel).Uploading; uploading != nil && uploading != release && isSettled {
-			n.describeRelease(&report, current, uploading)
-		}
-	} else if n.switcher != nil {
-		n.switcher.describeActivation(&report, nil)
-	}
+	n.role.fillReport(&report)
 	if err := n.ledger.GetStoreError(); err != nil {
 		report.Reason = err.Error()
 	}
@@ -50,103 +56,155 @@ func (n *node) getReport() fleetstatus.Report {
 	if problem, isUnreachable := n.advertiser.GetProblem(); problem != "" {
 		report.Reason = cmp.Or(report.Reason, problem)
 		// An agent that only dials out still gets releases, but such an origin cannot supply one.
-		report.IsReady = report.IsReady && (n.switcher != nil || !isUnreachable)
+		report.IsReady = report.IsReady && (!n.config.Self.IsOrigin || !isUnreachable)
 	}
 	return report
 }
 
-// describeRelease fills in the fields of report that depend on release.
-func (n *node) describeRelease(report *fleetstatus.Report, current *plan, release *record.Release) {
-	local := n.describeReplica(current, release)
-	report.TargetRelease, report.State, report.Reason, report.VerifiedBytes = release.Name, local.state, local.reason, local.verifiedBytes
-	if n.switcher == nil {
-		return
+func (r *reconciler) fillReport(report *fleetstatus.Report) {
+	current := r.plan.Load()
+	report.RecordPosition, report.State = current.state.Position, fleetstatus.StateIdle
+	for index := range current.channels {
+		if channel := &current.channels[index]; channel.name == record.DefaultChannel {
+			foldChannel(report, current, channel, r.describeChannel(current, channel))
+		}
 	}
-	var sealedTarget *record.Release
-	if release == current.target && local.state == fleetstatus.StateStaged {
-		sealedTarget = release
+}
+
+// foldChannel reduces the releases of channel to the one state that report has.
+func foldChannel(report *fleetstatus.Report, current *plan, channel *channelPlan, described channelReport) {
+	report.ActiveRelease, report.ActivePosition, report.HookState, report.Reason = described.ActiveRelease, described.ActivePosition, described.HookState, described.Reason
+	state := current.state.GetChannel(channel.name)
+	for _, release := range []*record.Release{cmp.Or(state.Staged, state.Active), channel.uploading} {
+		for index, local := range described.Releases {
+			if channel.releases[index] != release {
+				continue
+			}
+			report.TargetRelease, report.State, report.Reason, report.VerifiedBytes = release.Name, local.State, cmp.Or(local.Reason, described.Reason), local.VerifiedBytes
+			switch {
+			case local.State != fleetstatus.StateStaged || release != channel.target:
+			case described.ActivePosition != release.Position || described.ActiveRelease == "":
+				if report.Reason == "" && report.IsReady {
+					report.State = fleetstatus.StateVerifying
+				}
+			case described.HookState == fleetstatus.HookFailed:
+				report.State = fleetstatus.StateFailed
+			default:
+				report.State = fleetstatus.StateActive
+			}
+			if report.Reason != "" || report.VerifiedBytes != release.SizeBytes || report.State == fleetstatus.StateVerifying {
+				return
+			}
+		}
 	}
-	n.switcher.describeActivation(report, sealedTarget)
+}
+
+func (r *reconciler) countDamagedPieces() (count int64) {
+	for _, local := range r.plan.Load().replicas {
+		if release := local.getStatus().release; release != nil {
+			count += release.GetDamagedPieceCount()
+		}
+	}
+	return count
+}
+
+func (r *reconciler) describeChannel(current *plan, channel *channelPlan) channelReport {
+	report := channelReport{Name: channel.name}
+	var wait activation.Wait
+	if s := r.switchers[channel.name]; s != nil {
+		status := s.activator.GetStatus()
+		if wait = s.getWait(); !status.IsSymlinkLost() {
+			report.ActiveRelease, report.ActiveDigest, report.ActivePosition, report.HookState = status.Name, status.ManifestDigest, status.Position, status.HookState
+		}
+		report.Reason = explainActivation(status, wait, channel.target, current.state.Limits)
+	}
+	// Only the last download can be incomplete, so it is what the deferred releases wait for.
+	downloads, deferralReason := channel.listDownloads(current.getStatus), ""
+	for index, release := range channel.releases {
+		status := current.getStatus(release.ManifestDigest)
+		local := r.describeReplica(release, status)
+		if index == len(downloads)-1 {
+			deferralReason = joinReasons(fmt.Sprintf("release %q is downloaded first", release.Name), local.Reason)
+		} else if status.mode.isDeferred() && local.State == fleetstatus.StateDownloading {
+			local.Reason = deferralReason
+		}
+		local.IsHalted = wait.IsHalted && release == channel.target
+		report.Releases = append(report.Releases, local)
+	}
+	return report
 }
 
 // describeReplica returns StateStaged for a sealed release.
-func (n *node) describeReplica(current *plan, release *record.Release) progress {
-	status := current.getReplica(release).getStatus()
-	result := progress{state: fleetstatus.StateDownloading}
+func (r *reconciler) describeReplica(release *record.Release, status replicaStatus) releaseReport {
+	result := releaseReport{ManifestDigest: release.ManifestDigest, State: fleetstatus.StateDownloading}
 	diskError := status.openError
 	if status.release != nil {
-		result.verifiedBytes = status.release.GetDurableBytes()
+		result.VerifiedBytes = status.release.GetDurableBytes()
 		diskError = cmp.Or(status.release.GetFault(), status.release.CheckWriteLatency())
 	}
-	switch first := current.findFirstIncomplete(); {
+	switch {
 	case status.isSealed():
-		result.state = fleetstatus.StateStaged
+		result.State = fleetstatus.StateStaged
 	case status.manifestError != nil:
-		result.state, result.reason = fleetstatus.StateFailed, fmt.Sprintf("invalid manifest: %v", status.manifestError)
-	case status.mode == modeDeferred && first < len(current.items) && current.items[first].release != release:
-		earlier := current.items[first].release
-		result.reason = joinReasons(fmt.Sprintf("release %q is downloaded first", earlier.Name), n.describeReplica(current, earlier).reason)
+		result.State, result.Reason = fleetstatus.StateFailed, fmt.Sprintf("invalid manifest: %v", status.manifestError)
+	case status.mode.isDeferred():
 	case diskError != nil:
-		result.reason = diskError.Error()
+		result.Reason = diskError.Error()
 	case status.release == nil && status.hasManifest:
-		result.state = fleetstatus.StateVerifying // the store scans what is on disk
-	case status.release != nil && result.verifiedBytes == release.SizeBytes:
-		result.state = fleetstatus.StateVerifying
+		result.State = fleetstatus.StateVerifying // the store scans what is on disk
+	case status.release != nil && result.VerifiedBytes == release.SizeBytes:
+		result.State = fleetstatus.StateVerifying
 	default:
-		result.reason = n.explainDownload(current, release, status)
+		result.Reason = r.explainDownload(release.ManifestDigest, status)
 	}
 	return result
 }
 
-func (n *node) explainDownload(current *plan, release *record.Release, status replicaStatus) string {
+func (r *reconciler) explainDownload(digest manifest.Digest, status replicaStatus) string {
 	switch {
 	case status.mode == modeUpload:
 		return ""
-	case current.state.Limits.IsPaused:
-		return "paused by an operator"
+	case status.mode == modePaused:
+		return reasonPaused
 	case status.wasSealed:
-		return joinReasons("repairing damaged files", n.exchange.ExplainStall(GetFilesID(release.ManifestDigest)))
+		return joinReasons("repairing damaged files", r.exchange.ExplainStall(GetFilesID(digest)))
 	case status.hasManifest:
-		return n.exchange.ExplainStall(GetFilesID(release.ManifestDigest))
+		return r.exchange.ExplainStall(GetFilesID(digest))
 	}
-	if reason := n.exchange.ExplainStall(GetManifestID(release.ManifestDigest)); reason != "" {
+	if reason := r.exchange.ExplainStall(GetManifestID(digest)); reason != "" {
 		return joinReasons("waiting for the manifest", reason)
 	}
 	return ""
 }
 
-// describeActivation adds the last activation to report. sealedTarget is the
-// release that report describes, if it is sealed and selected for this server.
-func (s *switcher) describeActivation(report *fleetstatus.Report, sealedTarget *record.Release) {
-	status := s.activator.GetStatus()
-	report.ActiveRelease, report.ActivePosition, report.HookState = status.Name, status.Position, status.HookState
-	var hookReason string
-	switch status.HookState {
-	case fleetstatus.HookPending:
-		hookReason = cmp.Or(s.lane.GetWaitReason(), "activation hook has not run yet")
-	case fleetstatus.HookRunning:
-		hookReason = "activation hook is running"
-	case fleetstatus.HookFailed:
-		hookReason = fmt.Sprintf("activation hook failed for release %q: %v", status.Name, status.HookError)
-	case fleetstatus.HookNone, fleetstatus.HookSucceeded:
+// getWait returns what keeps the task from switching or from running the hook.
+func (s *switcher) getWait() (wait activation.Wait) {
+	if s.group != nil {
+		wait = s.group.GetWait()
 	}
+	if err := s.switchError.Load(); err != nil {
+		wait.Reason = (*err).Error()
+	}
+	return wait
+}
+
+// explainActivation returns why target, which may be nil, is not active, or what the hook is doing.
+func explainActivation(status activation.Status, wait activation.Wait, target *record.Release, limits record.Limits) string {
 	switch {
-	case sealedTarget == nil:
-		report.Reason = cmp.Or(report.Reason, s.lane.GetWaitReason(), hookReason)
-	case status.IsPending(sealedTarget):
-		report.State, report.Reason = fleetstatus.StateVerifying, s.lane.GetWaitReason()
-		if err := s.switchError.Load(); err != nil {
-			report.Reason = (*err).Error()
-		}
-		if report.Reason != "" || !report.IsReady {
-			report.State = fleetstatus.StateStaged
-		}
-	case status.Position != sealedTarget.Position:
-		report.Reason = fmt.Sprintf("release %q was activated here after %q; only a rollback or a new release replaces it", status.Name, sealedTarget.Name)
+	case wait.Reason != "":
+		return wait.Reason
+	case status.HookState == fleetstatus.HookRunning:
+		return "activation hook is running"
 	case status.HookState == fleetstatus.HookFailed:
-		report.State, report.Reason = fleetstatus.StateFailed, hookReason
+		return fmt.Sprintf("activation hook failed for release %q: %v", status.Name, status.HookError)
+	case target != nil && status.IsPending(target) && isFrozen(limits, target):
+		return reasonPaused
+	case status.HookState == fleetstatus.HookPending:
+		return "activation hook has not run yet"
+	case target != nil && status.Position.Compare(target.Position) > 0:
+		return fmt.Sprintf("release %q was activated here after %q; only a rollback or a new release replaces it", status.Name, target.Name)
 	default:
-		report.State, report.Reason = fleetstatus.StateActive, hookReason
+		return ""
 	}
 }
 

@@ -9,77 +9,156 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/storage"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
 	"rackswarm/internal/support/wakeup"
 )
 
-// switchRetryDelay is the time between attempts to activate during a disk fault.
-const switchRetryDelay = time.Second
+const (
+	// switchRetryDelay is the time between attempts to activate during a disk fault.
+	switchRetryDelay = time.Second
+	// catchUpTimeout is how long a starting agent holds back a pending hook in
+	// order to learn of a rollback. That hook may have crashed the host.
+	catchUpTimeout = 10 * time.Second
+)
 
-// switcher decides when an agent activates. It runs at most one task, which
-// waits for the server's turn, switches and runs the hook. A newer release that
-// is ready cancels the task, so a hung hook never blocks it.
+// switchAction is what a switcher does next.
+type switchAction uint8
+
+const (
+	actionNone       switchAction = iota
+	actionActivate                // wait for the server's turn, switch to the target and run the hook
+	actionRestore                 // point a lost symlink at the last activated release
+	actionRepeatHook              // run the pending hook of the last activation
+)
+
+// switchFacts are the inputs of one decision of a switcher.
+type switchFacts struct {
+	status                         activation.Status
+	limits                         record.Limits
+	target                         *record.Release // nil if the record selects none
+	isTargetSealed, isTargetHalted bool
+	isActiveSealed                 bool // the release of status
+	isCaughtUp, hasCatchUpTimedOut bool
+}
+
+func (f switchFacts) selectAction() switchAction {
+	status := f.status
+	isPending := f.target != nil && status.IsPending(f.target) && !isFrozen(f.limits, f.target)
+	// A symlink to another release may be newer than a history that was restored from a backup.
+	isLatestKnown := status.LinkedDigest == manifest.Digest{} || f.target != nil && f.target.Position == status.Position
+	canRestore := status.IsSymlinkLost() && isLatestKnown && f.isCaughtUp && f.isActiveSealed && (!isPending || f.isTargetHalted)
+	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished()
+	// A halt can last for days, so a server first repairs the release that it stays on.
+	isRepairFirst := f.isTargetHalted && (canRestore || isHookUnfinished)
+	switch {
+	case isPending && f.isCaughtUp && f.isTargetSealed && !isRepairFirst:
+		return actionActivate
+	case isPending && f.target.IsRollback && !f.isTargetHalted:
+		return actionNone // the operator has withdrawn the last activation
+	case canRestore:
+		return actionRestore
+	case isHookUnfinished && status.HookState == fleetstatus.HookPending && (f.isCaughtUp || f.hasCatchUpTimedOut):
+		return actionRepeatHook
+	default:
+		return actionNone
+	}
+}
+
+// switcher decides when an agent activates a release of one channel. It runs at
+// most one task. A newer release that is ready cancels the task, so a hung hook
+// never blocks it.
 type switcher struct {
+	channel   string
 	self      topology.Member
 	activator *activation.Activator
-	lane      *activation.Lane
+	group     *activation.ReloadGroup // nil without a hook
 	store     *storage.Store
 	ledger    *record.Ledger
 	logger    *slog.Logger
 	onChange  func()
+	// catchUpTimedOut is closed catchUpTimeout after the start.
+	catchUpTimedOut <-chan struct{}
 
 	// switchError is the disk fault that keeps the task from switching.
 	switchError atomic.Pointer[error]
 
 	// Owned by the reconciler's goroutine.
-	task         *task
-	taskPosition record.Position // of the release that task activates or reloads
+	task              *task
+	taskPosition      record.Position // of the release that task activates or repairs
+	announcedPosition record.Position
 }
 
-func (s *switcher) reconcile(ctx context.Context, current *plan, isCaughtUp bool) {
-	status, target := s.activator.GetStatus(), current.target
-	if target != nil && s.task.isRunning() && s.taskPosition == target.Position {
+func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channelPlan, isCaughtUp bool) {
+	// isRunning is read first: the status is then final unless a task still runs.
+	isRunning, status, target := s.task.isRunning(), s.activator.GetStatus(), channel.target
+	active := current.getStatus(status.ManifestDigest)
+	facts := switchFacts{
+		status: status, limits: current.state.Limits, target: target, isActiveSealed: active.isSealed(),
+		isCaughtUp: isCaughtUp, hasCatchUpTimedOut: isClosed(s.catchUpTimedOut),
+	}
+	var local replicaStatus
+	if target != nil {
+		local = current.getStatus(target.ManifestDigest)
+		facts.isTargetSealed, facts.isTargetHalted = local.isSealed(), s.isHalted(target)
+	}
+	s.announceReleases(channel)
+
+	action, position := facts.selectAction(), status.Position
+	if action == actionActivate {
+		position = target.Position
+	}
+	if action == actionNone || isRunning && s.taskPosition == position {
 		return
 	}
-	if target != nil && isCaughtUp && status.IsPending(target) {
-		if local := current.getReplica(target).getStatus(); local.isSealed() {
-			s.replaceTask(ctx, target.Position, func(ctx context.Context) { s.activateRelease(ctx, target, local.release) })
-			return
-		}
+	if s.task.stop(); s.activator.GetStatus().Position != status.Position {
+		return // the task has switched meanwhile, which wakes the reconciler
 	}
-	if s.taskPosition != status.Position {
-		s.task.stop() // it still waits to activate a release that is no longer the target
-	}
-	if !s.task.isRunning() && status.HookState == fleetstatus.HookPending {
-		path := s.store.GetReleasePath(status.ManifestDigest)
-		s.replaceTask(ctx, status.Position, func(ctx context.Context) { s.activator.ResumeHook(ctx, path) })
-	}
-}
-
-func (s *switcher) replaceTask(ctx context.Context, position record.Position, run func(context.Context)) {
-	s.task.stop()
 	s.taskPosition = position
 	s.task = startTask(ctx, func(ctx context.Context) {
 		context.AfterFunc(ctx, s.onChange)
-		run(ctx)
+		switch action {
+		case actionActivate:
+			s.retrySwitch(ctx, local.release, func(switchSymlink activation.SwitchFunc) error {
+				return s.activator.Activate(ctx, activation.Candidate{Release: target, IsSelected: func() bool { return s.isSelected(target) }, Switch: switchSymlink})
+			})
+		case actionRestore:
+			s.retrySwitch(ctx, active.release, s.activator.Restore)
+		default:
+			s.activator.RepeatHook(ctx, s.store.GetReleasePath(status.ManifestDigest))
+		}
 	})
 }
 
-// activateRelease returns once target is active and its hook has ended, or target is superseded.
-func (s *switcher) activateRelease(ctx context.Context, target *record.Release, release *storage.Release) {
-	candidate := activation.Candidate{
-		Release: target,
-		IsSelected: func() bool {
-			selected := s.ledger.GetNewest().State.GetChannel(record.DefaultChannel).SelectRelease(s.self)
-			return selected != nil && selected.Position == target.Position
-		},
-		Switch: func() (string, error) { return s.store.Activate(storage.DefaultChannel, release) },
+// announceReleases contacts the reload group once for each new release, so that
+// dead peers and earlier failures are known by the end of the download.
+func (s *switcher) announceReleases(channel *channelPlan) {
+	for _, release := range channel.releases {
+		if s.group != nil && release.Position.Compare(s.announcedPosition) > 0 {
+			s.announcedPosition = release.Position
+			s.group.Announce(release.Position)
+		}
 	}
+}
+
+func (s *switcher) isHalted(release *record.Release) bool {
+	return s.group != nil && s.group.IsHalted(release.Position)
+}
+
+// isSelected reads the ledger, which is ahead of the plan.
+func (s *switcher) isSelected(target *record.Release) bool {
+	state := s.ledger.GetNewest().GetState()
+	selected := state.GetChannel(s.channel).SelectRelease(s.self)
+	return selected != nil && selected.Position == target.Position && !isFrozen(state.Limits, selected)
+}
+
+// retrySwitch calls attempt until release is active, superseded or closed.
+func (s *switcher) retrySwitch(ctx context.Context, release *storage.Release, attempt func(activation.SwitchFunc) error) {
 	defer s.switchError.Store(nil)
 	for release.WaitSealed(ctx) == nil {
-		err := s.activator.Activate(ctx, candidate)
+		err := attempt(func() (string, error) { return s.store.Activate(s.channel, release) })
 		switch {
 		case err == nil, ctx.Err() != nil, errors.Is(err, activation.ErrSuperseded), errors.Is(err, storage.ErrClosed):
 			return
@@ -87,7 +166,7 @@ func (s *switcher) activateRelease(ctx context.Context, target *record.Release, 
 			continue
 		}
 		if s.switchError.Swap(&err) == nil {
-			s.logger.Warn("activation failed; retrying", "release", target.Name, "error", err)
+			s.logger.Warn("activation failed; retrying", "error", err)
 			s.onChange()
 		}
 		wakeup.Sleep(ctx, switchRetryDelay)

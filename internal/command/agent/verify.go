@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"rackswarm/internal/core/storage"
@@ -17,11 +19,14 @@ type Verification struct {
 	ReleaseName string
 }
 
-// VerifyActiveRelease rehashes the active release of dataDirectory, and checks
-// that a record signed for this fleet names its manifest. It changes nothing,
-// so an agent may be running.
-func VerifyActiveRelease(ctx context.Context, dataDirectory string, trusted *credentials.Credentials) (*Verification, error) {
-	verification, err := storage.VerifyActive(ctx, dataDirectory, storage.DefaultChannel)
+// VerifyActiveRelease rehashes the active release of channel in dataDirectory, and
+// checks that a record signed for this fleet names its manifest in that channel.
+// It changes nothing, so an agent may be running.
+func VerifyActiveRelease(ctx context.Context, dataDirectory, channel string, trusted *credentials.Credentials) (*Verification, error) {
+	verification, err := storage.VerifyActive(ctx, dataDirectory, channel)
+	if others := storage.ListActive(dataDirectory); errors.Is(err, storage.ErrNoActiveRelease) && len(others) > 0 {
+		return nil, fmt.Errorf("channel %q: %w; --channel selects one of %q", channel, err, slices.Sorted(maps.Keys(others)))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -30,11 +35,16 @@ func VerifyActiveRelease(ctx context.Context, dataDirectory string, trusted *cre
 		return nil, err
 	}
 	for _, stored := range slices.Backward(ledger.ListHistory()) {
-		for _, release := range []*record.Release{stored.State.GetChannel(record.DefaultChannel).Active, stored.State.GetChannel(record.DefaultChannel).Staged} {
+		state := stored.State.GetChannel(channel)
+		releases := []*record.Release{state.Active, state.Staged}
+		for index := range state.Recent {
+			releases = append(releases, &state.Recent[index])
+		}
+		for _, release := range releases {
 			if release != nil && release.ManifestDigest == verification.Digest {
 				return &Verification{Verification: verification, ReleaseName: release.Name}, nil
 			}
 		}
 	}
-	return nil, fmt.Errorf("no signed record in %q names the active manifest %s", dataDirectory, verification.Digest)
+	return nil, fmt.Errorf("no signed record in %q names the active manifest %s in channel %q", dataDirectory, verification.Digest, channel)
 }

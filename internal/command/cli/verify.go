@@ -9,19 +9,25 @@ import (
 	"rackswarm/internal/command/agent"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
 )
 
 type verifyCommand struct {
 	dataDirectoryFlags
 	credentialsFlags
+
+	Channel string `default:"default" help:"Channel whose active release is verified." placeholder:"NAME"`
 }
+
+// Validate is called by kong after it has applied the flags.
+func (c *verifyCommand) Validate() error { return record.ValidateChannelName(c.Channel) }
 
 func (c *verifyCommand) Run(ctx context.Context, environment *environment) error {
 	trusted, err := credentials.LoadIgnoringExpiry(c.Credentials)
 	if err != nil {
 		return err
 	}
-	result, err := agent.VerifyActiveRelease(ctx, c.DataDir, trusted)
+	result, err := agent.VerifyActiveRelease(ctx, c.DataDir, c.Channel, trusted)
 	if err != nil {
 		return err
 	}

@@ -1,20 +1,23 @@
-// Package activation switches a server from one release to the next, in
-// publication order, and runs the activation hook afterwards.
+// Package activation switches a server from one release of a channel to the
+// next, in publication order, and runs the activation hook afterwards.
 //
 // The position of an activation is durable before the symlink changes, and no
 // release at or below that position is activated later. A hook that has not
 // succeeded runs again after a restart. Where a hook is configured, the servers
-// of a rack take turns without a tracker or a coordinator (see lane.go).
+// of a rack take turns without a coordinator, and failures halt the rollout (see
+// ReloadGroup and AttemptLog).
 //
-// Activate and ResumeHook must not overlap each other. The other methods are
-// safe for concurrent use.
+// An Activator's Activate, Restore and RepeatHook must not overlap each other.
+// Everything else is safe for concurrent use.
 package activation
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -22,86 +25,128 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// ErrSuperseded reports that a newer record no longer selects the release.
+// ErrSuperseded reports that a newer record no longer selects the release, or has paused its rollout.
 var ErrSuperseded = errors.New("release is superseded")
 
 // Config configures an Activator.
 type Config struct {
 	StateDirectory string
+	Channel        string
 	// ActiveDigest identifies the release that the symlink names; zero if there is none.
 	ActiveDigest manifest.Digest
-	Hook         Hook
-	Lane         *Lane // required if Hook has a command
+	// RetainedCount is the number of activated releases to retain, at least 1.
+	RetainedCount int
+	Hook          Hook
+	Group         *ReloadGroup // required if Hook has a command
 	// OnChange is called, without locks held, after the Status has changed.
 	OnChange func()
-	Logger   *slog.Logger
+	// OnHookStart is called once the Status shows HookRunning. The hook starts when it returns.
+	OnHookStart func(context.Context)
+	Logger      *slog.Logger
 }
 
 // Status describes the last activation.
 type Status struct {
-	// Name and ManifestDigest are zero unless the symlink names the release.
 	Name           string
-	ManifestDigest manifest.Digest
+	ManifestDigest manifest.Digest // zero before the first activation
 	Position       record.Position
-	HookState      fleetstatus.HookState
-	HookError      error // set if HookState is HookFailed
-	// PreviousDigest identifies the release to retain for a rollback.
-	PreviousDigest manifest.Digest
+	// LinkedDigest identifies the target of the symlink; zero if there is none.
+	LinkedDigest manifest.Digest
+	HookState    fleetstatus.HookState
+	HookError    error // set if HookState is HookFailed
+	// LastGoodDigest identifies the last release whose hook succeeded, which the service may still run.
+	LastGoodDigest manifest.Digest
+	// RetainedDigests lists up to RetainedCount activated releases, from the most
+	// useful: this one, the last good one, and the others newest first.
+	RetainedDigests []manifest.Digest
 }
 
-// IsPending reports whether release is yet to be activated: it follows the
-// last activation, or it is that activation and the symlink has been lost.
-func (s Status) IsPending(release *record.Release) bool {
-	order := release.Position.Compare(s.Position)
-	return order > 0 || order == 0 && release.ManifestDigest != s.ManifestDigest
+// IsSymlinkLost reports whether another program removed or redirected the symlink before this process started.
+func (s Status) IsSymlinkLost() bool {
+	return s.ManifestDigest != (manifest.Digest{}) && s.ManifestDigest != s.LinkedDigest
 }
+
+// IsPending reports whether release follows the last activation.
+func (s Status) IsPending(release *record.Release) bool {
+	return release.Position.Compare(s.Position) > 0
+}
+
+// SwitchFunc points the symlink at a sealed release and returns its resolved path.
+type SwitchFunc func() (path string, err error)
 
 // Candidate is a sealed release that the newest record selects for this server.
 type Candidate struct {
 	Release *record.Release
-	// IsSelected reports whether the newest record still selects Release.
+	// IsSelected reports whether the newest record still requests the switch.
 	IsSelected func() bool
-	// Switch points the symlink at the release and returns its resolved path.
-	Switch func() (path string, err error)
+	Switch     SwitchFunc
 }
 
-// Activator holds the activation history of one server.
+// Activator holds the activation history of one channel on one server.
 type Activator struct {
-	config Config
+	config      Config
+	historyPath string
 
 	mutex        sync.Mutex
 	history      history
-	activeDigest manifest.Digest
+	linkedDigest manifest.Digest
 	hookError    error
 }
 
-// Open loads the activation history. A damaged history is discarded, which is
-// safe because a server catches up with the fleet before it activates.
+// Open loads the activation history, and kills what an interrupted hook has left
+// running. A damaged history is discarded, which is safe because a server catches
+// up with the fleet before it activates.
 func Open(config Config) (*Activator, error) {
-	stored, err := readHistory(config.StateDirectory)
-	if errors.Is(err, errDamagedHistory) {
+	a := &Activator{config: config, linkedDigest: config.ActiveDigest, historyPath: getHistoryPath(config.StateDirectory, config.Channel)}
+	var err error
+	if a.history, err = readHistory(a.historyPath, config.ActiveDigest); errors.Is(err, errDamagedHistory) {
 		config.Logger.Warn("activation history discarded", "error", err)
 	} else if err != nil {
 		return nil, err
 	}
-	stored = stored.discardUnswitched(config.ActiveDigest)
-	switch {
-	case config.Hook.Command == "" || stored.Latest.ManifestDigest != config.ActiveDigest:
-		stored.Latest.HookState = fleetstatus.HookNone
-	case stored.Latest.HookState == fleetstatus.HookFailed:
-		stored.Latest.HookState = fleetstatus.HookPending
+	if err := a.history.createReserve(a.historyPath, config.RetainedCount+1); err != nil {
+		config.Logger.Warn("no space is reserved for the activation history", "error", err)
 	}
-	return &Activator{config: config, history: stored, activeDigest: config.ActiveDigest}, nil
+	latest := a.history.getLatest()
+	if latest == (entry{}) {
+		return a, nil
+	}
+	if latest.HookState.IsUnfinished() {
+		if err := killHookProcesses(a.computeHookID(latest)); err != nil {
+			config.Logger.Warn("interrupted activation hook not stopped", "error", err)
+		}
+	}
+	switch {
+	case config.Hook.Command == "" || latest.HookState == fleetstatus.HookNone:
+		latest.HookState = fleetstatus.HookNone
+	case latest.HookState == fleetstatus.HookSucceeded:
+		config.Group.restoreOutcome(latest.Position, outcomeSucceeded)
+	default:
+		latest.HookState = fleetstatus.HookPending
+		config.Group.restoreOutcome(latest.Position, outcomeFailed)
+	}
+	a.history = a.history.addEntry(latest)
+	return a, nil
 }
 
 // GetStatus returns the state of the last activation.
 func (a *Activator) GetStatus() Status {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	latest := a.history.Latest
-	status := Status{Position: latest.Position, HookState: latest.HookState, HookError: a.hookError, PreviousDigest: a.history.Previous.ManifestDigest}
-	if latest.ManifestDigest == a.activeDigest {
-		status.Name, status.ManifestDigest = latest.Name, latest.ManifestDigest
+	latest := a.history.getLatest()
+	status := Status{
+		Name: latest.Name, ManifestDigest: latest.ManifestDigest, Position: latest.Position, LinkedDigest: a.linkedDigest,
+		HookState: latest.HookState, HookError: a.hookError, LastGoodDigest: a.history.LastGoodDigest,
+	}
+	addDigest := func(digest manifest.Digest) {
+		if digest != (manifest.Digest{}) && !slices.Contains(status.RetainedDigests, digest) && len(status.RetainedDigests) < a.config.RetainedCount {
+			status.RetainedDigests = append(status.RetainedDigests, digest)
+		}
+	}
+	addDigest(latest.ManifestDigest)
+	addDigest(a.history.LastGoodDigest)
+	for _, earlier := range a.history.Activations {
+		addDigest(earlier.ManifestDigest)
 	}
 	return status
 }
@@ -116,43 +161,60 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 	next := entry{Name: release.Name, ManifestDigest: release.ManifestDigest, Position: release.Position}
 	switch {
 	case a.config.Hook.Command == "":
-	case status.Name == next.Name && status.ManifestDigest == next.ManifestDigest && status.HookState == fleetstatus.HookSucceeded:
+	case status.Name == next.Name && status.ManifestDigest == next.ManifestDigest && status.HookState == fleetstatus.HookSucceeded && !status.IsSymlinkLost():
 		next.HookState = fleetstatus.HookSucceeded // a rollback to the release that the service already runs
-		a.config.Lane.reportResult(hookResult{position: next.Position, isSuccess: true})
 	default:
 		next.HookState = fleetstatus.HookPending
-		if err := a.config.Lane.acquire(ctx, &release.Position); err != nil {
+		if err := a.config.Group.acquireSlot(ctx, next.Position, candidate.IsSelected); err != nil {
 			return err
 		}
-		defer a.config.Lane.release()
+		defer a.config.Group.releaseSlot(next.Position)
 	}
-	path, err := a.switchRelease(candidate, next)
+	path, err := a.switchRelease(next, candidate)
 	if err != nil {
 		return err
 	}
 	a.config.Logger.Info("release activated", "release", release.Name, "path", path)
+	if next.HookState == fleetstatus.HookSucceeded {
+		a.config.Group.recordOutcome(next.Position, outcomeSucceeded)
+	}
 	if next.HookState == fleetstatus.HookPending {
-		a.runHook(ctx, release.Name, release.Position, path)
+		a.runHook(ctx, path)
 	}
 	return nil
 }
 
-// ResumeHook runs the hook for the active release at path, if the previous
-// process was interrupted before the hook finished or saw it fail.
-func (a *Activator) ResumeHook(ctx context.Context, path string) {
+// Restore points a lost symlink at the last activated release again. A service
+// that started meanwhile has no model, so the hook becomes pending.
+func (a *Activator) Restore(switchSymlink SwitchFunc) error {
+	latest := a.getHistory().getLatest()
+	if a.config.Hook.Command != "" {
+		latest.HookState = fleetstatus.HookPending
+	}
+	path, err := a.switchRelease(latest, Candidate{IsSelected: func() bool { return true }, Switch: switchSymlink})
+	if err == nil {
+		a.config.Logger.Warn("lost symlink restored", "release", latest.Name, "path", path)
+	}
+	return err
+}
+
+// RepeatHook waits for this server's turn, and runs a pending hook for the active release at path.
+func (a *Activator) RepeatHook(ctx context.Context, path string) {
 	status := a.GetStatus()
-	if status.HookState == fleetstatus.HookPending && a.config.Lane.acquire(ctx, nil) == nil {
-		defer a.config.Lane.release()
-		a.runHook(ctx, status.Name, status.Position, path)
+	if status.HookState == fleetstatus.HookPending && a.config.Group.acquireSlot(ctx, status.Position, nil) == nil {
+		defer a.config.Group.releaseSlot(status.Position)
+		a.saveHistory() // so that a crash leaves HookPending, not HookFailed
+		a.runHook(ctx, path)
 	}
 }
 
-func (a *Activator) switchRelease(candidate Candidate, next entry) (string, error) {
+func (a *Activator) switchRelease(next entry, candidate Candidate) (string, error) {
 	if !candidate.IsSelected() {
 		return "", ErrSuperseded
 	}
-	updated := a.getHistory().add(next)
-	if err := updated.write(a.config.StateDirectory); err != nil {
+	prepared := a.getHistory()
+	prepared.Next = next
+	if err := prepared.write(a.historyPath); err != nil {
 		return "", err
 	}
 	// The write waits for the disk, which leaves time for a newer record.
@@ -163,41 +225,59 @@ func (a *Activator) switchRelease(candidate Candidate, next entry) (string, erro
 	if err != nil {
 		return "", fmt.Errorf("switch to release %q: %w", next.Name, err)
 	}
-	a.mutex.Lock()
-	a.history, a.activeDigest, a.hookError = updated, next.ManifestDigest, nil
-	a.mutex.Unlock()
-	a.config.OnChange()
+	a.setLatest(next, nil)
+	if next.HookState != fleetstatus.HookPending {
+		a.saveHistory() // otherwise runHook saves it
+	}
 	return path, nil
 }
 
-// runHook requires the lane. A cancelled hook stays pending.
-func (a *Activator) runHook(ctx context.Context, name string, position record.Position, path string) {
-	a.setHookState(fleetstatus.HookRunning, nil)
-	err := a.config.Hook.run(ctx, name, path)
+// runHook requires a slot. A cancelled hook stays pending.
+func (a *Activator) runHook(ctx context.Context, path string) {
+	latest, group, logger := a.getHistory().getLatest(), a.config.Group, a.config.Logger
+	latest.HookState = fleetstatus.HookRunning
+	a.setLatest(latest, nil)
+	var announcements sync.WaitGroup
+	announcements.Go(func() { a.config.OnHookStart(ctx) })
+	group.announceStart(ctx, latest.Position)
+	announcements.Wait()
+
+	err := a.config.Hook.run(ctx, hookInput{id: a.computeHookID(latest), channel: a.config.Channel, releaseName: latest.Name, releasePath: path})
+	outcome := outcomeFailed
 	switch {
 	case err == nil:
-		a.config.Logger.Info("activation hook succeeded", "release", name)
-		a.config.Lane.reportResult(hookResult{position: position, isSuccess: true})
-		a.setHookState(fleetstatus.HookSucceeded, nil)
+		logger.Info("activation hook succeeded", "release", latest.Name)
+		latest.HookState, outcome = fleetstatus.HookSucceeded, outcomeSucceeded
 	case ctx.Err() != nil:
-		a.config.Logger.Warn("activation hook interrupted", "release", name)
-		a.setHookState(fleetstatus.HookPending, nil)
-		return
+		logger.Warn("activation hook interrupted", "release", latest.Name)
+		latest.HookState, err = fleetstatus.HookPending, nil
 	default:
-		a.config.Logger.Error("activation hook failed", "release", name, "error", err)
-		a.config.Lane.reportResult(hookResult{position: position})
-		a.setHookState(fleetstatus.HookFailed, err)
+		logger.Error("activation hook failed", "release", latest.Name, "error", err)
+		latest.HookState = fleetstatus.HookFailed
 	}
-	if err := a.getHistory().write(a.config.StateDirectory); err != nil {
-		a.config.Logger.Warn("hook result not saved; the hook runs again after a restart", "error", err)
-	}
+	group.recordOutcome(latest.Position, outcome)
+	a.setLatest(latest, err)
+	a.saveHistory()
 }
 
-func (a *Activator) setHookState(state fleetstatus.HookState, hookError error) {
+// computeHookID differs between data directories, channels and positions.
+func (a *Activator) computeHookID(activated entry) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%s %s %s", a.historyPath, activated.Position, activated.ManifestDigest)))
+}
+
+// setLatest records an activation whose release the symlink names.
+func (a *Activator) setLatest(latest entry, hookError error) {
 	a.mutex.Lock()
-	a.history.Latest.HookState, a.hookError = state, hookError
+	a.history, a.linkedDigest, a.hookError = a.history.addEntry(latest), latest.ManifestDigest, hookError
+	a.history.Activations = a.history.Activations[:min(len(a.history.Activations), a.config.RetainedCount)]
 	a.mutex.Unlock()
 	a.config.OnChange()
+}
+
+func (a *Activator) saveHistory() {
+	if err := a.getHistory().write(a.historyPath); err != nil {
+		a.config.Logger.Warn("activation history not saved; a hook runs again after a restart", "error", err)
+	}
 }
 
 func (a *Activator) getHistory() history {

@@ -3,9 +3,11 @@ package activation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,24 +21,27 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// testServer is the disk of a server: its state directory and its symlink.
-type testServer struct {
+// testDisk is the disk of a server: its state directory and its symlink.
+type testDisk struct {
 	t            *testing.T
 	directory    string
 	activeDigest manifest.Digest
 }
 
-func newTestServer(t *testing.T) *testServer {
+func newTestDisk(t *testing.T) *testDisk {
 	t.Helper()
-	return &testServer{t: t, directory: t.TempDir()}
+	return &testDisk{t: t, directory: t.TempDir()}
 }
 
-func (s *testServer) openActivator(hookCommand string) *Activator {
+func (s *testDisk) openActivator(hookCommand string) *Activator {
 	activator, err := Open(Config{
 		StateDirectory: s.directory,
 		ActiveDigest:   s.activeDigest,
 		Hook:           Hook{Command: hookCommand, Timeout: time.Minute},
-		Lane:           newTestRack(1, 25, 2).lanes[0],
+		Channel:        record.DefaultChannel,
+		RetainedCount:  3,
+		Group:          newTestFleet(s.t, testFleetConfig{rackSizes: []int{1}}).servers[0].group,
+		OnHookStart:    func(context.Context) {},
 		OnChange:       func() {},
 		Logger:         slog.New(slog.DiscardHandler),
 	})
@@ -44,7 +49,7 @@ func (s *testServer) openActivator(hookCommand string) *Activator {
 	return activator
 }
 
-func (s *testServer) newCandidate(name string, sequence uint64) Candidate {
+func (s *testDisk) newCandidate(name string, sequence uint64) Candidate {
 	release := &record.Release{Name: name, ManifestDigest: manifest.ComputeDigest([]byte(name)), Position: record.Position{Sequence: sequence}}
 	return Candidate{Release: release, IsSelected: func() bool { return true }, Switch: func() (string, error) {
 		s.activeDigest = release.ManifestDigest
@@ -52,8 +57,17 @@ func (s *testServer) newCandidate(name string, sequence uint64) Candidate {
 	}}
 }
 
+func (s *testDisk) getHistoryPath() string { return filepath.Join(s.directory, "activation.json") }
+
+func computeDigests(names ...string) (digests []manifest.Digest) {
+	for _, name := range names {
+		digests = append(digests, manifest.ComputeDigest([]byte(name)))
+	}
+	return digests
+}
+
 func TestActivateRefusesAnOlderPositionAfterRestart(t *testing.T) {
-	server := newTestServer(t)
+	server := newTestDisk(t)
 	require.NoError(t, server.openActivator("").Activate(t.Context(), server.newCandidate("v2", 2)))
 
 	activator := server.openActivator("")
@@ -62,15 +76,15 @@ func TestActivateRefusesAnOlderPositionAfterRestart(t *testing.T) {
 
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 3)), "a rollback has a newer position")
 	require.Equal(t, "v1", activator.GetStatus().Name)
-	require.Equal(t, manifest.ComputeDigest([]byte("v2")), activator.GetStatus().PreviousDigest)
+	require.Equal(t, computeDigests("v1", "v2"), activator.GetStatus().RetainedDigests)
 }
 
 func TestActivateRechecksTheRecordAfterWritingTheHistory(t *testing.T) {
-	server := newTestServer(t)
+	server := newTestDisk(t)
 	candidate := server.newCandidate("v1", 1)
 	candidate.IsSelected = func() bool {
-		_, err := os.Stat(filepath.Join(server.directory, historyFileName))
-		return err != nil
+		stored, err := os.ReadFile(server.getHistoryPath())
+		return err == nil && !strings.Contains(string(stored), "v1")
 	}
 	require.ErrorIs(t, server.openActivator("").Activate(t.Context(), candidate), ErrSuperseded)
 	require.Zero(t, server.activeDigest)
@@ -78,7 +92,7 @@ func TestActivateRechecksTheRecordAfterWritingTheHistory(t *testing.T) {
 }
 
 func TestOpenRecoversFromACrashBeforeTheSwitch(t *testing.T) {
-	server := newTestServer(t)
+	server := newTestDisk(t)
 	activator := server.openActivator("")
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 1)))
 	candidate := server.newCandidate("v2", 2)
@@ -90,31 +104,77 @@ func TestOpenRecoversFromACrashBeforeTheSwitch(t *testing.T) {
 	require.True(t, status.IsPending(candidate.Release))
 }
 
-func TestLostSymlinkMakesTheLastActivationPending(t *testing.T) {
-	server := newTestServer(t)
-	activator := server.openActivator("")
-	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 1)))
-	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v2", 2)))
+func TestLostSymlinkIsRestoredAndTheHookRepeated(t *testing.T) {
+	server := newTestDisk(t)
+	candidate := server.newCandidate("v1", 1)
+	require.NoError(t, server.openActivator("true").Activate(t.Context(), candidate))
 	server.activeDigest = manifest.Digest{}
 
-	status := server.openActivator("").GetStatus()
-	require.True(t, status.IsPending(server.newCandidate("v2", 2).Release))
-	require.False(t, status.IsPending(server.newCandidate("v1", 1).Release))
+	activator := server.openActivator("true")
+	require.True(t, activator.GetStatus().IsSymlinkLost())
+	require.False(t, activator.GetStatus().IsPending(candidate.Release))
+	require.NoError(t, activator.Restore(candidate.Switch))
+	require.Equal(t, candidate.Release.ManifestDigest, server.activeDigest)
+	require.False(t, activator.GetStatus().IsSymlinkLost())
+	require.Equal(t, fleetstatus.HookPending, activator.GetStatus().HookState)
+}
+
+func TestLastGoodReleaseOutlastsAnyNumberOfFailedOnes(t *testing.T) {
+	server := newTestDisk(t)
+	activator := server.openActivator(`[ "$1" = good ]`)
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("good", 1)))
+	for index := range uint64(17) {
+		require.NoError(t, activator.Activate(t.Context(), server.newCandidate(fmt.Sprint("bad", index), 2+index)))
+	}
+	actual := server.openActivator("true").GetStatus()
+	require.Equal(t, computeDigests("good")[0], actual.LastGoodDigest)
+	require.Equal(t, computeDigests("bad16", "good", "bad15"), actual.RetainedDigests)
+}
+
+func TestOpenMigratesFormat1(t *testing.T) {
+	formatEntry := func(name string, sequence int, hookState string) string {
+		digest := strings.ReplaceAll(fmt.Sprint([32]byte(computeDigests(name)[0])), " ", ",") // an array of numbers
+		return fmt.Sprintf(`{"name":%q,"manifest_digest":%s,"position":{"generation":1,"sequence":%d,"nonce":7},"hook_state":%q}`,
+			name, digest, sequence, hookState)
+	}
+	for _, test := range []struct {
+		name, linkedName, latestHookState string
+		expectedNames                     []string
+		expectedHookState                 fleetstatus.HookState
+		expectedLastGood                  string
+	}{
+		{"succeeded", "v2", "succeeded", []string{"v2", "v1"}, fleetstatus.HookSucceeded, "v2"},
+		{"failed", "v2", "failed", []string{"v2", "v1"}, fleetstatus.HookPending, "v1"},
+		{"crash before the switch", "v1", "pending", []string{"v1"}, fleetstatus.HookSucceeded, "v1"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			server := newTestDisk(t)
+			server.activeDigest = computeDigests(test.linkedName)[0]
+			stored := fmt.Sprintf(`{"format_version":1,"latest":%s,"previous":%s}`, formatEntry("v2", 2, test.latestHookState), formatEntry("v1", 1, "succeeded"))
+			require.NoError(t, os.WriteFile(server.getHistoryPath(), []byte(stored), 0o600))
+			actual := server.openActivator("true").GetStatus()
+			require.Equal(t, test.linkedName, actual.Name)
+			require.False(t, actual.IsSymlinkLost())
+			require.Equal(t, computeDigests(test.expectedNames...), actual.RetainedDigests)
+			require.Equal(t, test.expectedHookState, actual.HookState)
+			require.Equal(t, computeDigests(test.expectedLastGood)[0], actual.LastGoodDigest)
+		})
+	}
 }
 
 func TestOpenDiscardsADamagedHistoryAndRefusesAnUnknownVersion(t *testing.T) {
-	server := newTestServer(t)
-	path := filepath.Join(server.directory, historyFileName)
+	server := newTestDisk(t)
+	path := server.getHistoryPath()
 	require.NoError(t, os.WriteFile(path, []byte(`{"format_ver`), 0o600))
 	require.Zero(t, server.openActivator("").GetStatus())
 
-	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 2}`), 0o600))
-	_, err := Open(Config{StateDirectory: server.directory})
-	require.ErrorContains(t, err, "format version 2")
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 3}`), 0o600))
+	_, err := Open(Config{StateDirectory: server.directory, Channel: record.DefaultChannel})
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestHookRunsAgainAfterRestartUnlessItSucceeded(t *testing.T) {
-	server := newTestServer(t)
+	server := newTestDisk(t)
 	activator := server.openActivator("echo model not found; exit 7")
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 1)))
 	require.Equal(t, fleetstatus.HookFailed, activator.GetStatus().HookState)
@@ -122,16 +182,16 @@ func TestHookRunsAgainAfterRestartUnlessItSucceeded(t *testing.T) {
 
 	activator = server.openActivator("true")
 	require.Equal(t, fleetstatus.HookPending, activator.GetStatus().HookState)
-	activator.ResumeHook(t.Context(), "/releases/v1")
+	activator.RepeatHook(t.Context(), "/releases/v1")
 
 	activator = server.openActivator("false")
-	activator.ResumeHook(t.Context(), "/releases/v1")
+	activator.RepeatHook(t.Context(), "/releases/v1")
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 2)), "rollback to the running release")
 	require.Equal(t, fleetstatus.HookSucceeded, activator.GetStatus().HookState)
 }
 
 func TestCancelledHookStaysPending(t *testing.T) {
-	server := newTestServer(t)
+	server := newTestDisk(t)
 	activator := server.openActivator("sleep 600")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

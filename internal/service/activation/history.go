@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
@@ -15,8 +16,9 @@ import (
 )
 
 const (
-	historyFileName      = "activation.json"
-	historyFormatVersion = 1
+	historyFormatVersion = 2
+	// maxEntrySize bounds an encoded entry, even if its name is escaped throughout.
+	maxEntrySize = 2 << 10
 )
 
 var errDamagedHistory = errors.New("damaged activation history")
@@ -29,34 +31,56 @@ type entry struct {
 	HookState      fleetstatus.HookState `json:"hook_state"`
 }
 
-// history is written before the switch that Latest describes, so after a crash
-// the symlink tells which of the two entries is active.
+// history lists the activations of one channel on one server.
 type history struct {
-	FormatVersion int   `json:"format_version"`
-	Latest        entry `json:"latest"`
-	Previous      entry `json:"previous"` // the last activation of other content
+	// Activations holds the last activation of each content, newest first.
+	Activations []entry `json:"activations"`
+	// Next is written before its switch. After a crash, the symlink tells whether that took place.
+	Next entry `json:"next,omitzero"`
+	// LastGoodDigest identifies the last release whose hook succeeded, or that needed none.
+	LastGoodDigest manifest.Digest `json:"last_good_digest"`
 }
 
-// add returns the history after the activation next.
-func (h history) add(next entry) history {
-	if next.ManifestDigest != h.Latest.ManifestDigest {
-		h.Previous = h.Latest
+// historyFile is the stored form of a history.
+type historyFile struct {
+	history
+
+	FormatVersion int `json:"format_version"`
+	// Format 1 has only these two. It wrote Latest before its switch.
+	Latest   entry `json:"latest,omitzero"`
+	Previous entry `json:"previous,omitzero"`
+}
+
+func (h history) getLatest() entry {
+	if len(h.Activations) == 0 {
+		return entry{}
 	}
-	h.Latest = next
+	return h.Activations[0]
+}
+
+// addEntry returns the history with latest as its newest activation, and without Next.
+func (h history) addEntry(latest entry) history {
+	h.Next = entry{}
+	if latest == (entry{}) {
+		return h
+	}
+	others := slices.DeleteFunc(slices.Clone(h.Activations), func(other entry) bool { return other.ManifestDigest == latest.ManifestDigest })
+	h.Activations = slices.Insert(others, 0, latest)
+	if latest.HookState == fleetstatus.HookSucceeded || latest.HookState == fleetstatus.HookNone {
+		h.LastGoodDigest = latest.ManifestDigest
+	}
 	return h
 }
 
-// discardUnswitched drops Latest if a crash came between the write and the
-// switch. activeDigest identifies the target of the symlink.
-func (h history) discardUnswitched(activeDigest manifest.Digest) history {
-	if h.Latest.ManifestDigest != activeDigest && h.Previous.ManifestDigest == activeDigest {
-		return history{Latest: h.Previous}
+func getHistoryPath(stateDirectory, channel string) string {
+	if channel == record.DefaultChannel {
+		return filepath.Join(stateDirectory, "activation.json")
 	}
-	return h
+	return filepath.Join(stateDirectory, "activation-"+channel+".json")
 }
 
-func readHistory(directory string) (history, error) {
-	path := filepath.Join(directory, historyFileName)
+// readHistory returns a history without Next. activeDigest identifies the target of the symlink.
+func readHistory(path string, activeDigest manifest.Digest) (history, error) {
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return history{}, nil
@@ -64,25 +88,47 @@ func readHistory(directory string) (history, error) {
 	if err != nil {
 		return history{}, fmt.Errorf("read activation history: %w", err)
 	}
-	var stored history
-	if err := json.Unmarshal(encoded, &stored); err != nil {
+	var file historyFile
+	if err := json.Unmarshal(encoded, &file); err != nil {
 		return history{}, fmt.Errorf("%w %s: %w", errDamagedHistory, path, err)
 	}
-	if stored.FormatVersion != historyFormatVersion {
-		return history{}, fmt.Errorf("%s has format version %d, expected %d", path, stored.FormatVersion, historyFormatVersion)
+	stored := file.history
+	switch file.FormatVersion {
+	case historyFormatVersion:
+	case 1:
+		stored = history{}.addEntry(file.Previous)
+		if stored.Next = file.Latest; file.Previous.ManifestDigest != activeDigest {
+			stored = stored.addEntry(file.Latest)
+		}
+	default:
+		return history{}, fmt.Errorf("%s has format version %d, expected %d", path, file.FormatVersion, historyFormatVersion)
 	}
-	return stored, nil
+	if stored.Next.ManifestDigest != activeDigest {
+		stored.Next = entry{}
+	}
+	return stored.addEntry(stored.Next), nil
+}
+
+// createReserve lets later writes of the history at path, with up to entryCount entries, succeed on a full disk.
+func (h history) createReserve(path string, entryCount int) error {
+	if _, err := os.Stat(path); err != nil {
+		if err := h.write(path); err != nil {
+			return err
+		}
+	}
+	return durable.CreateReserve(getReservePath(path), entryCount*maxEntrySize)
 }
 
 // write returns once the history is durable.
-func (h history) write(directory string) error {
-	h.FormatVersion = historyFormatVersion
-	encoded, err := json.Marshal(h)
+func (h history) write(path string) error {
+	encoded, err := json.Marshal(historyFile{history: h, FormatVersion: historyFormatVersion})
 	if err == nil {
-		err = durable.WriteFile(filepath.Join(directory, historyFileName), encoded, 0o600)
+		err = durable.WriteFileWithReserve(path, getReservePath(path), encoded, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("write activation history: %w", err)
 	}
 	return nil
 }
+
+func getReservePath(historyPath string) string { return historyPath + ".reserve" }

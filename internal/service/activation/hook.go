@@ -6,19 +6,28 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"rackswarm/internal/support/timerslack"
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
 	// hookKillDelay is the time between SIGTERM and SIGKILL for a cancelled
-	// hook, and how long the output of a finished hook may stay open.
+	// hook, and how long the output of a failed hook is awaited.
 	hookKillDelay = time.Second
+	// killTimeout bounds the wait for killed processes, which a device driver can block.
+	killTimeout      = 5 * time.Second
+	killPollInterval = 10 * time.Millisecond
 	// maxHookOutputBytes is how much of the end of a hook's output is kept.
 	maxHookOutputBytes = 256
+	// hookIDVariable marks the descendants of a hook, also outside its process group.
+	hookIDVariable = "RACKSWARM_HOOK_ID"
 )
 
 // Hook is the command that makes the inference service load a release.
@@ -27,44 +36,70 @@ type Hook struct {
 	Timeout time.Duration
 }
 
-// run executes the hook in its own process group. releaseName and releasePath
-// reach it only as environment variables and positional parameters, so the
-// shell never parses them.
-func (h Hook) run(ctx context.Context, releaseName, releasePath string) error {
+// hookInput describes one activation to its hook. The values reach the hook only
+// as environment variables and positional parameters, so the shell never parses them.
+type hookInput struct {
+	id                                string // equal for every run of one activation on one server
+	channel, releaseName, releasePath string
+}
+
+// run executes the hook. A hook that exits leaves its background processes
+// running. One that times out or is cancelled is killed with all of them.
+func (h Hook) run(ctx context.Context, input hookInput) error {
 	ctx, cancel := context.WithTimeout(ctx, h.Timeout)
 	defer cancel()
+	supervisor, err := startSupervisor()
+	if err != nil {
+		return fmt.Errorf("start hook supervisor: %w", err)
+	}
+	defer supervisor.close()
 
-	var output tailBuffer
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", h.Command, "activation-hook", releaseName, releasePath) //nolint:gosec // The operator configures the command.
-	command.Env = append(os.Environ(), "RACKSWARM_RELEASE_NAME="+releaseName, "RACKSWARM_RELEASE_PATH="+releasePath)
-	command.Stdout, command.Stderr = &output, &output
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
+	command := exec.CommandContext(ctx, "/bin/sh", "-c", h.Command, "activation-hook", input.releaseName, input.releasePath, input.channel)
+	command.Env = append(os.Environ(), "RACKSWARM_RELEASE_NAME="+input.releaseName, "RACKSWARM_RELEASE_PATH="+input.releasePath,
+		"RACKSWARM_CHANNEL="+input.channel, hookIDVariable+"="+input.id)
+	command.Stdout, command.Stderr = supervisor.hookOutput, supervisor.hookOutput
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: supervisor.groupID}
+	command.Cancel = func() error { return syscall.Kill(-supervisor.groupID, syscall.SIGTERM) }
 	command.WaitDelay = hookKillDelay
 
-	// The kernel sends Pdeathsig when the parent thread exits, so that thread must outlive the hook.
 	// A service that the hook starts must not inherit the agent's timer slack.
 	defer timerslack.LockThread()()
-	err := command.Run()
-
-	switch {
-	case err == nil, errors.Is(err, exec.ErrWaitDelay): // ErrWaitDelay: exited with 0 and left a daemon running
-		return nil
-	case ctx.Err() != nil && command.Process != nil:
-		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // ESRCH if SIGTERM ended the whole group
-		err = fmt.Errorf("timed out after %s", h.Timeout)
+	err = command.Run()
+	if err != nil && ctx.Err() != nil {
+		err = errors.Join(fmt.Errorf("timed out after %s", h.Timeout), killHookProcesses(input.id))
+	} else {
+		supervisor.detach()
 	}
-	if text := strings.TrimSpace(string(output)); text != "" {
+	if err == nil {
+		return nil
+	}
+	if text := strings.TrimSpace(supervisor.waitForOutput(hookKillDelay)); text != "" {
 		return fmt.Errorf("%w: %q", err, text)
 	}
 	return err
 }
 
-// tailBuffer keeps the last maxHookOutputBytes written to it.
-type tailBuffer []byte
-
-func (b *tailBuffer) Write(data []byte) (int, error) {
-	*b = append(*b, data...)
-	*b = (*b)[max(0, len(*b)-maxHookOutputBytes):]
-	return len(data), nil
+// killHookProcesses returns once no process has id in its environment.
+func killHookProcesses(id string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), killTimeout)
+	defer cancel()
+	for {
+		processes, err := procfs.AllProcs()
+		if err != nil {
+			return fmt.Errorf("list the processes of the hook: %w", err)
+		}
+		processes = slices.DeleteFunc(processes, func(process procfs.Proc) bool {
+			variables, _ := process.Environ() // fails for a process that has exited, or belongs to another user
+			return !slices.Contains(variables, hookIDVariable+"="+id) || process.PID == os.Getpid()
+		})
+		if len(processes) == 0 {
+			return nil
+		}
+		for _, process := range processes {
+			_ = syscall.Kill(process.PID, syscall.SIGKILL) // the next pass finds a survivor
+		}
+		if !wakeup.Sleep(ctx, killPollInterval) {
+			return fmt.Errorf("process %d of the hook still runs %s after SIGKILL", processes[0].PID, killTimeout)
+		}
+	}
 }

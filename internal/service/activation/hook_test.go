@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -12,23 +13,69 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// newHookInput returns an input whose release path, $2, is a new directory.
+func newHookInput(t *testing.T) hookInput {
+	t.Helper()
+	directory := t.TempDir()
+	return hookInput{id: directory, releaseName: "v1", releasePath: directory}
+}
+
+func waitForFile(t *testing.T, path string) {
+	t.Helper()
+	require.Eventually(t, func() bool { _, err := os.Stat(path); return err == nil }, time.Minute, 10*time.Millisecond, path)
+}
+
+// isLocked reports whether a process holds the lock of flock(1) on path.
+func isLocked(t *testing.T, path string) bool {
+	t.Helper()
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil
+}
+
+func TestServerStartedByHookMayWriteAfterTheHookHasExited(t *testing.T) {
+	input := newHookInput(t)
+	hook := Hook{Command: `cd "$2"; { until [ -e gate ]; do sleep 0.01; done; seq 100000 && seq 100000 >&2 && touch alive; } &`, Timeout: time.Minute}
+	require.NoError(t, hook.run(t.Context(), input))
+	require.NoError(t, os.WriteFile(filepath.Join(input.releasePath, "gate"), nil, 0o600))
+	waitForFile(t, filepath.Join(input.releasePath, "alive"))
+}
+
+func TestCancelledHookLeavesNoProcess(t *testing.T) {
+	for name, prefix := range map[string]string{"child": "", "child in a new session": "setsid", "child without environment": "env -i"} {
+		t.Run(name, func(t *testing.T) {
+			input := newHookInput(t)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			hook := Hook{Command: `cd "$2"; ` + prefix + ` flock lock sh -c 'trap "" TERM; touch started; sleep 600' & wait`, Timeout: time.Minute}
+			result := make(chan error)
+			go func() { result <- hook.run(ctx, input) }()
+			waitForFile(t, filepath.Join(input.releasePath, "started"))
+			cancel()
+			require.Error(t, <-result)
+			require.Eventually(t, func() bool { return !isLocked(t, filepath.Join(input.releasePath, "lock")) }, time.Minute, 10*time.Millisecond)
+		})
+	}
+}
+
 func TestHookReceivesNameAndPathAsData(t *testing.T) {
 	const name = `v1 "$(exit 3)"; '`
 	path := filepath.Join(t.TempDir(), "release path")
-	hook := Hook{Command: `printf '%s|%s|%s' "$RACKSWARM_RELEASE_NAME" "$1" "$2" > "$RACKSWARM_RELEASE_PATH"`, Timeout: time.Minute}
-	require.NoError(t, hook.run(t.Context(), name, path))
+	hook := Hook{Command: `printf '%s|%s|%s|%s|%s' "$RACKSWARM_RELEASE_NAME" "$1" "$2" "$RACKSWARM_CHANNEL" "$3" > "$RACKSWARM_RELEASE_PATH"`, Timeout: time.Minute}
+	require.NoError(t, hook.run(t.Context(), hookInput{id: t.Name(), channel: "asr", releaseName: name, releasePath: path}))
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, name+"|"+name+"|"+path, string(actual))
+	require.Equal(t, name+"|"+name+"|"+path+"|asr|asr", string(actual))
 }
 
 func TestHookTimesOutAlthoughItIgnoresSIGTERM(t *testing.T) {
 	hook := Hook{Command: `trap '' TERM; sleep 600; true`, Timeout: 100 * time.Millisecond}
-	require.ErrorContains(t, hook.run(t.Context(), "v1", "/"), "timed out after 100ms")
+	require.ErrorContains(t, hook.run(t.Context(), newHookInput(t)), "timed out after 100ms")
 }
 
 func TestHookErrorHoldsOnlyTheEndOfTheOutput(t *testing.T) {
-	err := Hook{Command: `seq 100000; exit 1`, Timeout: time.Minute}.run(t.Context(), "v1", "/")
+	err := Hook{Command: `seq 100000; exit 1`, Timeout: time.Minute}.run(t.Context(), newHookInput(t))
 	require.ErrorContains(t, err, `99999\n100000`)
 	require.Less(t, len(err.Error()), 2*maxHookOutputBytes)
 }
@@ -39,5 +86,5 @@ func TestHookDoesNotInheritRaisedTimerSlack(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(2*expected), 0, 0, 0))
 	hook := Hook{Command: `test "$(cat /proc/self/timerslack_ns)" = "$1"`, Timeout: time.Minute}
-	require.NoError(t, hook.run(t.Context(), strconv.Itoa(expected), "/"))
+	require.NoError(t, hook.run(t.Context(), hookInput{id: t.Name(), releaseName: strconv.Itoa(expected)}))
 }

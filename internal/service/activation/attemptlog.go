@@ -1,0 +1,232 @@
+package activation
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/activation/activationpb"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	attemptFileName = "attempts.pb"
+	// saveInterval merges the syncs that the attempts of a rack cause.
+	saveInterval = 100 * time.Millisecond
+	// saveRetryDelay applies after a disk error.
+	saveRetryDelay = 5 * time.Second
+	// maxRolloutCount bounds the rollouts of a log. Only those of records that
+	// this node has yet to receive can reach it.
+	maxRolloutCount = 1024
+	// maxSharedCount bounds the attempts that a message carries unasked.
+	maxSharedCount = 256
+)
+
+// AttemptLog holds what a node knows about the activations of the current
+// releases. Merging is commutative and idempotent, so rack peers and trackers
+// replicate it in any order, and a failure outlives the server that had it.
+// It is safe for concurrent use.
+type AttemptLog struct {
+	path         string
+	getState     func() record.State
+	logger       *slog.Logger
+	saveRequests wakeup.Signal
+
+	mutex    sync.Mutex
+	rollouts map[rolloutKey]map[string]attempt // by node name
+}
+
+// OpenAttemptLog loads the log in stateDirectory. getState returns the state in the newest record.
+func OpenAttemptLog(stateDirectory string, getState func() record.State, logger *slog.Logger) (*AttemptLog, error) {
+	log := &AttemptLog{
+		path: filepath.Join(stateDirectory, attemptFileName), getState: getState, logger: logger,
+		saveRequests: wakeup.NewSignal(), rollouts: map[rolloutKey]map[string]attempt{},
+	}
+	var file activationpb.AttemptFile
+	if err := trackerpb.ReadFile(log.path, &file); errors.Is(err, trackerpb.ErrCorruptFile) {
+		logger.Warn("activation attempts are damaged; they will be restored from other nodes", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
+	for _, list := range file.GetAttemptLists() {
+		log.mergeList(list)
+	}
+	return log, nil
+}
+
+// Run saves every change until ctx ends.
+func (l *AttemptLog) Run(ctx context.Context) {
+	var lastError error
+	for ctx.Err() == nil && l.saveRequests.Wait(ctx) {
+		err, delay := l.save(), saveInterval
+		if err != nil {
+			if lastError == nil {
+				l.logger.Warn("activation attempts not saved; retrying", "error", err)
+			}
+			l.saveRequests.Notify()
+			delay = saveRetryDelay
+		}
+		lastError = err
+		wakeup.Sleep(ctx, delay)
+	}
+	if len(l.saveRequests) > 0 {
+		if err := l.save(); err != nil {
+			l.logger.Warn("activation attempts not saved", "error", err)
+		}
+	}
+}
+
+func (l *AttemptLog) save() error {
+	file := &activationpb.AttemptFile{FormatVersion: trackerpb.FileFormatVersion}
+	l.mutex.Lock()
+	for key, attempts := range l.rollouts {
+		file.AttemptLists = append(file.AttemptLists, encodeAttempts(key, slices.Collect(maps.Values(attempts))))
+	}
+	l.mutex.Unlock()
+	return trackerpb.WriteFile(l.path, file)
+}
+
+// ServerCheck reports whether a server that began to activate the release at
+// position has failed, by what a tracker knows about it.
+type ServerCheck func(nodeName, channel string, position record.Position) (hasFailed bool)
+
+// HandleTrackerRequest is a tracker's side of an exchange. It returns the failures of all racks.
+func (l *AttemptLog) HandleTrackerRequest(request *activationpb.ReloadMessage, hasFailed ServerCheck) *activationpb.ReloadMessage {
+	key := decodeRolloutKey(request.GetAttemptList())
+	l.mergeList(request.GetAttemptList())
+	for _, started := range l.listAttempts(key, func(a attempt) bool { return a.outcome == outcomeStarted }) {
+		if hasFailed(started.nodeName, key.channel, key.position) {
+			l.markFailed(key, started)
+		}
+	}
+	return &activationpb.ReloadMessage{AttemptList: l.encodeShared(key, topology.Member{}, request)}
+}
+
+func (l *AttemptLog) mergeList(list *activationpb.AttemptList) {
+	attempts := make([]attempt, len(list.GetAttempts()))
+	for index, message := range list.GetAttempts() {
+		attempts[index] = decodeAttempt(message)
+	}
+	l.mergeAttempts(decodeRolloutKey(list), attempts...)
+}
+
+func (l *AttemptLog) mergeAttempts(key rolloutKey, attempts ...attempt) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(attempts) == 0 || l.rollouts[key] == nil && !l.addRollout(key) {
+		return
+	}
+	stored := l.rollouts[key]
+	for _, a := range attempts {
+		if previous, isKnown := stored[a.nodeName]; a.supersedes(previous) && (isKnown || len(stored) < membership.MaxEntryCount) {
+			stored[a.nodeName] = a
+			l.saveRequests.Notify()
+		}
+	}
+}
+
+// addRollout forgets the rollouts that have ended, and reports whether it has added key. It requires l.mutex.
+func (l *AttemptLog) addRollout(key rolloutKey) bool {
+	state := l.getState()
+	hasEnded := func(key rolloutKey) bool {
+		channel := state.GetChannel(key.channel)
+		return key.position.Compare(state.Position) <= 0 && !slices.ContainsFunc([]*record.Release{channel.Active, channel.Staged},
+			func(release *record.Release) bool { return release != nil && release.Position == key.position })
+	}
+	maps.DeleteFunc(l.rollouts, func(key rolloutKey, _ map[string]attempt) bool { return hasEnded(key) })
+	if hasEnded(key) || len(l.rollouts) >= maxRolloutCount {
+		return false
+	}
+	l.rollouts[key] = map[string]attempt{}
+	return true
+}
+
+// markFailed replaces observed with a failure, unless its server has replaced it meanwhile.
+func (l *AttemptLog) markFailed(key rolloutKey, observed attempt) {
+	if l.getAttempt(key, observed.nodeName) != observed {
+		return
+	}
+	l.logger.Warn("server went silent or restarted during its activation", "node_name", observed.nodeName, "channel", key.channel)
+	observed.outcome = outcomeFailed
+	l.mergeAttempts(key, observed)
+}
+
+// assertAttempt makes own, the true attempt of this server, replace whatever the
+// log has for it. It reports whether the log has changed.
+func (l *AttemptLog) assertAttempt(key rolloutKey, own attempt) (isChanged bool) {
+	stored := l.getAttempt(key, own.nodeName)
+	if own.haltClearedPosition.Compare(stored.haltClearedPosition) < 0 {
+		own.haltClearedPosition = stored.haltClearedPosition
+	}
+	if own.revision = stored.revision; own == stored {
+		return false
+	}
+	if !own.supersedes(stored) || stored.outcome == outcomeFailed {
+		own.revision++
+	}
+	l.mergeAttempts(key, own)
+	return l.getAttempt(key, own.nodeName) != stored
+}
+
+func (l *AttemptLog) getAttempt(key rolloutKey, nodeName string) attempt {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.rollouts[key][nodeName]
+}
+
+// listAttempts returns the attempts that satisfy isIncluded, in no defined order.
+func (l *AttemptLog) listAttempts(key rolloutKey, isIncluded func(attempt) bool) []attempt {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var attempts []attempt
+	for _, a := range l.rollouts[key] {
+		if isIncluded(a) {
+			attempts = append(attempts, a)
+		}
+	}
+	return attempts
+}
+
+// listFailures returns the failures that no clear-halt record has followed.
+func (l *AttemptLog) listFailures(key rolloutKey) []attempt {
+	clearedPosition := l.getHaltClearedPosition(key.channel)
+	return l.listAttempts(key, func(a attempt) bool {
+		return a.outcome == outcomeFailed && a.haltClearedPosition.Compare(clearedPosition) >= 0
+	})
+}
+
+func (l *AttemptLog) getHaltClearedPosition(channel string) record.Position {
+	return l.getState().GetChannel(channel).HaltClearedPosition
+}
+
+// encodeShared returns what sender tells another node: its own attempt, the
+// attempts that affect a halt, the unfinished ones of its rack, and its value
+// for each server that request, which may be nil, names. It omits the other
+// successes, which are most of the log.
+func (l *AttemptLog) encodeShared(key rolloutKey, sender topology.Member, request *activationpb.ReloadMessage) *activationpb.AttemptList {
+	requestedNames := map[string]bool{sender.Name: true, request.GetNodeName(): true}
+	for _, message := range request.GetAttemptList().GetAttempts() {
+		requestedNames[message.GetNodeName()] = true
+	}
+	// The order of map iteration varies, so successive messages cover a longer list.
+	unaskedCount := 0
+	return encodeAttempts(key, l.listAttempts(key, func(a attempt) bool {
+		if requestedNames[a.nodeName] {
+			return true
+		}
+		if a.affectsHalt() || a.outcome == outcomeStarted && a.location == sender.Location {
+			unaskedCount++
+			return unaskedCount <= maxSharedCount
+		}
+		return false
+	}))
+}

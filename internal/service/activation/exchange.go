@@ -1,0 +1,194 @@
+package activation
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/activation/activationpb"
+)
+
+const (
+	// ReloadPath is the HTTP path of an exchange, on agents and trackers.
+	ReloadPath = "/v2/reload"
+	// MaxMessageSize limits a ReloadMessage, in bytes.
+	MaxMessageSize = 1 << 20
+
+	// callTimeout is how long a node may take to answer before it counts as silent.
+	callTimeout = 2 * time.Second
+	// failureTimeout applies instead if silence counts as a failure, since loading a model can stall a host.
+	failureTimeout = 5 * time.Second
+	// probationDuration is how long after its hook a server's silence still counts as a failure.
+	probationDuration = time.Minute
+)
+
+// peerKey identifies a server by both name and address, or a tracker by address.
+type peerKey struct{ name, address string }
+
+func newPeerKey(node topology.Member) peerKey { return peerKey{name: node.Name, address: node.Address} }
+
+// peerState is the last that this server has heard of a rack peer or a tracker.
+type peerState struct {
+	isSilent bool // the last call failed, and the peer has not called since
+	phase    activationpb.Phase
+	// reloadedAt is when the peer was last seen in phaseReloading.
+	reloadedAt time.Time
+}
+
+// Run makes the exchanges that Announce requests, until ctx ends. The group must then be out of use.
+func (g *ReloadGroup) Run(ctx context.Context) {
+	defer g.calls.Wait()
+	for g.announcements.Wait(ctx) {
+		g.mutex.Lock()
+		keys := g.announcedKeys
+		g.announcedKeys = map[rolloutKey]bool{}
+		g.mutex.Unlock()
+		for key := range keys {
+			g.calls.Go(func() { g.exchangeWithAll(ctx, turn{key: key}, append(g.listRackPeers(), g.listTrackers()...)) })
+		}
+	}
+}
+
+// Announce starts an exchange about the release at position with every rack peer
+// and tracker. Made during a download, it finds the dead peers before they can delay a switch.
+func (g *ReloadGroup) Announce(position record.Position) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.announcedKeys[g.getKey(position)] = true
+	g.announcements.Notify()
+}
+
+// HandleRequest answers another server.
+func (g *ReloadGroup) HandleRequest(request *activationpb.ReloadMessage) *activationpb.ReloadMessage {
+	if caller, isKnown := g.config.GetFleet().FindMember(request.GetNodeName()); isKnown {
+		g.updatePeer(caller, request)
+	}
+	g.mergeAttempts(request.GetAttemptList())
+	g.wake.Notify()
+	return g.buildMessage(decodeRolloutKey(request.GetAttemptList()), request)
+}
+
+func (g *ReloadGroup) buildMessage(key rolloutKey, request *activationpb.ReloadMessage) *activationpb.ReloadMessage {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return &activationpb.ReloadMessage{NodeName: g.config.Self.Name, Phase: g.phase, AttemptList: g.config.Attempts.encodeShared(key, g.config.Self, request)}
+}
+
+// exchangeWithAll calls nodes, and returns how many of them claim a slot. It does not
+// wait for a node that is known to be silent, which calls every peer before it reloads.
+func (g *ReloadGroup) exchangeWithAll(ctx context.Context, request turn, nodes []topology.Member) (claimCount int) {
+	message := g.buildMessage(request.key, nil)
+	var awaitedCalls sync.WaitGroup
+	var claims atomic.Int64
+	for _, node := range nodes {
+		observed, timeout := g.findObservedAttempt(request, node), callTimeout
+		if observed != (attempt{}) {
+			timeout = failureTimeout
+		}
+		calls := &awaitedCalls
+		if g.getPeer(node).isSilent && observed == (attempt{}) {
+			calls = &g.calls
+		}
+		calls.Go(func() {
+			response := g.exchangeWith(ctx, node, message, timeout)
+			isReloading := response.GetPhase() == phaseReloading
+			if isReloading {
+				claims.Add(1)
+			}
+			hasFailed := observed.outcome == outcomeStarted && !isReloading || observed.outcome == outcomeSucceeded && response == nil
+			if hasFailed && ctx.Err() == nil {
+				g.config.Attempts.markFailed(request.key, observed)
+			}
+		})
+	}
+	awaitedCalls.Wait()
+	return int(claims.Load())
+}
+
+// findObservedAttempt returns the attempt of node if silence would make it a failure.
+// Only a server that is yet to switch decides that, and only for its own rack.
+func (g *ReloadGroup) findObservedAttempt(request turn, node topology.Member) attempt {
+	if !request.isSwitch() || node.Location != g.config.Self.Location {
+		return attempt{}
+	}
+	known := g.config.Attempts.getAttempt(request.key, node.Name)
+	if known.outcome == outcomeStarted || known.outcome == outcomeSucceeded && time.Since(g.getPeer(node).reloadedAt) < probationDuration {
+		return known
+	}
+	return attempt{}
+}
+
+// exchangeWith returns nil if node is silent, or another node answers at its address.
+func (g *ReloadGroup) exchangeWith(ctx context.Context, node topology.Member, request *activationpb.ReloadMessage, timeout time.Duration) *activationpb.ReloadMessage {
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := g.config.CallNode(callContext, node.Address, request)
+	if err != nil || response.GetNodeName() != node.Name {
+		response = nil
+	}
+	if ctx.Err() == nil {
+		g.updatePeer(node, response)
+		g.mergeAttempts(response.GetAttemptList())
+	}
+	return response
+}
+
+// mergeAttempts contradicts a failure that another node has wrongly recorded for this server.
+func (g *ReloadGroup) mergeAttempts(list *activationpb.AttemptList) {
+	g.config.Attempts.mergeList(list)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.ownKey == decodeRolloutKey(list) && g.ownAttempt != (attempt{}) && g.config.Attempts.assertAttempt(g.ownKey, g.ownAttempt) {
+		g.announcedKeys[g.ownKey] = true
+		g.announcements.Notify()
+	}
+}
+
+// updatePeer records a message from node; nil if node is silent.
+func (g *ReloadGroup) updatePeer(node topology.Member, message *activationpb.ReloadMessage) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	peer := g.peers[newPeerKey(node)]
+	if peer.phase == phaseReloading || message.GetPhase() == phaseReloading {
+		peer.reloadedAt = time.Now()
+	}
+	peer.isSilent, peer.phase = message == nil, message.GetPhase()
+	g.peers[newPeerKey(node)] = peer
+}
+
+func (g *ReloadGroup) getPeer(node topology.Member) peerState {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.peers[newPeerKey(node)]
+}
+
+// listRackPeers returns the other agents of the rack, ordered by name.
+func (g *ReloadGroup) listRackPeers() []topology.Member {
+	self := g.config.Self
+	return slices.DeleteFunc(slices.Clone(g.config.GetFleet().ListRackMembers(self.Location)),
+		func(member topology.Member) bool { return member.IsOrigin || member.Name == self.Name })
+}
+
+// listPeersInPhase returns the rack peers that have answered with one of phases, ordered by name.
+func (g *ReloadGroup) listPeersInPhase(phases ...activationpb.Phase) []topology.Member {
+	peers := g.listRackPeers()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.DeleteFunc(peers, func(member topology.Member) bool {
+		peer, isKnown := g.peers[newPeerKey(member)]
+		return !isKnown || peer.isSilent || !slices.Contains(phases, peer.phase)
+	})
+}
+
+// listTrackers returns the trackers as members without a name.
+func (g *ReloadGroup) listTrackers() []topology.Member {
+	trackers := make([]topology.Member, len(g.config.TrackerAddresses))
+	for index, address := range g.config.TrackerAddresses {
+		trackers[index].Address = address
+	}
+	return trackers
+}

@@ -1,0 +1,280 @@
+package activation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/activation/activationpb"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	phaseNotMember = activationpb.Phase_PHASE_NOT_MEMBER
+	phaseIdle      = activationpb.Phase_PHASE_IDLE
+	phaseWaiting   = activationpb.Phase_PHASE_WAITING
+	phaseReloading = activationpb.Phase_PHASE_RELOADING
+
+	// pollInterval is the time between a waiting server's calls to the peers that
+	// block it. Peers announce their changes, so polls only detect lost
+	// announcements and silent servers. A halted rack polls once per pollInterval in all.
+	pollInterval = 500 * time.Millisecond
+	// polledFailureCount limits the failed servers that one poll of a halted server calls.
+	polledFailureCount = 4
+)
+
+// ReloadGroupConfig configures a ReloadGroup.
+type ReloadGroupConfig struct {
+	Self    topology.Member
+	Channel string
+	// MaxReloadPercent bounds the share of the group that runs its hook at once.
+	// One server is always allowed.
+	MaxReloadPercent int
+	// MaxHookFailures is the number of failures in a rack that halts a rollout
+	// there, and the number of racks with a failure that halts it everywhere. Zero never halts.
+	MaxHookFailures  int
+	Attempts         *AttemptLog
+	TrackerAddresses []string
+	// GetFleet returns the current membership, which contains Self.
+	GetFleet func() *topology.Fleet
+	// CallNode calls ReloadGroup.HandleRequest or AttemptLog.HandleTrackerRequest at address.
+	CallNode func(ctx context.Context, address string, request *activationpb.ReloadMessage) (*activationpb.ReloadMessage, error)
+	// OnChange is called, without locks held, after the Wait has changed.
+	OnChange func()
+}
+
+// Wait says why a server does not reload yet. It is zero while the server does not wait.
+type Wait struct {
+	Reason   string
+	IsHalted bool
+}
+
+// ReloadGroup implements rolling activation among the servers of one rack that
+// have a hook for one channel.
+//
+// Waiting servers queue by name. One whose turn it is claims a slot, then calls
+// every peer, and keeps the slot if fewer peers than the limit claim one. Of any
+// set of claimants, the last to claim sees all others, so the limit holds among
+// servers that reach each other. The limit is one until a hook has succeeded in
+// the rack (slow start).
+//
+// Every exchange also replicates the AttemptLog. A server announces its switch
+// before it starts its hook, so its peers know of it if the hook crashes the host.
+// Trackers only carry attempts between racks.
+type ReloadGroup struct {
+	config        ReloadGroupConfig
+	wake          wakeup.Signal // a peer has called
+	announcements wakeup.Signal // announcedKeys has grown
+	calls         sync.WaitGroup
+
+	mutex         sync.Mutex
+	phase         activationpb.Phase
+	wait          Wait
+	peers         map[peerKey]peerState
+	ownKey        rolloutKey
+	ownAttempt    attempt
+	announcedKeys map[rolloutKey]bool
+}
+
+// NewReloadGroup returns this server's part of a group. Run must be running while it is in use.
+func NewReloadGroup(config ReloadGroupConfig) *ReloadGroup {
+	return &ReloadGroup{
+		config: config, wake: wakeup.NewSignal(), announcements: wakeup.NewSignal(),
+		phase: phaseIdle, peers: map[peerKey]peerState{}, announcedKeys: map[rolloutKey]bool{},
+	}
+}
+
+// GetWait returns why this server waits for its turn.
+func (g *ReloadGroup) GetWait() Wait {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.wait
+}
+
+// IsHalted reports whether the failures known so far halt the rollout of the release at position.
+func (g *ReloadGroup) IsHalted(position record.Position) bool {
+	return explainHalt(g.config.Attempts.listFailures(g.getKey(position)), g.config.Self.Location, g.config.MaxHookFailures) != ""
+}
+
+// turn is a request to run the hook for one rollout.
+type turn struct {
+	key rolloutKey
+	// isSelected reports whether the switch is still requested. It is nil if the
+	// server has switched already, and then neither a halt nor slow start applies.
+	isSelected func() bool
+}
+
+func (t turn) isSwitch() bool { return t.isSelected != nil }
+
+// acquireSlot returns nil once this server may run its hook. The caller then calls releaseSlot.
+func (g *ReloadGroup) acquireSlot(ctx context.Context, position record.Position, isSelected func() bool) (err error) {
+	request := turn{key: g.getKey(position), isSelected: isSelected}
+	defer func() {
+		g.setWait(Wait{})
+		if err != nil {
+			g.releaseSlot(position)
+		}
+	}()
+	pollTimer := time.NewTimer(pollInterval)
+	defer pollTimer.Stop()
+	for ctx.Err() == nil {
+		if request.isSwitch() && !isSelected() {
+			return ErrSuperseded
+		}
+		wait, polledNodes := g.checkTurn(request)
+		phase := phaseWaiting
+		if wait.IsHalted {
+			phase = phaseIdle // so that it blocks no peer with another release
+		}
+		if g.setPhase(phase) {
+			g.exchangeWithAll(ctx, request, g.listRackPeers())
+			continue
+		}
+		if wait.Reason == "" {
+			if g.claimSlot(ctx, request) {
+				return nil
+			}
+			continue
+		}
+		g.setWait(wait)
+		select {
+		case <-pollTimer.C:
+			if !wait.IsHalted || rand.N(len(g.listRackPeers())+1) == 0 {
+				g.exchangeWithAll(ctx, request, polledNodes)
+			}
+			pollTimer.Reset(pollInterval)
+		case <-g.wake:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// checkTurn returns a zero Wait if this server should claim a slot. Otherwise it
+// also returns the nodes whose answers can end the wait.
+func (g *ReloadGroup) checkTurn(request turn) (Wait, []topology.Member) {
+	if wait, failedServers := g.checkHalt(request); wait.IsHalted {
+		return wait, append(failedServers, g.listTrackers()...)
+	}
+	reloading, waiting := g.listPeersInPhase(phaseReloading), g.listPeersInPhase(phaseWaiting)
+	waiting = slices.DeleteFunc(waiting, func(peer topology.Member) bool { return peer.Name > g.config.Self.Name })
+	blockers := slices.Concat(reloading, waiting)
+	if len(blockers) < g.computeSlotCount(request) {
+		return Wait{}, nil
+	}
+	wait := Wait{Reason: fmt.Sprintf("rolling activation: waiting for %s to reload", blockers[0].Name)}
+	if len(waiting) > 0 {
+		return wait, waiting[len(waiting)-1:] // only the head of the queue polls the reloading servers
+	}
+	return wait, reloading
+}
+
+// checkHalt also returns a sample of the failed servers, which may have succeeded since.
+func (g *ReloadGroup) checkHalt(request turn) (wait Wait, failedServers []topology.Member) {
+	if !request.isSwitch() {
+		return Wait{}, nil
+	}
+	self, log, fleet := g.config.Self, g.config.Attempts, g.config.GetFleet()
+	for _, started := range log.listAttempts(request.key, func(a attempt) bool { return a.outcome == outcomeStarted && a.location == self.Location }) {
+		// No call can reach a removed server, and this one has lost its history if it is about to switch again.
+		if member, _ := fleet.FindMember(started.nodeName); member.Location != self.Location || member.Name == self.Name {
+			log.markFailed(request.key, started)
+		}
+	}
+	failures := log.listFailures(request.key)
+	reason := explainHalt(failures, self.Location, g.config.MaxHookFailures)
+	for _, failure := range failures {
+		if member, isKnown := fleet.FindMember(failure.nodeName); isKnown && member.Name != self.Name && len(failedServers) < polledFailureCount {
+			failedServers = append(failedServers, member)
+		}
+	}
+	return Wait{Reason: reason, IsHalted: reason != ""}, failedServers
+}
+
+// claimSlot reports whether this server keeps the slot that it claims.
+func (g *ReloadGroup) claimSlot(ctx context.Context, request turn) bool {
+	g.setPhase(phaseReloading)
+	claimCount := g.exchangeWithAll(ctx, request, append(g.listRackPeers(), g.listTrackers()...))
+	wait, _ := g.checkHalt(request)
+	return ctx.Err() == nil && !wait.IsHalted && claimCount < g.computeSlotCount(request)
+}
+
+// computeSlotCount returns how many servers may reload at once. Silent peers
+// count as members in the same proportion as the peers that answer.
+func (g *ReloadGroup) computeSlotCount(request turn) int {
+	config := g.config
+	if request.isSwitch() && config.MaxHookFailures > 0 && config.MaxReloadPercent < 100 {
+		successes := config.Attempts.listAttempts(request.key, func(a attempt) bool {
+			return a.outcome == outcomeSucceeded && a.location == config.Self.Location
+		})
+		if len(successes) == 0 {
+			return 1
+		}
+	}
+	serverCount := 1 + len(g.listRackPeers())
+	memberCount := 1 + len(g.listPeersInPhase(phaseIdle, phaseWaiting, phaseReloading))
+	answerCount := memberCount + len(g.listPeersInPhase(phaseNotMember))
+	return max(1, serverCount*memberCount*config.MaxReloadPercent/(answerCount*100))
+}
+
+// announceStart returns once the reachable peers and trackers know that this
+// server has switched. A failure stands until the hook has succeeded.
+func (g *ReloadGroup) announceStart(ctx context.Context, position record.Position) {
+	key := g.getKey(position)
+	if !slices.ContainsFunc(g.config.Attempts.listFailures(key), func(a attempt) bool { return a.nodeName == g.config.Self.Name }) {
+		g.recordOutcome(position, outcomeStarted)
+	}
+	g.exchangeWithAll(ctx, turn{key: key}, append(g.listRackPeers(), g.listTrackers()...))
+}
+
+// recordOutcome sets this server's attempt. It must precede releaseSlot, so that the next server sees it.
+func (g *ReloadGroup) recordOutcome(position record.Position, outcome activationpb.Outcome) {
+	g.setOwnAttempt(g.getKey(position), outcome, g.config.Attempts.getHaltClearedPosition(g.config.Channel))
+}
+
+// restoreOutcome sets and announces the attempt of the previous process. A
+// failure that an operator has cleared stays cleared.
+func (g *ReloadGroup) restoreOutcome(position record.Position, outcome activationpb.Outcome) {
+	g.setOwnAttempt(g.getKey(position), outcome, record.Position{})
+	g.Announce(position)
+}
+
+func (g *ReloadGroup) setOwnAttempt(key rolloutKey, outcome activationpb.Outcome, haltClearedPosition record.Position) {
+	self := g.config.Self
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.ownKey, g.ownAttempt = key, attempt{nodeName: self.Name, location: self.Location, haltClearedPosition: haltClearedPosition, outcome: outcome}
+	g.config.Attempts.assertAttempt(key, g.ownAttempt)
+}
+
+// releaseSlot leaves the queue or the slot, and announces that with this server's attempt.
+func (g *ReloadGroup) releaseSlot(position record.Position) {
+	g.setPhase(phaseIdle)
+	g.Announce(position)
+}
+
+func (g *ReloadGroup) getKey(position record.Position) rolloutKey {
+	return rolloutKey{channel: g.config.Channel, position: position}
+}
+
+func (g *ReloadGroup) setPhase(phase activationpb.Phase) (isChanged bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isChanged, g.phase = g.phase != phase, phase
+	return isChanged
+}
+
+func (g *ReloadGroup) setWait(wait Wait) {
+	g.mutex.Lock()
+	isChanged := g.wait != wait
+	g.wait = wait
+	g.mutex.Unlock()
+	if isChanged {
+		g.config.OnChange()
+	}
+}

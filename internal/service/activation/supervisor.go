@@ -1,0 +1,95 @@
+package activation
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// supervisorScript kills its process group if descriptor 3 closes without a
+// line. It relays stdin to the agent, and discards it once the agent has
+// stopped reading, until the last writer exits.
+const supervisorScript = `trap '' TERM
+{ read -r line <&3 || kill -s KILL 0; } >/dev/null &
+command -p cat
+command -p cat >/dev/null
+wait`
+
+// supervisor is a shell that leads the process group of a hook, and outlives
+// the agent. The hook therefore ends if the agent is killed, and a server that
+// the hook left running never writes to a closed pipe.
+type supervisor struct {
+	groupID    int
+	hookOutput *os.File // for the hook's stdout and stderr
+
+	control *os.File // the write end of descriptor 3
+	relay   *os.File // the read end of the supervisor's stdout
+	output  tailBuffer
+	relayed chan struct{} // closed once output is complete
+}
+
+func startSupervisor() (*supervisor, error) {
+	hookReader, hookWriter, hookError := os.Pipe()
+	defer hookReader.Close()
+	controlReader, controlWriter, controlError := os.Pipe()
+	defer controlReader.Close()
+	relayReader, relayWriter, relayError := os.Pipe()
+	defer relayWriter.Close()
+
+	command := exec.Command("/bin/sh", "-c", supervisorScript, "hook-supervisor")
+	command.Stdin, command.Stdout, command.ExtraFiles = hookReader, relayWriter, []*os.File{controlReader}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	err := errors.Join(hookError, controlError, relayError)
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		closeFiles(hookWriter, controlWriter, relayReader)
+		return nil, err
+	}
+	s := &supervisor{groupID: command.Process.Pid, hookOutput: hookWriter, control: controlWriter, relay: relayReader, relayed: make(chan struct{})}
+	go func() {
+		_, _ = io.Copy(&s.output, s.relay) // ends with an error once the agent stops reading
+		close(s.relayed)
+		// Nothing awaits this call, which lasts as long as a server that the hook started.
+		_ = command.Wait()
+	}()
+	return s, nil
+}
+
+// detach lets the process group outlive the agent. Without it, waitForOutput and close kill the group.
+func (s *supervisor) detach() {
+	_, _ = s.control.WriteString("\n") // fails only if the group is dead
+}
+
+// waitForOutput returns the end of the hook's output, once all of its writers have exited or timeout has passed.
+func (s *supervisor) waitForOutput(timeout time.Duration) string {
+	closeFiles(s.control, s.hookOutput)
+	_ = s.relay.SetReadDeadline(time.Now().Add(timeout)) // pipes support deadlines
+	<-s.relayed
+	return string(s.output)
+}
+
+func (s *supervisor) close() {
+	closeFiles(s.control, s.hookOutput, s.relay)
+	<-s.relayed
+}
+
+// closeFiles accepts nil and closed files.
+func closeFiles(files ...*os.File) {
+	for _, file := range files {
+		_ = file.Close()
+	}
+}
+
+// tailBuffer keeps the last maxHookOutputBytes written to it.
+type tailBuffer []byte
+
+func (b *tailBuffer) Write(data []byte) (int, error) {
+	*b = append(*b, data...)
+	*b = (*b)[max(0, len(*b)-maxHookOutputBytes):]
+	return len(data), nil
+}
