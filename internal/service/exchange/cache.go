@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-
-	"rackswarm/internal/format/codec"
 )
 
 // cacheIdleChecks is the number of maintenance runs without a use that empties the cache.
@@ -14,19 +12,26 @@ const cacheIdleChecks = 5
 
 var errContentRemoved = errors.New("content is no longer shared")
 
-// cachedPiece is a verified piece in memory, ready to send. Concurrent uploads
-// share it, so the disk read and the encoding each happen once.
+// cacheKey identifies one form of a piece.
+type cacheKey struct {
+	pieceKey
+
+	encoding encoding
+}
+
+// cachedPiece is the frame that answers requests for a verified piece in one
+// encoding. Concurrent uploads share it, so the disk read and the encoding each
+// happen once.
 type cachedPiece struct {
-	key       pieceKey
-	content   *sharedContent
-	sizeBytes int
+	cacheKey
+
+	shared    *sharedContent
+	base      *deltaBase // set if the piece is to be loaded as a delta
+	sizeBytes int        // decoded
 
 	loadOnce sync.Once
-	raw      *frameBuffer
+	frame    *frameBuffer
 	loadErr  error
-
-	encodeOnce sync.Once
-	encoded    *frameBuffer // nil if encoding does not pay
 
 	// Guarded by Exchange.mutex.
 	referenceCount int           // uploads, plus one while the cache lists the piece
@@ -38,8 +43,7 @@ type cachedPiece struct {
 func (p *cachedPiece) release() {
 	p.referenceCount--
 	if p.referenceCount == 0 {
-		p.raw.release()
-		p.encoded.release()
+		p.frame.release()
 	}
 }
 
@@ -47,58 +51,77 @@ func (p *cachedPiece) release() {
 // through a release in one direction, so eviction is first in, first out. It is
 // guarded by Exchange.mutex.
 type pieceCache struct {
-	pieces          map[pieceKey]*cachedPiece
-	order           list.List // of *cachedPiece, oldest first
-	sizeBytes       int
+	// scale multiplies maxCachedPieces and maxCachedBytes.
+	scale int
+
+	pieces    map[cacheKey]*cachedPiece
+	order     list.List // of *cachedPiece, oldest first
+	sizeBytes int
+	// pieceShares counts each piece by its encoded share, in 1/sharesPerPiece. Smaller
+	// encodings arrive more often, so the cache then spans the same time.
+	pieceShares     int
 	checksUntilIdle int // zero while the cache is unused
 }
 
+const sharesPerPiece = 16
+
+func newPieceCache(scale int) pieceCache {
+	return pieceCache{scale: scale, pieces: map[cacheKey]*cachedPiece{}}
+}
+
 // findPiece returns the piece at key, or nil.
-func (c *pieceCache) findPiece(key pieceKey) *cachedPiece {
+func (c *pieceCache) findPiece(key cacheKey) *cachedPiece {
 	c.checksUntilIdle = cacheIdleChecks
 	return c.pieces[key]
 }
 
-// insertPiece adds piece and evicts older ones down to the limits.
-func (c *pieceCache) insertPiece(piece *cachedPiece) {
-	c.evictPiece(piece.key)
+// insertPiece adds piece with a charge of byteCount.
+func (c *pieceCache) insertPiece(piece *cachedPiece, byteCount int) {
+	if previous := c.pieces[piece.cacheKey]; previous != nil {
+		c.evictPiece(previous)
+	}
 	c.checksUntilIdle = cacheIdleChecks
-	c.pieces[piece.key] = piece
+	c.pieces[piece.cacheKey] = piece
 	piece.element = c.order.PushBack(piece)
 	piece.referenceCount++
-	c.chargeBytes(piece, piece.sizeBytes)
+	c.chargePiece(piece, byteCount)
 }
 
-// chargeBytes accounts for a buffer of byteCount that piece gained. The newest
-// piece is never evicted.
-func (c *pieceCache) chargeBytes(piece *cachedPiece, byteCount int) {
+// chargePiece replaces the charge of piece, and evicts down to the limits. The
+// newest piece is never evicted.
+func (c *pieceCache) chargePiece(piece *cachedPiece, byteCount int) {
 	if piece.element == nil {
 		return
 	}
-	piece.chargedBytes += byteCount
-	c.sizeBytes += byteCount
-	for len(c.pieces) > maxCachedPieces || (c.sizeBytes > maxCachedBytes && len(c.pieces) > 1) {
-		c.evictPiece(c.order.Front().Value.(*cachedPiece).key) //nolint:forcetypeassert // See order.
+	c.setCharge(piece, byteCount)
+	for len(c.pieces) > 1 && (c.pieceShares > c.scale*maxCachedPieces*sharesPerPiece || c.sizeBytes > c.scale*maxCachedBytes) {
+		c.evictPiece(c.order.Front().Value.(*cachedPiece)) //nolint:forcetypeassert // See order.
 	}
 }
 
-// evictPiece removes the piece at key, if any. Uploads keep their references.
-func (c *pieceCache) evictPiece(key pieceKey) {
-	piece := c.pieces[key]
-	if piece == nil {
+func (c *pieceCache) setCharge(piece *cachedPiece, byteCount int) {
+	countShares := func(byteCount int) int { return (byteCount*sharesPerPiece + piece.sizeBytes - 1) / piece.sizeBytes }
+	c.sizeBytes += byteCount - piece.chargedBytes
+	c.pieceShares += countShares(byteCount) - countShares(piece.chargedBytes)
+	piece.chargedBytes = byteCount
+}
+
+// evictPiece removes piece, unless it has been evicted. Uploads keep their references.
+func (c *pieceCache) evictPiece(piece *cachedPiece) {
+	if piece.element == nil {
 		return
 	}
-	delete(c.pieces, key)
+	delete(c.pieces, piece.cacheKey)
 	c.order.Remove(piece.element)
 	piece.element = nil
-	c.sizeBytes -= piece.chargedBytes
+	c.setCharge(piece, 0)
 	piece.release()
 }
 
 func (c *pieceCache) evictMatching(isMatch func(pieceKey) bool) {
-	for key := range c.pieces {
-		if isMatch(key) {
-			c.evictPiece(key)
+	for key, piece := range c.pieces {
+		if isMatch(key.pieceKey) {
+			c.evictPiece(piece)
 		}
 	}
 }
@@ -116,65 +139,61 @@ func (c *pieceCache) evictAllIfIdle() bool {
 	return true
 }
 
-// prepareFrame returns the frame that answers a request of kind for piece, which
-// the caller references. It reads and encodes the piece unless that has been
-// done. The caller does not hold e.mutex.
-func (e *Exchange) prepareFrame(piece *cachedPiece, kind frameKind) (*frameBuffer, error) {
-	piece.loadOnce.Do(func() { piece.loadErr = e.loadPiece(piece) })
-	if piece.loadErr != nil {
-		return nil, piece.loadErr
+// ensurePiece returns the cache's entry for request, in the requested encoding if
+// this node can produce it. The caller holds e.mutex.
+func (e *Exchange) ensurePiece(content *sharedContent, request header) *cachedPiece {
+	key := cacheKey{request.key, request.encoding}
+	available, base := e.selectEncoding(content, key.index)
+	if key.encoding != available {
+		key.encoding, base = min(key.encoding, available, encodingPlain), nil
 	}
-	if kind != kindRequestEncoded || e.config.IsCompressionDisabled {
-		return piece.raw, nil
+	if piece := e.cache.findPiece(key); piece != nil {
+		e.statistics.CacheHits++
+		return piece
 	}
-	piece.encodeOnce.Do(func() { e.encodePiece(piece) })
-	if piece.encoded == nil {
-		return piece.raw, nil
-	}
-	return piece.encoded, nil
+	e.statistics.CacheMisses++
+	piece := &cachedPiece{cacheKey: key, shared: content, base: base, sizeBytes: content.GetPieceSize(key.index)}
+	e.cache.insertPiece(piece, piece.sizeBytes)
+	e.scheduleMaintenance()
+	return piece
 }
 
-func (e *Exchange) loadPiece(piece *cachedPiece) error {
+// prepareFrame returns the frame of piece, which the caller references. It reads and
+// encodes the piece unless that has been done. The caller does not hold e.mutex.
+func (e *Exchange) prepareFrame(piece *cachedPiece) (*frameBuffer, error) {
+	piece.loadOnce.Do(func() {
+		piece.frame, piece.loadErr = e.loadFrame(piece)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		if piece.loadErr != nil {
+			e.cache.evictPiece(piece) // The next request reads again.
+		} else {
+			e.cache.chargePiece(piece, len(piece.frame.getPayload()))
+		}
+	})
+	return piece.frame, piece.loadErr
+}
+
+func (e *Exchange) loadFrame(piece *cachedPiece) (*frameBuffer, error) {
 	e.loadSlots <- struct{}{}
 	defer func() { <-e.loadSlots }()
 
-	content := piece.content
+	content := piece.shared
 	e.mutex.Lock()
 	if content.isRemoved {
 		e.mutex.Unlock()
-		return errContentRemoved
+		return nil, errContentRemoved
 	}
 	content.calls.Add(1)
 	e.mutex.Unlock()
 	defer content.calls.Done()
 
-	piece.raw = allocateFrame(header{kindRawPiece, piece.key, piece.sizeBytes})
-	data, err := content.ReadPiece(piece.key.index, piece.raw.getPayload())
-	if err == nil {
-		piece.raw.setPayload(data)
-		return nil
+	raw := allocateFrame(header{kindRawPiece, piece.pieceKey, piece.sizeBytes, encodingRaw})
+	data, err := content.ReadPiece(piece.index, raw.getPayload())
+	if err != nil {
+		raw.release()
+		return nil, fmt.Errorf("read piece %d of content %d: %w", piece.index, content.id, err)
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if piece.element != nil {
-		e.cache.evictPiece(piece.key) // The next request reads again.
-	}
-	return fmt.Errorf("read piece %d of content %d: %w", piece.key.index, content.id, err)
-}
-
-// encodePiece sets piece.encoded if encoding makes the piece smaller.
-func (e *Exchange) encodePiece(piece *cachedPiece) {
-	frame := allocateFrame(header{kindEncodedPiece, piece.key, piece.sizeBytes})
-	encoded, isSmaller := codec.Encode(frame.getPayload()[:0], piece.raw.getPayload())
-	if !isSmaller {
-		frame.release()
-		return
-	}
-	frame.setHeader(header{kindEncodedPiece, piece.key, len(encoded)})
-	frame.setPayload(encoded)
-	piece.encoded = frame
-
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.cache.chargeBytes(piece, piece.sizeBytes)
+	raw.setPayload(data)
+	return e.encodeFrame(piece, raw), nil
 }

@@ -18,7 +18,7 @@ import (
 // The ALPN names and the version of the peer protocol.
 const (
 	controlProtocol = "rackswarm-control/1"
-	dataProtocol    = "rackswarm-data/1"
+	dataProtocol    = "rackswarm-data/2"
 	protocolVersion = 1
 )
 

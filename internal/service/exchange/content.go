@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
@@ -31,7 +32,7 @@ type sharedContent struct {
 	calls      sync.WaitGroup // ReadPiece and WritePiece calls in progress
 
 	// Guarded by Exchange.mutex.
-	held      *bitset.BitSet
+	base      *deltaBase          // nil unless this node can code deltas
 	writes    map[*fetch]struct{} // fetches whose piece is being written
 	isRemoved bool
 }
@@ -43,7 +44,6 @@ func (e *Exchange) AddContent(id swarm.ContentID, content Content, held *bitset.
 		Content:    content,
 		id:         id,
 		pieceCount: content.GetPieceCount(),
-		held:       held.Clone(),
 		writes:     map[*fetch]struct{}{},
 	}
 	added := swarm.ContentAdded{Content: id, PieceCount: shared.pieceCount, Held: held.Clone(), IsDownloading: isDownloading}
@@ -86,14 +86,9 @@ func (e *Exchange) SetDownloading(id swarm.ContentID, isDownloading bool) {
 func (e *Exchange) AddPieces(id swarm.ContentID, pieces []int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	content := e.contents[id]
-	if content == nil {
-		return
+	if e.contents[id] != nil {
+		e.dispatchEvent(swarm.PiecesAcquired{Content: id, Pieces: pieces})
 	}
-	for _, index := range pieces {
-		content.held.Set(uint(index))
-	}
-	e.dispatchEvent(swarm.PiecesAcquired{Content: id, Pieces: pieces})
 }
 
 // WithdrawPieces stops offering pieces of id that local storage lost.
@@ -104,13 +99,10 @@ func (e *Exchange) WithdrawPieces(id swarm.ContentID, pieces []int) {
 	if content == nil {
 		return
 	}
-	for _, index := range pieces {
-		content.held.Clear(uint(index))
-		e.cache.evictPiece(pieceKey{id, index})
-		// Storage may have lost a piece whose write has not been reported yet.
-		for fetch := range content.writes {
-			fetch.isWithdrawn = fetch.isWithdrawn || fetch.Piece == index
-		}
+	e.cache.evictMatching(func(key pieceKey) bool { return key.content == id && slices.Contains(pieces, key.index) })
+	// Storage may have lost a piece whose write has not been reported yet.
+	for fetch := range content.writes {
+		fetch.isWithdrawn = fetch.isWithdrawn || slices.Contains(pieces, fetch.Piece)
 	}
 	e.dispatchEvent(swarm.PiecesLost{Content: id, Pieces: pieces})
 }

@@ -24,6 +24,7 @@ type fetch struct {
 
 	request   header
 	content   *sharedContent
+	base      *deltaBase // set if the request accepts a delta
 	sizeBytes int
 
 	// isFinished is set with FetchFinished. A cancelled fetch finishes at once,
@@ -59,7 +60,7 @@ type downloader struct {
 func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	fetch := &fetch{
 		Transfer: action.Transfer,
-		request:  header{kind: e.selectRequestKind(action), key: pieceKey{action.Content, action.Piece}},
+		request:  header{kind: kindRequestInRack, key: pieceKey{action.Content, action.Piece}},
 		content:  e.contents[action.Content],
 	}
 	if fetch.content == nil {
@@ -67,6 +68,10 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		return
 	}
 	fetch.sizeBytes = fetch.content.GetPieceSize(action.Piece)
+	fetch.request.encoding, fetch.base = e.selectEncoding(fetch.content, action.Piece)
+	if action.IsCrossRack {
+		fetch.request.kind = kindRequestCrossRack
+	}
 
 	d := e.selectStripe(action.Peer)
 	if len(d.sent) == 0 {
@@ -75,17 +80,6 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	d.wasOnlyCancelled = false
 	d.waiting = append(d.waiting, fetch)
 	d.fillPipeline()
-}
-
-func (e *Exchange) selectRequestKind(action swarm.FetchPiece) frameKind {
-	switch {
-	case !action.IsCrossRack:
-		return kindRequestInRack
-	case e.config.IsCompressionDisabled:
-		return kindRequestCrossRack
-	default:
-		return kindRequestEncoded
-	}
 }
 
 // cancelFetch finishes the fetch of transfer at once, whatever the state of the

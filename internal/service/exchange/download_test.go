@@ -48,36 +48,6 @@ func TestEveryPipelinedFetchIsStored(t *testing.T) {
 	}
 }
 
-func TestOnlyCrossRackFetchesAreCompressed(t *testing.T) {
-	disableCompression := func(config *Config) { config.IsCompressionDisabled = true }
-	fleet := newTestFleet(t)
-	pieces := generatePieces(1, largePieceBytes, 0x0f)
-	source, importer := fleet.startNode("source"), fleet.startNode("importer")
-	sink, disabled := fleet.startNode("sink"), fleet.startNode("disabled", disableCompression)
-	source.shareContent(pieces, true)
-	imported := importer.shareContent(pieces, false)
-	sink.shareContent(pieces, false)
-	disabled.shareContent(pieces, false)
-
-	encodedBytes := importer.fetchPiece("source", 0, true).WireBytes
-	require.Less(t, encodedBytes, largePieceBytes*6/10)
-	for _, test := range []struct {
-		node          *testNode
-		peer          string
-		isCrossRack   bool
-		expectedBytes int
-	}{
-		{sink, "importer", true, encodedBytes},
-		{sink, "importer", false, largePieceBytes},
-		{disabled, "importer", true, largePieceBytes},
-		{sink, "disabled", true, largePieceBytes},
-	} {
-		expected := swarm.FetchFinished{Transfer: buildFetch(test.peer, 0, false).Transfer, WireBytes: test.expectedBytes}
-		require.Equal(t, expected, test.node.fetchPiece(test.peer, 0, test.isCrossRack))
-	}
-	require.Zero(t, imported.readCount.Load(), "forwarding read the disk")
-}
-
 // startMockDownload starts the fetch of piece 0 from a mock peer, which has read the request.
 func startMockDownload(fleet *testFleet, isCrossRack bool) (*testNode, *memoryContent, *mockConn) {
 	node := fleet.startNode("node")
@@ -99,16 +69,16 @@ func TestResponseDecidesOutcome(t *testing.T) {
 		payload      []byte
 		expected     swarm.Outcome
 	}{
-		"busy":                {kind: kindBusy, expected: swarm.OutcomeBusy},
-		"missing":             {kind: kindMissing, expected: swarm.OutcomeMissing},
-		"cancelled by peer":   {kind: kindCancelled, expected: swarm.OutcomeMissing},
-		"wrong bytes":         {kind: kindRawPiece, payloadBytes: smallPieceBytes, payload: garbage, expected: swarm.OutcomeCorrupt},
-		"wrong encoding":      {isCrossRack: true, kind: kindEncodedPiece, payloadBytes: 99, payload: garbage[:99], expected: swarm.OutcomeCorrupt},
-		"unrequested coding":  {kind: kindEncodedPiece, payloadBytes: 99, expected: swarm.OutcomeUnreachable},
-		"wrong piece":         {kind: kindRawPiece, piece: 1, payloadBytes: smallPieceBytes, expected: swarm.OutcomeUnreachable},
-		"oversized":           {kind: kindRawPiece, payloadBytes: 1 << 30, expected: swarm.OutcomeUnreachable},
-		"unknown kind":        {kind: 99, expected: swarm.OutcomeUnreachable},
-		"refusal with length": {kind: kindBusy, payloadBytes: 1, expected: swarm.OutcomeUnreachable},
+		"busy":                 {kind: kindBusy, expected: swarm.OutcomeBusy},
+		"missing":              {kind: kindMissing, expected: swarm.OutcomeMissing},
+		"cancelled by peer":    {kind: kindCancelled, expected: swarm.OutcomeMissing},
+		"wrong bytes":          {kind: kindRawPiece, payloadBytes: smallPieceBytes, payload: garbage, expected: swarm.OutcomeCorrupt},
+		"wrong encoding":       {isCrossRack: true, kind: kindEncodedPiece, payloadBytes: 99, payload: garbage[:99], expected: swarm.OutcomeCorrupt},
+		"encoding not smaller": {kind: kindEncodedPiece, payloadBytes: smallPieceBytes, expected: swarm.OutcomeUnreachable},
+		"wrong piece":          {kind: kindRawPiece, piece: 1, payloadBytes: smallPieceBytes, expected: swarm.OutcomeUnreachable},
+		"oversized":            {kind: kindRawPiece, payloadBytes: 1 << 30, expected: swarm.OutcomeUnreachable},
+		"unknown kind":         {kind: 99, expected: swarm.OutcomeUnreachable},
+		"refusal with length":  {kind: kindBusy, payloadBytes: 1, expected: swarm.OutcomeUnreachable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet := newTestFleet(t)

@@ -42,8 +42,8 @@ type Config struct {
 	Logger *slog.Logger
 
 	// IsCompressionDisabled makes this node request and send raw pieces only.
-	// It saves the codec's CPU time but sends weights across uplinks at full
-	// size, so it is meant for measuring that gain (journal/exchange-runtime.md).
+	// It saves the codec's CPU time but sends weights at full size, without
+	// deltas, so it is meant for measuring that gain (journal/exchange-runtime.md).
 	IsCompressionDisabled bool
 }
 
@@ -51,6 +51,7 @@ type Config struct {
 type stateMachine interface {
 	HandleEvent(now time.Time, event swarm.Event) []swarm.Action
 	NextDeadline() time.Time
+	HasPiece(id swarm.ContentID, piece int) bool
 	IsScheduler() bool
 	ExplainStall(now time.Time, id swarm.ContentID) string
 }
@@ -97,13 +98,17 @@ func New(config Config) *Exchange {
 
 func newExchange(config Config, node stateMachine) *Exchange {
 	lifetime, stop := context.WithCancel(context.Background())
+	cacheScale, loadCount := 1, maxConcurrentLoads
+	if config.Self.IsOrigin {
+		cacheScale, loadCount = originCacheScale, maxConcurrentOriginLoads
+	}
 	return &Exchange{
 		config:           config,
 		limits:           defaultLimits,
 		lifetime:         lifetime,
 		stop:             stop,
 		downloadMemory:   semaphore.NewWeighted(maxDownloadBytes),
-		loadSlots:        make(chan struct{}, maxConcurrentLoads),
+		loadSlots:        make(chan struct{}, loadCount),
 		nodeTimer:        newStoppedTimer(),
 		maintenanceTimer: newStoppedTimer(),
 		node:             node,
@@ -115,7 +120,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		uploaders:        map[stripeKey]*uploader{},
 		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
 		crossRackUploads: uploadQuota{maxBytes: maxCrossRackUploadBytes},
-		cache:            pieceCache{pieces: map[pieceKey]*cachedPiece{}},
+		cache:            newPieceCache(cacheScale),
 		statistics:       Statistics{Traffic: map[topology.Location]Traffic{}},
 	}
 }

@@ -9,16 +9,15 @@ import (
 )
 
 // headerBytes is the size of a frame header on a data connection.
-const headerBytes = 20
+const headerBytes = 24
 
 // frameKind is the first field of a frame header.
 type frameKind uint32
 
 // The frames that a downloader sends.
 const (
-	kindRequestInRack    frameKind = iota + 1
-	kindRequestCrossRack           // answered with a raw piece
-	kindRequestEncoded             // cross-rack; answered with an encoded piece if that is smaller
+	kindRequestInRack frameKind = iota + 1
+	kindRequestCrossRack
 	kindCancel
 )
 
@@ -43,6 +42,9 @@ type header struct {
 	kind         frameKind
 	key          pieceKey
 	payloadBytes int
+	// encoding is the smallest form that a request accepts. In a piece's frame it is the
+	// form that the sender has tried: the payload is the smallest of it and the simpler ones.
+	encoding encoding
 }
 
 // appendTo appends the encoded header to destination.
@@ -50,7 +52,8 @@ func (h header) appendTo(destination []byte) []byte {
 	destination = binary.BigEndian.AppendUint32(destination, uint32(h.kind))
 	destination = binary.BigEndian.AppendUint64(destination, uint64(h.key.content))
 	destination = binary.BigEndian.AppendUint32(destination, uint32(h.key.index))
-	return binary.BigEndian.AppendUint32(destination, uint32(h.payloadBytes))
+	destination = binary.BigEndian.AppendUint32(destination, uint32(h.payloadBytes))
+	return binary.BigEndian.AppendUint32(destination, uint32(h.encoding))
 }
 
 // readHeader reads a header. The caller validates its fields.
@@ -66,6 +69,7 @@ func readHeader(reader *bufio.Reader) (header, error) {
 			index:   int(binary.BigEndian.Uint32(encoded[12:])),
 		},
 		payloadBytes: int(binary.BigEndian.Uint32(encoded[16:])),
+		encoding:     encoding(binary.BigEndian.Uint32(encoded[20:])),
 	}
 	_, err = reader.Discard(headerBytes)
 	return decoded, err
@@ -85,12 +89,15 @@ func (h header) validateResponse(request header, pieceBytes int) error {
 		return fmt.Errorf("response is for piece %d of content %d, expected piece %d of content %d",
 			h.key.index, h.key.content, request.key.index, request.key.content)
 	}
+	if h.encoding != request.encoding && h.encoding > min(request.encoding, encodingPlain) {
+		return fmt.Errorf("response has encoding %d, expected at most %d", h.encoding, request.encoding)
+	}
 	isValid := false
 	switch h.kind {
 	case kindRawPiece:
 		isValid = h.payloadBytes == pieceBytes
 	case kindEncodedPiece:
-		isValid = request.kind == kindRequestEncoded && h.payloadBytes > 0 && h.payloadBytes < pieceBytes
+		isValid = h.encoding != encodingRaw && h.payloadBytes > 0 && h.payloadBytes < pieceBytes
 	case kindBusy, kindMissing, kindCancelled:
 		isValid = h.payloadBytes == 0
 	default:

@@ -26,9 +26,9 @@ func newOfflineNode(t *testing.T, pieces [][]byte) (*testNode, *memoryContent) {
 
 func FuzzReceiveResponses(f *testing.F) {
 	pieces := generatePieces(2, 64, 0x01)
-	f.Add(slices.Concat(header{kindRawPiece, pieceKey{testContent, 0}, 64}.appendTo(nil), pieces[0],
-		header{kindBusy, pieceKey{testContent, 1}, 0}.appendTo(nil)))
-	f.Add(append(header{kindEncodedPiece, pieceKey{testContent, 0}, 3}.appendTo(nil), 1, 2, 3))
+	f.Add(slices.Concat(header{kindRawPiece, pieceKey{testContent, 0}, 64, encodingPlain}.appendTo(nil), pieces[0],
+		header{kindBusy, pieceKey{testContent, 1}, 0, encodingPlain}.appendTo(nil)))
+	f.Add(append(header{kindEncodedPiece, pieceKey{testContent, 0}, 3, encodingPlain}.appendTo(nil), 1, 2, 3))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		node, content := newOfflineNode(t, pieces)
 		d := &downloader{exchange: node.Exchange, stripeKey: stripeKey{peer: "mock"}, cancel: func() {}, outbox: newOutbox()}
@@ -58,16 +58,16 @@ func FuzzReceiveResponses(f *testing.F) {
 func FuzzReadRequests(f *testing.F) {
 	pieces := generatePieces(2, 64, 0x01)
 	f.Add(slices.Concat(
-		header{kindRequestEncoded, pieceKey{testContent, 0}, 0}.appendTo(nil),
-		header{kindRequestInRack, pieceKey{testContent, 1}, 0}.appendTo(nil),
-		header{kindCancel, pieceKey{testContent, 0}, 0}.appendTo(nil)))
+		header{kindRequestCrossRack, pieceKey{testContent, 0}, 0, encodingPlain}.appendTo(nil),
+		header{kindRequestInRack, pieceKey{testContent, 1}, 0, encodingPlain}.appendTo(nil),
+		header{kindCancel, pieceKey{testContent, 0}, 0, encodingPlain}.appendTo(nil)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		node, _ := newOfflineNode(t, pieces)
 		u := node.newUploader("mock", &connection{reader: bufio.NewReader(bytes.NewReader(stream))}, nil)
 		require.Error(t, u.readRequests())
 		require.LessOrEqual(t, len(u.queue), maxPipelinedRequests)
 		for _, upload := range u.queue {
-			require.True(t, upload.piece == nil || upload.piece.key == pieceKey{testContent, 0})
+			require.True(t, upload.piece == nil || upload.piece.pieceKey == pieceKey{testContent, 0})
 		}
 		node.removeUploader(u)
 		require.Zero(t, node.inRackUploads.pieceCount+node.crossRackUploads.pieceCount)

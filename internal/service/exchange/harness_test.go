@@ -59,13 +59,28 @@ type scriptedNode struct {
 	control       chan swarm.Event // MessageReceived and PeerDisconnected
 	receivedBytes atomic.Int64
 	deadline      time.Time
+	held          map[pieceKey]bool
+	hasBase       atomic.Bool
 }
 
 func (n *scriptedNode) HandleEvent(_ time.Time, event swarm.Event) []swarm.Action {
 	switch event := event.(type) {
 	case actionsInjected:
 		return event.actions
+	case swarm.ContentAdded:
+		for index := range event.PieceCount {
+			n.setHeld(event.Content, event.Held.Test(uint(index)), index)
+		}
+	case swarm.PiecesAcquired:
+		n.setHeld(event.Content, true, event.Pieces...)
+	case swarm.PiecesLost:
+		n.setHeld(event.Content, false, event.Pieces...)
+	case swarm.BaseChanged:
+		n.hasBase.Store(event.HasBase)
 	case swarm.FetchFinished:
+		if event.Outcome == swarm.OutcomeStored {
+			n.setHeld(event.Content, true, event.Piece)
+		}
 		n.fetches <- event
 	case swarm.MessageReceived, swarm.PeerDisconnected:
 		n.control <- event
@@ -75,6 +90,19 @@ func (n *scriptedNode) HandleEvent(_ time.Time, event swarm.Event) []swarm.Actio
 		n.deadline = time.Time{}
 	}
 	return nil
+}
+
+func (n *scriptedNode) setHeld(id swarm.ContentID, isHeld bool, pieces ...int) {
+	if n.held == nil {
+		n.held = map[pieceKey]bool{}
+	}
+	for _, index := range pieces {
+		n.held[pieceKey{id, index}] = isHeld
+	}
+}
+
+func (n *scriptedNode) HasPiece(id swarm.ContentID, index int) bool {
+	return n.held[pieceKey{id, index}]
 }
 
 func (n *scriptedNode) NextDeadline() time.Time                      { return n.deadline }

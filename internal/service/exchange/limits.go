@@ -35,11 +35,16 @@ const (
 	// It is a strict limit, which the largest manifest fits.
 	maxDownloadBytes = manifest.MaxEncodedSize
 
-	// maxConcurrentLoads bounds the disk reads for uploads.
-	maxConcurrentLoads = 4
+	// maxConcurrentLoads bounds the pieces that are being read and encoded for uploads.
+	// An origin encodes every piece, and runs no service that needs its cores.
+	maxConcurrentLoads       = 4
+	maxConcurrentOriginLoads = 16
 
 	maxCachedPieces = 96
 	maxCachedBytes  = 48 << 20
+	// originCacheScale multiplies both at an origin, so that it encodes a piece once
+	// for receivers that are up to 1.5 s apart at 1 Gbit/s.
+	originCacheScale = 4
 
 	// checksPerCollection is the number of maintenance runs between garbage collections
 	// while the cache is large. The runtime would let garbage grow to the size of the buffers.

@@ -55,7 +55,11 @@ func (f *testFleet) dialNode(sender string, node *testNode, protocol string) *mo
 
 func (c *mockConn) sendFrame(kind frameKind, piece, payloadBytes int, payload []byte) {
 	c.tb.Helper()
-	require.NoError(c.tb, c.WriteBuffers(header{kind, pieceKey{testContent, piece}, payloadBytes}.appendTo(nil), payload))
+	frame := header{kind: kind, key: pieceKey{testContent, piece}, payloadBytes: payloadBytes}
+	if kind == kindEncodedPiece {
+		frame.encoding = encodingPlain
+	}
+	require.NoError(c.tb, c.WriteBuffers(frame.appendTo(nil), payload))
 }
 
 // receiveFrame returns the next header and discards its payload.

@@ -3,13 +3,10 @@ package exchange
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
 	"rackswarm/internal/core/swarm"
-	"rackswarm/internal/format/codec"
-	"rackswarm/internal/format/manifest"
 )
 
 var refusalOutcomes = map[frameKind]swarm.Outcome{
@@ -119,15 +116,11 @@ func (d *downloader) beginWrite(fetch *fetch, response header) bool {
 func (e *Exchange) storePiece(fetch *fetch, response header, frame *frameBuffer) {
 	content := fetch.content
 	defer content.calls.Done()
-	piece := &cachedPiece{key: response.key, content: content, sizeBytes: fetch.sizeBytes, raw: frame, referenceCount: 1}
+	// A sender without the base, or with compression disabled, has not tried the
+	// requested encoding. The frame then answers only requests for a simpler one.
+	piece := &cachedPiece{cacheKey: cacheKey{response.key, response.encoding}, shared: content, sizeBytes: fetch.sizeBytes, frame: frame, referenceCount: 1}
 	piece.loadOnce.Do(func() {})
-	if fetch.request.kind == kindRequestEncoded {
-		piece.encodeOnce.Do(func() {}) // Either frame is the encoding, or encoding does not pay.
-	}
-	if response.kind == kindEncodedPiece {
-		piece.raw, piece.encoded = allocateFrame(header{kindRawPiece, piece.key, piece.sizeBytes}), frame
-	}
-	outcome, err := decodeAndWritePiece(piece)
+	outcome, err := e.decodeAndWritePiece(fetch, response, frame)
 	if outcome == swarm.OutcomeCorrupt {
 		e.config.Logger.Warn("corrupt piece from peer", "peer", fetch.Peer, "piece_index", fetch.Piece, "error", err)
 	} else if err != nil {
@@ -143,29 +136,9 @@ func (e *Exchange) storePiece(fetch *fetch, response header, frame *frameBuffer)
 	case content.isRemoved || fetch.isWithdrawn:
 		outcome = swarm.OutcomeCancelled
 	case outcome == swarm.OutcomeStored:
-		content.held.Set(uint(fetch.Piece))
-		e.cache.insertPiece(piece)
-		if piece.encoded != nil {
-			e.cache.chargeBytes(piece, response.payloadBytes)
-		}
+		e.cache.insertPiece(piece, response.payloadBytes)
 		e.scheduleMaintenance()
 	}
 	piece.release()
 	e.finishFetch(fetch, outcome, response.payloadBytes)
-}
-
-func decodeAndWritePiece(piece *cachedPiece) (swarm.Outcome, error) {
-	if piece.encoded != nil {
-		if err := codec.Decode(piece.raw.getPayload(), piece.encoded.getPayload()); err != nil {
-			return swarm.OutcomeCorrupt, err
-		}
-	}
-	switch err := piece.content.WritePiece(piece.key.index, piece.raw.getPayload()); {
-	case err == nil:
-		return swarm.OutcomeStored, nil
-	case errors.Is(err, manifest.ErrHashMismatch):
-		return swarm.OutcomeCorrupt, err
-	default:
-		return swarm.OutcomeLocalError, err
-	}
 }

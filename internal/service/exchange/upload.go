@@ -157,10 +157,10 @@ func (u *uploader) readAhead() {
 			continue
 		}
 		*next = u.admitRequest(next.request)
-		piece, kind := next.piece, next.request.kind
+		piece := next.piece
 		piece.referenceCount++
 		e.goroutines.Go(func() {
-			_, _ = e.prepareFrame(piece, kind) // The writer gets the same error.
+			_, _ = e.prepareFrame(piece) // The writer gets the same error.
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
 			piece.release()
@@ -170,11 +170,10 @@ func (u *uploader) readAhead() {
 
 // findHolder returns the content that holds the piece at key, or nil.
 func (e *Exchange) findHolder(key pieceKey) *sharedContent {
-	content := e.contents[key.content]
-	if content == nil || key.index >= content.pieceCount || !content.held.Test(uint(key.index)) {
+	if !e.node.HasPiece(key.content, key.index) {
 		return nil
 	}
-	return content
+	return e.contents[key.content]
 }
 
 func (u *uploader) getClassQuota(kind frameKind) *uploadQuota {
@@ -186,8 +185,8 @@ func (u *uploader) getClassQuota(kind frameKind) *uploadQuota {
 
 // admitRequest reserves quota and the piece for request, or refuses it.
 func (u *uploader) admitRequest(request header) upload {
-	e, key := u.exchange, request.key
-	content := e.findHolder(key)
+	e := u.exchange
+	content := e.findHolder(request.key)
 	if content == nil {
 		return upload{request: request, refusal: kindMissing}
 	}
@@ -196,15 +195,7 @@ func (u *uploader) admitRequest(request header) upload {
 		e.statistics.RefusedRequests++
 		return upload{request: request, refusal: kindBusy}
 	}
-	piece := e.cache.findPiece(key)
-	if piece != nil {
-		e.statistics.CacheHits++
-	} else {
-		e.statistics.CacheMisses++
-		piece = &cachedPiece{key: key, content: content, sizeBytes: content.GetPieceSize(key.index)}
-		e.cache.insertPiece(piece)
-		e.scheduleMaintenance()
-	}
+	piece := e.ensurePiece(content, request)
 	piece.referenceCount++
 	classQuota.reservePiece(piece.sizeBytes)
 	return upload{request: request, piece: piece}
@@ -263,7 +254,7 @@ func (u *uploader) writeResponse(upload upload) error {
 	if piece == nil {
 		return u.writeRefusal(upload.request, upload.refusal)
 	}
-	frame, err := e.prepareFrame(piece, upload.request.kind)
+	frame, err := e.prepareFrame(piece)
 	sentBytes := 0
 	if err != nil {
 		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)

@@ -131,7 +131,7 @@ func TestStalledReceiversLoseTheirSlots(t *testing.T) {
 }
 
 func TestInvalidRequestsCloseTheConnection(t *testing.T) {
-	request := header{kindRequestInRack, pieceKey{testContent, 0}, 0}.appendTo(nil)
+	request := header{kindRequestInRack, pieceKey{testContent, 0}, 0, encodingRaw}.appendTo(nil)
 	for name, data := range map[string][]byte{
 		"unknown kind":      header{kind: 99}.appendTo(nil),
 		"response kind":     header{kind: kindRawPiece}.appendTo(nil),
@@ -152,14 +152,14 @@ func TestInvalidRequestsCloseTheConnection(t *testing.T) {
 
 func TestCacheStaysWithinItsLimits(t *testing.T) {
 	for _, sizeBytes := range []int{smallPieceBytes, largePieceBytes, 2 * maxCachedBytes} {
-		cache := pieceCache{pieces: map[pieceKey]*cachedPiece{}}
+		cache := newPieceCache(1)
 		const pieceCount = 3 * maxCachedPieces
 		for index := range pieceCount {
-			cache.insertPiece(&cachedPiece{key: pieceKey{index: index}, sizeBytes: sizeBytes})
+			cache.insertPiece(&cachedPiece{cacheKey: cacheKey{pieceKey: pieceKey{index: index}}, sizeBytes: sizeBytes}, sizeBytes)
 		}
 		expectedCount := max(1, min(maxCachedPieces, maxCachedBytes/sizeBytes))
 		require.Len(t, cache.pieces, expectedCount)
 		require.Equal(t, expectedCount*sizeBytes, cache.sizeBytes)
-		require.NotNil(t, cache.findPiece(pieceKey{index: pieceCount - expectedCount}))
+		require.NotNil(t, cache.findPiece(cacheKey{pieceKey: pieceKey{index: pieceCount - expectedCount}}))
 	}
 }
