@@ -122,5 +122,5 @@ func readBody(body io.Reader, message proto.Message, maxSize int) error {
 	if len(encoded) > maxSize {
 		return fmt.Errorf("message exceeds the limit of %d bytes", maxSize)
 	}
-	return proto.Unmarshal(encoded, message)
+	return decodeMessage(encoded, message)
 }

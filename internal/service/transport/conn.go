@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -156,5 +157,18 @@ func AppendMessage(destination []byte, message proto.Message) ([]byte, error) {
 // ReadMessage reads one message of at most maxSize bytes, which must be
 // positive, and nothing beyond it. It returns io.EOF only between messages.
 func (c *Conn) ReadMessage(message proto.Message, maxSize int) error {
-	return protodelim.UnmarshalOptions{MaxSize: int64(maxSize)}.UnmarshalFrom(c, message)
+	size, err := binary.ReadUvarint(c)
+	if err != nil {
+		return err
+	}
+	if size > uint64(maxSize) {
+		return &protodelim.SizeTooLargeError{Size: size, MaxSize: uint64(maxSize)}
+	}
+	encoded := make([]byte, size)
+	if _, err := io.ReadFull(c, encoded); errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	} else if err != nil {
+		return err
+	}
+	return decodeMessage(encoded, message)
 }
