@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -55,6 +56,7 @@ type gossip struct {
 	logger   *slog.Logger
 
 	caughtUp chan struct{} // closed by catchUp
+	merged   mergedSet
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
 }
@@ -78,31 +80,35 @@ func (g *gossip) run(ctx context.Context) {
 			}
 		case <-timer.C:
 			timer.Reset(addJitter(gossipInterval))
+			g.ledger.RetryStore()
 			if !g.session.IsConnected() || rand.N(connectedGossipInterval) < gossipInterval {
 				targets = g.peers.selectPeriodicTargets()
 			}
 		}
 		for _, target := range targets {
-			exchanges.Go(func() { g.exchangeRecords(ctx, target.Address) })
+			exchanges.Go(func() { g.exchangeRecords(ctx, target) })
 		}
 	}
 }
 
 // exchangeRecords returns the peer's response once the ledger is at least as
-// new as the peer's, or nil if the exchange failed.
-func (g *gossip) exchangeRecords(ctx context.Context, address string) *agentpb.GossipResponse {
+// new as the peer's, or nil if the exchange failed. An empty peer.Name matches any other node.
+func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *agentpb.GossipResponse {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
-	request := &agentpb.GossipRequest{Envelope: g.getNewestEnvelope(), Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone()}
-	response, err := g.callPeer(ctx, address, request)
+	request := &agentpb.GossipRequest{Envelope: g.ledger.GetNewest().GetEnvelope(), Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone()}
+	response, err := g.callPeer(ctx, peer.Address, request)
 	if err == nil {
 		err = g.acceptEnvelope(response.GetEnvelope())
+	}
+	if name := response.GetNodeName(); err == nil && (name == g.peers.selfName || name != peer.Name && peer.Name != "") {
+		err = fmt.Errorf("node %q answered, expected %q", name, peer.Name)
 	}
 	if err == nil && request.GetNeedsMembers() {
 		err = g.peers.adoptMembers(response)
 	}
 	if err != nil {
-		g.logger.Debug("gossip exchange failed", "address", address, "error", err)
+		g.logger.Debug("gossip exchange failed", "address", peer.Address, "error", err)
 		return nil
 	}
 	return response
@@ -110,14 +116,17 @@ func (g *gossip) exchangeRecords(ctx context.Context, address string) *agentpb.G
 
 func (g *gossip) handleRequest(_ context.Context, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
 	// Read first: a record that arrives during catch-up must not be missing from a caught-up response.
-	response := &agentpb.GossipResponse{IsCaughtUp: g.isCaughtUp() && g.ledger.GetStoreError() == nil}
-	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrInvalid) {
+	response := &agentpb.GossipResponse{NodeName: g.peers.selfName, IsCaughtUp: g.isCaughtUp() && g.ledger.GetStoreError() == nil}
+	if !g.isCaughtUp() {
+		response.MergedNames = g.merged.listHashes()
+	}
+	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrForked) {
 		// The caller may hold a record of a revoked key, which the response replaces.
 		g.logger.Debug("gossip record refused", "error", err)
 	} else if err != nil {
 		return nil, transport.NewStatusError(http.StatusInsufficientStorage, "%v", err)
 	}
-	if newest := g.getNewestEnvelope(); !bytes.Equal(newest, request.GetEnvelope()) {
+	if newest := g.ledger.GetNewest().GetEnvelope(); !bytes.Equal(newest, request.GetEnvelope()) {
 		response.Envelope = newest
 	}
 	if request.GetNeedsMembers() {
@@ -133,13 +142,6 @@ func (g *gossip) acceptEnvelope(envelope []byte) error {
 	}
 	_, err := g.ledger.Accept(envelope)
 	return err
-}
-
-func (g *gossip) getNewestEnvelope() []byte {
-	if newest := g.ledger.GetNewest(); newest != nil {
-		return newest.Envelope
-	}
-	return nil
 }
 
 // addJitter returns between a half and one and a half of interval.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -167,7 +169,7 @@ func TestIsolatedRackCatchesUpOnlyAfterItReconnects(t *testing.T) {
 	})
 }
 
-func TestOneCaughtUpRackMateSufficesInAnIsolatedRack(t *testing.T) {
+func TestOneCaughtUpRackPeerSufficesInAnIsolatedRack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, 2, 2, fakeSession{})
 		network.isCut = func(a, b topology.Location) bool { return a != b }
@@ -188,4 +190,55 @@ func TestInvalidRecordIsAnsweredWithTheNewest(t *testing.T) {
 	response, err := node.handleRequest(t.Context(), &agentpb.GossipRequest{Envelope: []byte("not an envelope")})
 	require.NoError(t, err)
 	require.Equal(t, node.ledger.GetNewest().Envelope, response.GetEnvelope())
+}
+
+func TestColdStartNeedsAMajorityOfTheServers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 12, 1, fakeSession{})
+		var runningCount atomic.Int64
+		runningCount.Store(5)
+		isRunning := func(location topology.Location) bool {
+			index, _ := strconv.ParseInt(location.Rack[1:], 10, 64)
+			return index < runningCount.Load()
+		}
+		network.isCut = func(a, b topology.Location) bool { return !isRunning(a) || !isRunning(b) }
+		network.giveRecord("r0:0", 1)
+		network.startAll((*gossip).catchUp)
+		time.Sleep(6 * time.Hour)
+		for name, node := range network.nodes {
+			require.False(t, node.isCaughtUp(), name)
+		}
+		require.Contains(t, network.nodes["r1:0"].explainCatchUp(), "a majority of the servers must run, and 5 of 12 have answered")
+
+		runningCount.Store(7)
+		<-network.nodes["r6:0"].caughtUp
+		network.requireSequence("r6:0", 1)
+	})
+}
+
+func TestColdStartOfOneRackNeedsNoOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newTestNetwork(t, 2, 3, fakeSession{})
+		network.isCut = func(a, b topology.Location) bool { return a != b }
+		members := slices.Clone(network.nodes["r0:0"].peers.getFleet().Members())
+		for index := range members {
+			members[index].IsOrigin = members[index].Rack == "r1"
+		}
+		for _, node := range network.nodes {
+			node.peers.setFleet(topology.NewFleet(members, nil))
+		}
+		network.giveRecord("r0:0", 1)
+		network.startAll((*gossip).catchUp)
+		time.Sleep(time.Minute)
+		require.True(t, network.nodes["r0:2"].isCaughtUp())
+		network.requireSequence("r0:2", 1)
+	})
+}
+
+func TestAnswerUnderAnotherNameIsDiscarded(t *testing.T) {
+	network := newTestNetwork(t, 1, 2, fakeSession{})
+	node := network.nodes["r0:0"]
+	require.NotNil(t, node.exchangeRecords(t.Context(), topology.Member{Name: "r0:1", Address: "r0:1"}))
+	require.Nil(t, node.exchangeRecords(t.Context(), topology.Member{Name: "retired", Address: "r0:1"}))
+	require.Nil(t, node.exchangeRecords(t.Context(), topology.Member{Address: "r0:0"}))
 }

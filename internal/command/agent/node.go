@@ -138,6 +138,7 @@ func (n *node) createComponents() (err error) {
 		return err
 	}
 
+	n.ledger.AllowUnstored()
 	n.gossip = &gossip{
 		ledger: n.ledger, session: n.session, peers: n.peers, logger: config.Logger, caughtUp: make(chan struct{}),
 		callPeer: func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
@@ -187,7 +188,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 
 func (n *node) checkReadiness() error {
 	if !n.gossip.isCaughtUp() {
-		return errors.New(reasonCatchingUp)
+		return errors.New(n.gossip.explainCatchUp())
 	}
 	return nil
 }

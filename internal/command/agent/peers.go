@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// sampleSize is the number of random rack mates, and of peers in other
+	// sampleSize is the number of random rack peers, and of peers in other
 	// racks, that a node offers a record to or catches up with.
 	sampleSize = 3
 	// rackOfferCount is the mean number of offers of one record that a rack makes to other racks.
@@ -98,47 +98,47 @@ func (d *peerDirectory) adoptMembers(response *agentpb.GossipResponse) error {
 }
 
 // selectOfferTargets returns the peers to offer a new record to. The successor
-// by name completes the coverage that random rack mates only make likely.
+// by name completes the coverage that random rack peers only make likely.
 func (d *peerDirectory) selectOfferTargets() []topology.Member {
-	mates, remotePeers := d.listPeers()
+	rackPeers, remotePeers := d.listPeers()
 	var targets []topology.Member
-	if len(mates) > 0 {
-		successor := max(0, slices.IndexFunc(mates, func(mate topology.Member) bool { return mate.Name > d.selfName }))
-		targets = append(targets, mates[successor])
-		mates = slices.Delete(mates, successor, successor+1)
+	if len(rackPeers) > 0 {
+		successor := max(0, slices.IndexFunc(rackPeers, func(peer topology.Member) bool { return peer.Name > d.selfName }))
+		targets = append(targets, rackPeers[successor])
+		rackPeers = slices.Delete(rackPeers, successor, successor+1)
 	}
-	remoteCount := divideRandomly(rackOfferCount, len(mates)+len(targets)+1)
-	return slices.Concat(targets, samplePeers(mates, sampleSize), samplePeers(remotePeers, remoteCount))
+	remoteCount := divideRandomly(rackOfferCount, len(rackPeers)+len(targets)+1)
+	return slices.Concat(targets, samplePeers(rackPeers, sampleSize), samplePeers(remotePeers, remoteCount))
 }
 
-// selectPeriodicTargets returns one rack mate, and this node's share of the rack's remote exchanges.
+// selectPeriodicTargets returns one rack peer, and this node's share of the rack's remote exchanges.
 func (d *peerDirectory) selectPeriodicTargets() []topology.Member {
-	mates, remotePeers := d.listPeers()
-	return slices.Concat(samplePeers(mates, 1), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(mates)+1)))
+	rackPeers, remotePeers := d.listPeers()
+	return slices.Concat(samplePeers(rackPeers, 1), samplePeers(remotePeers, divideRandomly(rackExchangeCount, len(rackPeers)+1)))
 }
 
 // selectCatchUpSample returns the origins and some agents, inside and outside this node's rack.
-func (d *peerDirectory) selectCatchUpSample() (mates, remotePeers []topology.Member) {
+func (d *peerDirectory) selectCatchUpSample() (rackPeers, remotePeers []topology.Member) {
 	selectFrom := func(peers []topology.Member) []topology.Member {
 		origins := slices.DeleteFunc(slices.Clone(peers), func(peer topology.Member) bool { return !peer.IsOrigin })
 		agents := slices.DeleteFunc(peers, func(peer topology.Member) bool { return peer.IsOrigin })
 		return append(origins, samplePeers(agents, sampleSize)...)
 	}
-	mates, remotePeers = d.listPeers()
-	return selectFrom(mates), selectFrom(remotePeers)
+	rackPeers, remotePeers = d.listPeers()
+	return selectFrom(rackPeers), selectFrom(remotePeers)
 }
 
 // listPeers returns the other members of this rack, ordered by name, and the members of other racks.
-func (d *peerDirectory) listPeers() (mates, remotePeers []topology.Member) {
+func (d *peerDirectory) listPeers() (rackPeers, remotePeers []topology.Member) {
 	location := d.getSelf().Location
 	for _, member := range d.getFleet().Members() {
 		if member.Location != location {
 			remotePeers = append(remotePeers, member)
 		} else if !d.isSelf(member) {
-			mates = append(mates, member)
+			rackPeers = append(rackPeers, member)
 		}
 	}
-	return mates, remotePeers
+	return rackPeers, remotePeers
 }
 
 func (d *peerDirectory) isSelf(member topology.Member) bool { return member.Name == d.selfName }

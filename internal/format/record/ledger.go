@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
@@ -18,10 +19,18 @@ import (
 	"rackswarm/internal/support/durable"
 )
 
-// MaxHistoryCount is the number of newest records that a Ledger retains.
-const MaxHistoryCount = 256
+// A Ledger retains its newest records, up to both of these limits.
+const (
+	MaxHistoryCount = 512
+	maxHistorySize  = 16 << 20 // bytes
+)
 
-const recordFileSuffix = ".record"
+const (
+	recordFileSuffix = ".record"
+	recordFileMode = 0o640
+	// reserveFileName is the spare file with which a record is stored on a full disk.
+	reserveFileName = "reserve"
+)
 
 // Ledger persists the highest record that a node has accepted, with a bounded
 // history, and applies each record's revocations to the node's credentials.
@@ -30,14 +39,18 @@ type Ledger struct {
 	trusted   *credentials.Credentials
 
 	acceptMutex sync.Mutex // serializes writers; readers never wait for the disk
-	snapshot    atomic.Pointer[ledgerSnapshot]
-	storeError  atomic.Pointer[error]
+	// allowsUnstored is set by AllowUnstored.
+	allowsUnstored bool
+	fork           atomic.Pointer[fork]
+	snapshot       atomic.Pointer[ledgerSnapshot]
+	storeError     atomic.Pointer[error]
 }
 
 // ledgerSnapshot is immutable.
 type ledgerSnapshot struct {
-	history []*Record     // ascending
-	changed chan struct{} // closed when the snapshot is replaced
+	history        []*Record     // ascending
+	storedPosition Position      // of the newest record on the disk
+	changed        chan struct{} // closed when the snapshot is replaced
 }
 
 // OpenLedger loads or creates the ledger in directory. It skips damaged files,
@@ -48,13 +61,20 @@ func OpenLedger(directory string, trusted *credentials.Credentials) (*Ledger, er
 	if err != nil {
 		return nil, fmt.Errorf("open record ledger %s: %w", directory, err)
 	}
-	for _, stored := range history {
+	ledger, snapshot := &Ledger{directory: directory, trusted: trusted}, &ledgerSnapshot{history: history, changed: make(chan struct{})}
+	for index, stored := range history {
 		trusted.Revoke(stored.State.Position.Generation, stored.RevokedSerials)
+		ledger.detectFork(history[max(index-1, 0):index], stored)
+		snapshot.storedPosition = stored.State.Position
 	}
-	ledger := &Ledger{directory: directory, trusted: trusted}
-	ledger.snapshot.Store(&ledgerSnapshot{history: history, changed: make(chan struct{})})
+	ledger.snapshot.Store(snapshot)
 	return ledger, nil
 }
+
+// AllowUnstored makes a record the newest even if a shortage of space or of file
+// descriptors keeps it from the disk, since it may withdraw the download that causes
+// the shortage. The caller then calls RetryStore periodically. Call it before Accept.
+func (l *Ledger) AllowUnstored() { l.allowsUnstored = true }
 
 func readHistory(directory string, trusted *credentials.Credentials) ([]*Record, error) {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
@@ -103,8 +123,8 @@ func isIntact(encoded []byte) bool {
 }
 
 // Accept verifies envelope and, if it is above the newest record, makes it
-// durable and then the newest. An error wraps ErrInvalid if the envelope is at
-// fault, and is otherwise a local disk error.
+// durable and then the newest. An error wraps ErrInvalid if the envelope is at fault,
+// ErrForked if it competes with the newest record, and is otherwise a local disk error.
 func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	if newest := l.GetNewest(); newest != nil && bytes.Equal(newest.Envelope, envelope) {
 		return false, nil // the common case in gossip needs no signature check
@@ -116,32 +136,93 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
-	if ComparePositions(candidate, l.GetNewest()) <= 0 {
+	previous, newest := l.snapshot.Load(), l.GetNewest().GetState()
+	// Whoever has seen the record that lost the compare-and-swap must not be able to substitute it.
+	if found := l.detectFork(previous.history, candidate); found != nil && candidate.State.Position.IsSiblingOf(newest.Position) {
+		return false, found.newError()
+	}
+	if candidate.State.Position.Compare(newest.Position) <= 0 {
 		return false, nil
 	}
 	// A full disk must not keep a revoked peer connected.
 	l.trusted.Revoke(candidate.State.Position.Generation, candidate.RevokedSerials)
-	if err := durable.WriteFile(l.buildPath(candidate), candidate.Envelope, 0o640); err != nil {
-		err = fmt.Errorf("store record %s: %w", candidate.State.Position, err)
-		l.storeError.Store(&err)
+	storedPosition := previous.storedPosition
+	if err := l.storeRecord(candidate, previous.history); err == nil {
+		storedPosition = candidate.State.Position
+	} else if !l.allowsUnstored || !isShortage(err) {
 		return false, err
 	}
-	l.storeError.Store(nil)
-	previous := l.snapshot.Load()
-	history := l.pruneHistory(slices.Concat(previous.history, []*Record{candidate}))
-	l.snapshot.Store(&ledgerSnapshot{history: history, changed: make(chan struct{})})
-	close(previous.changed)
+	l.replaceSnapshot(l.pruneHistory(slices.Concat(previous.history, []*Record{candidate})), storedPosition)
 	return true, nil
 }
 
-// pruneHistory removes the records before the newest MaxHistoryCount, except
+// RetryStore stores the newest record, if it is not on the disk.
+func (l *Ledger) RetryStore() {
+	l.acceptMutex.Lock()
+	defer l.acceptMutex.Unlock()
+	history, newest := l.snapshot.Load().history, l.GetNewest()
+	if l.GetStoredPosition() != newest.GetState().Position && l.storeRecord(newest, history[:len(history)-1]) == nil {
+		l.replaceSnapshot(history, newest.State.Position)
+	}
+}
+
+func (l *Ledger) replaceSnapshot(history []*Record, storedPosition Position) {
+	close(l.snapshot.Swap(&ledgerSnapshot{history: history, storedPosition: storedPosition, changed: make(chan struct{})}).changed)
+}
+
+func (l *Ledger) detectFork(history []*Record, candidate *Record) *fork {
+	found := findFork(history, candidate)
+	if known := l.fork.Load(); found != nil && (known == nil || ComparePositions(found.first, known.first) > 0) {
+		l.fork.Store(found)
+	}
+	return found
+}
+
+func isShortage(err error) bool {
+	return durable.IsOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// storeRecord writes stored. On a full disk it uses the reserve file, and once that
+// is spent, the file of the oldest record in older that the ledger can do without.
+func (l *Ledger) storeRecord(stored *Record, older []*Record) error {
+	reservePath := filepath.Join(l.directory, reserveFileName)
+	writeRecord := func() error {
+		return durable.WriteFileWithReserve(l.buildPath(stored), reservePath, stored.Envelope, recordFileMode)
+	}
+	err := writeRecord()
+	if durable.IsOutOfSpace(err) && l.recycleRecord(older, stored, reservePath) {
+		err = writeRecord()
+	}
+	if err != nil {
+		err = fmt.Errorf("store record %s: %w", stored.State.Position, err)
+		l.storeError.Store(&err)
+		return err
+	}
+	l.storeError.Store(nil)
+	return nil
+}
+
+// recycleRecord renames a record's file to reservePath, unless that exists. It spares
+// the newest record on the disk, and any with a revocation that successor lacks.
+func (l *Ledger) recycleRecord(history []*Record, successor *Record, reservePath string) (isRecycled bool) {
+	if _, err := os.Lstat(reservePath); err == nil {
+		return false
+	}
+	isDropped := func(serial string) bool { return !slices.Contains(successor.RevokedSerials, serial) }
+	return slices.ContainsFunc(history, func(stored *Record) bool {
+		return stored.State.Position.Compare(l.GetStoredPosition()) < 0 && !slices.ContainsFunc(stored.RevokedSerials, isDropped) &&
+			os.Rename(l.buildPath(stored), reservePath) == nil
+	})
+}
+
+// pruneHistory removes the records beyond the limits of the history, except
 // those that hold a revocation which no newer record repeats. A stolen signing
 // key therefore cannot undo a revocation by signing many records without it.
 func (l *Ledger) pruneHistory(history []*Record) []*Record {
-	firstRetained := len(history) - MaxHistoryCount
-	isRepeated := map[string]bool{}
+	isRepeated, size := map[string]bool{}, 0
 	for index, stored := range slices.Backward(history) {
-		isNeeded := index >= firstRetained
+		size += len(stored.Envelope)
+		isNeeded := len(history)-index <= MaxHistoryCount && size <= maxHistorySize
 		for _, serial := range stored.RevokedSerials {
 			isNeeded = isNeeded || !isRepeated[serial]
 			isRepeated[serial] = true
@@ -170,6 +251,18 @@ func (l *Ledger) GetNewest() *Record {
 
 // GetNewestPosition returns the position of the highest accepted record, or zero if there is none.
 func (l *Ledger) GetNewestPosition() Position { return l.GetNewest().GetState().Position }
+
+// GetStoredPosition returns the position of the highest record on the disk. It is
+// below GetNewestPosition only after AllowUnstored.
+func (l *Ledger) GetStoredPosition() Position { return l.snapshot.Load().storedPosition }
+
+// CheckFork returns ErrForked if the ledger has seen two histories in the epoch of its newest record.
+func (l *Ledger) CheckFork() error {
+	if found := l.fork.Load(); found != nil && found.first.State.Position.hasEpochOf(l.GetNewestPosition()) {
+		return found.newError()
+	}
+	return nil
+}
 
 // GetStoreError returns the disk error of the last attempt to store a newer record, or nil.
 func (l *Ledger) GetStoreError() error {

@@ -34,6 +34,23 @@ func (p Position) Compare(other Position) int {
 	)
 }
 
+func (p Position) hasEpochOf(other Position) bool {
+	return p.Generation == other.Generation && p.Epoch == other.Epoch
+}
+
+// IsSuccessorOf reports whether ComputeNextPosition can return p for previous.
+func (p Position) IsSuccessorOf(previous Position) bool {
+	if p.Generation > previous.Generation {
+		return p.Epoch == 0 && p.Sequence == 1
+	}
+	return p.hasEpochOf(previous) && p.Sequence == previous.Sequence+1
+}
+
+// IsSiblingOf reports whether p and other differ in nothing but their nonces.
+func (p Position) IsSiblingOf(other Position) bool {
+	return p.hasEpochOf(other) && p.Sequence == other.Sequence && p.Nonce != other.Nonce
+}
+
 // String returns "GENERATION.SEQUENCE" in epoch 0, and otherwise "GENERATION.EPOCH.SEQUENCE".
 func (p Position) String() string {
 	if p.Epoch == 0 {

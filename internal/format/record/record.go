@@ -21,6 +21,8 @@ import (
 )
 
 const (
+	// Version is that of the records that Sign writes.
+	Version = 2
 	// PayloadType identifies the format and version of the payload that Sign writes.
 	PayloadType = "application/vnd.rackswarm.record.v2+protobuf"
 	// version1PayloadType is that of records without channels, a parent or a tracker group.

@@ -11,14 +11,14 @@ import (
 	"rackswarm/internal/support/durable"
 )
 
-// FileFormatVersion is the version of PeerFile and TrackerFile.
+// FileFormatVersion is the version of every File.
 const FileFormatVersion = 1
 
 // ErrCorruptFile reports a file that cannot be decoded. Its content is
 // recoverable from other nodes, so callers continue without it.
 var ErrCorruptFile = errors.New("file is corrupt")
 
-// File is a PeerFile or a TrackerFile.
+// File is a message that a tracker or a node stores.
 type File interface {
 	proto.Message
 	GetFormatVersion() uint32
@@ -44,13 +44,13 @@ func ReadFile(path string, file File) error {
 	return nil
 }
 
-// WriteFile replaces the file at path atomically and durably.
+// WriteFile replaces the file at path atomically and durably, on a full disk too.
 func WriteFile(path string, file File) error {
 	encoded, err := proto.Marshal(file)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	if err := durable.WriteFile(path, encoded, 0o600); err != nil {
+	if err := durable.WriteFileWithReserve(path, path+".reserve", encoded, 0o600); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil

@@ -59,12 +59,13 @@ type Config struct {
 
 // Session is the connection of one node to all trackers.
 type Session struct {
-	config       Config
-	instanceID   uint64
-	streams      []*stream
-	saveRequests wakeup.Signal
-	caughtUp     chan struct{}
-	markCaughtUp func()
+	config        Config
+	instanceID    uint64
+	streams       []*stream
+	saveRequests  wakeup.Signal
+	caughtUp      chan struct{}
+	markCaughtUp  func()
+	isSaveFailing bool // owned by Run
 
 	mutex    sync.Mutex
 	self     topology.Member
@@ -195,7 +196,7 @@ func (s *Session) publishFleet() {
 
 // getInventory returns the identity of the replicated state and, on request, the matching table.
 func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *trackerpb.Membership) {
-	inventory := &trackerpb.Inventory{RecordPosition: record.EncodePosition(s.config.Ledger.GetNewestPosition())}
+	inventory := &trackerpb.Inventory{RecordPosition: record.EncodePosition(s.config.Ledger.GetStoredPosition())}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	inventory.MembershipDigest = s.table.GetDigest()
@@ -205,12 +206,16 @@ func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *tr
 	return inventory, nil
 }
 
+// savePeers logs only the first of consecutive failures.
 func (s *Session) savePeers() {
 	s.mutex.Lock()
 	file := &trackerpb.PeerFile{FormatVersion: trackerpb.FileFormatVersion, Membership: s.table.ListChanges(0), Topology: s.topology}
 	s.mutex.Unlock()
-	if err := trackerpb.WriteFile(s.getPeerFilePath(), file); err != nil {
+	err := trackerpb.WriteFile(s.getPeerFilePath(), file)
+	if err != nil && !s.isSaveFailing {
 		s.config.Logger.Warn("peer list not saved; retrying", "error", err)
+	}
+	if s.isSaveFailing = err != nil; s.isSaveFailing {
 		s.saveRequests.Notify()
 	}
 }

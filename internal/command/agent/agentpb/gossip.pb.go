@@ -94,8 +94,12 @@ type GossipResponse struct {
 	// The peer has caught up since its process started.
 	IsCaughtUp bool `protobuf:"varint,2,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// Set if the request has needs_members.
-	Members       []*trackerpb.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	Topology      *trackerpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	Members  []*trackerpb.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Topology *trackerpb.Topology `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The peer's name, since another node may have taken over its address.
+	NodeName string `protobuf:"bytes,5,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// While the peer catches up: the XXH64 of the name of each node whose records it includes.
+	MergedNames   []uint64 `protobuf:"fixed64,6,rep,packed,name=merged_names,json=mergedNames,proto3" json:"merged_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +162,20 @@ func (x *GossipResponse) GetTopology() *trackerpb.Topology {
 	return nil
 }
 
+func (x *GossipResponse) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *GossipResponse) GetMergedNames() []uint64 {
+	if x != nil {
+		return x.MergedNames
+	}
+	return nil
+}
+
 var File_internal_command_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_command_agent_agentpb_gossip_proto_rawDesc = "" +
@@ -166,13 +184,15 @@ const file_internal_command_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\"\xc2\x01\n" +
+	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\"\x82\x02\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
 	"isCaughtUp\x126\n" +
 	"\amembers\x18\x03 \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\amembers\x12:\n" +
-	"\btopology\x18\x04 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopologyB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
+	"\btopology\x18\x04 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12\x1b\n" +
+	"\tnode_name\x18\x05 \x01(\tR\bnodeName\x12!\n" +
+	"\fmerged_names\x18\x06 \x03(\x06R\vmergedNamesB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
 
 var (
 	file_internal_command_agent_agentpb_gossip_proto_rawDescOnce sync.Once
