@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/trackerclient"
@@ -63,7 +65,9 @@ func BenchmarkTrackerLoad(b *testing.B) {
 	usage = load.measure(func() {
 		b.ReportMetric(load.broadcastRecord(signed).Seconds(), "record-s")
 		end := time.Now().Add(loadPhaseTime)
-		require.NoError(b, load.client.WatchStatus(b.Context(), func(*fleetstatus.Fleet) (bool, error) { return time.Now().After(end), nil }))
+		require.NoError(b, load.client.WatchSnapshots(b.Context(), trackerclient.WatchOptions{}, func(*fleetstatus.Snapshot) (bool, error) {
+			return time.Now().After(end), nil
+		}))
 	})
 	b.ReportMetric(usage.cpuSeconds/usage.seconds, "rollout-cores")
 	b.ReportMetric(usage.readBytes/usage.seconds/loadSessionCount, "rollout-TLS-B/s/node")
@@ -118,18 +122,23 @@ func (l *trackerLoad) startSession(index int) {
 
 // simulateReport describes a download at 1 Gbit/s, with imports from three other racks.
 func (l *trackerLoad) simulateReport(rackIndex int) fleetstatus.Report {
+	report := fleetstatus.Report{
+		IsReady: true, Channels: []fleetstatus.ChannelReport{{Name: record.DefaultChannel}}, HeldDigests: []manifest.Digest{{1}, {2}},
+		Traffic: map[fleetstatus.TrafficKey]fleetstatus.TrafficCount{},
+	}
 	startedAt := l.startedAt.Load()
 	if startedAt == nil {
-		return fleetstatus.Report{State: fleetstatus.StateIdle}
+		return report
 	}
 	byteCount := int64(time.Since(*startedAt).Seconds() * 125e6)
-	received := map[topology.Location]int64{}
-	for _, distance := range []int{1, 2, 5} {
-		received[getLoadLocation(rackIndex+distance)] = byteCount / loadRackSize / 3
+	importedBytes := byteCount / loadRackSize / 3
+	for distance, receivedBytes := range map[int]int64{0: byteCount - 3*importedBytes, 1: importedBytes, 2: importedBytes, 5: importedBytes} {
+		key := fleetstatus.TrafficKey{Source: getLoadLocation(rackIndex + distance)}
+		report.Traffic[key] = fleetstatus.TrafficCount{WireBytes: receivedBytes, DecodedBytes: receivedBytes}
 	}
-	return fleetstatus.Report{
-		State: fleetstatus.StateDownloading, TargetRelease: "v1", VerifiedBytes: byteCount, DownloadedBytes: byteCount, ReceivedBytes: received,
-	}
+	report.DownloadedBytes, report.FreeBytes = byteCount, 1e12-byteCount
+	report.Channels[0].Releases = []fleetstatus.ReleaseReport{{State: fleetstatus.StateDownloading, VerifiedBytes: byteCount}}
+	return report
 }
 
 // broadcastRecord returns the time until every node has verified and synced signed.
@@ -152,8 +161,9 @@ func (l *trackerLoad) broadcastRecord(signed *record.Record) time.Duration {
 }
 
 func (l *trackerLoad) waitUntilReachable() {
-	require.NoError(l.b, l.client.WatchStatus(l.b.Context(), func(fleet *fleetstatus.Fleet) (bool, error) {
-		return len(fleet.Servers)-fleetstatus.Summarize(fleet).StateCounts[fleetstatus.StateUnreachable] == loadSessionCount, nil
+	require.NoError(l.b, l.client.WatchSnapshots(l.b.Context(), trackerclient.WatchOptions{}, func(snapshot *fleetstatus.Snapshot) (bool, error) {
+		isUnreachable := func(node fleetstatus.NodeStatus) bool { return !node.IsReachable }
+		return len(snapshot.Nodes) == loadSessionCount && !slices.ContainsFunc(snapshot.Nodes, isUnreachable), nil
 	}))
 }
 

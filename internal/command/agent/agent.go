@@ -60,7 +60,7 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	s.activator, err = activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), Channel: channel, ActiveDigest: activeDigest, Hook: hook, Group: s.group,
 		RetainedCount: config.RetainedReleaseCount,
-		OnChange:      a.onChange, OnHookStart: func(context.Context) { n.session.NotifyStatusChanged() }, Logger: s.logger,
+		OnChange:      a.onChange, OnHookStart: n.session.FlushStatus, Logger: s.logger,
 	})
 	return s, err
 }

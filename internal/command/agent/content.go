@@ -2,7 +2,6 @@ package agent
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -14,7 +13,7 @@ import (
 
 // GetFilesID identifies the pieces of the release whose manifest has digest.
 func GetFilesID(digest manifest.Digest) swarm.ContentID {
-	return swarm.ContentID(binary.BigEndian.Uint64(digest[:]) &^ 1)
+	return swarm.ContentID(digest.GetContentID())
 }
 
 // GetManifestID identifies the manifest that has digest.

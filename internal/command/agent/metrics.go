@@ -4,18 +4,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/service/monitoring"
 )
 
+const metricPrefix = "rackswarm_node_"
+
 func newMetric(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("rackswarm_node_"+name, help, labels, nil)
+	return prometheus.NewDesc(metricPrefix+name, help, labels, nil)
 }
 
 var (
-	stateMetric       = newMetric("state", "1 for the current state of the node.", "state")
-	activeMetric      = newMetric("active_release_info", "The active release.", "release")
-	verifiedMetric    = newMetric("verified_bytes", "Verified and durable bytes of the release in progress.")
-	stalledMetric     = newMetric("stalled", "1 if the node reports a reason for making no progress.")
-	hookFailedMetric  = newMetric("hook_failed", "1 if the activation hook failed for the active release.")
 	sequenceMetric    = newMetric("record_sequence", "Sequence number of the newest record that the node has applied.")
 	trackerMetric     = newMetric("tracker_connected", "1 if the node has a connection to a tracker.")
 	schedulerMetric   = newMetric("scheduler", "1 if the node is the scheduler of its site.")
@@ -51,15 +49,23 @@ func (m nodeMetrics) Collect(metrics chan<- prometheus.Metric) {
 	}
 
 	report, statistics := m.node.getReport(), m.node.exchange.GetStatistics()
-	for _, state := range fleetstatus.States {
-		sendFlag(stateMetric, state == report.State, string(state))
+	desired := m.node.ledger.GetNewest().GetState()
+	for _, subscribed := range report.Channels {
+		newChannelMetric := func(name, help string, labels ...string) *prometheus.Desc {
+			return monitoring.NewChannelMetric(subscribed.Name, metricPrefix+name, help, labels...)
+		}
+		channel := fleetstatus.NewChannel(&desired, subscribed.Name)
+		status := report.DescribeRelease(m.node.config.Self, channel, channel.GetNewestRelease())
+		for _, state := range fleetstatus.States {
+			sendFlag(newChannelMetric("state", "1 for the current state of the node.", "state"), state == status.State, string(state))
+		}
+		if status.ActiveRelease != "" {
+			sendFlag(newChannelMetric("active_release_info", "The active release.", "release"), true, status.ActiveRelease)
+		}
+		sendGauge(newChannelMetric("verified_bytes", "Verified and durable bytes of the release in progress."), status.VerifiedBytes)
+		sendFlag(newChannelMetric("stalled", "1 if the node reports a reason for making no progress."), status.Reason != "")
+		sendFlag(newChannelMetric("hook_failed", "1 if the activation hook failed for the active release."), status.HookState == fleetstatus.HookFailed)
 	}
-	if report.ActiveRelease != "" {
-		sendFlag(activeMetric, true, report.ActiveRelease)
-	}
-	sendGauge(verifiedMetric, report.VerifiedBytes)
-	sendFlag(stalledMetric, report.Reason != "")
-	sendFlag(hookFailedMetric, report.HookState == fleetstatus.HookFailed)
 	sendGauge(sequenceMetric, int64(report.RecordPosition.Sequence))
 	sendFlag(trackerMetric, m.node.session.IsConnected())
 	sendFlag(schedulerMetric, report.IsScheduler)

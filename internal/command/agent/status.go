@@ -7,7 +7,6 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
 )
 
@@ -16,24 +15,6 @@ const (
 	reasonPaused     = "paused by an operator"
 )
 
-type channelReport struct {
-	Name           string
-	ActiveRelease  string
-	ActiveDigest   manifest.Digest
-	ActivePosition record.Position
-	HookState      fleetstatus.HookState
-	Reason         string
-	Releases       []releaseReport
-}
-
-type releaseReport struct {
-	ManifestDigest manifest.Digest
-	State          fleetstatus.State
-	Reason         string
-	VerifiedBytes  int64
-	IsHalted       bool
-}
-
 // getReport returns the node's status. It never waits for the disk or the reconciler.
 func (n *node) getReport() fleetstatus.Report {
 	statistics := n.exchange.GetStatistics()
@@ -41,10 +22,11 @@ func (n *node) getReport() fleetstatus.Report {
 		IsReady:         n.gossip.isCaughtUp(),
 		IsScheduler:     statistics.IsScheduler,
 		DownloadedBytes: statistics.DownloadedBytes,
-		ReceivedBytes:   make(map[topology.Location]int64, len(statistics.Traffic)),
+		Traffic:         make(map[fleetstatus.TrafficKey]fleetstatus.TrafficCount, len(statistics.Received)),
 	}
-	for location, traffic := range statistics.Traffic {
-		report.ReceivedBytes[location] = traffic.ReceivedBytes
+	for key, received := range statistics.Received {
+		count := fleetstatus.TrafficCount{WireBytes: received.WireBytes, DecodedBytes: received.DecodedBytes}
+		report.Traffic[fleetstatus.TrafficKey{ContentID: uint64(key.Content), Source: key.Source}] = count
 	}
 	n.role.fillReport(&report)
 	if err := n.ledger.GetStoreError(); err != nil {
@@ -62,40 +44,11 @@ func (n *node) getReport() fleetstatus.Report {
 }
 
 func (r *reconciler) fillReport(report *fleetstatus.Report) {
-	current := r.plan.Load()
-	report.RecordPosition, report.State = current.state.Position, fleetstatus.StateIdle
+	current, inventory := r.plan.Load(), r.store.GetInventory()
+	report.RecordPosition = current.state.Position
+	report.HeldDigests, report.FreeBytes = inventory.CompleteReleases, inventory.AvailableBytes+inventory.ReclaimableBytes
 	for index := range current.channels {
-		if channel := &current.channels[index]; channel.name == record.DefaultChannel {
-			foldChannel(report, current, channel, r.describeChannel(current, channel))
-		}
-	}
-}
-
-// foldChannel reduces the releases of channel to the one state that report has.
-func foldChannel(report *fleetstatus.Report, current *plan, channel *channelPlan, described channelReport) {
-	report.ActiveRelease, report.ActivePosition, report.HookState, report.Reason = described.ActiveRelease, described.ActivePosition, described.HookState, described.Reason
-	state := current.state.GetChannel(channel.name)
-	for _, release := range []*record.Release{cmp.Or(state.Staged, state.Active), channel.uploading} {
-		for index, local := range described.Releases {
-			if channel.releases[index] != release {
-				continue
-			}
-			report.TargetRelease, report.State, report.Reason, report.VerifiedBytes = release.Name, local.State, cmp.Or(local.Reason, described.Reason), local.VerifiedBytes
-			switch {
-			case local.State != fleetstatus.StateStaged || release != channel.target:
-			case described.ActivePosition != release.Position || described.ActiveRelease == "":
-				if report.Reason == "" && report.IsReady {
-					report.State = fleetstatus.StateVerifying
-				}
-			case described.HookState == fleetstatus.HookFailed:
-				report.State = fleetstatus.StateFailed
-			default:
-				report.State = fleetstatus.StateActive
-			}
-			if report.Reason != "" || report.VerifiedBytes != release.SizeBytes || report.State == fleetstatus.StateVerifying {
-				return
-			}
-		}
+		report.Channels = append(report.Channels, r.describeChannel(current, &current.channels[index]))
 	}
 }
 
@@ -108,8 +61,8 @@ func (r *reconciler) countDamagedPieces() (count int64) {
 	return count
 }
 
-func (r *reconciler) describeChannel(current *plan, channel *channelPlan) channelReport {
-	report := channelReport{Name: channel.name}
+func (r *reconciler) describeChannel(current *plan, channel *channelPlan) fleetstatus.ChannelReport {
+	report := fleetstatus.ChannelReport{Name: channel.name}
 	var wait activation.Wait
 	if s := r.switchers[channel.name]; s != nil {
 		status := s.activator.GetStatus()
@@ -135,8 +88,8 @@ func (r *reconciler) describeChannel(current *plan, channel *channelPlan) channe
 }
 
 // describeReplica returns StateStaged for a sealed release.
-func (r *reconciler) describeReplica(release *record.Release, status replicaStatus) releaseReport {
-	result := releaseReport{ManifestDigest: release.ManifestDigest, State: fleetstatus.StateDownloading}
+func (r *reconciler) describeReplica(release *record.Release, status replicaStatus) fleetstatus.ReleaseReport {
+	result := fleetstatus.ReleaseReport{ManifestDigest: release.ManifestDigest, State: fleetstatus.StateDownloading}
 	diskError := status.openError
 	if status.release != nil {
 		result.VerifiedBytes = status.release.GetDurableBytes()
@@ -201,8 +154,6 @@ func explainActivation(status activation.Status, wait activation.Wait, target *r
 		return reasonPaused
 	case status.HookState == fleetstatus.HookPending:
 		return "activation hook has not run yet"
-	case target != nil && status.Position.Compare(target.Position) > 0:
-		return fmt.Sprintf("release %q was activated here after %q; only a rollback or a new release replaces it", status.Name, target.Name)
 	default:
 		return ""
 	}

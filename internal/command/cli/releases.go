@@ -2,13 +2,13 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"rackswarm/internal/core/fleetstatus"
 )
 
 type releasesCommand struct {
 	operatorFlags
+	channelFlags
 }
 
 func (c *releasesCommand) Run(ctx context.Context, environment *environment) error {
@@ -20,9 +20,10 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	if err != nil {
 		return err
 	}
-	if head, err := client.GetHead(ctx); err == nil && head.CheckQuorum() != nil {
-		fmt.Fprintf(environment.stderr, "Warning: %v.\n", head.CheckQuorum())
+	snapshot, err := client.GetSnapshot(ctx)
+	if err != nil {
+		return err
 	}
-	history := fleetstatus.NewHistory(records)
+	history := snapshot.DescribeHistory(records, string(c.Channel))
 	return environment.printResult(fleetstatus.FormatHistory(history), history)
 }

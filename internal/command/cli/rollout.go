@@ -1,14 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
-
 	"rackswarm/internal/command/operator"
+	"rackswarm/internal/core/fleetstatus"
 )
 
 // rolloutFlags are embedded by commands that change the release of servers.
@@ -16,8 +17,17 @@ type rolloutFlags struct {
 	operatorFlags
 	channelFlags
 
-	Wait    bool     `help:"Return only once every known server has completed the rollout."`
-	Timeout duration `help:"Exit with code 3 if the command has not finished after this time, such as 40m. Default: no limit." placeholder:"DURATION"`
+	Wait           bool                      `help:"Return only once every known server has completed the rollout."`
+	MaxUnavailable operator.UnavailableLimit `help:"With --wait, succeed although this many servers, or this share such as 1%, are unreachable. Default: 0." placeholder:"N"`
+	Timeout        duration                  `help:"Exit with code 3 if the command has not finished after this time, such as 40m. Default: no limit." placeholder:"DURATION"`
+}
+
+// rolloutResult holds the JSON fields of a command whose record has been committed.
+type rolloutResult struct {
+	Channel        string `json:"channel"`
+	Release        string `json:"release"`
+	ManifestDigest string `json:"manifest_digest"`
+	IsStaged       bool   `json:"is_staged"`
 }
 
 // runRollout runs start, which issues a record and prints its result, and then
@@ -41,11 +51,16 @@ func (f rolloutFlags) runRollout(ctx context.Context, environment *environment,
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: %w", context.Cause(ctx), operator.ErrOutcomeUnknown)
 	}
+	if err == nil {
+		err = environment.printResult("", rolloutResult{
+			Channel: rollout.Channel, Release: rollout.Release.Name, ManifestDigest: rollout.Release.ManifestDigest.String(), IsStaged: rollout.IsStaged,
+		})
+	}
 	if err == nil && rollout.IsPaused {
 		fmt.Fprintln(environment.stderr, `Transfers are paused; run "rackswarm resume" to continue them.`)
 	}
 	if err == nil && f.Wait {
-		err = waitForRollout(ctx, environment, commander, rollout, startTime)
+		err = f.waitForRollout(ctx, environment, commander, rollout, startTime)
 	}
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return exitError{err, exitIncomplete}
@@ -53,16 +68,28 @@ func (f rolloutFlags) runRollout(ctx context.Context, environment *environment,
 	return err
 }
 
-func waitForRollout(ctx context.Context, environment *environment, commander *operator.Operator, rollout *operator.Rollout, startTime time.Time) error {
-	serverCount, err := commander.WaitForRollout(ctx, rollout)
-	if err != nil {
-		return err
+func (f rolloutFlags) waitForRollout(ctx context.Context, environment *environment, commander *operator.Operator, rollout *operator.Rollout, startTime time.Time) error {
+	result, err := commander.WaitForRollout(ctx, rollout, f.MaxUnavailable)
+	elapsed := time.Since(startTime).Round(time.Millisecond)
+	var text string
+	if err == nil {
+		text = formatWaitResult(rollout, result, elapsed)
 	}
+	return cmp.Or(err, environment.printResult(text, struct {
+		*operator.WaitResult
+
+		ElapsedSeconds float64 `json:"elapsed_seconds"`
+	}{result, elapsed.Seconds()}))
+}
+
+func formatWaitResult(rollout *operator.Rollout, result *operator.WaitResult, elapsed time.Duration) string {
 	state := "active"
 	if rollout.IsStaged {
 		state = "staged"
 	}
-	fmt.Fprintf(environment.stdout, "Release %s is %s on %s after %s.\n",
-		rollout.Release.Name, state, english.Plural(serverCount, "server", ""), time.Since(startTime).Round(time.Millisecond))
-	return nil
+	text := fmt.Sprintf("Release %s is %s on %s after %s.\n", rollout.Release.Name, state, fleetstatus.FormatCount(result.DoneCount, "server"), elapsed)
+	if result.UnavailableCount > 0 {
+		text += fmt.Sprintf("Unreachable, within --max-unavailable: %s.\n", fleetstatus.EscapeText(strings.Join(result.UnavailableServers, ", ")))
+	}
+	return text
 }

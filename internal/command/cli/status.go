@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/support/terminal"
 )
 
@@ -18,8 +19,9 @@ const pipedWatchInterval = time.Second
 type statusCommand struct {
 	operatorFlags
 
-	Watch bool `help:"Print updates until interrupted; with --json, one document per line."`
-	All   bool `help:"List every server and every straggler."`
+	Channel channelName `help:"Show only this channel and its servers. Default: every channel and server." placeholder:"NAME" single:""`
+	Watch   bool        `help:"Print updates until interrupted; with --json, one document per line."`
+	All     bool        `help:"List every server and every straggler."`
 }
 
 func (c *statusCommand) Run(ctx context.Context, environment *environment) error {
@@ -27,17 +29,19 @@ func (c *statusCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
-	if c.Watch && c.JSON {
-		return client.WatchStatus(ctx, c.newWatchHandler(environment.takeJSONOutput()))
-	}
 	if c.Watch {
-		return client.WatchStatus(ctx, c.newWatchHandler(environment.stdout))
+		output := environment.stdout
+		if c.JSON {
+			output = environment.takeJSONOutput()
+		}
+		return client.WatchSnapshots(ctx, trackerclient.WatchOptions{}, c.newWatchHandler(output))
 	}
-	fleet, err := client.GetStatus(ctx)
+	snapshot, err := client.GetSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	return environment.printResult(fleetstatus.FormatStatus(fleet, c.buildTextOptions(terminal.IsTerminal(environment.stdout))), fleet)
+	text := fleetstatus.FormatStatus(snapshot, string(c.Channel), c.buildTextOptions(terminal.IsTerminal(environment.stdout)))
+	return environment.printResult(text, snapshot.DescribeFleet(string(c.Channel), time.Now()))
 }
 
 func (c *statusCommand) buildTextOptions(isTerminal bool) fleetstatus.TextOptions {
@@ -45,26 +49,26 @@ func (c *statusCommand) buildTextOptions(isTerminal bool) fleetstatus.TextOption
 }
 
 // formatScreen omits the racks where they would push the stragglers off a screen of height rows.
-func (c *statusCommand) formatScreen(fleet *fleetstatus.Fleet, height int) string {
+func (c *statusCommand) formatScreen(snapshot *fleetstatus.Snapshot, height int) string {
 	options := c.buildTextOptions(true)
-	options.OmitsRacks = strings.Count(fleetstatus.FormatStatus(fleet, options), "\n") >= height
-	return terminal.FormatScreen(fleetstatus.FormatStatus(fleet, options), height)
+	options.OmitsRacks = strings.Count(fleetstatus.FormatStatus(snapshot, string(c.Channel), options), "\n") >= height
+	return terminal.FormatScreen(fleetstatus.FormatStatus(snapshot, string(c.Channel), options), height)
 }
 
 // newWatchHandler redraws a terminal, and appends plain text or JSON lines to anything else.
-func (c *statusCommand) newWatchHandler(stdout io.Writer) func(*fleetstatus.Fleet) (bool, error) {
+func (c *statusCommand) newWatchHandler(stdout io.Writer) func(*fleetstatus.Snapshot) (bool, error) {
 	var previousText string
 	var writtenAt time.Time
-	return func(fleet *fleetstatus.Fleet) (isDone bool, err error) {
+	return func(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
 		height := terminal.GetHeight(stdout)
 		switch {
 		case height > 0 && !c.JSON:
-			_, err = io.WriteString(stdout, c.formatScreen(fleet, height))
+			_, err = io.WriteString(stdout, c.formatScreen(snapshot, height))
 		case time.Since(writtenAt) < pipedWatchInterval:
 		case c.JSON:
-			writtenAt, err = time.Now(), json.NewEncoder(stdout).Encode(fleet)
+			writtenAt, err = time.Now(), json.NewEncoder(stdout).Encode(snapshot.DescribeFleet(string(c.Channel), time.Now()))
 		default:
-			if text := fleetstatus.FormatStatus(fleet, c.buildTextOptions(false)); text != previousText {
+			if text := fleetstatus.FormatStatus(snapshot, string(c.Channel), c.buildTextOptions(false)); text != previousText {
 				writtenAt, previousText = time.Now(), text
 				_, err = fmt.Fprintf(stdout, "--- %s\n%s\n", fleetstatus.FormatTime(writtenAt), text)
 			}

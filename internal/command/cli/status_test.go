@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/record"
 )
 
 func TestPipedWatchPrintsOnlyChangesAsPlainText(t *testing.T) {
@@ -17,7 +18,7 @@ func TestPipedWatchPrintsOnlyChangesAsPlainText(t *testing.T) {
 		var output strings.Builder
 		handle := new(statusCommand).newWatchHandler(&output)
 		for _, release := range []string{"v1", "v1", "v2"} {
-			_, err := handle(&fleetstatus.Fleet{TargetRelease: release})
+			_, err := handle(fleetstatustest.NewSnapshot(record.Channel{Active: fleetstatustest.NewRelease(release, 1)}))
 			require.NoError(t, err)
 			time.Sleep(pipedWatchInterval)
 		}
@@ -27,15 +28,13 @@ func TestPipedWatchPrintsOnlyChangesAsPlainText(t *testing.T) {
 }
 
 func TestShortScreenShowsStragglersInsteadOfRacks(t *testing.T) {
-	fleet := &fleetstatus.Fleet{}
+	snapshot := fleetstatustest.NewSnapshot(record.Channel{})
 	for index := range 1000 {
-		fleet.Servers = append(fleet.Servers, fleetstatus.Node{
-			Name: fmt.Sprint("server-", index), Site: fmt.Sprint("site-", index/200), Rack: fmt.Sprint("rack-", index/40), State: fleetstatus.StateIdle,
-		})
+		snapshot.Nodes = append(snapshot.Nodes, fleetstatustest.NewServer(fmt.Sprintf("site-%d/rack-%d/server-%d", index/200, index/40, index)))
 	}
-	fleet.Servers[999].Reason = "disk is full"
+	snapshot.Nodes[999].Report.Reason = "disk is full"
 	for height, hasRacks := range map[int]bool{24: false, 60: true} {
-		screen := new(statusCommand).formatScreen(fleet, height)
+		screen := new(statusCommand).formatScreen(snapshot, height)
 		require.Contains(t, screen, "disk is full")
 		require.Equal(t, hasRacks, strings.Contains(screen, "rack-0"))
 	}

@@ -14,6 +14,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 )
@@ -119,9 +120,9 @@ func (f *fleet) runProcess(ctx context.Context, name string, args []string) erro
 
 // waitForStatus returns the first status that satisfies condition.
 func (f *fleet) waitForStatus(ctx context.Context, condition func(*fleetstatus.Fleet) bool) (status *fleetstatus.Fleet, err error) {
-	err = f.client.WatchStatus(ctx, func(update *fleetstatus.Fleet) (isDone bool, err error) {
-		status = update
-		return condition(update), nil
+	err = f.client.WatchSnapshots(ctx, trackerclient.WatchOptions{}, func(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
+		status = snapshot.DescribeChannel(record.DefaultChannel)
+		return condition(status), nil
 	})
 	return status, err
 }

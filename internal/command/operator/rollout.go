@@ -1,8 +1,10 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -11,119 +13,169 @@ import (
 
 // Rollout is the effect of a command on the servers.
 type Rollout struct {
+	Channel string
 	Release record.Release
 	// IsStaged is set if the servers need only hold the release, not activate it.
 	IsStaged bool
-	// IsPaused is set if the fleet's transfers are paused.
+	// IsPaused is set if a pause of the fleet holds the release back.
 	IsPaused bool
 
-	channel   string
 	selectors []record.Selector // the servers concerned; all if empty
-	position  record.Position   // of the newest record known to keep the release
+	position  record.Position   // of the record that the command wrote or found
 }
 
-// newRollout requires that the release called name is active or staged in state.
-func newRollout(state record.State, channelName, name string, selectors []record.Selector) *Rollout {
-	rollout := &Rollout{IsPaused: state.Limits.IsPaused, channel: channelName, selectors: selectors, position: state.Position}
-	channel := state.GetChannel(channelName)
-	if channel.Active != nil && channel.Active.Name == name {
-		rollout.Release = *channel.Active
+// newRollout requires that the release called name is active or staged in channel.
+func newRollout(state record.State, channel, name string, selectors []record.Selector) *Rollout {
+	rollout := &Rollout{Channel: channel, selectors: selectors, position: state.Position}
+	if releases := state.GetChannel(channel); releases.Active != nil && releases.Active.Name == name {
+		rollout.Release = *releases.Active
 	} else {
-		rollout.Release, rollout.IsStaged = *channel.Staged, len(selectors) == 0
+		rollout.Release, rollout.IsStaged = *releases.Staged, len(selectors) == 0
 	}
+	rollout.IsPaused = state.Limits.IsPaused && !rollout.Release.IsRollback
 	return rollout
 }
 
-// applyState advances to a newer state, or returns ErrSuperseded if it drops the release.
-func (r *Rollout) applyState(state record.State) error {
-	channel := state.GetChannel(r.channel)
-	if isSameRelease(channel.Active, &r.Release) {
-		r.Release = *channel.Active // a rollback to the release gives it a new position
+// UnavailableLimit is the number or the share of the servers that may be
+// unreachable when a wait succeeds. The zero value allows none.
+type UnavailableLimit struct {
+	count   int
+	percent float64
+}
+
+// UnmarshalText parses "N" or "N%".
+func (l *UnavailableLimit) UnmarshalText(text []byte) (err error) {
+	*l = UnavailableLimit{}
+	if number, isPercent := strings.CutSuffix(strings.TrimSpace(string(text)), "%"); isPercent {
+		l.percent, err = strconv.ParseFloat(strings.TrimSpace(number), 64)
+	} else {
+		l.count, err = strconv.Atoi(number)
 	}
-	isKept := func(release *record.Release) bool { return release != nil && release.Position == r.Release.Position }
-	if !isKept(channel.Active) && !isKept(channel.Staged) {
-		return fmt.Errorf("release %q was %w by %s (%s by %q)", r.Release.Name, ErrSuperseded, describeTarget(channel), state.Action, state.Operator)
+	if isInRange := l.count >= 0 && l.percent >= 0 && l.percent <= 100; err != nil || !isInRange {
+		return fmt.Errorf("%q: expected a number of servers such as 2, or a share from 0%% to 100%%", text)
 	}
-	r.position = state.Position
 	return nil
 }
 
+// computeCount rounds a share of serverCount down.
+func (l UnavailableLimit) computeCount(serverCount int) int {
+	const roundingTolerance = 1e-9
+	return l.count + int(l.percent*float64(serverCount)/100+roundingTolerance)
+}
+
+// serverOutcome is the standing of one server in a wait.
+type serverOutcome int
+
+const (
+	serverPending serverOutcome = iota
+	serverDone
+	// serverFailed has a failed hook.
+	serverFailed
+	// serverHalted holds the release, which its rack has stopped activating.
+	serverHalted
+	// serverUnavailable is absent, and counts against the UnavailableLimit.
+	serverUnavailable
+	// serverLostInActivation went silent before its hook ended.
+	// The release may be the cause, so no limit excuses it.
+	serverLostInActivation
+)
+
 // rolloutProgress is the state of the servers concerned at one moment.
 type rolloutProgress struct {
+	snapshot *fleetstatus.Snapshot
+	channel  *fleetstatus.Channel
+	release  *record.Release // in channel
+	servers  map[serverOutcome][]*fleetstatus.NodeStatus
+	// serverCount counts all of servers.
 	serverCount int
-	pending     []*fleetstatus.Node // including failedHooks
-	failedHooks []*fleetstatus.Node
 }
 
-func (p rolloutProgress) isComplete() bool { return p.serverCount > 0 && len(p.pending) == 0 }
-
-// measureProgress uses only positions, so a report about an older record never counts.
-func (r *Rollout) measureProgress(fleet *fleetstatus.Fleet) rolloutProgress {
-	var progress rolloutProgress
-	for index := range fleet.Servers {
-		server := &fleet.Servers[index]
-		if !r.includesServer(server) {
-			continue
-		}
-		progress.serverCount++
-		isSwitched := server.ActivePosition == r.Release.Position
-		switch {
-		case r.isCanaryOfLaterRelease(server):
-		case r.IsStaged && (isSwitched || r.isStagedOn(server)):
-		case isSwitched && server.HookState == fleetstatus.HookFailed:
-			progress.pending, progress.failedHooks = append(progress.pending, server), append(progress.failedHooks, server)
-		case !isSwitched || server.HookState.IsUnfinished():
-			progress.pending = append(progress.pending, server)
+// measureProgress returns nil if snapshot precedes the rollout's record, and
+// ErrSuperseded if a later record has dropped the release.
+func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgress, error) {
+	if snapshot.State.Position.Compare(r.position) < 0 {
+		return nil, nil //nolint:nilnil // The tracker has yet to receive the record.
+	}
+	progress := &rolloutProgress{snapshot: snapshot, channel: snapshot.GetChannel(r.Channel), servers: map[serverOutcome][]*fleetstatus.NodeStatus{}}
+	if progress.release = r.findRelease(progress.channel); progress.release == nil {
+		change := cmp.Or(snapshot.FindChannelChange(r.Channel), &fleetstatus.Change{Action: snapshot.State.Action, Operator: snapshot.State.Operator})
+		successor := cmp.Or(progress.channel.GetTarget(), &record.Release{})
+		return nil, fmt.Errorf("release %q was %w by release %q (%s by %q)", r.Release.Name, ErrSuperseded, successor.Name, change.Action, change.Operator)
+	}
+	for _, server := range snapshot.ListServers(r.Channel) {
+		if len(r.selectors) == 0 || slices.ContainsFunc(r.selectors, func(selector record.Selector) bool { return selector.Matches(server.Member) }) {
+			outcome := r.classifyServer(progress, server)
+			progress.servers[outcome] = append(progress.servers[outcome], server)
+			progress.serverCount++
 		}
 	}
-	return progress
+	return progress, nil
 }
 
-func (r *Rollout) includesServer(server *fleetstatus.Node) bool {
-	return len(r.selectors) == 0 ||
-		slices.ContainsFunc(r.selectors, func(selector record.Selector) bool { return selector.Matches(server.GetMember()) })
-}
-
-// isCanaryOfLaterRelease reports whether server has moved past the release although
-// the records up to the rollout's position keep it, which only a canary does.
-func (r *Rollout) isCanaryOfLaterRelease(server *fleetstatus.Node) bool {
-	return server.ActivePosition.Compare(r.Release.Position) > 0 && server.ActivePosition.Compare(r.position) <= 0
-}
-
-// isStagedOn reports whether server has staged the release: every record from the
-// release's position to the rollout's has it as the target.
-func (r *Rollout) isStagedOn(server *fleetstatus.Node) bool {
-	return server.State == fleetstatus.StateStaged &&
-		server.RecordPosition.Compare(r.Release.Position) >= 0 && server.RecordPosition.Compare(r.position) <= 0
-}
-
-// describePending returns, for example, "2 of 40 servers: a (downloading, 12%), b (unreachable)".
-func (p rolloutProgress) describePending(maxNameCount int) string {
-	if p.serverCount == 0 {
-		return "the first server to register"
+// findRelease returns the rollout's release in channel, or nil if the rollout can no longer complete.
+func (r *Rollout) findRelease(channel *fleetstatus.Channel) *record.Release {
+	isSame := func(release *record.Release) bool {
+		return release != nil && release.Name == r.Release.Name && release.ManifestDigest == r.Release.ManifestDigest
 	}
-	return fmt.Sprintf("%d of %s: %s", len(p.pending), formatCount(p.serverCount, "server"), describeServers(p.pending, maxNameCount))
+	switch {
+	case isSame(channel.Active):
+		return channel.Active
+	case isSame(channel.Staged) && (r.IsStaged || channel.Staged.Position == r.Release.Position):
+		return channel.Staged
+	default:
+		return nil
+	}
 }
 
-// describeServers names up to maxNameCount servers, those with a reason first.
-func describeServers(servers []*fleetstatus.Node, maxNameCount int) string {
-	var explained, others []string
-	for _, server := range servers {
-		condition := string(server.State)
-		if server.State == fleetstatus.StateDownloading {
-			condition += ", " + fleetstatus.FormatPercentage(server.GetFraction())
-		} else if server.HookState.IsUnfinished() {
-			condition += ", hook " + string(server.HookState)
-		}
-		if server.Reason != "" {
-			explained = append(explained, fmt.Sprintf("%s (%s: %s)", server.Name, condition, server.Reason))
-		} else {
-			others = append(others, fmt.Sprintf("%s (%s)", server.Name, condition))
-		}
+// classifyServer takes success only from a confirmed report, which the server
+// made after the wait began, and only by the digest of the release.
+func (r *Rollout) classifyServer(progress *rolloutProgress, server *fleetstatus.NodeStatus) serverOutcome {
+	release := progress.release
+	local := cmp.Or(server.Report.FindChannel(r.Channel), &fleetstatus.ChannelReport{})
+	replica := cmp.Or(local.FindRelease(release.ManifestDigest), &fleetstatus.ReleaseReport{})
+	isHeld, isSwitched := replica.State == fleetstatus.StateStaged, !r.IsStaged && local.HasSwitchedTo(release)
+	hasFailedHook := isSwitched && local.HookState == fleetstatus.HookFailed
+	selected := progress.channel.SelectRelease(server.Member)
+	isCanaryOfLaterRelease := selected != nil && selected.Position.Compare(release.Position) > 0 && local.HasSwitchedTo(selected)
+	// An earlier record may predate the command that ended a halt.
+	isCurrent := server.IsConfirmed && server.Report.RecordPosition.Compare(r.position) >= 0
+
+	switch isAbsent := progress.snapshot.IsAbsent(server); {
+	case hasFailedHook && (isCurrent || isAbsent):
+		return serverFailed
+	case server.IsConfirmed && (isCanaryOfLaterRelease || isHeld && (r.IsStaged || isSwitched && !hasFailedHook && !local.HookState.IsUnfinished())):
+		return serverDone
+	case isCurrent && server.IsReachable && replica.IsHalted && !r.IsStaged:
+		return serverHalted
+	case !server.IsReachable && isSwitched && local.HookState.IsUnfinished():
+		return serverLostInActivation
+	case isAbsent:
+		return serverUnavailable
+	default:
+		return serverPending
 	}
-	descriptions := slices.Concat(explained, others)
-	if omittedCount := len(descriptions) - maxNameCount; omittedCount > 0 {
-		descriptions = append(descriptions[:maxNameCount], fmt.Sprintf("and %d more", omittedCount))
+}
+
+func (p *rolloutProgress) listServers(outcomes ...serverOutcome) []*fleetstatus.NodeStatus {
+	var servers []*fleetstatus.NodeStatus
+	for _, outcome := range outcomes {
+		servers = append(servers, p.servers[outcome]...)
 	}
-	return fleetstatus.EscapeText(strings.Join(descriptions, ", "))
+	return servers
+}
+
+func (p *rolloutProgress) listUnfinished() []*fleetstatus.NodeStatus {
+	return p.listServers(serverFailed, serverHalted, serverLostInActivation, serverPending, serverUnavailable)
+}
+
+// isBlockedByUnreachable reports whether every unfinished server is unreachable, and could be excused.
+func (p *rolloutProgress) isBlockedByUnreachable() bool {
+	unreachable := slices.DeleteFunc(p.listServers(serverPending, serverUnavailable), func(server *fleetstatus.NodeStatus) bool { return server.IsReachable })
+	doneCount := len(p.servers[serverDone])
+	return doneCount > 0 && doneCount+len(unreachable) == p.serverCount
+}
+
+func (p *rolloutProgress) isComplete(limit UnavailableLimit) bool {
+	doneCount, unavailableCount := len(p.servers[serverDone]), len(p.servers[serverUnavailable])
+	return doneCount > 0 && doneCount+unavailableCount == p.serverCount && unavailableCount <= limit.computeCount(p.serverCount)
 }

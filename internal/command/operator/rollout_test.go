@@ -1,7 +1,8 @@
 package operator
 
 import (
-	"bytes"
+	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,59 +10,176 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/fleetstatus"
+	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/support/terminal"
+	"rackswarm/internal/service/trackerclient"
 )
 
-func TestRolloutCompletion(t *testing.T) {
-	type servers = []fleetstatus.Node
-	older, current := record.Position{Sequence: 1}, record.Position{Sequence: 2}
-	done := fleetstatus.Node{Name: "done", State: fleetstatus.StateActive, ActivePosition: current}
-	for name, test := range map[string]struct {
-		rollout  Rollout
-		servers  servers
-		expected bool
+// The releases of the wait tests, in their order. The tests wait for awaited.
+var (
+	earlier, awaited, later = fixture.NewRelease("v1", 1), fixture.NewRelease("v2", 2), fixture.NewRelease("v3", 3)
+
+	runsAwaited = fixture.WithActive(awaited, fleetstatus.HookSucceeded)
+	isAbsent    = fixture.WithSilence(fleetstatus.AbsenceTimeout)
+)
+
+func newAwaitedRollout(channel record.Channel, selectors ...record.Selector) *Rollout {
+	return newRollout(fixture.NewSnapshot(channel).State, record.DefaultChannel, awaited.Name, selectors)
+}
+
+func TestClassifyServer(t *testing.T) {
+	type options = []fixture.Option
+	active, staged := record.Channel{Active: awaited}, record.Channel{Active: earlier, Staged: awaited}
+	laterCanary := record.Channel{Active: awaited, Staged: later, Canaries: []record.Selector{{Server: "a"}}}
+	otherContent, earlierActivation := fixture.NewRelease("other", 2), fixture.NewRelease(awaited.Name, 1)
+	otherContent.Name = awaited.Name
+	isStale := fixture.WithConfirmation(false)
+	lacksRecord := func(node *fleetstatus.NodeStatus) { node.Report.RecordPosition.Sequence-- }
+	withHook := func(state fleetstatus.HookState) fixture.Option { return fixture.WithActive(awaited, state) }
+	for name, testCase := range map[string]struct {
+		channel  record.Channel
+		options  options
+		expected serverOutcome
 	}{
-		"no server":                     {},
-		"all active":                    {servers: servers{done}, expected: true},
-		"earlier activation of name":    {servers: servers{done, {State: fleetstatus.StateActive, ActiveRelease: "v2", ActivePosition: older}}},
-		"unreachable before switch":     {servers: servers{done, {State: fleetstatus.StateUnreachable}}},
-		"unreachable after switch":      {servers: servers{{State: fleetstatus.StateUnreachable, ActivePosition: current}}, expected: true},
-		"hook running":                  {servers: servers{{ActivePosition: current, HookState: fleetstatus.HookRunning}}},
-		"hook failed":                   {servers: servers{{ActivePosition: current, HookState: fleetstatus.HookFailed}}},
-		"canary of a later release":     {servers: servers{{ActivePosition: record.Position{Sequence: 3}}}, expected: true},
-		"skipped for an unknown record": {servers: servers{{ActivePosition: record.Position{Sequence: 4}}}},
-		"only staged":                   {servers: servers{{State: fleetstatus.StateStaged, RecordPosition: current}}},
-		"staged":                        {Rollout{IsStaged: true}, servers{done, {State: fleetstatus.StateStaged, RecordPosition: current}}, true},
-		"staged an earlier release":     {Rollout{IsStaged: true}, servers{{State: fleetstatus.StateStaged, RecordPosition: older}}, false},
-		"unselected server is absent":   {Rollout{selectors: []record.Selector{{Server: "done"}}}, servers{done, {Name: "other"}}, true},
+		"active":                             {active, options{runsAwaited}, serverDone},
+		"active without a hook":              {active, options{withHook(fleetstatus.HookNone)}, serverDone},
+		"report predates the command":        {active, options{runsAwaited, isStale}, serverPending},
+		"died before the command":            {active, options{runsAwaited, isAbsent}, serverUnavailable},
+		"died after confirming":              {active, options{runsAwaited, isAbsent, fixture.WithConfirmation(true)}, serverDone},
+		"other content at the same position": {active, options{fixture.WithSealed(awaited), fixture.WithActive(otherContent, "")}, serverPending},
+		"earlier activation of the content":  {active, options{fixture.WithActive(earlierActivation, "")}, serverPending},
+		"runs a later release":               {active, options{fixture.WithSealed(awaited), fixture.WithActive(later, "")}, serverPending},
+		"canary of a later release":          {laterCanary, options{fixture.WithActive(later, "")}, serverDone},
+		"active but under repair":            {active, options{fixture.WithDownload(awaited, 1, 1), runsAwaited}, serverPending},
+		"only holds the release":             {active, options{fixture.WithSealed(awaited)}, serverPending},
+		"hook running":                       {active, options{withHook(fleetstatus.HookRunning)}, serverPending},
+		"hook failed":                        {active, options{withHook(fleetstatus.HookFailed)}, serverFailed},
+		"hook failed before a restart":       {active, options{withHook(fleetstatus.HookFailed), isStale}, serverPending},
+		"hook failed, then died":             {active, options{withHook(fleetstatus.HookFailed), isAbsent}, serverFailed},
+		"died in the hook":                   {active, options{withHook(fleetstatus.HookRunning), isAbsent}, serverLostInActivation},
+		"died in an earlier release's hook":  {active, options{fixture.WithActive(earlier, fleetstatus.HookRunning), isAbsent}, serverUnavailable},
+		"halted":                             {active, options{fixture.WithHalt(awaited)}, serverHalted},
+		"halted before the record":           {active, options{fixture.WithHalt(awaited), lacksRecord}, serverPending},
+		"halted on another release":          {active, options{fixture.WithHalt(earlier)}, serverPending},
+		"reconnecting":                       {active, options{fixture.WithSilence(time.Second)}, serverPending},
+		"never reported":                     {active, options{fixture.WithoutReport}, serverUnavailable},
+		"staged":                             {staged, options{fixture.WithSealed(awaited)}, serverDone},
+		"staged before the command":          {staged, options{fixture.WithSealed(awaited), isStale}, serverPending},
+		"staged another release":             {staged, options{fixture.WithSealed(later)}, serverPending},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.rollout.Release, test.rollout.position = record.Release{Name: "v2", Position: current}, record.Position{Sequence: 3}
-			require.Equal(t, test.expected, test.rollout.measureProgress(&fleetstatus.Fleet{Servers: test.servers}).isComplete())
+			progress, err := newAwaitedRollout(testCase.channel).measureProgress(fixture.NewSnapshot(testCase.channel, fixture.NewServer("a", testCase.options...)))
+			require.NoError(t, err)
+			require.Len(t, progress.servers[testCase.expected], 1, "actual: %v", progress.servers)
 		})
 	}
 }
 
-func TestDescribeServersListsReasonsFirstAsPlainText(t *testing.T) {
-	actual := describeServers([]*fleetstatus.Node{
-		{Name: "a", State: fleetstatus.StateDownloading, VerifiedBytes: 1, TotalBytes: 4},
-		{Name: "b", State: fleetstatus.StateIdle},
-		{Name: "c\x1b[2J", State: fleetstatus.StateFailed, Reason: "disk full"},
-	}, 2)
-	require.Equal(t, `c\x1b[2J (failed: disk full), a (downloading, 25%), and 1 more`, actual)
+func TestRolloutIsSupersededOnlyWhenItCannotComplete(t *testing.T) {
+	canaries := []record.Selector{{Site: "ams"}}
+	restaged := fixture.NewRelease(awaited.Name, 9)
+	active, staged := newAwaitedRollout(record.Channel{Active: awaited}), newAwaitedRollout(record.Channel{Staged: awaited})
+	canary := newAwaitedRollout(record.Channel{Staged: awaited, Canaries: canaries}, canaries...)
+	for name, testCase := range map[string]struct {
+		rollout  *Rollout
+		channel  record.Channel
+		expected error
+	}{
+		"later publication":      {active, record.Channel{Active: later}, ErrSuperseded},
+		"later upload and stage": {active, record.Channel{Active: awaited, Staged: later, Uploading: later}, nil},
+		"rollback to itself":     {active, record.Channel{Active: restaged}, nil},
+		"rolled back and staged": {active, record.Channel{Active: earlier, Staged: restaged}, ErrSuperseded},
+		"staged, then activated": {staged, record.Channel{Active: awaited}, nil},
+		"staged, then replaced":  {staged, record.Channel{Staged: later}, ErrSuperseded},
+		"canary aborted":         {canary, record.Channel{Active: earlier, Staged: restaged}, ErrSuperseded},
+	} {
+		_, err := testCase.rollout.measureProgress(fixture.NewSnapshot(testCase.channel))
+		require.ErrorIs(t, err, testCase.expected, name)
+	}
 }
 
-func TestProgressIsPlainWhenPipedAndRedrawnOnTerminal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		showProgress := func(isTerminal bool, duration time.Duration) string {
-			var output bytes.Buffer
-			stop := (&progressPrinter{writer: &output, isTerminal: isTerminal}).showStatus(func() string { return "Hashing" })
-			time.Sleep(duration + time.Millisecond)
-			stop()
-			return output.String()
+func TestUnavailableLimit(t *testing.T) {
+	for text, expected := range map[string]int{"0": 0, "3": 3, " 1% ": 4, "0.1 %": 0, "2.5%": 12, "100%": 480} {
+		var limit UnavailableLimit
+		require.NoError(t, limit.UnmarshalText([]byte(text)))
+		require.Equal(t, expected, limit.computeCount(480), text)
+	}
+	for _, text := range []string{"", "%", "-1", "1.5", "101%", "-1%", "NaN%", "two", "0x10"} {
+		require.ErrorContains(t, new(UnavailableLimit).UnmarshalText([]byte(text)), "expected a number of servers", text)
+	}
+}
+
+// snapshotSequence yields its snapshots, and then waits for the end of the context.
+type snapshotSequence []*fleetstatus.Snapshot
+
+func (s snapshotSequence) WatchSnapshots(ctx context.Context, _ trackerclient.WatchOptions, handle func(*fleetstatus.Snapshot) (bool, error)) error {
+	for _, snapshot := range s {
+		if isDone, err := handle(snapshot); isDone || err != nil {
+			return err
 		}
-		require.Equal(t, "Hashing\nHashing\n", showProgress(false, 2*plainLineInterval))
-		require.Equal(t, terminal.FormatLine("Hashing")+terminal.FormatLine(""), showProgress(true, terminalRedrawInterval))
-	})
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestWaitResult(t *testing.T) {
+	channel := record.Channel{Active: awaited}
+	newSequence := func(servers ...fleetstatus.NodeStatus) snapshotSequence {
+		return snapshotSequence{fixture.NewSnapshot(channel, servers...)}
+	}
+	done, dead := fixture.NewServer("done", runsAwaited), fixture.NewServer("dead", isAbsent)
+	staleTracker := newSequence(done)
+	staleTracker[0].State.Position.Sequence--
+	for name, testCase := range map[string]struct {
+		snapshots          snapshotSequence
+		selectors          []record.Selector
+		limit              int
+		expectedError      error
+		expectedUnfinished []string
+		expectedOutput     string
+	}{
+		"all done":              {snapshots: newSequence(done, fixture.NewOrigin("origin"))},
+		"other channel's":       {snapshots: newSequence(done, fixture.NewServer("b", fixture.WithChannel("asr"), isAbsent))},
+		"unselected is dead":    {snapshots: newSequence(done, dead), selectors: []record.Selector{{Server: "done"}}},
+		"dead within the limit": {snapshots: newSequence(done, dead), limit: 1, expectedUnfinished: []string{"dead"}},
+		"dead above the limit": {
+			snapshots: newSequence(done, dead), expectedError: context.DeadlineExceeded, expectedUnfinished: []string{"dead"},
+			expectedOutput: "Waiting for 1 of 2 servers, all unreachable (--max-unavailable 1 succeeds",
+		},
+		"none done": {snapshots: newSequence(dead), limit: 1, expectedError: context.DeadlineExceeded, expectedUnfinished: []string{"dead"}},
+		"no server": {snapshots: newSequence(), expectedError: context.DeadlineExceeded, expectedOutput: "the first server"},
+		"slow server is not excused": {
+			snapshots: newSequence(done, fixture.NewServer("slow\x1b", fixture.WithStall(awaited, 250_000, "disk is full"))), limit: 1,
+			expectedError: context.DeadlineExceeded, expectedUnfinished: []string{"slow\x1b"}, expectedOutput: `slow\x1b (downloading, 25%: disk is full)`,
+		},
+		"died in the hook": {
+			snapshots: newSequence(done, fixture.NewServer("crashed", fixture.WithActive(awaited, fleetstatus.HookRunning), isAbsent)), limit: 1,
+			expectedError: context.DeadlineExceeded, expectedUnfinished: []string{"crashed"}, expectedOutput: "crashed (unreachable, hook running",
+		},
+		"failed hook": {
+			snapshots: newSequence(done, fixture.NewServer("bad", fixture.WithActive(awaited, fleetstatus.HookFailed))), limit: 1,
+			expectedError: ErrActivationFailed, expectedUnfinished: []string{"bad"},
+		},
+		"tracker lacks the record": {snapshots: staleTracker, expectedError: context.DeadlineExceeded, expectedOutput: "Waiting for a tracker"},
+		"superseded": {
+			snapshots:     append(newSequence(fixture.NewServer("slow")), fixture.NewSnapshot(record.Channel{Active: later})),
+			expectedError: ErrSuperseded, expectedUnfinished: []string{"slow"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 2*plainLineInterval)
+				defer cancel()
+				var output strings.Builder
+				wait := &rolloutWait{
+					rollout: newAwaitedRollout(channel, testCase.selectors...), limit: UnavailableLimit{count: testCase.limit}, printer: newProgressPrinter(&output),
+				}
+				result, err := wait.run(ctx, testCase.snapshots)
+				require.ErrorIs(t, err, testCase.expectedError)
+				require.ElementsMatch(t, testCase.expectedUnfinished, result.UnfinishedServers)
+				require.Len(t, result.Reasons, result.ServerCount-result.DoneCount)
+				require.Contains(t, output.String(), testCase.expectedOutput)
+			})
+		})
+	}
 }

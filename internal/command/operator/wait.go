@@ -20,76 +20,180 @@ const (
 // ErrActivationFailed reports that an activation hook failed, or that a rack halted its activation.
 var ErrActivationFailed = errors.New("activation failed")
 
-// WaitForRollout returns the number of servers once every known server that the
-// rollout concerns, and at least one, has completed it. It fails if an activation
-// hook fails or the release is superseded. Its errors name the pending servers.
-// If ctx has a deadline, that bounds an outage of the trackers instead of RetryTimeout.
-func (o *Operator) WaitForRollout(ctx context.Context, rollout *Rollout) (serverCount int, err error) {
-	var status atomic.Pointer[string]
-	status.Store(new("Waiting for a tracker"))
-	defer o.progress.showStatus(func() string { return *status.Load() })()
+// WaitResult describes the servers that a rollout concerns, when its wait ended.
+type WaitResult struct {
+	ServerCount      int `json:"server_count"`
+	DoneCount        int `json:"done_count"`
+	UnfinishedCount  int `json:"unfinished_count"`
+	FailedCount      int `json:"failed_count"`
+	UnavailableCount int `json:"unavailable_count"`
+	// UnfinishedServers names every server that is not done, which includes the two lists below.
+	UnfinishedServers []string `json:"unfinished_servers"`
+	// FailedServers have a failed hook, or went silent before it ended.
+	FailedServers      []string `json:"failed_servers"`
+	UnavailableServers []string `json:"unavailable_servers"`
+	// Reasons describes each of UnfinishedServers.
+	Reasons map[string]string `json:"reasons"`
+}
 
-	var progress *rolloutProgress
-	handleStatus := func(fleet *fleetstatus.Fleet) (isDone bool, err error) {
-		isFirst := progress == nil
-		if err := o.refreshRollout(ctx, rollout, fleet); err != nil {
-			return false, err
-		}
-		progress = new(rollout.measureProgress(fleet))
-		if len(progress.failedHooks) > 0 {
-			return false, fmt.Errorf("%w: the activation hook failed on %s", ErrActivationFailed, describeServers(progress.failedHooks, errorNameCount))
-		}
-		status.Store(new(describeRollout(fleet, *progress)))
-		if isFirst && !progress.isComplete() {
-			o.progress.printLinef("Waiting for %s", progress.describePending(statusNameCount))
-		}
-		return progress.isComplete(), nil
+// snapshotWatcher is the part of trackerclient.Client that a wait needs.
+type snapshotWatcher interface {
+	WatchSnapshots(ctx context.Context, options trackerclient.WatchOptions, handle func(*fleetstatus.Snapshot) (bool, error)) error
+}
+
+// WaitForRollout returns once every known server that the rollout concerns, and
+// at least one, has completed it, except for unreachable servers within limit.
+// It fails if an activation fails or the release is superseded. If ctx has a
+// deadline, that bounds an outage of the trackers. The result is never nil.
+func (o *Operator) WaitForRollout(ctx context.Context, rollout *Rollout, limit UnavailableLimit) (*WaitResult, error) {
+	wait := &rolloutWait{rollout: rollout, limit: limit, printer: o.progress}
+	return wait.run(ctx, o.trackers)
+}
+
+// rolloutWait is the state of one call of WaitForRollout.
+type rolloutWait struct {
+	rollout *Rollout
+	limit   UnavailableLimit
+	printer *progressPrinter
+
+	// The status line reads these two concurrently.
+	progress atomic.Pointer[rolloutProgress] // the last one measured
+	outage   atomic.Pointer[error]           // set while no tracker answers
+
+	hasPrintedPending, hasPrintedBlock bool
+}
+
+func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitResult, error) {
+	var options trackerclient.WatchOptions
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		options.OnOutage = func(err error) { w.outage.Store(&err) }
 	}
-	err = o.trackers.WatchStatus(ctx, handleStatus)
-	for _, hasDeadline := ctx.Deadline(); hasDeadline && ctx.Err() == nil && errors.Is(err, trackerclient.ErrUnreachable); {
-		status.Store(new("Waiting for a tracker: " + err.Error()))
-		err = o.trackers.WatchStatus(ctx, handleStatus)
-	}
+	stopStatus := w.printer.showStatus(w.describeStatus)
+	err := trackers.WatchSnapshots(ctx, options, w.handleSnapshot)
+	stopStatus()
+	progress := w.progress.Load()
 	if err == nil {
-		return progress.serverCount, nil
+		return progress.buildResult(), nil
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	} else if errors.Is(err, trackerclient.ErrUnreachable) {
-		err = fmt.Errorf("%w; the servers continue without a tracker, and with --timeout the command waits for one", err)
+		err = fmt.Errorf("%w; %w; the servers continue without a tracker, and with --timeout the command waits for one", err, ErrOutcomeUnknown)
 	}
-	if progress != nil && len(progress.failedHooks) == 0 {
+	if progress != nil && !errors.Is(err, ErrActivationFailed) {
 		err = fmt.Errorf("%w; was waiting for %s", err, progress.describePending(errorNameCount))
-		if slices.ContainsFunc(progress.pending, func(server *fleetstatus.Node) bool { return server.State == fleetstatus.StateUnreachable }) {
-			err = fmt.Errorf("%w; remove a retired server with remove-node", err)
-		}
 	}
-	return 0, fmt.Errorf("rollout of release %q is incomplete: %w", rollout.Release.Name, err)
+	return progress.buildResult(), fmt.Errorf("rollout of release %q is incomplete: %w", w.rollout.Release.Name, err)
 }
 
-// refreshRollout fetches the record that fleet reports, if it is newer than the rollout's.
-func (o *Operator) refreshRollout(ctx context.Context, rollout *Rollout, fleet *fleetstatus.Fleet) error {
-	if fleet.RecordPosition.Compare(rollout.position) <= 0 {
-		return nil
+func (w *rolloutWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
+	w.outage.Store(nil)
+	progress, err := w.rollout.measureProgress(snapshot)
+	if progress == nil {
+		return false, err
 	}
-	head, err := o.trackers.GetHead(ctx)
-	if err != nil {
-		return err
+	w.progress.Store(progress)
+	switch failed, halted := progress.servers[serverFailed], progress.servers[serverHalted]; {
+	case len(failed) > 0:
+		return false, fmt.Errorf("%w: the hook failed on %s", ErrActivationFailed, progress.describeServers(failed, errorNameCount))
+	case len(halted) > 0:
+		return false, fmt.Errorf("%w: it halted before %s", ErrActivationFailed, progress.describeServers(halted, statusNameCount))
+	case progress.isComplete(w.limit):
+		return true, nil
+	case !w.hasPrintedPending, !w.hasPrintedBlock && progress.isBlockedByUnreachable():
+		w.hasPrintedPending, w.hasPrintedBlock = true, progress.isBlockedByUnreachable()
+		w.printer.printLinef("Waiting for %s", progress.describePending(statusNameCount))
 	}
-	if state := head.Newest.GetState(); state.Position.Compare(rollout.position) > 0 {
-		return rollout.applyState(state)
-	}
-	return nil
+	return false, nil
 }
 
-func describeRollout(fleet *fleetstatus.Fleet, progress rolloutProgress) string {
+func (w *rolloutWait) describeStatus() string {
+	if outage := w.outage.Load(); outage != nil {
+		return "Waiting for a tracker: " + (*outage).Error()
+	}
+	progress := w.progress.Load()
+	if progress == nil {
+		return "Waiting for a tracker"
+	}
 	prefix := ""
-	switch summary := fleetstatus.Summarize(fleet); {
-	case fleet.IsPaused:
+	switch summary := progress.snapshot.DescribeRelease(progress.channel, progress.release).Summary; {
+	case progress.snapshot.State.Limits.IsPaused && !progress.release.IsRollback:
 		prefix = "Paused. "
 	case summary.TimeRemaining > 0:
-		prefix = fmt.Sprintf("%s verified, %s/s per server, about %s left. ",
-			fleetstatus.FormatPercentage(summary.GetFraction()), fleetstatus.FormatSize(summary.BytesPerSecond), summary.TimeRemaining)
+		prefix = fmt.Sprintf("%s verified, %s per server, about %s left. ",
+			fleetstatus.FormatPercentage(summary.GetFraction()), fleetstatus.FormatRate(summary.BytesPerSecond), summary.TimeRemaining)
 	}
 	return prefix + "Waiting for " + progress.describePending(statusNameCount)
+}
+
+// buildResult returns an empty result if p is nil.
+func (p *rolloutProgress) buildResult() *WaitResult {
+	if p == nil {
+		p = &rolloutProgress{}
+	}
+	listNames := func(servers []*fleetstatus.NodeStatus) []string {
+		names := make([]string, len(servers))
+		for index, server := range servers {
+			names[index] = server.Name
+		}
+		slices.Sort(names)
+		return names
+	}
+	unfinished, failed, unavailable := p.listUnfinished(), p.listServers(serverFailed, serverLostInActivation), p.servers[serverUnavailable]
+	result := &WaitResult{
+		ServerCount: p.serverCount, DoneCount: len(p.servers[serverDone]),
+		UnfinishedCount: len(unfinished), FailedCount: len(failed), UnavailableCount: len(unavailable),
+		UnfinishedServers: listNames(unfinished), FailedServers: listNames(failed), UnavailableServers: listNames(unavailable),
+		Reasons: map[string]string{},
+	}
+	for _, server := range unfinished {
+		result.Reasons[server.Name], _ = p.describeServer(server)
+	}
+	return result
+}
+
+// describePending returns, for example, "2 of 40 servers: a (downloading, 12%), b (unreachable)".
+func (p *rolloutProgress) describePending(maxNameCount int) string {
+	if p.serverCount == 0 {
+		return fmt.Sprintf("the first server of channel %q to register", p.channel.Name)
+	}
+	unfinished := p.listUnfinished()
+	count, names := fmt.Sprintf("%d of %s", len(unfinished), fleetstatus.FormatCount(p.serverCount, "server")), p.describeServers(unfinished, maxNameCount)
+	switch {
+	case p.isBlockedByUnreachable():
+		return fmt.Sprintf("%s, all unreachable (--max-unavailable %d succeeds without them, and remove-node forgets a retired one): %s", count, len(unfinished), names)
+	case len(p.servers[serverLostInActivation]) > 0:
+		return fmt.Sprintf("%s (--max-unavailable never covers one that went silent during its activation): %s", count, names)
+	default:
+		return count + ": " + names
+	}
+}
+
+// describeServers names up to maxNameCount servers, those with a reason first.
+func (p *rolloutProgress) describeServers(servers []*fleetstatus.NodeStatus, maxNameCount int) string {
+	var explained, others []string
+	for _, server := range servers {
+		if description, hasReason := p.describeServer(server); hasReason {
+			explained = append(explained, fmt.Sprintf("%s (%s)", server.Name, description))
+		} else {
+			others = append(others, fmt.Sprintf("%s (%s)", server.Name, description))
+		}
+	}
+	return fleetstatus.EscapeText(fleetstatus.JoinNames(slices.Concat(explained, others), maxNameCount))
+}
+
+func (p *rolloutProgress) describeServer(server *fleetstatus.NodeStatus) (description string, hasReason bool) {
+	node := p.snapshot.DescribeNode(server, p.channel, p.release)
+	switch description = string(node.State); {
+	case node.State == fleetstatus.StateDownloading:
+		description += ", " + fleetstatus.FormatPercentage(node.GetFraction())
+	case node.ActiveRelease == p.release.Name && (node.HookState.IsUnfinished() || node.HookState == fleetstatus.HookFailed && !server.IsReachable):
+		description += ", hook " + string(node.HookState)
+	case server.IsReachable && !server.IsConfirmed:
+		description += ", not confirmed yet"
+	}
+	if node.Reason == "" {
+		return description, false
+	}
+	return description + ": " + node.Reason, true
 }

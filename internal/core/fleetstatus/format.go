@@ -1,15 +1,20 @@
 package fleetstatus
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 )
 
 // FormatSize formats byteCount in decimal units.
 func FormatSize(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) }
+
+// FormatCount returns count with noun in the singular or plural, such as "2 servers".
+func FormatCount(count int, noun string) string { return english.Plural(count, noun, "") }
 
 // FormatRate formats a rate in decimal units, and zero as "-".
 func FormatRate(bytesPerSecond int64) string {
@@ -53,4 +58,12 @@ func EscapeText(text string) string {
 		}
 	}
 	return escaped.String()
+}
+
+// JoinNames returns up to maxCount of names, as in "a, b, and 3 more".
+func JoinNames(names []string, maxCount int) string {
+	if len(names) <= maxCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s, and %d more", strings.Join(names[:maxCount], ", "), len(names)-maxCount)
 }

@@ -7,15 +7,18 @@ import (
 	"strings"
 	"time"
 
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
 // History is the output of "rackswarm releases --json".
 type History struct {
 	FormatVersion int            `json:"format_version"`
+	Channel       string         `json:"channel"`
 	ActiveRelease string         `json:"active_release"`
 	StagedRelease string         `json:"staged_release"`
 	Entries       []HistoryEntry `json:"releases"` // newest first
+	OtherChannels []string       `json:"other_channels"`
 }
 
 // HistoryEntry describes one signed record.
@@ -23,65 +26,79 @@ type HistoryEntry struct {
 	Position record.Position `json:"position"`
 	Action   record.Action   `json:"action"`
 	// Name, SizeBytes and ManifestDigest describe the release that Action concerns, if any.
-	Name           string    `json:"name"`
-	SizeBytes      int64     `json:"size_bytes"`
-	ManifestDigest string    `json:"manifest_digest"`
-	Detail         string    `json:"detail"`     // the canaries or limits, as text
-	Operator       string    `json:"operator"`   // as stated by the command
-	Signer         string    `json:"signer"`     // the name in the signing certificate
-	CreatedAt      time.Time `json:"created_at"` // by the operator's clock
+	Name           string `json:"name"`
+	SizeBytes      int64  `json:"size_bytes"`
+	ManifestDigest string `json:"manifest_digest"`
+	// HolderCount counts the nodes whose last report has the committed release
+	// complete. A rollback needs one, unless the release is active.
+	HolderCount int       `json:"holder_count"`
+	CanRollBack bool      `json:"can_roll_back"`
+	Detail      string    `json:"detail"`     // the canaries, caps or trackers, as text
+	Operator    string    `json:"operator"`   // as stated by the command
+	Signer      string    `json:"signer"`     // the name in the signing certificate
+	CreatedAt   time.Time `json:"created_at"` // by the operator's clock
 }
 
-// NewHistory describes records, which are in ascending order. It omits the
-// provisional record of an upload that the next record commits.
-func NewHistory(records []*record.Record) *History {
-	history := &History{FormatVersion: FormatVersion, Entries: []HistoryEntry{}}
-	var next HistoryEntry
+// DescribeHistory describes the records that concern channel or the whole fleet.
+// records are in ascending order. It omits the steps of a publication before its commit.
+func (s *Snapshot) DescribeHistory(records []*record.Record, channel string) *History {
+	history := &History{FormatVersion: FormatVersion, Channel: channel, Entries: []HistoryEntry{}}
+	history.OtherChannels = slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return name == channel })
+	isListed := map[string]bool{}
+	holderCounts := map[manifest.Digest]int{}
 	for _, signed := range slices.Backward(records) {
-		entry := newHistoryEntry(signed)
-		if entry.Action == record.ActionReserve || entry.Action == record.ActionWithdraw {
+		state := &signed.State
+		entry, release := newHistoryEntry(signed)
+		isStep := state.Action == record.ActionReserve || state.Action == record.ActionWithdraw || state.Action == record.ActionUpload && isListed[entry.Name]
+		if isStep || state.ActionChannel != "" && state.ActionChannel != channel {
 			continue
 		}
-		if entry.Action != record.ActionUpload || entry.Name != next.Name {
-			history.Entries = append(history.Entries, entry)
+		if release != nil && state.Action != record.ActionUpload {
+			if _, isCounted := holderCounts[release.ManifestDigest]; !isCounted {
+				holderCounts[release.ManifestDigest] = len(s.ListHolders(release.ManifestDigest))
+			}
+			entry.HolderCount = holderCounts[release.ManifestDigest]
+			entry.CanRollBack = entry.HolderCount > 0 || entry.Name == getReleaseName(s.GetChannel(channel).Active)
 		}
-		next = entry
+		history.Entries, isListed[entry.Name] = append(history.Entries, entry), true
 	}
 	if len(records) > 0 {
-		newest := records[len(records)-1].State
-		history.ActiveRelease = cmp.Or(newest.GetChannel(record.DefaultChannel).Active, &record.Release{}).Name
-		history.StagedRelease = cmp.Or(newest.GetChannel(record.DefaultChannel).Staged, &record.Release{}).Name
+		newest := records[len(records)-1].State.GetChannel(channel)
+		history.ActiveRelease, history.StagedRelease = getReleaseName(newest.Active), getReleaseName(newest.Staged)
 	}
 	return history
 }
 
-func newHistoryEntry(signed *record.Record) HistoryEntry {
-	state := signed.State
-	entry := HistoryEntry{
-		Position: state.Position, Action: state.Action, Operator: state.Operator, Signer: signed.Signer.Name, CreatedAt: state.CreatedAt,
-	}
-	var release *record.Release
+// newHistoryEntry also returns the release that the record's action concerns, or nil.
+func newHistoryEntry(signed *record.Record) (entry HistoryEntry, release *record.Release) {
+	state, channel := signed.State, signed.State.GetChannel(signed.State.ActionChannel)
+	entry = HistoryEntry{Position: state.Position, Action: state.Action, Operator: state.Operator, Signer: signed.Signer.Name, CreatedAt: state.CreatedAt}
 	switch state.Action {
 	case record.ActionUpload:
-		release, entry.Detail = state.GetChannel(record.DefaultChannel).Uploading, "not committed"
+		release, entry.Detail = channel.Uploading, "not committed"
 	case record.ActionStage:
-		release = state.GetChannel(record.DefaultChannel).Staged
+		release = channel.Staged
 	case record.ActionPublish, record.ActionRollback:
-		release = state.GetChannel(record.DefaultChannel).Active
+		release = channel.Active
 	case record.ActionActivate:
-		if release = state.GetChannel(record.DefaultChannel).Active; len(state.GetChannel(record.DefaultChannel).Canaries) > 0 {
-			release, entry.Detail = state.GetChannel(record.DefaultChannel).Staged, "canaries: "+describeCanaries(state.GetChannel(record.DefaultChannel).Canaries)
+		if release = channel.Active; len(channel.Canaries) > 0 {
+			release, entry.Detail = channel.Staged, "canaries: "+describeCanaries(channel.Canaries)
 		}
 	case record.ActionLimit:
 		entry.Detail = fmt.Sprintf("rack ingress %s, rack egress %s, site link %s", FormatBitRate(state.Limits.RackIngressBitsPerSecond),
 			FormatBitRate(state.Limits.RackEgressBitsPerSecond), FormatBitRate(state.Limits.SiteLinkBitsPerSecond))
+	case record.ActionFormGroup, record.ActionRecoverGroup, record.ActionAddTracker, record.ActionRemoveTracker:
+		entry.Detail = "trackers: " + strings.Join(state.Trackers.Addresses, ", ")
 	default: // concerns no release
 	}
 	if release != nil {
 		entry.Name, entry.SizeBytes, entry.ManifestDigest = release.Name, release.SizeBytes, release.ManifestDigest.String()
 	}
-	return entry
+	return entry, release
 }
+
+// getReleaseName returns "" if release is nil.
+func getReleaseName(release *record.Release) string { return cmp.Or(release, &record.Release{}).Name }
 
 func describeCanaries(canaries []record.Selector) string {
 	descriptions := make([]string, len(canaries))

@@ -1,10 +1,12 @@
-// Package fleetstatus defines the status document of a fleet, which is the
-// output of "rackswarm status --json", and the summaries derived from it.
-// It performs no I/O. Every value is a hint from a node: none is signed.
+// Package fleetstatus describes the state of a fleet. Each node sends a Report,
+// a tracker collects the reports into a Snapshot, and a Fleet relates a snapshot
+// to one channel: it is the output of "rackswarm status --json", and the source
+// of the text, the dashboard and the metrics.
+//
+// The package performs no I/O. Only the record is signed; the rest are hints.
 package fleetstatus
 
 import (
-	"slices"
 	"time"
 
 	"rackswarm/internal/format/record"
@@ -46,12 +48,12 @@ const (
 // IsUnfinished reports whether the hook has yet to run or is running.
 func (h HookState) IsUnfinished() bool { return h == HookPending || h == HookRunning }
 
-// Fleet is the trackers' view of the fleet. A tracker returns it only after it
-// has caught up, so Servers lists every known server.
+// Fleet is the status of one channel, with that of the whole fleet.
 type Fleet struct {
 	FormatVersion int `json:"format_version"`
 	// RecordPosition is the position of the newest record; zero if there is none.
 	RecordPosition record.Position `json:"record_position"`
+	Channel        string          `json:"channel"`
 	// TargetRelease is the staged release, or else the active release. Until
 	// the first publication commits, it is the release being uploaded.
 	TargetRelease    string `json:"target_release"`
@@ -59,11 +61,24 @@ type Fleet struct {
 	IsTargetStaged   bool   `json:"is_target_staged"`
 	UploadingRelease string `json:"uploading_release"`
 	IsPaused         bool   `json:"is_paused"`
+	Limits           Limits `json:"limits"`
 	Origins          []Node `json:"origins"`
 	Servers          []Node `json:"servers"`
 	Links            []Link `json:"links"`
 	// Trackers lists the trackers whose views the document combines.
 	Trackers []Tracker `json:"trackers"`
+	// Only Snapshot.DescribeFleet sets the fields below.
+	Channels []ChannelSummary `json:"channels"`
+	Warnings []string         `json:"warnings"`
+}
+
+// Limits are the caps of the fleet, where 0 is unlimited, and the commands that set them.
+type Limits struct {
+	RackIngressBitsPerSecond int64   `json:"rack_ingress_bits_per_second"`
+	RackEgressBitsPerSecond  int64   `json:"rack_egress_bits_per_second"`
+	SiteLinkBitsPerSecond    int64   `json:"site_link_bits_per_second"`
+	CapsChange               *Change `json:"caps_change,omitempty"`
+	PauseChange              *Change `json:"pause_change,omitempty"`
 }
 
 // Tracker describes a tracker that answered.
@@ -72,13 +87,6 @@ type Tracker struct {
 	DashboardURL         string    `json:"dashboard_url"` // on the tracker's host; empty if disabled
 	CertificateSerial    string    `json:"certificate_serial"`
 	CertificateExpiresAt time.Time `json:"certificate_expires_at"`
-}
-
-// SortNodes orders the origins and the servers by location, then name.
-func (f *Fleet) SortNodes() {
-	for _, nodes := range [][]Node{f.Origins, f.Servers} {
-		slices.SortFunc(nodes, func(a, b Node) int { return compareNodes(&a, &b) })
-	}
 }
 
 // Node is the status of a server or an origin.
@@ -94,8 +102,11 @@ type Node struct {
 	IsScheduler bool `json:"is_scheduler"`
 	// IsDuplicate marks a live node whose name belongs to another live node.
 	IsDuplicate bool `json:"is_duplicate"`
+	// IsHalted reports that the node's rack has stopped activating a release of the channel.
+	IsHalted bool `json:"is_halted"`
 
 	// An unreachable node retains the values of its last report in these fields.
+	Channels       []string        `json:"channels"` // subscribed
 	ActiveRelease  string          `json:"active_release"`
 	ActivePosition record.Position `json:"active_position"` // record.Release.Position of the last activation
 	RecordPosition record.Position `json:"record_position"` // of the newest record that the node has acted on
@@ -107,15 +118,21 @@ type Node struct {
 	// UploadingVerifiedBytes is the progress on Fleet.UploadingRelease.
 	UploadingVerifiedBytes int64 `json:"uploading_verified_bytes"`
 	BytesPerSecond         int64 `json:"bytes_per_second"` // recent growth of the verified bytes
+	FreeBytes              int64 `json:"free_bytes"`
 
 	CertificateSerial    string    `json:"certificate_serial"`
 	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
+
+	// isBlocked is set if the node itself gives a reason for its incomplete download.
+	isBlocked bool
+	// isActivating is set if the node should run the release, and has yet to switch or to finish its hook.
+	isActivating bool
 }
 
 // GetLocation returns the site and rack of the node.
 func (n *Node) GetLocation() topology.Location { return topology.Location{Site: n.Site, Rack: n.Rack} }
 
-// GetMember returns the node as a member of the topology, for record.State.SelectRelease.
+// GetMember returns the node as a member of the topology, for record.Selector.Matches.
 func (n *Node) GetMember() topology.Member {
 	return topology.Member{Location: n.GetLocation(), Name: n.Name, Address: n.Address}
 }
@@ -130,42 +147,22 @@ const (
 	LinkSite        LinkKind = "site"         // From a site To another site
 )
 
+// LinkID identifies one direction of a link.
+type LinkID struct {
+	Kind LinkKind `json:"kind"`
+	From string   `json:"from"` // "site" or "site/rack"
+	To   string   `json:"to"`
+}
+
+// String returns "FROM → TO".
+func (l LinkID) String() string { return l.From + " → " + l.To }
+
 // Link is the traffic on one direction of a link, as counted by the receivers.
 type Link struct {
-	Kind           LinkKind `json:"kind"`
-	From           string   `json:"from"` // "site" or "site/rack"
-	To             string   `json:"to"`
-	TotalBytes     int64    `json:"total_bytes"`   // since the tracker's data directory was created
-	ReleaseBytes   int64    `json:"release_bytes"` // since the rollout of the newest release began
-	Copies         float64  `json:"copies"`        // ReleaseBytes divided by the size of that release
-	BytesPerSecond int64    `json:"bytes_per_second"`
+	LinkID
+
+	TotalBytes     int64   `json:"total_bytes"`   // since the tracker's data directory was created
+	ReleaseBytes   int64   `json:"release_bytes"` // of the newest release of the channel
+	Copies         float64 `json:"copies"`        // ReleaseBytes divided by the size of that release
+	BytesPerSecond int64   `json:"bytes_per_second"`
 }
-
-// Report is what an agent or origin tells the trackers about itself. The session adds its certificate.
-type Report struct {
-	State       State
-	Reason      string // truncated to MaxReasonSize on the wire
-	IsReady     bool   // the node has caught up; an origin accepts publications
-	IsScheduler bool
-
-	// RecordPosition is the position of the record from which State and the
-	// fields below were derived.
-	RecordPosition record.Position
-	// TargetRelease names the release that State and VerifiedBytes describe.
-	// It names the uploading release only while the active and staged releases
-	// are complete on the node.
-	TargetRelease string
-	VerifiedBytes int64
-
-	ActiveRelease  string
-	ActivePosition record.Position // record.Release.Position of the last activation
-	HookState      HookState
-
-	DownloadedBytes int64
-	// ReceivedBytes counts the wire bytes received since the process started,
-	// by the location of the sender. The caller must not modify it afterwards.
-	ReceivedBytes map[topology.Location]int64
-}
-
-// MaxReasonSize is the size limit of Report.Reason, in bytes.
-const MaxReasonSize = 1024

@@ -3,6 +3,7 @@ package fleetstatus
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,8 +11,12 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-// stragglerLag is the share of the release by which a straggler trails the median server.
-const stragglerLag = 0.10
+const (
+	// stragglerLag is the share of the release by which a straggler trails the median server.
+	stragglerLag = 0.10
+	// slowRackLag is the share of the release by which a slow rack trails the fastest one.
+	slowRackLag = 0.03
+)
 
 // Group aggregates the servers of a rack, a site or the fleet.
 type Group struct {
@@ -40,12 +45,15 @@ type Summary struct {
 	Group
 
 	Stragglers []Straggler // failed first, then unreachable, then by progress
+	// SlowestRack is nil unless one rack is noticeably behind another.
+	SlowestRack *Group
+	// LowestRackFraction is the progress of the median reachable server in the rack where that is lowest.
+	LowestRackFraction float64
 }
 
-// Summarize aggregates fleet. The result points into fleet.
+// Summarize aggregates fleet, whose servers are ordered by location. The result points into fleet.
 func Summarize(fleet *Fleet) *Summary {
 	servers := listPointers(fleet.Servers)
-	slices.SortStableFunc(servers, compareNodes)
 	summary := &Summary{Group: *newGroup(topology.Location{}, servers)}
 	summary.split(func(node *Node) topology.Location { return topology.Location{Site: node.Site} })
 	summary.TimeRemaining = 0
@@ -60,11 +68,36 @@ func Summarize(fleet *Fleet) *Summary {
 
 	nodes := slices.Concat(listPointers(fleet.Origins), servers)
 	summary.Stragglers = findStragglers(nodes, computeMedianFraction(servers))
+	summary.SlowestRack, summary.LowestRackFraction = findSlowestRack(summary.ListRacks())
 	return summary
 }
 
-func compareNodes(a, b *Node) int {
-	return cmp.Or(a.GetLocation().Compare(b.GetLocation()), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
+// ListRacks returns the racks of every site.
+func (s *Summary) ListRacks() []*Group {
+	var racks []*Group
+	for _, site := range s.Children {
+		racks = append(racks, site.Children...)
+	}
+	return racks
+}
+
+// findSlowestRack compares racks by their median reachable server, so that one dead or slow server does not decide.
+func findSlowestRack(racks []*Group) (slowest *Group, lowest float64) {
+	lowest, highest := 1.0, 0.0
+	for _, rack := range racks {
+		reachable := slices.DeleteFunc(slices.Clone(rack.Servers), func(server *Node) bool { return server.State == StateUnreachable })
+		if len(reachable) == 0 {
+			continue
+		}
+		fraction := computeMedianFraction(reachable)
+		if highest = max(highest, fraction); fraction < lowest {
+			slowest, lowest = rack, fraction
+		}
+	}
+	if highest-lowest < slowRackLag {
+		slowest = nil
+	}
+	return slowest, min(lowest, highest)
 }
 
 // GetFraction returns the verified share of the target release, from 0 to 1.
@@ -82,6 +115,25 @@ func (g *Group) DescribeStates() string {
 		}
 	}
 	return strings.Join(parts, ", ")
+}
+
+// ActiveRelease counts the servers that run one release.
+type ActiveRelease struct {
+	Name        string `json:"name"` // empty before the first activation
+	ServerCount int    `json:"server_count"`
+}
+
+// CountActiveReleases returns the releases that the servers run, by name.
+func (g *Group) CountActiveReleases() []ActiveRelease {
+	counts := map[string]int{}
+	for _, server := range g.Servers {
+		counts[server.ActiveRelease]++
+	}
+	releases := []ActiveRelease{}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		releases = append(releases, ActiveRelease{Name: name, ServerCount: counts[name]})
+	}
+	return releases
 }
 
 func newGroup(location topology.Location, servers []*Node) *Group {
@@ -163,10 +215,10 @@ func computeFraction(part, total int64) float64 {
 	return float64(part) / float64(total)
 }
 
-func listPointers(nodes []Node) []*Node {
-	pointers := make([]*Node, len(nodes))
-	for index := range nodes {
-		pointers[index] = &nodes[index]
+func listPointers[T any](values []T) []*T {
+	pointers := make([]*T, len(values))
+	for index := range values {
+		pointers[index] = &values[index]
 	}
 	return pointers
 }

@@ -3,13 +3,12 @@ package fleetstatus
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
-	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/terminal"
 )
 
@@ -28,55 +27,82 @@ type TextOptions struct {
 	OmitsRacks      bool // lists only the sites
 }
 
-// FormatStatus returns a summary of fleet whose length depends on the number
-// of racks, not of servers. The text contains no control sequences.
-func FormatStatus(fleet *Fleet, options TextOptions) string {
-	summary := Summarize(fleet)
-	sections := []string{formatOverview(fleet, summary)}
-	if len(fleet.Servers) > 0 {
-		sections = append(sections, formatRacks(summary, options))
+// FormatStatus returns a summary of channel or, if it is empty, of every channel.
+// Its length depends on the number of racks, not of servers. The text contains
+// no control sequences.
+func FormatStatus(snapshot *Snapshot, channel string, options TextOptions) string {
+	names := []string{channel}
+	if channel == "" {
+		names = snapshot.ListChannelNames()
 	}
-	if options.ListsAllServers && len(fleet.Servers) > 0 {
-		sections = append(sections, formatServers(summary))
+	fleetRows := listFleetRows(snapshot.DescribeChannel(names[0]))
+	var sections []string
+	if len(names) > 1 {
+		sections, fleetRows = []string{FormatTable(fleetRows)}, nil
 	}
-	if len(summary.Stragglers) > 0 {
-		sections = append(sections, formatStragglers(summary, options.ListsAllServers))
+	for _, name := range names {
+		rollout := snapshot.DescribeRollout(name)
+		rows := listChannelRows(rollout)
+		if name != record.DefaultChannel || len(names) > 1 {
+			rows = slices.Insert(rows, 0, []string{"Channel:", name})
+		}
+		sections = append(sections, FormatTable(append(rows, fleetRows...)))
+		sections = append(sections, formatNodeTables(rollout.Summary, options)...)
 	}
-	if warnings := ListCertificateWarnings(fleet, options.Now); len(warnings) > 0 {
-		sections = append(sections, formatTable(slices.Collect(slices.Chunk(warnings, 1))))
+	if warnings := snapshot.ListWarnings(options.Now); len(warnings) > 0 {
+		sections = append(sections, FormatTable(slices.Collect(slices.Chunk(warnings, 1))))
 	}
 	return strings.Join(sections, "\n")
 }
 
-// DescribeTarget returns the target release with its size and conditions, such as "v42 (60 GB, staged)".
-func (f *Fleet) DescribeTarget() string {
-	if f.TargetRelease == "" {
-		return "none published"
+func formatNodeTables(summary *Summary, options TextOptions) []string {
+	var tables []string
+	if len(summary.Servers) > 0 {
+		tables = append(tables, formatRacks(summary, options))
 	}
-	notes := []string{FormatSize(f.TargetSizeBytes)}
-	if f.IsTargetStaged {
-		notes = append(notes, "staged")
+	if options.ListsAllServers && len(summary.Servers) > 0 {
+		tables = append(tables, formatServers(summary))
 	}
-	if f.IsPaused {
-		notes = append(notes, "paused")
+	if len(summary.Stragglers) > 0 {
+		tables = append(tables, formatStragglers(summary, options.ListsAllServers))
 	}
-	if f.UploadingRelease != "" {
-		notes = append(notes, "upload of "+f.UploadingRelease+" not committed")
-	}
-	return fmt.Sprintf("%s (%s)", f.TargetRelease, strings.Join(notes, ", "))
+	return tables
 }
 
-func formatOverview(fleet *Fleet, summary *Summary) string {
-	rows := [][]string{
-		{"Target:", fleet.DescribeTarget()},
-		{"Servers:", strings.TrimSuffix(fmt.Sprintf("%d: %s", len(fleet.Servers), summary.DescribeStates()), ": ")},
+func listChannelRows(rollout *Rollout) [][]string {
+	summary := rollout.Summary
+	rows := [][]string{{"Target:", rollout.DescribeTarget()}}
+	if rollout.Release != nil {
+		rows = append(rows, []string{"State:", rollout.Condition.String()})
 	}
+	rows = append(rows, []string{"Servers:", strings.TrimSuffix(fmt.Sprintf("%d: %s", len(summary.Servers), summary.DescribeStates()), ": ")})
 	if summary.TotalBytes > 0 {
 		progress := FormatPercentage(summary.GetFraction()) + " verified"
 		if summary.TimeRemaining > 0 {
 			progress += fmt.Sprintf(", %s per server, %s remaining", FormatRate(summary.BytesPerSecond), summary.TimeRemaining)
 		}
-		rows = append(rows, []string{"Progress:", progress}, []string{"Active:", describeActiveReleases(fleet)})
+		if summary.SlowestRack != nil {
+			progress += "; the slowest rack is " + summary.SlowestRack.String()
+		}
+		var parts []string
+		for _, active := range summary.CountActiveReleases() {
+			parts = append(parts, fmt.Sprintf("%s on %d", cmp.Or(active.Name, "none"), active.ServerCount))
+		}
+		rows = append(rows, []string{"Progress:", progress}, []string{"Active:", strings.Join(parts, ", ")})
+	}
+	if change := rollout.LastChange; change != nil {
+		rows = append(rows, []string{"Changed:", string(change.Action) + change.Describe()})
+	}
+	return rows
+}
+
+func listFleetRows(fleet *Fleet) [][]string {
+	var rows [][]string
+	if fleet.IsPaused {
+		rows = append(rows, []string{"Transfers:", "paused" + fleet.Limits.PauseChange.Describe()})
+	}
+	if caps := fleet.Limits.DescribeCaps(); caps != "" {
+		rows = append(rows, []string{"Caps:", caps + fleet.Limits.CapsChange.Describe()})
 	}
 	for _, origin := range fleet.Origins {
 		rows = append(rows, []string{"Origin:", fmt.Sprintf("%s at %s, %s", origin.Name, origin.GetLocation(), origin.DescribeReadiness())})
@@ -91,7 +117,21 @@ func formatOverview(fleet *Fleet, summary *Summary) string {
 		}
 		rows = append(rows, []string{"Tracker:", description})
 	}
-	return formatTable(rows)
+	return rows
+}
+
+// DescribeCaps returns the caps that are set, such as "rack ingress 500 Mbit/s", or "".
+func (l Limits) DescribeCaps() string {
+	var parts []string
+	addCap := func(name string, bitsPerSecond int64) {
+		if bitsPerSecond > 0 {
+			parts = append(parts, name+" "+FormatBitRate(bitsPerSecond))
+		}
+	}
+	addCap("rack ingress", l.RackIngressBitsPerSecond)
+	addCap("rack egress", l.RackEgressBitsPerSecond)
+	addCap("site link", l.SiteLinkBitsPerSecond)
+	return strings.Join(parts, ", ")
 }
 
 // DescribeReadiness returns whether an origin accepts publications, as text.
@@ -104,18 +144,6 @@ func (n *Node) DescribeReadiness() string {
 	default:
 		return "not ready"
 	}
-}
-
-func describeActiveReleases(fleet *Fleet) string {
-	counts := map[string]int{}
-	for _, server := range fleet.Servers {
-		counts[server.ActiveRelease]++
-	}
-	var parts []string
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		parts = append(parts, fmt.Sprintf("%s on %d", cmp.Or(name, "none"), counts[name]))
-	}
-	return strings.Join(parts, ", ")
 }
 
 func formatRacks(summary *Summary, options TextOptions) string {
@@ -139,7 +167,7 @@ func formatRacks(summary *Summary, options TextOptions) string {
 			addRow("  "+cmp.Or(rack.Rack, "(core)"), rack)
 		}
 	}
-	return formatTable(rows)
+	return FormatTable(rows)
 }
 
 func formatServers(summary *Summary) string {
@@ -150,7 +178,7 @@ func formatServers(summary *Summary) string {
 			cmp.Or(server.ActiveRelease, "-"), FormatPercentage(server.GetFraction()), cmp.Or(string(server.HookState), "-"),
 		})
 	}
-	return formatTable(rows)
+	return FormatTable(rows)
 }
 
 func formatStragglers(summary *Summary, listsAll bool) string {
@@ -164,7 +192,7 @@ func formatStragglers(summary *Summary, listsAll bool) string {
 			straggler.Name, straggler.GetLocation().String(), string(straggler.State), FormatPercentage(straggler.GetFraction()), straggler.Explanation,
 		})
 	}
-	return formatTable(rows) + formatOmittedStragglers(summary.Stragglers[len(listed):])
+	return FormatTable(rows) + formatOmittedStragglers(summary.Stragglers[len(listed):])
 }
 
 // formatOmittedStragglers counts the most frequent reasons of omitted.
@@ -172,53 +200,21 @@ func formatOmittedStragglers(omitted []Straggler) string {
 	if len(omitted) == 0 {
 		return ""
 	}
-	counts := map[string]int{}
-	for _, straggler := range omitted {
-		counts[straggler.Explanation]++
+	explanations := make([]string, len(omitted))
+	for index, straggler := range omitted {
+		explanations[index] = straggler.Explanation
 	}
-	reasons := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
+	reasons, counts := rankByFrequency(explanations)
 	rows := [][]string{{fmt.Sprintf("and %d more (--all lists them), most often:", len(omitted))}}
 	for _, reason := range reasons[:min(len(reasons), maxOmittedReasonCount)] {
 		rows = append(rows, []string{fmt.Sprintf("%6d  %s", counts[reason], reason)})
 	}
-	return formatTable(rows)
-}
-
-// ListCertificateWarnings describes the certificates of trackers and nodes
-// that are due for renewal, earliest first. Nodes can share a certificate.
-func ListCertificateWarnings(fleet *Fleet, now time.Time) []string {
-	holders := map[int64][]string{} // by expiry, in Unix seconds
-	addHolder := func(name string, expiresAt time.Time) {
-		if !expiresAt.IsZero() && credentials.IsNearExpiry(expiresAt, now) {
-			holders[expiresAt.Unix()] = append(holders[expiresAt.Unix()], name)
-		}
-	}
-	for _, tracker := range fleet.Trackers {
-		addHolder(strings.TrimSpace("tracker "+tracker.Address), tracker.CertificateExpiresAt)
-	}
-	for _, node := range slices.Concat(fleet.Origins, fleet.Servers) {
-		addHolder(node.Name, node.CertificateExpiresAt)
-	}
-	var warnings []string
-	for index, expiry := range slices.Sorted(maps.Keys(holders)) {
-		if index == maxListedCount {
-			return append(warnings, fmt.Sprintf("and %d later expiry times", len(holders)-index))
-		}
-		names := holders[expiry]
-		if len(names) > maxListedCount {
-			names = append(names[:maxListedCount], fmt.Sprintf("and %d more", len(names)-maxListedCount))
-		}
-		warnings = append(warnings, fmt.Sprintf("certificate expires %s: %s", FormatTime(time.Unix(expiry, 0)), strings.Join(names, ", ")))
-	}
-	return warnings
+	return FormatTable(rows)
 }
 
 // FormatHistory returns history as a table.
 func FormatHistory(history *History) string {
-	if len(history.Entries) == 0 {
-		return "No release has been published.\n"
-	}
-	rows := [][]string{{"TIME", "ACTION", "RELEASE", "SIZE", "OPERATOR", "SIGNER", "DETAIL"}}
+	rows := [][]string{{"TIME", "ACTION", "RELEASE", "SIZE", "HELD BY", "OPERATOR", "SIGNER", "DETAIL"}}
 	labels := map[string]string{history.ActiveRelease: "active", history.StagedRelease: "staged"}
 	for _, entry := range history.Entries {
 		size, detail := "-", entry.Detail
@@ -227,15 +223,34 @@ func FormatHistory(history *History) string {
 			delete(labels, entry.Name) // only the newest entry of a release is labelled
 		}
 		rows = append(rows, []string{
-			FormatTime(entry.CreatedAt), string(entry.Action), cmp.Or(entry.Name, "-"), size,
+			FormatTime(entry.CreatedAt), string(entry.Action), cmp.Or(entry.Name, "-"), size, entry.DescribeHolders(),
 			cmp.Or(entry.Operator, "-"), entry.Signer, detail,
 		})
 	}
-	return formatTable(rows)
+	text := FormatTable(rows)
+	if len(history.Entries) == 0 {
+		text = "No release has been published.\n"
+	}
+	if len(history.OtherChannels) > 0 {
+		text += "\n" + FormatTable([][]string{{fmt.Sprintf("This is channel %s; --channel selects %s.", history.Channel, strings.Join(history.OtherChannels, ", "))}})
+	}
+	return text
 }
 
-// formatTable escapes and aligns every cell. All text of this file passes through it.
-func formatTable(rows [][]string) string {
+// DescribeHolders returns how many nodes hold the entry's release, or "-" if it has no committed one.
+func (e HistoryEntry) DescribeHolders() string {
+	switch {
+	case e.Name == "" || e.Action == record.ActionUpload:
+		return "-"
+	case e.CanRollBack:
+		return FormatCount(e.HolderCount, "node")
+	default:
+		return "none (no rollback)"
+	}
+}
+
+// FormatTable escapes and aligns every cell. All text for a terminal passes through it.
+func FormatTable(rows [][]string) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, row := range rows {

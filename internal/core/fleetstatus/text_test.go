@@ -1,4 +1,4 @@
-package fleetstatus
+package fleetstatus_test
 
 import (
 	"fmt"
@@ -8,34 +8,55 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/fleetstatus"
+	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
-var testTime = time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+var (
+	testTime   = time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+	v1, v2, v3 = fixture.NewRelease("v1", 1), fixture.NewRelease("v2", 2), fixture.NewRelease("v3", 3)
+	runsV1     = fixture.WithActive(v1, fleetstatus.HookNone)
+	runsV2     = fixture.WithActive(v2, fleetstatus.HookNone)
+)
 
-func newServer(name, site, rack string, state State, verifiedBytes, bytesPerSecond int64) Node {
-	return Node{
-		Name: name, Site: site, Rack: rack, State: state, ActiveRelease: "v1",
-		VerifiedBytes: verifiedBytes, TotalBytes: 1_000_000, BytesPerSecond: bytesPerSecond,
+// newRecords numbers states, and gives them an operator and a time.
+func newRecords(states ...record.State) []*record.Record {
+	var records []*record.Record
+	for index, state := range states {
+		state.Position, state.Operator, state.CreatedAt = record.Position{Generation: 1, Sequence: uint64(index + 1)}, "deploy", testTime
+		records = append(records, &record.Record{State: state})
 	}
+	return records
+}
+
+func newChannelState(action record.Action, name string, channel record.Channel) record.State {
+	return record.State{Action: action, ActionChannel: name, Channels: map[string]record.Channel{name: channel}}
 }
 
 func TestFormatStatus(t *testing.T) {
-	fleet := &Fleet{
-		TargetRelease: "v2", TargetSizeBytes: 1_000_000, IsPaused: true,
-		Origins: []Node{{Name: "origin", Site: "ams", State: StateActive, IsReady: true, CertificateExpiresAt: testTime.Add(time.Hour)}},
-		Servers: []Node{
-			newServer("d", "fra", "r1", StateUnreachable, 0, 0),
-			newServer("a", "ams", "r1", StateDownloading, 800_000, 10_000),
-			newServer("b", "ams", "r1", StateActive, 1_000_000, 0),
-			newServer("c\x1b[2J", "ams", "r2", StateDownloading, 300_000, 2_000),
-		},
-	}
-	fleet.Servers[0].Reason = "disconnected\tat once\n"
-	expected := `Target:    v2 (1.0 MB, paused)
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v2},
+		fixture.NewOrigin("origin", fixture.WithSealed(v2)),
+		fixture.NewServer("ams/r1/a", runsV1, fixture.WithDownload(v2, 800_000, 10_000)),
+		fixture.NewServer("ams/r1/b", runsV2),
+		fixture.NewServer("ams/r2/c\x1b[2J", runsV1, fixture.WithDownload(v2, 300_000, 2_000)),
+		fixture.NewServer("fra/r1/d", runsV1, fixture.WithSilence(time.Minute)),
+	)
+	snapshot.Nodes[0].Report.CertificateExpiresAt = testTime.Add(time.Hour)
+	snapshot.Nodes[4].UnreachableReason = "disconnected\tat once\n"
+	snapshot.State.Limits.SiteLinkBitsPerSecond = 2e9
+	snapshot.Changes = fleetstatus.ListChanges(newRecords(
+		record.State{Action: record.ActionLimit, Limits: snapshot.State.Limits},
+		record.State{Action: record.ActionRollback, Limits: snapshot.State.Limits, Channels: snapshot.State.Channels},
+	))
+	expected := `Target:    v2 (1.0 MB)
+State:     downloading: complete on 1 of 4 servers; 1 unreachable
 Servers:   4: 1 active, 2 downloading, 1 unreachable
-Progress:  52% verified, 6.0 kB/s per server, 5m51s remaining
-Active:    v1 on 4
+Progress:  52% verified, 6.0 kB/s per server, 5m51s remaining; the slowest rack is ams/r2
+Active:    v1 on 3, v2 on 1
+Changed:   rollback by deploy at 2030-01-02 03:04:05 UTC
+Caps:      site link 2 Gbit/s by deploy at 2030-01-02 03:04:05 UTC
 Origin:    origin at ams, ready
 
 SITE/RACK  SERVERS  VERIFIED  RATE      REMAINING  STATES
@@ -51,50 +72,79 @@ c\x1b[2J   ams/r2     downloading  30%       50% behind the median server
 
 certificate expires 2030-01-02 04:04:05 UTC: origin
 `
-	require.Equal(t, expected, FormatStatus(fleet, TextOptions{Now: testTime}))
+	require.Equal(t, expected, fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{Now: testTime}))
+}
+
+func TestStatusShowsEachChannelOrOne(t *testing.T) {
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", runsV1), fixture.NewServer("b", fixture.WithChannel("asr"), runsV2))
+	snapshot.State.Channels["asr"] = record.Channel{Active: v2}
+	require.Regexp(t, `(?s)Channel: +default\nTarget: +v1.*Servers: +1: 1 active.*Channel: +asr\nTarget: +v2.*Servers: +1: 1 active`,
+		fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{}))
+	require.NotContains(t, fleetstatus.FormatStatus(snapshot, "asr", fleetstatus.TextOptions{}), "v1")
+
+	whole := snapshot.DescribeFleet("", testTime)
+	require.Equal(t, []any{"v1", fleetstatus.StateActive, fleetstatus.StateIdle, []string{"asr"}, "v2"},
+		[]any{whole.TargetRelease, whole.Servers[0].State, whole.Servers[1].State, whole.Servers[1].Channels, whole.Channels[1].ActiveRelease})
+	selected := snapshot.DescribeFleet("asr", testTime)
+	require.Len(t, selected.Servers, 1)
+	require.Equal(t, "v2", selected.Servers[0].ActiveRelease)
 }
 
 func TestStatusLengthDependsOnRacksNotServers(t *testing.T) {
-	fleet := &Fleet{TargetRelease: "v2"}
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v2})
 	for index := range 1000 {
-		server := newServer(fmt.Sprint("server-", index), fmt.Sprint("site-", index/250), fmt.Sprint("rack-", index/50), StateFailed, 0, 0)
-		server.CertificateExpiresAt = testTime
-		fleet.Servers = append(fleet.Servers, server)
+		server := fixture.NewServer(fmt.Sprintf("site-%d/rack-%d/server-%d", index/250, index/50, index),
+			fixture.WithReplica(v2, fleetstatus.ReleaseReport{State: fleetstatus.StateFailed}))
+		server.Report.CertificateExpiresAt = testTime
+		snapshot.Nodes = append(snapshot.Nodes, server)
 	}
-	text := FormatStatus(fleet, TextOptions{Now: testTime})
+	text := fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{Now: testTime})
 	require.Less(t, strings.Count(text, "\n"), 50)
 	require.Contains(t, text, "and 990 more (--all lists them), most often:\n   990  no reason reported\n")
-	require.Greater(t, strings.Count(FormatStatus(fleet, TextOptions{ListsAllServers: true}), "\n"), 2000)
+	require.Greater(t, strings.Count(fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{ListsAllServers: true}), "\n"), 2000)
+}
+
+func TestStatusPointsOutLabelsThatDifferOnlyInCase(t *testing.T) {
+	snapshot := fixture.NewSnapshot(record.Channel{},
+		fixture.NewServer("AMS/R2/a"), fixture.NewServer("ams/r2/b"), fixture.NewServer("fra/R1/c"), fixture.NewServer("fra/r1/d"), fixture.NewServer("lon/R2/e"))
+	require.Equal(t, []string{
+		`"AMS" (a) and "ams" (b) differ only in letter case, but count as different sites`,
+		`"AMS/R2" (a) and "ams/r2" (b) differ only in letter case, but count as different racks`,
+		`"fra/R1" (c) and "fra/r1" (d) differ only in letter case, but count as different racks`,
+	}, snapshot.DescribeFleet("", testTime).Warnings)
+	require.Contains(t, fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{}), "differ only in letter case")
 }
 
 func TestFormatPercentageRoundsDown(t *testing.T) {
-	require.Equal(t, "99%", FormatPercentage(0.9999))
+	require.Equal(t, "99%", fleetstatus.FormatPercentage(0.9999))
 }
 
-func TestHistoryOmitsOnlyCommittedUploads(t *testing.T) {
-	v1, v2, v3 := &record.Release{Name: "v1", SizeBytes: 1000}, &record.Release{Name: "v2"}, &record.Release{Name: "v3"}
-	var records []*record.Record
-	for index, state := range []record.State{
-		{Action: record.ActionUpload, Channels: map[string]record.Channel{record.DefaultChannel: {Uploading: v1}}},
-		{Action: record.ActionPublish, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1}}},
-		{Action: record.ActionUpload, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1, Uploading: v2}}},
-		{Action: record.ActionLimit, Limits: record.Limits{SiteLinkBitsPerSecond: 2e9}},
-		{Action: record.ActionStage, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1, Staged: v3}}},
-		{Action: record.ActionActivate, Channels: map[string]record.Channel{record.DefaultChannel: {Active: v1, Staged: v3, Canaries: []record.Selector{{Site: "ams", Percent: 5}}}}},
-	} {
-		state.Position, state.Operator, state.CreatedAt = record.Position{Generation: 1, Sequence: uint64(index + 1)}, "ann", testTime
-		records = append(records, &record.Record{State: state})
-	}
+func TestHistoryListsCommandsOfChannelAndFleet(t *testing.T) {
+	const name = record.DefaultChannel
+	records := newRecords(
+		newChannelState(record.ActionReserve, name, record.Channel{}),
+		newChannelState(record.ActionUpload, name, record.Channel{Uploading: v1}),
+		record.State{Action: record.ActionLimit, Limits: record.Limits{SiteLinkBitsPerSecond: 2e9}},
+		newChannelState(record.ActionPublish, name, record.Channel{Active: v1}),
+		newChannelState(record.ActionUpload, name, record.Channel{Active: v1, Uploading: v2}),
+		newChannelState(record.ActionPublish, "asr", record.Channel{Active: v2}),
+		newChannelState(record.ActionStage, name, record.Channel{Active: v1, Staged: v3}),
+		newChannelState(record.ActionActivate, name, record.Channel{Active: v1, Staged: v3, Canaries: []record.Selector{{Site: "ams", Percent: 5}}}),
+	)
+	snapshot := fixture.NewSnapshot(record.Channel{}, fixture.NewServer("a", fixture.WithChannel("asr"), fixture.WithDownload(v3, 1, 0)))
+	snapshot.Nodes[0].Report.HeldDigests = []manifest.Digest{v1.ManifestDigest}
 	var actual []string
-	for line := range strings.Lines(FormatHistory(NewHistory(records))) {
-		actual = append(actual, strings.Replace(strings.Join(strings.Fields(line), " "), FormatTime(testTime)+" ", "", 1))
+	for line := range strings.Lines(fleetstatus.FormatHistory(snapshot.DescribeHistory(records, name))) {
+		actual = append(actual, strings.Replace(strings.Join(strings.Fields(line), " "), fleetstatus.FormatTime(testTime)+" ", "", 1))
 	}
 	require.Equal(t, []string{
-		"TIME ACTION RELEASE SIZE OPERATOR SIGNER DETAIL",
-		"activate v3 0 B ann canaries: 5% of ams",
-		"stage v3 0 B ann",
-		"limit - - ann rack ingress unlimited, rack egress unlimited, site link 2 Gbit/s",
-		"upload v2 0 B ann not committed",
-		"publish v1 1.0 kB ann active",
+		"TIME ACTION RELEASE SIZE HELD BY OPERATOR SIGNER DETAIL",
+		"activate v3 1.0 MB none (no rollback) deploy canaries: 5% of ams",
+		"stage v3 1.0 MB none (no rollback) deploy",
+		"upload v2 1.0 MB - deploy not committed",
+		"publish v1 1.0 MB 1 node deploy active",
+		"limit - - - deploy rack ingress unlimited, rack egress unlimited, site link 2 Gbit/s",
+		"",
+		"This is channel default; --channel selects asr.",
 	}, actual)
 }

@@ -25,14 +25,17 @@ const (
 	PathRecords    = "/v1/tracker/records"
 	PathSubmit     = "/v1/tracker/submit"
 	PathRemoveNode = "/v1/tracker/remove-node"
-	PathStatus     = "/v1/tracker/status"
+	PathStatus     = "/v2/tracker/status"
 )
+
+// ConfirmParameter in the query of PathStatus makes every node confirm its report.
+const ConfirmParameter = "confirm"
 
 const (
 	// MaxMessageSize is the size limit of a message in either direction, in bytes.
 	MaxMessageSize = 8 << 20
 	// StatusWindowSize is the Zstandard window of the status stream, in bytes. It
-	// spans the previous document of 3,000 nodes, so that only differences are sent.
+	// spans the previous snapshot of 3,000 nodes, so that only differences are sent.
 	StatusWindowSize = 2 << 20
 	// MinReportInterval is the shortest report interval that a tracker sets.
 	MinReportInterval = time.Second

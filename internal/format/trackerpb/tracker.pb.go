@@ -74,7 +74,7 @@ func (x RemoveNodeResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RemoveNodeResponse_Outcome.Descriptor instead.
 func (RemoveNodeResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Member is the replicated entry of one node name. The higher generation wins.
@@ -313,245 +313,6 @@ func (x *Topology) GetSiteLinks() []*SiteLink {
 	return nil
 }
 
-// Details is the part of a node's status that changes rarely.
-type Details struct {
-	state                        protoimpl.MessageState `protogen:"open.v1"`
-	State                        string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Reason                       string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	IsReady                      bool                   `protobuf:"varint,3,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
-	IsScheduler                  bool                   `protobuf:"varint,4,opt,name=is_scheduler,json=isScheduler,proto3" json:"is_scheduler,omitempty"`
-	RecordPosition               *recordpb.Position     `protobuf:"bytes,5,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
-	TargetRelease                string                 `protobuf:"bytes,6,opt,name=target_release,json=targetRelease,proto3" json:"target_release,omitempty"`
-	ActiveRelease                string                 `protobuf:"bytes,7,opt,name=active_release,json=activeRelease,proto3" json:"active_release,omitempty"`
-	ActivePosition               *recordpb.Position     `protobuf:"bytes,8,opt,name=active_position,json=activePosition,proto3" json:"active_position,omitempty"`
-	HookState                    string                 `protobuf:"bytes,9,opt,name=hook_state,json=hookState,proto3" json:"hook_state,omitempty"`
-	CertificateExpiryUnixSeconds int64                  `protobuf:"varint,10,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
-	CertificateSerial            string                 `protobuf:"bytes,11,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
-}
-
-func (x *Details) Reset() {
-	*x = Details{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Details) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Details) ProtoMessage() {}
-
-func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Details.ProtoReflect.Descriptor instead.
-func (*Details) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Details) GetState() string {
-	if x != nil {
-		return x.State
-	}
-	return ""
-}
-
-func (x *Details) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *Details) GetIsReady() bool {
-	if x != nil {
-		return x.IsReady
-	}
-	return false
-}
-
-func (x *Details) GetIsScheduler() bool {
-	if x != nil {
-		return x.IsScheduler
-	}
-	return false
-}
-
-func (x *Details) GetRecordPosition() *recordpb.Position {
-	if x != nil {
-		return x.RecordPosition
-	}
-	return nil
-}
-
-func (x *Details) GetTargetRelease() string {
-	if x != nil {
-		return x.TargetRelease
-	}
-	return ""
-}
-
-func (x *Details) GetActiveRelease() string {
-	if x != nil {
-		return x.ActiveRelease
-	}
-	return ""
-}
-
-func (x *Details) GetActivePosition() *recordpb.Position {
-	if x != nil {
-		return x.ActivePosition
-	}
-	return nil
-}
-
-func (x *Details) GetHookState() string {
-	if x != nil {
-		return x.HookState
-	}
-	return ""
-}
-
-func (x *Details) GetCertificateExpiryUnixSeconds() int64 {
-	if x != nil {
-		return x.CertificateExpiryUnixSeconds
-	}
-	return 0
-}
-
-func (x *Details) GetCertificateSerial() string {
-	if x != nil {
-		return x.CertificateSerial
-	}
-	return ""
-}
-
-// Progress is the part of a node's status that changes throughout a download.
-type Progress struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	VerifiedBytes   int64                  `protobuf:"varint,1,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
-	DownloadedBytes int64                  `protobuf:"varint,2,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Progress) Reset() {
-	*x = Progress{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Progress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Progress) ProtoMessage() {}
-
-func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
-func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Progress) GetVerifiedBytes() int64 {
-	if x != nil {
-		return x.VerifiedBytes
-	}
-	return 0
-}
-
-func (x *Progress) GetDownloadedBytes() int64 {
-	if x != nil {
-		return x.DownloadedBytes
-	}
-	return 0
-}
-
-// Traffic counts the bytes received from one other rack since the last message.
-type Traffic struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Rack          string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	ByteCount     int64                  `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Traffic) Reset() {
-	*x = Traffic{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Traffic) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Traffic) ProtoMessage() {}
-
-func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
-func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Traffic) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *Traffic) GetRack() string {
-	if x != nil {
-		return x.Rack
-	}
-	return ""
-}
-
-func (x *Traffic) GetByteCount() int64 {
-	if x != nil {
-		return x.ByteCount
-	}
-	return 0
-}
-
 // Inventory identifies the replicated state that a node holds.
 type Inventory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -564,7 +325,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +337,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +350,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Inventory) GetRecordPosition() *recordpb.Position {
@@ -618,7 +379,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +391,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +404,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetMember() *Member {
@@ -673,14 +434,16 @@ type NodeMessage struct {
 	// Signed records in ascending order, in response to records_request.
 	Envelopes [][]byte `protobuf:"bytes,6,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// The node's whole table, in response to is_membership_requested.
-	Membership    *Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The last Settings.probe_number that the node has received, in response to a new one.
+	ProbeNumber   uint64 `protobuf:"varint,20,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
 	*x = NodeMessage{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +455,7 @@ func (x *NodeMessage) String() string {
 func (*NodeMessage) ProtoMessage() {}
 
 func (x *NodeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +468,7 @@ func (x *NodeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMessage.ProtoReflect.Descriptor instead.
 func (*NodeMessage) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeMessage) GetHello() *Hello {
@@ -757,6 +520,13 @@ func (x *NodeMessage) GetMembership() *Membership {
 	return nil
 }
 
+func (x *NodeMessage) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
 // Settings is the part of a tracker's state that changes rarely.
 type Settings struct {
 	state                      protoimpl.MessageState `protogen:"open.v1"`
@@ -765,13 +535,15 @@ type Settings struct {
 	Topology                   *Topology              `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The address of the live node that owns this node's name, if it is another node.
 	NameOwnerAddress string `protobuf:"bytes,4,opt,name=name_owner_address,json=nameOwnerAddress,proto3" json:"name_owner_address,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A node answers each new value at once, with a report that carries it.
+	ProbeNumber   uint64 `protobuf:"varint,20,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +555,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +568,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetReportIntervalMilliseconds() uint32 {
@@ -827,6 +599,13 @@ func (x *Settings) GetNameOwnerAddress() string {
 	return ""
 }
 
+func (x *Settings) GetProbeNumber() uint64 {
+	if x != nil {
+		return x.ProbeNumber
+	}
+	return 0
+}
+
 // TrackerMessage travels from a tracker to a node. An absent field is unchanged.
 // A node applies settings last.
 type TrackerMessage struct {
@@ -848,7 +627,7 @@ type TrackerMessage struct {
 
 func (x *TrackerMessage) Reset() {
 	*x = TrackerMessage{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +639,7 @@ func (x *TrackerMessage) String() string {
 func (*TrackerMessage) ProtoMessage() {}
 
 func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +652,7 @@ func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerMessage.ProtoReflect.Descriptor instead.
 func (*TrackerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TrackerMessage) GetSettings() *Settings {
@@ -927,7 +706,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +718,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +731,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
 }
 
 // Origin is an origin that the tracker knows.
@@ -967,7 +746,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +758,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +771,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Origin) GetMember() *Member {
@@ -1031,7 +810,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +822,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +835,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Head) GetEnvelope() []byte {
@@ -1097,7 +876,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +888,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +901,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Records) GetEnvelopes() [][]byte {
@@ -1141,7 +920,7 @@ type SubmitRecordRequest struct {
 
 func (x *SubmitRecordRequest) Reset() {
 	*x = SubmitRecordRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +932,7 @@ func (x *SubmitRecordRequest) String() string {
 func (*SubmitRecordRequest) ProtoMessage() {}
 
 func (x *SubmitRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +945,7 @@ func (x *SubmitRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRecordRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRecordRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitRecordRequest) GetEnvelope() []byte {
@@ -1185,7 +964,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +976,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +989,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1229,7 +1008,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1020,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1033,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveNodeResponse) GetOutcome() RemoveNodeResponse_Outcome {
@@ -1276,7 +1055,7 @@ type PeerFile struct {
 
 func (x *PeerFile) Reset() {
 	*x = PeerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1067,7 @@ func (x *PeerFile) String() string {
 func (*PeerFile) ProtoMessage() {}
 
 func (x *PeerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[19]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1080,7 @@ func (x *PeerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFile.ProtoReflect.Descriptor instead.
 func (*PeerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{19}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerFile) GetFormatVersion() uint32 {
@@ -1337,7 +1116,7 @@ type LastReport struct {
 
 func (x *LastReport) Reset() {
 	*x = LastReport{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[20]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1128,7 @@ func (x *LastReport) String() string {
 func (*LastReport) ProtoMessage() {}
 
 func (x *LastReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[20]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1141,7 @@ func (x *LastReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastReport.ProtoReflect.Descriptor instead.
 func (*LastReport) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{20}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LastReport) GetName() string {
@@ -1386,83 +1165,6 @@ func (x *LastReport) GetProgress() *Progress {
 	return nil
 }
 
-// LinkCounter is the traffic on one direction of a link.
-type LinkCounter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	TotalBytes    int64                  `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	ReleaseBytes  int64                  `protobuf:"varint,5,opt,name=release_bytes,json=releaseBytes,proto3" json:"release_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LinkCounter) Reset() {
-	*x = LinkCounter{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LinkCounter) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LinkCounter) ProtoMessage() {}
-
-func (x *LinkCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LinkCounter.ProtoReflect.Descriptor instead.
-func (*LinkCounter) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *LinkCounter) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
-func (x *LinkCounter) GetFrom() string {
-	if x != nil {
-		return x.From
-	}
-	return ""
-}
-
-func (x *LinkCounter) GetTo() string {
-	if x != nil {
-		return x.To
-	}
-	return ""
-}
-
-func (x *LinkCounter) GetTotalBytes() int64 {
-	if x != nil {
-		return x.TotalBytes
-	}
-	return 0
-}
-
-func (x *LinkCounter) GetReleaseBytes() int64 {
-	if x != nil {
-		return x.ReleaseBytes
-	}
-	return 0
-}
-
 // TrackerFile is the content of a tracker's tracker.pb.
 type TrackerFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1470,15 +1172,16 @@ type TrackerFile struct {
 	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	Reports       []*LastReport          `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	Links         []*LinkCounter         `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
-	// The release that LinkCounter.release_bytes refers to.
-	CountedRelease string `protobuf:"bytes,5,opt,name=counted_release,json=countedRelease,proto3" json:"counted_release,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Releases      []*ReleaseTraffic      `protobuf:"bytes,6,rep,name=releases,proto3" json:"releases,omitempty"`
+	// The release that LinkCounter.v1_release_bytes refers to.
+	V1CountedRelease string `protobuf:"bytes,5,opt,name=v1_counted_release,json=v1CountedRelease,proto3" json:"v1_counted_release,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TrackerFile) Reset() {
 	*x = TrackerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[22]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1193,7 @@ func (x *TrackerFile) String() string {
 func (*TrackerFile) ProtoMessage() {}
 
 func (x *TrackerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[22]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1206,7 @@ func (x *TrackerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerFile.ProtoReflect.Descriptor instead.
 func (*TrackerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{22}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrackerFile) GetFormatVersion() uint32 {
@@ -1534,9 +1237,16 @@ func (x *TrackerFile) GetLinks() []*LinkCounter {
 	return nil
 }
 
-func (x *TrackerFile) GetCountedRelease() string {
+func (x *TrackerFile) GetReleases() []*ReleaseTraffic {
 	if x != nil {
-		return x.CountedRelease
+		return x.Releases
+	}
+	return nil
+}
+
+func (x *TrackerFile) GetV1CountedRelease() string {
+	if x != nil {
+		return x.V1CountedRelease
 	}
 	return ""
 }
@@ -1545,7 +1255,7 @@ var File_internal_format_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\"\xba\x01\n" +
+	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\x1a&internal/format/trackerpb/report.proto\"\xba\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -1565,36 +1275,14 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x1c.rackswarm.tracker.v1.MemberR\amembers\"I\n" +
 	"\bTopology\x12=\n" +
 	"\n" +
-	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\xe8\x03\n" +
-	"\aDetails\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
-	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
-	"\fis_scheduler\x18\x04 \x01(\bR\visScheduler\x12F\n" +
-	"\x0frecord_position\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12%\n" +
-	"\x0etarget_release\x18\x06 \x01(\tR\rtargetRelease\x12%\n" +
-	"\x0eactive_release\x18\a \x01(\tR\ractiveRelease\x12F\n" +
-	"\x0factive_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eactivePosition\x12\x1d\n" +
-	"\n" +
-	"hook_state\x18\t \x01(\tR\thookState\x12E\n" +
-	"\x1fcertificate_expiry_unix_seconds\x18\n" +
-	" \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12-\n" +
-	"\x12certificate_serial\x18\v \x01(\tR\x11certificateSerial\"\\\n" +
-	"\bProgress\x12%\n" +
-	"\x0everified_bytes\x18\x01 \x01(\x03R\rverifiedBytes\x12)\n" +
-	"\x10downloaded_bytes\x18\x02 \x01(\x03R\x0fdownloadedBytes\"P\n" +
-	"\aTraffic\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x1d\n" +
-	"\n" +
-	"byte_count\x18\x03 \x01(\x03R\tbyteCount\"\x80\x01\n" +
+	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x80\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"^\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
-	"instanceId\"\x8d\x03\n" +
+	"instanceId\"\xb0\x03\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1604,13 +1292,15 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\tenvelopes\x18\x06 \x03(\fR\tenvelopes\x12@\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
-	"membership\"\xd8\x01\n" +
+	"membership\x12!\n" +
+	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\"\xfb\x01\n" +
 	"\bSettings\x12@\n" +
 	"\x1creport_interval_milliseconds\x18\x01 \x01(\rR\x1areportIntervalMilliseconds\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
 	"isCaughtUp\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12,\n" +
-	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\"\xda\x02\n" +
+	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\x12!\n" +
+	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\"\xda\x02\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12@\n" +
@@ -1653,22 +1343,16 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"LastReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\adetails\x18\x02 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12:\n" +
-	"\bprogress\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.ProgressR\bprogress\"\x8b\x01\n" +
-	"\vLinkCounter\x12\x12\n" +
-	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1f\n" +
-	"\vtotal_bytes\x18\x04 \x01(\x03R\n" +
-	"totalBytes\x12#\n" +
-	"\rrelease_bytes\x18\x05 \x01(\x03R\freleaseBytes\"\x94\x02\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.ProgressR\bprogress\"\xdb\x02\n" +
 	"\vTrackerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
 	"membership\x12:\n" +
 	"\areports\x18\x03 \x03(\v2 .rackswarm.tracker.v1.LastReportR\areports\x127\n" +
-	"\x05links\x18\x04 \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\x05links\x12'\n" +
-	"\x0fcounted_release\x18\x05 \x01(\tR\x0ecountedReleaseB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
+	"\x05links\x18\x04 \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\x05links\x12@\n" +
+	"\breleases\x18\x06 \x03(\v2$.rackswarm.tracker.v1.ReleaseTrafficR\breleases\x12,\n" +
+	"\x12v1_counted_release\x18\x05 \x01(\tR\x10v1CountedReleaseB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
 
 var (
 	file_internal_format_trackerpb_tracker_proto_rawDescOnce sync.Once
@@ -1683,66 +1367,66 @@ func file_internal_format_trackerpb_tracker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_format_trackerpb_tracker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(RemoveNodeResponse_Outcome)(0), // 0: rackswarm.tracker.v1.RemoveNodeResponse.Outcome
 	(*Member)(nil),                  // 1: rackswarm.tracker.v1.Member
 	(*SiteLink)(nil),                // 2: rackswarm.tracker.v1.SiteLink
 	(*Membership)(nil),              // 3: rackswarm.tracker.v1.Membership
 	(*Topology)(nil),                // 4: rackswarm.tracker.v1.Topology
-	(*Details)(nil),                 // 5: rackswarm.tracker.v1.Details
-	(*Progress)(nil),                // 6: rackswarm.tracker.v1.Progress
-	(*Traffic)(nil),                 // 7: rackswarm.tracker.v1.Traffic
-	(*Inventory)(nil),               // 8: rackswarm.tracker.v1.Inventory
-	(*Hello)(nil),                   // 9: rackswarm.tracker.v1.Hello
-	(*NodeMessage)(nil),             // 10: rackswarm.tracker.v1.NodeMessage
-	(*Settings)(nil),                // 11: rackswarm.tracker.v1.Settings
-	(*TrackerMessage)(nil),          // 12: rackswarm.tracker.v1.TrackerMessage
-	(*Empty)(nil),                   // 13: rackswarm.tracker.v1.Empty
-	(*Origin)(nil),                  // 14: rackswarm.tracker.v1.Origin
-	(*Head)(nil),                    // 15: rackswarm.tracker.v1.Head
-	(*Records)(nil),                 // 16: rackswarm.tracker.v1.Records
-	(*SubmitRecordRequest)(nil),     // 17: rackswarm.tracker.v1.SubmitRecordRequest
-	(*RemoveNodeRequest)(nil),       // 18: rackswarm.tracker.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 19: rackswarm.tracker.v1.RemoveNodeResponse
-	(*PeerFile)(nil),                // 20: rackswarm.tracker.v1.PeerFile
-	(*LastReport)(nil),              // 21: rackswarm.tracker.v1.LastReport
-	(*LinkCounter)(nil),             // 22: rackswarm.tracker.v1.LinkCounter
-	(*TrackerFile)(nil),             // 23: rackswarm.tracker.v1.TrackerFile
-	(*recordpb.Position)(nil),       // 24: rackswarm.record.v1.Position
+	(*Inventory)(nil),               // 5: rackswarm.tracker.v1.Inventory
+	(*Hello)(nil),                   // 6: rackswarm.tracker.v1.Hello
+	(*NodeMessage)(nil),             // 7: rackswarm.tracker.v1.NodeMessage
+	(*Settings)(nil),                // 8: rackswarm.tracker.v1.Settings
+	(*TrackerMessage)(nil),          // 9: rackswarm.tracker.v1.TrackerMessage
+	(*Empty)(nil),                   // 10: rackswarm.tracker.v1.Empty
+	(*Origin)(nil),                  // 11: rackswarm.tracker.v1.Origin
+	(*Head)(nil),                    // 12: rackswarm.tracker.v1.Head
+	(*Records)(nil),                 // 13: rackswarm.tracker.v1.Records
+	(*SubmitRecordRequest)(nil),     // 14: rackswarm.tracker.v1.SubmitRecordRequest
+	(*RemoveNodeRequest)(nil),       // 15: rackswarm.tracker.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 16: rackswarm.tracker.v1.RemoveNodeResponse
+	(*PeerFile)(nil),                // 17: rackswarm.tracker.v1.PeerFile
+	(*LastReport)(nil),              // 18: rackswarm.tracker.v1.LastReport
+	(*TrackerFile)(nil),             // 19: rackswarm.tracker.v1.TrackerFile
+	(*recordpb.Position)(nil),       // 20: rackswarm.record.v1.Position
+	(*Details)(nil),                 // 21: rackswarm.tracker.v1.Details
+	(*Progress)(nil),                // 22: rackswarm.tracker.v1.Progress
+	(*Traffic)(nil),                 // 23: rackswarm.tracker.v1.Traffic
+	(*LinkCounter)(nil),             // 24: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),          // 25: rackswarm.tracker.v1.ReleaseTraffic
 }
 var file_internal_format_trackerpb_tracker_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
 	2,  // 1: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
-	24, // 2: rackswarm.tracker.v1.Details.record_position:type_name -> rackswarm.record.v1.Position
-	24, // 3: rackswarm.tracker.v1.Details.active_position:type_name -> rackswarm.record.v1.Position
-	24, // 4: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
-	1,  // 5: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
-	9,  // 6: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
-	8,  // 7: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	5,  // 8: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	6,  // 9: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	7,  // 10: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
-	3,  // 11: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 12: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
-	11, // 13: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
-	3,  // 14: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	24, // 15: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
-	1,  // 16: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
-	14, // 17: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
-	0,  // 18: rackswarm.tracker.v1.RemoveNodeResponse.outcome:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	3,  // 19: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 20: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	5,  // 21: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	6,  // 22: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	3,  // 23: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	21, // 24: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	22, // 25: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 2: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
+	1,  // 3: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
+	6,  // 4: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
+	5,  // 5: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
+	21, // 6: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	22, // 7: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	23, // 8: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	3,  // 9: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 10: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
+	8,  // 11: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
+	3,  // 12: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	20, // 13: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	1,  // 14: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
+	11, // 15: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
+	0,  // 16: rackswarm.tracker.v1.RemoveNodeResponse.outcome:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
+	3,  // 17: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 18: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	21, // 19: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	22, // 20: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 21: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	18, // 22: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	24, // 23: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	25, // 24: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_tracker_proto_init() }
@@ -1750,13 +1434,14 @@ func file_internal_format_trackerpb_tracker_proto_init() {
 	if File_internal_format_trackerpb_tracker_proto != nil {
 		return
 	}
+	file_internal_format_trackerpb_report_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_tracker_proto_rawDesc), len(file_internal_format_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,14 +34,14 @@ func (fakeSource) GetStatus() *fleetstatus.Fleet {
 			{Name: markupName, Site: markupName, Rack: markupName, State: fleetstatus.StateFailed, Reason: markupName, TotalBytes: 100},
 		},
 		Links: []fleetstatus.Link{
-			{Kind: fleetstatus.LinkRackIngress, From: "ams", To: "ams/r1", Copies: 0.57},
-			{Kind: fleetstatus.LinkSite, From: "ams", To: markupName, Copies: 1.02},
+			{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: "ams", To: "ams/r1"}, Copies: 0.57},
+			{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkSite, From: "ams", To: markupName}, Copies: 1.02},
 		},
 	}
 }
 
 func (fakeSource) ListRecords() []*record.Record {
-	return []*record.Record{{State: record.State{Action: record.ActionRollback, Operator: markupName, Channels: map[string]record.Channel{record.DefaultChannel: {Active: &record.Release{Name: "v41"}}}}}}
+	return []*record.Record{{State: record.State{Action: record.ActionRollback, ActionChannel: "default", Operator: markupName, Channels: map[string]record.Channel{record.DefaultChannel: {Active: &record.Release{Name: "v41"}}}}}}
 }
 
 func sendRequest(t *testing.T, source Source, method, url string) *httptest.ResponseRecorder {

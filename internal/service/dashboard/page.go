@@ -35,14 +35,14 @@ func newPage(source Source, now time.Time) *page {
 	}
 	fleet := source.GetStatus()
 	summary := fleetstatus.Summarize(fleet)
-	history := fleetstatus.NewHistory(source.ListRecords()).Entries
+	history := new(fleetstatus.Snapshot).DescribeHistory(source.ListRecords(), "default").Entries
 	view := &page{
 		Now:                 now,
 		Fleet:               fleet,
 		Summary:             summary,
 		States:              fleetstatus.States,
 		Stragglers:          summary.Stragglers[:min(len(summary.Stragglers), maxStragglerCount)],
-		CertificateWarnings: fleetstatus.ListCertificateWarnings(fleet, now),
+		CertificateWarnings: fleet.Warnings,
 		History:             history[:min(len(history), maxHistoryCount)],
 		ingress:             map[string]fleetstatus.Link{},
 		egress:              map[string]fleetstatus.Link{},

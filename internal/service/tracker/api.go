@@ -2,12 +2,8 @@ package tracker
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"net/http"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
@@ -19,11 +15,6 @@ const (
 	maxRequestSize = record.MaxEnvelopeSize + 1<<10
 	// catchUpPollTimeout is how long a request waits for the tracker to catch up before status 503.
 	catchUpPollTimeout = time.Second
-	// The time between two documents of a status stream is within these bounds.
-	minStatusGap = 20 * time.Millisecond
-	maxStatusGap = time.Second
-	// statusWriteTimeout ends the status stream of a client that has stopped reading.
-	statusWriteTimeout = 30 * time.Second
 )
 
 // newAPIHandler returns the operator API, and opens its read-only calls to the viewers of server.
@@ -126,33 +117,4 @@ func (t *Tracker) addTombstone(name string) (trackerpb.RemoveNodeResponse_Outcom
 	t.replica.rememberVersion()
 	t.isDirty = true
 	return trackerpb.RemoveNodeResponse_OUTCOME_REMOVED, err
-}
-
-// serveStatusStream sends JSON documents in one Zstandard frame, so that each
-// costs little more than its differences from the previous one.
-func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.Request) {
-	compressor, err := zstd.NewWriter(response,
-		zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(trackerpb.StatusWindowSize), zstd.WithEncoderConcurrency(1))
-	if err != nil {
-		transport.WriteError(response, err)
-		return
-	}
-	controller, encoder := http.NewResponseController(response), json.NewEncoder(compressor)
-	for request.Context().Err() == nil {
-		t.mutex.Lock()
-		settled, gap := t.settled, min(t.settings.GetReportInterval()/2, maxStatusGap)
-		t.mutex.Unlock()
-		err := errors.Join(controller.SetWriteDeadline(time.Now().Add(statusWriteTimeout)),
-			encoder.Encode(t.GetStatus()), compressor.Flush(), controller.Flush())
-		if err != nil {
-			t.logger.Debug("status stream ended", "error", err)
-			return
-		}
-		time.Sleep(minStatusGap)
-		select {
-		case <-settled:
-		case <-time.After(gap - minStatusGap):
-		case <-request.Context().Done():
-		}
-	}
 }

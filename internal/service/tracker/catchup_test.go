@@ -54,7 +54,7 @@ func TestRestartWithCurrentDiskTransfersNoMembership(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		nodes := f.startFleet(20)
-		nodes[0].details = &trackerpb.Details{State: "active", ActiveRelease: "v1"}
+		nodes[0].details = &trackerpb.Details{Channels: []*trackerpb.ChannelDetails{{Name: "default", ActiveRelease: "v1"}}}
 		f.advance(time.Second)
 		require.NoError(t, f.save())
 

@@ -27,11 +27,10 @@ func (t *Tracker) load() error {
 	for _, saved := range file.GetReports() {
 		t.getOrCreateNode(saved.GetName()).lastReport = &report{details: saved.GetDetails(), progress: saved.GetProgress()}
 	}
-	t.links.decode(&file)
+	t.observation.links.decode(&file)
 	return nil
 }
 
-// runSaver also samples the link rates, which need the same period.
 func (t *Tracker) runSaver(ctx context.Context) {
 	ticker := time.NewTicker(saveInterval)
 	defer ticker.Stop()
@@ -42,9 +41,6 @@ func (t *Tracker) runSaver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		t.mutex.Lock()
-		t.links.sampleRates(time.Now())
-		t.mutex.Unlock()
 		err := t.save()
 		if err != nil && previousError == nil {
 			t.logger.Error("tracker state not saved; retrying", "error", err)
@@ -84,6 +80,6 @@ func (t *Tracker) takeDirtyState() *trackerpb.TrackerFile {
 			file.Reports = append(file.Reports, &trackerpb.LastReport{Name: name, Details: known.lastReport.details, Progress: known.lastReport.progress})
 		}
 	}
-	t.links.encode(file)
+	file.Links, file.Releases = t.observation.links.encode()
 	return file
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
@@ -64,7 +63,7 @@ func newFakeNode(name, address string) *fakeNode {
 	return &fakeNode{
 		member:     topology.Member{Location: topology.Location{Site: "ams", Rack: "r1"}, Name: name, Address: address},
 		instanceID: rand.Uint64(),
-		details:    &trackerpb.Details{State: string(fleetstatus.StateIdle)},
+		details:    &trackerpb.Details{Channels: []*trackerpb.ChannelDetails{{Name: record.DefaultChannel}}},
 	}
 }
 
@@ -133,10 +132,10 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 		require.NoError(f.t, err)
 		peer.records = append(peer.records, received)
 	}
-	if message.GetSettings() != nil {
-		peer.settings = message.GetSettings()
-	}
 	response := peer.buildReport()
+	if message.GetSettings() != nil {
+		peer.settings, response.ProbeNumber = message.GetSettings(), message.GetSettings().GetProbeNumber()
+	}
 	if message.GetIsMembershipRequested() {
 		response.Membership = peer.table.ListChanges(0)
 		peer.uploadCount++

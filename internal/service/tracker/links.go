@@ -18,104 +18,159 @@ const (
 	maxLinkNameSize = 4 * membership.MaxFieldSize
 )
 
-type linkKey struct {
-	kind     fleetstatus.LinkKind
-	from, to string
-}
+// linkTable counts the bytes on each link.
+type linkTable map[fleetstatus.LinkID]*linkCounter
 
 type linkCounter struct {
-	totalBytes, releaseBytes int64
-	rate                     rateMeter
+	fleetstatus.TrafficCount
+
+	rate rateMeter
 }
 
-// linkCounters attributes the bytes that nodes receive to the links that they crossed.
+// releaseCounters is the traffic of one release of the newest record.
+type releaseCounters struct {
+	channel, rolloutID string
+	contentIDs         []uint64 // a release has another content while it is a draft
+	links              linkTable
+	servers            fleetstatus.TrafficCount
+}
+
+// linkCounters attributes the bytes that nodes receive to links and to releases.
 type linkCounters struct {
-	counters    map[linkKey]*linkCounter
-	release     string // the name of the release that releaseBytes refers to
-	releaseSize int64
+	totals   linkTable
+	releases []*releaseCounters
+	followed *record.Record // from which releases is derived
 }
 
-// addTraffic counts bytes sent from source to destination. Traffic between two
-// sites counts as one direct link, because the route is not known.
-func (l *linkCounters) addTraffic(source, destination topology.Location, byteCount int64) {
-	if source == destination || byteCount <= 0 {
+// followRecord keeps counters for exactly the releases of newest, which may be nil.
+func (l *linkCounters) followRecord(newest *record.Record) {
+	if newest == nil || newest == l.followed {
 		return
 	}
-	if !source.IsCore() {
-		l.addBytes(linkKey{fleetstatus.LinkRackEgress, source.String(), source.Site}, byteCount, byteCount)
+	previous := l.releases
+	l.followed, l.releases = newest, nil
+	for _, channel := range newest.State.ListChannelNames() {
+		for _, release := range fleetstatus.NewChannel(&newest.State, channel).ListReleases() {
+			counters := &releaseCounters{channel: channel, rolloutID: fleetstatus.GetRolloutID(release), links: linkTable{}}
+			isSame := func(other *releaseCounters) bool {
+				return other.channel == channel && other.rolloutID == counters.rolloutID
+			}
+			if index := slices.IndexFunc(previous, isSame); index >= 0 {
+				counters = previous[index]
+			}
+			if id := release.ManifestDigest.GetContentID(); !slices.Contains(counters.contentIDs, id) {
+				counters.contentIDs = append(counters.contentIDs, id)
+			}
+			if !slices.Contains(l.releases, counters) {
+				l.releases = append(l.releases, counters)
+			}
+		}
 	}
-	if source.Site != destination.Site {
-		l.addBytes(linkKey{fleetstatus.LinkSite, source.Site, destination.Site}, byteCount, byteCount)
+}
+
+// addTraffic counts the bytes that receiver reports.
+func (l *linkCounters) addTraffic(receiver topology.Member, key fleetstatus.TrafficKey, count fleetstatus.TrafficCount) {
+	if count.WireBytes <= 0 || count.DecodedBytes < 0 {
+		return
+	}
+	links := listCrossedLinks(key.Source, receiver.Location)
+	for _, link := range links {
+		l.totals.addBytes(link, count)
+	}
+	for _, release := range l.releases {
+		if !slices.Contains(release.contentIDs, key.ContentID) {
+			continue
+		}
+		for _, link := range links {
+			release.links.addBytes(link, count)
+		}
+		if !receiver.IsOrigin {
+			release.servers.Add(count)
+		}
+	}
+}
+
+// listCrossedLinks counts two sites as directly linked, because the route is not known.
+func listCrossedLinks(source, destination topology.Location) []fleetstatus.LinkID {
+	if source == destination {
+		return nil
+	}
+	var links []fleetstatus.LinkID
+	if !source.IsCore() {
+		links = append(links, fleetstatus.LinkID{Kind: fleetstatus.LinkRackEgress, From: source.String(), To: source.Site})
+	}
+	// The site is empty for a peer that the receiver does not know yet.
+	if source.Site != destination.Site && source.Site != "" {
+		links = append(links, fleetstatus.LinkID{Kind: fleetstatus.LinkSite, From: source.Site, To: destination.Site})
 	}
 	if !destination.IsCore() {
-		l.addBytes(linkKey{fleetstatus.LinkRackIngress, destination.Site, destination.String()}, byteCount, byteCount)
+		links = append(links, fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: destination.Site, To: destination.String()})
 	}
-}
-
-func (l *linkCounters) addBytes(key linkKey, totalBytes, releaseBytes int64) {
-	if l.counters == nil {
-		l.counters = map[linkKey]*linkCounter{}
-	}
-	if l.counters[key] == nil {
-		if len(l.counters) >= maxLinkCount || len(key.from)+len(key.to) > maxLinkNameSize {
-			return
-		}
-		l.counters[key] = &linkCounter{}
-	}
-	l.counters[key].totalBytes += totalBytes
-	l.counters[key].releaseBytes += releaseBytes
-}
-
-// selectRelease restarts the per-release counts when state distributes another release.
-func (l *linkCounters) selectRelease(state *record.State) {
-	release := cmp.Or(state.GetChannel(record.DefaultChannel).Uploading, state.GetChannel(record.DefaultChannel).Staged, state.GetChannel(record.DefaultChannel).Active)
-	if release == nil {
-		return
-	}
-	if release.Name != l.release {
-		for _, counter := range l.counters {
-			counter.releaseBytes = 0
-		}
-	}
-	l.release, l.releaseSize = release.Name, release.SizeBytes
+	return links
 }
 
 func (l *linkCounters) sampleRates(now time.Time) {
-	for _, counter := range l.counters {
-		counter.rate.addSample(now, counter.totalBytes)
+	for _, counter := range l.totals {
+		counter.rate.addSample(now, counter.WireBytes)
 	}
 }
 
-func (l *linkCounters) listLinks() []fleetstatus.Link {
-	links := make([]fleetstatus.Link, 0, len(l.counters))
-	for key, counter := range l.counters {
-		link := fleetstatus.Link{
-			Kind: key.kind, From: key.from, To: key.to,
-			TotalBytes: counter.totalBytes, ReleaseBytes: counter.releaseBytes, BytesPerSecond: counter.rate.getRate(),
-		}
-		if l.releaseSize > 0 {
-			link.Copies = float64(counter.releaseBytes) / float64(l.releaseSize)
-		}
-		links = append(links, link)
+func (l *linkCounters) encode() (totals []*trackerpb.LinkCounter, releases []*trackerpb.ReleaseTraffic) {
+	for _, release := range l.releases {
+		releases = append(releases, &trackerpb.ReleaseTraffic{
+			Channel: release.channel, RolloutId: release.rolloutID, ContentIds: slices.Clone(release.contentIDs), Links: release.links.encode(),
+			ServerWireBytes: release.servers.WireBytes, ServerDecodedBytes: release.servers.DecodedBytes,
+		})
 	}
-	slices.SortFunc(links, func(a, b fleetstatus.Link) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	return l.totals.encode(), releases
+}
+
+// decode restores the counters of file, and must precede the other methods.
+func (l *linkCounters) decode(file *trackerpb.TrackerFile) {
+	l.totals = decodeLinkTable(file.GetLinks())
+	for _, release := range file.GetReleases() {
+		l.releases = append(l.releases, &releaseCounters{
+			channel: release.GetChannel(), rolloutID: release.GetRolloutId(), contentIDs: release.GetContentIds(), links: decodeLinkTable(release.GetLinks()),
+			servers: fleetstatus.TrafficCount{WireBytes: release.GetServerWireBytes(), DecodedBytes: release.GetServerDecodedBytes()},
+		})
+	}
+	if name := file.GetV1CountedRelease(); name != "" {
+		counters := &releaseCounters{channel: record.DefaultChannel, rolloutID: name, links: linkTable{}}
+		for _, link := range file.GetLinks() {
+			counters.links.addBytes(fleetstatus.DecodeLinkID(link), fleetstatus.TrafficCount{WireBytes: link.GetV1ReleaseBytes()})
+		}
+		l.releases = append(l.releases, counters)
+	}
+}
+
+func (t linkTable) addBytes(link fleetstatus.LinkID, count fleetstatus.TrafficCount) {
+	if t[link] == nil {
+		if len(t) >= maxLinkCount || len(link.From)+len(link.To) > maxLinkNameSize {
+			return
+		}
+		t[link] = &linkCounter{}
+	}
+	t[link].Add(count)
+}
+
+func (t linkTable) encode() []*trackerpb.LinkCounter {
+	links := make([]*trackerpb.LinkCounter, 0, len(t))
+	for link, counter := range t {
+		links = append(links, &trackerpb.LinkCounter{
+			Kind: string(link.Kind), From: link.From, To: link.To,
+			WireBytes: counter.WireBytes, DecodedBytes: counter.DecodedBytes, BytesPerSecond: counter.rate.getRate(),
+		})
+	}
+	slices.SortFunc(links, func(a, b *trackerpb.LinkCounter) int {
+		return cmp.Or(cmp.Compare(a.GetKind(), b.GetKind()), cmp.Compare(a.GetFrom(), b.GetFrom()), cmp.Compare(a.GetTo(), b.GetTo()))
 	})
 	return links
 }
 
-func (l *linkCounters) encode(file *trackerpb.TrackerFile) {
-	file.CountedRelease = l.release
-	for key, counter := range l.counters {
-		file.Links = append(file.Links, &trackerpb.LinkCounter{
-			Kind: string(key.kind), From: key.from, To: key.to, TotalBytes: counter.totalBytes, ReleaseBytes: counter.releaseBytes,
-		})
+func decodeLinkTable(links []*trackerpb.LinkCounter) linkTable {
+	table := linkTable{}
+	for _, link := range links {
+		table.addBytes(fleetstatus.DecodeLinkID(link), fleetstatus.TrafficCount{WireBytes: link.GetWireBytes(), DecodedBytes: link.GetDecodedBytes()})
 	}
-}
-
-func (l *linkCounters) decode(file *trackerpb.TrackerFile) {
-	l.release = file.GetCountedRelease()
-	for _, link := range file.GetLinks() {
-		l.addBytes(linkKey{fleetstatus.LinkKind(link.GetKind()), link.GetFrom(), link.GetTo()}, link.GetTotalBytes(), link.GetReleaseBytes())
-	}
+	return table
 }

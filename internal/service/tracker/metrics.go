@@ -2,10 +2,12 @@ package tracker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/service/monitoring"
 )
 
 // counters count the work of the tracker itself.
@@ -30,20 +32,36 @@ func (t *Tracker) ListCollectors() []prometheus.Collector {
 }
 
 var (
-	caughtUpMetric      = newMetric("tracker_caught_up", "1 once the tracker has caught up. The fleet metrics are absent until then.")
-	targetMetric        = newMetric("fleet_target_size_bytes", "Size of the target release.", "release")
-	pausedMetric        = newMetric("fleet_paused", "1 while distribution is paused.")
-	readyOriginsMetric  = newMetric("fleet_ready_origins", "Origins that accept publications.")
-	duplicatesMetric    = newMetric("fleet_duplicate_nodes", "Live nodes whose name belongs to another live node.")
-	expiryMetric        = newMetric("fleet_certificate_expiry_timestamp_seconds", "Earliest expiry of a node certificate.")
-	serversMetric       = newMetric("fleet_servers", "Servers by state.", "site", "rack", "state")
-	verifiedBytesMetric = newMetric("fleet_verified_bytes", "Verified bytes of the target release, summed over servers.", "site", "rack")
-	failedHooksMetric   = newMetric("fleet_failed_hooks", "Servers whose activation hook failed.", "site", "rack")
-	linkBytesMetric     = newMetric("fleet_link_bytes_total", "Bytes that crossed one direction of a link.", "kind", "from", "to")
+	caughtUpMetric     = newMetric("tracker_caught_up", "1 once the tracker has caught up. The fleet metrics are absent until then.")
+	pausedMetric       = newMetric("fleet_paused", "1 while distribution is paused.")
+	readyOriginsMetric = newMetric("fleet_ready_origins", "Origins that accept publications.")
+	duplicatesMetric   = newMetric("fleet_duplicate_nodes", "Live nodes whose name belongs to another live node.")
+	expiryMetric       = newMetric("fleet_certificate_expiry_timestamp_seconds", "Earliest expiry of a node certificate.")
+	linkBytesMetric    = newMetric("fleet_link_bytes_total", "Bytes that crossed one direction of a link.", "kind", "from", "to")
 )
 
+// channelMetrics describe the subscribers of one channel.
+type channelMetrics struct {
+	target, servers, verifiedBytes, failedHooks, stopped *prometheus.Desc
+}
+
+func newChannelMetrics(channel string) channelMetrics {
+	newChannelMetric := func(name, help string, labels ...string) *prometheus.Desc {
+		return monitoring.NewChannelMetric(channel, metricPrefix+name, help, labels...)
+	}
+	return channelMetrics{
+		target:        newChannelMetric("fleet_target_size_bytes", "Size of the target release.", "release"),
+		servers:       newChannelMetric("fleet_servers", "Servers by state.", "site", "rack", "state"),
+		verifiedBytes: newChannelMetric("fleet_verified_bytes", "Verified bytes of the target release, summed over servers.", "site", "rack"),
+		failedHooks:   newChannelMetric("fleet_failed_hooks", "Servers whose activation hook failed.", "site", "rack"),
+		stopped:       newChannelMetric("fleet_rollout_stopped", "1 while the rollout is in the condition.", "condition"),
+	}
+}
+
+const metricPrefix = "rackswarm_"
+
 func newMetric(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("rackswarm_"+name, help, labels, nil)
+	return prometheus.NewDesc(metricPrefix+name, help, labels, nil)
 }
 
 // fleetCollector derives its metrics from the status document at each scrape.
@@ -61,11 +79,9 @@ func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	if sendGauge(caughtUpMetric, countIf(isCaughtUp)); !isCaughtUp {
 		return
 	}
-	fleet := t.GetStatus()
+	snapshot := t.GetSnapshot()
+	fleet := snapshot.DescribeFleet("", time.Now())
 	sendGauge(pausedMetric, countIf(fleet.IsPaused))
-	if fleet.TargetRelease != "" {
-		sendGauge(targetMetric, fleet.TargetSizeBytes, fleet.TargetRelease)
-	}
 	nodes := slices.Concat(fleet.Origins, fleet.Servers)
 	sendGauge(readyOriginsMetric, countMatches(fleet.Origins, func(node fleetstatus.Node) bool { return node.IsReady }))
 	sendGauge(duplicatesMetric, countMatches(nodes, func(node fleetstatus.Node) bool { return node.IsDuplicate }))
@@ -73,14 +89,21 @@ func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 		earliest := slices.MinFunc(nodes, func(a, b fleetstatus.Node) int { return a.CertificateExpiresAt.Compare(b.CertificateExpiresAt) })
 		sendGauge(expiryMetric, earliest.CertificateExpiresAt.Unix())
 	}
-	for _, site := range fleetstatus.Summarize(fleet).Children {
-		for _, rack := range site.Children {
+	for _, summary := range fleet.Channels {
+		channel, series := snapshot.DescribeChannel(summary.Name), newChannelMetrics(summary.Name)
+		if channel.TargetRelease != "" {
+			sendGauge(series.target, channel.TargetSizeBytes, channel.TargetRelease)
+		}
+		for _, kind := range []fleetstatus.ConditionKind{fleetstatus.ConditionHalted, fleetstatus.ConditionStalled} {
+			sendGauge(series.stopped, countIf(summary.Condition.Kind == kind), string(kind))
+		}
+		for _, rack := range fleetstatus.Summarize(channel).ListRacks() {
 			for _, state := range fleetstatus.States {
-				sendGauge(serversMetric, int64(rack.StateCounts[state]), rack.Site, rack.Rack, string(state))
+				sendGauge(series.servers, int64(rack.StateCounts[state]), rack.Site, rack.Rack, string(state))
 			}
-			sendGauge(verifiedBytesMetric, rack.VerifiedBytes, rack.Site, rack.Rack)
+			sendGauge(series.verifiedBytes, rack.VerifiedBytes, rack.Site, rack.Rack)
 			failedCount := countMatches(rack.Servers, func(node *fleetstatus.Node) bool { return node.HookState == fleetstatus.HookFailed })
-			sendGauge(failedHooksMetric, failedCount, rack.Site, rack.Rack)
+			sendGauge(series.failedHooks, failedCount, rack.Site, rack.Rack)
 		}
 	}
 	for _, link := range fleet.Links {

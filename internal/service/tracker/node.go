@@ -4,17 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/trackerpb"
 )
 
-const (
-	// maxSessionsPerName limits the processes that claim one name.
-	maxSessionsPerName = 64
-	// rateWindow is the time over which a rate is measured.
-	rateWindow = 3 * time.Second
-)
+// maxSessionsPerName limits the processes that claim one name.
+const maxSessionsPerName = 64
 
 // node is what a tracker knows about one name.
 type node struct {
@@ -22,21 +15,6 @@ type node struct {
 	owner    *session   // the session that the name stands for; nil if none is open
 	// lastReport is the report of the owner, or of the previous owner. It is never nil.
 	lastReport *report
-}
-
-// report is the accumulated status of one process.
-type report struct {
-	details    *trackerpb.Details
-	progress   *trackerpb.Progress
-	receivedAt time.Time // zero for a report loaded from the tracker's file
-	rate       rateMeter // of the verified bytes
-}
-
-// isBusy reports whether the node is expected to change its state soon.
-func (r *report) isBusy() bool {
-	state := fleetstatus.State(r.details.GetState())
-	return state == fleetstatus.StateDownloading || state == fleetstatus.StateVerifying ||
-		fleetstatus.HookState(r.details.GetHookState()).IsUnfinished()
 }
 
 // addSession probes the other sessions of the name: after a power loss, the
@@ -83,35 +61,4 @@ func (n *node) isReachable(now time.Time) bool {
 // isDuplicate reports whether other and the owner are both known to be running.
 func (n *node) isDuplicate(other *session, now time.Time) bool {
 	return other != n.owner && other.isLive(now) && other.probedAt.IsZero() && n.isReachable(now) && n.owner.probedAt.IsZero()
-}
-
-// rateMeter measures the growth of a counter.
-type rateMeter struct {
-	previous, current rateSample // at least rateWindow apart, once both are set
-	latest            rateSample
-}
-
-type rateSample struct {
-	at    time.Time
-	value int64
-}
-
-func (m *rateMeter) addSample(now time.Time, value int64) {
-	sample := rateSample{at: now, value: value}
-	switch {
-	case m.current.at.IsZero() || value < m.latest.value:
-		m.previous, m.current = sample, sample
-	case now.Sub(m.current.at) >= rateWindow:
-		m.previous, m.current = m.current, sample
-	}
-	m.latest = sample
-}
-
-// getRate returns the growth per second over the last one to two windows.
-func (m *rateMeter) getRate() int64 {
-	elapsed := m.latest.at.Sub(m.previous.at)
-	if elapsed < rateWindow/10 {
-		return 0
-	}
-	return int64(float64(m.latest.value-m.previous.value) / elapsed.Seconds())
 }

@@ -203,27 +203,10 @@ func (t *Tracker) hasCaughtUp(sources []*session, now time.Time) bool {
 // updateSettings replaces t.settings only on a change, so that sessions can compare pointers.
 func (t *Tracker) updateSettings(isCaughtUp bool) {
 	interval := trackerpb.MinReportInterval * time.Duration(1+max(t.sessionCount-1, 0)/sessionsPerInterval)
-	settings := &trackerpb.Settings{ReportIntervalMilliseconds: uint32(interval.Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology}
+	settings := &trackerpb.Settings{
+		ReportIntervalMilliseconds: uint32(interval.Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology, ProbeNumber: t.observation.probeNumber,
+	}
 	if !proto.Equal(settings, t.settings) {
 		t.settings = settings
 	}
-}
-
-// notifyIfSettled wakes the status streams when changed was the last busy node.
-// They then report the end of a rollout without waiting for their interval.
-func (t *Tracker) notifyIfSettled(changed *session, now time.Time) {
-	newest := t.ledger.GetNewestPosition()
-	isUnsettled := func(status *report) bool {
-		return status.isBusy() || record.DecodePosition(status.details.GetRecordPosition()) != newest
-	}
-	if isUnsettled(changed.report) {
-		return
-	}
-	for _, known := range t.nodes {
-		if known.isReachable(now) && isUnsettled(known.lastReport) {
-			return
-		}
-	}
-	close(t.settled)
-	t.settled = make(chan struct{})
 }

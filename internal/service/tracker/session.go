@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/membership"
@@ -26,8 +25,6 @@ const (
 	refusalLogInterval = 10 * time.Second
 	// maxReportSize limits a message that the tracker did not request, in bytes.
 	maxReportSize = 256 << 10
-	// maxDetailsSize limits the encoded details of a report, in bytes.
-	maxDetailsSize = 4 << 10
 	// A session overrides entries that other trackers wrote for its name at a
 	// limited rate, because two trackers can elect different duplicates.
 	claimInterval   = 30 * time.Second
@@ -121,7 +118,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 		claimLimiter: rate.NewLimiter(rate.Every(claimInterval), claimBurstCount),
 		outbox:       &trackerpb.TrackerMessage{},
 	}
-	if err := errors.Join(membership.ValidateMember(opened.member), validateReport(message)); err != nil {
+	if err := errors.Join(membership.ValidateMember(opened.member), fleetstatus.ValidateDetails(message.GetDetails())); err != nil {
 		return nil, err
 	}
 
@@ -165,7 +162,7 @@ func (t *Tracker) readMessages(current *session, conn *transport.Conn) error {
 }
 
 func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage, now time.Time) error {
-	if err := validateReport(message); err != nil {
+	if err := fleetstatus.ValidateDetails(message.GetDetails()); err != nil {
 		return err
 	}
 	for _, envelope := range message.GetEnvelopes() {
@@ -191,23 +188,10 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	return nil
 }
 
-func validateReport(message *trackerpb.NodeMessage) error {
-	if details := message.GetDetails(); details != nil {
-		if size := proto.Size(details); size > maxDetailsSize {
-			return fmt.Errorf("details of %d bytes exceed the limit of %d", size, maxDetailsSize)
-		}
-		if state := fleetstatus.State(details.GetState()); !slices.Contains(fleetstatus.States, state) {
-			return fmt.Errorf("unknown state %q", state)
-		}
-	}
-	return nil
-}
-
 // applyReport requires t.mutex.
 func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, now time.Time) {
 	t.counters.reports.Inc()
-	status := current.report
-	status.receivedAt, current.probedAt = now, time.Time{}
+	current.probedAt = time.Time{}
 	current.reportDeadline = now.Add(current.settings.GetReportTimeout())
 	if inventory := message.GetInventory(); inventory != nil {
 		if position := record.DecodePosition(inventory.GetRecordPosition()); position.Compare(current.position) > 0 {
@@ -216,18 +200,5 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 		current.digest, current.isDigestUnknown = inventory.GetMembershipDigest(), true
 	}
 	t.resolveDigest(current)
-	if progress := message.GetProgress(); progress != nil {
-		status.progress = progress
-	}
-	if details := message.GetDetails(); details != nil {
-		if details.GetTargetRelease() != status.details.GetTargetRelease() || !status.isBusy() {
-			status.rate = rateMeter{}
-		}
-		status.details, t.isDirty = details, true
-		t.notifyIfSettled(current, now)
-	}
-	status.rate.addSample(now, status.progress.GetVerifiedBytes())
-	for _, traffic := range message.GetTraffic() {
-		t.links.addTraffic(topology.Location{Site: traffic.GetSite(), Rack: traffic.GetRack()}, current.member.Location, traffic.GetByteCount())
-	}
+	t.updateReport(current, message, now)
 }

@@ -1,75 +1,112 @@
 package tracker
 
 import (
-	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
 )
 
-// GetStatus returns the tracker's view of the fleet. It is complete only if CheckReadiness succeeds.
+// noProbe is a probe number that no report confirms.
+const noProbe = math.MaxUint64
+
+// GetSnapshot returns the tracker's view of the fleet. It is complete only if CheckReadiness succeeds.
+func (t *Tracker) GetSnapshot() *fleetstatus.Snapshot {
+	newest := t.ledger.GetNewest()
+	return fleetstatus.DecodeSnapshot(t.buildSnapshot(newest, noProbe), newest.GetState(), "")
+}
+
+// GetStatus returns the status document of every server, relative to the default channel.
 func (t *Tracker) GetStatus() *fleetstatus.Fleet {
-	fleet := &fleetstatus.Fleet{FormatVersion: fleetstatus.FormatVersion, Origins: []fleetstatus.Node{}}
+	return t.GetSnapshot().DescribeFleet("", time.Now())
+}
+
+// ListRecords returns the retained records, oldest first.
+func (t *Tracker) ListRecords() []*record.Record { return t.ledger.ListHistory() }
+
+// buildSnapshot marks as confirmed the reports that followed the probe with probeNumber.
+func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trackerpb.Snapshot {
 	identity := t.credentials.GetIdentity()
-	fleet.Trackers = []fleetstatus.Tracker{
-		{DashboardURL: t.dashboardURL, CertificateSerial: identity.Serial, CertificateExpiresAt: identity.ExpiresAt},
+	snapshot := &trackerpb.Snapshot{
+		DashboardUrl: t.dashboardURL, CertificateSerial: identity.Serial, CertificateExpiryUnixSeconds: identity.ExpiresAt.Unix(),
 	}
-	if newest := t.ledger.GetNewest(); newest != nil {
-		describeRecord(fleet, &newest.State)
-	}
-
 	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	now := time.Now()
-	members := t.replica.ListMembers()
-	fleet.Servers = make([]fleetstatus.Node, 0, len(members))
-	for _, member := range members {
-		t.describeName(fleet, member, now)
+	if newest != nil {
+		snapshot.Envelope, snapshot.Changes = newest.Envelope, t.listChanges(newest)
 	}
-	fleet.Links = t.links.listLinks()
-	t.mutex.Unlock()
-
-	fleet.SortNodes()
-	return fleet
-}
-
-func describeRecord(fleet *fleetstatus.Fleet, state *record.State) {
-	fleet.RecordPosition, fleet.IsPaused, fleet.IsTargetStaged = state.Position, state.Limits.IsPaused, state.GetChannel(record.DefaultChannel).Staged != nil
-	if target := cmp.Or(state.GetChannel(record.DefaultChannel).Staged, state.GetChannel(record.DefaultChannel).Active, state.GetChannel(record.DefaultChannel).Uploading); target != nil {
-		fleet.TargetRelease, fleet.TargetSizeBytes = target.Name, target.SizeBytes
-	}
-	if state.GetChannel(record.DefaultChannel).Uploading != nil {
-		fleet.UploadingRelease = state.GetChannel(record.DefaultChannel).Uploading.Name
-	}
-}
-
-// describeName adds to fleet the owner of the name of member, and each duplicate.
-func (t *Tracker) describeName(fleet *fleetstatus.Fleet, member topology.Member, now time.Time) {
-	addNode := func(member topology.Member, described fleetstatus.Node) {
-		if member.IsOrigin {
-			fleet.Origins = append(fleet.Origins, described)
+	snapshot.UptimeMilliseconds = t.observation.measureUptime(now).Milliseconds()
+	t.observation.links.followRecord(t.ledger.GetNewest())
+	snapshot.Links, snapshot.Releases = t.observation.links.encode()
+	for _, entry := range t.listEntries() {
+		if entry.GetIsRemoved() {
+			snapshot.RemovedNames = append(snapshot.RemovedNames, entry.GetName())
 		} else {
-			fleet.Servers = append(fleet.Servers, described)
+			snapshot.Nodes = append(snapshot.Nodes, t.describeName(entry, probeNumber, now)...)
 		}
 	}
-	known := t.getOrCreateNode(member.Name)
-	owner := describeNode(fleet, member, known.lastReport)
-	if !known.isReachable(now) {
-		owner.State, owner.Reason = fleetstatus.StateUnreachable, explainUnreachable(known, now)
-		owner.IsReady, owner.IsScheduler, owner.BytesPerSecond = false, false, 0
+	return snapshot
+}
+
+// listEntries returns the membership table, with its tombstones, in a stable order. It requires t.mutex.
+func (t *Tracker) listEntries() []*trackerpb.Member {
+	if cache := &t.observation; cache.entriesVersion != t.replica.GetVersion() {
+		cache.entries, cache.entriesVersion = t.replica.ListChanges(0).GetMembers(), t.replica.GetVersion()
 	}
+	return t.observation.entries
+}
+
+// listChanges returns the last change of each subject of the record. It requires t.mutex.
+func (t *Tracker) listChanges(newest *record.Record) []*trackerpb.Change {
+	cache := &t.observation
+	if cache.changesRecord != newest {
+		cache.changesRecord, cache.changes = newest, nil
+		for _, change := range fleetstatus.ListChanges(t.ledger.ListHistory()) {
+			cache.changes = append(cache.changes, &trackerpb.Change{
+				Subject: change.Subject, Action: string(change.Action), Operator: change.Operator, CreatedAtUnixMilliseconds: change.CreatedAt.UnixMilli(),
+			})
+		}
+	}
+	return cache.changes
+}
+
+// describeName returns the owner of the name of member, and each duplicate.
+func (t *Tracker) describeName(member *trackerpb.Member, probeNumber uint64, now time.Time) []*trackerpb.NodeStatus {
+	describeProcess := func(member *trackerpb.Member, status *report) *trackerpb.NodeStatus {
+		described := &trackerpb.NodeStatus{
+			Member: member, Details: status.details, Progress: status.progress, IsConfirmed: status.probeNumber >= probeNumber,
+			SilentMilliseconds: t.measureSilence(status, now).Milliseconds(),
+		}
+		for _, rate := range status.rates {
+			described.BytesPerSecond = append(described.BytesPerSecond, rate.meter.getRate())
+		}
+		return described
+	}
+	known := t.getOrCreateNode(member.GetName())
+	owner := describeProcess(member, known.lastReport)
+	if !known.isReachable(now) {
+		owner.UnreachableReason = explainUnreachable(known, now)
+	}
+	processes := []*trackerpb.NodeStatus{owner}
 	for _, other := range known.sessions {
 		if known.isDuplicate(other, now) {
-			duplicate := describeNode(fleet, other.member, other.report)
-			duplicate.State, duplicate.IsReady, duplicate.IsDuplicate = fleetstatus.StateFailed, false, true
-			duplicate.Reason = fmt.Sprintf("duplicate node name: the node at %s has it; set a unique --node-name", member.Address)
-			addNode(other.member, duplicate)
-			owner.Reason = cmp.Or(owner.Reason, fmt.Sprintf("duplicate node name: the node at %s also uses it", other.member.Address))
+			duplicate := describeProcess(trackerpb.NewMember(other.member), other.report)
+			duplicate.IsDuplicate, duplicate.ConflictingAddress, owner.ConflictingAddress = true, member.GetAddress(), other.member.Address
+			processes = append(processes, duplicate)
 		}
 	}
-	addNode(member, owner)
+	return processes
+}
+
+func (t *Tracker) measureSilence(status *report, now time.Time) time.Duration {
+	if status.receivedAt.IsZero() {
+		return now.Sub(t.startedAt)
+	}
+	return now.Sub(status.receivedAt)
 }
 
 func explainUnreachable(known *node, now time.Time) string {
@@ -85,59 +122,3 @@ func explainUnreachable(known *node, now time.Time) string {
 		return fmt.Sprintf("connected, but no report for %s", silence)
 	}
 }
-
-// describeNode expresses status relative to the target release of fleet, which
-// the node may be behind or ahead of.
-func describeNode(fleet *fleetstatus.Fleet, member topology.Member, status *report) fleetstatus.Node {
-	details := status.details
-	described := fleetstatus.Node{
-		Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address,
-		State:           fleetstatus.State(details.GetState()),
-		Reason:          details.GetReason(),
-		IsReady:         details.GetIsReady(),
-		IsScheduler:     details.GetIsScheduler(),
-		ActiveRelease:   details.GetActiveRelease(),
-		ActivePosition:  record.DecodePosition(details.GetActivePosition()),
-		RecordPosition:  record.DecodePosition(details.GetRecordPosition()),
-		HookState:       fleetstatus.HookState(details.GetHookState()),
-		TotalBytes:      fleet.TargetSizeBytes,
-		DownloadedBytes: status.progress.GetDownloadedBytes(),
-
-		CertificateSerial: details.GetCertificateSerial(),
-	}
-	if expiry := details.GetCertificateExpiryUnixSeconds(); expiry > 0 && expiry < maxExpiryUnixSeconds {
-		described.CertificateExpiresAt = time.Unix(expiry, 0).UTC()
-	}
-	verifiedBytes := max(status.progress.GetVerifiedBytes(), 0)
-	isUploading := fleet.UploadingRelease != "" && details.GetTargetRelease() == fleet.UploadingRelease
-	if isUploading {
-		described.UploadingVerifiedBytes = verifiedBytes
-	}
-	state := described.State
-	switch {
-	case details.GetTargetRelease() == fleet.TargetRelease:
-		described.VerifiedBytes = min(verifiedBytes, described.TotalBytes)
-		if state == fleetstatus.StateDownloading {
-			described.BytesPerSecond = status.rate.getRate()
-		}
-	case isUploading && described.ActiveRelease == fleet.TargetRelease:
-		described.VerifiedBytes, state = described.TotalBytes, fleetstatus.StateActive
-	case isUploading && described.RecordPosition == fleet.RecordPosition:
-		described.VerifiedBytes, state = described.TotalBytes, fleetstatus.StateStaged
-	case fleet.TargetRelease != "":
-		state = fleetstatus.StateDownloading
-		if described.RecordPosition.Compare(fleet.RecordPosition) < 0 {
-			described.Reason = cmp.Or(described.Reason, "has not processed the newest record")
-		}
-	}
-	if described.State != fleetstatus.StateFailed {
-		described.State = state
-	}
-	return described
-}
-
-// maxExpiryUnixSeconds is the year 10000, which JSON timestamps cannot express.
-const maxExpiryUnixSeconds = 253_402_300_800
-
-// ListRecords returns the retained records, oldest first.
-func (t *Tracker) ListRecords() []*record.Record { return t.ledger.ListHistory() }

@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"encoding/json"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,40 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 )
-
-func TestDescribeNodeIsRelativeToTarget(t *testing.T) {
-	newest := record.Position{Generation: 1, Sequence: 5}
-	fleet := &fleetstatus.Fleet{RecordPosition: newest, TargetRelease: "v2", TargetSizeBytes: 1000, UploadingRelease: "v3"}
-	cases := map[string]struct {
-		state, target, active string
-		isCurrent             bool
-		expectedState         fleetstatus.State
-		expectedBytes         int64
-	}{
-		"downloading the target":          {"downloading", "v2", "v1", true, fleetstatus.StateDownloading, 400},
-		"active on the previous release":  {"active", "v1", "v1", false, fleetstatus.StateDownloading, 0},
-		"failed on the previous release":  {"failed", "v1", "", false, fleetstatus.StateFailed, 0},
-		"ahead on the upload":             {"downloading", "v3", "v2", true, fleetstatus.StateActive, 1000},
-		"ahead, with the target staged":   {"downloading", "v3", "v1", true, fleetstatus.StateStaged, 1000},
-		"on the upload, by an old record": {"downloading", "v3", "v1", false, fleetstatus.StateDownloading, 0},
-	}
-	for name, testCase := range cases {
-		t.Run(name, func(t *testing.T) {
-			details := &trackerpb.Details{State: testCase.state, TargetRelease: testCase.target, ActiveRelease: testCase.active}
-			if testCase.isCurrent {
-				details.RecordPosition = record.EncodePosition(newest)
-			}
-			actual := describeNode(fleet, topology.Member{}, &report{details: details, progress: &trackerpb.Progress{VerifiedBytes: 400}})
-			require.Equal(t, testCase.expectedState, actual.State)
-			require.Equal(t, testCase.expectedBytes, actual.VerifiedBytes)
-			require.EqualValues(t, 1000, actual.TotalBytes)
-		})
-	}
-}
 
 func TestRateFollowsProgressAndStall(t *testing.T) {
 	var meter rateMeter
@@ -62,34 +34,120 @@ func TestRateFollowsProgressAndStall(t *testing.T) {
 	require.Zero(t, meter.getRate())
 }
 
-func TestTrafficIsAttributedToLinks(t *testing.T) {
-	var links linkCounters
-	links.selectRelease(&record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Uploading: newRelease("v1")}}})
-	destination := topology.Location{Site: "ams", Rack: "r1"}
-	links.addTraffic(topology.Location{Site: "fra", Rack: "r2"}, destination, 700)
-	links.addTraffic(topology.Location{Site: "ams"}, destination, 300)
-	links.addTraffic(destination, destination, 5000)
-	links.selectRelease(&record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: newRelease("v1")}}})
-	require.Equal(t, []fleetstatus.Link{
-		{Kind: fleetstatus.LinkRackEgress, From: "fra/r2", To: "fra", TotalBytes: 700, ReleaseBytes: 700, Copies: 0.7},
-		{Kind: fleetstatus.LinkRackIngress, From: "ams", To: "ams/r1", TotalBytes: 1000, ReleaseBytes: 1000, Copies: 1},
-		{Kind: fleetstatus.LinkSite, From: "fra", To: "ams", TotalBytes: 700, ReleaseBytes: 700, Copies: 0.7},
-	}, links.listLinks())
+func TestTrafficIsAttributedToLinksAndReleases(t *testing.T) {
+	links := linkCounters{totals: linkTable{}}
+	followChannels := func(channels map[string]record.Channel) {
+		links.followRecord(&record.Record{State: record.State{Channels: channels}})
+	}
+	getSnapshot := func() *fleetstatus.Snapshot {
+		encoded := &trackerpb.Snapshot{}
+		encoded.Links, encoded.Releases = links.encode()
+		return fleetstatus.DecodeSnapshot(encoded, links.followed.State, "")
+	}
+	receiver := fleetstatustest.NewServer("ams/r1/a").Member
+	addTraffic := func(release *record.Release, source topology.Location, wireBytes int64) {
+		key := fleetstatus.TrafficKey{ContentID: release.ManifestDigest.GetContentID(), Source: source}
+		links.addTraffic(receiver, key, fleetstatus.TrafficCount{WireBytes: wireBytes, DecodedBytes: 2 * wireBytes})
+	}
+	draft, v1, other := fleetstatustest.NewRelease("draft", 1), fleetstatustest.NewRelease("v1", 2), fleetstatustest.NewRelease("other", 3)
+	draft.Name = v1.Name
 
-	links.selectRelease(&record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: newRelease("v2")}}})
-	require.Equal(t, fleetstatus.Link{Kind: fleetstatus.LinkSite, From: "fra", To: "ams", TotalBytes: 700}, links.listLinks()[2])
+	followChannels(map[string]record.Channel{"asr": {Uploading: draft}, "tts": {Active: other}})
+	addTraffic(draft, topology.Location{Site: "fra", Rack: "r2"}, 500_000)
+	followChannels(map[string]record.Channel{"asr": {Active: v1}, "tts": {Active: other}})
+	addTraffic(draft, topology.Location{Site: "fra", Rack: "r2"}, 200_000)
+	addTraffic(v1, topology.Location{Site: "ams"}, 300_000)
+	addTraffic(v1, receiver.Location, 7)
+	addTraffic(other, topology.Location{Site: "ams"}, 50)
+	require.Equal(t, []fleetstatus.Link{
+		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkRackEgress, From: "fra/r2", To: "fra"}, TotalBytes: 700_000, ReleaseBytes: 700_000, Copies: 0.7},
+		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: "ams", To: "ams/r1"}, TotalBytes: 1_000_050, ReleaseBytes: 1_000_000, Copies: 1},
+		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkSite, From: "fra", To: "ams"}, TotalBytes: 700_000, ReleaseBytes: 700_000, Copies: 0.7},
+	}, getSnapshot().DescribeChannel("asr").Links)
+	require.Equal(t, fleetstatus.TrafficCount{WireBytes: 1_000_007, DecodedBytes: 2_000_014}, getSnapshot().FindTraffic("asr", v1).Servers)
+
+	followChannels(map[string]record.Channel{"asr": {Active: fleetstatustest.NewRelease("v2", 4)}, "tts": {Active: other}})
+	require.Zero(t, getSnapshot().DescribeChannel("asr").Links[1].ReleaseBytes)
+	require.EqualValues(t, 50, getSnapshot().DescribeChannel("tts").Links[1].ReleaseBytes)
 }
 
-func TestLastBusyNodeWakesStatusStreams(t *testing.T) {
+func TestOnlyAnswerToProbeConfirmsReport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		nodes := f.startFleet(2)
-		position := record.EncodePosition(f.publish("v1").State.Position)
-		settled := f.settled
-		for index, peer := range nodes {
-			peer.details = &trackerpb.Details{State: "active", RecordPosition: position}
-			f.exchangeMessages(peer)
-			require.Equal(t, index == 1, settled != f.settled)
+		peer := f.startFleet(1)[0]
+		isConfirmed := func(probeNumber uint64) bool { return f.buildSnapshot(nil, probeNumber).GetNodes()[0].GetIsConfirmed() }
+		first := f.probeNodes()
+		require.NoError(t, f.handleMessage(peer.session, peer.buildReport(), time.Now()))
+		require.False(t, isConfirmed(first), "the message may have been in transit")
+
+		f.advance(reconcileInterval)
+		require.True(t, isConfirmed(first))
+		require.False(t, isConfirmed(f.probeNodes()))
+		require.False(t, isConfirmed(noProbe))
+
+		require.NoError(t, f.save())
+		f.restart(f.directory)
+		require.False(t, isConfirmed(f.probeNodes()), "a saved report is older than any probe")
+	})
+}
+
+func TestPauseOfTrackerMakesNoNodeAbsent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startFleet(1)
+		isAbsent := func() bool {
+			snapshot := f.GetSnapshot()
+			return snapshot.IsAbsent(&snapshot.Nodes[0])
+		}
+		time.Sleep(time.Minute)
+		for range fleetstatus.AbsenceTimeout / time.Second {
+			require.False(t, isAbsent())
+			time.Sleep(time.Second)
+		}
+		require.True(t, isAbsent())
+	})
+}
+
+func TestLogNamesNodesThatLeaveAndReturn(t *testing.T) {
+	var output strings.Builder
+	log := absenceLog{logger: slog.New(slog.NewTextHandler(&output, nil)), since: map[string]time.Time{}}
+	now := time.Now()
+	for _, silentTime := range []time.Duration{0, time.Second, 2 * time.Second, 0, 0} {
+		server := fleetstatustest.NewServer("a")
+		if silentTime > 0 {
+			fleetstatustest.WithSilence(silentTime)(&server)
+		}
+		now = now.Add(time.Second)
+		log.update(fleetstatustest.NewSnapshot(record.Channel{}, server), now)
+	}
+	require.Regexp(t, `^.*"node unreachable" node_name=a location=ams/r1 reason=disconnected\n.*"node returned" node_name=a location=ams/r1 absence=3s\n$`, output.String())
+}
+
+func TestVersion1FileOpensWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		position := f.publish("v1").State.Position
+		member := trackerpb.NewMember(newFakeNode("a", "192.0.2.1:1").member)
+		member.Generation = 1
+		require.NoError(t, trackerpb.WriteFile(f.filePath, &trackerpb.TrackerFile{
+			FormatVersion: 1, Membership: &trackerpb.Membership{Members: []*trackerpb.Member{member}}, V1CountedRelease: "v1",
+			Reports: []*trackerpb.LastReport{{
+				Name: "a", Progress: &trackerpb.Progress{V1VerifiedBytes: 600, DownloadedBytes: 700},
+				Details: &trackerpb.Details{
+					V1State: "downloading", V1TargetRelease: "v1", V1ActiveRelease: "v0", V1ActivePosition: record.EncodePosition(position), V1HookState: "failed",
+				},
+			}},
+			Links: []*trackerpb.LinkCounter{{Kind: "site", From: "ams", To: "fra", WireBytes: 5000, V1ReleaseBytes: 500}},
+		}))
+		for range 2 { // the second time from the file that this version wrote
+			f.restart(f.directory)
+			fleet := f.GetStatus()
+			server := fleet.Servers[0]
+			require.Equal(t, []any{"v0", position, fleetstatus.HookFailed, int64(600), int64(700)},
+				[]any{server.ActiveRelease, server.ActivePosition, server.HookState, server.VerifiedBytes, server.DownloadedBytes})
+			require.Equal(t, []any{int64(5000), 0.5}, []any{fleet.Links[0].TotalBytes, fleet.Links[0].Copies})
+			f.isDirty = true
+			require.NoError(t, f.save())
 		}
 	})
 }
@@ -112,11 +170,13 @@ func TestMetricsDescribeFleet(t *testing.T) {
 		}
 		require.NotContains(t, gatherSums(), "rackswarm_fleet_ready_origins")
 
-		f.startFleet(3)[0].details = &trackerpb.Details{State: "failed", HookState: "failed", CertificateExpiryUnixSeconds: 77}
+		f.startFleet(3)[0].details = &trackerpb.Details{
+			Channels: []*trackerpb.ChannelDetails{{Name: record.DefaultChannel, HookState: "failed"}, {Name: "asr"}}, CertificateExpiryUnixSeconds: 77,
+		}
 		f.publish(`v"1\`)
 		f.advance(time.Second)
 		require.Subset(t, gatherSums(), map[string]float64{
-			"rackswarm_tracker_caught_up": 1, "rackswarm_tracker_connections_total": 3, "rackswarm_fleet_servers": 3,
+			"rackswarm_tracker_caught_up": 1, "rackswarm_tracker_connections_total": 3, "rackswarm_fleet_servers": 4,
 			"rackswarm_fleet_failed_hooks": 1, "rackswarm_fleet_target_size_bytes": 1000,
 			"rackswarm_fleet_certificate_expiry_timestamp_seconds": 77,
 		})
@@ -128,8 +188,12 @@ func TestInvalidHelloIsRefused(t *testing.T) {
 		"lacks hello":        func(message *trackerpb.NodeMessage) { message.Hello = nil },
 		"site is empty":      func(message *trackerpb.NodeMessage) { message.Hello.Member.Site = "" },
 		"control characters": func(message *trackerpb.NodeMessage) { message.Hello.Member.Name = "a\x1b[2J" },
-		"unknown state":      func(message *trackerpb.NodeMessage) { message.Details.State = "bogus" },
-		"exceed the limit":   func(message *trackerpb.NodeMessage) { message.Details.Reason = strings.Repeat("x", maxDetailsSize) },
+		"unknown state": func(message *trackerpb.NodeMessage) {
+			message.Details.Channels[0].Releases = []*trackerpb.ReleaseDetails{{State: "bogus"}}
+		},
+		"exceed the limit": func(message *trackerpb.NodeMessage) {
+			message.Details.Reason = strings.Repeat("x", fleetstatus.MaxDetailsSize)
+		},
 	}
 	f := newFixture(t)
 	for expected, corrupt := range cases {
@@ -146,8 +210,9 @@ func FuzzNodeMessages(fuzz *testing.F) {
 	peer := newFakeNode("node", "192.0.2.1:1")
 	require.NoError(fuzz, peer.table.Add(peer.member))
 	second := peer.buildReport()
-	second.Membership, second.Progress = peer.table.ListChanges(0), &trackerpb.Progress{VerifiedBytes: -1}
-	second.Traffic = []*trackerpb.Traffic{{Site: "fra", Rack: "r1", ByteCount: 1 << 62}}
+	second.Membership, second.Progress = peer.table.ListChanges(0), &trackerpb.Progress{VerifiedBytes: []int64{-1, 2}}
+	second.Details.Channels[0].Releases = []*trackerpb.ReleaseDetails{{State: "downloading", ManifestDigest: make([]byte, 32)}}
+	second.Traffic = []*trackerpb.Traffic{{Site: "fra", Rack: "r1", WireBytes: 1 << 62}}
 	encodedHello, _ := proto.Marshal(peer.buildHello())
 	encodedSecond, _ := proto.Marshal(second)
 	fuzz.Add(encodedHello, encodedSecond)
@@ -171,7 +236,7 @@ func FuzzNodeMessages(fuzz *testing.F) {
 		require.NoError(t, err)
 		_, err = json.Marshal(tracker.GetStatus())
 		require.NoError(t, err)
-		require.NotContains(t, fleetstatus.FormatStatus(tracker.GetStatus(), fleetstatus.TextOptions{HasProgressBars: true, ListsAllServers: true}), "\x1b")
+		require.NotContains(t, fleetstatus.FormatStatus(tracker.GetSnapshot(), "", fleetstatus.TextOptions{HasProgressBars: true, ListsAllServers: true}), "\x1b")
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(tracker.ListCollectors()...)
 		_, err = registry.Gather()

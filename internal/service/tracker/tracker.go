@@ -9,7 +9,7 @@
 // session has a reader, which applies the node's messages, and a writer, which
 // sends the difference between the tracker's state and what the node has. There
 // are no queues, so a slow node costs no memory. One goroutine reconciles the
-// sessions, and one saves the state.
+// sessions, one observes the fleet, and one saves the state.
 package tracker
 
 import (
@@ -61,10 +61,9 @@ type Tracker struct {
 	nodes        map[string]*node
 	sessionCount int
 	settings     *trackerpb.Settings // immutable; replaced on change
-	links        linkCounters
+	observation  observation
 	compression  envelopeCache
-	isDirty      bool          // the saved file is out of date
-	settled      chan struct{} // closed and replaced when the last busy node finishes
+	isDirty      bool // the saved file is out of date
 }
 
 // New loads the state of a tracker. Call Register, then Run.
@@ -82,7 +81,6 @@ func New(config Config) (*Tracker, error) {
 		caughtUp:          make(chan struct{}),
 		startedAt:         time.Now(),
 		nodes:             map[string]*node{},
-		settled:           make(chan struct{}),
 	}
 	tracker.updateSettings(false)
 	if err := tracker.load(); err != nil {
@@ -102,6 +100,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { t.runReconciler(ctx) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
+	workers.Go(func() { t.runObserver(ctx) })
 	t.runSaver(ctx)
 	workers.Wait()
 	return t.save()
@@ -125,7 +124,6 @@ func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 		changed := t.ledger.WatchChanges()
 		t.mutex.Lock()
 		if newest := t.ledger.GetNewest(); newest != nil {
-			t.links.selectRelease(&newest.State)
 			t.logger.Info("newest record", "position", newest.State.Position, "action", newest.State.Action)
 		}
 		for _, known := range t.nodes {

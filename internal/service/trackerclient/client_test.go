@@ -1,7 +1,6 @@
 package trackerclient
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -9,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -53,7 +51,7 @@ func TestTrackerRefusesForeignRecordAndNodeCredentials(t *testing.T) {
 	defer dialer.Close()
 	client := NewClient([]string{address}, dialer)
 	require.ErrorContains(t, client.RemoveNode(t.Context(), "node"), credentials.ErrNotOperator.Error())
-	err = client.WatchStatus(t.Context(), func(*fleetstatus.Fleet) (bool, error) { return true, nil })
+	err = client.WatchSnapshots(t.Context(), WatchOptions{}, func(*fleetstatus.Snapshot) (bool, error) { return true, nil })
 	require.ErrorContains(t, err, credentials.ErrNotOperator.Error())
 }
 
@@ -113,35 +111,4 @@ func TestCallTrackersTiming(t *testing.T) {
 			require.InDelta(t, testCase.expectedDuration, time.Since(start), float64(retryDelay))
 		})
 	}
-}
-
-func TestMergeFleets(t *testing.T) {
-	newest := record.Position{Sequence: 2}
-	const active, unreachable = fleetstatus.StateActive, fleetstatus.StateUnreachable
-	duplicate := fleetstatus.Node{Name: "a", Address: "other", State: fleetstatus.StateFailed, IsDuplicate: true}
-	actual := mergeFleets([]*fleetstatus.Fleet{
-		nil,
-		{RecordPosition: record.Position{Sequence: 1}, Servers: []fleetstatus.Node{{Name: "b", State: active}}},
-		{RecordPosition: newest, Servers: []fleetstatus.Node{{Name: "a", State: unreachable}, {Name: "b", State: unreachable}}},
-		{RecordPosition: newest, Servers: []fleetstatus.Node{{Name: "a", State: active}, duplicate, {Name: "c", State: unreachable}}},
-	})
-	require.Equal(t, []fleetstatus.Node{
-		{Name: "a", State: active}, duplicate, {Name: "b", State: unreachable}, {Name: "c", State: unreachable},
-	}, actual.Servers)
-}
-
-func FuzzDecodeStatusStream(f *testing.F) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	require.NoError(f, err)
-	f.Add([]byte(`{"format_version":1,"servers":[{"name":"a\u001b","state":"downloading","total_bytes":9,"bytes_per_second":1}]}` + "\n"))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		for _, stream := range [][]byte{text, encoder.EncodeAll(text, nil)} {
-			err := decodeStatusStream(bytes.NewReader(stream), func(fleet *fleetstatus.Fleet) bool {
-				options := fleetstatus.TextOptions{HasProgressBars: true, ListsAllServers: true}
-				require.NotContains(t, fleetstatus.FormatStatus(mergeFleets([]*fleetstatus.Fleet{fleet}), options), "\x1b")
-				return true
-			})
-			require.Error(t, err, "a status stream never ends cleanly")
-		}
-	})
 }

@@ -71,7 +71,7 @@ func (f *fixture) startNode(name, directory string, addresses ...string) *testNo
 	ledger, err := record.OpenLedger(directory, f.Node)
 	require.NoError(f.t, err)
 	node := &testNode{}
-	node.report.Store(&fleetstatus.Report{State: fleetstatus.StateIdle, IsReady: true})
+	node.report.Store(&fleetstatus.Report{IsReady: true, Channels: []fleetstatus.ChannelReport{{Name: record.DefaultChannel}}})
 	node.fleet.Store(topology.NewFleet(nil, nil))
 	self := topology.Member{
 		Location: topology.Location{Site: "ams", Rack: "r1"}, Name: name, Address: net.JoinHostPort("0.0.0.0", "7071"), IsOrigin: name == "origin",
@@ -116,5 +116,7 @@ func (f *fixture) signRecord(sequence uint64, name string) *record.Record {
 func (f *fixture) waitForStatus(client *Client, condition func(*fleetstatus.Fleet) bool) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), e2e.DefaultTimeout)
 	defer cancel()
-	require.NoError(f.t, client.WatchStatus(ctx, func(fleet *fleetstatus.Fleet) (bool, error) { return condition(fleet), nil }))
+	require.NoError(f.t, client.WatchSnapshots(ctx, WatchOptions{}, func(snapshot *fleetstatus.Snapshot) (bool, error) {
+		return condition(snapshot.DescribeChannel(record.DefaultChannel)), nil
+	}))
 }

@@ -1,28 +1,56 @@
 package trackerclient
 
 import (
-	"strings"
+	"context"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
-	"rackswarm/internal/format/record"
-	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 )
 
+// flushTimeout bounds FlushStatus when a connection does not take the report.
+const flushTimeout = 500 * time.Millisecond
+
+// FlushStatus returns once the current report has been written to every
+// connected tracker, or after flushTimeout. Call it before a step that may
+// crash the host, so that the trackers know what the node was doing.
+func (s *Session) FlushStatus(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	var flushes sync.WaitGroup
+	for _, trackerStream := range s.streams {
+		if !trackerStream.isConnected.Load() {
+			continue
+		}
+		flushes.Go(func() {
+			written := make(chan struct{})
+			select {
+			case trackerStream.flushRequests <- written:
+			case <-ctx.Done():
+			}
+			select {
+			case <-written:
+			case <-ctx.Done():
+			}
+		})
+	}
+	flushes.Wait()
+}
+
 // reportEncoder omits from each message what the tracker already has.
 type reportEncoder struct {
-	location    topology.Location // of this node
 	credentials *credentials.Credentials
 
 	// The values last sent on the current connection.
 	inventory *trackerpb.Inventory
 	details   *trackerpb.Details
 	progress  *trackerpb.Progress
-	// receivedBytes outlives connections, because trackers accumulate its increments.
-	receivedBytes map[topology.Location]int64
+	// traffic outlives connections, because trackers accumulate its increments.
+	traffic map[fleetstatus.TrafficKey]fleetstatus.TrafficCount
 }
 
 // reset makes the next message complete, as the first message of a connection must be.
@@ -30,21 +58,29 @@ func (e *reportEncoder) reset() { e.inventory, e.details, e.progress = nil, nil,
 
 // isUrgent reports whether the details or the newest record have changed.
 func (e *reportEncoder) isUrgent(report *fleetstatus.Report, inventory *trackerpb.Inventory) bool {
-	return !proto.Equal(e.encodeDetails(report), e.details) || !proto.Equal(inventory.GetRecordPosition(), e.inventory.GetRecordPosition())
+	details, _ := e.encodeReport(report)
+	return !proto.Equal(details, e.details) || !proto.Equal(inventory.GetRecordPosition(), e.inventory.GetRecordPosition())
 }
 
 // encode adds the changed parts of report and inventory to message.
 func (e *reportEncoder) encode(message *trackerpb.NodeMessage, report *fleetstatus.Report, inventory *trackerpb.Inventory) {
+	details, progress := e.encodeReport(report)
 	message.Inventory = replaceIfChanged(&e.inventory, inventory)
-	message.Details = replaceIfChanged(&e.details, e.encodeDetails(report))
-	message.Progress = replaceIfChanged(&e.progress,
-		&trackerpb.Progress{VerifiedBytes: report.VerifiedBytes, DownloadedBytes: report.DownloadedBytes})
-	for source, byteCount := range report.ReceivedBytes {
-		if increment := byteCount - e.receivedBytes[source]; increment > 0 && source != e.location {
-			message.Traffic = append(message.Traffic, &trackerpb.Traffic{Site: source.Site, Rack: source.Rack, ByteCount: increment})
+	message.Details = replaceIfChanged(&e.details, details)
+	message.Progress = replaceIfChanged(&e.progress, progress)
+	for key, count := range report.Traffic {
+		sent := e.traffic[key]
+		if count.WireBytes < sent.WireBytes { // the counter has restarted
+			sent = fleetstatus.TrafficCount{}
+		}
+		if count != sent {
+			message.Traffic = append(message.Traffic, &trackerpb.Traffic{
+				ContentId: key.ContentID, Site: key.Source.Site, Rack: key.Source.Rack,
+				WireBytes: count.WireBytes - sent.WireBytes, DecodedBytes: count.DecodedBytes - sent.DecodedBytes,
+			})
 		}
 	}
-	e.receivedBytes = report.ReceivedBytes
+	e.traffic = report.Traffic
 }
 
 // replaceIfChanged stores current in previous and returns it. It returns nil if the two are equal.
@@ -57,21 +93,8 @@ func replaceIfChanged[M proto.Message](previous *M, current M) M {
 	return current
 }
 
-func (e *reportEncoder) encodeDetails(report *fleetstatus.Report) *trackerpb.Details {
+func (e *reportEncoder) encodeReport(report *fleetstatus.Report) (*trackerpb.Details, *trackerpb.Progress) {
 	identity := e.credentials.GetIdentity()
-	return &trackerpb.Details{
-		State: string(report.State),
-		// Protobuf strings must be UTF-8, which hook output and a truncated rune are not.
-		Reason:         strings.ToValidUTF8(report.Reason[:min(len(report.Reason), fleetstatus.MaxReasonSize)], "?"),
-		IsReady:        report.IsReady,
-		IsScheduler:    report.IsScheduler,
-		RecordPosition: record.EncodePosition(report.RecordPosition),
-		TargetRelease:  report.TargetRelease,
-		ActiveRelease:  report.ActiveRelease,
-		ActivePosition: record.EncodePosition(report.ActivePosition),
-		HookState:      string(report.HookState),
-
-		CertificateExpiryUnixSeconds: identity.ExpiresAt.Unix(),
-		CertificateSerial:            identity.Serial,
-	}
+	report.CertificateSerial, report.CertificateExpiresAt = identity.Serial, identity.ExpiresAt
+	return fleetstatus.EncodeReport(report)
 }

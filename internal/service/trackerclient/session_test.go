@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/format/trackerpb"
 	"rackswarm/test/e2e"
 )
 
@@ -98,58 +96,6 @@ func TestNodesCarryStateBetweenTrackers(t *testing.T) {
 	onlyFirst.stop()
 	require.NoError(t, f.newClient(first).RemoveNode(t.Context(), "only-first"))
 	f.waitForMemberCount(onlySecond, 2)
-}
-
-func TestReportReachesStatus(t *testing.T) {
-	t.Parallel()
-	f, address := newFixture(t), e2e.ReserveAddress(t)
-	f.startTracker(address)
-	client, node, signed := f.newClient(address), f.startNode("node", t.TempDir(), address), f.signRecord(1, "v1")
-	require.NoError(t, client.SubmitRecord(t.Context(), signed.Envelope))
-	node.report.Store(&fleetstatus.Report{
-		State: fleetstatus.StateFailed, Reason: "\xff" + strings.Repeat("é", fleetstatus.MaxReasonSize), HookState: fleetstatus.HookFailed,
-		RecordPosition: signed.State.Position, TargetRelease: "v1", VerifiedBytes: 600, DownloadedBytes: 700,
-		ActiveRelease: "v0", ActivePosition: signed.State.Position,
-		ReceivedBytes: map[topology.Location]int64{{Site: "ams"}: 500, {Site: "ams", Rack: "r1"}: 200},
-	})
-	node.NotifyStatusChanged()
-	f.waitForStatus(client, func(fleet *fleetstatus.Fleet) bool {
-		return len(fleet.Servers) == 1 && fleet.Servers[0].State == fleetstatus.StateFailed
-	})
-
-	fleet, err := client.GetStatus(t.Context())
-	require.NoError(t, err)
-	identity := f.Node.GetIdentity()
-	require.Equal(t, fleetstatus.Node{
-		Name: "node", Site: "ams", Rack: "r1", Address: "127.0.0.1:7071", State: fleetstatus.StateFailed,
-		Reason: "?" + strings.Repeat("é", fleetstatus.MaxReasonSize/2-1) + "?", HookState: fleetstatus.HookFailed,
-		ActiveRelease: "v0", ActivePosition: signed.State.Position, RecordPosition: signed.State.Position,
-		VerifiedBytes: 600, TotalBytes: 1000, DownloadedBytes: 700,
-		CertificateSerial: identity.Serial, CertificateExpiresAt: identity.ExpiresAt.UTC(),
-	}, fleet.Servers[0])
-	require.Len(t, fleet.Links, 1)
-	require.EqualValues(t, 500, fleet.Links[0].TotalBytes)
-}
-
-func TestEncoderSendsOnlyChanges(t *testing.T) {
-	t.Parallel()
-	encoder, core := reportEncoder{credentials: newFixture(t).Node}, topology.Location{Site: "ams"}
-	encode := func(byteCount int64) *trackerpb.NodeMessage {
-		message := &trackerpb.NodeMessage{}
-		report := fleetstatus.Report{VerifiedBytes: byteCount, ReceivedBytes: map[topology.Location]int64{core: byteCount}}
-		encoder.encode(message, &report, &trackerpb.Inventory{})
-		return message
-	}
-	require.NotNil(t, encode(100).GetDetails())
-	require.Zero(t, proto.Size(encode(100)))
-	progress := encode(130)
-	require.Nil(t, progress.GetDetails())
-	require.EqualValues(t, 30, progress.GetTraffic()[0].GetByteCount())
-
-	encoder.reset()
-	reconnection := encode(130)
-	require.NotNil(t, reconnection.GetInventory())
-	require.Empty(t, reconnection.GetTraffic())
 }
 
 func TestReportDelayIsAlignedAndNearInterval(t *testing.T) {

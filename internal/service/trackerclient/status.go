@@ -1,19 +1,14 @@
 package trackerclient
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/trackerpb"
@@ -21,14 +16,15 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-// maxDocumentSize limits one decompressed status document, in bytes.
-const maxDocumentSize = 128 << 20
+// firstAnswerTimeout is how long a watch waits for a tracker that has neither
+// answered nor failed. The others may know only part of the fleet.
+const firstAnswerTimeout = time.Second
 
-// GetStatus returns the merged status documents of the trackers.
-func (c *Client) GetStatus(ctx context.Context) (*fleetstatus.Fleet, error) {
-	fleets, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (first *fleetstatus.Fleet, err error) {
-		err = c.readStatusStream(ctx, address, func(fleet *fleetstatus.Fleet) bool {
-			first = fleet
+// GetSnapshot returns the merged snapshots of the trackers. No node of it is confirmed.
+func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error) {
+	snapshots, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (first fleetstatus.AgedSnapshot, err error) {
+		err = c.readStatusStream(ctx, address, trackerpb.PathStatus, func(snapshot *fleetstatus.Snapshot) bool {
+			first.Snapshot = snapshot
 			return false
 		})
 		return first, err
@@ -36,164 +32,164 @@ func (c *Client) GetStatus(ctx context.Context) (*fleetstatus.Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mergeFleets(fleets), nil
+	return fleetstatus.MergeSnapshots(snapshots, fleetstatus.AgedSnapshot{}), nil
 }
 
-// statusUpdate is a document from one tracker, or the failure of its stream.
-type statusUpdate struct {
-	index int // of the tracker
-	fleet *fleetstatus.Fleet
-	err   error
+// GetStatus returns the status document of every server, relative to the default channel.
+func (c *Client) GetStatus(ctx context.Context) (*fleetstatus.Fleet, error) {
+	snapshot, err := c.GetSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.DescribeFleet("", time.Now()), nil
 }
 
-// WatchStatus passes the status to handle at least once a second, and at once when the
-// last busy server finishes, until handle returns true or an error. It survives
-// tracker restarts, and fails if no tracker answers for RetryTimeout.
-func (c *Client) WatchStatus(ctx context.Context, handle func(*fleetstatus.Fleet) (isDone bool, err error)) error {
+// WatchOptions select the behavior of WatchSnapshots.
+type WatchOptions struct {
+	// OnOutage, if set, is called in place of failing each time that no tracker has answered for RetryTimeout.
+	OnOutage func(error)
+}
+
+// WatchSnapshots passes a merged snapshot to handle at least once a second, and
+// soon after a node changes its state, until handle returns true or an error.
+// Every node is asked to confirm its report. The watch also follows the members
+// of the tracker group that the client was not given, survives tracker
+// restarts, and fails if no tracker answers for RetryTimeout.
+func (c *Client) WatchSnapshots(ctx context.Context, options WatchOptions, handle func(*fleetstatus.Snapshot) (isDone bool, err error)) error {
+	return watchTrackers(ctx, c.addresses, options, handle, func(ctx context.Context, address string, yield func(*fleetstatus.Snapshot) bool) error {
+		return c.readStatusStream(ctx, address, trackerpb.PathStatus+"?"+trackerpb.ConfirmParameter, yield)
+	})
+}
+
+// streamReader passes the snapshots of the tracker at address to yield until either fails.
+type streamReader func(ctx context.Context, address string, yield func(*fleetstatus.Snapshot) bool) error
+
+// trackerView is the last event on the status stream of one tracker: a snapshot or a failure.
+type trackerView struct {
+	address  string
+	snapshot *fleetstatus.Snapshot
+	err      error
+	at       time.Time // of the event, or of the start of the stream if there was none
+}
+
+// watch is the state of one call of watchTrackers.
+type watch struct {
+	views    []trackerView
+	merged   *fleetstatus.Snapshot
+	mergedAt time.Time
+}
+
+func watchTrackers(ctx context.Context, addresses []string, options WatchOptions, handle func(*fleetstatus.Snapshot) (bool, error), read streamReader) error {
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	updates := make(chan statusUpdate)
-	for index := range c.addresses {
-		streams.Go(func() { c.followTracker(ctx, index, updates) })
+	var state watch
+	events := make(chan trackerView)
+	addTrackers := func(addresses []string) {
+		for _, address := range addresses {
+			if state.findView(address) == nil {
+				state.views = append(state.views, trackerView{address: address, at: time.Now()})
+				streams.Go(func() { followTracker(ctx, address, read, events) })
+			}
+		}
 	}
+	addTrackers(addresses)
 
-	fleets, failures := make([]*fleetstatus.Fleet, len(c.addresses)), make([]error, len(c.addresses))
-	timeout := time.NewTimer(RetryTimeout)
-	defer timeout.Stop()
+	outage := time.NewTimer(RetryTimeout)
+	defer outage.Stop()
+	var answerTimeout <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-timeout.C:
-			for index, address := range c.addresses {
-				failures[index] = fmt.Errorf("tracker %s is %w after %s: %w", address, ErrUnreachable, RetryTimeout, cmp.Or(failures[index], errNoDocument))
+		case <-outage.C:
+			if options.OnOutage == nil {
+				return state.describeOutage()
 			}
-			return errors.Join(failures...)
-		case update := <-updates:
-			fleets[update.index], failures[update.index] = update.fleet, update.err
-			if !slices.ContainsFunc(failures, func(err error) bool { return !isPermanent(err) }) {
-				return fmt.Errorf("tracker %s: %w", c.addresses[update.index], update.err)
+			options.OnOutage(state.describeOutage())
+			outage.Reset(RetryTimeout)
+			continue
+		case <-answerTimeout:
+		case event := <-events:
+			*state.findView(event.address) = event
+			if event.snapshot != nil || transport.HasStatus(event.err, http.StatusServiceUnavailable) {
+				outage.Reset(RetryTimeout)
 			}
-			if update.fleet != nil {
-				if isDone, err := handle(mergeFleets(fleets)); isDone || err != nil {
-					return err
-				}
+			if !slices.ContainsFunc(state.views, func(view trackerView) bool { return !isPermanent(view.err) }) {
+				return fmt.Errorf("tracker %s: %w", event.address, event.err)
 			}
-			if update.fleet != nil || transport.HasStatus(update.err, http.StatusServiceUnavailable) {
-				timeout.Reset(RetryTimeout)
+			if event.snapshot != nil {
+				addTrackers(event.snapshot.State.Trackers.Addresses)
+			} else if answerTimeout == nil {
+				continue
+			}
+		}
+		answerTimeout = nil
+		if delay := state.computeAnswerDelay(time.Now()); delay > 0 {
+			answerTimeout = time.After(delay)
+		} else if snapshot := state.mergeViews(time.Now()); snapshot != nil {
+			if isDone, err := handle(snapshot); isDone || err != nil {
+				return err
 			}
 		}
 	}
 }
 
-// followTracker sends the documents and failures of one tracker until ctx is cancelled.
-func (c *Client) followTracker(ctx context.Context, index int, updates chan<- statusUpdate) {
-	sendUpdate := func(update statusUpdate) bool {
+func (w *watch) findView(address string) *trackerView {
+	if index := slices.IndexFunc(w.views, func(view trackerView) bool { return view.address == address }); index >= 0 {
+		return &w.views[index]
+	}
+	return nil
+}
+
+// computeAnswerDelay returns how much longer to wait for the first event of every tracker.
+func (w *watch) computeAnswerDelay(now time.Time) (delay time.Duration) {
+	for _, view := range w.views {
+		if view.snapshot == nil && view.err == nil {
+			delay = max(delay, firstAnswerTimeout-now.Sub(view.at))
+		}
+	}
+	return delay
+}
+
+// mergeViews returns nil if no tracker has a working stream.
+func (w *watch) mergeViews(now time.Time) *fleetstatus.Snapshot {
+	var current []fleetstatus.AgedSnapshot
+	for _, view := range w.views {
+		if view.snapshot != nil {
+			current = append(current, fleetstatus.AgedSnapshot{Snapshot: view.snapshot, Age: now.Sub(view.at)})
+		}
+	}
+	if len(current) == 0 {
+		return nil
+	}
+	w.merged, w.mergedAt = fleetstatus.MergeSnapshots(current, fleetstatus.AgedSnapshot{Snapshot: w.merged, Age: now.Sub(w.mergedAt)}), now
+	return w.merged
+}
+
+func (w *watch) describeOutage() error {
+	failures := make([]error, len(w.views))
+	for index, view := range w.views {
+		failures[index] = fmt.Errorf("tracker %s is %w after %s: %w", view.address, ErrUnreachable, RetryTimeout, cmp.Or(view.err, errNoSnapshot))
+	}
+	return errors.Join(failures...)
+}
+
+// followTracker sends the snapshots and failures of one tracker until ctx is cancelled.
+func followTracker(ctx context.Context, address string, read streamReader, events chan<- trackerView) {
+	sendEvent := func(snapshot *fleetstatus.Snapshot, err error) bool {
 		select {
-		case updates <- update:
+		case events <- trackerView{address: address, snapshot: snapshot, err: err, at: time.Now()}:
 			return true
 		case <-ctx.Done():
 			return false
 		}
 	}
 	for {
-		err := c.readStatusStream(ctx, c.addresses[index], func(fleet *fleetstatus.Fleet) bool {
-			return sendUpdate(statusUpdate{index: index, fleet: fleet})
-		})
-		if ctx.Err() != nil || !sendUpdate(statusUpdate{index: index, err: err}) || !wakeup.Sleep(ctx, retryDelay) {
+		err := read(ctx, address, func(snapshot *fleetstatus.Snapshot) bool { return sendEvent(snapshot, nil) })
+		if ctx.Err() != nil || !sendEvent(nil, err) || !wakeup.Sleep(ctx, retryDelay) {
 			return
 		}
 	}
-}
-
-var errNoDocument = errors.New("no status received")
-
-// readStatusStream passes each document to yield, and returns nil once yield returns false.
-func (c *Client) readStatusStream(ctx context.Context, address string, yield func(*fleetstatus.Fleet) bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(attemptTimeout, func() { cancel(errNoDocument) })
-	defer watchdog.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+trackerpb.PathStatus, nil)
-	if err != nil {
-		return err
-	}
-	response, err := c.dialer.GetHTTPClient().Do(request)
-	if err != nil {
-		return errors.Unwrap(err) // always a *url.Error, whose URL means nothing to a user
-	}
-	defer response.Body.Close()
-	if err := transport.CheckResponse(response); err != nil {
-		return err
-	}
-	return decodeStatusStream(response.Body, func(fleet *fleetstatus.Fleet) bool {
-		watchdog.Stop()
-		defer watchdog.Reset(attemptTimeout)
-		for index := range fleet.Trackers {
-			fleet.Trackers[index].Address = address
-		}
-		return yield(fleet)
-	})
-}
-
-func decodeStatusStream(stream io.Reader, yield func(*fleetstatus.Fleet) bool) error {
-	decompressor, err := zstd.NewReader(stream, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(trackerpb.StatusWindowSize))
-	if err != nil {
-		return err
-	}
-	defer decompressor.Close()
-	lines := bufio.NewScanner(decompressor)
-	lines.Buffer(nil, maxDocumentSize)
-	for lines.Scan() && lines.Err() == nil {
-		fleet := &fleetstatus.Fleet{}
-		if err := json.Unmarshal(lines.Bytes(), fleet); err != nil {
-			return fmt.Errorf("decode status: %w", err)
-		}
-		if fleet.FormatVersion != fleetstatus.FormatVersion {
-			return fmt.Errorf("status has format version %d, expected %d", fleet.FormatVersion, fleetstatus.FormatVersion)
-		}
-		if !yield(fleet) {
-			return nil
-		}
-	}
-	return fmt.Errorf("read status: %w", cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
-}
-
-// mergeFleets combines the documents of the highest record, and ignores nil
-// documents. A node is listed if any of them lists it, and is reachable if any
-// of those trackers reaches it.
-func mergeFleets(fleets []*fleetstatus.Fleet) *fleetstatus.Fleet {
-	fleets = slices.DeleteFunc(slices.Clone(fleets), func(fleet *fleetstatus.Fleet) bool { return fleet == nil })
-	merged := *slices.MaxFunc(fleets, func(a, b *fleetstatus.Fleet) int { return a.RecordPosition.Compare(b.RecordPosition) })
-	var origins, servers [][]fleetstatus.Node
-	merged.Trackers = nil
-	for _, fleet := range fleets {
-		merged.Trackers = append(merged.Trackers, fleet.Trackers...)
-		if fleet.RecordPosition == merged.RecordPosition {
-			origins, servers = append(origins, fleet.Origins), append(servers, fleet.Servers)
-		}
-	}
-	merged.Origins, merged.Servers = mergeNodes(origins), mergeNodes(servers)
-	merged.SortNodes()
-	return &merged
-}
-
-// mergeNodes takes the entries of each name from the first list in which the
-// name is reachable, so that a duplicate name keeps all its entries.
-func mergeNodes(lists [][]fleetstatus.Node) []fleetstatus.Node {
-	merged := []fleetstatus.Node{}
-	listIndexes := map[string]int{}
-	for _, isReachable := range []bool{true, false} {
-		for listIndex, nodes := range lists {
-			for _, node := range nodes {
-				selectedIndex, isSelected := listIndexes[node.Name]
-				if (node.State != fleetstatus.StateUnreachable) == isReachable && (!isSelected || selectedIndex == listIndex) {
-					listIndexes[node.Name], merged = listIndex, append(merged, node)
-				}
-			}
-		}
-	}
-	return merged
 }

@@ -47,21 +47,24 @@ var errAddressChanged = errors.New("the advertised address has changed")
 
 // stream is the connection to one tracker, across reconnections.
 type stream struct {
-	session     *Session
-	address     string
-	logger      *slog.Logger
-	wake        wakeup.Signal
-	isConnected atomic.Bool
-	encoder     reportEncoder // owned by the writer
+	session *Session
+	address string
+	logger  *slog.Logger
+	wake    wakeup.Signal
+	// flushRequests carries channels to close once a report has been written.
+	flushRequests chan chan struct{}
+	isConnected   atomic.Bool
+	encoder       reportEncoder // owned by the writer
 }
 
 func newStream(session *Session, address string) *stream {
 	return &stream{
-		session: session,
-		address: address,
-		logger:  session.config.Logger.With("tracker", address),
-		wake:    wakeup.NewSignal(),
-		encoder: reportEncoder{location: session.config.Self.Location, credentials: session.config.Dialer.GetCredentials()},
+		session:       session,
+		address:       address,
+		logger:        session.config.Logger.With("tracker", address),
+		wake:          wakeup.NewSignal(),
+		encoder:       reportEncoder{credentials: session.config.Dialer.GetCredentials()},
+		flushRequests: make(chan chan struct{}),
 	}
 }
 
@@ -156,6 +159,9 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 				c.checkCaughtUp()
 			}
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
+		case written := <-c.flushRequests:
+			err = c.sendReport(&trackerpb.NodeMessage{}, false)
+			close(written)
 		case <-ledgerChanged:
 			ledgerChanged = ledger.WatchChanges()
 			c.wake.Notify()
@@ -185,15 +191,18 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 		c.envelope, c.acceptError = envelope, nil
 		c.acceptEnvelope()
 	}
+	response := &trackerpb.NodeMessage{}
 	if settings := message.GetSettings(); settings != nil {
+		if settings.GetProbeNumber() != c.settings.GetProbeNumber() {
+			response.ProbeNumber = settings.GetProbeNumber()
+		}
 		c.applySettings(settings)
 	}
 	c.checkCaughtUp()
 
-	response := &trackerpb.NodeMessage{}
 	if after := message.GetRecordsRequest(); after != nil {
 		response.Envelopes = trackerpb.NewRecords(c.session.config.Ledger, record.DecodePosition(after)).GetEnvelopes()
-	} else if !message.GetIsMembershipRequested() && !message.GetIsProbe() {
+	} else if !message.GetIsMembershipRequested() && !message.GetIsProbe() && response.GetProbeNumber() == 0 {
 		return nil
 	}
 	return c.sendReport(response, message.GetIsMembershipRequested())
@@ -257,7 +266,7 @@ func (c *connection) sendReport(message *trackerpb.NodeMessage, isTableRequested
 	c.encoder.encode(message, &report, inventory)
 
 	interval := c.settings.GetReportInterval()
-	if report.State == fleetstatus.StateDownloading {
+	if report.IsDownloading() {
 		interval = max(interval/2, minDownloadInterval)
 	}
 	c.isReportAdvanced = false

@@ -1,0 +1,93 @@
+package fleetstatus_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/fleetstatus"
+	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/record"
+)
+
+type options = []fixture.Option
+
+func TestServerStateIsRelativeToTarget(t *testing.T) {
+	otherContent := fixture.NewRelease("other", 2)
+	otherContent.Name = v2.Name
+	for name, testCase := range map[string]struct {
+		options        options
+		expectedState  fleetstatus.State
+		expectedBytes  int64
+		expectedReason string
+	}{
+		"downloading the target":    {options{runsV1, fixture.WithDownload(v2, 400, 1)}, fleetstatus.StateDownloading, 400, ""},
+		"on the previous release":   {options{runsV1}, fleetstatus.StateDownloading, 0, ""},
+		"same name, other content":  {options{fixture.WithActive(otherContent, "")}, fleetstatus.StateDownloading, 0, ""},
+		"about to switch":           {options{runsV1, fixture.WithSealed(v2)}, fleetstatus.StateVerifying, fixture.ReleaseSize, ""},
+		"halted":                    {options{runsV1, fixture.WithHalt(v2)}, fleetstatus.StateStaged, fixture.ReleaseSize, "halted"},
+		"failed hook":               {options{fixture.WithActive(v2, fleetstatus.HookFailed)}, fleetstatus.StateFailed, fixture.ReleaseSize, "hook failed"},
+		"active, upload is stalled": {options{runsV2, fixture.WithStall(v3, 1, "no peer")}, fleetstatus.StateActive, fixture.ReleaseSize, "no peer"},
+		"past the target":           {options{fixture.WithSealed(v2), fixture.WithActive(v3, "")}, fleetstatus.StateStaged, fixture.ReleaseSize, "was activated here after"},
+		"unreachable":               {options{runsV2, fixture.WithSilence(time.Second)}, fleetstatus.StateUnreachable, fixture.ReleaseSize, "disconnected"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Uploading: v3}, fixture.NewServer("a", testCase.options...))
+			actual := snapshot.DescribeChannel(record.DefaultChannel).Servers[0]
+			require.Equal(t, testCase.expectedState, actual.State)
+			require.Equal(t, testCase.expectedBytes, actual.VerifiedBytes)
+			require.Contains(t, actual.Reason, testCase.expectedReason)
+			require.Equal(t, testCase.expectedReason == "", actual.Reason == "")
+		})
+	}
+}
+
+func TestConditionOfChannel(t *testing.T) {
+	active, staged := record.Channel{Active: v2}, record.Channel{Active: v1, Staged: v2}
+	canary := record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Server: "a"}}}
+	stalled, failed := fixture.WithStall(v2, 5, "no peer"), fixture.WithActive(v2, fleetstatus.HookFailed)
+	downloading, silent := fixture.WithDownload(v2, 5, 1), fixture.WithSilence(time.Minute)
+	for _, testCase := range []struct {
+		channel  record.Channel
+		a, b     fixture.Option
+		expected string
+	}{
+		{record.Channel{}, runsV1, runsV1, "idle: no release has been published"},
+		{active, fixture.WithChannel("asr"), fixture.WithChannel("asr"), "idle: no server subscribes to the channel"},
+		{record.Channel{Active: v1, Uploading: v2}, downloading, runsV1, "uploading: servers are downloading while the publication is in progress"},
+		{record.Channel{Active: v1, Uploading: v2}, stalled, stalled, "stalled: 2 of 2 servers: no peer"},
+		{active, stalled, downloading, "downloading: complete on 0 of 2 servers"},
+		{active, stalled, runsV2, "stalled: 1 of 2 servers: no peer"},
+		{active, silent, silent, "stalled: no server is reachable"},
+		{active, runsV2, fixture.WithActive(v2, fleetstatus.HookRunning), "activating: running on 1 of 2 servers"},
+		{active, failed, runsV2, "failed: 1 of 2 servers: activation hook failed: exit status 1"},
+		{active, failed, fixture.WithHalt(v2), "halted: 1 of 2 servers: rolling activation halted"},
+		{record.Channel{Active: v3}, failed, fixture.WithDownload(v3, 1, 1), "downloading: complete on 0 of 2 servers"},
+		{staged, fixture.WithSealed(v2), fixture.WithSealed(v2), "staged: complete on 2 of 2 servers"},
+		{canary, runsV2, fixture.WithSealed(v2), "canary: running on 1 of 2 servers (a)"},
+		{active, runsV2, silent, "active: running on 1 of 2 servers; 1 unreachable"},
+	} {
+		snapshot := fixture.NewSnapshot(testCase.channel, fixture.NewServer("a", testCase.a), fixture.NewServer("b", testCase.b))
+		require.Equal(t, testCase.expected, snapshot.DescribeRollout(record.DefaultChannel).Condition.String())
+	}
+
+	paused := fixture.NewSnapshot(active, fixture.NewServer("a", stalled))
+	paused.State.Limits.IsPaused = true
+	require.Equal(t, fleetstatus.ConditionPaused, paused.DescribeRollout(record.DefaultChannel).Condition.Kind)
+}
+
+func TestChangeOfCapsOutlivesLaterCommands(t *testing.T) {
+	capped := record.Limits{RackIngressBitsPerSecond: 1e6}
+	paused := record.Limits{RackIngressBitsPerSecond: 1e6, IsPaused: true}
+	records := newRecords(
+		record.State{}, record.State{Action: record.ActionLimit, Limits: capped},
+		record.State{Action: record.ActionPause, Limits: paused}, record.State{Action: record.ActionRevoke, Limits: paused},
+	)
+	describeLimits := func(records []*record.Record) fleetstatus.Limits {
+		return (&fleetstatus.Snapshot{Changes: fleetstatus.ListChanges(records)}).DescribeChannel(record.DefaultChannel).Limits
+	}
+	require.Equal(t, record.ActionLimit, describeLimits(records).CapsChange.Action)
+	require.Equal(t, record.ActionPause, describeLimits(records).PauseChange.Action)
+	require.Nil(t, describeLimits(records[2:]).CapsChange, "the oldest retained record did not set the caps")
+}

@@ -1,0 +1,112 @@
+package fleetstatus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// AgedSnapshot is a snapshot with the time since it was received.
+type AgedSnapshot struct {
+	*Snapshot
+
+	Age time.Duration
+}
+
+// MergeSnapshots combines the latest snapshots of one or more trackers. A node
+// is listed if any tracker lists it, and is reachable if any tracker reaches it.
+//
+// previous is the earlier result of the same watch, or has a nil Snapshot. It
+// keeps the result from losing what a restarted or emptied tracker has lost:
+// the record never goes back, and a node disappears only by its removal.
+func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
+	merged := *slices.MaxFunc(current, func(a, b AgedSnapshot) int { return a.State.Position.Compare(b.State.Position) }).Snapshot
+	merged.Nodes, merged.Trackers, merged.RemovedNames = nil, nil, nil
+	selection := nodeSelection{}
+	for _, source := range current {
+		merged.Trackers = append(merged.Trackers, source.Trackers...)
+		merged.RemovedNames = append(merged.RemovedNames, source.RemovedNames...)
+		merged.Uptime = max(merged.Uptime, source.Uptime)
+		merged.RackBytesPerSecond = cmp.Or(merged.RackBytesPerSecond, source.RackBytesPerSecond)
+		selection.addNodes(source.Nodes, source.Age)
+	}
+	if previous.Snapshot != nil {
+		if previous.State.Position.Compare(merged.State.Position) > 0 {
+			merged.State, merged.Changes = previous.State, previous.Changes
+		}
+		selection.addNodes(listRememberedNodes(previous.Nodes, merged.RemovedNames, selection), previous.Age)
+	}
+	for _, entries := range selection {
+		merged.Nodes = append(merged.Nodes, entries...)
+	}
+	merged.sortNodes()
+	return &merged
+}
+
+// listRememberedNodes returns, as unreachable, the nodes that no tracker reaches and no operator has removed.
+func listRememberedNodes(nodes []NodeStatus, removedNames []string, selection nodeSelection) []NodeStatus {
+	var remembered []NodeStatus
+	for _, node := range nodes {
+		entries := selection[node.Name]
+		switch {
+		case node.IsDuplicate, len(entries) > 0 && entries[0].IsReachable:
+			continue
+		case len(entries) > 0:
+			node.UnreachableReason = entries[0].UnreachableReason
+		case slices.Contains(removedNames, node.Name):
+			continue
+		default:
+			node.UnreachableReason = "not known to the trackers that answer"
+		}
+		node.IsReachable, node.ConflictingAddress = false, ""
+		remembered = append(remembered, node)
+	}
+	return remembered
+}
+
+// nodeSelection holds the entries of each name: its owner, then any duplicates.
+// All entries of a name come from one source, the one that knows the owner best.
+type nodeSelection map[string][]NodeStatus
+
+func (s nodeSelection) addNodes(nodes []NodeStatus, age time.Duration) {
+	isSelected := map[string]bool{}
+	for _, owner := range nodes {
+		if owner.IsDuplicate {
+			continue
+		}
+		owner.SilentTime += age
+		entries := s[owner.Name]
+		isBetter := len(entries) == 0 || compareKnowledge(&owner, &entries[0]) > 0
+		if len(entries) > 0 {
+			owner.SilentTime = min(owner.SilentTime, entries[0].SilentTime)
+			entries[0].SilentTime = owner.SilentTime
+		}
+		if isBetter {
+			s[owner.Name], isSelected[owner.Name] = []NodeStatus{owner}, true
+		}
+	}
+	for _, duplicate := range nodes {
+		if duplicate.IsDuplicate && isSelected[duplicate.Name] {
+			s[duplicate.Name] = append(s[duplicate.Name], duplicate)
+		}
+	}
+}
+
+// compareKnowledge is positive if a is the better evidence about a node.
+func compareKnowledge(a, b *NodeStatus) int {
+	compareFlags := func(a, b bool) int {
+		switch {
+		case a == b:
+			return 0
+		case a:
+			return 1
+		default:
+			return -1
+		}
+	}
+	return cmp.Or(
+		compareFlags(a.IsReachable, b.IsReachable), compareFlags(a.HasReport, b.HasReport),
+		a.Report.RecordPosition.Compare(b.Report.RecordPosition), compareFlags(a.IsConfirmed, b.IsConfirmed),
+		cmp.Compare(b.SilentTime, a.SilentTime),
+	)
+}

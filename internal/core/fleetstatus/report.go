@@ -1,0 +1,124 @@
+package fleetstatus
+
+import (
+	"slices"
+	"time"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+)
+
+// Report is what an agent or origin tells the trackers about itself. It holds
+// facts only: Report.DescribeRelease relates them to a record.
+type Report struct {
+	Reason      string // a fault of the whole node, such as a record that it cannot store
+	IsReady     bool   // the node has caught up; an origin accepts publications
+	IsScheduler bool
+	// RecordPosition is the position of the record from which Channels was derived.
+	RecordPosition record.Position
+	// Channels has one entry for each subscribed channel, with or without a
+	// release. An origin subscribes to every channel of the record.
+	Channels []ChannelReport
+	// HeldDigests lists the releases that are complete and durable on the node,
+	// retained ones included. Only the first MaxHeldCount are transmitted.
+	HeldDigests []manifest.Digest
+	// FreeBytes is the space that a new release can use, including what the node would delete for it.
+	FreeBytes int64
+
+	DownloadedBytes int64 // decoded piece bytes received since the process started
+	// Traffic holds cumulative counters, of which the session sends the increments.
+	// The caller must not modify it afterwards. It is nil in a Snapshot.
+	Traffic map[TrafficKey]TrafficCount
+
+	// The session sets the certificate fields.
+	CertificateSerial    string
+	CertificateExpiresAt time.Time
+}
+
+// MaxHeldCount limits Report.HeldDigests on the wire.
+const MaxHeldCount = 512
+
+// ChannelReport describes one subscribed channel.
+type ChannelReport struct {
+	Name string
+	// The last activation. ActivePosition is the record.Release.Position that it had.
+	ActiveRelease  string
+	ActiveDigest   manifest.Digest
+	ActivePosition record.Position
+	HookState      HookState
+	// Reason says why the server does not activate, or describes its unfinished or failed hook.
+	Reason string
+	// Releases are the releases of the channel that the node downloads or holds open.
+	Releases []ReleaseReport
+}
+
+// ReleaseReport describes the local copy of one release.
+type ReleaseReport struct {
+	ManifestDigest manifest.Digest // as in the record, so that of the draft during an upload
+	// State is StateDownloading, StateVerifying, StateFailed or, once the copy is
+	// sealed, StateStaged, whether or not it is active.
+	State         State
+	Reason        string // why the download is not making progress
+	VerifiedBytes int64  // verified and durable
+	// IsHalted reports that the server's rack has stopped activating this release.
+	IsHalted bool
+	// BytesPerSecond is the recent growth of VerifiedBytes. The tracker measures it.
+	BytesPerSecond int64
+}
+
+// TrafficKey identifies the pieces of one content that came from one location.
+type TrafficKey struct {
+	ContentID uint64 // see manifest.Digest.GetContentID
+	Source    topology.Location
+}
+
+// TrafficCount counts piece bytes as transferred and after decoding.
+type TrafficCount struct {
+	WireBytes, DecodedBytes int64
+}
+
+// Add increases both counts by those of other.
+func (c *TrafficCount) Add(other TrafficCount) {
+	c.WireBytes += other.WireBytes
+	c.DecodedBytes += other.DecodedBytes
+}
+
+// FindChannel returns the report of the channel called name, or nil if the node does not subscribe to it.
+func (r *Report) FindChannel(name string) *ChannelReport {
+	if index := slices.IndexFunc(r.Channels, func(channel ChannelReport) bool { return channel.Name == name }); index >= 0 {
+		return &r.Channels[index]
+	}
+	return nil
+}
+
+// IsDownloading reports whether any release of the node lacks pieces.
+func (r *Report) IsDownloading() bool {
+	return slices.ContainsFunc(r.Channels, func(channel ChannelReport) bool {
+		return slices.ContainsFunc(channel.Releases, func(release ReleaseReport) bool { return release.State == StateDownloading })
+	})
+}
+
+// HoldsRelease reports whether the release with digest is complete and durable on the node.
+func (r *Report) HoldsRelease(digest manifest.Digest) bool {
+	for index := range r.Channels {
+		if release := r.Channels[index].FindRelease(digest); release != nil {
+			return release.State == StateStaged
+		}
+	}
+	return slices.Contains(r.HeldDigests, digest)
+}
+
+// FindRelease returns the report of the release with digest, or nil.
+func (c *ChannelReport) FindRelease(digest manifest.Digest) *ReleaseReport {
+	if index := slices.IndexFunc(c.Releases, func(release ReleaseReport) bool { return release.ManifestDigest == digest }); index >= 0 {
+		return &c.Releases[index]
+	}
+	return nil
+}
+
+// HasSwitchedTo reports whether the last activation was that of release. Both
+// the content and the position count, since a rollback activates a content again.
+func (c *ChannelReport) HasSwitchedTo(release *record.Release) bool {
+	return c.ActiveDigest == release.ManifestDigest && c.ActivePosition.Compare(release.Position) >= 0
+}

@@ -1,0 +1,178 @@
+package fleetstatus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+)
+
+const (
+	// MaxDetailsSize limits the encoded details of a report, in bytes.
+	MaxDetailsSize = 64 << 10
+	// MaxReasonSize limits each reason of a report, in bytes. The channels of a
+	// node share it, down to minReasonSize each.
+	MaxReasonSize = 1024
+	minReasonSize = 128
+	// maxReleaseCount limits the releases of a report, over all its channels.
+	maxReleaseCount = 256
+	// maxExpiryUnixSeconds is the year 10000, which JSON timestamps cannot express.
+	maxExpiryUnixSeconds = 253_402_300_800
+)
+
+// reasonOldVersion is reported for a node that sends version 1 reports.
+const reasonOldVersion = "runs an older version of rackswarm, which cannot follow new records; upgrade it"
+
+// EncodeReport returns the wire form of report, without its traffic.
+func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
+	details := &trackerpb.Details{
+		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler,
+		RecordPosition:    record.EncodePosition(report.RecordPosition),
+		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(),
+	}
+	progress := &trackerpb.Progress{DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes}
+	for _, digest := range report.HeldDigests[:min(len(report.HeldDigests), MaxHeldCount)] {
+		details.HeldDigests = append(details.HeldDigests, digest[:])
+	}
+	slices.SortFunc(details.HeldDigests, slices.Compare) // another order is not a change
+	for _, channel := range report.Channels {
+		reasonSize := max(MaxReasonSize/len(report.Channels), minReasonSize)
+		encoded := &trackerpb.ChannelDetails{
+			Name: channel.Name, ActiveRelease: channel.ActiveRelease, ActiveDigest: channel.ActiveDigest[:],
+			ActivePosition: record.EncodePosition(channel.ActivePosition),
+			HookState:      string(channel.HookState), Reason: truncateReason(channel.Reason, reasonSize),
+		}
+		for _, release := range channel.Releases {
+			encoded.Releases = append(encoded.Releases, &trackerpb.ReleaseDetails{
+				ManifestDigest: release.ManifestDigest[:], State: string(release.State),
+				Reason: truncateReason(release.Reason, reasonSize), IsHalted: release.IsHalted,
+			})
+			progress.VerifiedBytes = append(progress.VerifiedBytes, release.VerifiedBytes)
+		}
+		details.Channels = append(details.Channels, encoded)
+	}
+	return details, progress
+}
+
+// truncateReason returns valid UTF-8, which protobuf requires and which hook output or a cut rune is not.
+func truncateReason(reason string, maxSize int) string {
+	return strings.ToValidUTF8(reason[:min(len(reason), maxSize)], "?")
+}
+
+// ValidateDetails returns an error if details exceed a limit or name an unknown state.
+func ValidateDetails(details *trackerpb.Details) error {
+	if size := proto.Size(details); size > MaxDetailsSize {
+		return fmt.Errorf("details of %d bytes exceed the limit of %d", size, MaxDetailsSize)
+	}
+	releases := ListReleaseDetails(details)
+	if count := max(len(releases), len(details.GetChannels())); count > maxReleaseCount {
+		return fmt.Errorf("%d channels or releases exceed the limit of %d", count, maxReleaseCount)
+	}
+	for _, release := range releases {
+		if state := State(release.GetState()); !slices.Contains([]State{StateDownloading, StateVerifying, StateStaged, StateFailed}, state) {
+			return fmt.Errorf("unknown state %.100q of a release", state)
+		}
+	}
+	return nil
+}
+
+// ListReleaseDetails returns the releases of every channel, in the order of trackerpb.Progress.VerifiedBytes.
+func ListReleaseDetails(details *trackerpb.Details) []*trackerpb.ReleaseDetails {
+	var releases []*trackerpb.ReleaseDetails
+	for _, channel := range details.GetChannels() {
+		releases = append(releases, channel.GetReleases()...)
+	}
+	return releases
+}
+
+// decodeReport is the inverse of EncodeReport. state resolves the release names of a version 1 report.
+func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
+	details, progress := status.GetDetails(), status.GetProgress()
+	report := Report{
+		Reason: details.GetReason(), IsReady: details.GetIsReady(), IsScheduler: details.GetIsScheduler(),
+		RecordPosition: record.DecodePosition(details.GetRecordPosition()),
+		FreeBytes:      progress.GetFreeBytes(), DownloadedBytes: progress.GetDownloadedBytes(),
+		CertificateSerial: details.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(details.GetCertificateExpiryUnixSeconds()),
+	}
+	for _, digest := range details.GetHeldDigests() {
+		report.HeldDigests = append(report.HeldDigests, decodeDigest(digest))
+	}
+	releaseIndex := 0
+	for _, channel := range details.GetChannels() {
+		decoded := ChannelReport{
+			Name: channel.GetName(), ActiveRelease: channel.GetActiveRelease(), ActiveDigest: decodeDigest(channel.GetActiveDigest()),
+			ActivePosition: record.DecodePosition(channel.GetActivePosition()),
+			HookState:      HookState(channel.GetHookState()), Reason: channel.GetReason(),
+		}
+		for _, release := range channel.GetReleases() {
+			decoded.Releases = append(decoded.Releases, ReleaseReport{
+				ManifestDigest: decodeDigest(release.GetManifestDigest()), State: State(release.GetState()),
+				Reason: release.GetReason(), IsHalted: release.GetIsHalted(),
+				VerifiedBytes:  getCount(progress.GetVerifiedBytes(), releaseIndex),
+				BytesPerSecond: getCount(status.GetBytesPerSecond(), releaseIndex),
+			})
+			releaseIndex++
+		}
+		report.Channels = append(report.Channels, decoded)
+	}
+	if details.GetV1State() != "" {
+		report.Reason, report.Channels = joinReasons(reasonOldVersion, report.Reason), []ChannelReport{convertV1Report(details, progress, state)}
+	}
+	return report
+}
+
+// convertV1Report expresses a version 1 report, which names one release, as the default channel.
+func convertV1Report(details *trackerpb.Details, progress *trackerpb.Progress, state *record.State) ChannelReport {
+	findDigest := func(name string) manifest.Digest {
+		channel := NewChannel(state, record.DefaultChannel)
+		for _, release := range append(channel.ListReleases(), listPointers(channel.Recent)...) {
+			if release.Name == name {
+				return release.ManifestDigest
+			}
+		}
+		return manifest.Digest{}
+	}
+	target := ReleaseReport{ManifestDigest: findDigest(details.GetV1TargetRelease()), VerifiedBytes: max(progress.GetV1VerifiedBytes(), 0)}
+	switch reported := State(details.GetV1State()); reported {
+	case StateActive, StateStaged:
+		target.State = StateStaged
+	case StateVerifying, StateFailed:
+		target.State = reported
+	default:
+		target.State = StateDownloading
+	}
+	return ChannelReport{
+		Name: record.DefaultChannel, ActiveRelease: details.GetV1ActiveRelease(), ActiveDigest: findDigest(details.GetV1ActiveRelease()),
+		ActivePosition: record.DecodePosition(details.GetV1ActivePosition()), HookState: HookState(details.GetV1HookState()),
+		Releases: []ReleaseReport{target},
+	}
+}
+
+// decodeDigest returns the zero digest, which matches no release, unless encoded has the size of a digest.
+func decodeDigest(encoded []byte) (digest manifest.Digest) {
+	if len(encoded) == len(digest) {
+		digest = manifest.Digest(encoded)
+	}
+	return digest
+}
+
+func decodeExpiry(unixSeconds int64) time.Time {
+	if unixSeconds <= 0 || unixSeconds >= maxExpiryUnixSeconds {
+		return time.Time{}
+	}
+	return time.Unix(unixSeconds, 0).UTC()
+}
+
+// getCount returns counts[index], or 0 if it is missing or negative.
+func getCount(counts []int64, index int) int64 {
+	if index >= len(counts) {
+		return 0
+	}
+	return max(counts[index], 0)
+}

@@ -1,0 +1,167 @@
+package fleetstatus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+)
+
+// AbsenceTimeout is how long an unreachable node must have been silent to count
+// as absent. It exceeds the time that a live node takes to reconnect to a tracker.
+const AbsenceTimeout = 5 * time.Second
+
+// Snapshot is what one or more trackers know about the fleet at one moment: the
+// newest record, and the last report of each node. It is immutable.
+type Snapshot struct {
+	State        record.State // zero if the fleet has no record
+	Nodes        []NodeStatus // ordered by location, then name
+	RemovedNames []string
+	Links        []LinkTraffic // of all channels
+	Releases     []ReleaseTraffic
+	Changes      []Change
+	// RackBytesPerSecond is the rate at which the slowest rack received in the
+	// last rollout that measured one, or 0.
+	RackBytesPerSecond int64
+	// Trackers are those whose knowledge the snapshot combines.
+	Trackers []Tracker
+	// Uptime is the longest time that one of Trackers has run without a pause.
+	Uptime time.Duration
+}
+
+// NodeStatus is the last report of one process, with the tracker's knowledge of its age.
+type NodeStatus struct {
+	topology.Member
+
+	Report Report
+	// HasReport is false for a node that the trackers know only from its peers.
+	HasReport         bool
+	IsReachable       bool
+	UnreachableReason string
+	// SilentTime is the time since the last report, or since the start of the tracker.
+	SilentTime time.Duration
+	// IsConfirmed reports that the node made Report after the watch began.
+	IsConfirmed bool
+	// ConflictingAddress is that of another live node with this name. IsDuplicate
+	// is set if the name belongs to that node.
+	ConflictingAddress string
+	IsDuplicate        bool
+}
+
+// LinkTraffic counts the piece bytes on one direction of a link.
+type LinkTraffic struct {
+	LinkID
+	TrafficCount
+
+	BytesPerSecond int64 // only in Snapshot.Links
+}
+
+// ReleaseTraffic is the traffic of a release since it entered the record.
+type ReleaseTraffic struct {
+	Channel, RolloutID string
+	Links              []LinkTraffic
+	// Servers counts what all servers have received, from their own racks too.
+	Servers TrafficCount
+}
+
+// IsSubscribed reports whether the node subscribes to channel. A node without a
+// report may subscribe to any, so that no wait overlooks it.
+func (n *NodeStatus) IsSubscribed(channel string) bool {
+	return !n.HasReport || n.Report.FindChannel(channel) != nil
+}
+
+// IsAbsent reports whether node is unreachable for longer than a reconnection
+// explains. Silence counts only while a tracker was listening.
+func (s *Snapshot) IsAbsent(node *NodeStatus) bool {
+	return !node.IsReachable && min(node.SilentTime, s.Uptime) >= AbsenceTimeout
+}
+
+// ListServers returns the agents that subscribe to channel.
+func (s *Snapshot) ListServers(channel string) []*NodeStatus {
+	return slices.DeleteFunc(listPointers(s.Nodes), func(node *NodeStatus) bool { return node.IsOrigin || !node.IsSubscribed(channel) })
+}
+
+// ListHolders returns the nodes, reachable or not, whose last report has the
+// release with digest complete and durable.
+func (s *Snapshot) ListHolders(digest manifest.Digest) []*NodeStatus {
+	return slices.DeleteFunc(listPointers(s.Nodes), func(node *NodeStatus) bool { return !node.Report.HoldsRelease(digest) })
+}
+
+// FindTraffic returns the traffic of release in channel; it is zero if there was none.
+func (s *Snapshot) FindTraffic(channel string, release *record.Release) ReleaseTraffic {
+	for _, traffic := range s.Releases {
+		if traffic.Channel == channel && traffic.RolloutID == GetRolloutID(release) {
+			return traffic
+		}
+	}
+	return ReleaseTraffic{}
+}
+
+// DecodeSnapshot converts the snapshot of one tracker. state is the verified content of its envelope.
+func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddress string) *Snapshot {
+	snapshot := &Snapshot{
+		State: state, RemovedNames: encoded.GetRemovedNames(), Links: decodeLinks(encoded.GetLinks()),
+		RackBytesPerSecond: encoded.GetRackBytesPerSecond(), Uptime: time.Duration(encoded.GetUptimeMilliseconds()) * time.Millisecond,
+		Nodes: make([]NodeStatus, len(encoded.GetNodes())),
+		Trackers: []Tracker{{
+			Address: trackerAddress, DashboardURL: encoded.GetDashboardUrl(),
+			CertificateSerial: encoded.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(encoded.GetCertificateExpiryUnixSeconds()),
+		}},
+	}
+	for index, node := range encoded.GetNodes() {
+		snapshot.Nodes[index] = NodeStatus{
+			Member: node.GetMember().ToTopologyMember(), Report: decodeReport(node, &state), HasReport: node.GetDetails() != nil,
+			IsReachable: node.GetUnreachableReason() == "", UnreachableReason: node.GetUnreachableReason(),
+			SilentTime: time.Duration(node.GetSilentMilliseconds()) * time.Millisecond, IsConfirmed: node.GetIsConfirmed(),
+			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(),
+		}
+	}
+	snapshot.sortNodes()
+	for _, traffic := range encoded.GetReleases() {
+		snapshot.Releases = append(snapshot.Releases, ReleaseTraffic{
+			Channel: traffic.GetChannel(), RolloutID: traffic.GetRolloutId(), Links: decodeLinks(traffic.GetLinks()),
+			Servers: TrafficCount{WireBytes: traffic.GetServerWireBytes(), DecodedBytes: traffic.GetServerDecodedBytes()},
+		})
+	}
+	for _, change := range encoded.GetChanges() {
+		snapshot.Changes = append(snapshot.Changes, Change{
+			Subject: change.GetSubject(), Action: record.Action(change.GetAction()), Operator: change.GetOperator(),
+			CreatedAt: time.UnixMilli(change.GetCreatedAtUnixMilliseconds()).UTC(),
+		})
+	}
+	return snapshot
+}
+
+// DecodeLinkID returns the link that counter describes.
+func DecodeLinkID(counter *trackerpb.LinkCounter) LinkID {
+	return LinkID{Kind: LinkKind(counter.GetKind()), From: counter.GetFrom(), To: counter.GetTo()}
+}
+
+func decodeLinks(encoded []*trackerpb.LinkCounter) []LinkTraffic {
+	links := make([]LinkTraffic, len(encoded))
+	for index, link := range encoded {
+		links[index] = LinkTraffic{
+			LinkID:         DecodeLinkID(link),
+			TrafficCount:   TrafficCount{WireBytes: link.GetWireBytes(), DecodedBytes: link.GetDecodedBytes()},
+			BytesPerSecond: link.GetBytesPerSecond(),
+		}
+	}
+	return links
+}
+
+func (s *Snapshot) sortNodes() {
+	compareNodes := func(a, b *NodeStatus) int {
+		return cmp.Or(a.Compare(b.Location), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
+	}
+	// Sorting pointers avoids moving the large elements repeatedly.
+	pointers := listPointers(s.Nodes)
+	slices.SortFunc(pointers, compareNodes)
+	s.Nodes = make([]NodeStatus, len(pointers))
+	for index, node := range pointers {
+		s.Nodes[index] = *node
+	}
+}

@@ -1,0 +1,88 @@
+package fleetstatus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"rackswarm/internal/format/credentials"
+)
+
+// ListWarnings describes what an operator should fix although no node has failed.
+func (s *Snapshot) ListWarnings(now time.Time) []string {
+	return slices.Concat([]string{}, s.listLabelWarnings(), s.listCertificateWarnings(now))
+}
+
+// listLabelWarnings finds labels that differ only in letter case. Each spelling
+// is a site, rack or channel of its own, which is rarely intended.
+func (s *Snapshot) listLabelWarnings() []string {
+	sites, racks, channels := labelSpellings{}, labelSpellings{}, labelSpellings{}
+	for index := range s.Nodes {
+		node := &s.Nodes[index]
+		sites.addNode(node.Site, node.Name)
+		if !node.IsCore() {
+			racks.addNode(node.Location.String(), node.Name)
+		}
+		for _, channel := range node.Report.Channels {
+			channels.addNode(channel.Name, node.Name)
+		}
+	}
+	warnings := slices.Concat(sites.listWarnings("sites"), racks.listWarnings("racks"), channels.listWarnings("channels"))
+	return warnings[:min(len(warnings), maxListedCount)]
+}
+
+// labelSpellings maps a label in lower case to each spelling and the nodes that use it.
+type labelSpellings map[string]map[string][]string
+
+func (l labelSpellings) addNode(label, nodeName string) {
+	key := strings.ToLower(label)
+	if l[key] == nil {
+		l[key] = map[string][]string{}
+	}
+	l[key][label] = append(l[key][label], nodeName)
+}
+
+func (l labelSpellings) listWarnings(noun string) []string {
+	const maxNameCount = 3
+	var warnings []string
+	for _, key := range slices.Sorted(maps.Keys(l)) {
+		if len(l[key]) < 2 {
+			continue
+		}
+		var spellings []string
+		for _, label := range slices.Sorted(maps.Keys(l[key])) {
+			spellings = append(spellings, fmt.Sprintf("%q (%s)", label, JoinNames(l[key][label], maxNameCount)))
+		}
+		warnings = append(warnings, fmt.Sprintf("%s differ only in letter case, but count as different %s", english.WordSeries(spellings, "and"), noun))
+	}
+	return warnings
+}
+
+// listCertificateWarnings describes the certificates of trackers and nodes
+// that are due for renewal, earliest first. Nodes can share a certificate.
+func (s *Snapshot) listCertificateWarnings(now time.Time) []string {
+	holders := map[int64][]string{} // by expiry, in Unix seconds
+	addHolder := func(name string, expiresAt time.Time) {
+		if !expiresAt.IsZero() && credentials.IsNearExpiry(expiresAt, now) {
+			holders[expiresAt.Unix()] = append(holders[expiresAt.Unix()], name)
+		}
+	}
+	for _, tracker := range s.Trackers {
+		addHolder(strings.TrimSpace("tracker "+tracker.Address), tracker.CertificateExpiresAt)
+	}
+	for index := range s.Nodes {
+		addHolder(s.Nodes[index].Name, s.Nodes[index].Report.CertificateExpiresAt)
+	}
+	var warnings []string
+	for index, expiry := range slices.Sorted(maps.Keys(holders)) {
+		if index == maxListedCount {
+			return append(warnings, fmt.Sprintf("and %d later expiry times", len(holders)-index))
+		}
+		warnings = append(warnings, fmt.Sprintf("certificate expires %s: %s", FormatTime(time.Unix(expiry, 0)), JoinNames(holders[expiry], maxListedCount)))
+	}
+	return warnings
+}

@@ -1,0 +1,95 @@
+package tracker
+
+import (
+	"context"
+	"time"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	// observationInterval is the longest time between two snapshots of a status stream or of the observer.
+	observationInterval = time.Second
+	// A change ends that time early, but not before minSnapshotGap, nor before
+	// snapshotGapPerSession for each session, which bounds the CPU share of a stream.
+	minSnapshotGap        = 20 * time.Millisecond
+	snapshotGapPerSession = 250 * time.Microsecond
+	// maxObservationGap is the time without a snapshot after which the process is taken to have been paused.
+	maxObservationGap = 3 * observationInterval
+)
+
+// observation is the state from which a tracker describes the fleet. Tracker.mutex guards it.
+type observation struct {
+	links linkCounters
+	// probeNumber counts the status streams that have asked every node to confirm its report.
+	probeNumber uint64
+	// changed is closed when a node's details change or it answers a probe; nil while nobody waits.
+	changed chan struct{}
+
+	runningSince, lastRunningAt time.Time
+
+	entries        []*trackerpb.Member // of the membership at entriesVersion
+	entriesVersion uint64
+	changes        []*trackerpb.Change // of the history up to changesRecord
+	changesRecord  *record.Record
+}
+
+func (o *observation) notifyChange() {
+	if o.changed != nil {
+		close(o.changed)
+		o.changed = nil
+	}
+}
+
+// measureUptime returns how long the process has run without a pause. The
+// silence of a node during a pause says nothing about the node.
+func (o *observation) measureUptime(now time.Time) time.Duration {
+	if now.Sub(o.lastRunningAt) > maxObservationGap {
+		o.runningSince = now
+	}
+	o.lastRunningAt = now
+	return now.Sub(o.runningSince)
+}
+
+// repeatOnChange calls step at once, after every observationInterval, and soon
+// after a node's details or the newest record change, until step fails or ctx ends.
+func (t *Tracker) repeatOnChange(ctx context.Context, step func() error) error {
+	for {
+		t.mutex.Lock()
+		if t.observation.changed == nil {
+			t.observation.changed = make(chan struct{})
+		}
+		nodeChanged := t.observation.changed
+		gap := min(max(time.Duration(t.sessionCount)*snapshotGapPerSession, minSnapshotGap), observationInterval)
+		t.mutex.Unlock()
+		recordChanged := t.ledger.WatchChanges()
+		if err := step(); err != nil {
+			return err
+		}
+		if !wakeup.Sleep(ctx, gap) {
+			return ctx.Err()
+		}
+		select {
+		case <-nodeChanged:
+		case <-recordChanged:
+		case <-time.After(observationInterval - gap):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// runObserver follows the fleet until ctx is cancelled.
+func (t *Tracker) runObserver(ctx context.Context) {
+	absences := absenceLog{logger: t.logger, since: map[string]time.Time{}}
+	_ = t.repeatOnChange(ctx, func() error { // only ctx ends it
+		now := time.Now()
+		t.mutex.Lock()
+		t.observation.links.sampleRates(now)
+		t.mutex.Unlock()
+		absences.update(t.GetSnapshot(), now)
+		return nil
+	})
+}

@@ -1,0 +1,100 @@
+package tracker
+
+import (
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
+)
+
+// rateWindow is the time over which a rate is measured.
+const rateWindow = 3 * time.Second
+
+// report is the accumulated status of one process.
+type report struct {
+	details    *trackerpb.Details
+	progress   *trackerpb.Progress
+	receivedAt time.Time // zero for a report loaded from the tracker's file
+	// probeNumber is the highest Settings.probe_number that the node had seen when it reported.
+	probeNumber uint64
+	rates       []releaseRate // in the order of progress.VerifiedBytes
+}
+
+// releaseRate measures the verified bytes of one release.
+type releaseRate struct {
+	digest string
+	meter  rateMeter
+}
+
+// updateReport applies the status in message. It requires t.mutex.
+func (t *Tracker) updateReport(current *session, message *trackerpb.NodeMessage, now time.Time) {
+	status := current.report
+	status.receivedAt = now
+	if progress := message.GetProgress(); progress != nil {
+		status.progress = progress
+	}
+	if details := message.GetDetails(); details != nil {
+		status.setDetails(details)
+		t.isDirty = true
+	}
+	if message.GetDetails() != nil || message.GetProbeNumber() > status.probeNumber {
+		status.probeNumber = max(status.probeNumber, message.GetProbeNumber())
+		t.observation.notifyChange()
+	}
+	for index, verifiedBytes := range status.progress.GetVerifiedBytes() {
+		if index < len(status.rates) {
+			status.rates[index].meter.addSample(now, verifiedBytes)
+		}
+	}
+	t.observation.links.followRecord(t.ledger.GetNewest())
+	for _, traffic := range message.GetTraffic() {
+		t.observation.links.addTraffic(current.member, fleetstatus.TrafficKey{
+			ContentID: traffic.GetContentId(), Source: topology.Location{Site: traffic.GetSite(), Rack: traffic.GetRack()},
+		}, fleetstatus.TrafficCount{WireBytes: traffic.GetWireBytes(), DecodedBytes: traffic.GetDecodedBytes()})
+	}
+}
+
+// setDetails keeps the rates of the releases that remain.
+func (r *report) setDetails(details *trackerpb.Details) {
+	meters := map[string]rateMeter{}
+	for _, rate := range r.rates {
+		meters[rate.digest] = rate.meter
+	}
+	r.details, r.rates = details, nil
+	for _, release := range fleetstatus.ListReleaseDetails(details) {
+		digest := string(release.GetManifestDigest())
+		r.rates = append(r.rates, releaseRate{digest: digest, meter: meters[digest]})
+	}
+}
+
+// rateMeter measures the growth of a counter.
+type rateMeter struct {
+	previous, current rateSample // at least rateWindow apart, once both are set
+	latest            rateSample
+}
+
+type rateSample struct {
+	at    time.Time
+	value int64
+}
+
+func (m *rateMeter) addSample(now time.Time, value int64) {
+	sample := rateSample{at: now, value: value}
+	switch {
+	case m.current.at.IsZero() || value < m.latest.value:
+		m.previous, m.current = sample, sample
+	case now.Sub(m.current.at) >= rateWindow:
+		m.previous, m.current = m.current, sample
+	}
+	m.latest = sample
+}
+
+// getRate returns the growth per second over the last one to two windows.
+func (m *rateMeter) getRate() int64 {
+	elapsed := m.latest.at.Sub(m.previous.at)
+	if elapsed < rateWindow/10 {
+		return 0
+	}
+	return int64(float64(m.latest.value-m.previous.value) / elapsed.Seconds())
+}

@@ -1,0 +1,51 @@
+package tracker
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+)
+
+// statusWriteTimeout ends the status stream of a client that has stopped reading.
+const statusWriteTimeout = 30 * time.Second
+
+// serveStatusStream sends snapshots in one Zstandard frame, so that each costs
+// little more than its differences from the previous one.
+func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.Request) {
+	compressor, err := zstd.NewWriter(response, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(trackerpb.StatusWindowSize), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		transport.WriteError(response, err)
+		return
+	}
+	probeNumber := uint64(noProbe)
+	if request.URL.Query().Has(trackerpb.ConfirmParameter) {
+		probeNumber = t.probeNodes()
+	}
+	controller := http.NewResponseController(response)
+	err = t.repeatOnChange(request.Context(), func() error {
+		if err := controller.SetWriteDeadline(time.Now().Add(statusWriteTimeout)); err != nil {
+			return err
+		}
+		_, err := protodelim.MarshalTo(compressor, t.buildSnapshot(t.ledger.GetNewest(), probeNumber))
+		return errors.Join(err, compressor.Flush(), controller.Flush())
+	})
+	t.logger.Debug("status stream ended", "error", err)
+}
+
+// probeNodes asks every node for a report, and returns the number that such a
+// report carries. A report with that number was made after this call, whatever
+// the clocks say and however long a message was in transit.
+func (t *Tracker) probeNodes() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.observation.probeNumber++
+	t.reconcileRequests.Notify()
+	return t.observation.probeNumber
+}

@@ -1,0 +1,88 @@
+package trackerclient
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+)
+
+// maxSnapshotSize limits one decompressed snapshot, in bytes.
+const maxSnapshotSize = 64 << 20
+
+var errNoSnapshot = errors.New("no status received")
+
+// readStatusStream passes each snapshot of one tracker to yield, and returns nil once yield returns false.
+func (c *Client) readStatusStream(ctx context.Context, address, path string, yield func(*fleetstatus.Snapshot) bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(attemptTimeout, func() { cancel(errNoSnapshot) })
+	defer watchdog.Stop()
+	body, err := c.openResponse(ctx, address, path)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return decodeStatusStream(body, c.dialer.GetCredentials(), address, func(snapshot *fleetstatus.Snapshot) bool {
+		watchdog.Stop()
+		defer watchdog.Reset(attemptTimeout)
+		return yield(snapshot)
+	})
+}
+
+// openResponse returns the body of a successful GET request, which the caller closes.
+func (c *Client) openResponse(ctx context.Context, address, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.dialer.GetHTTPClient().Do(request)
+	if err != nil {
+		return nil, errors.Unwrap(err) // always a *url.Error, whose URL means nothing to a user
+	}
+	if err := transport.CheckResponse(response); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+func decodeStatusStream(stream io.Reader, trusted *credentials.Credentials, address string, yield func(*fleetstatus.Snapshot) bool) error {
+	decompressor, err := zstd.NewReader(stream, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(trackerpb.StatusWindowSize))
+	if err != nil {
+		return err
+	}
+	defer decompressor.Close()
+	messages := bufio.NewReader(decompressor)
+	var envelope []byte
+	var state record.State
+	for {
+		encoded := &trackerpb.Snapshot{}
+		if err := (protodelim.UnmarshalOptions{MaxSize: maxSnapshotSize}).UnmarshalFrom(messages, encoded); err != nil {
+			return fmt.Errorf("read status: %w", err)
+		}
+		if len(encoded.GetEnvelope()) > 0 && !bytes.Equal(encoded.GetEnvelope(), envelope) {
+			verified, err := record.Verify(trusted, encoded.GetEnvelope())
+			if err != nil {
+				return err
+			}
+			envelope, state = encoded.GetEnvelope(), verified.State
+		}
+		if !yield(fleetstatus.DecodeSnapshot(encoded, state, address)) {
+			return nil
+		}
+	}
+}
