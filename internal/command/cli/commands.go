@@ -29,6 +29,7 @@ type rootCommand struct {
 	// Commands that inspect the fleet.
 	Status   statusCommand   `cmd:"" group:"Inspection:" help:"Show the progress of the fleet by site and rack, and the stragglers."`
 	Releases releasesCommand `cmd:"" group:"Inspection:" help:"Show who published, activated or rolled back what, and when."`
+	Report   reportCommand   `cmd:"" group:"Inspection:" help:"Show how the rollout of a release went, and what limited it."`
 	Verify   verifyCommand   `cmd:"" group:"Inspection:" help:"Rehash the active release of a data directory, offline."`
 
 	// Commands that manage credentials.

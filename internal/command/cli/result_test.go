@@ -58,7 +58,7 @@ func TestResultsMergeIntoOneDocument(t *testing.T) {
 func TestEveryOperatorCommandPrintsJSONOnFailure(t *testing.T) {
 	missing := filepath.Join(t.TempDir(), "missing")
 	for _, command := range []string{
-		"publish source --name v1", "activate v1", "rollback v1", "limit", "pause", "resume", "status", "status --watch", "releases",
+		"publish source --name v1", "activate v1", "rollback v1", "limit", "pause", "resume", "status", "status --watch", "releases", "report v1",
 		"remove-node a", "rotate-key", "certificate revoke ab",
 	} {
 		t.Run(command, func(t *testing.T) {

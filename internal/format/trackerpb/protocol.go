@@ -26,6 +26,7 @@ const (
 	PathSubmit     = "/v1/tracker/submit"
 	PathRemoveNode = "/v1/tracker/remove-node"
 	PathStatus     = "/v2/tracker/status"
+	PathReports    = "/v1/tracker/reports"
 )
 
 // ConfirmParameter in the query of PathStatus makes every node confirm its report.

@@ -31,6 +31,7 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	handleReadOnly("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listEnvelopes)))
 	mux.Handle("POST "+trackerpb.PathRemoveNode, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.removeNode)))
 	handleReadOnly("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))
+	handleReadOnly("GET "+trackerpb.PathReports, t.requireCaughtUp(http.HandlerFunc(t.serveReports)))
 	return transport.RequireOperator(mux)
 }
 

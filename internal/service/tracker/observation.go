@@ -89,7 +89,9 @@ func (t *Tracker) runObserver(ctx context.Context) {
 		t.mutex.Lock()
 		t.observation.links.sampleRates(now)
 		t.mutex.Unlock()
-		absences.update(t.GetSnapshot(), now)
+		absences.update(t.recordRollouts(), now)
+		t.reports.save(false)
 		return nil
 	})
+	t.reports.save(true)
 }

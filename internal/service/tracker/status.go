@@ -32,6 +32,7 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 	identity := t.credentials.GetIdentity()
 	snapshot := &trackerpb.Snapshot{
 		DashboardUrl: t.dashboardURL, CertificateSerial: identity.Serial, CertificateExpiryUnixSeconds: identity.ExpiresAt.Unix(),
+		RackBytesPerSecond: t.reports.rackBytesPerSecond.Load(),
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

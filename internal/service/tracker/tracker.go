@@ -50,6 +50,7 @@ type Tracker struct {
 	topology     *trackerpb.Topology
 	refusalLog   rate.Sometimes
 	counters     counters
+	reports      *reportStore
 
 	reconcileRequests wakeup.Signal
 	caughtUp          chan struct{} // closed by reconcile
@@ -76,6 +77,7 @@ func New(config Config) (*Tracker, error) {
 		dashboardURL:      config.DashboardURL,
 		topology:          trackerpb.NewTopology(config.SiteLinks),
 		refusalLog:        rate.Sometimes{Interval: refusalLogInterval},
+		reports:           openReportStore(config.StateDirectory, config.Logger),
 		counters:          newCounters(),
 		reconcileRequests: wakeup.NewSignal(),
 		caughtUp:          make(chan struct{}),

@@ -1,0 +1,120 @@
+package rolloutreport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+)
+
+// peakWindow is long enough for the nodes' report intervals not to inflate a peak.
+const peakWindow = 10 * time.Second
+
+// linkProgress is the traffic of a rollout on one link so far.
+type linkProgress struct {
+	fleetstatus.LinkID
+
+	WireBytes          int64 `json:"wire_bytes"`
+	DecodedBytes       int64 `json:"decoded_bytes"`
+	WindowStartBytes   int64 `json:"window_start_bytes"`
+	PeakBytesPerSecond int64 `json:"peak_bytes_per_second"`
+}
+
+// trafficProgress is the traffic of a rollout so far.
+type trafficProgress struct {
+	Links              []linkProgress `json:"links"`
+	ServerWireBytes    int64          `json:"server_wire_bytes"`
+	ServerDecodedBytes int64          `json:"server_decoded_bytes"`
+	// DownloadTime is the time in which any server was downloading, outside pauses.
+	DownloadTime time.Duration `json:"download_time"`
+	WindowStart  time.Duration `json:"window_start"` // a value of DownloadTime
+}
+
+// update replaces the counts by those of traffic, which took downloadTime more.
+func (p *trafficProgress) update(traffic fleetstatus.ReleaseTraffic, downloadTime time.Duration) {
+	previous := map[fleetstatus.LinkID]linkProgress{}
+	for _, link := range p.Links {
+		previous[link.LinkID] = link
+	}
+	p.DownloadTime += downloadTime
+	p.Links, p.ServerWireBytes, p.ServerDecodedBytes = nil, traffic.Servers.WireBytes, traffic.Servers.DecodedBytes
+	window := p.DownloadTime - p.WindowStart
+	for _, counted := range traffic.Links {
+		link := previous[counted.LinkID]
+		link.LinkID, link.WireBytes, link.DecodedBytes = counted.LinkID, counted.WireBytes, counted.DecodedBytes
+		if window >= peakWindow {
+			link.PeakBytesPerSecond = max(link.PeakBytesPerSecond, computeRate(link.WireBytes-link.WindowStartBytes, window))
+			link.WindowStartBytes = link.WireBytes
+		}
+		p.Links = append(p.Links, link)
+	}
+	if window >= peakWindow {
+		p.WindowStart = p.DownloadTime
+	}
+}
+
+func computeRate(byteCount int64, duration time.Duration) int64 {
+	return int64(computeRatio(float64(byteCount), duration.Seconds()))
+}
+
+// computeRatio returns 0 unless divisor is positive.
+func computeRatio(dividend, divisor float64) float64 {
+	if divisor <= 0 {
+		return 0
+	}
+	return dividend / divisor
+}
+
+// buildLinks returns the maxLinkCount links with the most bytes, by kind and name.
+func (p *trafficProgress) buildLinks(sizeBytes int64) []Link {
+	links := make([]Link, len(p.Links))
+	for index, link := range p.Links {
+		mean := computeRate(link.WireBytes, p.DownloadTime)
+		peak := max(link.PeakBytesPerSecond, mean)
+		links[index] = Link{
+			LinkID: link.LinkID, Bytes: link.WireBytes, Copies: computeRatio(float64(link.WireBytes), float64(sizeBytes)),
+			MeanBytesPerSecond: mean, PeakBytesPerSecond: peak, Utilization: computeRatio(float64(mean), float64(peak)),
+		}
+	}
+	slices.SortFunc(links, func(a, b Link) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	links = links[:min(len(links), maxLinkCount)]
+	kinds := []fleetstatus.LinkKind{fleetstatus.LinkRackIngress, fleetstatus.LinkRackEgress, fleetstatus.LinkSite}
+	slices.SortFunc(links, func(a, b Link) int {
+		return cmp.Or(cmp.Compare(slices.Index(kinds, a.Kind), slices.Index(kinds, b.Kind)), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	return links
+}
+
+// buildBytes divides verifiedBytes, the mean over serverCount servers. Pieces
+// may travel undecoded inside a rack, so the saving of the encoding is that on the uplinks.
+func (p *trafficProgress) buildBytes(verifiedBytes int64, serverCount int) Bytes {
+	fetchedBytes := min(p.ServerDecodedBytes/int64(max(serverCount, 1)), verifiedBytes)
+	var ingress fleetstatus.TrafficCount
+	for _, link := range p.Links {
+		if link.Kind == fleetstatus.LinkRackIngress {
+			ingress.Add(fleetstatus.TrafficCount{WireBytes: link.WireBytes, DecodedBytes: link.DecodedBytes})
+		}
+	}
+	ingress = cmp.Or(ingress, fleetstatus.TrafficCount{WireBytes: p.ServerWireBytes, DecodedBytes: p.ServerDecodedBytes})
+	transferredBytes := int64(float64(fetchedBytes) * min(computeRatio(float64(ingress.WireBytes), float64(ingress.DecodedBytes)), 1))
+	return Bytes{
+		TransferredBytes: transferredBytes, SavedBytes: verifiedBytes - transferredBytes,
+		ReusedBytes: verifiedBytes - fetchedBytes, EncodingSavedBytes: fetchedBytes - transferredBytes,
+	}
+}
+
+// fillSample sets the byte counts of sample.
+func (p *trafficProgress) fillSample(sample *Sample) {
+	var rackCount int64
+	for _, link := range p.Links {
+		switch link.Kind {
+		case fleetstatus.LinkRackIngress:
+			sample.RackIngressBytes, rackCount = sample.RackIngressBytes+link.WireBytes, rackCount+1
+		case fleetstatus.LinkSite:
+			sample.SiteLinkBytes = max(sample.SiteLinkBytes, link.WireBytes)
+		case fleetstatus.LinkRackEgress:
+		}
+	}
+	sample.RackIngressBytes /= max(rackCount, 1)
+}

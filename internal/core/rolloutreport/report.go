@@ -1,0 +1,149 @@
+// Package rolloutreport records how each rollout went. A Recorder derives its
+// reports from a sequence of snapshots, so a tracker needs no other events. The
+// package performs no I/O and reads no clock.
+package rolloutreport
+
+import (
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
+)
+
+// FormatVersion is incremented when a field is removed or changes its meaning.
+const FormatVersion = 1
+
+// These limits bound the size of a report, whatever the size of the fleet.
+const (
+	maxSlowestCount = 10
+	maxNameCount    = 50
+	maxLinkCount    = 200
+	maxSampleCount  = 240
+)
+
+// State is the standing of a rollout.
+type State string
+
+// A rollout can leave StateFailed and StateStaged again.
+const (
+	StateInProgress State = "in_progress"
+	StateStaged     State = "staged"
+	StateCompleted  State = "completed"
+	StateFailed     State = "failed"     // a hook failed, or a rack halted
+	StateSuperseded State = "superseded" // a later command replaced it before it completed
+	StateAbandoned  State = "abandoned"  // its publication was never committed
+)
+
+// Report is the output of "rackswarm report --json". Its times are those of the
+// tracker's clock, and its seconds count from StartedAt.
+type Report struct {
+	FormatVersion int `json:"format_version"`
+	// ID is unique among the reports of one tracker, and increases with time.
+	ID             int64           `json:"id,string"`
+	Channel        string          `json:"channel"`
+	Release        string          `json:"release"`
+	ManifestDigest string          `json:"manifest_digest"`
+	SizeBytes      int64           `json:"size_bytes"`
+	Position       record.Position `json:"position"`
+	IsRollback     bool            `json:"is_rollback"`
+	Operator       string          `json:"operator"`
+
+	State           State     `json:"state"`
+	StartedAt       time.Time `json:"started_at"`
+	EndedAt         time.Time `json:"ended_at,omitzero"` // zero while it is in progress
+	DurationSeconds float64   `json:"duration_seconds"`
+	// IsPartial is set if the rollout began before the tracker did.
+	IsPartial bool `json:"is_partial"`
+	// UnobservedSeconds is the part of the rollout during which the tracker was not running.
+	UnobservedSeconds float64 `json:"unobserved_seconds"`
+	Phases            []Phase `json:"phases"`
+
+	ServerCount int `json:"server_count"`
+	DoneCount   int `json:"done_count"`
+	// UnfinishedServers names the first maxNameCount servers that are not done.
+	UnfinishedServers []string `json:"unfinished_servers"`
+	// MedianServer and LastServer rank the servers that are done, and are nil without one.
+	MedianServer   *Server  `json:"median_server"`
+	LastServer     *Server  `json:"last_server"`
+	SlowestServers []Server `json:"slowest_servers"` // the unfinished ones first
+
+	Links []Link `json:"links"`
+	Bytes Bytes  `json:"bytes"`
+	// LimitedBy is the cause of the first of Bottlenecks, or empty.
+	LimitedBy   Cause        `json:"limited_by"`
+	Bottlenecks []Bottleneck `json:"bottlenecks"` // the longest first
+	Samples     []Sample     `json:"samples"`
+}
+
+// PhaseName names a part of a rollout. Phases can overlap.
+type PhaseName string
+
+// The phases, in the order in which they begin.
+const (
+	PhasePreparation PhaseName = "preparation" // from the reservation until servers can download
+	PhaseUpload      PhaseName = "upload"      // until the commit
+	PhaseDownload    PhaseName = "download"    // until the last server holds the release
+	PhaseStaged      PhaseName = "staged"      // until the release is for every server
+	PhaseActivation  PhaseName = "activation"  // from the first switch until the last hook ends
+)
+
+// Phase is one interval of a rollout.
+type Phase struct {
+	Name            PhaseName `json:"name"`
+	StartedAt       time.Time `json:"started_at"`
+	EndedAt         time.Time `json:"ended_at,omitzero"` // zero if it has not ended
+	DurationSeconds float64   `json:"duration_seconds"`
+}
+
+// Server is the course of one server. A time of 0 means that it did not get that far.
+type Server struct {
+	Name              string  `json:"name"`
+	Location          string  `json:"location"`
+	DownloadedSeconds float64 `json:"downloaded_seconds"`
+	ActivatedSeconds  float64 `json:"activated_seconds"` // when its hook ended
+	IsDone            bool    `json:"is_done"`
+	// Reason is the one that the server had longest or, if it is not done, last.
+	Reason string `json:"reason"`
+}
+
+// Link is the rollout's use of one direction of a link.
+type Link struct {
+	fleetstatus.LinkID
+
+	Bytes  int64   `json:"bytes"`
+	Copies float64 `json:"copies"`
+	// MeanBytesPerSecond covers the time in which any server was downloading.
+	MeanBytesPerSecond int64 `json:"mean_bytes_per_second"`
+	PeakBytesPerSecond int64 `json:"peak_bytes_per_second"` // over peakWindow
+	// Utilization is the mean over the peak, which stands in for the unknown capacity.
+	Utilization float64 `json:"utilization"`
+}
+
+// Bytes divides one copy of the release by how it reached a rack. SavedBytes is
+// the sum of ReusedBytes and EncodingSavedBytes.
+type Bytes struct {
+	TransferredBytes   int64 `json:"transferred_bytes"`
+	SavedBytes         int64 `json:"saved_bytes"`
+	ReusedBytes        int64 `json:"reused_bytes"`         // copied from releases on the servers' disks
+	EncodingSavedBytes int64 `json:"encoding_saved_bytes"` // by deltas and compression
+}
+
+// Bottleneck is the time for which one cause limited the rollout.
+type Bottleneck struct {
+	Cause   Cause   `json:"cause"`
+	Seconds float64 `json:"seconds"`
+	Detail  string  `json:"detail"`
+}
+
+// Sample is the progress at one moment.
+type Sample struct {
+	// BusySeconds omits the time in which no server had work, as while a release is staged.
+	BusySeconds float64 `json:"busy_seconds"`
+	// The fractions are of the release, or for ActiveFraction of the servers.
+	VerifiedFraction    float64 `json:"verified_fraction"`
+	SlowestRackFraction float64 `json:"slowest_rack_fraction"`
+	ActiveFraction      float64 `json:"active_fraction"`
+	// The bytes so far: the mean over the racks that have received any, and of the busiest site link.
+	RackIngressBytes int64 `json:"rack_ingress_bytes"`
+	SiteLinkBytes    int64 `json:"site_link_bytes"`
+}

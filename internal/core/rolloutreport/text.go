@@ -1,0 +1,154 @@
+package rolloutreport
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
+)
+
+// FormatSeconds formats a duration with at least two significant digits, and 0 as "-".
+func FormatSeconds(seconds float64) string {
+	duration := time.Duration(seconds * float64(time.Second))
+	switch {
+	case duration <= 0:
+		return "-"
+	case duration < time.Second:
+		return duration.Round(time.Millisecond).String()
+	case duration < time.Minute:
+		return duration.Round(100 * time.Millisecond).String()
+	default:
+		return duration.Round(time.Second).String()
+	}
+}
+
+// DescribeState returns the state with its duration, such as "completed after 8m41s".
+func (r *Report) DescribeState() string {
+	if r.State == StateInProgress {
+		return "in progress for " + FormatSeconds(r.DurationSeconds)
+	}
+	return fmt.Sprintf("%s after %s", r.State, FormatSeconds(r.DurationSeconds))
+}
+
+// DescribeCommand returns "publication" or "rollback".
+func (r *Report) DescribeCommand() string {
+	if r.IsRollback {
+		return "rollback"
+	}
+	return "publication"
+}
+
+// Describe returns the cause as words.
+func (c Cause) Describe() string { return strings.ReplaceAll(string(c), "_", " ") }
+
+// ListFacts returns the headline of the report, as pairs of a label and a value.
+func (r *Report) ListFacts() [][]string {
+	release := fmt.Sprintf("%s (%s)", r.Release, fleetstatus.FormatSize(r.SizeBytes))
+	if r.Channel != record.DefaultChannel {
+		release += " in channel " + r.Channel
+	}
+	servers := fmt.Sprintf("%d of %d done", r.DoneCount, r.ServerCount)
+	if len(r.UnfinishedServers) > 0 {
+		names := r.UnfinishedServers[:min(len(r.UnfinishedServers), maxSlowestCount)]
+		if servers += "; unfinished: " + strings.Join(names, ", "); len(names) < r.ServerCount-r.DoneCount {
+			servers += fmt.Sprintf(", and %d more", r.ServerCount-r.DoneCount-len(names))
+		}
+	}
+	facts := [][]string{
+		{"Release", release},
+		{"Started", fmt.Sprintf("%s, %s by %s", fleetstatus.FormatTime(r.StartedAt), r.DescribeCommand(), cmp.Or(r.Operator, "an unknown operator"))},
+		{"Result", r.DescribeState()},
+		{"Servers", servers},
+	}
+	if r.MedianServer != nil && r.LastServer != nil {
+		facts = append(facts, []string{"Median server", r.MedianServer.describeTimes()}, []string{"Last server", r.LastServer.describeTimes()})
+	}
+	facts = append(facts, []string{"Bytes per copy", fmt.Sprintf("%s transferred, %s saved (%s reused, %s by deltas and compression)",
+		fleetstatus.FormatSize(r.Bytes.TransferredBytes), fleetstatus.FormatSize(r.Bytes.SavedBytes),
+		fleetstatus.FormatSize(r.Bytes.ReusedBytes), fleetstatus.FormatSize(r.Bytes.EncodingSavedBytes))})
+	if len(r.Bottlenecks) > 0 {
+		facts = append(facts, []string{"Limited by", r.LimitedBy.Describe() + ": " + r.Bottlenecks[0].Detail})
+	}
+	if r.IsPartial {
+		facts = append(facts, []string{"Incomplete", "the rollout began before the tracker started"})
+	}
+	if r.UnobservedSeconds > 0 {
+		facts = append(facts, []string{"Incomplete", fmt.Sprintf("the tracker was not running for %s; events of that time are dated at its end", FormatSeconds(r.UnobservedSeconds))})
+	}
+	return facts
+}
+
+func (s *Server) describeTimes() string {
+	text := fmt.Sprintf("%s, downloaded after %s", s.Name, FormatSeconds(s.DownloadedSeconds))
+	if s.ActivatedSeconds > 0 {
+		text += ", active after " + FormatSeconds(s.ActivatedSeconds)
+	}
+	return text
+}
+
+// Table is a part of a report, as text cells.
+type Table struct {
+	Title  string
+	Header []string
+	Rows   [][]string
+}
+
+// ListTables returns the details of the report. It omits empty tables.
+func (r *Report) ListTables() []Table {
+	phases := Table{Title: "Phases", Header: []string{"Phase", "Began", "Ended", "Duration"}}
+	for _, phase := range r.Phases {
+		ended := "-"
+		if !phase.EndedAt.IsZero() {
+			ended = phase.EndedAt.UTC().Format(time.TimeOnly)
+		}
+		phases.Rows = append(phases.Rows, []string{string(phase.Name), phase.StartedAt.UTC().Format(time.TimeOnly), ended, FormatSeconds(phase.DurationSeconds)})
+	}
+	bottlenecks := Table{Title: "What limited it", Header: []string{"Limit", "For", "Detail"}}
+	for _, bottleneck := range r.Bottlenecks {
+		bottlenecks.Rows = append(bottlenecks.Rows, []string{bottleneck.Cause.Describe(), FormatSeconds(bottleneck.Seconds), bottleneck.Detail})
+	}
+	servers := Table{Title: "Slowest servers", Header: []string{"Slowest server", "Site/rack", "Downloaded", "Active", "Reason"}}
+	for _, server := range r.SlowestServers {
+		servers.Rows = append(servers.Rows, []string{
+			server.Name, server.Location, FormatSeconds(server.DownloadedSeconds), FormatSeconds(server.ActivatedSeconds), cmp.Or(server.Reason, "-"),
+		})
+	}
+	links := Table{Title: "Links", Header: []string{"Link", "Bytes", "Copies", "Mean", "Peak", "Use"}}
+	for _, link := range r.Links {
+		links.Rows = append(links.Rows, []string{
+			link.String(), fleetstatus.FormatSize(link.Bytes), fmt.Sprintf("%.2f", link.Copies),
+			fleetstatus.FormatRate(link.MeanBytesPerSecond), fleetstatus.FormatRate(link.PeakBytesPerSecond), fleetstatus.FormatPercentage(link.Utilization),
+		})
+	}
+	var tables []Table
+	for _, table := range []Table{phases, bottlenecks, servers, links} {
+		if len(table.Rows) > 0 {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// FormatReport returns report as text, followed by one line for each of earlier.
+// The text contains no control sequences.
+func FormatReport(report *Report, earlier []Report) string {
+	facts := report.ListFacts()
+	for _, other := range earlier {
+		facts = append(facts, []string{"Earlier", fmt.Sprintf("%s at %s, %s", other.DescribeCommand(), fleetstatus.FormatTime(other.StartedAt), other.DescribeState())})
+	}
+	for _, fact := range facts {
+		fact[0] += ":"
+	}
+	sections := []string{fleetstatus.FormatTable(facts)}
+	for _, table := range report.ListTables() {
+		header := make([]string, len(table.Header))
+		for index, title := range table.Header {
+			header[index] = strings.ToUpper(title)
+		}
+		sections = append(sections, fleetstatus.FormatTable(append([][]string{header}, table.Rows...)))
+	}
+	return strings.Join(sections, "\n")
+}
