@@ -6,8 +6,10 @@ import (
 	"io"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
@@ -110,8 +112,11 @@ func (c *configFile) addTable(node *kong.Node, table map[string]any) error {
 		if _, isDuplicate := c.tables[node][name]; isDuplicate {
 			return fmt.Errorf("key %q is set twice", name)
 		}
-		if _, isFloat := table[key].(float64); isFloat {
+		switch table[key].(type) {
+		case float64:
 			return fmt.Errorf("key %q is a decimal number, which would make 1.10 equal to 1.1; put it in quotes", key)
+		case time.Time:
+			return fmt.Errorf("key %q is a time, which would be spelled differently; put it in quotes", key)
 		}
 		c.tables[node][name] = convertToText(table[key])
 	}
@@ -163,11 +168,25 @@ func (c *configFile) Resolve(command *kong.Context, _ *kong.Path, flag *kong.Fla
 	}
 	for node := command.Selected(); node != nil; node = node.Parent {
 		if value, isSet := c.tables[node][flag.Name]; isSet {
-			return value, nil
+			return adaptValue(flag, value)
 		}
 		if flag.Tag.Has(scopedTag) {
 			break
 		}
 	}
 	return nil, nil //nolint:nilnil // kong's contract for a flag without a value
+}
+
+// adaptValue returns nil for a value that leaves flag unset.
+func adaptValue(flag *kong.Flag, value any) (any, error) {
+	text, isText := value.(string)
+	switch {
+	case !isText && flag.Target.Kind() != reflect.Slice && flag.Target.Kind() != reflect.Map:
+		return nil, fmt.Errorf("the configuration file has the list %q, expected one value", value)
+	case isText && text == "" && (flag.Target.Kind() != reflect.String || flag.Enum != ""):
+		return nil, nil //nolint:nilnil // kong's contract for a flag without a value
+	case isText && flag.Enum != "":
+		return strings.ToLower(text), nil
+	}
+	return value, nil
 }

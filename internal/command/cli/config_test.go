@@ -50,6 +50,8 @@ func TestConfigReadsEverySavedForm(t *testing.T) {
 		"stray spaces":    strings.NewReplacer("\n", " \t\n ", `"a:7070"`, `" a:7070 "`, "64KiB", "64 KiB").Replace(sampleConfig),
 		"list as text":    strings.ReplaceAll(sampleConfig, `["a:7070", "b:7070"]`, `"a:7070, b:7070"`),
 		"unit case":       strings.NewReplacer("40m", "40M", "KiB", "kib").Replace(sampleConfig),
+		"keyword case":    "log-format = 'JSON'\n" + sampleConfig,
+		"empty values":    "log-format = ''\nlog-level = ''\nupload-rate = ''\nexclude = ''\n" + sampleConfig,
 		"key spelling":    strings.NewReplacer("piece-size", "Piece_Size", "[publish]", "[Publish]").Replace(sampleConfig),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,6 +108,8 @@ func TestConfigErrorsNameTheCause(t *testing.T) {
 		"missing unit":         {"timeout = 40", `--timeout: invalid duration "40"`},
 		"address without port": {"tracker = 'a'\ncredentials = 'c'", `address "a": expected HOST:PORT`},
 		"decimal number":       {"name = 1.10", `key "name" is a decimal number`},
+		"time":                 {"name = 2026-01-02T03:04:05Z", `key "name" is a time`},
+		"list for one value":   {"timeout = ['1m']", `--timeout: the configuration file has the list ["1m"]`},
 		"oversized":            {strings.Repeat("#", maxConfigSize+1), "exceeds the limit"},
 	} {
 		t.Run(name, func(t *testing.T) {

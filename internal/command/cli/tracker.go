@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"strings"
 
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/tracker"
@@ -27,7 +28,7 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 	config := tracker.ServiceConfig{
 		ListenAddress: c.Listen, MetricsAddress: c.MetricsListen, DataDirectory: c.DataDir, Logger: environment.logger,
 	}
-	if c.DashboardListen != "off" {
+	if !strings.EqualFold(c.DashboardListen, "off") {
 		config.DashboardAddress = c.DashboardListen
 	}
 	for _, text := range c.SiteLink {
