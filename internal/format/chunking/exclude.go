@@ -17,6 +17,9 @@ var skippedNames = []string{".git", ".hg", ".svn", ".bzr", "_darcs", ".jj", ".pi
 // pattern without a slash matches a name at any depth, and any other a path from
 // the top; "**" spans directories, and a trailing slash matches only directories.
 func ValidateExclude(pattern string) error {
+	if strings.HasPrefix(pattern, "!") {
+		return fmt.Errorf("pattern %q: negation is not supported", pattern)
+	}
 	if strings.Trim(pattern, "/") == "" || !doublestar.ValidatePattern(pattern) {
 		return fmt.Errorf("%q is not a valid glob pattern", pattern)
 	}

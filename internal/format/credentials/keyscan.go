@@ -5,11 +5,12 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
-	"encoding/pem"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
 	"slices"
 )
 
@@ -24,6 +25,11 @@ const (
 	pemKeySize   = derKeySize / 3 * 4
 	// certificateDistance is how far from a key its certificate is looked for.
 	certificateDistance = 4 << 10
+)
+
+var (
+	certificateText = regexp.MustCompile(`-----BEGIN CERTIFICATE-----([^-]*)-----END`)
+	lineSeparator   = regexp.MustCompile(`\s|\\[nr]`)
 )
 
 // KeyScanner finds the fleet's private keys in arbitrary content. It needs no
@@ -72,15 +78,46 @@ func (s *KeyScanner) CheckRead(file io.ReaderAt, offset int64, data []byte) erro
 	return nil
 }
 
+// wordSize is at most half the length of a key's prefix, so that every key
+// contains a word of its prefix at a multiple of wordSize in any data.
+const wordSize = 8
+
+// isPrefixWord has the hash of every word of both prefixes. Unlike a search for
+// each prefix, one lookup per word takes the same time on any content.
+var isPrefixWord = func() (table [1 << 14]bool) {
+	for _, prefix := range []string{pemKeyPrefix, derKeyPrefix} {
+		for start := range wordSize {
+			table[hashWord([]byte(prefix[start:]))] = true
+		}
+	}
+	return table
+}()
+
+func hashWord(data []byte) uint64 {
+	return binary.LittleEndian.Uint64(data) * 0x9e3779b97f4a7c15 >> (64 - 14)
+}
+
+// findPrefixWord returns the first multiple of wordSize from start on whose word may be part of a prefix, or -1.
+func findPrefixWord(data []byte, start int) int {
+	isCandidate := func(word []byte) bool { return isPrefixWord[hashWord(word)] }
+	remaining := data[start:]
+	// Unrolling nearly doubles the rate.
+	for len(remaining) >= 4*wordSize && !isCandidate(remaining) && !isCandidate(remaining[wordSize:]) &&
+		!isCandidate(remaining[2*wordSize:]) && !isCandidate(remaining[3*wordSize:]) {
+		remaining = remaining[4*wordSize:]
+	}
+	for ; len(remaining) >= wordSize; remaining = remaining[wordSize:] {
+		if isCandidate(remaining) {
+			return len(data) - len(remaining)
+		}
+	}
+	return -1
+}
+
 // checkData examines the keys that lie wholly in data.
 func (s *KeyScanner) checkData(file io.ReaderAt, offset int64, data []byte) error {
-	for _, prefix := range []string{pemKeyPrefix, derKeyPrefix} {
-		for start := 0; ; start++ {
-			index := bytes.Index(data[start:], []byte(prefix))
-			if index < 0 {
-				break
-			}
-			start += index
+	for index := findPrefixWord(data, 0); index >= 0; index = findPrefixWord(data, index+wordSize) {
+		for start := max(index-wordSize+1, 0); start <= index; start++ {
 			if err := s.checkKey(file, offset+int64(start), data[start:]); err != nil {
 				return err
 			}
@@ -89,12 +126,12 @@ func (s *KeyScanner) checkData(file io.ReaderAt, offset int64, data []byte) erro
 	return nil
 }
 
-// checkKey examines the key at the start of data.
+// checkKey examines the key at the start of data, if there is one.
 func (s *KeyScanner) checkKey(file io.ReaderAt, offset int64, data []byte) error {
 	if bytes.HasPrefix(data, []byte(pemKeyPrefix)) {
 		data, _ = base64.StdEncoding.AppendDecode(nil, data[:min(len(data), pemKeySize)]) // An error leaves data short.
 	}
-	if len(data) < derKeySize {
+	if len(data) < derKeySize || !bytes.HasPrefix(data, []byte(derKeyPrefix)) {
 		return nil
 	}
 	publicKey := ed25519.NewKeyFromSeed(data[len(derKeyPrefix):derKeySize]).Public().(ed25519.PublicKey)
@@ -109,13 +146,12 @@ func (s *KeyScanner) checkKey(file io.ReaderAt, offset int64, data []byte) error
 }
 
 // listCertifiedKeys returns the key of each of the fleet's PEM certificates in
-// data. One need not start a line, since it may follow an archive's header.
+// data. It does not use pem.Decode, which rejects one in a JSON or YAML string.
 func (s *KeyScanner) listCertifiedKeys(data []byte) []any {
-	const header = "-----BEGIN " + pemCertificate + "-----"
 	var publicKeys []any
-	for _, text := range bytes.Split(data, []byte(header))[1:] {
-		if block, _ := pem.Decode(append([]byte(header), text...)); block != nil {
-			publicKeys = append(publicKeys, s.getCertifiedKey(block.Bytes))
+	for _, match := range certificateText.FindAllSubmatch(data, -1) {
+		if encoded, err := base64.StdEncoding.AppendDecode(nil, lineSeparator.ReplaceAll(match[1], nil)); err == nil {
+			publicKeys = append(publicKeys, s.getCertifiedKey(encoded))
 		}
 	}
 	return publicKeys

@@ -59,8 +59,8 @@ func TestReadTablesDetectsTruncation(t *testing.T) {
 			content := files[format.FileName]
 			require.False(t, readTable(t, files, format.FileName).IsTruncated)
 			firstSize, lastSize := 32, len(content)-1
-			if format.Name == "nemo" { // A tar archive may end between members, and needs no trailer.
-				firstSize, lastSize = 1024+1, len(bytes.TrimRight(content, "\x00"))-1
+			if format.Name == "nemo" { // The magic number comes late, and the last bytes are padding.
+				firstSize, lastSize = 262, len(content)-1024
 			}
 			for size := lastSize; size >= firstSize; size -= 7 {
 				files[format.FileName] = content[:size]

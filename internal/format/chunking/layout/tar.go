@@ -10,6 +10,7 @@ import (
 
 const (
 	tarMagicOffset = 257
+	tarBlockSize   = 512
 	// maxTarMemberCount is low because each member costs a seek before publication starts.
 	maxTarMemberCount = 1 << 12
 )
@@ -23,12 +24,13 @@ func hasTarSignature(signature string) bool {
 func parseTar(file *io.SectionReader) ([]Tensor, error) {
 	archive := tar.NewReader(file)
 	var tensors []Tensor
+	var dataEnd int64
 	for range maxTarMemberCount {
 		header, err := archive.Next()
 		switch {
-		case errors.Is(err, io.EOF):
+		case errors.Is(err, io.EOF) && file.Size() >= dataEnd+tarBlockSize:
 			return tensors, nil
-		case errors.Is(err, io.ErrUnexpectedEOF):
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF): // An archive ends with an empty block.
 			return nil, errTruncated
 		case err != nil && !errors.Is(err, tar.ErrInsecurePath): // Names are never used as paths here.
 			return nil, err
@@ -39,6 +41,7 @@ func parseTar(file *io.SectionReader) ([]Tensor, error) {
 		if header.Size > file.Size()-offset {
 			return nil, errTruncated
 		}
+		dataEnd = offset + header.Size
 		memberTensors, isTruncated := parseMember(file, header.Name, offset, header.Size)
 		if isTruncated {
 			return nil, errTruncated

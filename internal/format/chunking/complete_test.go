@@ -1,0 +1,84 @@
+package chunking
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/chunking/layout/layouttest"
+)
+
+const lfsPointerText = "version https://git-lfs.github.com/spec/v1\noid sha256:4d7a214614ab2935c943f9e0ff69d22eadbb8f32b1258daaa5e2ca24d17e2393\nsize 12345\n"
+
+var (
+	smallTensors     = []layouttest.Tensor{{Name: "weight", Data: make([]byte, 4096)}}
+	smallSafetensors = string(layouttest.EncodeSafetensors("", smallTensors))
+	smallGGUF        = string(layouttest.EncodeGGUF("", smallTensors))
+)
+
+func formatShardIndex(extension string) string {
+	return fmt.Sprintf(`{"metadata": {"total_size": 1}, "weight_map": {"a": "1.%s", "b": "2.%[1]s", "c": "2.%[1]s"}}`, extension)
+}
+
+func cutTree(t *testing.T, contents map[string]string, listOptions ListOptions, options CutOptions) error {
+	t.Helper()
+	listing, _ := listPaths(t, writeTree(t, contents), listOptions)
+	_, err := listing.Cut(t.Context(), options)
+	return err
+}
+
+func TestCutRefusesIncompleteSource(t *testing.T) {
+	tests := map[string]map[string]string{
+		`"model.safetensors" is a Git LFS pointer`:               {"model.safetensors": lfsPointerText},
+		`"audio/sample.wav" is a Git LFS pointer`:                {"audio/sample.wav": lfsPointerText},
+		`"model.pt" is a git-annex pointer`:                      {"model.pt": "/annex/objects/SHA256E-s5--4d7a.pt\n"},
+		`"model.pt" is missing, but "model.pt.dvc" requires`:     {"model.pt.dvc": "outs:\n"},
+		`".cache/4d7a.incomplete" is an unfinished download`:     {".cache/4d7a.incomplete": "", "model": "x"},
+		`"model.bin.aria2" is an unfinished download`:            {"model.bin.aria2": "x", "model.bin": "x"},
+		`"model.onnx" is an empty model file`:                    {"model.onnx": "", "config.json": "{}"},
+		`"model.gguf" is a web page`:                             {"model.gguf": "\n<!DOCTYPE html><title>Sign in</title>"},
+		`every file is empty, such as "a"`:                       {"a": "", "b": ""},
+		`"m/2.safetensors" is missing, but "m/m.index.json" req`: {"m/m.index.json": formatShardIndex("safetensors"), "m/1.safetensors": smallSafetensors},
+		`"1.bin" is missing, but "m.bin.index.json" requires`:    {"m.bin.index.json": formatShardIndex("bin")},
+		`"1.safetensors" is missing`:                             {"m.index.json": formatShardIndex("safetensors"), "other.safetensors": smallSafetensors},
+		`"m-00002-of-00003.gguf" is missing`:                     {"m-00001-of-00003.gguf": smallGGUF, "m-00003-of-00003.gguf": smallGGUF},
+	}
+	for _, format := range layouttest.Formats {
+		contents := map[string]string{}
+		for path, content := range format.EncodeFiles("", smallTensors) {
+			contents[path] = string(content)
+		}
+		if graph, hasGraph := contents["model.onnx"]; hasGraph && format.FileName != "model.onnx" {
+			tests[`"model.onnx.data" is missing, but "model.onnx" requires`] = map[string]string{"model.onnx": graph}
+		}
+		contents[format.FileName] = contents[format.FileName][:3000]
+		tests[fmt.Sprintf("%q is a truncated", format.FileName)] = contents
+	}
+	for expectedError, contents := range tests {
+		err := cutTree(t, contents, ListOptions{}, CutOptions{})
+		require.ErrorIs(t, err, ErrIncomplete, expectedError)
+		require.ErrorContains(t, err, expectedError)
+		require.NoError(t, cutTree(t, contents, ListOptions{AllowsIncomplete: true}, CutOptions{}))
+	}
+}
+
+func TestCutAcceptsCompleteSource(t *testing.T) {
+	for name, contents := range map[string]map[string]string{
+		"unknown content under a model's name": {"model.safetensors": "text", "model.onnx": "text", "model.bin": "\x05\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\xff"},
+		"an empty file among others":           {"__init__.py": "", "model": "x"},
+		"a page about LFS":                     {"README": "A pointer:\n" + lfsPointerText, "index.html": "<html>"},
+		"every shard":                          {"m.index.json": formatShardIndex("bin"), "1.bin": "x", "2.bin": "x"},
+		"the index of another format":          {"m.bin.index.json": formatShardIndex("bin"), "model.safetensors": smallSafetensors},
+		"another kind of index":                {"search.index.json": "[1]"},
+		"every GGUF shard":                     {"m-00001-of-00002.gguf": smallGGUF, "m-00002-of-00002.gguf": smallGGUF},
+	} {
+		require.NoError(t, cutTree(t, contents, ListOptions{}, CutOptions{}), name)
+	}
+}
+
+func TestCutChecksTheMergedRelease(t *testing.T) {
+	base := layouttest.OpenFiles(map[string][]byte{"m.index.json": []byte(formatShardIndex("bin")), "1.bin": {1}})
+	require.NoError(t, cutTree(t, map[string]string{"2.bin": ""}, ListOptions{}, CutOptions{BaseFiles: base}))
+	require.ErrorContains(t, cutTree(t, nil, ListOptions{}, CutOptions{BaseFiles: base}), `"2.bin" is missing`)
+}

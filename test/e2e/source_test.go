@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/chunking/layout/layouttest"
+)
+
+func TestPublishNeverSendsTheFleetsKeys(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	credentialsDirectory := filepath.Join(fleet.directory, "credentials")
+	fleet.Run("publish", credentialsDirectory, "--name", "keys", "--allow-incomplete").RequireFailure(t, 1, "private key of this fleet", "--exclude")
+
+	var keyLines [][]byte
+	for _, path := range []string{"operator/authority.key", "operator/identity.pem", "node/identity.pem"} {
+		content, err := os.ReadFile(filepath.Join(credentialsDirectory, path))
+		require.NoError(t, err)
+		archive := layouttest.EncodeTar([]layouttest.Tensor{{Name: "log", Data: slices.Concat(GenerateBytes(1, largeSize), content, GenerateBytes(2, largeSize))}})
+		source := WriteFiles(t, map[string][]byte{"backup.tar": archive, "model.bin": GenerateBytes(3, smallSize)})
+		fleet.Run("publish", source, "--name", "archive").RequireFailure(t, 1, `"backup.tar"`, "private key of this fleet")
+		keyLines = append(keyLines, content[len(content)-60:][:30])
+	}
+
+	for _, node := range slices.Concat(fleet.Origins, fleet.Agents) {
+		node.Stop()
+		require.NoError(t, filepath.WalkDir(node.DataDirectory, func(path string, entry os.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			require.False(t, slices.ContainsFunc(keyLines, func(line []byte) bool { return bytes.Contains(content, line) }), path)
+			return err
+		}))
+	}
+}
+
+func TestPublishLeavesOutOrRefusesMistakes(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	files := map[string][]byte{"model.safetensors": []byte("version https://git-lfs.github.com/spec/v1\noid sha256:4d7a\nsize 9\n")}
+	expected := WriteFiles(t, files)
+	files[".git/config"], files["train.log"], files["a,b"] = []byte("token"), nil, nil
+	source := WriteFiles(t, files)
+
+	fleet.Run("publish", source, "--name", "v1").RequireFailure(t, 1, `"model.safetensors" is a Git LFS pointer`, "--allow-incomplete")
+	fleet.Run("publish", source, "--name", "v1", "--exclude", "[").RequireFailure(t, 2, "--exclude")
+	result := fleet.MustRun("publish", source, "--name", "v1", "--exclude", "*.log", "--exclude", "a,b", "--allow-incomplete", "--wait")
+	require.Contains(t, result.Stderr, "Skipped .git")
+	require.Contains(t, result.Stderr, "Excluded 1 path matching *.log")
+	fleet.RequireActive(expected)
+}
