@@ -198,7 +198,7 @@ func TestRolloutDuration(t *testing.T) {
 	for name, test := range map[string]struct {
 		config            testFleetConfig
 		deadCount         int
-		expectedHookCount time.Duration
+		expectedHookCount int
 	}{
 		"slow start":                      {config: testFleetConfig{rackSizes: []int{40}}, expectedHookCount: 5},
 		"no slow start":                   {config: testFleetConfig{rackSizes: []int{40}, neverHalts: true}, expectedHookCount: 4},
@@ -212,7 +212,7 @@ func TestRolloutDuration(t *testing.T) {
 			}
 			actual := fleet.runRollout(testRollout{sequence: 1, getDownloadTime: func(int) time.Duration { return downloadTime }})
 			t.Logf("%s after the download, with %d calls per server", actual.duration-downloadTime, fleet.callCount.Load()/40)
-			require.Less(t, actual.duration-downloadTime, test.expectedHookCount*testHookDuration+callTimeout)
+			require.Less(t, actual.duration-downloadTime, time.Duration(test.expectedHookCount)*testHookDuration+callTimeout)
 		})
 	}
 }

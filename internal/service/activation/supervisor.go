@@ -33,11 +33,9 @@ type supervisor struct {
 
 func startSupervisor() (*supervisor, error) {
 	hookReader, hookWriter, hookError := os.Pipe()
-	defer hookReader.Close()
 	controlReader, controlWriter, controlError := os.Pipe()
-	defer controlReader.Close()
 	relayReader, relayWriter, relayError := os.Pipe()
-	defer relayWriter.Close()
+	defer closeFiles(hookReader, controlReader, relayWriter)
 
 	command := exec.Command("/bin/sh", "-c", supervisorScript, "hook-supervisor")
 	command.Stdin, command.Stdout, command.ExtraFiles = hookReader, relayWriter, []*os.File{controlReader}
