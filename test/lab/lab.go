@@ -62,6 +62,9 @@ type run struct {
 	verified map[*testbed.Node]history.Activation // the latest that was rehashed
 	resumes  map[*testbed.Node]resumePoint
 	commands backgroundCommands
+
+	channelClocks map[string]*snapshot // the start of each channel's publication
+	channelLinks  map[string]string    // the channel of each symlink that is yet to be rehashed
 }
 
 // Run executes description. It returns an error if the lab itself fails or ctx
@@ -108,7 +111,7 @@ func runOnce(ctx context.Context, description *scenario.Scenario, options Option
 		options: options, scenario: description, bed: bed, control: control,
 		result:   &Result{Scenario: description, ServerCount: len(bed.Servers)},
 		selector: newSelector(bed), damaged: map[*testbed.Node]bool{}, resumes: map[*testbed.Node]resumePoint{},
-		verified: map[*testbed.Node]history.Activation{},
+		verified: map[*testbed.Node]history.Activation{}, channelClocks: map[string]*snapshot{}, channelLinks: map[string]string{},
 	}
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
@@ -184,7 +187,7 @@ func (r *run) execute(ctx context.Context) (err error) {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	return r.verifyServers(r.bed.Servers)
+	return errors.Join(r.verifyServers(r.bed.Servers), r.verifyChannels())
 }
 
 func (r *run) startFleet(ctx context.Context) error {

@@ -176,10 +176,9 @@ func (r *run) addActivationMetrics(measurement *Measurement, servers []*testbed.
 	for index, server := range servers {
 		times[index] = max(0, r.recorder.GetActive(server.Name).Time.Sub(r.clock.time).Seconds())
 	}
+	measurement.setActivationTimes(times)
 	last, metrics := slices.Max(times), measurement.Metrics
-	metrics["seconds"], metrics["floors"] = last, last/measurement.FloorSeconds
 	metrics["bounds"] = last / r.scenario.Topology.ComputeBound(measurement.ReleaseBytes).Seconds()
-	metrics["p50_seconds"], metrics["p99_seconds"] = computePercentile(times, 0.5), computePercentile(times, 0.99)
 	if last > 0 {
 		metrics["fill_gbit_per_second"] = 8 * float64(measurement.ReleaseBytes) / last / 1e9
 	}
@@ -188,6 +187,12 @@ func (r *run) addActivationMetrics(measurement *Measurement, servers []*testbed.
 			metrics["added_seconds"], metrics["slowdown"] = last-control, last/control
 		}
 	}
+}
+
+// setActivationTimes takes the seconds until each server activated.
+func (m *Measurement) setActivationTimes(times []float64) {
+	m.Metrics["seconds"], m.Metrics["floors"] = slices.Max(times), slices.Max(times)/m.FloorSeconds
+	m.Metrics["p50_seconds"], m.Metrics["p99_seconds"] = computePercentile(times, 0.5), computePercentile(times, 0.99)
 }
 
 // addMeasurement stores measurement and checks it against the limits of step.

@@ -89,7 +89,7 @@ func (r *rackswarm) BuildCommand(node *testbed.Node, extraArgs []string) *exec.C
 	case testbed.RoleOrigin:
 		args = slices.Concat([]string{"origin"}, r.listPeerArgs(node), fleet.OriginArgs)
 	case testbed.RoleServer:
-		args = slices.Concat([]string{"agent"}, r.listPeerArgs(node), fleet.AgentArgs)
+		args = slices.Concat([]string{"agent"}, r.listPeerArgs(node), listChannelArgs(r.bed.Scenario, node), fleet.AgentArgs)
 	}
 	args = append(args, "--data-dir", node.DataDirectory, "--credentials", "${lab}/fleet/node")
 	command := exec.Command(r.binary, r.expandArgs(append(args, extraArgs...))...) // The testbed kills it.

@@ -43,6 +43,9 @@ func (r *Release) generate(description *scenario.Scenario) (err error) {
 		WeightFileCount: description.Release.WeightFiles,
 		Seed:            uint64(crc32.ChecksumIEEE([]byte(rootName))),
 	}
+	if share := description.Channels[r.Name].SizeShare; share > 0 {
+		spec.SizeBytes = int64(share * float64(spec.SizeBytes))
+	}
 	if err := synthetic.WriteDerivedRelease(r.Directory, spec, changes...); err != nil {
 		return err
 	}

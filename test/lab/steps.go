@@ -31,6 +31,9 @@ var actions = map[string]action{
 	"join-commands": {execute: (*run).joinCommands},
 	"kill-commands": {execute: (*run).killCommands},
 
+	"publish-channel": {execute: (*run).publishChannel, needsRelease: true},
+	"wait-channel":    {execute: (*run).waitForChannel, needsRelease: true},
+
 	"start":           {execute: (*run).startProcesses},
 	"kill":            {execute: (*run).killProcesses},
 	"pause":           {execute: buildSignalAction(syscall.SIGSTOP)},

@@ -60,7 +60,7 @@ func (r *Recorder) Watch(server, directory string) error {
 	r.mutex.Lock()
 	r.servers[directory] = server
 	delete(r.active, server)
-	if activation, err := readActivation(directory); err == nil {
+	if activation, err := ReadActivation(directory); err == nil {
 		r.active[server] = activation
 	}
 	r.mutex.Unlock()
@@ -101,7 +101,7 @@ func (r *Recorder) handleLinkEvent(event fsnotify.Event) {
 	if !event.Has(fsnotify.Create) {
 		return
 	}
-	activation, err := readActivation(directory)
+	activation, err := ReadActivation(directory)
 	if err == nil && r.verifiesAtOnce {
 		err = VerifyRelease(event.Name, r.trees)
 	}
@@ -112,9 +112,9 @@ func (r *Recorder) handleLinkEvent(event fsnotify.Event) {
 	r.AddActivation(server, activation)
 }
 
-// readActivation takes the time from the symlink's ctime, which a rename sets, so
-// the result does not depend on when the lab is scheduled.
-func readActivation(directory string) (Activation, error) {
+// ReadActivation returns the active release in directory. It takes the time from the
+// symlink's ctime, which a rename sets, so the result does not depend on when the lab is scheduled.
+func ReadActivation(directory string) (Activation, error) {
 	link := filepath.Join(directory, CurrentLink)
 	var status unix.Stat_t
 	if err := unix.Lstat(link, &status); err != nil {

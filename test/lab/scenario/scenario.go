@@ -22,6 +22,7 @@ type Scenario struct {
 	Fleet    Fleet              `toml:"fleet"    json:"fleet"`
 	Release  Release            `toml:"release"  json:"release"`
 	Derived  map[string]Derived `toml:"derived"  json:"derived,omitempty"`
+	Channels map[string]Channel `toml:"channels" json:"channels,omitempty"`
 	Steps    []Step             `toml:"steps"    json:"-"`
 }
 
@@ -79,6 +80,13 @@ type Release struct {
 	PieceSize Size   `toml:"piece_size" json:"piece_size_bytes,omitempty"`
 	// WeightFiles is the number of large files; 0 is the generator's default.
 	WeightFiles int `toml:"weight_files" json:"weight_files,omitempty"`
+}
+
+// Channel describes a channel beside the default one. It has one release, of the same name.
+type Channel struct {
+	Subscribers []string `toml:"subscribers" json:"subscribers"` // patterns of server names
+	// SizeShare is the size of its release, relative to Release.Size; 0 is the same size.
+	SizeShare float64 `toml:"size_share" json:"size_share,omitempty"`
 }
 
 // Derived describes a release as a change to another.
