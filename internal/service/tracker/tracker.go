@@ -26,6 +26,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/activation"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
@@ -51,6 +52,7 @@ type Tracker struct {
 	refusalLog   rate.Sometimes
 	counters     counters
 	reports      *reportStore
+	attempts     *activation.AttemptLog
 
 	reconcileRequests wakeup.Signal
 	caughtUp          chan struct{} // closed by reconcile
@@ -84,6 +86,11 @@ func New(config Config) (*Tracker, error) {
 		startedAt:         time.Now(),
 		nodes:             map[string]*node{},
 	}
+	var err error
+	getState := func() record.State { return config.Ledger.GetNewest().GetState() }
+	if tracker.attempts, err = activation.OpenAttemptLog(config.StateDirectory, getState, config.Logger); err != nil {
+		return nil, err
+	}
 	tracker.updateSettings(false)
 	if err := tracker.load(); err != nil {
 		return nil, err
@@ -94,7 +101,7 @@ func New(config Config) (*Tracker, error) {
 // Register mounts the node stream and the operator API on server.
 func (t *Tracker) Register(server *transport.Server) {
 	server.HandleStream(trackerpb.StreamProtocol, t.serveSession)
-	server.HandleHTTP(t.newAPIHandler(server))
+	server.HandleHTTP(t.addReloadRoute(t.newAPIHandler(server)))
 }
 
 // Run reconciles the sessions and saves the state until ctx is cancelled.
@@ -103,6 +110,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	workers.Go(func() { t.runReconciler(ctx) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })
+	workers.Go(func() { t.attempts.Run(ctx) })
 	t.runSaver(ctx)
 	workers.Wait()
 	return t.save()
