@@ -3,7 +3,7 @@
 ## Problem
 
 The tests and the lab's checker were written with the code, and share its assumptions. A model that had written none of it listed the
-[promises](../docs/guarantees.md), and checked them with separate scripts that use only the command line. The scripts are not in this repository.
+[promises](../docs/guarantees.md), and checked them with a separate workload and checker that use only the command line, as described below.
 
 ## Method
 

@@ -50,6 +50,6 @@ spent nearly the whole minute minimizing kilobyte inputs. It now takes a short p
 
 ## Not built
 
-- **Rotating each value by one bit**, to put the whole exponent in one byte. The design study measured a gain of 0.1 to 0.5 points.
+- **Rotating each value by one bit**, to put the whole exponent in one byte. On two small trained speech models it gained 0.1 to 0.5 points (bf16: 0.672 to 0.667, and 0.695 to 0.691).
   It needs the values' alignment, which the unrotated planes do not.
 - **A fractional-bit entropy coder.** Gaussian bf16 already encodes to 0.670, of which 0.5 is the raw mantissa plane.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Damage to a file during its download must never be activated. The starting design reads each complete file back and
+Damage to a file during its download must never be activated. The simplest design reads each complete file back and
 hashes it. For a release that is one huge file, all of that reading comes after the last piece, and from the disk, since
 the pages have been dropped. At the 1.4 to 1.7 GB/s that this disk reads, 60 GB adds about 40 s to a floor of 480 s (extrapolated).
 
@@ -53,6 +53,6 @@ Four alternating runs (measured); `BenchmarkDownload/2GiB-file`. CPU time includ
 
 ## No staging directory
 
-The starting design renames a staging directory at activation. Files are instead written under their final path with mode 0600,
+The usual design renames a staging directory at activation. Files are instead written under their final path with mode 0600,
 and only the symlink is renamed. That saves two directory syncs after the last piece, and a release's paths never
 change under its readers, its repairs or the releases that copy from it.

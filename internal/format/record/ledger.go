@@ -27,7 +27,7 @@ const (
 
 const (
 	recordFileSuffix = ".record"
-	recordFileMode = 0o640
+	recordFileMode   = 0o640
 	// reserveFileName is the spare file with which a record is stored on a full disk.
 	reserveFileName = "reserve"
 )

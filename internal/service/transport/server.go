@@ -27,6 +27,10 @@ const (
 	// Further ones wait in the kernel's accept queue.
 	MaxHandshakeCount = 1024
 
+	// maxHandshakeSlotWait is how long the pending handshakes may all stall while a
+	// connection waits. Idle clients, such as a port scanner, then lose their slots.
+	maxHandshakeSlotWait = time.Second
+
 	acceptRetryDelay = 50 * time.Millisecond
 	warningInterval  = 10 * time.Second
 )
@@ -44,6 +48,7 @@ type Server struct {
 	viewerRoutes    *http.ServeMux
 	connectionSlots *semaphore.Weighted
 	handshakeSlots  *semaphore.Weighted
+	pendingSockets  sync.Map       // the set of net.Conn that hold a handshake slot
 	warnings        rate.Sometimes // unauthenticated clients must not flood the log
 }
 
@@ -109,17 +114,25 @@ func (s *Server) reserveSlots(ctx context.Context, socket net.Conn) (isReserved 
 		socket.Close()
 		return false
 	}
-	if s.handshakeSlots.Acquire(ctx, 1) != nil {
+	eviction := time.AfterFunc(maxHandshakeSlotWait, func() {
+		for pending := range s.pendingSockets.Range {
+			pending.(net.Conn).Close()
+		}
+	})
+	err := s.handshakeSlots.Acquire(ctx, 1)
+	if eviction.Stop(); err != nil {
 		s.connectionSlots.Release(1)
 		socket.Close()
 		return false
 	}
+	s.pendingSockets.Store(socket, nil)
 	return true
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *tls.Config) {
 	defer s.connectionSlots.Release(1)
 	conn, err := performHandshake(ctx, socket, s.trusted, tls.Server, config)
+	s.pendingSockets.Delete(socket)
 	s.handshakeSlots.Release(1)
 	if err != nil {
 		// A client that disconnects is a port probe or a cancelled dial.

@@ -209,6 +209,10 @@ func TestHandshakeLimitDelaysFurtherClients(t *testing.T) {
 	_, err = NewDialer(fleet.Node, Options{}).DialStream(ctx, address, testProtocol)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
+	// The silent client loses its slot long before its handshake times out.
+	require.NoError(t, silent.SetReadDeadline(time.Now().Add(HandshakeTimeout*2/3)))
+	_, err = silent.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 	require.NoError(t, silent.Close())
 	require.NoError(t, exchangeMessage(dialStream(t, fleet.Node, address)))
 }
