@@ -38,41 +38,44 @@ func spreadSign(value uint32) uint32 { return uint32(int32(value) >> 31) }
 
 // loadValues converts count elements into signs and magnitudes.
 func loadValues(g *group, dst *vector, elements []byte) {
-	values := dst[:g.count]
-	switch g.format.size {
+	values, format := dst[:g.count], g.format
+	switch format.size {
 	case 1:
-		for index := range values {
-			values[index] = uint32(elements[index]) << 24
+		for index, element := range elements[:len(values)] {
+			aligned := uint32(element)<<24 ^ format.signFlip
+			aligned ^= spreadSign(aligned) & format.negativeFlip
+			values[index] = aligned&signBit | aligned&^signBit>>24
 		}
 	case 2:
-		for index := range values {
-			values[index] = uint32(binary.LittleEndian.Uint16(elements[2*index:])) << 16
+		for ; len(values) >= 2 && len(elements) >= 4; values, elements = values[2:], elements[4:] {
+			pair := binary.LittleEndian.Uint32(elements)
+			values[0], values[1] = uint32(int16(pair))&(signBit|0x7fff), uint32(int32(pair)>>16)&(signBit|0x7fff)
 		}
 	default:
-		for index := range values {
-			values[index] = binary.LittleEndian.Uint32(elements[4*index:])
+		droppedBits := (31 - format.getMagnitudeBits()) & 31
+		for ; len(values) > 0 && len(elements) >= 4; values, elements = values[1:], elements[4:] {
+			element := binary.LittleEndian.Uint32(elements)
+			values[0] = element&signBit | element&^signBit>>droppedBits
 		}
-	}
-	shift, signFlip, negativeFlip := (31-g.format.getMagnitudeBits())&31, g.format.signFlip, g.format.negativeFlip
-	for index, value := range values {
-		value ^= signFlip
-		value ^= spreadSign(value) & negativeFlip
-		values[index] = value&signBit | value&^signBit>>shift
 	}
 }
 
 // storeValues is the inverse of loadValues.
 func storeValues(g *group, elements []byte) {
-	shift, signFlip, negativeFlip := (31-g.format.getMagnitudeBits())&31, g.format.signFlip, g.format.negativeFlip
-	for index, value := range g.values[:g.count] {
-		value = (value&signBit | value<<shift&^signBit) ^ spreadSign(value)&negativeFlip ^ signFlip
-		switch g.format.size {
-		case 1:
-			elements[index] = byte(value >> 24)
-		case 2:
-			binary.LittleEndian.PutUint16(elements[2*index:], uint16(value>>16))
-		default:
-			binary.LittleEndian.PutUint32(elements[4*index:], value)
+	values, format := g.values[:g.count], g.format
+	switch format.size {
+	case 1:
+		for index, value := range values {
+			elements[index] = byte((value&signBit | value<<24&^signBit ^ spreadSign(value)&format.negativeFlip ^ format.signFlip) >> 24)
+		}
+	case 2:
+		for ; len(values) >= 2 && len(elements) >= 4; values, elements = values[2:], elements[4:] {
+			binary.LittleEndian.PutUint32(elements, values[0]&signBit>>16|values[0]&0x7fff|values[1]&signBit|values[1]&0x7fff<<16)
+		}
+	default:
+		droppedBits := (31 - format.getMagnitudeBits()) & 31
+		for ; len(values) > 0 && len(elements) >= 4; values, elements = values[1:], elements[4:] {
+			binary.LittleEndian.PutUint32(elements, values[0]&signBit|values[0]<<droppedBits&^signBit)
 		}
 	}
 }
@@ -154,31 +157,54 @@ func invertBins(g *group) {
 	}
 }
 
+// The stream kernels repeat the methods of stream, with its position in a register.
+
 func pushSymbols(g *group, s *stream) {
+	data, position := s.data, s.position
 	for index := g.count - 1; index >= 0; index-- {
-		s.pushSymbol(index%laneCount, g.symbols[index])
+		lane := uint(index) % laneCount
+		var state uint32
+		code := g.symbols[uint8(index)]
+		state, position = spillState(data, position, s.states[lane], computeSymbolLimit(code))
+		s.states[lane] = encodeSymbol(state, code)
 	}
+	s.position = position
 }
 
 func popSymbols(g *group, s *stream, tables *decodeTables) {
+	data, position := s.data, s.position
 	for index, table := range g.tables[:g.count] {
-		g.symbols[index] = uint32(s.popSymbol(index%laneCount, tables, table))
+		lane := uint(index) % laneCount
+		symbol, state := decodeSymbol(tables, table, s.states[lane])
+		g.symbols[uint8(index)] = uint32(symbol)
+		s.states[lane], position = refillState(data, position, state)
 	}
+	s.position = position
 }
 
 // countPassBits returns how many of rawBitCount bits the pass from firstBit moves.
 func countPassBits(rawBitCount, firstBit uint32) uint32 {
-	return min(max(rawBitCount, firstBit)-firstBit, rawPassBits)
+	return min(max(rawBitCount, firstBit)-firstBit, rawPassBits) & 15
 }
 
 func pushRawBits(g *group, s *stream, firstBit uint32) {
+	data, position := s.data, s.position
 	for index := g.count - 1; index >= 0; index-- {
-		s.pushBits(index%laneCount, g.values[index]>>(firstBit&31), countPassBits(g.rawBitCounts[index], firstBit))
+		lane, bitCount := uint(index)%laneCount, countPassBits(g.rawBitCounts[uint8(index)], firstBit)
+		var state uint32
+		state, position = spillState(data, position, s.states[lane], 1<<(stateBits-bitCount))
+		s.states[lane] = state<<bitCount | g.values[uint8(index)]>>(firstBit&31)&(1<<bitCount-1)
 	}
+	s.position = position
 }
 
 func popRawBits(g *group, s *stream, firstBit uint32) {
+	data, position := s.data, s.position
 	for index, rawBitCount := range g.rawBitCounts[:g.count] {
-		g.values[index] |= s.popBits(index%laneCount, countPassBits(rawBitCount, firstBit)) << (firstBit & 31)
+		lane, bitCount := uint(index)%laneCount, countPassBits(rawBitCount, firstBit)
+		state := s.states[lane]
+		g.values[uint8(index)] |= state & (1<<bitCount - 1) << (firstBit & 31)
+		s.states[lane], position = refillState(data, position, state>>bitCount)
 	}
+	s.position = position
 }

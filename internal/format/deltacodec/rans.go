@@ -71,45 +71,55 @@ func (s *stream) popStates() {
 	}
 }
 
-// spillState returns the state of lane, less one word if it is at least limit.
+// spillState moves a word of state below position if state is at least limit.
 // Like refillState it has no branch, which would be unpredictable.
-func (s *stream) spillState(lane int, limit uint32) uint32 {
-	state := s.states[lane]
+func spillState(data []byte, position int, state, limit uint32) (_ uint32, nextPosition int) {
 	spillMask := spreadSign(limit - 1 - state)
-	binary.LittleEndian.PutUint16(s.data[s.position-2:], uint16(state))
-	s.position -= int(spillMask & 2)
-	return state >> (spillMask & 16)
+	binary.LittleEndian.PutUint16(data[position-2:position], uint16(state))
+	return state >> (spillMask & 16), position - int(spillMask&2)
 }
 
-// refillState sets the state of lane, plus one word if it is below minState.
-func (s *stream) refillState(lane int, state uint32) {
+// refillState appends the word at position to state if that is below minState.
+func refillState(data []byte, position int, state uint32) (_ uint32, nextPosition int) {
 	refillMask := spreadSign(state - minState)
-	s.states[lane] = state<<(refillMask&16) | uint32(binary.LittleEndian.Uint16(s.data[s.position:]))&refillMask
-	s.position += int(refillMask & 2)
+	word := uint32(binary.LittleEndian.Uint16(data[position : position+2]))
+	return state<<(refillMask&16) | word&refillMask, position + int(refillMask&2)
 }
 
-// pushSymbol encodes the symbol whose entry in the encodeTables is code.
-func (s *stream) pushSymbol(lane int, code uint32) {
+// computeSymbolLimit returns the smallest state that encodeSymbol would overflow.
+func computeSymbolLimit(code uint32) uint32 { return code & 0xffff << (stateBits - probabilityBits) }
+
+// encodeSymbol adds the symbol whose entry in the encodeTables is code.
+func encodeSymbol(state, code uint32) uint32 {
 	frequency, firstSlot := code&0xffff, code>>16&(slotCount-1)
-	state := s.spillState(lane, frequency<<(stateBits-probabilityBits))
-	s.states[lane] = state/frequency<<probabilityBits + state%frequency + firstSlot
+	return state/frequency<<probabilityBits + state%frequency + firstSlot
+}
+
+func decodeSymbol(tables *decodeTables, table, state uint32) (symbol int32, nextState uint32) {
+	entry := tables[table<<probabilityBits|state&(slotCount-1)]
+	return int32(entry) >> 24, entry&0xfff*(state>>probabilityBits) + entry>>12&0xfff
+}
+
+func (s *stream) pushSymbol(lane int, code uint32) {
+	state, position := spillState(s.data, s.position, s.states[lane], computeSymbolLimit(code))
+	s.states[lane], s.position = encodeSymbol(state, code), position
 }
 
 func (s *stream) popSymbol(lane int, tables *decodeTables, table uint32) int32 {
-	state := s.states[lane]
-	entry := tables[table<<probabilityBits|state&(slotCount-1)]
-	s.refillState(lane, entry&0xfff*(state>>probabilityBits)+entry>>12&0xfff)
-	return int32(entry) >> 24
+	symbol, state := decodeSymbol(tables, table, s.states[lane])
+	s.states[lane], s.position = refillState(s.data, s.position, state)
+	return symbol
 }
 
 // pushBits encodes the low bitCount bits of value, at most maxStepBits.
 func (s *stream) pushBits(lane int, value, bitCount uint32) {
-	s.states[lane] = s.spillState(lane, 1<<(stateBits-bitCount))<<bitCount | value&(1<<bitCount-1)
+	state, position := spillState(s.data, s.position, s.states[lane], 1<<(stateBits-bitCount))
+	s.states[lane], s.position = state<<bitCount|value&(1<<bitCount-1), position
 }
 
 func (s *stream) popBits(lane int, bitCount uint32) uint32 {
 	state := s.states[lane]
-	s.refillState(lane, state>>bitCount)
+	s.states[lane], s.position = refillState(s.data, s.position, state>>bitCount)
 	return state & (1<<bitCount - 1)
 }
 
