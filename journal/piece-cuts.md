@@ -46,9 +46,34 @@ are larger than average. They would also double the CPU time of hashing, and mak
 
 What it costs:
 
-- Four small parsers, all fuzzed. A parser's failure only loses reuse.
+- One small parser per format, all fuzzed. A parser's failure only loses reuse.
 - Up to a quarter more pieces. The worst measured case is a model whose matrices are exact multiples of the piece size,
   where each bias between two of them becomes a piece of under 1 KiB. Merging it into a neighbor would need pieces above the piece size.
   The two thresholds in `cut.go` were reasoned, not tuned.
 - No reuse after an insertion into an unknown format. Content-defined cuts for those files alone are the next step if users ship them.
 - PyTorch names members by position, so an insertion rewrites every later member header. No policy reuses the pieces that contain one.
+
+## More formats, and tensor names
+
+`.nemo`, GGUF and ONNX external data were cut at fixed offsets. Measured with the same benchmark on the medium model, as the percentage
+of the file downloaded, fixed / tensors. The header edit adds 600 bytes, and the row is added to the first matrix.
+
+| Layout | Longer header | One more row | Insert a tensor | Retrain 2% |
+|---|---|---|---|---|
+| `.nemo` | 100 / 0.002 | 99.9 / 0.16 | 100 / 0.58 | 2.6 / 2.1 |
+| GGUF | 100 / 0.05 | 99.9 / 0.05 | 100 / 0.05 | 2.6 / 2.0 |
+| ONNX external data | 0 / 0 | 99.9 / 0.001 | 99.7 / 0.004 | 2.6 / 2.0 |
+
+The parsers were then run on files from the formats' own writers: torch 2.10 (pickle protocols 2, 4 and 5; a whole module, TorchScript, a checkpoint
+with optimizer state, one without checksums, and its ONNX exporter), safetensors 0.8, NumPy 2.5, onnx 1.21 (inline and external) and the `gguf` package
+(four block types, a custom alignment). Name, type, shape and the SHA-256 of the data matched for all 96 tensors compared.
+The `.nemo` file was assembled with `tarfile` around a real checkpoint, not by NeMo. CTranslate2 was not available, so it rests on its serializer's source.
+
+Truncating those files at 200 lengths each found one gap: Go's tar reader reports a clean end for an archive that is cut between members.
+The parser now requires the closing block.
+
+**Pickle libraries.** Both Go libraries were read and rejected. `nlpodyssey/gopickle` allocates whatever length an opcode states before it reads,
+which ends the process, and indexes past its table on opcode 0xff. `kisielk/og-rek` does not implement BUILD, which every `state_dict` uses.
+Ours builds a graph of containers and uncalled constructors in 200 lines.
+
+**Bounds.** One reader that fails after 256 MiB bounds every parser, the standard library's ZIP and tar readers included.
