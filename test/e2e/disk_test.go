@@ -63,7 +63,8 @@ func TestAbandonedUploadYieldsItsSpaceOnTheOrigin(t *testing.T) {
 	t.Parallel()
 	fleet, openGate := startGatedFleet(t)
 	// One release fits, but not beside the pieces that pass the gate.
-	restartOnSmallDisk(t, fleet.Origins[0], largeSize+uploadQuota/2)
+	const overheadBytes = 160 << 10 // records, manifests and reserved space
+	restartOnSmallDisk(t, fleet.Origins[0], largeSize+overheadBytes+uploadQuota/2)
 	fleet.WaitUntilRegistered()
 
 	startGatedPublish(fleet, WriteRelease(t, 1, largeSize), "v1").Kill()

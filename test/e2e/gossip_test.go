@@ -68,7 +68,7 @@ func TestOldDiskActivatesNothingBeforeItCatchesUp(t *testing.T) {
 	current := filepath.Join(agent.DataDirectory, "current")
 	require.NoError(t, os.Remove(current))
 	source := WriteRelease(t, 2, smallSize)
-	fleet.MustRun("publish", source, "--name", "v2")
+	fleet.MustRun("publish", source, "--name", "v2", "--copies", "1")
 	others := slices.Concat(fleet.Trackers, fleet.Origins)
 	for _, node := range others {
 		node.Stop()

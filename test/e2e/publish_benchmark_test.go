@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ func BenchmarkPublish(b *testing.B) {
 			source := writeSyncedFiles(b, shape.fileCount, shape.fileSize, shape.isCached)
 			start := time.Now()
 			publish := fleet.StartCommand("publish", source, "--name", "v1")
-			for publish.IsRunning() && !strings.Contains(publish.ReadStderr(), "is new to the origin") {
+			for publish.IsRunning() && len(listPacks(b, fleet.Origins[0])) == 0 {
 				time.Sleep(time.Millisecond)
 			}
 			uploadStart := time.Since(start)

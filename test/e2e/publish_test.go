@@ -51,7 +51,7 @@ func TestPublishUploadsOnlyNewPieces(t *testing.T) {
 	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"old.bin": model}), "--name", "v1", "--piece-size", "128KiB")
 	model[0]++
 	fixed := WriteFiles(t, map[string][]byte{"renamed.bin": model})
-	require.Contains(t, fleet.MustRun("publish", fixed, "--name", "v2", "--wait").Stderr, "131 kB of 4.2 MB is new")
+	require.Contains(t, fleet.MustRun("publish", fixed, "--name", "v2", "--wait").Stderr, "Uploaded 131 kB of 4.2 MB")
 	fleet.RequireActive(fixed)
 }
 
@@ -132,7 +132,7 @@ func TestInterruptedPublishIsSafeToRepeat(t *testing.T) {
 			fleet.WaitUntilServers("has v1 despite the abandoned upload", func(server ServerStatus) bool { return server.ActiveRelease == "v1" })
 			fleet.RequireActive(first)
 			openGate()
-			require.NotContains(t, fleet.MustRun("publish", second, "--name", "v2", "--wait").Stderr, "(100.0%)", "the upload resumes")
+			require.NotContains(t, fleet.MustRun("publish", second, "--name", "v2", "--wait").Stderr, "Uploaded 4.2 MB of", "the upload resumes")
 			fleet.RequireActive(second)
 		})
 	}
@@ -141,7 +141,7 @@ func TestInterruptedPublishIsSafeToRepeat(t *testing.T) {
 func TestPublishKilledAfterEachStageIsSafeToRepeat(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 2)
-	for index, lastOutput := range []string{"", "Hashed", "is new to the origin", "Uploaded"} {
+	for index, lastOutput := range []string{"", "Hashed", "Uploaded"} {
 		source, name := WriteRelease(t, byte(index), 4*largeSize), fmt.Sprint("v", index)
 		publish := fleet.StartCommand("publish", source, "--name", name, "--wait")
 		publish.WaitForStderr(lastOutput)

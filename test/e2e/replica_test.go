@@ -49,21 +49,20 @@ func TestVerifyChecksBytesAndSignature(t *testing.T) {
 	runVerify(t, agent, fleet.NodeCredentials).RequireFailure(t, 1, "model.bin")
 }
 
-func TestScrubRepairsServerAndOrigin(t *testing.T) {
+func TestScrubRepairsServer(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 2)
 	source := WriteRelease(t, 1, largeSize)
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	expected, err := DescribeTree(source)
 	require.NoError(t, err)
-	for _, node := range []*Node{fleet.Agents[0], fleet.Origins[0]} {
-		damageModel(t, node)
-		node.WaitForStderr("stored piece is damaged")
-		WaitUntil(t, node.Name+" has repaired its copy", func() bool {
-			actual, _ := DescribeTree(listStoredReleases(t, node)[0]) // the repair may replace the file meanwhile
-			return actual["model.bin"] == expected["model.bin"]
-		})
-	}
+	agent := fleet.Agents[0]
+	damageModel(t, agent)
+	agent.WaitForStderr("stored piece is damaged")
+	WaitUntil(t, "the server has repaired its copy", func() bool {
+		actual, _ := DescribeTree(listStoredReleases(t, agent)[0]) // the repair may replace the file meanwhile
+		return actual["model.bin"] == expected["model.bin"]
+	})
 	fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.State == "active" })
 	runVerify(t, fleet.Agents[0], fleet.NodeCredentials).RequireSuccess(t)
 }
@@ -98,7 +97,7 @@ func TestRetentionOnServerAndOrigin(t *testing.T) {
 		fleet.MustRun("publish", sources[name], "--name", name, "--wait")
 	}
 	WaitUntil(t, "old releases are collected", func() bool {
-		return len(listStoredReleases(t, agent)) == 2 && len(listStoredReleases(t, origin)) == 3
+		return len(listStoredReleases(t, agent)) == 2 && len(listOriginManifests(t, origin)) == 3
 	})
 
 	downloadedBytes := fleet.GetStatus().Servers[0].DownloadedBytes

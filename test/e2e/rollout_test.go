@@ -124,7 +124,7 @@ func TestPauseStopsTransfersUntilResume(t *testing.T) {
 	fleet := StartFleet(t, 2)
 	source := WriteRelease(t, 1, largeSize)
 	fleet.MustRun("pause")
-	fleet.MustRun("publish", source, "--name", "v1")
+	fleet.MustRun("publish", source, "--name", "v1", "--copies", "1")
 	fleet.Run("publish", source, "--name", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "paused")
 	for _, server := range fleet.GetStatus().Servers {
 		require.Zero(t, server.VerifiedBytes)

@@ -1,8 +1,8 @@
 // Package agent runs the two roles that hold releases: the agent, which
 // downloads, serves and activates them, and the origin, which accepts uploads
-// and never activates.
+// and never activates (see package origin).
 //
-// A node is a reconciler from the newest signed record to local state. The
+// An agent is a reconciler from the newest signed record to local state. The
 // record arrives from a tracker or by gossip. The reconciler keeps one replica
 // for each release that the record names in a subscribed channel, and for each
 // release that the server runs. It asks each channel's switcher to activate,
@@ -10,14 +10,14 @@
 //
 // # Invariants
 //
-//   - A node activates, collects and accepts uploads only after it has caught up.
+//   - An agent activates and collects only after it has caught up.
 //   - A provisional release is never activated and never delays a committed one.
 //   - A node that makes no progress reports a reason.
 //
 // # Concurrency
 //
 // The reconciler's goroutine owns the set of replicas and the switchers' tasks.
-// Other goroutines wake it through a signal or send it a command, and read its
+// Other goroutines wake it through a signal, and read its
 // decisions from an immutable plan. Run returns after every goroutine has exited.
 package agent
 
@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		config.Logger.Debug("timer slack is unchanged, which costs CPU time", "error", err)
 	}
 	store, err := storage.Open(config.DataDirectory, storage.Options{
-		Logger: config.Logger, IsPageCacheUnbounded: config.Self.IsOrigin,
+		Logger: config.Logger,
 		OnDeleted: func(deletion storage.Deletion) {
 			config.Logger.Info("release deleted", "release_digest", deletion.Digest.String(), "freed_bytes", deletion.FreedBytes, "is_for_space", deletion.IsForSpace)
 		},
@@ -149,7 +149,7 @@ func (n *node) createComponents() (err error) {
 	n.routes.Handle("POST "+GossipPath, transport.NewHandler(maxGossipRequestSize, n.gossip.handleRequest))
 
 	if config.Self.IsOrigin {
-		n.role, err = newOriginRole(n)
+		n.role = newOriginRole(n)
 	} else {
 		n.role, err = newAgentRole(n)
 	}
@@ -189,6 +189,9 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 func (n *node) checkReadiness() error {
 	if !n.gossip.isCaughtUp() {
 		return errors.New(n.gossip.explainCatchUp())
+	}
+	if role, isOrigin := n.role.(originRole); isOrigin {
+		return role.origin.CheckReadiness()
 	}
 	return nil
 }

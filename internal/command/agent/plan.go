@@ -33,10 +33,7 @@ type channelPlan struct {
 
 // newChannelPlan orders the provisional release last, so that an abandoned upload delays no other release.
 func newChannelPlan(name string, channel record.Channel, self topology.Member, status activation.Status) channelPlan {
-	result := channelPlan{name: name, uploading: channel.Uploading, activation: status}
-	if !self.IsOrigin {
-		result.target = channel.SelectRelease(self)
-	}
+	result := channelPlan{name: name, target: channel.SelectRelease(self), uploading: channel.Uploading, activation: status}
 	for _, release := range []*record.Release{result.target, channel.Active, channel.Staged, channel.Uploading} {
 		if release != nil && !slices.Contains(result.releases, release) {
 			result.releases = append(result.releases, release)

@@ -12,7 +12,6 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/service/activation"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -35,11 +34,6 @@ type reconciler struct {
 	// Owned by the reconciler's goroutine.
 	replicas  map[manifest.Digest]*replica
 	retention *storage.Retention // last set
-
-	// The fields that only an origin uses.
-	commands      chan func(context.Context) // run by the reconciler's goroutine
-	uploadCounts  map[manifest.Digest]int
-	retainedCount int
 }
 
 // newReconciler returns a reconciler without channels.
@@ -72,8 +66,6 @@ func (r *reconciler) run(ctx context.Context) {
 		case <-r.wake:
 		case <-caughtUp:
 			caughtUp = nil
-		case command := <-r.commands:
-			command(ctx)
 		case <-ctx.Done():
 		}
 	}
@@ -102,22 +94,15 @@ func (r *reconciler) reconcile(ctx context.Context) {
 	if mayDelete {
 		r.setRetention(next)
 	}
-	for _, channel := range next.state.Channels {
-		mayDelete = mayDelete && !(r.self.IsOrigin && channel.Reservation != nil) // a finished upload awaits its record
-	}
 	modes := next.selectModes(next.getStatus)
 	for digest, running := range r.replicas {
-		if r.uploadCounts[digest] > 0 {
-			modes[digest] = modeUpload
-		}
 		running.setMode(modes[digest])
 	}
 	r.plan.Store(next)
 
 	for index := range next.channels {
-		if channel := &next.channels[index]; r.switchers[channel.name] != nil {
-			r.switchers[channel.name].reconcile(ctx, next, channel, isCaughtUp)
-		}
+		channel := &next.channels[index]
+		r.switchers[channel.name].reconcile(ctx, next, channel, isCaughtUp)
 	}
 	r.collector.setDeferred(!mayDelete || r.isAnyReplicaOpening())
 	r.onPass()
@@ -128,16 +113,6 @@ func (r *reconciler) newPlan(state record.State) *plan {
 	result := &plan{state: state}
 	for _, name := range slices.Sorted(maps.Keys(r.switchers)) {
 		result.channels = append(result.channels, newChannelPlan(name, state.GetChannel(name), r.self, r.switchers[name].activator.GetStatus()))
-	}
-	if r.self.IsOrigin {
-		for _, name := range state.ListChannelNames() {
-			channel := state.GetChannel(name)
-			// A new upload is about to replace a provisional release without one, and may need its space.
-			if channel.Uploading != nil && len(r.uploadCounts) > 0 && r.uploadCounts[channel.Uploading.ManifestDigest] == 0 {
-				channel.Uploading = nil
-			}
-			result.channels = append(result.channels, newChannelPlan(name, channel, r.self, activation.Status{}))
-		}
 	}
 	return result
 }
@@ -156,7 +131,7 @@ func (r *reconciler) updateReplicas(ctx context.Context, next *plan) {
 		}
 	}
 	for digest, running := range r.replicas {
-		if _, isNeeded := needed[digest]; !isNeeded && r.uploadCounts[digest] == 0 {
+		if _, isNeeded := needed[digest]; !isNeeded {
 			running.stop()
 			delete(r.replicas, digest)
 		}
@@ -174,21 +149,17 @@ func (r *reconciler) updateReplicas(ctx context.Context, next *plan) {
 	next.replicas = maps.Clone(r.replicas)
 }
 
-func (r *reconciler) ensureReplica(ctx context.Context, release *record.Release) *replica {
+func (r *reconciler) ensureReplica(ctx context.Context, release *record.Release) {
 	digest := release.ManifestDigest
 	if r.replicas[digest] == nil {
 		r.replicas[digest] = startReplica(ctx, r.replicaConfig, release)
 	}
 	r.replicas[digest].setRecordRelease(release)
-	return r.replicas[digest]
 }
 
 // setRetention lets the releases that did not fit try again if the retention has changed.
 func (r *reconciler) setRetention(next *plan) {
 	retention := next.computeRetention()
-	if r.self.IsOrigin {
-		retention.Keep = slices.Concat(retention.Keep, slices.Collect(maps.Keys(r.uploadCounts)), listNewestDigests(r.ledger.ListHistory(), r.retainedCount))
-	}
 	if reflect.DeepEqual(&retention, r.retention) {
 		return
 	}

@@ -2,17 +2,14 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"rackswarm/internal/core/storage"
-	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/content"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/support/wakeup"
 )
@@ -43,7 +40,6 @@ const (
 	// modePaused is modeDownload during a pause. It opens and serves what is on disk.
 	modePaused
 	modeDownload
-	modeUpload // a publish command writes the pieces
 )
 
 func (m replicaMode) isDeferred() bool { return m <= modeDeferred }
@@ -70,10 +66,10 @@ func (s replicaStatus) isSealed() bool { return s.release != nil && s.release.Is
 type replica struct {
 	replicaConfig
 
-	digest        manifest.Digest
-	manifestPiece *manifestContent
-	wake          wakeup.Signal
-	openRetries   wakeup.Signal // ends the delay after a failed attempt to open
+	digest      manifest.Digest
+	document    *content.Document
+	wake        wakeup.Signal
+	openRetries wakeup.Signal // ends the delay after a failed attempt to open
 	// openAttempted is closed once release, openError or manifestError is set.
 	openAttempted chan struct{}
 	task          *task
@@ -87,17 +83,14 @@ func startReplica(ctx context.Context, config replicaConfig, release *record.Rel
 	r := &replica{
 		replicaConfig: config,
 		digest:        digest,
-		manifestPiece: newManifestContent(digest, int(release.ManifestSize)),
 		openRetries:   wakeup.NewSignal(),
 		status:        replicaStatus{recordRelease: release},
 		wake:          wakeup.NewSignal(),
 		openAttempted: make(chan struct{}),
 	}
 	r.logger = config.logger.With("release_digest", digest.String())
-	// A manifest that cannot be loaded is fetched again.
-	encoded, err := r.store.LoadManifest(digest)
-	isHeld := err == nil && r.manifestPiece.WritePiece(0, encoded) == nil
-	r.exchange.AddContent(GetManifestID(digest), r.manifestPiece, bitset.New(1).SetTo(0, isHeld), false)
+	stored, _ := r.store.LoadManifest(digest) // A manifest that cannot be loaded is fetched again.
+	r.document = content.ShareDocument(r.exchange, digest, int(release.ManifestSize), stored)
 	r.task = startTask(ctx, r.run)
 	return r
 }
@@ -105,26 +98,14 @@ func startReplica(ctx context.Context, config replicaConfig, release *record.Rel
 // stop returns once the release is closed and no longer shared.
 func (r *replica) stop() {
 	r.task.stop()
-	r.exchange.RemoveContent(GetManifestID(r.digest))
-}
-
-// supplyManifest adds the manifest of an upload.
-func (r *replica) supplyManifest(encoded []byte) error {
-	if isClosed(r.manifestPiece.received) {
-		return nil
-	}
-	if err := r.manifestPiece.WritePiece(0, encoded); err != nil {
-		return err
-	}
-	r.exchange.AddPieces(GetManifestID(r.digest), []int{0})
-	return nil
+	r.document.Close()
 }
 
 func (r *replica) run(ctx context.Context) {
-	if !r.fetchDocument(ctx, GetManifestID(r.digest), r.manifestPiece) {
+	if !r.fetchDocument(ctx, r.document) {
 		return
 	}
-	parsed, err := manifest.Parse(*r.manifestPiece.encoded.Load())
+	parsed, err := manifest.Parse(r.document.GetBytes())
 	r.updateStatus(func(status *replicaStatus) { status.hasManifest, status.manifestError = true, err })
 	if err != nil {
 		r.logger.Error("signed manifest is invalid", "error", err)
@@ -140,15 +121,12 @@ func (r *replica) run(ctx context.Context) {
 	}
 }
 
-// fetchDocument downloads a shared content of one piece, except during a pause. It reports whether the piece is held.
-func (r *replica) fetchDocument(ctx context.Context, id swarm.ContentID, document *manifestContent) bool {
-	for isDownloading := false; !isClosed(document.received); {
-		if isDownloading == r.getStatus().mode.isPaused() {
-			isDownloading = !isDownloading
-			r.exchange.SetDownloading(id, isDownloading)
-		}
+// fetchDocument downloads document, except during a pause. It reports whether the document is held.
+func (r *replica) fetchDocument(ctx context.Context, document *content.Document) bool {
+	for document.GetBytes() == nil {
+		document.SetDownloading(!r.getStatus().mode.isPaused())
 		select {
-		case <-document.received:
+		case <-document.WatchReceipt():
 		case <-r.wake:
 		case <-ctx.Done():
 			return false
@@ -182,14 +160,14 @@ func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *s
 	}
 }
 
-// shareRelease serves content until ctx ends, and downloads while the mode and the disk allow it.
-func (r *replica) shareRelease(ctx context.Context, content *filesContent) {
-	id, release := GetFilesID(r.digest), content.release
+// shareRelease serves files until ctx ends, and downloads while the mode and the disk allow it.
+func (r *replica) shareRelease(ctx context.Context, files *filesContent) {
+	id, release := content.GetFilesID(r.digest), files.release
 	canDownload := func() bool { return r.getStatus().mode == modeDownload && release.GetFault() == nil }
 	held, isDownloading := release.GetHeldPieces(), canDownload()
-	r.exchange.AddContent(id, content, held, isDownloading)
+	r.exchange.AddContent(id, files, held, isDownloading)
 	defer r.exchange.RemoveContent(id)
-	r.logger.Info("release opened", "piece_count", content.GetPieceCount(), "held_piece_count", held.Count())
+	r.logger.Info("release opened", "piece_count", files.GetPieceCount(), "held_piece_count", held.Count())
 	for {
 		if lost := release.TakeLostPieces(); len(lost) > 0 {
 			r.exchange.WithdrawPieces(id, lost)
@@ -221,22 +199,8 @@ func (r *replica) addReusablePieces(ctx context.Context, release *storage.Releas
 		r.logger.Debug("search for reusable pieces failed; they are downloaded instead", "error", err)
 	}
 	if len(pieces) > 0 {
-		r.exchange.AddPieces(GetFilesID(r.digest), pieces)
+		r.exchange.AddPieces(content.GetFilesID(r.digest), pieces)
 	}
-}
-
-// waitOpen returns the open release, or the reason why the last attempt to open it failed.
-func (r *replica) waitOpen(ctx context.Context) (*storage.Release, error) {
-	select {
-	case <-r.openAttempted:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	status := r.getStatus()
-	if status.manifestError != nil {
-		return nil, fmt.Errorf("invalid manifest: %w", status.manifestError)
-	}
-	return status.release, status.openError
 }
 
 func (r *replica) setMode(mode replicaMode) {

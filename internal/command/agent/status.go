@@ -8,6 +8,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/activation"
+	"rackswarm/internal/service/content"
 )
 
 const (
@@ -63,14 +64,11 @@ func (r *reconciler) countDamagedPieces() (count int64) {
 
 func (r *reconciler) describeChannel(current *plan, channel *channelPlan) fleetstatus.ChannelReport {
 	report := fleetstatus.ChannelReport{Name: channel.name}
-	var wait activation.Wait
-	if s := r.switchers[channel.name]; s != nil {
-		status := s.activator.GetStatus()
-		if wait = s.getWait(); !status.IsSymlinkLost() {
-			report.ActiveRelease, report.ActiveDigest, report.ActivePosition, report.HookState = status.Name, status.ManifestDigest, status.Position, status.HookState
-		}
-		report.Reason = explainActivation(status, wait, channel.target, current.state.Limits)
+	status, wait := r.switchers[channel.name].activator.GetStatus(), r.switchers[channel.name].getWait()
+	if !status.IsSymlinkLost() {
+		report.ActiveRelease, report.ActiveDigest, report.ActivePosition, report.HookState = status.Name, status.ManifestDigest, status.Position, status.HookState
 	}
+	report.Reason = explainActivation(status, wait, channel.target, current.state.Limits)
 	// Only the last download can be incomplete, so it is what the deferred releases wait for.
 	downloads, deferralReason := channel.listDownloads(current.getStatus), ""
 	for index, release := range channel.releases {
@@ -115,16 +113,14 @@ func (r *reconciler) describeReplica(release *record.Release, status replicaStat
 
 func (r *reconciler) explainDownload(digest manifest.Digest, status replicaStatus) string {
 	switch {
-	case status.mode == modeUpload:
-		return ""
 	case status.mode == modePaused:
 		return reasonPaused
 	case status.wasSealed:
-		return joinReasons("repairing damaged files", r.exchange.ExplainStall(GetFilesID(digest)))
+		return joinReasons("repairing damaged files", r.exchange.ExplainStall(content.GetFilesID(digest)))
 	case status.hasManifest:
-		return r.exchange.ExplainStall(GetFilesID(digest))
+		return r.exchange.ExplainStall(content.GetFilesID(digest))
 	}
-	if reason := r.exchange.ExplainStall(GetManifestID(digest)); reason != "" {
+	if reason := r.exchange.ExplainStall(content.GetDocumentID(digest)); reason != "" {
 		return joinReasons("waiting for the manifest", reason)
 	}
 	return ""

@@ -2,16 +2,28 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"rackswarm/internal/command/operator"
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
+
+// maxPrintedHolderCount limits the nodes that the confirmation of the copies names.
+const maxPrintedHolderCount = 5
 
 type publishCommand struct {
 	Directory  string      `arg:"" help:"Directory with the files of the release." name:"source-dir"`
 	Name       releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:"" single:""`
+	Base       releaseName `help:"Take the files that the directory lacks from this release." placeholder:"NAME" single:""`
+	Delete     []string    `help:"Leave out this file or directory of the base release. Repeatable." placeholder:"PATH" sep:"none"`
+	Copies     *int        `help:"Return only once this many machines hold the release. It never delays activation. Default: 2, or 1 while the fleet knows no second node." placeholder:"N"`
+	DryRun     bool        `help:"Change nothing, and print what would be sent, the expected time and the nodes that lack space."`
 	PieceSize  byteSize    `help:"Piece size, such as 64KiB. Default: selected from the release size and the releases that the fleet holds." placeholder:"SIZE"`
 	Stage      bool        `help:"Distribute the release without activating it."`
 	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`
@@ -20,32 +32,134 @@ type publishCommand struct {
 	rolloutFlags
 }
 
+// publishResult has the JSON fields that a publication and a dry run share.
+type publishResult struct {
+	operator.SizeReport
+
+	Release        string `json:"release"`
+	ManifestDigest string `json:"manifest_digest"`
+	IsDryRun       bool   `json:"is_dry_run"`
+	FileCount      int    `json:"file_count"`
+	UploadBytes    int64  `json:"upload_bytes"`
+	// DiscardedRelease is the staged release that is replaced, or empty.
+	DiscardedRelease string `json:"discarded_release"`
+}
+
 // Validate is called by kong after it has applied the flags.
 func (c *publishCommand) Validate() error {
-	if c.PieceSize != 0 && (c.PieceSize < chunking.MinPieceSize || c.PieceSize > manifest.MaxPieceSize) {
+	switch {
+	case c.PieceSize != 0 && (c.PieceSize < chunking.MinPieceSize || c.PieceSize > manifest.MaxPieceSize):
 		return fmt.Errorf("--piece-size of %d bytes is outside the range of %d to %d", c.PieceSize, chunking.MinPieceSize, manifest.MaxPieceSize)
+	case c.Copies != nil && *c.Copies < 1:
+		return fmt.Errorf("--copies is %d, expected at least 1", *c.Copies)
+	case len(c.Delete) > 0 && c.Base == "":
+		return errors.New("--delete requires --base")
 	}
 	return c.validateExcludes()
 }
 
-func (c *publishCommand) Run(ctx context.Context, environment *environment) error {
-	request := operator.PublishRequest{
-		Directory: c.Directory, Name: string(c.Name), PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
+func (c *publishCommand) buildRequest() (request operator.PublishRequest, err error) {
+	request = operator.PublishRequest{
+		Directory: c.Directory, Name: string(c.Name), BaseName: string(c.Base), DeletedPaths: c.Delete,
+		PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
 	}
-	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
-		var err error
-		if request.Listing, err = c.buildListOptions(c.Credentials); err != nil {
-			return nil, err
-		}
-		rollout, err := commander.Publish(ctx, request)
+	if c.Copies != nil {
+		request.CopyCount = *c.Copies
+	}
+	request.Listing, err = c.buildListOptions(c.Credentials)
+	return request, err
+}
+
+func (c *publishCommand) Run(ctx context.Context, environment *environment) error {
+	return c.runOperator(ctx, environment, func(ctx context.Context, commander *operator.Operator) error {
+		request, err := c.buildRequest()
 		if err != nil {
+			return err
+		}
+		if c.DryRun {
+			plan, err := commander.PlanPublication(ctx, request)
+			if err != nil {
+				return explainSourceError(err)
+			}
+			return printPlan(environment, plan)
+		}
+		return c.publishRelease(ctx, environment, commander, request)
+	})
+}
+
+func (c *publishCommand) publishRelease(ctx context.Context, environment *environment, commander *operator.Operator, request operator.PublishRequest) error {
+	var publication *operator.Publication
+	err := c.followRollout(ctx, environment, commander, func(ctx context.Context, commander *operator.Operator) (_ *operator.Rollout, err error) {
+		if publication, err = commander.Publish(ctx, request); err != nil {
 			return nil, explainSourceError(err)
 		}
-		verb := "Published"
-		if rollout.IsStaged {
-			verb = "Staged"
-		}
-		fmt.Fprintf(environment.stdout, "%s release %s (manifest %s).\n", verb, c.Name, rollout.Release.ManifestDigest)
-		return rollout, nil
+		return publication.Rollout, printPublication(environment, publication)
 	})
+	if publication == nil {
+		return err
+	}
+	defer publication.Close()
+	if err != nil {
+		return err
+	}
+	holders, err := publication.WaitForCopies(ctx)
+	var text string
+	if err == nil {
+		text = fmt.Sprintf("Release %s is durable on %s (%s); its source may be deleted.\n",
+			c.Name, fleetstatus.FormatCount(len(holders), "machine"), fleetstatus.EscapeText(fleetstatus.JoinNames(holders, maxPrintedHolderCount)))
+	}
+	return errors.Join(err, environment.printResult(text, map[string]int{"copy_count": len(holders)}))
+}
+
+func printPublication(environment *environment, publication *operator.Publication) error {
+	release, verb := publication.Rollout.Release, "Published"
+	if publication.Rollout.IsStaged {
+		verb = "Staged"
+	}
+	text := fmt.Sprintf("%s release %s (manifest %s).\n%s.\n", verb, release.Name, release.ManifestDigest, publication.Sizes)
+	if publication.Discarded != nil {
+		text += fmt.Sprintf("The staged release %s is discarded.\n", publication.Discarded.Name)
+	}
+	return environment.printResult(text, buildPublishResult(release, publication.Summary))
+}
+
+func buildPublishResult(release record.Release, summary operator.Summary) publishResult {
+	result := publishResult{
+		SizeReport: summary.Sizes, Release: release.Name, ManifestDigest: release.ManifestDigest.String(), FileCount: summary.FileCount, UploadBytes: summary.UploadBytes,
+	}
+	if summary.Discarded != nil {
+		result.DiscardedRelease = summary.Discarded.Name
+	}
+	return result
+}
+
+func printPlan(environment *environment, plan *operator.Plan) error {
+	fields := struct {
+		publishResult
+
+		ExpectedSeconds   *float64                 `json:"expected_seconds"`
+		NodesLackingSpace []operator.SpaceShortage `json:"nodes_lacking_space"`
+	}{publishResult: buildPublishResult(plan.Release, plan.Summary), NodesLackingSpace: plan.Shortages}
+	fields.IsDryRun = true
+
+	var text strings.Builder
+	fmt.Fprintf(&text, "Dry run of release %s (manifest %s); nothing is changed.\n%s.\n%s would be uploaded to the origin.\n",
+		plan.Release.Name, plan.Release.ManifestDigest, plan.Sizes, fleetstatus.FormatSize(plan.UploadBytes))
+	if plan.RackBytesPerSecond == 0 {
+		text.WriteString("Expected time: unknown, since no rollout has measured the uplinks yet.\n")
+	} else {
+		fields.ExpectedSeconds = new(plan.ExpectedTime.Seconds())
+		fmt.Fprintf(&text, "Expected time: %s, at %s per rack.\n", max(plan.ExpectedTime.Round(time.Second), time.Second), fleetstatus.FormatRate(plan.RackBytesPerSecond))
+	}
+	if plan.Discarded != nil {
+		fmt.Fprintf(&text, "The staged release %s would be discarded.\n", plan.Discarded.Name)
+	}
+	if len(plan.Shortages) == 0 {
+		text.WriteString("No node lacks space.\n")
+	}
+	for _, node := range plan.Shortages {
+		fmt.Fprintf(&text, "%s lacks space: it needs %s and has %s.\n",
+			fleetstatus.EscapeText(node.Name), fleetstatus.FormatSize(node.NeededBytes), fleetstatus.FormatSize(node.FreeBytes))
+	}
+	return environment.printResult(text.String(), fields)
 }

@@ -35,6 +35,13 @@ type rolloutResult struct {
 func (f rolloutFlags) runRollout(ctx context.Context, environment *environment,
 	start func(context.Context, *operator.Operator) (*operator.Rollout, error),
 ) error {
+	return f.runOperator(ctx, environment, func(ctx context.Context, commander *operator.Operator) error {
+		return f.followRollout(ctx, environment, commander, start)
+	})
+}
+
+// runOperator runs command under the timeout.
+func (f rolloutFlags) runOperator(ctx context.Context, environment *environment, command func(context.Context, *operator.Operator) error) error {
 	commander, err := f.newChannelOperator(environment, f.Channel)
 	if err != nil {
 		return err
@@ -45,7 +52,17 @@ func (f rolloutFlags) runRollout(ctx context.Context, environment *environment,
 		ctx, cancel = context.WithTimeoutCause(ctx, time.Duration(f.Timeout), fmt.Errorf("--timeout of %s expired", time.Duration(f.Timeout)))
 		defer cancel()
 	}
+	err = command(ctx, commander)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return exitError{err, exitIncomplete}
+	}
+	return err
+}
 
+// followRollout is runRollout within runOperator.
+func (f rolloutFlags) followRollout(ctx context.Context, environment *environment, commander *operator.Operator,
+	start func(context.Context, *operator.Operator) (*operator.Rollout, error),
+) error {
 	startTime := time.Now()
 	rollout, err := start(ctx, commander)
 	if err != nil && ctx.Err() != nil {
@@ -61,9 +78,6 @@ func (f rolloutFlags) runRollout(ctx context.Context, environment *environment,
 	}
 	if err == nil && f.Wait {
 		err = f.waitForRollout(ctx, environment, commander, rollout, startTime)
-	}
-	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return exitError{err, exitIncomplete}
 	}
 	return err
 }

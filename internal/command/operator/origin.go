@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload"
@@ -22,55 +21,60 @@ const (
 	originRetryDelay     = 50 * time.Millisecond
 )
 
-// originError is a failure of an origin or of the connection to it.
-type originError struct{ error }
-
-func (e originError) Unwrap() error { return e.error }
-
-func isOriginError(err error) bool {
-	_, isMarked := errors.AsType[originError](err)
-	return isMarked
-}
-
 // isRetryable reports whether a new connection to an origin may not have err.
 func isRetryable(err error) bool {
 	_, isRefused := errors.AsType[*upload.RefusedError](err)
-	return isOriginError(err) && !isRefused && !transport.IsAuthenticationError(err)
+	_, isSourceError := errors.AsType[*upload.SourceError](err)
+	return !isRefused && !isSourceError && !transport.IsAuthenticationError(err)
 }
 
-// dialOrigin returns a client that knows the origin's newest record, and the
-// release that the origin knows as releaseName.
-func (o *Operator) dialOrigin(ctx context.Context, address string, dataConnectionCount int, releaseName string) (*upload.Client, *record.Release, error) {
+func (o *Operator) dialOrigin(ctx context.Context, address string) (*upload.Client, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, originAttemptTimeout, fmt.Errorf("no response within %s", originAttemptTimeout))
 	defer cancel()
-	client, err := upload.Dial(ctx, o.dialer, address, dataConnectionCount)
-	if err != nil {
-		return nil, nil, originError{err}
-	}
-	named, err := client.FindRelease(ctx, releaseName)
-	if err != nil {
-		client.Close()
-		return nil, nil, originError{err}
-	}
-	return client, named, nil
+	return upload.Dial(ctx, o.dialer, address, upload.DataConnectionCount)
 }
 
 // originConnector connects a publication to an origin, again after each failure.
 // Every operator tries the origins in the trackers' order, so that concurrent
 // publications meet at the same one.
 type originConnector struct {
-	operator    *Operator
-	releaseName string
-	origins     []trackerclient.Origin
+	operator *Operator
+	origins  []trackerclient.Origin
+	client   *upload.Client // nil while disconnected
 
-	newest *record.Record  // the highest record of the trackers and origins so far
-	named  *record.Release // the release that an origin knows as releaseName
-	client *upload.Client  // nil while disconnected
-
-	address  string           // of the latest client
-	failures map[string]error // the last error of each origin, by address
+	name, address string           // of the latest client
+	failures      map[string]error // the last error of each origin, by address
 	// firstFailureTime is that of the first reported failure since the last progress, or zero.
 	firstFailureTime time.Time
+}
+
+// callWithRetries repeats attempt on a new connection after each failure of the origin.
+// attempt reports whether it got further than any before it, which restarts the retry period.
+func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upload.Client) (hasProgressed bool, err error)) error {
+	c.firstFailureTime = time.Time{}
+	for {
+		if err := c.connect(ctx); err != nil {
+			return err
+		}
+		hasProgressed, err := attempt(c.client)
+		if err == nil {
+			return nil
+		}
+		c.disconnect()
+		if _, isSourceError := errors.AsType[*upload.SourceError](err); isSourceError || ctx.Err() != nil {
+			return err
+		}
+		c.failures[c.address] = fmt.Errorf("origin at %s: %w", c.address, err)
+		if !isRetryable(err) {
+			return c.failures[c.address]
+		}
+		if hasProgressed {
+			c.operator.progress.printLinef("Retrying after a failure of the %v", c.failures[c.address])
+		}
+		if hasProgressed || c.firstFailureTime.IsZero() {
+			c.firstFailureTime = time.Now()
+		}
+	}
 }
 
 // connect sets client, unless it is set. It retries for RetryTimeout.
@@ -99,10 +103,9 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 		origins = slices.Concat(origins[index+1:], origins[:index+1]) // the one that failed last is tried last
 	}
 	for _, origin := range origins {
-		client, named, err := c.operator.dialOrigin(ctx, origin.Address, upload.DataConnectionCount, c.releaseName)
+		client, err := c.operator.dialOrigin(ctx, origin.Address)
 		if err == nil {
-			c.client, c.address, c.named = client, origin.Address, named
-			c.newest = record.SelectNewer(c.newest, client.GetNewest())
+			c.client, c.name, c.address = client, origin.Name, origin.Address
 			return nil
 		}
 		c.failures[origin.Address] = fmt.Errorf("origin %q at %s: %w", origin.Name, origin.Address, err)
@@ -122,7 +125,6 @@ func (c *originConnector) refreshOrigins(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
 	if head, err := c.operator.trackers.GetHead(ctx); err == nil {
-		c.newest = record.SelectNewer(c.newest, head.Newest)
 		if len(head.Origins) > 0 {
 			c.origins = head.Origins
 		}
@@ -133,19 +135,8 @@ func (c *originConnector) refreshOrigins(ctx context.Context) error {
 	return nil
 }
 
-// reportFailure disconnects after err. Progress since the previous failure
-// restarts the retry period.
-func (c *originConnector) reportFailure(err error, hasProgressed bool) {
-	c.failures[c.address] = fmt.Errorf("origin at %s: %w", c.address, err)
-	c.disconnect()
-	if hasProgressed || c.firstFailureTime.IsZero() {
-		c.firstFailureTime = time.Now()
-	}
-}
-
 func (c *originConnector) disconnect() {
 	if c.client != nil {
-		c.newest = record.SelectNewer(c.newest, c.client.GetNewest())
 		c.client.Close()
 		c.client = nil
 	}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/upload"
 )
 
 // PublishRequest describes a release to publish.
@@ -17,133 +20,150 @@ type PublishRequest struct {
 	Directory string
 	Name      string
 	Listing   chunking.ListOptions
-	PieceSize int  // in bytes; 0 selects one
-	IsStaged  bool // distribute the release without activating it
+	// BaseName, if set, is the release that supplies the files which Directory lacks, except DeletedPaths.
+	BaseName     string
+	DeletedPaths []string
+	PieceSize    int  // in bytes; 0 selects one
+	IsStaged     bool // distribute the release without activating it
+	// CopyCount is the number of machines that Publication.WaitForCopies waits for. Zero
+	// selects 2, or 1 while the fleet knows no second node for the channel.
+	CopyCount int
 	// MaxUploadBitsPerSecond caps the upload to the origin. Zero is unlimited.
 	MaxUploadBitsPerSecond int64
 }
 
-// publisher is one run of Publish.
+// Summary describes a publication, or the plan of one.
+type Summary struct {
+	FileCount int
+	Sizes     SizeReport
+	// UploadBytes is the size of the pieces that the origin lacks.
+	UploadBytes int64
+	// Discarded is the staged release that the publication replaces, or nil.
+	Discarded *record.Release
+}
+
+// Publication is a release that is committed, and durable at an origin. Until Close,
+// it uploads again whatever the origin loses.
+type Publication struct {
+	Summary
+
+	Rollout *Rollout
+
+	publisher  *publisher
+	originName string
+	cancel     context.CancelFunc
+	repairs    sync.WaitGroup
+}
+
+// publisher is one run of Publish or PlanPublication.
 type publisher struct {
-	reservation *reservation
-	release     record.Release
-	operator    *Operator
-	request     PublishRequest
-	connector   *originConnector
+	operator  *Operator
+	request   PublishRequest
+	connector *originConnector
 
-	source          *chunking.Source
-	encodedManifest []byte
+	// Set by prepareSource.
+	reservation *reservation // nil in a dry run
+	start       record.State // the newest state at the reservation
+	inventory   *upload.Inventory
+	source      *chunking.Source
+	transfer    *upload.Transfer
 
-	remainingBytes int64 // the least that any origin has lacked so far
-	isAnnounced    bool
+	// Set by completeRelease, once every piece is hashed.
+	manifest *manifest.Manifest
+	release  record.Release
+
+	isAnnounced   bool
+	uploadedBytes int64 // over all attempts
 }
 
-// Publish returns once the release is durable at an origin, and active or staged
-// in the newest record.
-func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Rollout, error) {
-	if err := record.ValidateReleaseName(request.Name); err != nil {
-		return nil, err
-	}
-	reserved, err := o.reserveOrder(ctx, request.Name)
-	if err != nil {
-		return nil, err
-	}
-	p := &publisher{
-		operator:    o,
-		request:     request,
-		reservation: reserved,
-		connector:   &originConnector{operator: o, releaseName: request.Name, failures: map[string]error{}},
-	}
-	defer p.connector.disconnect()
-	if err := p.prepareRelease(ctx); err != nil {
-		return nil, err
-	}
-	committed, err := p.uploadWithRetries(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return newRollout(committed.State, o.channel, request.Name, nil), nil
+func (o *Operator) newPublisher(request PublishRequest) *publisher {
+	return &publisher{operator: o, request: request, connector: &originConnector{operator: o, failures: map[string]error{}}}
 }
 
-// prepareRelease hashes the source directory while it connects to the fleet. It
-// starts again if an earlier release calls for another piece size.
-func (p *publisher) prepareRelease(ctx context.Context) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	options := chunking.Options{ListOptions: p.request.Listing, CutOptions: chunking.CutOptions{PieceSize: p.request.PieceSize}}
-	scan := startScan(ctx, p.request.Directory, options, cancel)
-	defer scan.stop()
-	if err := p.connector.connect(ctx); err != nil {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		return err
-	}
-	stopStatus := p.operator.progress.showStatus(scan.describeProgress)
-	source, err := scan.waitForSource()
-	if err == nil {
-		if options.PieceSize = p.selectPieceSize(source.PieceSize); options.PieceSize != source.PieceSize {
-			source, err = chunking.ScanDirectory(ctx, p.request.Directory, options)
-		}
-	}
-	stopStatus()
+// Publish returns once the release is durable at an origin, and active or staged in a committed record.
+func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Publication, error) {
+	p := o.newPublisher(request)
+	publication, err := p.publishRelease(ctx)
 	if err != nil {
+		p.connector.disconnect()
+		p.withdrawIfFinal(ctx, err)
+	}
+	return publication, err
+}
+
+func (p *publisher) publishRelease(ctx context.Context) (*Publication, error) {
+	err := p.prepareSource(ctx, func(ctx context.Context) (committed *record.Record, err error) {
+		if p.reservation, err = p.operator.reserveOrder(ctx, p.request.Name); err != nil {
+			return nil, err
+		}
+		return p.reservation.committed, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := p.uploadRelease(ctx); err != nil {
+		return nil, err
+	}
+	committed, discarded, err := p.reservation.commitRelease(ctx, p.release, p.request.IsStaged)
+	if err != nil {
+		return nil, err
+	}
+	publication := &Publication{
+		Rollout:   newRollout(committed.State, p.operator.channel, p.request.Name, nil),
+		Summary:   Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(), UploadBytes: p.uploadedBytes, Discarded: discarded},
+		publisher: p, originName: p.connector.name,
+	}
+	// The origin then keeps the release without waiting for a tracker. If this fails, it still
+	// keeps the pieces, since the record that it has holds the reservation.
+	handoverCtx, cancelHandover := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancelHandover()
+	if p.connector.client.AddRecord(handoverCtx, committed) != nil {
+		p.connector.disconnect()
+	}
+	repairCtx, cancel := context.WithCancel(ctx)
+	publication.cancel = cancel
+	publication.repairs.Go(func() { p.repairOrigin(repairCtx) })
+	return publication, nil
+}
+
+// Close ends the publication's use of the source and the origin.
+func (p *Publication) Close() {
+	p.cancel()
+	p.repairs.Wait()
+	p.publisher.connector.disconnect()
+}
+
+// withdrawIfFinal stops the fleet's download of a release that cannot be published as it is.
+// After any other failure the download stays, so that a repeated command continues it.
+func (p *publisher) withdrawIfFinal(ctx context.Context, cause error) {
+	_, isRefused := errors.AsType[*upload.RefusedError](cause)
+	isFinal := isRefused || errors.Is(cause, chunking.ErrSourceChanged) || errors.Is(cause, credentials.ErrPrivateKey)
+	if p.reservation == nil || !isFinal && p.isAnnounced {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	_ = p.reservation.withdrawUpload(ctx) // What it would remove blocks nothing.
+}
+
+// completeRelease sets manifest and release, and checks the name against them.
+func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
+	if p.manifest, err = p.transfer.Reader.BuildManifest(); err != nil {
 		return err
 	}
-
-	p.source, p.encodedManifest = source, source.Manifest.Marshal()
-	p.release = record.Release{
-		Name:           p.request.Name,
-		ManifestDigest: manifest.ComputeDigest(p.encodedManifest),
-		ManifestSize:   int64(len(p.encodedManifest)),
-		SizeBytes:      source.Manifest.GetSizeBytes(),
-		PieceSize:      source.PieceSize,
-	}
-	p.operator.reportListing(source.Listing, p.request.Listing)
+	p.release = p.describeRelease(p.manifest.Marshal())
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
-		formatCount(len(source.Manifest.Files), "file"), fleetstatus.FormatSize(p.release.SizeBytes), scan.elapsed.Round(time.Millisecond))
-	return p.reservation.checkName(p.release, p.request.IsStaged)
+		formatCount(len(p.manifest.Files), "file"), fleetstatus.FormatSize(p.source.ListedBytes), hashTime.Round(time.Millisecond))
+	if named := p.inventory.NamedRelease; named != nil && named.ManifestDigest != p.release.ManifestDigest {
+		return fmt.Errorf("release name %q already exists with different content; choose another --name", named.Name)
+	}
+	return p.operator.readChannel(p.start).checkName(p.release, p.request.IsStaged)
 }
 
-// selectPieceSize keeps the piece size of an earlier release: that of the same
-// name, so that equal content has an equal manifest, or else a similar one of the newest.
-func (p *publisher) selectPieceSize(defaultSize int) int {
-	if binding, isBound := p.reservation.findBinding(); isBound {
-		return binding.PieceSize
-	}
-	previous := getTarget(p.reservation.getChannel())
-	if previous != nil && p.request.PieceSize == 0 && max(previous.PieceSize, defaultSize) <= 4*min(previous.PieceSize, defaultSize) {
-		return previous.PieceSize
-	}
-	return defaultSize
-}
-
-// uploadWithRetries repeats uploadAndCommit after each failure of the origin.
-func (p *publisher) uploadWithRetries(ctx context.Context) (*record.Record, error) {
-	p.remainingBytes = p.release.SizeBytes + 1
-	for {
-		if err := p.connector.connect(ctx); err != nil {
-			return nil, err
-		}
-		previousRemainingBytes := p.remainingBytes
-		committed, err := p.uploadAndCommit(ctx)
-		if err == nil || ctx.Err() != nil {
-			return committed, err
-		}
-		// The origin sees a changed file only as a piece with another hash.
-		if sourceErr := p.source.CheckUnchanged(); sourceErr != nil && !errors.Is(err, ErrSuperseded) {
-			return nil, sourceErr
-		}
-		if !isOriginError(err) {
-			return nil, err
-		}
-		if !isRetryable(err) {
-			return nil, fmt.Errorf("origin at %s: %w", p.connector.address, err)
-		}
-		hasProgressed := p.remainingBytes < previousRemainingBytes
-		if hasProgressed {
-			p.operator.progress.printLinef("Retrying after a failure of the origin at %s: %v", p.connector.address, err)
-		}
-		p.connector.reportFailure(err, hasProgressed)
+// describeRelease returns the release whose manifest or draft is document.
+func (p *publisher) describeRelease(document []byte) record.Release {
+	return record.Release{
+		Name: p.request.Name, ManifestDigest: manifest.ComputeDigest(document), ManifestSize: int64(len(document)),
+		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize,
 	}
 }

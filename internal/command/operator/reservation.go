@@ -17,8 +17,8 @@ const supersessionCheckInterval = 500 * time.Millisecond
 type reservation struct {
 	operator    *Operator
 	releaseName string
-	// start is the state of the record that made the reservation.
-	start record.State
+	// committed is the record that made the reservation.
+	committed *record.Record
 }
 
 // reserveOrder commits a reservation. A publication calls it before it reads its source.
@@ -30,32 +30,19 @@ func (o *Operator) reserveOrder(ctx context.Context, releaseName string) (*reser
 	if err != nil {
 		return nil, err
 	}
-	return &reservation{operator: o, releaseName: releaseName, start: committed.State}, nil
-}
-
-// getChannel returns the channel as it was at the reservation.
-func (r *reservation) getChannel() record.Channel { return r.start.GetChannel(r.operator.channel) }
-
-// findBinding returns the content that the release's name had at the reservation, if any.
-func (r *reservation) findBinding() (binding record.NameBinding, isBound bool) {
-	return r.start.Names.FindBinding(r.operator.channel, r.releaseName)
-}
-
-// checkName returns, without I/O, the error that commitRelease would return for the name of release.
-func (r *reservation) checkName(release record.Release, isStaged bool) error {
-	return r.operator.readChannel(r.start).checkName(release, isStaged)
+	return &reservation{operator: o, releaseName: releaseName, committed: committed}, nil
 }
 
 // announceUpload lets servers download release, which may be a draft. It may be repeated.
 func (r *reservation) announceUpload(ctx context.Context, release record.Release) error {
-	_, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error { return channel.announceUpload(r.start.Position, release) })
+	_, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error { return channel.announceUpload(r.committed.State.Position, release) })
 	return err
 }
 
 // withdrawUpload stops the download of a publication that has failed.
 func (r *reservation) withdrawUpload(ctx context.Context) error {
 	_, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error {
-		channel.withdrawUpload(r.start.Position)
+		channel.withdrawUpload(r.committed.State.Position)
 		return nil
 	})
 	return err
@@ -66,7 +53,7 @@ func (r *reservation) withdrawUpload(ctx context.Context) error {
 func (r *reservation) commitRelease(ctx context.Context, release record.Release, isStaged bool) (committed *record.Record, discarded *record.Release, err error) {
 	committed, err = r.operator.changeChannel(ctx, func(channel *channelEdit) error {
 		discarded = channel.Staged
-		err := channel.commitRelease(r.start.Position, release, isStaged)
+		err := channel.commitRelease(r.committed.State.Position, release, isStaged)
 		if isSameRelease(discarded, channel.Staged) || isSameRelease(discarded, channel.Active) {
 			discarded = nil
 		}
@@ -87,7 +74,7 @@ func (r *reservation) watchSupersession(ctx context.Context) error {
 		if target := getTarget(channel.Channel); target != nil && target.Name == r.releaseName {
 			continue // commitRelease compares the content
 		}
-		if err := channel.checkReservation(r.start.Position, r.releaseName); err != nil {
+		if err := channel.checkReservation(r.committed.State.Position, r.releaseName); err != nil {
 			return err
 		}
 	}

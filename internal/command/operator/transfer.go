@@ -4,103 +4,176 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload"
 	"rackswarm/internal/support/wakeup"
 )
 
 const (
-	// An upload of at most smallUploadBytes is announced only if it is not durable
-	// after smallUploadDelay, which usually saves one record on every link.
-	smallUploadBytes = 256 << 10
-	smallUploadDelay = 50 * time.Millisecond
+	// draftDelay is how long a source that fits in memory may take to be hashed before it is
+	// announced as a draft. A release that skips the draft spares every server a takeover.
+	draftDelay = 250 * time.Millisecond
+
+	// A source of at most smallSourceBytes is announced only if it is not durable
+	// after smallSourceDelay, which usually saves one record on every link.
+	smallSourceBytes = 256 << 10
+	smallSourceDelay = 50 * time.Millisecond
+
+	// repairInterval is how often a committed publication checks that the origin still holds it.
+	repairInterval = time.Second
 )
 
-// uploadAndCommit makes the release durable at the connected origin and commits it.
-func (p *publisher) uploadAndCommit(ctx context.Context) (*record.Record, error) {
-	client, startTime := p.connector.client, time.Now()
-	missing, err := client.OpenUpload(ctx, p.encodedManifest, p.source.Manifest)
-	if err != nil {
-		return nil, originError{err}
-	}
-	var missingBytes int64
-	for _, index := range missing {
-		missingBytes += int64(p.source.Manifest.Pieces[index].Size)
-	}
-	if missingBytes < p.remainingBytes {
-		p.remainingBytes = missingBytes
-		p.operator.progress.printLinef("%s of %s is new to the origin (%.1f%%).", fleetstatus.FormatSize(missingBytes),
-			fleetstatus.FormatSize(p.release.SizeBytes), 100*float64(missingBytes)/float64(max(p.release.SizeBytes, 1)))
-	}
-	if err := p.uploadPieces(ctx, missing, missingBytes); err != nil {
-		return nil, err
-	}
-	p.operator.progress.printLinef("Uploaded %s in %s.", fleetstatus.FormatSize(missingBytes), time.Since(startTime).Round(time.Millisecond))
-	committed, _, err := p.reservation.commitRelease(ctx, p.release, p.request.IsStaged)
-	if err == nil {
-		// The origin keeps the release only while the upload is open or a record names it.
-		_, _ = client.CommitRecord(ctx, client.GetNewest(), committed)
-	}
-	return committed, err
-}
-
-// uploadPieces returns once the release is durable. It announces the upload
-// meanwhile, so that the swarm starts with the first piece.
-func (p *publisher) uploadPieces(ctx context.Context, missing []int, missingBytes int64) error {
-	var sentBytes atomic.Int64
+// uploadRelease reads, hashes and sends the source at the same time, and announces it so that
+// the swarm starts with the first piece. It returns once the release is durable at the origin.
+func (p *publisher) uploadRelease(ctx context.Context) error {
 	startTime := time.Now()
-	defer p.operator.progress.showStatus(func() string {
-		if sentBytes.Load() == missingBytes {
-			return "Waiting for the origin to make the release durable"
-		}
-		return "Uploading: " + describeTransfer(sentBytes.Load(), missingBytes, startTime)
-	})()
-
 	group, ctx := errgroup.WithContext(ctx)
-	announcerCtx, stopAnnouncer := context.WithCancel(ctx)
-	defer stopAnnouncer()
-	group.Go(func() error {
-		defer stopAnnouncer()
-		return p.sendPieces(ctx, missing, &sentBytes)
-	})
-	group.Go(func() error {
-		if missingBytes <= smallUploadBytes && !wakeup.Sleep(announcerCtx, smallUploadDelay) {
-			return nil
-		}
-		if !p.isAnnounced {
-			if err := p.reservation.announceUpload(ctx, p.release); err != nil {
-				return err
-			}
-			p.isAnnounced = true
-		}
-		return p.reservation.watchSupersession(announcerCtx)
-	})
-	return group.Wait()
-}
+	// running ends with the upload, and interrupts no command to the trackers.
+	running, stopRunning := context.WithCancel(ctx)
+	defer stopRunning()
+	group.Go(func() error { return p.reservation.watchSupersession(running) })
 
-// sendPieces returns once the origin has made the pieces durable, unless the source has changed.
-func (p *publisher) sendPieces(ctx context.Context, indexes []int, sentBytes *atomic.Int64) error {
-	err := p.connector.client.SendPieces(ctx, upload.Transfer{
-		Indexes: indexes, ReadPiece: p.source.ReadPiece, SentBytes: sentBytes, MaxBitsPerSecond: p.request.MaxUploadBitsPerSecond,
+	hashed, needsHashesFirst := make(chan struct{}), p.needsHashesFirst()
+	defer p.operator.progress.showStatus(func() string { return p.describeProgress(startTime, needsHashesFirst && !isClosed(hashed)) })()
+	group.Go(func() error {
+		readSource := p.transfer.Reader.Run
+		if needsHashesFirst {
+			readSource = p.transfer.Reader.HashAll
+		}
+		err := readSource(ctx)
+		if err == nil {
+			err = p.completeRelease(time.Since(startTime))
+		}
+		if err == nil {
+			close(hashed)
+		}
+		return err
 	})
-	if _, isSourceError := errors.AsType[*fs.PathError](err); isSourceError {
+	group.Go(func() error {
+		if release, isDue := p.waitForAnnouncement(running, hashed, needsHashesFirst); isDue {
+			p.isAnnounced = true
+			return p.reservation.announceUpload(ctx, release)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer stopRunning()
+		if needsHashesFirst {
+			select {
+			case <-hashed:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		return p.sendRelease(ctx)
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	if err != nil {
-		return originError{err}
+	p.operator.progress.printLinef("Uploaded %s of %s in %s.",
+		fleetstatus.FormatSize(p.uploadedBytes), fleetstatus.FormatSize(p.release.SizeBytes), time.Since(startTime).Round(time.Millisecond))
+	return nil
+}
+
+// needsHashesFirst reports whether the release may be refused for its name or its size. It is
+// then hashed before anything is sent or evicted, at the cost of reading its new pieces twice.
+func (p *publisher) needsHashesFirst() bool {
+	return p.isNameKnown() || p.source.ListedBytes > p.inventory.AvailableBytes || p.source.ListedBytes > chunking.WindowSize
+}
+
+// waitForAnnouncement returns the release or draft to announce, unless ctx ends first.
+func (p *publisher) waitForAnnouncement(ctx context.Context, hashed <-chan struct{}, needsHashesFirst bool) (_ record.Release, isDue bool) {
+	if p.source.ListedBytes <= smallSourceBytes && !wakeup.Sleep(ctx, smallSourceDelay) {
+		return record.Release{}, false
 	}
-	// Nothing more is read from the source, so its last check overlaps the origin's syncs.
+	var draftTimer <-chan time.Time
+	switch {
+	case needsHashesFirst:
+	case p.source.ListedBytes > chunking.WindowSize:
+		draftTimer = time.After(0) // Hashing will wait for the upload.
+	default:
+		_ = draftDelay
+	}
+	select {
+	case <-hashed:
+		return p.release, true
+	case <-draftTimer:
+		draft := p.describeRelease(p.transfer.EncodedDraft)
+		draft.IsDraft = true
+		return draft, true
+	case <-ctx.Done():
+		return record.Release{}, false
+	}
+}
+
+// sendRelease returns once the release is durable at an origin, unless the source has changed.
+func (p *publisher) sendRelease(ctx context.Context) error {
+	progress := &p.transfer.Progress
+	var maxStoredBytes int64
 	var check errgroup.Group
-	check.Go(p.source.CheckUnchanged)
-	if err = p.connector.client.WaitDurable(ctx); err != nil {
-		err = originError{err}
+	err := p.connector.callWithRetries(ctx, func(client *upload.Client) (hasProgressed bool, err error) {
+		err = client.SendRelease(ctx, p.transfer)
+		p.uploadedBytes += progress.SentBytes.Load()
+		storedBytes := progress.OfferedBytes.Load() - progress.NewBytes.Load() + progress.SentBytes.Load()
+		hasProgressed, maxStoredBytes = storedBytes > maxStoredBytes, max(storedBytes, maxStoredBytes)
+		if err != nil {
+			return hasProgressed, err
+		}
+		// Nothing more is read from the source, so its last check overlaps the origin's syncs.
+		check.Go(func() error { return p.source.CheckUnchanged(ctx) })
+		return hasProgressed, client.Finish(ctx)
+	})
+	if _, isRefused := errors.AsType[*upload.RefusedError](err); isRefused {
+		// The origin sees a changed file only as a piece with another hash.
+		check.Go(func() error { return p.source.CheckUnchanged(ctx) })
+	}
+	if errors.Is(err, chunking.ErrBasePiece) {
+		err = p.explainMissingBase()
 	}
 	return cmp.Or(check.Wait(), err)
+}
+
+// repairOrigin uploads again what the origin loses, until ctx ends or the source is gone.
+func (p *publisher) repairOrigin(ctx context.Context) {
+	for wakeup.Sleep(ctx, repairInterval) {
+		if client := p.connector.client; client != nil && client.Finish(ctx) == nil {
+			continue
+		}
+		p.connector.disconnect()
+		if p.source.CheckUnchanged(ctx) != nil {
+			return
+		}
+		uploadedBytes := p.uploadedBytes
+		if p.sendRelease(ctx) == nil && p.uploadedBytes > uploadedBytes {
+			p.operator.progress.printLinef("Uploaded %s again, which the origin at %s lacked.", fleetstatus.FormatSize(p.uploadedBytes-uploadedBytes), p.connector.address)
+		}
+	}
+}
+
+func (p *publisher) describeProgress(startTime time.Time, isOnlyHashing bool) string {
+	progress, totalBytes := &p.transfer.Progress, p.source.Layout.GetSizeBytes()
+	if isOnlyHashing {
+		return "Hashing: " + describeTransfer(p.transfer.Reader.GetReadBytes(), p.source.ListedBytes, startTime)
+	}
+	sentBytes := progress.SentBytes.Load()
+	doneBytes := progress.OfferedBytes.Load() - progress.NewBytes.Load() + sentBytes
+	if doneBytes == totalBytes {
+		return "Waiting for the origin to make the release durable"
+	}
+	return "Uploading: " + describeTransfer(doneBytes, totalBytes, startTime) + ", " + fleetstatus.FormatSize(sentBytes) + " sent"
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
 }

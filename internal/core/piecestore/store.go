@@ -38,8 +38,8 @@ const (
 	directoryMode fs.FileMode = 0o700
 	fileMode      fs.FileMode = 0o600
 
-	// reservedBytes of the file system stay free for records and indexes.
-	reservedBytes = 1 << 20
+	// maxReservedBytes, or 1% of a smaller file system, stay free for records and indexes.
+	maxReservedBytes = 16 << 20
 )
 
 // Options configures a Store. The zero value is valid.
@@ -133,5 +133,6 @@ func (s *Store) GetFreeBytes() (int64, error) {
 	if err := unix.Statfs(s.directory, &status); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: s.directory, Err: err}
 	}
-	return max(int64(status.Bavail)*status.Bsize-reservedBytes, 0), nil
+	reservedBytes := min(int64(status.Blocks)*status.Frsize/100, maxReservedBytes)
+	return max(int64(status.Bavail)*status.Frsize-reservedBytes, 0), nil
 }

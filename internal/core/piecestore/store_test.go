@@ -39,7 +39,9 @@ func TestSpaceFollowsNewPieces(t *testing.T) {
 
 	reopened := openStore(t, directory, Options{})
 	require.Equal(t, []int{1, 2, 3}, reopened.OpenRelease(first.Manifest, nil).ListMissingPieces(0))
-	require.NoError(t, reopened.RemoveUnreferenced())
+	removedCount, err := reopened.RemoveUnreferenced()
+	require.NoError(t, err)
+	require.Equal(t, 3, removedCount)
 	require.Len(t, listFiles(t, directory, packExtension), 1)
 }
 
@@ -60,7 +62,7 @@ func TestDraftFindsPiecesAsHashesArrive(t *testing.T) {
 	draft.LearnHashes(hashes)
 	acquired, _ = draft.TakeChanges()
 	require.Equal(t, []int{2, 3}, acquired, "the written piece itself is not reported")
-	require.Equal(t, Progress{HeldBytes: 4 * testPieceSize, DurableBytes: 2 * testPieceSize, TotalBytes: 4 * testPieceSize}, draft.GetProgress())
+	require.Equal(t, Progress{TotalBytes: 4 * testPieceSize, KnownBytes: 4 * testPieceSize, HeldBytes: 4 * testPieceSize, DurableBytes: 2 * testPieceSize}, draft.GetProgress())
 }
 
 func TestConcurrentWritersStoreEachPieceOnce(t *testing.T) {
@@ -72,7 +74,7 @@ func TestConcurrentWritersStoreEachPieceOnce(t *testing.T) {
 			for index := range release.pieces {
 				err = errors.Join(err, release.writePiece(view, index))
 			}
-			return errors.Join(err, store.Sync(), store.RemoveUnreferenced())
+			return errors.Join(err, store.Sync(), store.trimPacks())
 		})
 	}
 	require.NoError(t, writers.Wait())

@@ -11,23 +11,22 @@ import (
 
 // View is the pieces of one release or draft. They are not removed until it is closed.
 type View struct {
-	store      *Store
-	layout     *manifest.Manifest
-	weights    []int64 // by piece index: its size times its number of extents
-	totalBytes int64
-	onChange   func()
+	store    *Store
+	layout   *manifest.Manifest
+	weights  []int64 // by piece index: its size times its number of extents
+	onChange func()
 
 	// Guarded by Store.mutex.
-	entries      []*entry // by piece index, for the pieces whose hashes are known
-	changed      *bitset.BitSet
-	heldBytes    int64
-	durableBytes int64
-	isClosed     bool
+	entries  []*entry // by piece index, for the pieces whose hashes are known
+	changed  *bitset.BitSet
+	progress Progress
+	isClosed bool
 }
 
 // Progress counts the bytes of a view's files, repeated pieces included.
 type Progress struct {
-	HeldBytes, DurableBytes, TotalBytes int64
+	// Each count includes the next. KnownBytes are in pieces whose hashes are known.
+	TotalBytes, KnownBytes, HeldBytes, DurableBytes int64
 }
 
 // IsDurable reports whether every piece is durable.
@@ -41,7 +40,7 @@ func (s *Store) OpenDraft(layout *manifest.Manifest, onChange func()) *View {
 		for _, index := range file.Pieces {
 			view.weights[index] += int64(layout.Pieces[index].Size)
 		}
-		view.totalBytes += file.Size
+		view.progress.TotalBytes += file.Size
 	}
 	return view
 }
@@ -69,6 +68,7 @@ func (v *View) LearnHashes(hashes []manifest.Digest) {
 		learned := v.store.ensureEntry(hashes[index])
 		learned.references = append(learned.references, reference{v, index})
 		v.entries = append(v.entries, learned)
+		v.progress.KnownBytes += v.weights[index]
 		if learned.state != stateAbsent {
 			v.applyChange(index, stateAbsent, learned.state, true)
 		}
@@ -87,8 +87,8 @@ func (v *View) applyChange(index int, previous, current pieceState, isReported b
 		return 0
 	}
 	heldChange := computeChange(stateWritten)
-	v.heldBytes += heldChange
-	v.durableBytes += computeChange(stateDurable)
+	v.progress.HeldBytes += heldChange
+	v.progress.DurableBytes += computeChange(stateDurable)
 	if heldChange != 0 && isReported {
 		v.changed.Set(uint(index))
 	}
@@ -130,7 +130,28 @@ func (v *View) ListMissingPieces(start int) []int {
 func (v *View) GetProgress() Progress {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
-	return Progress{HeldBytes: v.heldBytes, DurableBytes: v.durableBytes, TotalBytes: v.totalBytes}
+	return v.progress
+}
+
+// MeasureViews returns the sizes of the distinct pieces of views that are stored, and of those that are absent.
+func (s *Store) MeasureViews(views ...*View) (storedBytes, missingBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isCounted := map[*entry]bool{}
+	for _, view := range views {
+		for index, measured := range view.entries {
+			if isCounted[measured] {
+				continue
+			}
+			isCounted[measured] = true
+			if size := int64(view.layout.Pieces[index].Size); measured.state == stateAbsent {
+				missingBytes += size
+			} else {
+				storedBytes += size
+			}
+		}
+	}
+	return storedBytes, missingBytes
 }
 
 // findPiece returns the entry at index, and its location at the time of the call.
@@ -166,18 +187,19 @@ func (v *View) detachEntries(removesPieces bool) {
 			v.store.removePiece(detached)
 		}
 	}
-	v.entries, v.heldBytes, v.durableBytes, v.isClosed = nil, 0, 0, true
+	v.entries, v.progress, v.isClosed = nil, Progress{TotalBytes: v.progress.TotalBytes}, true
 	v.changed.ClearAll()
 }
 
 // RemoveUnreferenced frees the space of every piece that no view refers to.
-func (s *Store) RemoveUnreferenced() error {
+func (s *Store) RemoveUnreferenced() (removedCount int, err error) {
 	s.mutex.Lock()
 	for _, candidate := range s.entries {
 		if len(candidate.references) == 0 {
 			s.removePiece(candidate)
+			removedCount++
 		}
 	}
 	s.mutex.Unlock()
-	return s.trimPacks()
+	return removedCount, s.trimPacks()
 }

@@ -10,118 +10,130 @@
 package chunking
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 
+	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/manifest"
 )
 
-// ErrSourceChanged reports a file that was modified, added or removed after it was listed.
-var ErrSourceChanged = errors.New("changed during publication")
+// minWorkerCount keeps several reads in flight on a machine with few cores,
+// so that the disk does not idle while pieces are hashed.
+const minWorkerCount = 8
 
-// Options configures ScanDirectory. The zero value is valid.
-type Options struct {
-	ListOptions
-	CutOptions
-	// OnProgress, if set, is called after every few MiB. Calls do not overlap,
-	// and must return quickly.
-	OnProgress func(hashedBytes, totalBytes int64)
-}
+var (
+	// ErrSourceChanged reports a file that was modified, added or removed after it was listed.
+	ErrSourceChanged = errors.New("changed during publication")
+	// ErrBasePiece reports a read of a piece that only the base release has.
+	ErrBasePiece = errors.New("belongs to a file of the base release")
+)
 
-// Source is a hashed directory.
+// Source is a release that is cut into pieces, but not yet hashed.
 type Source struct {
-	Manifest  *manifest.Manifest
+	// Layout has one piece per extent, as a manifest.Draft has. Only the pieces of base files have hashes.
+	Layout *manifest.Manifest
+	// Tables is in the order of Layout.Files. Those of base files are skipped.
+	Tables []layout.Table
+	// PieceSize is Cuts.PieceSize.
 	PieceSize int
-	Listing   *Listing
+	// ListedBytes is the amount that must be read from the directory.
+	ListedBytes int64
 
+	listing   *Listing
 	locations []pieceLocation // by piece index
 }
 
-// pieceLocation is the first occurrence of a piece.
+// pieceLocation is a position in a listed file.
 type pieceLocation struct {
-	fileIndex int
+	fileIndex int // in the listing, or baseFileIndex
 	offset    int64
 }
 
-// ScanDirectory lists, cuts and hashes every file below directory.
-func ScanDirectory(ctx context.Context, directory string, options Options) (*Source, error) {
-	listing, err := ListDirectory(ctx, directory, options.ListOptions)
-	if err != nil {
-		return nil, err
-	}
-	cuts, err := listing.Cut(ctx, options.CutOptions)
-	if err != nil {
-		return nil, err
-	}
-	filePieces, pieceSize := cuts.FilePieces, cuts.PieceSize
-	if err := hashFiles(ctx, listing, filePieces, pieceSize, options.OnProgress); err != nil {
-		return nil, err
-	}
+const baseFileIndex = -1
 
-	source := &Source{PieceSize: pieceSize, Listing: listing}
-	source.Manifest, source.locations = buildManifest(listing, filePieces)
-	if size := len(source.Manifest.Marshal()); size > manifest.MaxEncodedSize {
-		return nil, fmt.Errorf("manifest of %q has %d bytes, above the limit of %d: use a larger piece size or shorter paths",
-			directory, size, manifest.MaxEncodedSize)
+// cutFileEntry is a listed file or a base file, with its pieces.
+type cutFileEntry struct {
+	manifest.File
+
+	listingIndex int
+	pieces       []manifest.Piece
+	table        layout.Table
+}
+
+// OpenSource cuts the listed files, and merges them with the files of base, which may be nil.
+func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base) (*Source, error) {
+	entries, emptyDirectories := []cutFileEntry(nil), l.emptyDirectories
+	if base != nil {
+		var err error
+		if entries, emptyDirectories, err = base.mergeListing(l); err != nil {
+			return nil, err
+		}
+		options.BaseFiles = base.openFiles(entries)
 	}
-	if err := source.CheckUnchanged(); err != nil {
+	cuts, err := l.Cut(ctx, options)
+	if err != nil {
 		return nil, err
+	}
+	for index, listed := range l.files {
+		entries = append(entries, cutFileEntry{
+			File:         manifest.File{Path: listed.path, Size: listed.version.size, IsExecutable: listed.isExecutable},
+			listingIndex: index, pieces: cuts.FilePieces[index], table: cuts.Tables[index],
+		})
+	}
+	slices.SortFunc(entries, func(a, b cutFileEntry) int { return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(a.Path, b.Path)) })
+
+	source := &Source{Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes, listing: l}
+	for _, entry := range entries {
+		source.appendFile(entry)
+	}
+	if err := source.Layout.ValidateLayout(); err != nil {
+		return nil, err
+	}
+	// Repeated pieces would shrink the manifest, but are known too late.
+	if size := len(source.Layout.Marshal()); size > manifest.MaxEncodedSize {
+		return nil, fmt.Errorf("manifest of %q has %d bytes, above the limit of %d: use a larger piece size or shorter paths",
+			l.directory, size, manifest.MaxEncodedSize)
 	}
 	return source, nil
 }
 
-// buildManifest numbers the distinct pieces in order of first occurrence.
-func buildManifest(listing *Listing, filePieces [][]manifest.Piece) (*manifest.Manifest, []pieceLocation) {
-	result := &manifest.Manifest{
-		Files:            make([]manifest.File, len(listing.files)),
-		EmptyDirectories: listing.emptyDirectories,
+func (s *Source) appendFile(entry cutFileEntry) {
+	file := manifest.File{Path: entry.Path, Size: entry.Size, IsExecutable: entry.IsExecutable}
+	var offset int64
+	for _, piece := range entry.pieces {
+		file.Pieces = append(file.Pieces, int32(len(s.Layout.Pieces)))
+		s.Layout.Pieces = append(s.Layout.Pieces, piece)
+		s.locations = append(s.locations, pieceLocation{entry.listingIndex, offset})
+		s.PieceSize = max(s.PieceSize, piece.Size)
+		offset += int64(piece.Size)
 	}
-	var locations []pieceLocation
-	indexByHash := make(map[manifest.Digest]int32)
-	for fileIndex, source := range listing.files {
-		file := manifest.File{Path: source.path, Size: source.version.size, IsExecutable: source.isExecutable}
-		var offset int64
-		for _, piece := range filePieces[fileIndex] {
-			pieceIndex, isKnown := indexByHash[piece.Hash]
-			if !isKnown {
-				pieceIndex = int32(len(result.Pieces))
-				indexByHash[piece.Hash] = pieceIndex
-				result.Pieces = append(result.Pieces, piece)
-				locations = append(locations, pieceLocation{fileIndex, offset})
-			}
-			file.Pieces = append(file.Pieces, pieceIndex)
-			offset += int64(piece.Size)
-		}
-		result.Files[fileIndex] = file
-	}
-	return result, locations
+	s.Layout.Files, s.Tables = append(s.Layout.Files, file), append(s.Tables, entry.table)
 }
 
-// ReadPiece returns the piece at index, in the memory of buffer if its capacity
-// suffices. It detects a modified file by its metadata and does not rehash the
-// piece, which the receiver does.
+// ReadPiece reads the piece at index from its file, into buffer if its capacity suffices.
+// It detects a modified file by its metadata and does not hash the piece, which the receiver does.
 func (s *Source) ReadPiece(index int, buffer []byte) ([]byte, error) {
-	if index < 0 || index >= len(s.Manifest.Pieces) {
-		return nil, fmt.Errorf("piece index %d is out of range for %d pieces", index, len(s.Manifest.Pieces))
+	size := s.Layout.Pieces[index].Size
+	if s.locations[index].fileIndex == baseFileIndex {
+		return nil, fmt.Errorf("piece %d %w", index, ErrBasePiece)
 	}
-	size := s.Manifest.Pieces[index].Size
 	data := slices.Grow(buffer[:0], size)[:size]
-	location := s.locations[index]
-	err := s.Listing.readFile(location.fileIndex, func(file io.ReaderAt) error {
-		_, err := file.ReadAt(data, location.offset)
+	return data, s.readRange(s.locations[index], data)
+}
+
+func (s *Source) readRange(start pieceLocation, data []byte) error {
+	return s.listing.readFile(start.fileIndex, func(file io.ReaderAt) error {
+		_, err := file.ReadAt(data, start.offset)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return data, nil
 }
 
-// CheckUnchanged lists the directory again. If it differs from the listing that
-// was hashed, the error names a differing path and wraps ErrSourceChanged.
-func (s *Source) CheckUnchanged() error {
-	return s.Listing.CheckUnchanged(context.Background())
-}
+// CheckUnchanged is Listing.CheckUnchanged.
+func (s *Source) CheckUnchanged(ctx context.Context) error { return s.listing.CheckUnchanged(ctx) }
+
+func getWorkerCount() int { return max(runtime.GOMAXPROCS(0), minWorkerCount) }

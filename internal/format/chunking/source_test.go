@@ -28,7 +28,7 @@ func writeFile(tb testing.TB, path, content string) {
 	require.NoError(tb, os.WriteFile(path, []byte(content), 0o644))
 }
 
-func scanDirectory(tb testing.TB, directory string, options Options) *Source {
+func scanDirectory(tb testing.TB, directory string, options Options) *scannedSource {
 	tb.Helper()
 	source, err := ScanDirectory(tb.Context(), directory, options)
 	require.NoError(tb, err)
@@ -38,7 +38,7 @@ func scanDirectory(tb testing.TB, directory string, options Options) *Source {
 func TestScanDirectoryDescribesEveryByte(t *testing.T) {
 	for _, kind := range []synthetic.Kind{synthetic.KindRandom, synthetic.KindBF16} {
 		directory := t.TempDir()
-		const sizeBytes = 3*hashJobSize + 1
+		const sizeBytes = 3*blockSize + 1
 		require.NoError(t, synthetic.WriteRelease(directory, synthetic.Spec{SizeBytes: sizeBytes, Kind: kind}))
 		var lastProgress [2]int64
 		source := scanDirectory(t, directory, Options{OnProgress: func(hashed, total int64) { lastProgress = [2]int64{hashed, total} }})
@@ -161,7 +161,7 @@ func TestSourceDetectsChange(t *testing.T) {
 			directory := createDirectory(t)
 			source := scanDirectory(t, directory, Options{})
 			require.NoError(t, test.change(directory+"/model"))
-			checkError(t, source.CheckUnchanged())
+			checkError(t, source.CheckUnchanged(t.Context()))
 			if _, err := source.ReadPiece(0, nil); test.isReadable {
 				require.NoError(t, err)
 			} else {

@@ -100,7 +100,7 @@ func decodeLayout(message *manifestpb.Manifest) (*Manifest, error) {
 			extentIndex++
 		}
 	}
-	return layout, layout.validateLayout()
+	return layout, layout.ValidateLayout()
 }
 
 func decodeSegmentStarts(segmentPieceCounts []uint32, pieceCount int) ([]int, error) {
@@ -139,12 +139,14 @@ func (d *Draft) VerifyPiece(index int, data []byte) (VerifiedPiece, error) {
 }
 
 // BuildManifest returns the manifest that the draft has become, once every segment is added.
-func (d *Draft) BuildManifest() (*Manifest, error) {
-	hashes := d.GetKnownHashes()
-	if len(hashes) < len(d.Layout.Pieces) {
-		return nil, fmt.Errorf("draft has %d of %d hashes", len(hashes), len(d.Layout.Pieces))
+func (d *Draft) BuildManifest() (*Manifest, error) { return Build(d.Layout, d.GetKnownHashes()) }
+
+// Build returns the manifest of layout, which has one piece per extent, given the hash of each.
+func Build(layout *Manifest, hashes []Digest) (*Manifest, error) {
+	if len(hashes) < len(layout.Pieces) {
+		return nil, fmt.Errorf("draft has %d of %d hashes", len(hashes), len(layout.Pieces))
 	}
-	result := &Manifest{Files: slices.Clone(d.Layout.Files), EmptyDirectories: d.Layout.EmptyDirectories}
+	result := &Manifest{Files: slices.Clone(layout.Files), EmptyDirectories: layout.EmptyDirectories}
 	// The distinct pieces are numbered in order of first occurrence.
 	indexByHash := make(map[Digest]int32, len(hashes))
 	for fileIndex := range result.Files {
@@ -156,7 +158,7 @@ func (d *Draft) BuildManifest() (*Manifest, error) {
 			if !isKnown {
 				pieceIndex = int32(len(result.Pieces))
 				indexByHash[hash] = pieceIndex
-				result.Pieces = append(result.Pieces, Piece{Hash: hash, Size: d.Layout.Pieces[extentIndex].Size})
+				result.Pieces = append(result.Pieces, Piece{Hash: hash, Size: layout.Pieces[extentIndex].Size})
 			}
 			file.Pieces[position] = pieceIndex
 		}

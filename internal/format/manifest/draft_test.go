@@ -120,7 +120,7 @@ func FuzzParseDraft(f *testing.F) {
 		if err != nil {
 			return
 		}
-		require.NoError(t, draft.Layout.validateLayout())
+		require.NoError(t, draft.Layout.ValidateLayout())
 		for index := range draft.GetSegmentCount() {
 			start, end := draft.GetSegmentRange(index)
 			require.NotEmpty(t, draft.Layout.Pieces[start:end])

@@ -15,6 +15,13 @@ const segmentContext = "rackswarm hash segment 1\x00"
 // GetSegmentCount returns the number of hash segments.
 func (d *Draft) GetSegmentCount() int { return len(d.segmentStarts) - 1 }
 
+// GetKnownSegmentCount returns the number of leading segments that are added.
+func (d *Draft) GetKnownSegmentCount() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.knownSegmentCount
+}
+
 // GetSegmentRange returns the half-open range of piece indexes that the segment at index covers.
 func (d *Draft) GetSegmentRange(index int) (start, end int) {
 	return d.segmentStarts[index], d.segmentStarts[index+1]

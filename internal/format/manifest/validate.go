@@ -9,14 +9,14 @@ import (
 
 // Validate checks the paths, the pieces and the limits on counts and sizes.
 func (m *Manifest) Validate() error {
-	if err := m.validateLayout(); err != nil {
+	if err := m.ValidateLayout(); err != nil {
 		return err
 	}
 	return m.validateHashes()
 }
 
-// validateLayout checks everything but the hashes.
-func (m *Manifest) validateLayout() error {
+// ValidateLayout checks everything but the hashes.
+func (m *Manifest) ValidateLayout() error {
 	if len(m.Files) == 0 {
 		return errors.New("release has no files")
 	}

@@ -40,13 +40,32 @@ type sharedContent struct {
 // AddContent starts sharing content, of which the pieces in held are servable.
 // The identifier id must not be in use.
 func (e *Exchange) AddContent(id swarm.ContentID, content Content, held *bitset.BitSet, isDownloading bool) {
+	e.addContent(id, content, held, isDownloading, 0)
+}
+
+// AddDraft is AddContent for a content whose hashes are unknown. No piece is fetched until LearnHashes covers it.
+func (e *Exchange) AddDraft(id swarm.ContentID, content Content, isDownloading bool) {
+	e.addContent(id, content, bitset.New(uint(content.GetPieceCount())), isDownloading, content.GetPieceCount())
+}
+
+// LearnHashes reports that the first knownPieceCount pieces of the draft id can be verified.
+// The caller has passed those that it holds to AddPieces, since its rack imports the others.
+func (e *Exchange) LearnHashes(id swarm.ContentID, knownPieceCount int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.contents[id] != nil {
+		e.dispatchEvent(swarm.HashesLearned{Content: id, KnownPieceCount: knownPieceCount})
+	}
+}
+
+func (e *Exchange) addContent(id swarm.ContentID, content Content, held *bitset.BitSet, isDownloading bool, unknownPieceCount int) {
 	shared := &sharedContent{
 		Content:    content,
 		id:         id,
 		pieceCount: content.GetPieceCount(),
 		writes:     map[*fetch]struct{}{},
 	}
-	added := swarm.ContentAdded{Content: id, PieceCount: shared.pieceCount, Held: held.Clone(), IsDownloading: isDownloading}
+	added := swarm.ContentAdded{Content: id, PieceCount: shared.pieceCount, Held: held.Clone(), IsDownloading: isDownloading, UnknownPieceCount: unknownPieceCount}
 	for index := range shared.pieceCount {
 		added.SizeBytes += int64(content.GetPieceSize(index))
 	}

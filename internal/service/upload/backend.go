@@ -1,43 +1,53 @@
-// Package upload is the origin's publication protocol: the Server that the
-// origin runs, and the Client that operator commands call it with.
+// Package upload is the protocol by which the publish command sends a release to an
+// origin: the Server that the origin runs, and the Client that the command calls it with.
 //
-// The origin serializes publications: it accepts a record only as the direct
-// successor of the newest record that it knows, and a record that names a new
-// release as active or staged only once that release is durable in its store.
+// An upload opens with a draft. Hash segments follow as the source is read, the origin
+// answers each with the pieces that it lacks, and those are sent at once. The origin
+// orders nothing: publications are committed at the trackers.
 package upload
 
 import (
 	"context"
+	"io"
 
 	"rackswarm/internal/format/manifest"
 )
 
-// Backend is the origin's store and swarm, as seen by the Server.
+// Backend is the origin, as seen by the Server.
 type Backend interface {
-	// WaitCaughtUp returns nil once the origin has learned the fleet's newest
-	// record, so that an origin with an old or empty disk accepts no publication.
-	WaitCaughtUp(ctx context.Context) error
+	// WaitReady returns nil once the origin has opened its store and learned the fleet's newest record.
+	WaitReady(ctx context.Context) error
 
-	// OpenUpload saves the manifest, opens its release and shares both with the
-	// swarm. Several uploads, also of one manifest, may be open at once, and the
-	// ledger need not name any of them. ctx bounds only the call.
-	OpenUpload(ctx context.Context, encodedManifest []byte, parsed *manifest.Manifest) (Upload, error)
+	// LoadManifest returns the encoded manifest of a retained release, or nil.
+	LoadManifest(digest manifest.Digest) []byte
+	// OpenFile returns a reader of a file of a retained release.
+	OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, error)
+	// GetAvailableBytes returns the space for new pieces, counting the releases that would be evicted.
+	GetAvailableBytes() int64
+
+	// OpenUpload starts the upload of draft, to which the Server adds the segments. Several
+	// uploads, also of one draft, may be open at once, and no record need name them.
+	OpenUpload(request OpenRequest) (Upload, error)
 }
 
-// Upload is a release that stays open, and is not collected, until Close.
-type Upload interface {
-	// ListMissingPieces returns the ascending indexes of the pieces that the origin lacks.
-	ListMissingPieces() []int
+// OpenRequest describes a new upload.
+type OpenRequest struct {
+	EncodedDraft []byte
+	Draft        *manifest.Draft
+}
 
-	// WritePiece stores piece and offers it to the swarm at once. Concurrent
-	// calls are allowed, and a piece that is already held is ignored. The bytes
-	// of piece are reused after the call.
+// Upload is a draft whose stored pieces are not removed until Close. Its methods are called concurrently.
+type Upload interface {
+	// LearnHashes takes up the draft's known hashes, and returns the ascending indexes of
+	// the pieces from start on that the origin lacks. It fails if they cannot fit.
+	LearnHashes(start int) (missing []int, err error)
+
+	// WritePiece stores piece and offers it to the swarm at once. A piece that is
+	// already held is ignored. The bytes of piece are reused after the call.
 	WritePiece(piece manifest.VerifiedPiece) error
 
-	// WaitDurable returns nil once the manifest and every piece are durable. If
-	// the store has a fault or loses a piece, it returns an error instead of waiting.
-	WaitDurable(ctx context.Context) error
+	// Finish returns nil once the manifest and every piece are durable. It fails if a piece is missing.
+	Finish() error
 
-	// Close ends the upload. The release stays open if the newest record names it.
 	Close()
 }

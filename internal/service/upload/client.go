@@ -2,8 +2,8 @@ package upload
 
 import (
 	"context"
-	"fmt"
-	"sync/atomic"
+	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,55 +17,36 @@ import (
 // pieces on. Each adds a TCP window, and a core on either side.
 const DataConnectionCount = 4
 
-// Client is a session with one origin. One goroutine may call SendPieces and
-// WaitDurable while another calls CommitRecord. After any error, only GetNewest
-// and Close are valid.
+// Client is a session with one origin. It is safe for concurrent use, but runs one
+// upload at a time. After any error, only Close is valid.
 type Client struct {
-	dialer  *transport.Dialer
-	address string
-	control *connection
-	data    []*connection
-	newest  atomic.Pointer[record.Record]
-
+	control  *connection
+	data     []*connection
 	uploadID uint64
-	manifest *manifest.Manifest
 }
 
 // Dial opens a control connection and dataConnectionCount connections for pieces.
 func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataConnectionCount int) (*Client, error) {
-	client := &Client{dialer: dialer, address: address}
+	client := &Client{data: make([]*connection, dataConnectionCount)}
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		client.control, err = dialConnection(ctx, dialer, address, func(envelope []byte) error {
-			verified, err := record.Verify(dialer.GetCredentials(), envelope)
-			if err == nil {
-				client.newest.Store(verified)
-			}
-			return err
-		})
+		if client.control, err = dialConnection(ctx, dialer, address); err == nil {
+			// The origin answers once it is ready.
+			err = client.control.flushPieces(ctx)
+		}
 		return err
 	})
-	group.Go(func() error { return client.growDataConnections(ctx, dataConnectionCount) })
+	for index := range client.data {
+		group.Go(func() (err error) {
+			client.data[index], err = dialConnection(ctx, dialer, address)
+			return err
+		})
+	}
 	if err := group.Wait(); err != nil {
 		client.Close()
 		return nil, err
 	}
 	return client, nil
-}
-
-// growDataConnections dials until the client has connectionCount data connections.
-func (c *Client) growDataConnections(ctx context.Context, connectionCount int) error {
-	added := make([]*connection, max(connectionCount-len(c.data), 0))
-	var group errgroup.Group
-	for index := range added {
-		group.Go(func() (err error) {
-			added[index], err = dialConnection(ctx, c.dialer, c.address, func([]byte) error { return nil })
-			return err
-		})
-	}
-	err := group.Wait()
-	c.data = append(c.data, added...)
-	return err
 }
 
 // Close closes the connections, which ends the upload.
@@ -77,59 +58,70 @@ func (c *Client) Close() {
 	}
 }
 
-// GetNewest returns the origin's newest record as of its last response or
-// heartbeat, or nil.
-func (c *Client) GetNewest() *record.Record { return c.newest.Load() }
-
-// FindRelease returns the release called name, or nil. It blocks until the origin has caught up.
-func (c *Client) FindRelease(ctx context.Context, name string) (*record.Release, error) {
-	request := &uploadpb.Request{Kind: &uploadpb.Request_GetHead{GetHead: &uploadpb.GetHead{ReleaseName: name}}}
-	response, err := c.control.callOrigin(ctx, request, nil)
-	if err != nil {
-		return nil, err
-	}
-	return record.DecodeRelease(response.GetNamedRelease())
+// Inventory is what an origin has, as far as a publication has asked.
+type Inventory struct {
+	// Manifests has the requested ones that the origin retains.
+	Manifests map[manifest.Digest]*manifest.Manifest
+	// AvailableBytes is the space for new pieces, counting the releases that would be evicted.
+	AvailableBytes int64
+	// NamedRelease is the release that had the requested name before records bound names, or nil.
+	NamedRelease *record.Release
 }
 
-// OpenUpload sends a manifest and returns the ascending indexes of the pieces that the origin lacks.
-func (c *Client) OpenUpload(ctx context.Context, encodedManifest []byte, parsed *manifest.Manifest) ([]int, error) {
-	request := &uploadpb.Request{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{ManifestSize: uint32(len(encodedManifest))}}}
-	response, err := c.control.callOrigin(ctx, request, encodedManifest)
+// GetInventory asks for the manifests with digests, and for releaseName in the default channel.
+func (c *Client) GetInventory(ctx context.Context, digests []manifest.Digest, releaseName string) (*Inventory, error) {
+	request := &uploadpb.GetManifests{ReleaseName: releaseName}
+	for _, digest := range digests {
+		request.Digests = append(request.Digests, digest[:])
+	}
+	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_GetManifests{GetManifests: request}}, nil)
 	if err != nil {
 		return nil, err
 	}
-	c.uploadID, c.manifest = response.GetUploadId(), parsed
-	missing := make([]int, 0, len(response.GetMissingPieces()))
-	for _, index := range response.GetMissingPieces() {
-		if int(index) >= len(parsed.Pieces) {
-			return nil, fmt.Errorf("missing piece index %d is out of range for %d pieces", index, len(parsed.Pieces))
+	inventory := &Inventory{Manifests: map[manifest.Digest]*manifest.Manifest{}, AvailableBytes: response.GetAvailableBytes()}
+	for _, encoded := range response.GetManifests() {
+		// The origin is not trusted with the content of a base release.
+		if digest := manifest.ComputeDigest(encoded); slices.Contains(digests, digest) {
+			if inventory.Manifests[digest], err = manifest.Parse(encoded); err != nil {
+				return nil, err
+			}
 		}
-		missing = append(missing, int(index))
 	}
-	return missing, nil
+	inventory.NamedRelease, err = record.DecodeRelease(response.GetNamedRelease())
+	return inventory, err
 }
 
-// WaitDurable returns once the release of OpenUpload is durable at the origin.
-func (c *Client) WaitDurable(ctx context.Context) error {
-	connection := c.data[0]
-	if c.joinUpload(connection) != nil {
-		return connection.explainFailure(ctx)
-	}
-	_, err := connection.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_WaitDurable{WaitDurable: &uploadpb.WaitDurable{}}}, nil)
+// OpenFile returns a reader of a file of a retained release, valid until ctx ends. Each read costs a round trip.
+func (c *Client) OpenFile(ctx context.Context, digest manifest.Digest, fileIndex int) io.ReaderAt {
+	return readerAtFunc(func(buffer []byte, offset int64) (readCount int, err error) {
+		for part := range slices.Chunk(buffer, maxBatchSize) {
+			request := &uploadpb.ReadFile{ManifestDigest: digest[:], FileIndex: uint32(fileIndex), Offset: uint64(offset) + uint64(readCount), Size: uint32(len(part))}
+			response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_ReadFile{ReadFile: request}}, nil)
+			if err != nil {
+				return readCount, err
+			}
+			if readCount += copy(part, response.GetData()); len(response.GetData()) < len(part) {
+				return readCount, io.EOF
+			}
+		}
+		return readCount, nil
+	})
+}
+
+type readerAtFunc func(buffer []byte, offset int64) (int, error)
+
+func (f readerAtFunc) ReadAt(buffer []byte, offset int64) (int, error) { return f(buffer, offset) }
+
+// Finish returns once the release of SendRelease is durable at the origin. A later call
+// fails if the origin has lost a piece of it.
+func (c *Client) Finish(ctx context.Context) error {
+	_, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Finish{Finish: &uploadpb.Finish{}}}, nil)
 	return err
 }
 
-func (c *Client) joinUpload(connection *connection) error {
-	return connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: c.uploadID}}}, nil)
-}
-
-// CommitRecord makes next the origin's newest record if that is parent, which is
-// nil for the first record. Otherwise GetNewest returns the record to build on.
-func (c *Client) CommitRecord(ctx context.Context, parent, next *record.Record) (isCommitted bool, err error) {
-	commit := &uploadpb.Commit{Envelope: next.Envelope}
-	if parent != nil {
-		commit.ParentEnvelope = parent.Envelope
-	}
-	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Commit{Commit: commit}}, nil)
-	return response.GetIsCommitted(), err
+// AddRecord returns once the origin has stored committed, or a later record.
+func (c *Client) AddRecord(ctx context.Context, committed *record.Record) error {
+	request := &uploadpb.AddRecord{Envelope: committed.Envelope}
+	_, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_AddRecord{AddRecord: request}}, nil)
+	return err
 }

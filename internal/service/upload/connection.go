@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -21,14 +22,13 @@ const maxUnsentBytes = 256 << 10
 // that a failure or silence also interrupts a blocked write.
 type connection struct {
 	conn      *transport.Conn
+	callMutex sync.Mutex              // admits one outstanding request
 	responses chan *uploadpb.Response // holds the response to the one outstanding request
 	closed    chan struct{}           // closed once the reader has set err and exited
 	err       error
 }
 
-// dialConnection calls onEnvelope for each record that the origin sends, before
-// the response that carries it is delivered.
-func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, onEnvelope func([]byte) error) (*connection, error) {
+func dialConnection(ctx context.Context, dialer *transport.Dialer, address string) (*connection, error) {
 	conn, err := dialer.DialStream(ctx, address, protocolName)
 	if err != nil {
 		return nil, err
@@ -42,13 +42,13 @@ func dialConnection(ctx context.Context, dialer *transport.Dialer, address strin
 		defer close(c.closed)
 		defer conn.Close()
 		for c.err == nil {
-			c.err = c.readResponse(onEnvelope)
+			c.err = c.readResponse()
 		}
 	}()
 	return c, nil
 }
 
-func (c *connection) readResponse(onEnvelope func([]byte) error) error {
+func (c *connection) readResponse() error {
 	if err := c.conn.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
 		return err
 	}
@@ -65,11 +65,6 @@ func (c *connection) readResponse(onEnvelope func([]byte) error) error {
 		return errors.New(fleetstatus.EscapeText(failure.GetMessage()))
 	} else if failure != nil {
 		return &RefusedError{Message: fleetstatus.EscapeText(failure.GetMessage())}
-	}
-	if envelope := response.GetNewestEnvelope(); len(envelope) > 0 {
-		if err := onEnvelope(envelope); err != nil {
-			return err
-		}
 	}
 	if response.GetIsHeartbeat() {
 		return nil
@@ -98,6 +93,8 @@ func (c *connection) sendRequest(request *uploadpb.Request, payload []byte) erro
 // callOrigin sends request and returns its response. Cancelling ctx closes the connection.
 func (c *connection) callOrigin(ctx context.Context, request *uploadpb.Request, payload []byte) (*uploadpb.Response, error) {
 	defer c.closeOnCancel(ctx)()
+	c.callMutex.Lock()
+	defer c.callMutex.Unlock()
 	if c.sendRequest(request, payload) == nil {
 		select {
 		case response := <-c.responses:
@@ -106,6 +103,12 @@ func (c *connection) callOrigin(ctx context.Context, request *uploadpb.Request, 
 		}
 	}
 	return nil, c.explainFailure(ctx)
+}
+
+// flushPieces returns once the origin has handled every earlier request.
+func (c *connection) flushPieces(ctx context.Context) error {
+	_, err := c.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Flush{Flush: &uploadpb.Flush{}}}, nil)
+	return err
 }
 
 // closeOnCancel closes the connection if ctx ends before stop is called.

@@ -1,11 +1,15 @@
 package upload
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -24,46 +29,58 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // memoryBackend remembers the hashes of the pieces that it has received.
 type memoryBackend struct {
-	hashes     sync.Map
-	openCount  atomic.Int32
-	writeError atomic.Pointer[error]
+	hashes    sync.Map
+	openCount atomic.Int32
+	// onWrite, if set, is called before each piece is stored, and may refuse it.
+	onWrite func(index int) error
+	// manifest and file are returned for any digest.
+	manifest, file []byte
 }
 
 type memoryUpload struct {
 	*memoryBackend
 
-	manifest *manifest.Manifest
+	draft *manifest.Draft
 }
 
-func (*memoryBackend) WaitCaughtUp(context.Context) error { return nil }
+func (*memoryBackend) WaitReady(context.Context) error       { return nil }
+func (*memoryBackend) GetAvailableBytes() int64              { return 1 << 40 }
+func (b *memoryBackend) LoadManifest(manifest.Digest) []byte { return b.manifest }
 
-func (b *memoryBackend) OpenUpload(_ context.Context, _ []byte, parsed *manifest.Manifest) (Upload, error) {
+func (b *memoryBackend) OpenFile(manifest.Digest, int) (io.ReaderAt, error) {
+	return bytes.NewReader(b.file), nil
+}
+
+func (b *memoryBackend) OpenUpload(request OpenRequest) (Upload, error) {
 	b.openCount.Add(1)
-	return memoryUpload{b, parsed}, nil
+	return memoryUpload{b, request.Draft}, nil
 }
 
-func (u memoryUpload) ListMissingPieces() (missing []int) {
-	for index, piece := range u.manifest.Pieces {
-		if _, isHeld := u.hashes.Load(piece.Hash); !isHeld {
-			missing = append(missing, index)
+func (u memoryUpload) LearnHashes(start int) (missing []int, err error) {
+	for index, hash := range u.draft.GetKnownHashes()[start:] {
+		if _, isHeld := u.hashes.Load(hash); !isHeld {
+			missing = append(missing, start+index)
 		}
 	}
-	return missing
+	return missing, nil
 }
 
 func (u memoryUpload) WritePiece(piece manifest.VerifiedPiece) error {
-	if err := u.writeError.Load(); err != nil {
-		return *err
+	if u.onWrite != nil {
+		if err := u.onWrite(piece.GetIndex()); err != nil {
+			return err
+		}
 	}
-	u.hashes.Store(u.manifest.Pieces[piece.GetIndex()].Hash, true)
+	u.hashes.Store(piece.GetHash(), true)
 	return nil
 }
 
-func (u memoryUpload) WaitDurable(context.Context) error {
-	if len(u.ListMissingPieces()) > 0 {
+func (u memoryUpload) Finish() error {
+	if missing, _ := u.LearnHashes(0); len(missing) > 0 {
 		return errors.New("pieces are missing")
 	}
-	return nil
+	_, err := u.draft.BuildManifest()
+	return err
 }
 
 func (u memoryUpload) Close() { u.openCount.Add(-1) }
@@ -77,16 +94,13 @@ type testOrigin struct {
 	address string
 }
 
-func startOrigin(tb testing.TB) *testOrigin {
+func startOrigin(tb testing.TB, backend *memoryBackend, stateDirectory string) *testOrigin {
 	tb.Helper()
-	origin := &testOrigin{fleet: credentialstest.NewFleet(tb), backend: &memoryBackend{}}
+	origin := &testOrigin{fleet: credentialstest.NewFleet(tb), backend: backend}
 	logger := slog.New(slog.DiscardHandler)
 	ledger, err := record.OpenLedger(tb.TempDir(), origin.fleet.Node)
 	require.NoError(tb, err)
-	origin.Server, err = NewServer(ServerConfig{
-		Credentials: origin.fleet.Node, Ledger: ledger, Backend: origin.backend, StateDirectory: tb.TempDir(), Logger: logger,
-	})
-	require.NoError(tb, err)
+	origin.Server = NewServer(ServerConfig{Ledger: ledger, Backend: backend, StateDirectory: stateDirectory, Logger: logger})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(tb, err)
 	origin.address = listener.Addr().String()
@@ -96,7 +110,6 @@ func startOrigin(tb testing.TB) *testOrigin {
 	var group errgroup.Group
 	ctx := tb.Context()
 	group.Go(func() error { return dispatcher.Serve(ctx, listener) })
-	group.Go(func() error { return origin.Run(ctx) })
 	tb.Cleanup(func() {
 		require.NoError(tb, group.Wait())
 		require.Zero(tb, origin.backend.openCount.Load(), "every upload is closed")
@@ -112,58 +125,45 @@ func (o *testOrigin) dialClient(tb testing.TB) *Client {
 	return client
 }
 
-// signRecord returns the successor of parent that makes release active.
-func (o *testOrigin) signRecord(tb testing.TB, parent *record.Record, action record.Action, name string, release *testRelease) *record.Record {
+// writeSource returns a source of one file, with a piece for each of seeds.
+func writeSource(tb testing.TB, pieceSize int, seeds []int, options chunking.ListOptions) *chunking.Source {
 	tb.Helper()
-	var previous record.Position
-	if parent != nil {
-		previous = parent.State.Position
+	directory, content := tb.TempDir(), make([]byte, len(seeds)*pieceSize)
+	for index, seed := range seeds {
+		// The other half of each piece is compressible.
+		_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(content[index*pieceSize:][:pieceSize/2])
 	}
-	position, err := record.ComputeNextPosition(o.fleet.Operator, previous)
+	require.NoError(tb, os.WriteFile(filepath.Join(directory, "weights"), content, 0o600))
+	listing, err := chunking.ListDirectory(tb.Context(), directory, options)
 	require.NoError(tb, err)
-	active := record.Release{
-		Name: name, ManifestDigest: manifest.ComputeDigest(release.encoded), ManifestSize: int64(len(release.encoded)), Position: position,
-	}
-	signed, err := record.Sign(o.fleet.Operator, record.State{Position: position, Action: action, Channels: map[string]record.Channel{record.DefaultChannel: {Active: &active, Recent: []record.Release{active}}}})
+	source, err := listing.OpenSource(tb.Context(), chunking.CutOptions{PieceSize: pieceSize}, nil)
 	require.NoError(tb, err)
-	return signed
+	return source
 }
 
-// testRelease is one file in memory. Releases of equal pieceSize share their leading pieces.
-type testRelease struct {
-	manifest *manifest.Manifest
-	encoded  []byte
-	pieces   [][]byte
-}
-
-func generateRelease(pieceCount, pieceSize int) *testRelease {
-	release := &testRelease{manifest: &manifest.Manifest{}}
-	file := manifest.File{Path: "model.bin", Size: int64(pieceCount) * int64(pieceSize)}
-	random := rand.NewChaCha8([32]byte{})
-	for index := range pieceCount {
-		piece := make([]byte, pieceSize)
-		_, _ = random.Read(piece[:pieceSize/2]) // the other half is compressible
-		file.Pieces, release.pieces = append(file.Pieces, int32(index)), append(release.pieces, piece)
-		release.manifest.Pieces = append(release.manifest.Pieces, manifest.Piece{Hash: manifest.ComputeDigest(piece), Size: pieceSize})
+func listSeeds(count int) []int {
+	seeds := make([]int, count)
+	for index := range seeds {
+		seeds[index] = index
 	}
-	release.manifest.Files = []manifest.File{file}
-	release.encoded = release.manifest.Marshal()
-	return release
+	return seeds
 }
 
-func (r *testRelease) readPiece(index int, buffer []byte) ([]byte, error) {
-	return append(buffer[:0], r.pieces[index]...), nil
+// startTransfer returns a transfer whose reader runs until the test ends.
+func startTransfer(tb testing.TB, source *chunking.Source) *Transfer {
+	tb.Helper()
+	transfer, err := NewTransfer(source)
+	require.NoError(tb, err)
+	var reading sync.WaitGroup
+	reading.Go(func() { _ = transfer.Reader.Run(tb.Context()) })
+	tb.Cleanup(reading.Wait)
+	return transfer
 }
 
 // uploadRelease sends the missing pieces and waits until they are durable.
-func uploadRelease(ctx context.Context, client *Client, release *testRelease) (sentBytes int64, err error) {
-	missing, err := client.OpenUpload(ctx, release.encoded, release.manifest)
-	if err != nil {
-		return 0, err
+func uploadRelease(ctx context.Context, client *Client, transfer *Transfer) error {
+	if err := client.SendRelease(ctx, transfer); err != nil {
+		return err
 	}
-	var counter atomic.Int64
-	if err := client.SendPieces(ctx, Transfer{Indexes: missing, ReadPiece: release.readPiece, SentBytes: &counter}); err != nil {
-		return 0, err
-	}
-	return counter.Load(), client.WaitDurable(ctx)
+	return client.Finish(ctx)
 }

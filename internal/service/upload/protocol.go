@@ -8,15 +8,19 @@ import (
 )
 
 // protocolName is the ALPN name of the protocol, with its version.
-const protocolName = "rackswarm-upload/1"
+const protocolName = "rackswarm-upload/2"
 
 const (
 	// maxConnectionCount bounds the connections that an origin serves at once.
 	maxConnectionCount = 64
-	// maxRequestSize admits a Commit with two envelopes.
-	maxRequestSize = 2*record.MaxEnvelopeSize + 1024
-	// maxResponseSize admits an envelope and every piece index as a 3-byte varint.
-	maxResponseSize = record.MaxEnvelopeSize + 3*manifest.MaxPieceCount + 1<<16
+	// maxBatchSize bounds the segments of one AddHashes, and the data of one ReadFile.
+	maxBatchSize = 1 << 20
+	// maxRequestSize admits a batch or a record.
+	maxRequestSize = 2*maxBatchSize + record.MaxEnvelopeSize
+	// maxManifestsSize bounds the manifests of one GetManifests. It admits those of the
+	// same name, the base and the active release at any size.
+	maxManifestsSize = 3 * manifest.MaxEncodedSize
+	maxResponseSize  = maxManifestsSize + maxRequestSize
 
 	// heartbeatInterval is the origin's period between messages, so that a client
 	// can tell a slow fsync from an origin that has stopped.
@@ -31,6 +35,11 @@ type RefusedError struct {
 }
 
 func (e *RefusedError) Error() string { return e.Message }
+
+// SourceError is a failure to read a piece from the source, in which the origin has no part.
+type SourceError struct{ error }
+
+func (e *SourceError) Unwrap() error { return e.error }
 
 // transientError marks a failure of the origin that a retry may change.
 type transientError struct{ error }

@@ -3,10 +3,8 @@ package upload
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"rackswarm/internal/format/codec"
@@ -22,66 +20,20 @@ const (
 	// make up for cappedBurstDuration of delay.
 	cappedChunkSize     = 16 << 10
 	cappedBurstDuration = 10 * time.Millisecond
-
-	// The origin spends longer on creating a small file than on receiving it, and
-	// each connection creates one at a time. An upload of at least minSmallPieceCount
-	// pieces of up to smallPieceSize bytes therefore uses more connections.
-	smallPieceSize            = 16 << 10
-	minSmallPieceCount        = 1000
-	smallPieceConnectionCount = 12
 )
 
-// Transfer describes the pieces that SendPieces sends.
-type Transfer struct {
-	Indexes []int
-	// ReadPiece reads the piece at index into buffer, which has the piece's size.
-	// It is called concurrently.
-	ReadPiece func(index int, buffer []byte) ([]byte, error)
-	// SentBytes receives the raw size of each piece that has been sent.
-	SentBytes *atomic.Int64
-	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
-	MaxBitsPerSecond int64
-}
-
-// SendPieces starts the pieces of transfer in order, and returns once the origin
-// has written them. An error of ReadPiece is returned unchanged.
-func (c *Client) SendPieces(ctx context.Context, transfer Transfer) error {
-	if c.countSmallPieces(transfer.Indexes) >= minSmallPieceCount {
-		if err := c.growDataConnections(ctx, smallPieceConnectionCount); err != nil {
-			return err
-		}
+// newLimiter returns nil if maxBitsPerSecond is zero.
+func newLimiter(maxBitsPerSecond int64) *rate.Limiter {
+	bytesPerSecond := float64(maxBitsPerSecond) / 8
+	if bytesPerSecond == 0 {
+		return nil
 	}
-	var limiter *rate.Limiter
-	if bytesPerSecond := float64(transfer.MaxBitsPerSecond) / 8; bytesPerSecond > 0 {
-		limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), max(cappedChunkSize, int(bytesPerSecond*cappedBurstDuration.Seconds())))
-	}
-	queue := make(chan int, len(transfer.Indexes))
-	for _, index := range transfer.Indexes {
-		queue <- index
-	}
-	close(queue)
-	group, ctx := errgroup.WithContext(ctx)
-	for _, connection := range c.data[:min(len(c.data), len(transfer.Indexes))] {
-		sender := &pieceSender{client: c, connection: connection, transfer: transfer, limiter: limiter}
-		group.Go(func() error { return sender.sendQueue(ctx, queue) })
-	}
-	return group.Wait()
-}
-
-func (c *Client) countSmallPieces(indexes []int) (pieceCount int) {
-	for _, index := range indexes {
-		if c.manifest.Pieces[index].Size <= smallPieceSize {
-			pieceCount++
-		}
-	}
-	return pieceCount
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(cappedChunkSize, int(bytesPerSecond*cappedBurstDuration.Seconds())))
 }
 
 // pieceSender sends pieces on one data connection without waiting for responses.
 type pieceSender struct {
-	client     *Client
 	connection *connection
-	transfer   Transfer
 	limiter    *rate.Limiter // shared by the connections; nil without a cap
 
 	pieceBuffer      []byte
@@ -90,24 +42,34 @@ type pieceSender struct {
 	writeDuration    time.Duration
 }
 
-func (s *pieceSender) sendQueue(ctx context.Context, queue <-chan int) error {
+// sendQueue returns once the origin has written the pieces that this sender took from the stream's queue.
+func (s *pieceSender) sendQueue(ctx context.Context, source *stream, uploadID uint64) error {
 	defer s.connection.closeOnCancel(ctx)()
-	if s.client.joinUpload(s.connection) != nil {
+	if s.connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: uploadID}}}, nil) != nil {
 		return s.connection.explainFailure(ctx)
 	}
-	for index := range queue {
-		s.pieceBuffer = resizeBuffer(s.pieceBuffer, s.client.manifest.Pieces[index].Size)
-		data, err := s.transfer.ReadPiece(index, s.pieceBuffer)
-		if err != nil {
-			return err
-		}
-		if s.sendPiece(ctx, index, data) != nil {
+	for {
+		var next queuedPiece
+		var isOpen bool
+		select {
+		case next, isOpen = <-source.queue:
+		case <-s.connection.closed:
 			return s.connection.explainFailure(ctx)
 		}
-		s.transfer.SentBytes.Add(int64(len(data)))
+		if !isOpen {
+			return s.connection.flushPieces(ctx)
+		}
+		s.pieceBuffer = resizeBuffer(s.pieceBuffer, source.Draft.Layout.Pieces[next.index].Size)
+		data, err := source.Reader.ReadPiece(next.index, s.pieceBuffer)
+		if err != nil {
+			return &SourceError{err}
+		}
+		if s.sendPiece(ctx, next.index, data) != nil {
+			return s.connection.explainFailure(ctx)
+		}
+		source.Progress.SentBytes.Add(int64(len(data)))
+		source.completeWork(next.segmentIndex)
 	}
-	_, err := s.connection.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Flush{Flush: &uploadpb.Flush{}}}, nil)
-	return err
 }
 
 func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte) error {

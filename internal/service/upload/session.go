@@ -12,7 +12,6 @@ import (
 
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
 )
@@ -29,8 +28,7 @@ type session struct {
 	pieceBuffer      []byte
 	compressedBuffer []byte
 
-	sendMutex    sync.Mutex
-	sentEnvelope []byte
+	sendMutex sync.Mutex
 }
 
 func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn) {
@@ -80,13 +78,9 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 	}
 }
 
-// sendResponse adds the newest record to response if the client lacks it.
 func (s *session) sendResponse(response *uploadpb.Response) error {
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
-	if newest := s.server.getNewestEnvelope(); !bytes.Equal(newest, s.sentEnvelope) {
-		response.NewestEnvelope, s.sentEnvelope = newest, newest
-	}
 	return s.conn.WriteMessage(response)
 }
 
@@ -103,44 +97,91 @@ func (s *session) sendFailure(err error) {
 
 // handleRequests returns the first error, which is io.EOF after a clean disconnect.
 func (s *session) handleRequests(ctx context.Context) error {
-	if err := s.server.config.Backend.WaitCaughtUp(ctx); err != nil {
-		return transientError{fmt.Errorf("catch up with the fleet: %w", err)}
+	if err := s.server.config.Backend.WaitReady(ctx); err != nil {
+		return transientError{err}
 	}
 	for {
 		var request uploadpb.Request
 		if err := s.conn.ReadMessage(&request, maxRequestSize); err != nil {
 			return err
 		}
-		if err := s.handleRequest(ctx, &request); err != nil {
+		if err := s.handleRequest(&request); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) error {
+func (s *session) handleRequest(request *uploadpb.Request) error {
 	switch kind := request.GetKind().(type) {
-	case *uploadpb.Request_GetHead:
-		release := s.server.names.findRelease(kind.GetHead.GetReleaseName())
-		return s.sendResponse(&uploadpb.Response{NamedRelease: record.EncodeRelease(release)})
+	case *uploadpb.Request_GetManifests:
+		return s.sendManifests(kind.GetManifests)
+	case *uploadpb.Request_ReadFile:
+		return s.sendFileRange(kind.ReadFile)
 	case *uploadpb.Request_Open:
-		return s.openUpload(ctx, int64(kind.Open.GetManifestSize()))
+		return s.openUpload(kind.Open)
+	case *uploadpb.Request_AddHashes:
+		return s.addHashes(kind.AddHashes.GetSegments())
 	case *uploadpb.Request_Join:
 		return s.attachUpload(s.server.joinUpload(kind.Join.GetUploadId()))
 	case *uploadpb.Request_Piece:
 		return s.receivePiece(int(kind.Piece.GetIndex()), int(kind.Piece.GetCompressedSize()))
 	case *uploadpb.Request_Flush:
 		return s.sendResponse(&uploadpb.Response{})
-	case *uploadpb.Request_WaitDurable:
-		return s.waitDurable(ctx)
-	case *uploadpb.Request_Commit:
-		isCommitted, err := s.server.commitRecord(kind.Commit.GetParentEnvelope(), kind.Commit.GetEnvelope(), s.upload)
-		if err != nil {
+	case *uploadpb.Request_Finish:
+		return s.finishUpload()
+	case *uploadpb.Request_AddRecord:
+		if _, err := s.server.config.Ledger.Accept(kind.AddRecord.GetEnvelope()); err != nil {
 			return err
 		}
-		return s.sendResponse(&uploadpb.Response{IsCommitted: isCommitted})
+		return s.sendResponse(&uploadpb.Response{})
 	default:
 		return errors.New("unknown request kind; the origin may be older than the command")
 	}
+}
+
+func (s *session) sendManifests(request *uploadpb.GetManifests) error {
+	backend := s.server.config.Backend
+	response := &uploadpb.Response{AvailableBytes: backend.GetAvailableBytes(), NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
+	totalSize := 0
+	for _, encodedDigest := range request.GetDigests() {
+		digest, err := decodeDigest(encodedDigest)
+		if err != nil {
+			return err
+		}
+		encoded := backend.LoadManifest(digest)
+		if totalSize += len(encoded); totalSize > maxManifestsSize {
+			return fmt.Errorf("the requested manifests exceed the limit of %d bytes", maxManifestsSize)
+		}
+		response.Manifests = append(response.Manifests, encoded)
+	}
+	return s.sendResponse(response)
+}
+
+func (s *session) sendFileRange(request *uploadpb.ReadFile) error {
+	digest, err := decodeDigest(request.GetManifestDigest())
+	if err != nil {
+		return err
+	}
+	if request.GetSize() > maxBatchSize {
+		return fmt.Errorf("range of %d bytes exceeds the limit of %d", request.GetSize(), maxBatchSize)
+	}
+	file, err := s.server.config.Backend.OpenFile(digest, int(request.GetFileIndex()))
+	if err != nil {
+		return err
+	}
+	data := make([]byte, request.GetSize())
+	readCount, err := file.ReadAt(data, int64(request.GetOffset()))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("read file %d of release %.12s: %w", request.GetFileIndex(), digest, err)
+	}
+	return s.sendResponse(&uploadpb.Response{Data: data[:readCount]})
+}
+
+func decodeDigest(encoded []byte) (manifest.Digest, error) {
+	if len(encoded) != len(manifest.Digest{}) {
+		return manifest.Digest{}, fmt.Errorf("digest has %d bytes, expected %d", len(encoded), len(manifest.Digest{}))
+	}
+	return manifest.Digest(encoded), nil
 }
 
 // attachUpload replaces the upload of the connection, unless err is set.
@@ -155,19 +196,30 @@ func (s *session) attachUpload(shared *sharedUpload, err error) error {
 	return nil
 }
 
-func (s *session) openUpload(ctx context.Context, manifestSize int64) error {
-	if manifestSize > manifest.MaxEncodedSize {
-		return fmt.Errorf("manifest of %d bytes exceeds the limit of %d", manifestSize, manifest.MaxEncodedSize)
+func (s *session) openUpload(request *uploadpb.Open) error {
+	if request.GetDraftSize() > manifest.MaxEncodedSize {
+		return fmt.Errorf("draft of %d bytes exceeds the limit of %d", request.GetDraftSize(), manifest.MaxEncodedSize)
 	}
-	encoded := make([]byte, manifestSize)
+	encoded := make([]byte, request.GetDraftSize())
 	if _, err := io.ReadFull(s.conn, encoded); err != nil {
-		return fmt.Errorf("read manifest: %w", err)
+		return fmt.Errorf("read draft: %w", err)
 	}
-	if err := s.attachUpload(s.server.openUpload(ctx, encoded)); err != nil {
+	if err := s.attachUpload(s.server.openUpload(encoded)); err != nil {
 		return err
 	}
-	response := &uploadpb.Response{UploadId: s.upload.id}
-	for _, index := range s.upload.ListMissingPieces() {
+	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id})
+}
+
+func (s *session) addHashes(segments [][]byte) error {
+	if s.upload == nil {
+		return errNoUpload
+	}
+	missing, err := s.upload.addSegments(segments)
+	if err != nil {
+		return err
+	}
+	response := &uploadpb.Response{}
+	for _, index := range missing {
 		response.MissingPieces = append(response.MissingPieces, uint32(index))
 	}
 	return s.sendResponse(response)
@@ -177,14 +229,14 @@ func (s *session) receivePiece(index, compressedSize int) error {
 	if s.upload == nil {
 		return errNoUpload
 	}
-	pieces := s.upload.manifest.Pieces
+	pieces := s.upload.draft.Layout.Pieces
 	if index >= len(pieces) {
 		return fmt.Errorf("piece index %d is out of range for %d pieces", index, len(pieces))
 	}
 	if err := s.readPiece(pieces[index].Size, compressedSize); err != nil {
 		return fmt.Errorf("read piece %d: %w", index, err)
 	}
-	verified, err := s.upload.manifest.VerifyPiece(index, s.pieceBuffer)
+	verified, err := s.upload.draft.VerifyPiece(index, s.pieceBuffer)
 	if err != nil {
 		return fmt.Errorf("a source file changed after it was hashed: %w", err)
 	}
@@ -208,14 +260,13 @@ func (s *session) readPiece(size, compressedSize int) error {
 	return codec.Decode(s.pieceBuffer, s.compressedBuffer)
 }
 
-func (s *session) waitDurable(ctx context.Context) error {
+func (s *session) finishUpload() error {
 	if s.upload == nil {
 		return errNoUpload
 	}
-	if err := s.upload.WaitDurable(ctx); err != nil {
+	if err := s.upload.Finish(); err != nil {
 		return transientError{fmt.Errorf("make the release durable: %w", err)}
 	}
-	s.upload.isDurable.Store(true)
 	return s.sendResponse(&uploadpb.Response{})
 }
 

@@ -1,24 +1,29 @@
 package upload
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/record/recordpb"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
 )
 
-const testPieceSize = 64 << 10
+const testPieceSize = 32 << 10
 
 func requireRefusal(t *testing.T, err error, expected string) {
 	t.Helper()
@@ -27,181 +32,188 @@ func requireRefusal(t *testing.T, err error, expected string) {
 	require.Contains(t, refusal.Message, expected)
 }
 
-func TestUploadSendsOnlyMissingPieces(t *testing.T) {
-	origin := startOrigin(t)
-	for _, test := range []struct{ pieceCount, expectedCount int }{{20, 20}, {23, 3}, {23, 0}} {
-		sentBytes, err := uploadRelease(t.Context(), origin.dialClient(t), generateRelease(test.pieceCount, testPieceSize))
-		require.NoError(t, err)
-		require.EqualValues(t, test.expectedCount*testPieceSize, sentBytes)
+func startSimpleTransfer(tb testing.TB, seeds []int) *Transfer {
+	tb.Helper()
+	return startTransfer(tb, writeSource(tb, testPieceSize, seeds, chunking.ListOptions{}))
+}
+
+func TestUploadSendsEachMissingPieceOnce(t *testing.T) {
+	origin := startOrigin(t, &memoryBackend{}, t.TempDir())
+	for _, test := range []struct {
+		seeds         []int
+		expectedCount int
+	}{{listSeeds(200), 200}, {listSeeds(203), 3}, {listSeeds(203), 0}, {[]int{500, 1, 500, 500, 501}, 2}} {
+		transfer := startSimpleTransfer(t, test.seeds)
+		require.NoError(t, uploadRelease(t.Context(), origin.dialClient(t), transfer))
+		require.EqualValues(t, test.expectedCount*testPieceSize, transfer.Progress.SentBytes.Load())
 	}
 }
 
-func TestSlowLinkEnablesCompression(t *testing.T) {
-	client, release := startOrigin(t).dialClient(t), generateRelease(1, testPieceSize)
-	_, err := client.OpenUpload(t.Context(), release.encoded, release.manifest)
+func TestFirstPieceArrivesBeforeSourceIsRead(t *testing.T) {
+	const pieceCount = 400
+	arrived := make(chan struct{})
+	closeArrived := sync.OnceFunc(func() { close(arrived) })
+	origin := startOrigin(t, &memoryBackend{onWrite: func(int) error { closeArrived(); return nil }}, t.TempDir())
+	var readBytes atomic.Int64
+	source := writeSource(t, testPieceSize, listSeeds(pieceCount), chunking.ListOptions{CheckRead: func(_ io.ReaderAt, offset int64, data []byte) error {
+		if readBytes.Add(int64(len(data))); offset+int64(len(data)) == pieceCount*testPieceSize && len(data) >= testPieceSize {
+			<-arrived
+		}
+		return nil
+	}})
+	readBytes.Store(0)
+	require.NoError(t, uploadRelease(t.Context(), origin.dialClient(t), startTransfer(t, source)))
+	require.Equal(t, source.ListedBytes, readBytes.Load(), "the source is read once")
+}
+
+func TestRepeatedTransferSendsOnlyWhatIsMissing(t *testing.T) {
+	var isFull atomic.Bool
+	isFull.Store(true)
+	origin := startOrigin(t, &memoryBackend{onWrite: func(index int) error {
+		if index == 300 && isFull.Load() {
+			return errors.New("no space left on device")
+		}
+		return nil
+	}}, t.TempDir())
+	transfer := startSimpleTransfer(t, listSeeds(400))
+	requireRefusal(t, uploadRelease(t.Context(), origin.dialClient(t), transfer), "no space left on device")
+
+	isFull.Store(false)
+	require.NoError(t, uploadRelease(t.Context(), origin.dialClient(t), transfer))
+	require.Less(t, transfer.Progress.SentBytes.Load(), int64(400*testPieceSize))
+
+	emptyOrigin := startOrigin(t, &memoryBackend{}, t.TempDir())
+	require.NoError(t, uploadRelease(t.Context(), emptyOrigin.dialClient(t), transfer))
+	require.EqualValues(t, 400*testPieceSize, transfer.Progress.SentBytes.Load(), "released pieces are read again")
+}
+
+// openSender returns a sender that has joined an upload of one piece, and that piece.
+func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
+	t.Helper()
+	client, transfer := startOrigin(t, &memoryBackend{}, t.TempDir()).dialClient(t), startSimpleTransfer(t, listSeeds(1))
+	source, err := client.openStream(t.Context(), transfer)
 	require.NoError(t, err)
-	sender := &pieceSender{client: client, connection: client.data[0], writeDuration: time.Minute}
-	require.NoError(t, client.joinUpload(sender.connection))
-	require.NoError(t, sender.sendPiece(t.Context(), 0, release.pieces[0]))
+	require.NoError(t, source.offerSegments(t.Context()))
+	piece, err := transfer.Reader.ReadPiece(0, nil)
+	require.NoError(t, err)
+	return client, &pieceSender{connection: client.control}, piece
+}
+
+func TestSlowLinkEnablesCompression(t *testing.T) {
+	client, sender, piece := openSender(t)
+	sender.writeDuration = time.Minute
+	require.NoError(t, sender.sendPiece(t.Context(), 0, piece))
 	require.Less(t, sender.writtenBytes, testPieceSize)
-	require.NoError(t, client.WaitDurable(t.Context()))
+	require.NoError(t, client.Finish(t.Context()))
 }
 
-func TestOriginFailuresReachTheSender(t *testing.T) {
-	t.Run("wrong bytes", func(t *testing.T) {
-		release := generateRelease(200, testPieceSize)
-		release.pieces[3][0]++
-		_, err := uploadRelease(t.Context(), startOrigin(t).dialClient(t), release)
-		requireRefusal(t, err, "piece 3: hash mismatch")
-	})
-	t.Run("full disk", func(t *testing.T) {
-		origin := startOrigin(t)
-		origin.backend.writeError.Store(new(errors.New("no space left on device")))
-		_, err := uploadRelease(t.Context(), origin.dialClient(t), generateRelease(200, testPieceSize))
-		requireRefusal(t, err, "no space left on device")
-	})
+func TestWrongBytesAreRefused(t *testing.T) {
+	client, sender, piece := openSender(t)
+	piece[0]++
+	require.NoError(t, sender.sendPiece(t.Context(), 0, piece))
+	requireRefusal(t, client.Finish(t.Context()), "piece 0: hash mismatch")
 }
 
-func TestUnsafeManifestPathsAreRefused(t *testing.T) {
-	origin := startOrigin(t)
+func TestFinishFailsWhilePiecesAreMissing(t *testing.T) {
+	client, _, _ := openSender(t)
+	require.ErrorContains(t, client.Finish(t.Context()), "pieces are missing")
+}
+
+func TestUnsafePathsAreRefused(t *testing.T) {
+	origin := startOrigin(t, &memoryBackend{}, t.TempDir())
 	for _, paths := range [][]string{{"/absolute"}, {"../outside"}, {"twice", "twice"}} {
 		unsafe := &manifest.Manifest{}
 		for _, path := range paths {
 			unsafe.Files = append(unsafe.Files, manifest.File{Path: path})
 		}
-		_, err := origin.dialClient(t).OpenUpload(t.Context(), unsafe.Marshal(), unsafe)
+		_, err := origin.dialClient(t).openStream(t.Context(), &Transfer{EncodedDraft: manifest.MarshalDraft(unsafe, nil, make([]byte, 32))})
 		requireRefusal(t, err, paths[0])
 	}
 }
 
 func TestNodeCredentialsAreRefused(t *testing.T) {
-	origin := startOrigin(t)
-	client, err := Dial(t.Context(), transport.NewDialer(origin.fleet.Node, transport.Options{}), origin.address, 0)
-	require.NoError(t, err)
-	defer client.Close()
-	_, err = client.FindRelease(t.Context(), "v1")
+	origin := startOrigin(t, &memoryBackend{}, t.TempDir())
+	_, err := Dial(t.Context(), transport.NewDialer(origin.fleet.Node, transport.Options{}), origin.address, 0)
 	requireRefusal(t, err, "node credentials cannot publish")
 }
 
-func TestPublicationRequiresDurableRelease(t *testing.T) {
-	origin, release := startOrigin(t), generateRelease(2, testPieceSize)
-	next := origin.signRecord(t, nil, record.ActionPublish, "v1", release)
-	client := origin.dialClient(t)
-	_, err := client.OpenUpload(t.Context(), release.encoded, release.manifest)
+func TestInventoryHoldsOnlyRequestedManifests(t *testing.T) {
+	stored := &manifest.Manifest{Files: []manifest.File{{Path: "empty"}}}
+	storedDigest, otherDigest := manifest.ComputeDigest(stored.Marshal()), manifest.Digest{1}
+	client := startOrigin(t, &memoryBackend{manifest: stored.Marshal()}, t.TempDir()).dialClient(t)
+	inventory, err := client.GetInventory(t.Context(), []manifest.Digest{otherDigest}, "")
 	require.NoError(t, err)
-	_, err = client.CommitRecord(t.Context(), nil, next)
-	requireRefusal(t, err, "not durable")
-
-	client = origin.dialClient(t)
-	_, err = uploadRelease(t.Context(), client, release)
+	require.Empty(t, inventory.Manifests, "the origin has substituted another manifest")
+	inventory, err = client.GetInventory(t.Context(), []manifest.Digest{storedDigest}, "")
 	require.NoError(t, err)
-	isCommitted, err := client.CommitRecord(t.Context(), nil, next)
-	require.NoError(t, err)
-	require.True(t, isCommitted)
+	require.Equal(t, stored.Files, inventory.Manifests[storedDigest].Files)
 }
 
-func TestOneOfConcurrentCommitsWins(t *testing.T) {
-	origin, release := startOrigin(t), generateRelease(1, testPieceSize)
-	var committedCount atomic.Int32
-	var group errgroup.Group
-	var clients []*Client
-	for index := range 6 {
-		client, next := origin.dialClient(t), origin.signRecord(t, nil, record.ActionRollback, fmt.Sprint("v", index), release)
-		clients = append(clients, client)
-		group.Go(func() error {
-			isCommitted, err := client.CommitRecord(t.Context(), nil, next)
-			if isCommitted {
-				committedCount.Add(1)
-			}
-			return err
-		})
-	}
-	require.NoError(t, group.Wait())
-	require.EqualValues(t, 1, committedCount.Load())
-	for _, client := range clients {
-		require.Equal(t, origin.getNewestEnvelope(), client.GetNewest().Envelope)
-	}
+func TestInventoryFindsNameOfOldIndex(t *testing.T) {
+	directory, expected := t.TempDir(), &record.Release{Name: "v1", ManifestDigest: manifest.Digest{1}, PieceSize: 1024}
+	encoded, err := proto.Marshal(&uploadpb.NameIndex{FormatVersion: 1, Releases: []*recordpb.Release{record.EncodeRelease(expected)}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, nameIndexFileName), encoded, 0o600))
+	inventory, err := startOrigin(t, &memoryBackend{}, directory).dialClient(t).GetInventory(t.Context(), nil, "v1")
+	require.NoError(t, err)
+	require.Equal(t, expected, inventory.NamedRelease)
 }
 
-func TestOriginAdoptsParentThatItMissed(t *testing.T) {
-	origin, release := startOrigin(t), generateRelease(1, testPieceSize)
-	missed := origin.signRecord(t, nil, record.ActionRollback, "v1", release)
-	isCommitted, err := origin.dialClient(t).CommitRecord(t.Context(), missed, origin.signRecord(t, missed, record.ActionRollback, "v2", release))
-	require.NoError(t, err)
-	require.True(t, isCommitted)
-}
-
-func TestNamesOutlastTheLedger(t *testing.T) {
-	origin := startOrigin(t)
-	first := origin.signRecord(t, nil, record.ActionPublish, "v1", generateRelease(1, testPieceSize))
-	_, err := origin.config.Ledger.Accept(first.Envelope)
-	require.NoError(t, err)
-	require.NoError(t, origin.names.saveFile())
-
-	config := origin.config
-	config.Ledger, err = record.OpenLedger(t.TempDir(), origin.fleet.Node)
-	require.NoError(t, err)
-	restarted, err := NewServer(config)
-	require.NoError(t, err)
-	other := origin.signRecord(t, nil, record.ActionRollback, "v1", generateRelease(2, testPieceSize))
-	_, err = restarted.commitRecord(nil, other.Envelope, nil)
-	require.ErrorContains(t, err, `"v1" already exists with different content`)
-
-	require.NoError(t, os.WriteFile(origin.names.path, []byte("\xff damaged"), 0o600))
-	restarted, err = NewServer(origin.config)
-	require.NoError(t, err)
-	require.Equal(t, first.State.GetChannel(record.DefaultChannel).Active, restarted.names.findRelease("v1"), "a damaged index is rebuilt from the ledger")
+func TestOpenFileReadsAcrossBatches(t *testing.T) {
+	expected := bytes.Repeat([]byte("0123456"), maxBatchSize/3)
+	file := startOrigin(t, &memoryBackend{file: expected}, t.TempDir()).dialClient(t).OpenFile(t.Context(), manifest.Digest{}, 0)
+	actual := make([]byte, len(expected))
+	readCount, err := file.ReadAt(actual, 5)
+	require.ErrorIs(t, err, io.EOF)
+	require.True(t, bytes.Equal(expected[5:], actual[:readCount]))
 }
 
 // FuzzSession sends arbitrary bytes after a valid Open. The origin must end the
 // session and still accept an upload.
 func FuzzSession(f *testing.F) {
-	origin, release := startOrigin(f), generateRelease(2, 1024)
+	origin, transfer := startOrigin(f, &memoryBackend{}, f.TempDir()), startSimpleTransfer(f, listSeeds(2))
 	dialer := transport.NewDialer(origin.fleet.Operator, transport.Options{})
 	for _, request := range []*uploadpb.Request{
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 1}}},
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 2}}},
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{CompressedSize: 9}}},
-		{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{ManifestSize: 1 << 31}}},
+		{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{DraftSize: 1 << 31}}},
+		{Kind: &uploadpb.Request_AddHashes{AddHashes: &uploadpb.AddHashes{Segments: [][]byte{{1}, {2}}}}},
 		{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: 1 << 40}}},
-		{Kind: &uploadpb.Request_Commit{Commit: &uploadpb.Commit{Envelope: []byte("{}")}}},
+		{Kind: &uploadpb.Request_ReadFile{ReadFile: &uploadpb.ReadFile{ManifestDigest: make([]byte, 32), Offset: 1 << 63, Size: 1}}},
+		{Kind: &uploadpb.Request_GetManifests{GetManifests: &uploadpb.GetManifests{Digests: [][]byte{{1}}}}},
+		{Kind: &uploadpb.Request_AddRecord{AddRecord: &uploadpb.AddRecord{Envelope: []byte("{}")}}},
 	} {
 		encoded, err := transport.AppendMessage(nil, request)
 		require.NoError(f, err)
-		f.Add(append(encoded, release.pieces[1]...))
+		f.Add(append(encoded, make([]byte, testPieceSize)...))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		conn, err := dialer.DialStream(t.Context(), origin.address, protocolName)
 		require.NoError(t, err)
 		defer conn.Close()
-		open := &uploadpb.Request{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{ManifestSize: uint32(len(release.encoded))}}}
+		open := &uploadpb.Request{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{DraftSize: uint32(len(transfer.EncodedDraft))}}}
 		require.NoError(t, conn.WriteMessage(open))
-		require.NoError(t, conn.WriteBuffers(release.encoded, input))
+		require.NoError(t, conn.WriteBuffers(transfer.EncodedDraft, input))
 		require.NoError(t, conn.GetSocket().(interface{ CloseWrite() error }).CloseWrite())
 		_, _ = io.Copy(io.Discard, conn) // until the origin ends the session
 
 		require.Nil(t, origin.config.Ledger.GetNewest())
-		_, err = uploadRelease(t.Context(), origin.dialClient(t), release)
-		require.NoError(t, err)
+		require.NoError(t, uploadRelease(t.Context(), origin.dialClient(t), transfer))
 	})
 }
 
-// BenchmarkUpload measures TLS, framing and verification, without a disk.
+// BenchmarkUpload measures reading from the page cache, hashing, TLS, framing and verification.
 func BenchmarkUpload(b *testing.B) {
 	for _, pieceSize := range []int{64 << 10, 1 << 20} {
-		for _, connectionCount := range []int{1, DataConnectionCount} {
-			b.Run(fmt.Sprintf("piece=%dKiB/connections=%d", pieceSize>>10, connectionCount), func(b *testing.B) {
-				origin, release := startOrigin(b), generateRelease(256<<20/pieceSize, pieceSize)
-				b.SetBytes(release.manifest.GetSizeBytes())
-				for b.Loop() {
-					origin.backend.hashes.Clear()
-					client, err := Dial(b.Context(), transport.NewDialer(origin.fleet.Operator, transport.Options{}), origin.address, connectionCount)
-					require.NoError(b, err)
-					_, err = uploadRelease(b.Context(), client, release)
-					require.NoError(b, err)
-					client.Close()
-				}
-			})
-		}
+		b.Run(fmt.Sprintf("piece=%dKiB", pieceSize>>10), func(b *testing.B) {
+			origin, source := startOrigin(b, &memoryBackend{}, b.TempDir()), writeSource(b, pieceSize, listSeeds(1<<30/pieceSize), chunking.ListOptions{})
+			client := origin.dialClient(b)
+			b.SetBytes(source.ListedBytes)
+			for b.Loop() {
+				origin.backend.hashes.Clear()
+				require.NoError(b, uploadRelease(b.Context(), client, startTransfer(b, source)))
+			}
+		})
 	}
 }

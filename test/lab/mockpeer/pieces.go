@@ -8,9 +8,9 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
-	"rackswarm/internal/command/agent"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/content"
 )
 
 // claimReleases downloads the manifest of each release that a record names, then claims all its pieces.
@@ -22,7 +22,7 @@ func (p *peer) claimReleases(ctx context.Context) error {
 			for _, release := range []*record.Release{newest.State.GetChannel(record.DefaultChannel).Active, newest.State.GetChannel(record.DefaultChannel).Staged, newest.State.GetChannel(record.DefaultChannel).Uploading} {
 				if release != nil && !isKnown[release.ManifestDigest] {
 					isKnown[release.ManifestDigest] = true
-					manifestID := agent.GetManifestID(release.ManifestDigest)
+					manifestID := content.GetDocumentID(release.ManifestDigest)
 					p.exchange.AddContent(manifestID, &manifestContent{peer: p, release: release}, bitset.New(1), true)
 				}
 			}
@@ -70,7 +70,7 @@ func (c *manifestContent) WritePiece(_ int, data []byte) error {
 		return err
 	}
 	c.once.Do(func() {
-		filesID := agent.GetFilesID(c.release.ManifestDigest)
+		filesID := content.GetFilesID(c.release.ManifestDigest)
 		c.peer.exchange.AddContent(filesID, claimedContent{c.peer, parsed.Pieces}, bitset.New(uint(len(parsed.Pieces))).SetAll(), false)
 	})
 	return nil

@@ -1,0 +1,151 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/upload"
+)
+
+// maxHistoryBytes limits the manifests that are fetched only to improve the cuts,
+// since nothing is sent until they have arrived.
+const maxHistoryBytes = 8 << 20
+
+// prepareSource cuts the source into pieces, and reads only its headers. getStart returns
+// the record against which the release is published, and runs before any file is opened.
+func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Context) (*record.Record, error)) error {
+	if err := record.ValidateReleaseName(p.request.Name); err != nil {
+		return err
+	}
+	var listing *chunking.Listing
+	var start *record.Record
+	var base *record.Release
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		listing, err = chunking.ListDirectory(groupCtx, p.request.Directory, p.request.Listing)
+		return err
+	})
+	group.Go(func() (err error) {
+		if start, err = getStart(groupCtx); err == nil && p.request.BaseName != "" {
+			base, err = p.operator.findRelease(groupCtx, p.request.BaseName)
+		}
+		return err
+	})
+	// The connection is not in the group, so that its failure hides none of the trackers.
+	connectCtx, cancelConnect := context.WithCancel(ctx)
+	var connection errgroup.Group
+	connection.Go(func() error { return p.connector.connect(connectCtx) })
+	defer cancelConnect()
+	if err := group.Wait(); err != nil {
+		cancelConnect()
+		_ = connection.Wait() // was cancelled
+		return err
+	}
+	if err := connection.Wait(); err != nil {
+		return err
+	}
+	p.start = start.GetState()
+	p.operator.reportListing(listing, p.request.Listing)
+	history := p.listHistory(base)
+	if err := p.fetchInventory(ctx, start, history); err != nil {
+		return err
+	}
+	return p.openSource(ctx, listing, history, base)
+}
+
+// listHistory returns the manifests by which the source is cut, the most relevant first.
+func (p *publisher) listHistory(base *record.Release) (digests []manifest.Digest) {
+	channel := p.start.GetChannel(p.operator.channel)
+	required := []*record.Release{findRecent(channel, p.request.Name), base, channel.Active}
+	candidates := append(slices.Clone(required), channel.Staged)
+	for _, name := range p.start.ListChannelNames() {
+		candidates = append(candidates, p.start.GetChannel(name).Active, p.start.GetChannel(name).Staged)
+	}
+	for _, name := range append([]string{p.operator.channel}, p.start.ListChannelNames()...) {
+		for _, release := range p.start.GetChannel(name).Recent {
+			candidates = append(candidates, &release)
+		}
+	}
+	var sizeBytes int64
+	for index, release := range candidates {
+		if release != nil && !slices.Contains(digests, release.ManifestDigest) && (index < len(required) || sizeBytes+release.ManifestSize <= maxHistoryBytes) {
+			digests, sizeBytes = append(digests, release.ManifestDigest), sizeBytes+release.ManifestSize
+		}
+	}
+	return digests
+}
+
+// fetchInventory also hands start to the origin, which then keeps what the publication uploads.
+func (p *publisher) fetchInventory(ctx context.Context, start *record.Record, history []manifest.Digest) error {
+	var name string
+	if p.operator.channel == record.DefaultChannel {
+		name = p.request.Name
+	}
+	return p.connector.callWithRetries(ctx, func(client *upload.Client) (_ bool, err error) {
+		if start != nil {
+			err = client.AddRecord(ctx, start)
+		}
+		if err == nil {
+			p.inventory, err = client.GetInventory(ctx, history, name)
+		}
+		return false, err
+	})
+}
+
+func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, history []manifest.Digest, baseRelease *record.Release) (err error) {
+	options := chunking.CutOptions{PieceSize: p.selectPieceSize()}
+	for _, digest := range history {
+		if retained := p.inventory.Manifests[digest]; retained != nil {
+			options.History = append(options.History, retained)
+		}
+	}
+	var base *chunking.Base
+	if baseRelease != nil {
+		digest, client := baseRelease.ManifestDigest, p.connector.client
+		base = &chunking.Base{
+			Manifest: p.inventory.Manifests[digest], DeletedPaths: p.request.DeletedPaths,
+			OpenFile: func(fileIndex int) io.ReaderAt { return client.OpenFile(ctx, digest, fileIndex) },
+		}
+		if base.Manifest == nil {
+			return p.explainMissingBase()
+		}
+	}
+	if p.source, err = listing.OpenSource(ctx, options, base); err != nil {
+		return err
+	}
+	if p.transfer, err = upload.NewTransfer(p.source); err != nil {
+		return err
+	}
+	p.transfer.MaxBitsPerSecond = p.request.MaxUploadBitsPerSecond
+	return nil
+}
+
+func (p *publisher) explainMissingBase() error {
+	return fmt.Errorf("the origin at %s does not hold all of the base release %q; publish the whole directory instead", p.connector.address, p.request.BaseName)
+}
+
+// selectPieceSize returns the size with which equal content yields the manifest that a known name has.
+func (p *publisher) selectPieceSize() int {
+	if existing := findRecent(p.start.GetChannel(p.operator.channel), p.request.Name); existing != nil && p.inventory.Manifests[existing.ManifestDigest] != nil {
+		return 0 // The cuts are copied from the manifest.
+	}
+	if binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name); isBound {
+		return binding.PieceSize
+	}
+	if p.inventory.NamedRelease != nil {
+		return p.inventory.NamedRelease.PieceSize
+	}
+	return p.request.PieceSize
+}
+
+func (p *publisher) isNameKnown() bool {
+	_, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name)
+	return isBound || p.inventory.NamedRelease != nil
+}

@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func listPacks(tb testing.TB, origin *Node) []string {
+	tb.Helper()
+	paths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "pieces", "*.pack"))
+	require.NoError(tb, err)
+	return paths
+}
+
+func listOriginManifests(t *testing.T, origin *Node) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "pieces", "*.document"))
+	require.NoError(t, err)
+	return paths
+}
+
+func measurePacks(t *testing.T, origin *Node) (allocatedBytes int64) {
+	t.Helper()
+	for _, path := range listPacks(t, origin) {
+		if info, err := os.Stat(path); err == nil {
+			allocatedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
+	}
+	return allocatedBytes
+}
+
+func TestOriginSpaceFollowsNewBytes(t *testing.T) {
+	t.Parallel()
+	fleet, model := StartFleet(t, 0), GenerateBytes(1, largeSize)
+	for index := range 5 {
+		model[index*smallSize]++
+		fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", fmt.Sprint("v", index))
+	}
+	require.Less(t, measurePacks(t, fleet.Origins[0]), int64(largeSize*11/10))
+}
+
+func TestOriginRemovesAbandonedUploadAfterNextPublication(t *testing.T) {
+	t.Parallel()
+	fleet, openGate := startGatedFleet(t)
+	startGatedPublish(fleet, WriteRelease(t, 1, largeSize), "v1").Kill()
+	openGate()
+	fleet.MustRun("publish", WriteRelease(t, 2, 1000), "--name", "v2")
+	WaitUntil(t, "the origin holds only v2", func() bool { return measurePacks(t, fleet.Origins[0]) < 32<<10 })
+}
+
+func TestOriginEvictsOldestReleaseForSpace(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	origin := fleet.Origins[0]
+	restartOnSmallDisk(t, origin, largeSize*7/2)
+	for index := range 4 {
+		fleet.MustRun("publish", WriteRelease(t, byte(index), largeSize), "--name", fmt.Sprint("v", index))
+	}
+	fleet.Run("publish", WriteRelease(t, 9, 3*largeSize), "--name", "huge").RequireFailure(t, 1, "disk is full", "the release needs")
+	require.Equal(t, 1, strings.Count(origin.ReadStderr(), "deleting release"), "a release that cannot fit evicts nothing")
+
+	fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("rollback", "v1", "--wait")
+	fleet.RequireActive(WriteRelease(t, 1, largeSize))
+}
+
+func TestOriginRefillsDamagedPiecesFromFleet(t *testing.T) {
+	t.Parallel()
+	fleet, source := StartFleet(t, 1), WriteRelease(t, 1, largeSize)
+	origin := fleet.Origins[0]
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	for _, path := range listPacks(t, origin) {
+		require.NoError(t, os.Truncate(path, 1000))
+	}
+	origin.WaitForStderr("stored pieces are damaged")
+	WaitUntil(t, "the origin has refilled", func() bool { return measurePacks(t, origin) >= largeSize })
+
+	fleet.Agents[0].Kill()
+	fleet.Agents[0].EraseDataDirectory()
+	fleet.Agents[0].Start()
+	fleet.MustRun("rollback", "v1", "--wait")
+	fleet.RequireActive(source)
+}
