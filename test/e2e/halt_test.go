@@ -104,7 +104,15 @@ func TestHaltSurvivesRestartsAndTheLossOfTheFailedServers(t *testing.T) {
 	fleet.Trackers[0].Start()
 	restartAgents(fleet, halted)
 	switched, _ := waitForHalt(t, fleet, "v1")
-	require.Equal(t, failed[1:], switched)
+	require.Len(t, switched, 1, "only the log of the server that stays down shows a switch")
+
+	fleet.MustRun("publish", source, "--name", "v1") // as a retried job does
+	fleet.MustRun("pause")
+	fleet.MustRun("resume")
+	for _, agent := range halted {
+		agent.WaitForStderr("action=resume")
+	}
+	waitForHalt(t, fleet, "v1")
 	require.Len(t, log.readLines(), 2)
 
 	repaired.create(t)

@@ -109,6 +109,7 @@ func Open(config Config) (*Activator, error) {
 	}
 	latest := a.history.getLatest()
 	if latest == (entry{}) {
+		a.history.LastGoodDigest = config.ActiveDigest // without a history, the service is taken to run it
 		return a, nil
 	}
 	if latest.HookState.IsUnfinished() {

@@ -166,7 +166,11 @@ func TestOpenDiscardsADamagedHistoryAndRefusesAnUnknownVersion(t *testing.T) {
 	server := newTestDisk(t)
 	path := server.getHistoryPath()
 	require.NoError(t, os.WriteFile(path, []byte(`{"format_ver`), 0o600))
-	require.Zero(t, server.openActivator("").GetStatus())
+	server.activeDigest = computeDigests("v1")[0]
+	activator := server.openActivator("false")
+	require.Zero(t, activator.GetStatus().Position)
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v2", 2)))
+	require.Equal(t, computeDigests("v2", "v1"), activator.GetStatus().RetainedDigests, "the service may still run v1")
 
 	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 3}`), 0o600))
 	_, err := Open(Config{StateDirectory: server.directory, Channel: record.DefaultChannel})

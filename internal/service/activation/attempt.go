@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation/activationpb"
@@ -51,6 +52,12 @@ func (a attempt) supersedes(other attempt) bool {
 // affectsHalt reports whether the attempt is a failure, or may replace one.
 func (a attempt) affectsHalt() bool { return a.outcome == outcomeFailed || a.revision > 0 }
 
+// isValid bounds what a message can store, and what reaches the reason for a halt.
+func (a attempt) isValid() bool {
+	member := topology.Member{Location: a.location, Name: a.nodeName, Address: "localhost:0"}
+	return outcomeStarted <= a.outcome && a.outcome <= outcomeFailed && membership.ValidateMember(member) == nil
+}
+
 func decodeAttempt(message *activationpb.Attempt) attempt {
 	return attempt{
 		nodeName:            message.GetNodeName(),
@@ -84,14 +91,14 @@ func explainHalt(failures []attempt, location topology.Location, maxFailureCount
 			rackNames = append(rackNames, failure.nodeName)
 		}
 	}
-	const cause = "the activation hook failed or the server went silent on"
+	const cause, advice = "the activation hook failed or the server went silent on", "roll back, publish a fix or run clear-halt"
 	switch {
 	case maxFailureCount == 0:
 		return ""
 	case len(racks) >= max(minHaltingRackCount, maxFailureCount):
-		return fmt.Sprintf("rolling activation halted in the fleet: %s %s, in %d racks", cause, joinNames(fleetNames), len(racks))
+		return fmt.Sprintf("rolling activation halted in the fleet: %s %s, in %d racks; %s", cause, joinNames(fleetNames), len(racks), advice)
 	case len(rackNames) >= maxFailureCount:
-		return fmt.Sprintf("rolling activation halted in this rack: %s %s", cause, joinNames(rackNames))
+		return fmt.Sprintf("rolling activation halted in this rack: %s %s; %s", cause, joinNames(rackNames), advice)
 	default:
 		return ""
 	}

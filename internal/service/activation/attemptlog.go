@@ -116,7 +116,7 @@ func (l *AttemptLog) mergeList(list *activationpb.AttemptList) {
 	for index, message := range list.GetAttempts() {
 		attempts[index] = decodeAttempt(message)
 	}
-	l.mergeAttempts(decodeRolloutKey(list), attempts...)
+	l.mergeAttempts(decodeRolloutKey(list), slices.DeleteFunc(attempts, func(a attempt) bool { return !a.isValid() })...)
 }
 
 func (l *AttemptLog) mergeAttempts(key rolloutKey, attempts ...attempt) {
@@ -143,7 +143,7 @@ func (l *AttemptLog) addRollout(key rolloutKey) bool {
 			func(release *record.Release) bool { return release != nil && release.Position == key.position })
 	}
 	maps.DeleteFunc(l.rollouts, func(key rolloutKey, _ map[string]attempt) bool { return hasEnded(key) })
-	if hasEnded(key) || len(l.rollouts) >= maxRolloutCount {
+	if hasEnded(key) || len(l.rollouts) >= maxRolloutCount || record.ValidateChannelName(key.channel) != nil {
 		return false
 	}
 	l.rollouts[key] = map[string]attempt{}
