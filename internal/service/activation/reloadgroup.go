@@ -75,6 +75,7 @@ type ReloadGroup struct {
 	mutex         sync.Mutex
 	phase         activationpb.Phase
 	wait          Wait
+	waitingTurn   turn // the request that wait describes
 	peers         map[peerKey]peerState
 	ownKey        rolloutKey
 	ownAttempt    attempt
@@ -89,11 +90,16 @@ func NewReloadGroup(config ReloadGroupConfig) *ReloadGroup {
 	}
 }
 
-// GetWait returns why this server waits for its turn.
+// GetWait returns why this server waits for its turn. A new record ends a wait at
+// once here, so that no report combines that record with the halt that it has ended.
 func (g *ReloadGroup) GetWait() Wait {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.wait
+	wait, request := g.wait, g.waitingTurn
+	g.mutex.Unlock()
+	if request.isSwitch() && !request.isSelected() || wait.IsHalted && !g.IsHalted(request.key.position) {
+		return Wait{}
+	}
+	return wait
 }
 
 // IsHalted reports whether the failures known so far halt the rollout of the release at position.
@@ -115,7 +121,7 @@ func (t turn) isSwitch() bool { return t.isSelected != nil }
 func (g *ReloadGroup) acquireSlot(ctx context.Context, position record.Position, isSelected func() bool) (err error) {
 	request := turn{key: g.getKey(position), isSelected: isSelected}
 	defer func() {
-		g.setWait(Wait{})
+		g.setWait(turn{}, Wait{})
 		if err != nil {
 			g.releaseSlot(position)
 		}
@@ -141,7 +147,7 @@ func (g *ReloadGroup) acquireSlot(ctx context.Context, position record.Position,
 			}
 			continue
 		}
-		g.setWait(wait)
+		g.setWait(request, wait)
 		select {
 		case <-pollTimer.C:
 			if !wait.IsHalted || rand.N(len(g.listRackPeers())+1) == 0 {
@@ -269,10 +275,10 @@ func (g *ReloadGroup) setPhase(phase activationpb.Phase) (isChanged bool) {
 	return isChanged
 }
 
-func (g *ReloadGroup) setWait(wait Wait) {
+func (g *ReloadGroup) setWait(request turn, wait Wait) {
 	g.mutex.Lock()
 	isChanged := g.wait != wait
-	g.wait = wait
+	g.waitingTurn, g.wait = request, wait
 	g.mutex.Unlock()
 	if isChanged {
 		g.config.OnChange()

@@ -2,6 +2,7 @@ package activation
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -138,6 +139,30 @@ func TestHaltEnds(t *testing.T) {
 			require.Equal(t, test.expectedSwitches, fleet.runRollout(test.rollout).switchCount)
 		})
 	}
+}
+
+func TestWaitEndsWithTheRecordThatEndsTheHalt(t *testing.T) {
+	runInVirtualTime(t, "rack", testFleetConfig{rackSizes: []int{1}}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		server, position := fleet.servers[0], record.Position{Sequence: 1}
+		for _, name := range []string{"a", "b"} {
+			server.attempts.mergeAttempts(server.group.getKey(position), attempt{nodeName: name, location: server.member.Location, outcome: outcomeFailed})
+		}
+		var isSuperseded atomic.Bool
+		result := make(chan error)
+		go func() {
+			result <- server.group.acquireSlot(t.Context(), position, func() bool { return !isSuperseded.Load() })
+		}()
+		synctest.Wait()
+		require.True(t, server.group.GetWait().IsHalted)
+
+		fleet.haltClearedPosition.Store(&record.Position{Sequence: 2})
+		require.Zero(t, server.group.GetWait())
+		fleet.haltClearedPosition.Store(&record.Position{})
+		isSuperseded.Store(true)
+		require.Zero(t, server.group.GetWait())
+		require.ErrorIs(t, <-result, ErrSuperseded)
+	})
 }
 
 func TestFailuresInSeveralRacksHaltTheFleet(t *testing.T) {
