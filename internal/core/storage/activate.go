@@ -1,8 +1,14 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"path/filepath"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/durable"
 )
 
 // Activate points the symlink of channel at r, durably and by one atomic rename, and
@@ -12,44 +18,128 @@ import (
 func (s *Store) Activate(channel string, r *Release) (string, error) {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	if err := s.switchSymlink(channel, r); err != nil {
+	if err := s.activateRelease(channel, r); err != nil {
 		return "", fmt.Errorf("activate release %s: %w", r.digest, err)
 	}
 	return r.directory, nil
 }
 
-// switchSymlink is Activate for a caller that holds activationMutex.
-func (s *Store) switchSymlink(channel string, r *Release) error {
-	if r.ctx.Err() != nil {
+// activateRelease is Activate for a caller that holds activationMutex.
+func (s *Store) activateRelease(channel string, r *Release) error {
+	if !r.beginCall() {
 		return ErrClosed
 	}
-	if !r.IsSealed() {
+	defer r.calls.Done()
+	if r.draft != nil || !r.IsSealed() {
 		return ErrNotSealed
 	}
-	if err := r.repairTree(); err != nil {
+	s.mutex.Lock()
+	isSwitch, isInService := s.activated[channel] != r.digest, s.isActivatedLocked(r.digest)
+	s.mutex.Unlock()
+	if isSwitch {
+		r.acceptsOldSeals.Store(false)
+	}
+	// This frees descriptors, and one that is open for writing would keep a file from being executed.
+	s.handles.evictAll()
+	defer s.seals.writeLog()
+	if err := r.repairTree(isInService); err != nil {
 		return newDiskError(err)
 	}
 	if !r.checkSeals(0, len(r.files)) {
 		return ErrNotSealed
 	}
-	// A descriptor open for writing would keep a file from being executed.
-	s.handles.evictDirectory(r.directory)
-	path := getSymlinkPath(s.directory, channel)
-	target, _ := filepath.Rel(filepath.Dir(path), r.directory)
-	if err := s.disk.makeDirectories(filepath.Dir(path), publicDirectoryMode); err != nil {
+	if err := s.replaceSymlink(channel, r.digest); err != nil {
 		return newDiskError(err)
 	}
-	if err := s.disk.replaceSymlink(target, path); err != nil {
-		return newDiskError(err)
-	}
+	s.mutex.Lock()
 	s.activated[channel] = r.digest
-	s.pages.setLiveDirectory(r.directory)
-	batch := newCommitBatch()
-	batch.addPath(filepath.Dir(path), filepath.Dir(s.directory))
-	if err := r.syncBatch(batch); err != nil {
+	s.changeCount++
+	s.mutex.Unlock()
+	if err := s.syncSymlinks(); err != nil {
 		return newDiskError(err)
 	}
+	s.createSpareSymlinks(r.digest)
 	return nil
+}
+
+// replaceSymlink points the symlink of channel at a release by one atomic rename, without syncing.
+func (s *Store) replaceSymlink(channel string, digest manifest.Digest) error {
+	path := getSymlinkPath(s.directory, channel)
+	if err := s.disk.makeDirectories(filepath.Dir(path), publicDirectoryMode); err != nil {
+		return err
+	}
+	nextPath, isNested := path+".next", channel != DefaultChannel
+	err := s.disk.vacate(nextPath)
+	if err == nil {
+		err = s.disk.symlink(getSymlinkTarget(digest, isNested), nextPath)
+	}
+	if durable.IsOutOfSpace(err) && s.disk.rename(s.getSpareSymlinkPath(digest, isNested), path) == nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.disk.rename(nextPath, path)
+}
+
+// syncSymlinks makes the symlink of every channel durable. A process may have died between the
+// rename and the sync, so that a power loss could still bring back the previous target.
+func (s *Store) syncSymlinks() error {
+	paths := pathSet{s.directory: {}}
+	for channel := range s.listActivated() {
+		paths.addWithParents(filepath.Dir(getSymlinkPath(s.directory, channel)), s.directory)
+	}
+	return s.syncPaths(paths)
+}
+
+func (s *Store) listActivated() map[string]manifest.Digest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.activated)
+}
+
+// getSymlinkTarget returns the target of the default channel's symlink or, if isNested, of any other.
+func getSymlinkTarget(digest manifest.Digest, isNested bool) string {
+	if isNested {
+		return filepath.Join("..", "..", releasesName, digest.String())
+	}
+	return filepath.Join(releasesName, digest.String())
+}
+
+// getSpareSymlinkPath returns a symlink that can be renamed into place when no inode is free.
+func (d directories) getSpareSymlinkPath(digest manifest.Digest, isNested bool) string {
+	if isNested {
+		return d.getIndexPath(digest) + ".channel"
+	}
+	return d.getIndexPath(digest) + ".current"
+}
+
+func (d directories) listSpareSymlinks(digest manifest.Digest) []string {
+	return []string{d.getSpareSymlinkPath(digest, false), d.getSpareSymlinkPath(digest, true)}
+}
+
+// createSpareSymlinks ignores errors, since a spare matters only on a full disk.
+func (s *Store) createSpareSymlinks(digest manifest.Digest) {
+	for _, isNested := range []bool{false, true} {
+		path := s.getSpareSymlinkPath(digest, isNested)
+		if _, err := statFile(path); err != nil {
+			_ = s.disk.symlink(getSymlinkTarget(digest, isNested), path)
+		}
+	}
+}
+
+// prepareActivation creates what an activation would have to allocate. The activation itself
+// reports a failure.
+func (r *Release) prepareActivation() {
+	r.store.createSpareSymlinks(r.digest)
+	for _, path := range r.manifest.EmptyDirectories {
+		path = filepath.Join(r.directory, path)
+		if _, err := statFile(path); errors.Is(err, fs.ErrNotExist) && r.store.disk.makeDirectories(path, publicDirectoryMode) == nil {
+			r.mutex.Lock()
+			r.markPathDirtyLocked(path)
+			r.mutex.Unlock()
+		}
+	}
 }
 
 // restoreSymlinks activates the last activated release of each channel again if another program
@@ -57,9 +147,9 @@ func (s *Store) switchSymlink(channel string, r *Release) error {
 func (s *Store) restoreSymlinks() {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	for channel, expected := range s.activated {
+	for channel, expected := range s.listActivated() {
 		r := s.getOpenRelease(expected)
-		if actual, _ := s.GetActive(channel); r != nil && actual != expected && s.switchSymlink(channel, r) == nil {
+		if actual, _ := s.GetActive(channel); r != nil && actual != expected && s.activateRelease(channel, r) == nil {
 			r.logger.Warn("restored the current symlink, which another program had changed", "channel", channel)
 		}
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -15,8 +16,8 @@ type Base struct {
 
 // OpenBase returns an error unless every piece of the release is durable.
 func (s *Store) OpenBase(digest manifest.Digest) (*Base, error) {
-	l, err := loadLayout(s.directory, digest)
-	if err == nil && !s.loadIndex(l).All() {
+	l, err := s.loadLayout(digest)
+	if err == nil && !slices.Contains(s.GetInventory().CompleteReleases, digest) {
 		err = ErrPieceNotHeld
 	}
 	if err != nil {
@@ -28,14 +29,10 @@ func (s *Store) OpenBase(digest manifest.Digest) (*Base, error) {
 // GetManifest returns the manifest of the release.
 func (b *Base) GetManifest() *manifest.Manifest { return b.layout.manifest }
 
-// ReadRange fills data with unverified bytes of the file with the given index.
+// ReadRange fills data with unverified bytes of the file with the given index. It adds
+// nothing to the page cache, and so has no readahead.
 func (b *Base) ReadRange(file int, offset int64, data []byte) error {
-	h, err := b.store.handles.acquire(b.layout.getFilePath(file))
-	if err != nil {
-		return err
-	}
-	defer h.release()
-	return b.store.pages.readAt(h, data, offset)
+	return b.store.handles.readFile(b.layout.getFilePath(file), data, offset)
 }
 
 // ReadPiece is Release.ReadPiece. If the release is open, it learns of any damage.
@@ -43,8 +40,9 @@ func (b *Base) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, erro
 	if r := b.store.getOpenRelease(b.layout.digest); r != nil {
 		return r.ReadPiece(index, buffer)
 	}
-	data, err := b.store.readBytes(b.layout, int(b.layout.pieceStarts[index]), buffer)
-	if err != nil {
+	first := int(b.layout.pieceStarts[index])
+	data := resizeBuffer(&buffer, b.layout.getExtentSize(first))
+	if err := b.ReadRange(b.layout.getExtentFile(first), b.layout.extents[first].offset, data); err != nil {
 		return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, err)
 	}
 	return b.layout.manifest.VerifyPiece(index, data)

@@ -106,7 +106,7 @@ func measureHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-func dropCachedPages(b *testing.B, r *Release) {
+func evictRelease(b *testing.B, r *Release) {
 	b.Helper()
 	for index := range r.files {
 		file, err := os.Open(r.getFilePath(index))
@@ -186,7 +186,7 @@ func BenchmarkInstalledRelease(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				store := openStore(b, b.TempDir(), Options{})
-				dropCachedPages(b, g.install(b, store))
+				evictRelease(b, g.install(b, store))
 				initialCPUTime := measureCPUTime(b)
 				b.StartTimer()
 				step.run(b, store)

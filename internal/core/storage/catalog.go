@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,27 +12,71 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// saveManifest stores an encoded manifest under its digest. It becomes durable with
-// the first commit of the release.
-func (s *Store) saveManifest(encoded []byte) error {
-	digest := manifest.ComputeDigest(encoded)
-	if _, err := s.LoadManifest(digest); err == nil {
-		return nil
+// directories locates the entries of a data directory. Its paths are absolute and free of
+// symlinks: an operator may link a subdirectory to another disk.
+type directories struct {
+	directory                                               string
+	releasesDirectory, manifestsDirectory, indexesDirectory string
+}
+
+func resolveDirectories(directory string) (d directories, err error) {
+	d.directory = directory
+	for name, path := range map[string]*string{releasesName: &d.releasesDirectory, manifestsName: &d.manifestsDirectory, indexesName: &d.indexesDirectory} {
+		if *path, err = filepath.EvalSymlinks(filepath.Join(directory, name)); err != nil {
+			return d, err
+		}
 	}
-	if err := s.disk.overwriteFile(s.getManifestPath(digest), encoded); err != nil {
-		return fmt.Errorf("save manifest %s: %w", digest, newDiskError(err))
+	return d, nil
+}
+
+// GetReleasePath returns the absolute path of the directory that holds a release's files.
+func (d directories) GetReleasePath(digest manifest.Digest) string {
+	return filepath.Join(d.releasesDirectory, digest.String())
+}
+
+func (d directories) getManifestPath(digest manifest.Digest) string {
+	return filepath.Join(d.manifestsDirectory, digest.String())
+}
+
+func (d directories) getIndexPath(digest manifest.Digest) string {
+	return filepath.Join(d.indexesDirectory, digest.String())
+}
+
+// saveManifest durably stores the encoded manifest or draft of l.
+func (s *Store) saveManifest(l *layout) error {
+	var encoded []byte
+	if l.draft != nil {
+		encoded = l.draft.Marshal()
+	} else {
+		encoded = l.manifest.Marshal()
+	}
+	path := s.getManifestPath(l.digest)
+	if !isOnDisk(path, encoded) {
+		if err := s.disk.overwriteFile(path, encoded); err != nil {
+			return fmt.Errorf("save manifest: %w", newDiskError(err))
+		}
+	}
+	if err := errors.Join(s.disk.syncPath(path), s.disk.syncPath(s.manifestsDirectory)); err != nil {
+		return fmt.Errorf("save manifest: %w", newDiskError(err))
 	}
 	return nil
 }
 
-// LoadManifest returns the encoded manifest with the given digest. The error matches
-// fs.ErrNotExist if the manifest is absent or damaged.
-func (s *Store) LoadManifest(digest manifest.Digest) ([]byte, error) {
-	return loadManifest(s.directory, digest)
+// isOnDisk reports whether the file at path has the expected content, whatever is cached.
+func isOnDisk(path string, expected []byte) bool {
+	h, err := openHandle(path)
+	if err != nil {
+		return false
+	}
+	defer h.release()
+	actual := make([]byte, len(expected))
+	return h.opened.size == int64(len(expected)) && h.readFromDisk(actual, 0) == nil && bytes.Equal(actual, expected)
 }
 
-func loadManifest(directory string, digest manifest.Digest) ([]byte, error) {
-	encoded, err := os.ReadFile(filepath.Join(directory, manifestsName, digest.String()))
+// LoadManifest returns the encoded manifest or draft with the given digest. The error
+// matches fs.ErrNotExist if it is absent or damaged.
+func (d directories) LoadManifest(digest manifest.Digest) ([]byte, error) {
+	encoded, err := os.ReadFile(d.getManifestPath(digest))
 	if err != nil {
 		return nil, fmt.Errorf("load manifest: %w", err)
 	}
@@ -40,14 +86,31 @@ func loadManifest(directory string, digest manifest.Digest) ([]byte, error) {
 	return encoded, nil
 }
 
-// ListReleases returns the digest of every release on disk, complete or not.
-func (s *Store) ListReleases() ([]manifest.Digest, error) {
-	return s.listDigests(releasesName)
+// loadLayout builds the layout of a release from its stored manifest or draft.
+func (d directories) loadLayout(digest manifest.Digest) (*layout, error) {
+	encoded, err := d.LoadManifest(digest)
+	if err != nil {
+		return nil, err
+	}
+	m, err := manifest.Parse(encoded)
+	if err == nil {
+		return newLayout(d.GetReleasePath(digest), digest, m), nil
+	}
+	if draft, draftErr := manifest.ParseDraft(encoded); draftErr == nil {
+		return d.loadDraftLayout(draft), nil
+	}
+	return nil, err
 }
 
-func (s *Store) listDigests(directoryName string) ([]manifest.Digest, error) {
-	entries, err := os.ReadDir(s.getPath(directoryName))
-	if err != nil {
+// ListReleases returns the digest of every release on disk, complete or not.
+func (d directories) ListReleases() ([]manifest.Digest, error) {
+	return listDigests(d.releasesDirectory)
+}
+
+// listDigests returns the names in directory that are digests.
+func listDigests(directory string) ([]manifest.Digest, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var digests []manifest.Digest

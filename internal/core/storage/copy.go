@@ -2,69 +2,214 @@ package storage
 
 import (
 	"errors"
+	"slices"
 )
 
+const (
+	// maxCopyWorkers is below maxHashWorkers because writers to one file spin on its inode
+	// lock. See journal/local-reuse.md.
+	maxCopyWorkers = 8
+	// maxCloneBytes bounds the time for which one clone keeps both files locked.
+	maxCloneBytes = 256 << 20
+)
+
+// copyQueue is the copier's work. An entry may be repeated, or no longer needed.
+type copyQueue struct {
+	links       []int // files
+	allocations []int // files
+	extents     []int32
+}
+
+// queueCopyLocked hands an extent to the copier, if it is missing and its piece is held.
+func (r *Release) queueCopyLocked(index int) {
+	if r.isCopyNeededLocked(index) {
+		r.copyQueue.extents = append(r.copyQueue.extents, int32(index))
+		r.copySignal.Notify()
+	}
+}
+
+func (r *Release) isCopyNeededLocked(index int) bool {
+	return !r.written.Test(uint(index)) && r.files[r.getExtentFile(index)].method == fillByWrite && r.locations[r.getExtentPiece(index)].isValid()
+}
+
+// canCloneLocked reports whether a missing extent can share the blocks of its piece's location.
+func (r *Release) canCloneLocked(index int) bool {
+	source := r.locations[r.getExtentPiece(index)]
+	return !r.written.Test(uint(index)) && r.canClone(index, source)
+}
+
+func (r *Release) canClone(index int, source location) bool {
+	if !source.isValid() || source.release.cloneBlockSize == 0 {
+		return false
+	}
+	return (source.getOffset()-r.extents[index].offset)%source.release.cloneBlockSize == 0
+}
+
 // runCopier fills in whatever needs no download: it links identical files, preallocates
-// the others, and copies each missing extent whose piece is held.
+// the others, and clones or copies each missing extent whose piece is held.
 func (r *Release) runCopier() {
-	isAllocated := false
 	for r.copySignal.Wait(r.ctx) {
-		r.linkFiles()
-		var err error
-		if !isAllocated {
-			err = r.allocateFiles()
-			isAllocated = err == nil
-		}
-		if err == nil {
-			err = r.copyExtents()
-		}
-		if err != nil {
+		r.planMutex.Lock() // Planning queues its work before it checks the space.
+		r.mutex.Lock()
+		work := r.copyQueue
+		r.copyQueue = copyQueue{}
+		r.mutex.Unlock()
+		r.planMutex.Unlock()
+		if err := r.executeCopyQueue(&work); err != nil {
+			r.mutex.Lock()
+			r.copyQueue.links = append(r.copyQueue.links, work.links...)
+			r.copyQueue.allocations = append(r.copyQueue.allocations, work.allocations...)
+			r.copyQueue.extents = append(r.copyQueue.extents, work.extents...)
+			r.mutex.Unlock()
 			r.waitForRecovery(err)
 			r.copySignal.Notify()
 		}
 	}
 }
 
-func (r *Release) copyExtents() error {
-	var extents []int32
-	r.mutex.Lock()
-	for index, isFound := r.written.NextClear(0); isFound; index, isFound = r.written.NextClear(index + 1) {
-		if r.isWriteNeededLocked(int(index)) && r.isHeldLocked(int(r.extents[index].piece)) {
-			extents = append(extents, int32(index))
-		}
-	}
-	r.mutex.Unlock()
-	err := r.processExtents(r.ctx, maxCopyWorkers, extents, func(index int, buffer []byte) error {
-		r.mutex.Lock()
-		isNeeded := r.isWriteNeededLocked(index)
-		r.mutex.Unlock()
-		if !isNeeded {
-			return nil
-		}
-		piece, err := r.ReadPiece(int(r.extents[index].piece), buffer)
-		if errors.Is(err, ErrPieceNotHeld) {
-			return nil
-		}
-		if err != nil {
+// executeCopyQueue leaves in work what an error has kept from being done.
+func (r *Release) executeCopyQueue(work *copyQueue) error {
+	for ; len(work.links) > 0; work.links = work.links[1:] {
+		if err := r.checkWritable(); err != nil {
 			return err
 		}
-		return r.WritePiece(piece)
-	})
-	if err == nil {
-		r.releaseDonors()
+		r.linkFile(work.links[0])
 	}
+	r.store.seals.writeLog()
+	// Creating all files first lets one commit sync their directories.
+	for ; len(work.allocations) > 0; work.allocations = work.allocations[1:] {
+		r.mutex.Lock()
+		isIncomplete := r.files[work.allocations[0]].missingCount > 0
+		r.mutex.Unlock()
+		if isIncomplete {
+			if err := r.allocateFile(work.allocations[0]); err != nil {
+				return err
+			}
+		}
+	}
+	return r.copyExtents(work.extents)
+}
+
+// checkWritable returns an error if the release is closed or has a fault.
+func (r *Release) checkWritable() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return errors.Join(r.ctx.Err(), r.fault)
+}
+
+// allocateFile creates a file, or corrects its size.
+func (r *Release) allocateFile(file int) error {
+	if err := r.checkWritable(); err != nil {
+		return err
+	}
+	h, err := r.acquireWritable(file, false)
+	h.release()
 	return err
 }
 
-// releaseDonors forgets the donors once no piece depends on them, which frees their
-// layouts and lets Collect remove them.
-func (r *Release) releaseDonors() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for piece, location := range r.sources {
-		if location.layout != nil && r.locatePieceLocked(piece) == location {
-			return
+// copyJob is a run whose pieces are consecutive in one source file too.
+type copyJob struct {
+	extents run
+	source  location // of the first extent
+}
+
+// getPart returns the job for a part of j's extents.
+func (j copyJob) getPart(extents run) copyJob {
+	return copyJob{extents, location{j.source.release, j.source.index + extents.first - j.extents.first}}
+}
+
+// copyExtents clones what it can, and copies the rest.
+func (r *Release) copyExtents(extents []int32) error {
+	slices.Sort(extents)
+	extents = slices.Compact(slices.Clone(extents))
+	for _, job := range r.planCopyJobs(extents, true) {
+		if err := r.cloneRun(job); isDiskError(err) || r.ctx.Err() != nil {
+			return errors.Join(err, r.ctx.Err())
+		} else if err != nil {
+			r.logger.Debug("range is copied instead of cloned", "path", job.source.getPath(), "error", err)
 		}
 	}
-	r.sources = nil
+	jobs := r.planCopyJobs(extents, false)
+	return r.runBufferedJobs(r.ctx, min(maxCopyWorkers, r.store.handles.limit), len(jobs), func(job int, buffer *[]byte) error {
+		return r.copyRun(jobs[job], buffer)
+	})
+}
+
+// planCopyJobs groups those of extents that are still needed, or only those that can be cloned.
+func (r *Release) planCopyJobs(extents []int32, isClone bool) []copyJob {
+	var needed []int32
+	var sources []location
+	r.mutex.Lock()
+	for _, index := range extents {
+		if r.isCopyNeededLocked(int(index)) && (!isClone || r.canCloneLocked(int(index))) {
+			needed, sources = append(needed, index), append(sources, r.locations[r.getExtentPiece(int(index))])
+		}
+	}
+	r.mutex.Unlock()
+	maxBytes := int64(maxRunBytes)
+	if isClone {
+		maxBytes = maxCloneBytes
+	}
+	var jobs []copyJob
+	for _, extents := range r.groupRuns(needed, maxBytes, func(position int) bool {
+		previous := sources[position-1]
+		return sources[position] == location{previous.release, previous.index + 1} && sources[position].getOffset() > 0
+	}) {
+		jobs, sources = append(jobs, copyJob{extents, sources[0]}), sources[extents.getLength():]
+	}
+	return jobs
+}
+
+// copyRun reads, hashes and writes the pieces of job. It withdraws those that are damaged.
+func (r *Release) copyRun(job copyJob, buffer *[]byte) error {
+	data := resizeBuffer(buffer, r.getRunSize(job.extents))
+	err := r.store.handles.readFile(job.source.getPath(), data, job.source.getOffset())
+	for index := job.extents.first; index < job.extents.end && err == nil; index++ {
+		err = r.verifyExtent(index, r.sliceExtent(job.extents, index, data))
+	}
+	switch {
+	case err == nil:
+		return r.writeData(job.extents, data)
+	case isTransientReadError(err):
+		return err
+	case job.extents.getLength() == 1:
+		r.withdrawLocation(r.getExtentPiece(job.extents.first), job.source, err)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.queueCopyLocked(job.extents.first) // The piece may have another location by now.
+		return nil
+	}
+	for index := range job.extents.listExtents() {
+		if err := r.copyRun(job.getPart(newSingleRun(index)), buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cloneRun shares the whole blocks of job with its source, and copies the partial blocks at
+// its ends. The extents inherit the source's seal if that is intact afterwards.
+func (r *Release) cloneRun(job copyJob) error {
+	start, blockSize := r.getRunOffset(job.extents), job.source.release.cloneBlockSize
+	end, shift := start+r.getRunSize(job.extents), job.source.getOffset()-start
+	alignedStart, alignedEnd := roundUp(start, blockSize), roundDown(end, blockSize)
+	if alignedStart >= alignedEnd {
+		return nil
+	}
+	source, err := r.store.handles.acquire(job.source.getPath())
+	if err != nil {
+		return err
+	}
+	defer source.release()
+	return r.executeWrite(runWrite{extents: job.extents, store: func(h *handle) (int64, error) {
+		err := r.store.disk.cloneRange(source.file, alignedStart+shift, h.file, alignedStart, alignedEnd-alignedStart)
+		for _, edge := range [][2]int64{{start, alignedStart}, {alignedEnd, end}} {
+			if data := make([]byte, edge[1]-edge[0]); err == nil && len(data) > 0 {
+				if err = source.readFromDisk(data, edge[0]+shift); err == nil {
+					err = r.store.disk.writeAt(h.file, data, edge[0])
+				}
+			}
+		}
+		return r.store.seals.findInheritable(source, job.source.release.contentKeys[job.source.getFile()]), err
+	}})
 }

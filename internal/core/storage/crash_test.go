@@ -129,7 +129,7 @@ func checkRecovery(t *testing.T, point crashPoint, directory string) {
 		return
 	}
 	// A donor's copy must not hide the loss of a piece that this release reported.
-	written, _, err := store.scanRelease(t.Context(), newLayout(directory, point.download.digest, point.download.manifest))
+	written, _, err := store.scanRelease(t.Context(), newLayout(store.GetReleasePath(point.download.digest), point.download.digest, point.download.manifest))
 	require.NoError(t, err)
 	d := openDownload(t, store, point.download)
 	for _, piece := range point.durablePieces {

@@ -33,12 +33,7 @@ var damageCases = map[string]damageCase{
 	}},
 	"store through a mapping": {apply: func(t *testing.T, path string) {
 		t.Helper()
-		modifyFile(t, path, func(file *os.File) error {
-			data, err := unix.Mmap(int(file.Fd()), 0, 2*testPieceSize, unix.PROT_WRITE, unix.MAP_SHARED)
-			require.NoError(t, err)
-			data[testPieceSize] ^= 1
-			return unix.Munmap(data)
-		})
+		modifyFile(t, path, func() { startMappedWriter(t, path)(testPieceSize) })
 	}},
 	"write by another process": {apply: func(t *testing.T, path string) {
 		t.Helper()
@@ -58,7 +53,7 @@ var damageCases = map[string]damageCase{
 	"truncated": {apply: func(t *testing.T, path string) {
 		t.Helper()
 		require.NoError(t, os.Chmod(path, mustStatFile(t, path).mode|0o200))
-		require.NoError(t, os.Truncate(path, testPieceSize+1))
+		truncateFile(t, path, testPieceSize+1)
 	}, isTotal: true},
 	"truncated and extended": {apply: func(t *testing.T, path string) {
 		t.Helper()
@@ -91,7 +86,7 @@ var damageCases = map[string]damageCase{
 const watchedPath = "weights/model.bin"
 
 func newWatchedFixture() *fixture {
-	return newFixture(content{watchedPath: generateBytes(1, minWatchedFileSize)})
+	return newFixture(content{watchedPath: generateBytes(1, watchedFileSize)})
 }
 
 func TestDamageDuringDownloadIsNeverActivated(t *testing.T) {
@@ -117,15 +112,11 @@ func TestDamageDuringDownloadIsNeverActivated(t *testing.T) {
 func TestStoreThroughEarlierMappingIsNeverActivated(t *testing.T) {
 	f := newWatchedFixture()
 	d := openDownload(t, openTemporaryStore(t), f)
-	waitUntilTrue(t, func() bool { return getStoredSize(d.getPath(watchedPath)) == minWatchedFileSize })
-	file, err := os.OpenFile(d.getPath(watchedPath), os.O_RDWR, 0)
-	require.NoError(t, err)
-	data, err := unix.Mmap(int(file.Fd()), 0, testPieceSize, unix.PROT_WRITE, unix.MAP_SHARED)
-	require.NoError(t, errors.Join(err, file.Close()))
+	waitUntilTrue(t, func() bool { return getStoredSize(d.getPath(watchedPath)) == watchedFileSize })
+	flipMappedByte := startMappedWriter(t, d.getPath(watchedPath))
 
 	d.writePieces(0, 10)
-	data[0] ^= 1
-	require.NoError(t, unix.Munmap(data))
+	flipMappedByte(0)
 	d.activate()
 	require.Equal(t, len(f.pieces)+1, d.writtenCount)
 }
@@ -194,21 +185,31 @@ func TestRepairsThatNeedNoDownload(t *testing.T) {
 	require.Equal(t, len(f.pieces), d.writtenCount)
 }
 
+// A page that is dirty already takes further stores without a change of any timestamp.
+func TestStoreThroughLastingMappingIsNeverActivated(t *testing.T) {
+	f, store := newWatchedFixture(), openTemporaryStore(t)
+	if store.readFileSystem().kind == unix.TMPFS_MAGIC {
+		t.Skip("needs a temporary directory on a disk")
+	}
+	d := openDownload(t, store, f)
+	d.writePieces(0, 10)
+	flipMappedByte := startMappedWriter(t, d.getPath(watchedPath))
+	flipMappedByte(0)
+	flipMappedByte(0)
+	d.complete()
+	flipMappedByte(0)
+	d.activate()
+	require.Equal(t, len(f.pieces)+1, d.writtenCount)
+}
+
 func TestSealingReadsNothingBackFromAWatchedFile(t *testing.T) {
-	w, err := newWatcher()
-	if err != nil {
-		t.Skipf("fanotify is unavailable: %v", err)
-	}
-	w.close()
-	if !isLocalFileSystem(t.TempDir()) {
-		t.Skip("the temporary directory cannot be watched")
-	}
-	files := content{"a.bin": generateBytes(1, minWatchedFileSize)}
-	for index := range 2 * maxCachedHandles {
+	requireWatches(t)
+	files := content{"a.bin": generateBytes(1, watchedFileSize)}
+	for index := range 2 * maxHandleLimit {
 		files["b/"+strconv.Itoa(index)] = []byte(strconv.Itoa(index))
 	}
 	f, store := newFixture(files), openTemporaryStore(t)
-	lastPiece := minWatchedFileSize/testPieceSize - 1
+	lastPiece := watchedFileSize/testPieceSize - 1
 	first := openDownload(t, store, f)
 	first.writePieces(0, 10)
 	require.NoError(t, first.Close())
@@ -219,7 +220,6 @@ func TestSealingReadsNothingBackFromAWatchedFile(t *testing.T) {
 	waitUntilTrue(t, func() bool {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.pollWatcherLocked()
 		return d.sealedCount == len(files)-1 && d.countFileExtents(d.checked, 0) == lastPiece
 	})
 	d.activate()
@@ -249,7 +249,7 @@ func TestScrubRestoresTheSymlinkOnlyForAnIntactRelease(t *testing.T) {
 	f, store := newMixedFixture(), openTemporaryStore(t)
 	previous := installRelease(t, store, newWatchedFixture())
 	active := installRelease(t, store, f)
-	linkPath := store.getPath(currentName)
+	linkPath := getSymlinkPath(store.directory, DefaultChannel)
 
 	require.NoError(t, errors.Join(os.Remove(linkPath), os.Symlink(previous.directory, linkPath)))
 	store.restoreSymlinks()
@@ -269,12 +269,7 @@ func TestScrubFindsBitRotWithinItsBudget(t *testing.T) {
 	var cursor scrubCursor
 	require.Zero(t, d.scrubContent(t.Context(), &cursor, math.MaxInt64, time.Hour), "the seal is recent")
 
-	// Bit rot changes no timestamp, which the test models by moving the seal along.
-	path := d.getPath("model.bin")
-	original, _ := d.store.seals.findByStatus(mustStatFile(t, path))
-	flipByte(t, path, 7*testPieceSize)
-	original.status = mustStatFile(t, path)
-	d.store.seals.add(original)
+	rotByte(t, d.store, d.getPath("model.bin"), 7*testPieceSize)
 
 	require.Equal(t, int64(5*testPieceSize), d.scrubContent(t.Context(), &cursor, 5*testPieceSize, 0))
 	require.True(t, d.IsSealed())

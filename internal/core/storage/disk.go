@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -38,6 +39,29 @@ type disk struct {
 // redirecting or blocking an open.
 const safeOpenFlags = unix.O_NOFOLLOW | unix.O_NONBLOCK
 
+// maxLeaseWait bounds the wait for a lease on a file. The store holds its own for two system calls.
+const maxLeaseWait = time.Second
+
+// openAfterLease repeats an open that a lease refuses because of O_NONBLOCK.
+func openAfterLease(open func() (*os.File, error)) (*os.File, error) {
+	for start := time.Now(); ; time.Sleep(time.Millisecond) {
+		if file, err := open(); !errors.Is(err, unix.EWOULDBLOCK) || time.Since(start) > maxLeaseWait {
+			return file, err
+		}
+	}
+}
+
+func openWithFlags(path string, flags int) (*os.File, error) {
+	return openAfterLease(func() (*os.File, error) { return os.OpenFile(path, flags|safeOpenFlags, privateFileMode) })
+}
+
+func openReadOnly(path string) (*os.File, error) { return openWithFlags(path, os.O_RDONLY) }
+
+// openStatusOnly needs no permission for the file, and raises no fanotify event.
+func openStatusOnly(path string) (*os.File, error) {
+	return os.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
+}
+
 func (d disk) execute(op operation, path string, call func() error) error {
 	if d.intercept != nil {
 		return d.intercept(op, path, call)
@@ -65,18 +89,18 @@ func (d disk) makeDirectories(path string, mode fs.FileMode) error {
 // openWritable opens path for reading and writing, and creates it if it is absent.
 func (d disk) openWritable(path string) (file *os.File, err error) {
 	err = d.execute(operationCreate, path, func() error {
-		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|safeOpenFlags, privateFileMode)
+		file, err = openWithFlags(path, os.O_RDWR|os.O_CREATE)
 		return err
 	})
 	return file, err
 }
 
-// allocate sets the size of file, and reserves its blocks where the file system can.
-// On tmpfs a reservation zeroes every page, which would delay the first write by
-// seconds; see journal/preallocation.md.
-func (d disk) allocate(file *os.File, size int64) error {
+// allocate sets the size of file and, unless isSparse, reserves its blocks where the file
+// system can. On tmpfs a reservation zeroes every page, which would delay the first write
+// by seconds; see journal/preallocation.md.
+func (d disk) allocate(file *os.File, size int64, isSparse bool) error {
 	return d.execute(operationAllocate, file.Name(), func() error {
-		if size > 0 && getFileSystemType(file.Name()) != unix.TMPFS_MAGIC {
+		if size > 0 && !isSparse && getFileSystemType(file.Name()) != unix.TMPFS_MAGIC {
 			err := retryInterrupted(func() error { return unix.Fallocate(int(file.Fd()), 0, 0, size) })
 			if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 				return &fs.PathError{Op: "fallocate", Path: file.Name(), Err: err}
@@ -106,17 +130,41 @@ func (d disk) overwriteFile(path string, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
+// appendFile appends data to path, or replaces its content if isTruncated, without syncing.
+func (d disk) appendFile(path string, data []byte, isTruncated bool) error {
+	flags := os.O_WRONLY | os.O_APPEND
+	if isTruncated {
+		flags |= os.O_CREATE | os.O_TRUNC
+	}
+	return d.execute(operationWrite, path, func() error {
+		file, err := openWithFlags(path, flags)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(data)
+		return errors.Join(err, file.Close())
+	})
+}
+
 func (d disk) sync(file *os.File) error {
 	return d.execute(operationSync, file.Name(), file.Sync)
 }
 
 // syncPath syncs the file or directory at path.
 func (d disk) syncPath(path string) error {
-	file, err := os.OpenFile(path, os.O_RDONLY|safeOpenFlags, 0)
+	file, err := openReadOnly(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(d.sync(file), file.Close())
+}
+
+// syncFileSystem only hastens what the kernel does anyway, so it ignores errors.
+func (d disk) syncFileSystem(directory string) {
+	if file, err := os.Open(directory); err == nil {
+		_ = unix.Syncfs(int(file.Fd()))
+		_ = file.Close()
+	}
 }
 
 func (d disk) chmod(path string, mode fs.FileMode) error {
@@ -127,35 +175,54 @@ func (d disk) link(sourcePath, path string) error {
 	return d.execute(operationLink, path, func() error { return os.Link(sourcePath, path) })
 }
 
-// clone creates path as a reflink of source. It leaves no file behind on failure.
-func (d disk) clone(source *handle, path string, mode fs.FileMode) error {
-	return d.execute(operationClone, path, func() error {
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, privateFileMode)
-		if err != nil {
-			return err
-		}
-		if err = unix.IoctlFileClone(int(file.Fd()), int(source.file.Fd())); err == nil {
-			// With the source's mtime, a write shows even within this timestamp tick.
-			err = errors.Join(os.Chtimes(path, time.Time{}, time.Unix(0, source.opened.mtime)), file.Chmod(mode))
-		}
-		if err = errors.Join(err, file.Close()); err != nil {
-			return errors.Join(err, os.Remove(path))
-		}
-		return nil
+// cloneRange makes a range of file share the blocks of source. The offsets and the size
+// are multiples of the file system's block size.
+func (d disk) cloneRange(source *os.File, sourceOffset int64, file *os.File, offset, size int64) error {
+	return d.execute(operationClone, file.Name(), func() error {
+		return os.NewSyscallError("ioctl FICLONERANGE", unix.IoctlFileCloneRange(int(file.Fd()), &unix.FileCloneRange{
+			Src_fd: int64(source.Fd()), Src_offset: uint64(sourceOffset), Src_length: uint64(size), Dest_offset: uint64(offset),
+		}))
 	})
 }
 
-// replaceSymlink points path at target by one atomic rename, without syncing.
-func (d disk) replaceSymlink(target, path string) error {
-	temporaryPath := path + ".next"
-	if err := d.removeAll(temporaryPath); err != nil {
-		return err
-	}
-	err := d.execute(operationCreate, temporaryPath, func() error { return os.Symlink(target, temporaryPath) })
+// canClone reports whether files in directory can share blocks.
+func (d disk) canClone(directory string) bool {
+	file, err := os.OpenFile(directory, os.O_RDWR|unix.O_TMPFILE, privateFileMode)
 	if err != nil {
-		return err
+		return false
 	}
-	return d.execute(operationRename, path, func() error { return os.Rename(temporaryPath, path) })
+	defer file.Close()
+	return d.cloneRange(file, 0, file, 0, 0) == nil
+}
+
+func (d disk) symlink(target, path string) error {
+	return d.execute(operationCreate, path, func() error { return os.Symlink(target, path) })
+}
+
+func (d disk) rename(oldPath, path string) error {
+	return d.execute(operationRename, path, func() error { return os.Rename(oldPath, path) })
+}
+
+// exchange swaps two paths atomically.
+func (d disk) exchange(otherPath, path string) error {
+	return d.execute(operationRename, path, func() error {
+		return os.NewSyscallError("renameat2", unix.Renameat2(unix.AT_FDCWD, otherPath, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE))
+	})
+}
+
+// getTrashPath returns an unused name in the directory of path.
+func getTrashPath(path string) string {
+	return filepath.Join(filepath.Dir(path), trashPrefix+rand.Text())
+}
+
+// vacate makes path available. Another user's directory can be neither emptied nor moved
+// to another parent, but it can be renamed.
+func (d disk) vacate(path string) error {
+	err := d.removeAll(path)
+	if errors.Is(err, fs.ErrPermission) && d.rename(path, getTrashPath(path)) == nil {
+		return nil
+	}
+	return err
 }
 
 func (d disk) removeAll(path string) error {
@@ -163,7 +230,8 @@ func (d disk) removeAll(path string) error {
 }
 
 // isLocalFileSystem reports whether path is on a file system that is known to raise a
-// fanotify event for every access. Network, FUSE and overlay file systems need not.
+// fanotify event for every access, and to keep its inode numbers. Network, FUSE and overlay
+// file systems need not.
 func isLocalFileSystem(path string) bool {
 	localTypes := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC}
 	return slices.Contains(localTypes, getFileSystemType(path))

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/dustin/go-humanize"
+
+	"rackswarm/internal/support/durable"
 )
 
 var (
@@ -31,13 +33,16 @@ var (
 
 // SpaceError reports that a release does not fit. It matches ErrDiskFull.
 type SpaceError struct {
-	NeededBytes    int64 // still to be allocated for the release
-	AvailableBytes int64
+	Needed    Space // still to be allocated for the release, including the margin
+	Available Space
 }
 
 func (e *SpaceError) Error() string {
+	if e.Needed.Bytes <= e.Available.Bytes {
+		return fmt.Sprintf("%v: the release needs %d free inodes, %d available", ErrDiskFull, e.Needed.Inodes, e.Available.Inodes)
+	}
 	return fmt.Sprintf("%v: the release needs %s (%d bytes) of free space, %s available", ErrDiskFull,
-		humanize.Bytes(uint64(e.NeededBytes)), e.NeededBytes, humanize.Bytes(uint64(e.AvailableBytes)))
+		humanize.Bytes(uint64(e.Needed.Bytes)), e.Needed.Bytes, humanize.Bytes(uint64(e.Available.Bytes)))
 }
 
 func (e *SpaceError) Unwrap() error { return ErrDiskFull }
@@ -52,7 +57,7 @@ func newDiskError(err error) error {
 	switch {
 	case isDiskError(err):
 		return err
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+	case durable.IsOutOfSpace(err), errors.Is(err, syscall.EFBIG):
 		kind = ErrDiskFull
 	case errors.Is(err, syscall.EROFS), errors.Is(err, syscall.EACCES), errors.Is(err, syscall.EPERM):
 		kind = ErrDiskReadOnly

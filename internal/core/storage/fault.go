@@ -3,8 +3,12 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -33,92 +37,116 @@ func (r *Release) getFaultLocked() error {
 
 func (r *Release) reportSlowCommit() {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.isSlow = r.isCommitting
-	r.monitorSignal.Notify()
+	isSlow := r.isCommitting
+	r.isSlow = isSlow
+	r.onChange()
 	r.broadcastProgressLocked()
+	r.mutex.Unlock()
+	if isSlow {
+		r.logger.Warn("disk fault; writes are suspended", "error", errSlowCommit)
+	}
 }
 
 // failedWrite is the write that began a fault. The fault lasts until it succeeds, so a
 // cause that affects only the release's files does not make the agent download in a loop.
 type failedWrite struct {
-	extent int
-	data   []byte
+	extents run
+	data    []byte
 }
 
 // recordFailedWrite returns the current fault.
-func (r *Release) recordFailedWrite(extent int, data []byte, cause error) error {
+func (r *Release) recordFailedWrite(extents run, data []byte, cause error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.failedWrite == nil {
-		r.failedWrite = &failedWrite{extent, slices.Clone(data)}
+		r.failedWrite = &failedWrite{extents, slices.Clone(data)}
 	}
 	r.recordFaultLocked(cause)
 	return r.fault
 }
 
+// recordFaultLocked starts a fault, from which the committer recovers.
 func (r *Release) recordFaultLocked(cause error) {
 	if r.fault == nil {
 		r.fault = newDiskError(cause)
-		r.monitorSignal.Notify()
+		r.dirtySignal.Notify()
+		r.urgentSignal.Notify()
+		r.onChange()
 		r.broadcastProgressLocked()
 	}
 }
 
-// waitForRecovery records a worker's error, and blocks until the disk works again or
+// waitForRecovery records a worker's error, if any, and blocks until the disk works again or
 // the release is closed.
 func (r *Release) waitForRecovery(cause error) {
-	if r.ctx.Err() != nil {
-		return
-	}
-	if !isDiskError(cause) { // A classified error was recorded where it occurred.
+	if cause != nil && r.ctx.Err() == nil && !isDiskError(cause) { // A classified error was recorded where it occurred.
 		r.mutex.Lock()
 		r.recordFaultLocked(cause)
 		r.mutex.Unlock()
 	}
-	_ = r.waitUntil(r.ctx, func() bool { return r.getFaultLocked() == nil }) // The worker's loop notices Close.
+	_ = r.waitUntil(r.ctx, func() bool { return r.fault == nil && (cause == nil || !r.isSlow) }) // The worker's loop notices Close.
 }
 
-func (r *Release) attemptRecovery() {
-	err := r.checkSpace()
-	if err == nil {
+// recoverFromFault returns once there is no fault, or the release is closed.
+func (r *Release) recoverFromFault() {
+	r.mutex.Lock()
+	fault := r.fault
+	r.mutex.Unlock()
+	if fault == nil {
+		return
+	}
+	r.logger.Warn("disk fault; writes are suspended", "error", fault)
+	for fault != nil {
+		r.retryDelay = min(maxRetryDelay, max(minRetryDelay, 2*r.retryDelay))
+		if !wakeup.Sleep(r.ctx, r.retryDelay) {
+			return
+		}
+		if fault = r.attemptRecovery(); fault != nil {
+			fault = newDiskError(fault)
+		}
+		r.mutex.Lock()
+		if r.fault = fault; fault == nil {
+			r.failedWrite = nil
+			r.broadcastProgressLocked()
+		}
+		r.mutex.Unlock()
+		r.onChange()
+	}
+	r.logger.Info("disk fault cleared")
+}
+
+func (r *Release) attemptRecovery() error {
+	r.mutex.Lock()
+	write, isIncomplete := r.failedWrite, r.missingBytes > 0
+	r.mutex.Unlock()
+	var extra Space
+	if write != nil {
+		extra.Bytes = int64(len(write.data)) // It may have failed on a block that is shared.
+	}
+	r.planMutex.Lock()
+	err := r.reserveSpace(r.ctx, r.listAllFiles(), extra)
+	r.planMutex.Unlock()
+	// Space comes first, since a sync may need some; but a lack of it must not delay a commit.
+	if commitErr := r.commit(); err == nil {
+		err = commitErr
+	}
+	if err == nil && isIncomplete {
 		err = r.probeDisk()
 	}
-	if err == nil {
-		err = r.repeatFailedWrite()
+	if err == nil && write != nil {
+		_, err = r.attemptWrite(r.newDataWrite(write.extents, write.data))
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err == nil {
-		r.fault, r.failedWrite = nil, nil
-		r.broadcastProgressLocked()
-	} else if fault := newDiskError(err); fault.Error() != r.fault.Error() {
-		r.fault = fault
-	}
-}
-
-func (r *Release) repeatFailedWrite() error {
-	r.mutex.Lock()
-	write := r.failedWrite
-	if write == nil || !r.isWriteNeededLocked(write.extent) {
-		r.mutex.Unlock()
-		return nil
-	}
-	generation := r.files[r.extents[write.extent].file].generation
-	r.mutex.Unlock()
-	_, err := r.attemptWrite(write.extent, write.data, generation)
-	r.copySignal.Notify() // The piece is held now, and may have further extents.
 	return err
 }
 
 // probeDisk writes, syncs and removes one page.
 func (r *Release) probeDisk() error {
-	disk, path := r.store.disk, r.store.getPath(probeName)
+	disk, path := r.store.disk, filepath.Join(r.store.releasesDirectory, probeName)
 	file, err := disk.openWritable(path)
 	if err != nil {
 		return err
 	}
-	if err = disk.writeAt(file, make([]byte, pageSize), 0); err == nil {
+	if err = disk.writeAt(file, make([]byte, os.Getpagesize()), 0); err == nil {
 		err = disk.sync(file)
 	}
 	return errors.Join(err, file.Close(), disk.removeAll(path))

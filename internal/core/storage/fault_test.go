@@ -87,11 +87,13 @@ func TestSlowDiskBoundsUncommittedBytes(t *testing.T) {
 		}})
 		d := openDownload(t, store, &fixture{manifest: m, digest: manifest.ComputeDigest(m.Marshal()), pieces: [][]byte{data}})
 		synctest.Wait()
-		writeErr, fault, actualBytes := d.attemptPiece(0), d.GetFault(), writtenBytes.Load()
+		writeErr := d.attemptPiece(0)
+		time.Sleep(2 * slowCommitThreshold) // The copier repeats the piece.
+		fault, actualBytes := d.GetFault(), writtenBytes.Load()
 		close(syncGate)
-		require.ErrorIs(t, writeErr, ErrDiskSlow)
+		require.NoError(t, writeErr)
 		require.ErrorIs(t, fault, ErrDiskSlow)
-		require.Equal(t, int64(maxUncommittedBytes), actualBytes)
+		require.InDelta(t, maxUncommittedBytes, actualBytes, maxCopyWorkers*pieceSize)
 		synctest.Wait()
 		require.NoError(t, d.GetFault())
 	})
@@ -136,6 +138,6 @@ func TestOpenReleaseReportsTheBytesNeeded(t *testing.T) {
 	var spaceErr *SpaceError
 	require.ErrorAs(t, err, &spaceErr)
 	require.ErrorIs(t, err, ErrDiskFull)
-	require.Equal(t, sizeBytes, spaceErr.NeededBytes)
+	require.Equal(t, sizeBytes, spaceErr.Needed.Bytes-store.readFileSystem().margin.Bytes)
 	require.NoDirExists(t, store.GetReleasePath(manifest.Digest{1}))
 }

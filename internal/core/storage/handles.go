@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"strings"
@@ -9,10 +10,20 @@ import (
 	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/support/directio"
 )
 
-// maxCachedHandles bounds the descriptors that a store keeps open between calls.
-const maxCachedHandles = 128
+const (
+	minHandleLimit = 2
+	maxHandleLimit = 128
+	// descriptorsPerHandle is the share of RLIMIT_NOFILE for each unit of the handle limit.
+	// The cache, a commit and the workers then use less than half of it.
+	descriptorsPerHandle = 16
+)
+
+var errFileReplaced = errors.New("file was replaced")
 
 // handle is a reference-counted open file.
 type handle struct {
@@ -20,38 +31,103 @@ type handle struct {
 	opened     fileStatus // as of the open
 	isWritable bool
 	references atomic.Int32
+	direct     atomic.Pointer[os.File] // the same file for direct I/O; nil until needed
 }
 
 // newHandle takes ownership of file and returns it with one reference.
 func newHandle(file *os.File, isWritable bool) (*handle, error) {
-	info, err := file.Stat()
+	status, err := statOpenFile(file)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	h := &handle{file: file, opened: newFileStatus(info), isWritable: isWritable}
+	h := &handle{file: file, opened: status, isWritable: isWritable}
 	h.references.Store(1)
 	return h, nil
 }
 
-func (h *handle) release() {
-	if h.references.Add(-1) == 0 {
-		_ = h.file.Close() // The commit's fsync, not close, reports write errors.
+// openHandle opens path for reading.
+func openHandle(path string) (*handle, error) {
+	file, err := openReadOnly(path)
+	if err != nil {
+		return nil, err
 	}
+	return newHandle(file, false)
+}
+
+// release accepts a nil handle.
+func (h *handle) release() {
+	if h == nil || h.references.Add(-1) > 0 {
+		return
+	}
+	_ = h.file.Close() // The commit's fsync, not close, reports write errors.
+	if direct := h.direct.Load(); direct != nil {
+		_ = direct.Close()
+	}
+}
+
+// read fills data from the page cache if the whole range is there, and otherwise from the
+// disk. It adds no page to the cache, so it never evicts the model in service.
+func (h *handle) read(data []byte, offset int64) error {
+	if len(data) == 0 || directio.IsCached(h.file, offset, len(data)) {
+		_, err := h.file.ReadAt(data, offset)
+		return wrapReadError(err, data, offset)
+	}
+	return h.readFromDisk(data, offset)
+}
+
+// readFromDisk bypasses the page cache where the file system allows it. Linux first writes
+// the range's dirty pages, so a later store through a mapping changes the file's timestamps.
+func (h *handle) readFromDisk(data []byte, offset int64) error {
+	direct, err := h.openDirect()
+	if err == nil {
+		err = directio.ReadAt(direct, data, offset)
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		_, err = h.file.ReadAt(data, offset)
+	}
+	return wrapReadError(err, data, offset)
+}
+
+func wrapReadError(err error, data []byte, offset int64) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("read %d bytes at offset %d: %w", len(data), offset, err)
+}
+
+func (h *handle) openDirect() (*os.File, error) {
+	if direct := h.direct.Load(); direct != nil {
+		return direct, nil
+	}
+	direct, err := openAfterLease(func() (*os.File, error) { return directio.Open(h.file.Name(), safeOpenFlags) })
+	if err != nil {
+		return nil, err
+	}
+	if status, err := statOpenFile(direct); err != nil || status.inode != h.opened.inode {
+		return nil, errors.Join(errFileReplaced, err, direct.Close())
+	}
+	if !h.direct.CompareAndSwap(nil, direct) {
+		_ = direct.Close()
+	}
+	return h.direct.Load(), nil
 }
 
 // handleCache shares open files between all releases of a store. The caller releases
 // every handle that it receives.
 type handleCache struct {
+	// limit bounds the cached handles, and also the open files of a commit or a parallel pass.
+	limit int
+
 	mutex   sync.Mutex
 	handles *simplelru.LRU[string, *handle]
 }
 
-func newHandleCache() *handleCache { return &handleCache{handles: newUnboundedLRU[string, *handle]()} }
-
-// newUnboundedLRU returns a map ordered by last use, from which only the caller evicts.
-func newUnboundedLRU[K comparable, V any]() *simplelru.LRU[K, V] {
-	cache, _ := simplelru.NewLRU[K, V](math.MaxInt, nil) // Only a size below 1 fails.
-	return cache
+func newHandleCache() *handleCache {
+	descriptorLimit := unix.Rlimit{Cur: math.MaxInt32}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) // Only invalid arguments fail.
+	limit := int(max(minHandleLimit, min(maxHandleLimit, descriptorLimit.Cur/descriptorsPerHandle)))
+	handles, _ := simplelru.NewLRU[string, *handle](math.MaxInt, nil) // Only a size below 1 fails.
+	return &handleCache{limit: limit, handles: handles}
 }
 
 // getCached returns the cached handle of path, or nil.
@@ -70,16 +146,21 @@ func (c *handleCache) acquire(path string) (*handle, error) {
 	if h := c.getCached(path); h != nil {
 		return h, nil
 	}
-	file, err := os.OpenFile(path, os.O_RDONLY|safeOpenFlags, 0)
-	if err != nil {
-		return nil, err
+	h, err := openHandle(path)
+	if err == nil {
+		c.insert(path, h)
 	}
-	h, err := newHandle(file, false)
+	return h, err
+}
+
+// readFile is handle.read for the file at path.
+func (c *handleCache) readFile(path string, data []byte, offset int64) error {
+	h, err := c.acquire(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c.insert(path, h)
-	return h, nil
+	defer h.release()
+	return h.read(data, offset)
 }
 
 // insert caches h. A read-only handle never replaces a cached one.
@@ -90,38 +171,21 @@ func (c *handleCache) insert(path string, h *handle) {
 		c.mutex.Unlock()
 		return
 	}
-	if !isCached && c.handles.Len() >= maxCachedHandles {
-		displaced = c.removeIdleLocked()
+	if !isCached && c.handles.Len() >= c.limit {
+		_, displaced, _ = c.handles.RemoveOldest()
 	}
 	h.references.Add(1)
 	c.handles.Add(path, h)
 	c.mutex.Unlock()
-	if displaced != nil {
-		displaced.release()
-	}
-}
-
-// removeIdleLocked removes the least recently used handle that only the cache refers to.
-// Reopening a watched file would count as a foreign access.
-func (c *handleCache) removeIdleLocked() *handle {
-	for range c.handles.Len() {
-		path, h, _ := c.handles.RemoveOldest()
-		if h.references.Load() == 1 {
-			return h
-		}
-		c.handles.Add(path, h)
-	}
-	return nil
+	displaced.release()
 }
 
 func (c *handleCache) evict(path string) {
 	c.mutex.Lock()
-	h, isCached := c.handles.Peek(path)
+	h, _ := c.handles.Peek(path)
 	c.handles.Remove(path)
 	c.mutex.Unlock()
-	if isCached {
-		h.release()
-	}
+	h.release()
 }
 
 // evictDirectory evicts the handle of every file below directory.
@@ -135,3 +199,5 @@ func (c *handleCache) evictDirectory(directory string) {
 		}
 	}
 }
+
+func (c *handleCache) evictAll() { c.evictDirectory("") }

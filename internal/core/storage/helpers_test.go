@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,11 +23,18 @@ import (
 )
 
 const (
-	testPieceSize = 4 << 10
-	testTimeout   = 30 * time.Second
+	testPieceSize   = 4 << 10
+	watchedFileSize = 256 << 10
+	testTimeout     = 30 * time.Second
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if path := os.Getenv(mappedPathVariable); path == "" {
+		goleak.VerifyTestMain(m)
+	} else if err := runMappedWriter(path); err != nil {
+		panic(err)
+	}
+}
 
 // testingT is the part of testing.TB that rapid.T has too.
 type testingT interface {
@@ -118,9 +128,13 @@ type download struct {
 	lostPieces   []int
 }
 
+func newDownload(t testingT, f *fixture) *download {
+	return &download{t: t, fixture: f, lossSignal: wakeup.NewSignal()}
+}
+
 func openDownload(t testingT, store *Store, f *fixture) *download {
 	t.Helper()
-	d := &download{t: t, fixture: f, lossSignal: wakeup.NewSignal()}
+	d := newDownload(t, f)
 	var err error
 	d.Release, err = store.OpenRelease(t.Context(), f.digest, f.manifest, d.lossSignal.Notify)
 	require.NoError(t, err)
@@ -243,8 +257,9 @@ func requireTree(t testingT, directory string, f *fixture) {
 	}
 }
 
-// modifyFile calls modify with the file open for writing, and restores its mode and mtime.
-func modifyFile(t testingT, path string, modify func(*os.File) error) {
+// modifyFile calls modify with the file writable, and restores its mode and mtime. The store
+// trusts its own process, so modify starts another.
+func modifyFile(t testingT, path string, modify func()) {
 	t.Helper()
 	info, err := os.Stat(path)
 	require.NoError(t, err)
@@ -252,28 +267,45 @@ func modifyFile(t testingT, path string, modify func(*os.File) error) {
 		require.NoError(t, os.Chmod(path, 0o644))
 		defer func() { require.NoError(t, os.Chmod(path, info.Mode())) }()
 	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	require.NoError(t, err)
-	require.NoError(t, modify(file))
-	require.NoError(t, file.Close())
+	modify()
 	require.NoError(t, os.Chtimes(path, time.Time{}, info.ModTime()))
+}
+
+func runCommand(t testingT, name string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(context.Background(), name, arguments...).CombinedOutput()
+	require.NoError(t, err, string(output))
+}
+
+// overwriteBytes writes to an existing file from another process.
+func overwriteBytes(path string, offset int64, data []byte) error {
+	command := exec.CommandContext(context.Background(), "dd", "of="+path, "conv=notrunc,nocreat", "oflag=seek_bytes", fmt.Sprint("seek=", offset))
+	command.Stdin = bytes.NewReader(data)
+	return command.Run()
 }
 
 func flipByte(t testingT, path string, offset int64) {
 	t.Helper()
-	modifyFile(t, path, func(file *os.File) error {
-		data := make([]byte, 1)
-		if _, err := file.ReadAt(data, offset); err != nil {
-			return err
-		}
-		_, err := file.WriteAt([]byte{^data[0]}, offset)
-		return err
-	})
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	modifyFile(t, path, func() { require.NoError(t, overwriteBytes(path, offset, []byte{^data[offset]})) })
 }
 
 func truncateFile(t testingT, path string, size int64) {
 	t.Helper()
-	modifyFile(t, path, func(file *os.File) error { return file.Truncate(size) })
+	modifyFile(t, path, func() { runCommand(t, "truncate", fmt.Sprint("--size=", size), path) })
+}
+
+// rotByte models bit rot, which changes no timestamp, by moving the file's seal along.
+func rotByte(t testingT, store *Store, path string, offset int64) seal {
+	t.Helper()
+	s, isSealed := store.seals.findByStatus(mustStatFile(t, path))
+	require.True(t, isSealed)
+	flipByte(t, path, offset)
+	s.status = mustStatFile(t, path)
+	store.seals.add(s)
+	store.seals.writeLog()
+	return s
 }
 
 func mustStatFile(t testingT, path string) fileStatus {
@@ -286,4 +318,34 @@ func mustStatFile(t testingT, path string) fileStatus {
 func collectAllBut(store *Store, keep ...manifest.Digest) error {
 	store.SetRetention(Retention{Keep: keep})
 	return store.Collect(context.Background())
+}
+
+// measureIO returns how many bytes the process reads and writes during action, cached or not.
+func measureIO(t testingT, action func()) (readBytes, writtenBytes int) {
+	t.Helper()
+	readCounters := func() (readBytes, writtenBytes int) {
+		counters, err := os.ReadFile("/proc/self/io")
+		require.NoError(t, err)
+		_, err = fmt.Sscanf(string(counters), "rchar: %d\nwchar: %d", &readBytes, &writtenBytes)
+		require.NoError(t, err)
+		return readBytes, writtenBytes
+	}
+	initialRead, initialWritten := readCounters()
+	action()
+	readBytes, writtenBytes = readCounters()
+	return readBytes - initialRead, writtenBytes - initialWritten
+}
+
+func reopenStore(t testingT, store *Store) *Store {
+	t.Helper()
+	require.NoError(t, store.Close())
+	return openStore(t, store.directory, store.options)
+}
+
+func listDigestsOf(downloads ...*download) []manifest.Digest {
+	var digests []manifest.Digest
+	for _, d := range downloads {
+		digests = append(digests, d.digest)
+	}
+	return digests
 }

@@ -24,22 +24,45 @@ func createDataDirectory(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
-func (s *Store) initialize() error {
-	formatErr := checkFormat(s.directory)
+func (s *Store) initialize(directory string) (err error) {
+	formatErr := checkFormat(directory)
 	if formatErr != nil && !errors.Is(formatErr, fs.ErrNotExist) {
 		return formatErr
 	}
-	err := errors.Join(
-		s.disk.makeDirectories(s.getPath(releasesName), publicDirectoryMode),
-		s.disk.makeDirectories(s.getPath(manifestsName), privateDirectoryMode),
-		s.disk.makeDirectories(s.getPath(indexesName), privateDirectoryMode),
-		s.disk.makeDirectories(s.getPath(stateName), privateDirectoryMode),
-	)
-	if err != nil || formatErr == nil {
+	if err := s.createSubdirectories(directory); err != nil {
 		return err
 	}
-	// The format file comes last, so that an interrupted initialization is repeated. Any
-	// ancestor may be new, and an unprivileged user may be unable to open an old one.
+	if s.directories, err = resolveDirectories(directory); err != nil {
+		return err
+	}
+	// The format file comes last, so that an interrupted initialization is repeated.
+	if formatErr != nil {
+		if err := s.writeFormat(); err != nil {
+			return err
+		}
+	}
+	if err := s.recordAnchors(); err != nil {
+		return err
+	}
+	if s.activated, err = listActive(directory); err != nil {
+		return err
+	}
+	s.seals = openSealTable(s.disk, filepath.Join(s.indexesDirectory, sealLogName), readMountID(s.releasesDirectory))
+	s.watcher = newWatcher(isLocalFileSystem(s.releasesDirectory) && !s.options.isWatchDisabled)
+	return s.loadInventory()
+}
+
+func (s *Store) createSubdirectories(directory string) error {
+	return errors.Join(
+		s.disk.makeDirectories(filepath.Join(directory, releasesName), publicDirectoryMode),
+		s.disk.makeDirectories(filepath.Join(directory, manifestsName), privateDirectoryMode),
+		s.disk.makeDirectories(filepath.Join(directory, indexesName), privateDirectoryMode),
+		s.disk.makeDirectories(filepath.Join(directory, stateName), privateDirectoryMode),
+	)
+}
+
+func (s *Store) writeFormat() error {
+	// Any ancestor may be new, and an unprivileged user may be unable to open an old one.
 	for path := s.directory; path != filepath.Dir(path); path = filepath.Dir(path) {
 		if err := s.disk.syncPath(filepath.Dir(path)); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
 			break // EINVAL: a file system without fsync, such as a read-only image
@@ -47,19 +70,7 @@ func (s *Store) initialize() error {
 			return err
 		}
 	}
-	return durable.WriteFile(s.getPath(formatName), []byte(formatVersion+"\n"), sealedFileMode)
-}
-
-// checkDirectory returns an error unless the data directory is the one that Open locked.
-func (s *Store) checkDirectory() error {
-	locked, err := s.lock.Stat()
-	if err != nil {
-		return err
-	}
-	if actual, err := os.Stat(s.lock.Path()); err != nil || !os.SameFile(locked, actual) {
-		return fmt.Errorf("data directory %q was emptied or replaced while in use", s.directory)
-	}
-	return nil
+	return durable.WriteFile(filepath.Join(s.directory, formatName), []byte(formatVersion+"\n"), finalFileMode)
 }
 
 func checkFormat(directory string) error {
@@ -69,6 +80,38 @@ func checkFormat(directory string) error {
 	}
 	if actual := string(bytes.TrimSpace(content)); actual != formatVersion {
 		return fmt.Errorf("unsupported format %.60q, expected %q", actual, formatVersion)
+	}
+	return nil
+}
+
+func (s *Store) recordAnchors() (err error) {
+	paths := []string{s.lock.Path(), s.GetStateDirectory()}
+	if path := filepath.Join(s.directory, releasesName); path != s.releasesDirectory {
+		paths = append(paths, path)
+	}
+	s.anchors = make(map[string]fs.FileInfo)
+	for _, path := range paths {
+		if s.anchors[path], err = os.Stat(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDirectory returns an error unless the data directory is the one that Open locked. It
+// restores what a running process can: the other subdirectories, and the open manifests.
+func (s *Store) checkDirectory() error {
+	for path, expected := range s.anchors {
+		actual, err := os.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && !os.SameFile(expected, actual) {
+			return fmt.Errorf("%s was removed, replaced or mounted over while in use; restart the process", path)
+		}
+	}
+	_ = s.createSubdirectories(s.directory) // The next write reports a failure.
+	for _, r := range s.listOpenReleases() {
+		if _, err := statFile(s.getManifestPath(r.digest)); errors.Is(err, fs.ErrNotExist) {
+			_ = s.saveManifest(r.layout) // The next check tries again.
+		}
 	}
 	return nil
 }

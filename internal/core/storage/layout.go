@@ -2,9 +2,10 @@ package storage
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"io/fs"
 	"iter"
-	"path/filepath"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -22,29 +23,28 @@ type extent struct {
 
 const noExtent = -1
 
-// layout maps a manifest onto a directory. It is immutable.
+// layout maps a manifest onto a directory. It is immutable, except for the hashes of an
+// open draft's unknown pieces, which Release.mutex guards.
 type layout struct {
 	digest           manifest.Digest
 	manifest         *manifest.Manifest
+	draft            *manifest.Draft // nil unless manifest is a copy of a draft's layout
 	directory        string
 	extents          []extent
-	fileStarts       []int32      // the first extent of each file, then len(extents)
-	pieceStarts      []int32      // the first extent of each piece
-	contentKeys      []contentKey // by file
+	fileStarts       []int32 // the first extent of each file, then len(extents)
+	pieceStarts      []int32 // the first extent of each piece
 	largestPieceSize int
 }
 
-func newLayout(dataDirectory string, digest manifest.Digest, m *manifest.Manifest) *layout {
+func newLayout(directory string, digest manifest.Digest, m *manifest.Manifest) *layout {
 	l := &layout{
 		digest:      digest,
 		manifest:    m,
-		directory:   filepath.Join(dataDirectory, releasesName, digest.String()),
+		directory:   directory,
 		fileStarts:  make([]int32, len(m.Files)+1),
-		contentKeys: make([]contentKey, len(m.Files)),
 		pieceStarts: slices.Repeat([]int32{noExtent}, len(m.Pieces)),
 	}
 	for index, file := range m.Files {
-		l.contentKeys[index] = computeContentKey(m, file)
 		l.fileStarts[index+1] = l.fileStarts[index] + int32(len(file.Pieces))
 	}
 	l.extents = make([]extent, l.fileStarts[len(m.Files)])
@@ -61,30 +61,25 @@ func newLayout(dataDirectory string, digest manifest.Digest, m *manifest.Manifes
 	return l
 }
 
-// loadLayout builds the layout of a release from its stored manifest.
-func loadLayout(dataDirectory string, digest manifest.Digest) (*layout, error) {
-	encoded, err := loadManifest(dataDirectory, digest)
-	if err != nil {
-		return nil, err
-	}
-	m, err := manifest.Parse(encoded)
-	if err != nil {
-		return nil, err
-	}
-	return newLayout(dataDirectory, digest, m), nil
-}
-
 func (l *layout) getFilePath(file int) string {
 	return l.directory + "/" + l.manifest.Files[file].Path
 }
 
 func (l *layout) getFileSize(file int) int64 { return l.manifest.Files[file].Size }
 
-func (l *layout) getSealedMode(file int) fs.FileMode {
+func (l *layout) getFinalMode(file int) fs.FileMode {
 	if l.manifest.Files[file].IsExecutable {
-		return sealedExecutableMode
+		return finalExecutableMode
 	}
-	return sealedFileMode
+	return finalFileMode
+}
+
+func (l *layout) getExtentFile(index int) int { return int(l.extents[index].file) }
+
+func (l *layout) getExtentPiece(index int) int { return int(l.extents[index].piece) }
+
+func (l *layout) getExtentHash(index int) manifest.Digest {
+	return l.manifest.Pieces[l.extents[index].piece].Hash
 }
 
 func (l *layout) getExtentSize(index int) int64 {
@@ -95,13 +90,20 @@ func (l *layout) getExtentEnd(index int) int64 {
 	return l.extents[index].offset + l.getExtentSize(index)
 }
 
-func (l *layout) listFileExtents(file int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for index := l.fileStarts[file]; index < l.fileStarts[file+1] && yield(int(index)); {
-			index++
-		}
+// verifyExtent returns nil if data is the content of the extent.
+func (l *layout) verifyExtent(index int, data []byte) error {
+	if manifest.ComputeDigest(data) != l.getExtentHash(index) {
+		return fmt.Errorf("piece %d: %w", l.extents[index].piece, manifest.ErrHashMismatch)
 	}
+	return nil
 }
+
+// getFileRun returns all extents of file.
+func (l *layout) getFileRun(file int) run {
+	return run{int(l.fileStarts[file]), int(l.fileStarts[file+1])}
+}
+
+func (l *layout) listFileExtents(file int) iter.Seq[int] { return l.getFileRun(file).listExtents() }
 
 func (l *layout) listPieceExtents(piece int) iter.Seq[int] {
 	return func(yield func(int) bool) {
@@ -118,13 +120,24 @@ func (l *layout) countFileExtents(set *bitset.BitSet, file int) int {
 	return int(set.OnesBetween(uint(l.fileStarts[file]), uint(l.fileStarts[file+1])))
 }
 
-// contentKey is equal for files that consist of the same pieces.
+// containsFile reports whether every extent of file is in set.
+func (l *layout) containsFile(set *bitset.BitSet, file int) bool {
+	return l.countFileExtents(set, file) == len(l.manifest.Files[file].Pieces)
+}
+
+// contentKey identifies pieces at offsets: the content of a file, or a part of it.
 type contentKey [sha256.Size]byte
 
-func computeContentKey(m *manifest.Manifest, file manifest.File) contentKey {
+// computeContentKey returns the key of the extents of file that are in set, or of all if set is nil.
+func (l *layout) computeContentKey(file int, set *bitset.BitSet) contentKey {
 	hash := sha256.New()
-	for _, piece := range file.Pieces {
-		hash.Write(m.Pieces[piece].Hash[:])
+	var entry []byte
+	for index := range l.listFileExtents(file) {
+		if set == nil || set.Test(uint(index)) {
+			pieceHash := l.getExtentHash(index)
+			entry = binary.LittleEndian.AppendUint64(append(entry[:0], pieceHash[:]...), uint64(l.extents[index].offset))
+			hash.Write(entry)
+		}
 	}
 	return contentKey(hash.Sum(nil))
 }

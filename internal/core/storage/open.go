@@ -9,36 +9,79 @@ import (
 )
 
 // acquireWritable returns a writable handle of the file, which it creates or resizes
-// as necessary.
-func (r *Release) acquireWritable(file int) (*handle, error) {
-	path := r.getFilePath(file)
+// as necessary. If isAboutToWrite, it starts the file's watch.
+func (r *Release) acquireWritable(file int, isAboutToWrite bool) (*handle, error) {
 	r.files[file].openMutex.Lock()
 	defer r.files[file].openMutex.Unlock()
-	if h := r.store.handles.getCached(path); h != nil {
-		if h.isWritable {
-			return h, nil
-		}
+	h := r.store.handles.getCached(r.getFilePath(file))
+	if h == nil || !h.isWritable {
 		h.release()
+		var err error
+		if h, err = r.openWritable(file); err != nil {
+			return nil, err
+		}
 	}
+	if isAboutToWrite {
+		r.watchFile(file, h)
+	}
+	return h, nil
+}
+
+func (r *Release) openWritable(file int) (*handle, error) {
+	path := r.getFilePath(file)
 	opened, err := r.openFile(path)
 	if err != nil {
 		return nil, err
 	}
 	r.mutex.Lock()
 	r.markEntryDirtyLocked(file)
+	isSparse := r.files[file].isSparse
 	r.mutex.Unlock()
 	if size, storedSize := r.getFileSize(file), getStoredSize(path); storedSize != size {
-		if err := r.store.disk.allocate(opened, size); err != nil {
+		if err := r.store.disk.allocate(opened, size, isSparse); err != nil {
 			// A failed fallocate keeps the blocks that it got, and would leave the disk full.
 			return nil, errors.Join(err, opened.Truncate(storedSize), opened.Close())
 		}
 	}
 	h, err := newHandle(opened, true)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		r.store.handles.insert(path, h)
 	}
-	r.store.handles.insert(path, h)
-	return h, nil
+	return h, err
+}
+
+// watchFile starts the watch of a file, unless that was attempted before. The caller holds
+// the file's openMutex, or is its only user.
+func (r *Release) watchFile(file int, h *handle) {
+	state := &r.files[file]
+	r.mutex.Lock()
+	// Readers may open a file with its final mode at any time.
+	isSkipped := state.isWatchAttempted || h.opened.mode != privateFileMode
+	state.isWatchAttempted = true
+	r.mutex.Unlock()
+	if isSkipped {
+		return
+	}
+	started, err := r.store.watcher.startWatch(h)
+	if err != nil {
+		r.logger.Debug("file is not watched; sealing will read it back", "path", r.manifest.Files[file].Path, "error", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state.watch = started
+}
+
+// detachWatchLocked forgets what the file's watch has shown. The caller ends the result.
+func (r *Release) detachWatchLocked(file int) *watch {
+	state := &r.files[file]
+	detached := state.watch
+	if detached != nil {
+		for index := range r.listFileExtents(file) {
+			r.checked.Clear(uint(index))
+		}
+	}
+	state.watch, state.inheritedAt = nil, 0
+	return detached
 }
 
 // openFile opens path for writing, whatever is there now.
@@ -52,12 +95,12 @@ func (r *Release) openFile(path string) (*os.File, error) {
 		}
 	case status.mode.IsRegular():
 		file, err := r.openExistingFile(path, status.mode)
-		if !errors.Is(err, syscall.ETXTBSY) {
+		if !errors.Is(err, syscall.ETXTBSY) && !errors.Is(err, syscall.EPERM) {
 			return file, err
 		}
-		fallthrough // A running executable can only be replaced.
+		fallthrough // A running executable, or another user's file, can only be replaced.
 	default:
-		if err := disk.removeAll(path); err != nil {
+		if err := disk.vacate(path); err != nil {
 			return nil, err
 		}
 	}
@@ -97,7 +140,7 @@ func (r *Release) makeParentDirectories(path string) error {
 	case status.mode.IsDir():
 		return nil
 	default:
-		err = r.store.disk.removeAll(parent)
+		err = r.store.disk.vacate(parent)
 	}
 	if err != nil {
 		return err

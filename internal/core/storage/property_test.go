@@ -1,11 +1,11 @@
 package storage
 
 import (
-	"errors"
 	"flag"
-	"io/fs"
+	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"testing"
 
@@ -34,8 +34,12 @@ type storeMachine struct {
 	downloads map[*fixture]*download
 }
 
+func (m *storeMachine) drawKnownFixture(t *rapid.T) *fixture {
+	return m.fixtures[rapid.IntRange(0, len(m.fixtures)-1).Draw(t, "release")]
+}
+
 func (m *storeMachine) drawDownload(t *rapid.T) *download {
-	f := m.fixtures[rapid.IntRange(0, len(m.fixtures)-1).Draw(t, "release")]
+	f := m.drawKnownFixture(t)
 	if m.downloads[f] == nil {
 		m.downloads[f] = openDownload(m.t, m.store, f)
 	}
@@ -68,21 +72,14 @@ func (m *storeMachine) damageFile(t *rapid.T) {
 	d := m.drawDownload(t)
 	path := d.getPath(rapid.SampledFrom(slices.Sorted(maps.Keys(d.fixture.content))).Draw(t, "path"))
 	offset := rapid.Int64Range(0, 3*testPieceSize).Draw(t, "offset")
-	var err error
+	// A file may be absent, or read-only for this user.
 	switch rapid.SampledFrom([]string{"overwrite", "truncate", "delete"}).Draw(t, "damage") {
 	case "overwrite":
-		var file *os.File
-		if file, err = os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-			_, err = file.WriteAt([]byte("damage"), offset)
-			err = errors.Join(err, file.Close())
-		}
+		_ = overwriteBytes(path, offset, []byte("damage"))
 	case "truncate":
-		err = os.Truncate(path, offset)
+		_ = exec.CommandContext(t.Context(), "truncate", "--no-create", fmt.Sprint("--size=", offset), path).Run()
 	case "delete":
-		err = os.Remove(path)
-	}
-	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
-		require.NoError(t, err)
+		_ = os.Remove(path)
 	}
 }
 
@@ -107,10 +104,27 @@ func (m *storeMachine) closeAndCollect(t *rapid.T) {
 	require.NoError(t, collectAllBut(m.store))
 }
 
+// supersedeRelease leaves a release as garbage for the next one to take over.
+func (m *storeMachine) supersedeRelease(t *rapid.T) {
+	d := m.drawDownload(t)
+	require.NoError(t, d.Close())
+	delete(m.downloads, d.fixture)
+	m.store.SetRetention(Retention{})
+}
+
+// streamDraft leaves a part of a draft as garbage.
+func (m *storeMachine) streamDraft(t *rapid.T) {
+	m.store.SetRetention(Retention{})
+	d := openDraftDownload(m.t, m.store, m.drawKnownFixture(t), rapid.ByteMax(1).Draw(t, "key"))
+	d.learnHashes(rapid.IntRange(0, len(d.fixture.pieces)).Draw(t, "knownCount"))
+	d.streamPieces(rapid.IntRange(0, len(d.fixture.pieces)).Draw(t, "streamedCount"))
+	require.NoError(t, d.Close())
+}
+
 func (m *storeMachine) restartStore(t *rapid.T) {
 	require.NoError(t, m.store.Close())
 	if rapid.Bool().Draw(t, "isIndexLost") {
-		require.NoError(t, os.RemoveAll(m.store.getPath(indexesName)))
+		require.NoError(t, os.RemoveAll(m.store.indexesDirectory))
 	}
 	m.store = openStore(m.t, m.store.directory, Options{intercept: skipSyncs})
 	clear(m.downloads)
@@ -146,7 +160,8 @@ func TestRandomOperationsNeverServeOrActivateWrongBytes(t *testing.T) {
 		}
 		rapidT.Repeat(map[string]func(*rapid.T){
 			"write": m.writePiece, "read": m.readPiece, "damage": m.damageFile, "activate": m.activateRelease,
-			"collect": m.closeAndCollect, "restart": m.restartStore, "": m.checkCounters,
+			"collect": m.closeAndCollect, "supersede": m.supersedeRelease, "draft": m.streamDraft,
+			"restart": m.restartStore, "": m.checkCounters,
 		})
 	})
 }

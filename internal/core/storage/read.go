@@ -1,69 +1,80 @@
 package storage
 
 import (
+	"context"
 	"fmt"
-	"slices"
 
 	"rackswarm/internal/format/manifest"
 )
 
 // ReadPiece reads a piece into buffer, which it replaces if the capacity is too small,
 // and hashes it. A damaged copy is withdrawn; if no other local copy is intact, the
-// error matches ErrPieceNotHeld and TakeLostPieces follows.
+// error matches ErrPieceNotHeld and TakeLostPieces returns the piece.
 func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
 	if index < 0 || index >= len(r.manifest.Pieces) {
 		return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: the release has %d pieces", index, len(r.manifest.Pieces))
 	}
 	for r.ctx.Err() == nil {
 		r.mutex.Lock()
-		location := r.locatePieceLocked(index)
+		source := r.locations[index]
 		r.mutex.Unlock()
-		if location.layout == nil {
+		if !source.isValid() {
 			return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
 		}
-		data, err := r.store.readBytes(location.layout, location.index, buffer)
+		data := resizeBuffer(&buffer, source.release.getExtentSize(source.index))
+		err := r.store.handles.readFile(source.getPath(), data, source.getOffset())
 		if err == nil {
 			var piece manifest.VerifiedPiece
 			if piece, err = r.manifest.VerifyPiece(index, data); err == nil {
 				return piece, nil
 			}
 		}
-		switch {
-		case isTransientReadError(err):
+		if isTransientReadError(err) {
 			return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, err)
-		case location.layout == r.layout:
-			r.reportDamagedExtent(location.index, err)
-		default:
-			r.withdrawSource(index, location, err)
 		}
+		r.withdrawLocation(index, source, err)
 	}
 	return manifest.VerifiedPiece{}, ErrClosed
 }
 
-// checkExtent returns nil if the bytes stored at an extent match the manifest.
-func (s *Store) checkExtent(l *layout, index int, buffer []byte) error {
-	data, err := s.readBytes(l, index, buffer)
-	if err == nil {
-		_, err = l.manifest.VerifyPiece(int(l.extents[index].piece), data)
-	}
-	return err
+// extentCheck is the result of hashing an extent as it is on the disk.
+type extentCheck struct {
+	index int
+	inode uint64 // of the file that was read
+	err   error  // nil if the extent is intact
 }
 
-// readBytes returns the unverified bytes of an extent.
-func (s *Store) readBytes(l *layout, index int, buffer []byte) ([]byte, error) {
-	h, err := s.handles.acquire(l.getFilePath(int(l.extents[index].file)))
-	if err != nil {
-		return nil, err
-	}
-	defer h.release()
-	return s.readBytesFrom(h, l, index, buffer)
+// checkExtents hashes extents, which are in ascending order, and calls report for each, from
+// several goroutines. It fails only for a reason that says nothing about the stored bytes.
+func (c *handleCache) checkExtents(ctx context.Context, l *layout, extents []int32, report func(extentCheck)) error {
+	runs := l.groupRuns(extents, maxRunBytes, nil)
+	return l.runBufferedJobs(ctx, min(maxHashWorkers, c.limit), len(runs), func(job int, buffer *[]byte) error {
+		return c.checkRun(l, runs[job], buffer, report)
+	})
 }
 
-func (s *Store) readBytesFrom(h *handle, l *layout, index int, buffer []byte) ([]byte, error) {
-	size := int(l.getExtentSize(index))
-	data := slices.Grow(buffer[:0], size)[:size]
-	if err := s.pages.readAt(h, data, l.extents[index].offset); err != nil {
-		return nil, fmt.Errorf("read %d bytes at offset %d: %w", size, l.extents[index].offset, err)
+func (c *handleCache) checkRun(l *layout, extents run, buffer *[]byte, report func(extentCheck)) error {
+	data := resizeBuffer(buffer, l.getRunSize(extents))
+	var inode uint64
+	h, readErr := c.acquire(l.getFilePath(l.getExtentFile(extents.first)))
+	if readErr == nil {
+		inode, readErr = h.opened.inode, h.readFromDisk(data, l.getRunOffset(extents))
+		h.release()
 	}
-	return data, nil
+	if isTransientReadError(readErr) {
+		return readErr
+	}
+	for index := range extents.listExtents() {
+		switch {
+		case readErr == nil:
+			report(extentCheck{index, inode, l.verifyExtent(index, l.sliceExtent(extents, index, data))})
+		case extents.getLength() == 1:
+			report(extentCheck{index, inode, readErr})
+		default: // An unreadable sector costs only its own piece.
+			if err := c.checkRun(l, newSingleRun(index), buffer, report); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

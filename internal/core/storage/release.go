@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -16,96 +17,135 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
+// fillMethod is how a file gets its content.
+type fillMethod uint8
+
+const (
+	// fillUndecided applies while a draft's file may still turn out to equal a local file.
+	fillUndecided fillMethod = iota
+	fillByLink
+	fillByWrite
+)
+
 // fileState is the progress of one file. Release.mutex guards all but openMutex.
 type fileState struct {
-	// openMutex serializes creating, linking and opening the file for writing.
+	// openMutex serializes creating, replacing and opening the file for writing.
 	openMutex sync.Mutex
 
 	missingCount int32
+	writeCount   int32 // writes in flight
 	// generation changes whenever the stored file is found to differ from this state,
 	// which voids the result of any write or verification in flight.
-	generation  uint32
-	isSealed    bool
-	isQueued    bool // in Release.sealQueue
-	isWatchUsed bool // a file is watched at most once
+	generation uint32
+	method     fillMethod
+	isSparse   bool // not preallocated, since it shares blocks with another file
+	isSealed   bool
+	isQueued   bool       // in Release.sealQueue
+	content    contentKey // set while isSealed
+
+	watch            *watch
+	isWatchAttempted bool
+	// inheritedAt is the oldest verification that Release.checked took from a seal, or 0.
+	inheritedAt int64
 }
 
-// Release is an open release, complete or not.
+// Release is an open release or draft, complete or not.
 type Release struct {
 	*layout
-	store    *Store
-	logger   *slog.Logger
-	onChange func()
+
+	store     *Store
+	logger    *slog.Logger
+	onChange  func()
+	self      *sourceRelease // the release of the locations in its own files
+	sizeBytes int64
 
 	ctx       context.Context // cancelled by Close
 	cancel    context.CancelFunc
-	workers   sync.WaitGroup
+	calls     sync.WaitGroup // the workers, and the calls that change the disk
 	closeOnce sync.Once
+	isLoaded  atomic.Bool
+	// acceptsOldSeals is set if the release was active already when it was opened. Hashing it
+	// again would prevent no switch, so that is left to the scrub.
+	acceptsOldSeals atomic.Bool
 
-	copySignal, sealSignal, monitorSignal wakeup.Signal
-	dirtySignal, urgentSignal             wakeup.Signal
+	copySignal, sealSignal    wakeup.Signal
+	dirtySignal, urgentSignal wakeup.Signal
 
 	writeLatency latencyTracker
 
+	// Owned by the committer.
+	cachedRuns     cachedRuns
+	retryDelay     time.Duration
+	isIndexWritten bool // by the last commit
+
+	// planMutex serializes the search for local pieces and for space, and guards sources.
+	planMutex sync.Mutex
+	sources   *sourceIndex // nil unless planning is in progress, as it is until a draft has all hashes
+
 	mutex        sync.Mutex
 	progress     chan struct{} // closed and replaced after each commit, seal pass or fault
+	knownCount   int           // the leading pieces whose hashes are known; only planning changes it
 	files        []fileState
 	written      *bitset.BitSet // extents whose bytes are in their file
 	durable      *bitset.BitSet // written extents that are synced
+	presumed     *bitset.BitSet // stored extents of unknown pieces; the layout has the hashes of their bytes
+	checked      *bitset.BitSet // written or presumed extents that are right unless their file's watch breaks
 	missingBytes int64          // of extents that are not written
 	durableBytes int64
 	damagedCount int64
 
-	pending          *commitBatch
-	isCommitting     bool
-	uncommittedBytes int64 // pending or in the running commit
+	locations     []location       // by piece: where it can be read. This is the set of held pieces.
+	writtenCounts []int32          // by piece: its written extents
+	lost          map[int]struct{} // pieces for TakeLostPieces
+
+	links           map[int]sourceFile // by file with fillByLink
+	duplicates      map[int][]int      // by file: the files to link to it once it is sealed
+	reservedGarbage []manifest.Digest  // the garbage in sources, which Collect spares
+	copyQueue       copyQueue
+
+	pending                *commitBatch
+	isCommitting           bool
+	uncommittedBytes       int64 // pending or in the running commit
+	uncommittedHandleCount int
 
 	sealQueue   []int
+	checkQueue  []int32 // unchecked extents of watched files, to hash before their files are complete
 	sealedCount int
-	watcher     *watcher
-	watched     map[int]*handle // by file; each holds a reference
-	checked     *bitset.BitSet  // extents known to be correct since their file's watch began
-
-	sources []source       // by piece; nil while there is nothing to copy from donors
-	links   map[int]source // by file: an identical file to link instead of writing
 
 	fault       error
 	failedWrite *failedWrite
 	isSlow      bool
-	retryDelay  time.Duration
-	lost        map[int]struct{} // pieces to report through TakeLostPieces
 }
 
 // OpenRelease resumes or starts the release with the given manifest, which must match
-// digest. It finds the pieces that other local releases can supply, and returns a
-// *SpaceError if the rest does not fit. The context bounds only the call itself. A
-// release can be open once at a time. onChange is called when GetFault, IsSealed or
-// TakeLostPieces may have a new result; it must not block or call the store.
+// digest. It finds the pieces that other local releases can supply, takes over the files of
+// garbage, and deletes for space as the Retention allows. It returns a *SpaceError if the
+// rest does not fit. The context bounds only the call itself. A release can be open once
+// at a time.
+//
+// onChange, which may be nil, is called when GetFault, IsSealed or TakeLostPieces may have a
+// new result. It must not block or call the store.
 func (s *Store) OpenRelease(ctx context.Context, digest manifest.Digest, m *manifest.Manifest, onChange func()) (*Release, error) {
-	s.catalogMutex.Lock()
-	defer s.catalogMutex.Unlock()
-	if s.getOpenRelease(digest) != nil {
-		return nil, fmt.Errorf("open release %s: already open", digest)
-	}
-	r := newRelease(s, newLayout(s.directory, digest, m), onChange)
-	err := r.load(ctx)
-	if retention := s.retention.Load(); retention != nil && errors.Is(err, ErrDiskFull) {
+	return s.openLayout(ctx, newLayout(s.GetReleasePath(digest), digest, m), onChange)
+}
+
+func (s *Store) openLayout(ctx context.Context, l *layout, onChange func()) (*Release, error) {
+	r := newRelease(s, l, onChange)
+	if err := s.registerRelease(ctx, r); err != nil {
 		r.cancel()
-		r = newRelease(s, r.layout, onChange)
-		if err = s.deleteAllBut(ctx, slices.Concat(retention.Keep, retention.Evictable, []manifest.Digest{digest}), true); err == nil {
-			err = r.load(ctx)
-		}
+		return nil, fmt.Errorf("open release %s: %w", l.digest, err)
+	}
+	s.handles.evictAll() // Another release's idle files must not use up the descriptors.
+	err := r.resume(ctx)
+	if err == nil {
+		r.isLoaded.Store(true)
+		err = r.prepare(ctx)
 	}
 	if err != nil {
-		r.cancel()
-		return nil, fmt.Errorf("open release %s: %w", digest, err)
+		return nil, errors.Join(fmt.Errorf("open release %s: %w", l.digest, err), r.Close())
 	}
-	s.mutex.Lock()
-	s.releases[digest] = r
-	s.mutex.Unlock()
-	r.copySignal.Notify()
-	for _, run := range []func(){r.runCopier, r.runCommitter, r.runSealer, r.runMonitor} {
-		r.workers.Go(run)
+	for _, run := range []func(){r.runCopier, r.runCommitter, r.runSealer} {
+		r.calls.Go(run)
 	}
 	return r, nil
 }
@@ -116,21 +156,31 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 		store:         s,
 		logger:        s.logger.With("release_digest", l.digest.String()),
 		onChange:      onChange,
+		self:          &sourceRelease{layout: l},
+		sizeBytes:     l.manifest.GetSizeBytes(),
 		copySignal:    wakeup.NewSignal(),
 		sealSignal:    wakeup.NewSignal(),
-		monitorSignal: wakeup.NewSignal(),
 		dirtySignal:   wakeup.NewSignal(),
 		urgentSignal:  wakeup.NewSignal(),
 		progress:      make(chan struct{}),
 		files:         make([]fileState, len(l.manifest.Files)),
 		written:       l.newExtentSet(),
 		durable:       l.newExtentSet(),
+		presumed:      l.newExtentSet(),
 		checked:       l.newExtentSet(),
 		missingBytes:  l.manifest.GetSizeBytes(),
-		pending:       newCommitBatch(),
-		watched:       make(map[int]*handle),
-		links:         make(map[int]source),
+		locations:     make([]location, len(l.manifest.Pieces)),
+		writtenCounts: make([]int32, len(l.manifest.Pieces)),
 		lost:          make(map[int]struct{}),
+		links:         make(map[int]sourceFile),
+		duplicates:    make(map[int][]int),
+		pending:       newCommitBatch(),
+	}
+	if onChange == nil {
+		r.onChange = func() {}
+	}
+	if l.draft == nil {
+		r.knownCount = len(l.manifest.Pieces)
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for index, file := range l.manifest.Files {
@@ -139,63 +189,62 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 	return r
 }
 
-// load fills in the state from the disk, before any worker runs.
-func (r *Release) load(ctx context.Context) error {
-	written, durable, err := r.store.scanRelease(ctx, r.layout)
-	if err != nil {
+// prepare plans the missing content, and creates what the release needs besides its files.
+func (r *Release) prepare(ctx context.Context) error {
+	r.planMutex.Lock()
+	defer r.planMutex.Unlock()
+	if err := r.planAllFiles(ctx); err != nil {
 		return err
 	}
-	// The previous process may have died before a sync, so the first commit covers
-	// every file and directory that it left.
-	for index := range written.EachSet() {
-		r.markWrittenLocked(int(index))
-		if durable.Test(index) {
-			r.markDurableLocked(int(index))
-		}
-	}
-	for file := range r.files {
-		if r.countFileExtents(written, file) > 0 {
-			r.markEntryDirtyLocked(file)
-		}
-		r.queueSealLocked(file)
-	}
-	if _, err := r.planReuse(ctx); err != nil {
+	if err := r.reserveSpace(ctx, r.listAllFiles(), Space{}); err != nil {
 		return err
 	}
-	if err := r.checkSpace(); err != nil {
+	if err := r.store.saveManifest(r.layout); err != nil {
 		return err
 	}
-	if err := r.store.saveManifest(r.manifest.Marshal()); err != nil {
-		return err
+	if r.draft == nil {
+		r.prepareActivation()
 	}
-	r.markPathDirtyLocked(r.store.getManifestPath(r.digest))
+	r.TakeLostPieces() // No piece has been reported as held yet.
 	return nil
 }
 
-// Close stops the release's goroutines and commits the pieces written so far. The
-// files stay on disk until Collect removes them.
+// Close stops the release's goroutines and commits the pieces written so far. The files
+// stay on disk with their verification, until they are deleted or taken over.
 func (r *Release) Close() (err error) {
 	r.closeOnce.Do(func() {
+		r.mutex.Lock()
 		r.cancel()
-		r.workers.Wait()
-		err = r.commit()
-		r.stopWatching()
+		r.mutex.Unlock()
+		r.calls.Wait()
+		if r.isLoaded.Load() {
+			err = r.commit()
+		}
+		r.sealUnfinishedFiles()
 		r.store.handles.evictDirectory(r.directory)
-		r.store.mutex.Lock()
-		defer r.store.mutex.Unlock()
-		delete(r.store.releases, r.digest)
+		r.store.unregisterRelease(r, closedState{isComplete: r.isComplete(), isIndexExact: err == nil && r.isIndexWritten})
 	})
 	return err
+}
+
+// beginCall reports false if the release is closed. Otherwise Close waits for calls.Done.
+func (r *Release) beginCall() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() == nil {
+		r.calls.Add(1)
+	}
+	return r.ctx.Err() == nil
 }
 
 // GetHeldPieces returns the pieces that ReadPiece can return: those in the release's files, and
 // those that another local release supplies until they are copied.
 func (r *Release) GetHeldPieces() *bitset.BitSet {
-	held := bitset.New(uint(len(r.manifest.Pieces)))
+	held := bitset.New(uint(len(r.locations)))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for piece := range r.manifest.Pieces {
-		held.SetTo(uint(piece), r.isHeldLocked(piece))
+	for piece, source := range r.locations {
+		held.SetTo(uint(piece), source.isValid())
 	}
 	return held
 }
@@ -217,6 +266,8 @@ func (r *Release) GetDurableBytes() int64 {
 	return r.durableBytes
 }
 
+func (r *Release) isComplete() bool { return r.draft == nil && r.GetDurableBytes() == r.sizeBytes }
+
 // GetDamagedPieceCount returns how often a stored piece was found damaged or missing.
 func (r *Release) GetDamagedPieceCount() int64 {
 	r.mutex.Lock()
@@ -224,21 +275,10 @@ func (r *Release) GetDamagedPieceCount() int64 {
 	return r.damagedCount
 }
 
-func (r *Release) isHeldLocked(piece int) bool {
-	return r.locatePieceLocked(piece).layout != nil
-}
+func (r *Release) listAllFiles() []int { return listRange(0, len(r.files)) }
 
-// locatePieceLocked returns where piece can be read, or the zero source.
-func (r *Release) locatePieceLocked(piece int) source {
-	for index := range r.listPieceExtents(piece) {
-		if r.written.Test(uint(index)) {
-			return source{r.layout, index}
-		}
-	}
-	if r.sources != nil {
-		return r.sources[piece]
-	}
-	return source{}
+func listRange(first, end int) []int {
+	return slices.AppendSeq(make([]int, 0, end-first), run{first, end}.listExtents())
 }
 
 func (r *Release) broadcastProgressLocked() {
@@ -248,7 +288,7 @@ func (r *Release) broadcastProgressLocked() {
 
 // waitUntil blocks until condition, which is called with the mutex held, is true.
 func (r *Release) waitUntil(ctx context.Context, condition func() bool) error {
-	for {
+	for r.ctx.Err() == nil {
 		r.mutex.Lock()
 		isTrue, progress := condition(), r.progress
 		r.mutex.Unlock()
@@ -260,7 +300,7 @@ func (r *Release) waitUntil(ctx context.Context, condition func() bool) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-r.ctx.Done():
-			return ErrClosed
 		}
 	}
+	return ErrClosed
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"sync"
 
@@ -11,75 +12,131 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// scanRelease finds the extents of a release that are on disk. It trusts the index,
-// since every piece is hashed again before it is served or activated, and hashes
-// whatever other data the files contain. The result durable is a subset of written.
-func (s *Store) scanRelease(ctx context.Context, l *layout) (written, durable *bitset.BitSet, err error) {
+// resume fills in the state from the disk, before any worker runs.
+func (r *Release) resume(ctx context.Context) error {
+	stored, indexed, err := r.store.scanRelease(ctx, r.layout)
+	if err != nil {
+		return err
+	}
+	for file := range r.files {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if r.countFileExtents(stored, file) > 0 {
+			r.resumeFile(file, stored, indexed)
+		}
+	}
+	return nil
+}
+
+func (r *Release) resumeFile(file int, stored, indexed *bitset.BitSet) {
+	var verifiedAt int64
+	if status, err := statFile(r.getFilePath(file)); err == nil && status.mode == privateFileMode {
+		if h, err := openHandle(r.getFilePath(file)); err == nil {
+			r.store.handles.evict(r.getFilePath(file))
+			r.watchFile(file, h)
+			verifiedAt = r.store.seals.findInheritable(h, r.computeContentKey(file, stored))
+			h.release()
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The previous process may have died before a sync, so the first commit covers every
+	// file and directory that it left.
+	r.markEntryDirtyLocked(file)
+	for index := range r.listFileExtents(file) {
+		if stored.Test(uint(index)) {
+			r.inheritSealLocked(index, verifiedAt)
+			r.adoptExtentLocked(index)
+			r.setDurableLocked(index, indexed.Test(uint(index)))
+		}
+	}
+}
+
+// scanRelease finds the extents of a closed release that are on disk. It trusts the index,
+// since every piece is verified again before it is served or activated, and hashes whatever
+// other data the files contain. The result indexed is a subset of stored.
+func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bitset.BitSet, err error) {
 	if _, err := os.Lstat(l.directory); errors.Is(err, fs.ErrNotExist) {
 		return l.newExtentSet(), l.newExtentSet(), nil
 	}
-	durable = s.loadIndex(l)
+	indexed, indexErr := s.loadIndex(l)
+	if isTransientReadError(indexErr) {
+		return nil, nil, indexErr
+	}
+	stored = indexed.Clone()
+	if indexErr != nil {
+		s.logger.Warn("piece index is unusable; hashing the stored files", "release_digest", l.digest.String(), "error", indexErr)
+	} else if s.getClosedState(l.digest).isIndexExact {
+		return stored, indexed, nil
+	}
 	var candidates []int32
-	for file := range l.manifest.Files {
-		size := getStoredSize(l.getFilePath(file))
-		for index := range l.listFileExtents(file) {
-			if l.getExtentEnd(index) > size {
-				durable.Clear(uint(index))
-			} else if !durable.Test(uint(index)) && s.mayContainData(l, index) {
-				candidates = append(candidates, int32(index))
-			}
+	for file := 0; file < len(l.manifest.Files) && ctx.Err() == nil; file++ {
+		if !l.containsFile(indexed, file) {
+			candidates = s.appendUnindexedData(candidates, l, file, indexed)
 		}
 	}
-	written = durable.Clone()
 	var mutex sync.Mutex
-	err = l.processExtents(ctx, maxHashWorkers, candidates, func(index int, buffer []byte) error {
-		err := s.checkExtent(l, index, buffer)
-		if err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			written.Set(uint(index))
-		}
-		if isTransientReadError(err) {
-			return err
-		}
-		return nil
+	err = s.handles.checkExtents(ctx, l, candidates, func(check extentCheck) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		stored.SetTo(uint(check.index), check.err == nil)
 	})
-	return written, durable, err
+	return stored, indexed, errors.Join(err, ctx.Err())
 }
 
-// loadIndex returns the indexed extents, or none if the index is absent or torn.
-func (s *Store) loadIndex(l *layout) *bitset.BitSet {
-	encoded, err := os.ReadFile(s.getIndexPath(l.digest))
-	if err == nil {
-		var durable *bitset.BitSet
-		if durable, err = parseIndex(encoded, l.digest, len(l.extents)); err == nil {
-			return durable
+// loadIndex returns the indexed extents that the files are long enough to contain. With an
+// error, it returns an empty set.
+func (d directories) loadIndex(l *layout) (*bitset.BitSet, error) {
+	encoded, err := os.ReadFile(d.getIndexPath(l.digest))
+	if err != nil {
+		return l.newExtentSet(), err
+	}
+	indexed, err := parseIndex(encoded, l.digest, len(l.extents))
+	if err != nil {
+		return l.newExtentSet(), err
+	}
+	for file := range l.manifest.Files {
+		if l.countFileExtents(indexed, file) == 0 {
+			continue
+		}
+		size, extents := getStoredSize(l.getFilePath(file)), l.getFileRun(file)
+		for index := extents.end - 1; index >= extents.first && l.getExtentEnd(index) > size; index-- {
+			indexed.Clear(uint(index))
 		}
 	}
-	s.logger.Warn("piece index is unusable; hashing the stored files", "release_digest", l.digest.String(), "error", err)
-	return l.newExtentSet()
+	return indexed, nil
 }
 
-// mayContainData reports whether the extent overlaps anything but a hole. Preallocated
-// blocks that were never written are holes.
-func (s *Store) mayContainData(l *layout, index int) bool {
-	h, err := s.handles.acquire(l.getFilePath(int(l.extents[index].file)))
+// appendUnindexedData appends the extents of file that are not indexed and overlap anything
+// but a hole. Preallocated blocks that were never written are holes.
+func (s *Store) appendUnindexedData(candidates []int32, l *layout, file int, indexed *bitset.BitSet) []int32 {
+	h, err := s.handles.acquire(l.getFilePath(file))
 	if err != nil {
-		return true
+		return candidates
 	}
 	defer h.release()
-	dataOffset, err := unix.Seek(int(h.file.Fd()), l.extents[index].offset, unix.SEEK_DATA)
-	if err != nil {
-		return !errors.Is(err, unix.ENXIO)
+	descriptor, dataOffset, isSynced := int(h.file.Fd()), int64(-1), false
+	for index := range l.listFileExtents(file) {
+		offset, end := l.extents[index].offset, l.getExtentEnd(index)
+		if indexed.Test(uint(index)) || end > h.opened.size {
+			continue
+		}
+		if dataOffset < offset {
+			if dataOffset, err = unix.Seek(descriptor, offset, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+				dataOffset = math.MaxInt64
+			}
+		}
+		if dataOffset >= end {
+			continue
+		}
+		// Some file systems serve direct reads from the page cache, which keeps pages whose
+		// writeback has failed. Whether this sync fails or not, the hash decides.
+		if !isSynced {
+			_, isSynced = s.disk.sync(h.file), true
+		}
+		dropCachedPages(h, offset, end-offset)
+		candidates = append(candidates, int32(index))
 	}
-	return dataOffset < l.getExtentEnd(index)
-}
-
-// getStoredSize returns the size of the regular file at path, or 0 if there is none.
-func getStoredSize(path string) int64 {
-	status, err := statFile(path)
-	if err != nil || !status.mode.IsRegular() {
-		return 0
-	}
-	return status.size
+	return candidates
 }

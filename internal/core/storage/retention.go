@@ -1,7 +1,10 @@
 package storage
 
 import (
-	"golang.org/x/sys/unix"
+	"context"
+	"errors"
+	"maps"
+	"slices"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -20,42 +23,145 @@ type Retention struct {
 }
 
 // SetRetention replaces the retention. Until its first call, nothing is garbage.
-func (s *Store) SetRetention(retention Retention) { s.retention.Store(&retention) }
-
-// Deletion describes a release that the store has deleted.
-type Deletion struct {
-	Digest     manifest.Digest
-	FreedBytes int64 // excludes files that another release links or has taken over
-	IsForSpace bool  // false for a deletion by Collect
+func (s *Store) SetRetention(retention Retention) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retention = &retention
 }
 
-// Inventory describes the content of a data directory. It is at most a few seconds old.
-type Inventory struct {
-	// CompleteReleases are the releases of which every piece is durable, open or not.
-	CompleteReleases []manifest.Digest
-	// AvailableBytes is the free space, and ReclaimableBytes what the deletion of all
-	// garbage and evictable releases would add to it.
-	AvailableBytes, ReclaimableBytes int64
+func (s *Store) getRetention() *Retention {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.retention
 }
 
-// GetInventory never waits for the disk.
-func (s *Store) GetInventory() Inventory { return *s.inventory.Load() }
+// retentionClass orders releases by how long they are kept.
+type retentionClass uint8
 
-func (s *Store) refreshInventory() {
-	var inventory Inventory
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(s.directory, &fileSystem) == nil {
-		inventory.AvailableBytes = int64(fileSystem.Bavail) * fileSystem.Frsize
+const (
+	classGarbage retentionClass = iota
+	classEvictable
+	classKept
+	classActive
+)
+
+func (s *Store) classifyLocked(digest manifest.Digest) retentionClass {
+	switch {
+	case s.isActivatedLocked(digest):
+		return classActive
+	case s.retention == nil || s.releases[digest] != nil || slices.Contains(s.retention.Keep, digest):
+		return classKept
+	case slices.Contains(s.retention.Evictable, digest):
+		return classEvictable
 	}
-	digests, _ := s.ListReleases()
-	for _, digest := range digests {
-		if r := s.getOpenRelease(digest); r != nil {
-			if r.GetDurableBytes() == r.manifest.GetSizeBytes() {
-				inventory.CompleteReleases = append(inventory.CompleteReleases, digest)
-			}
-		} else if l, err := loadLayout(s.directory, digest); err == nil && s.loadIndex(l).All() {
-			inventory.CompleteReleases = append(inventory.CompleteReleases, digest)
+	return classGarbage
+}
+
+func (s *Store) isActivatedLocked(digest manifest.Digest) bool {
+	return slices.Contains(slices.Collect(maps.Values(s.activated)), digest)
+}
+
+// selectByClass returns those of digests that have the given class.
+func (s *Store) selectByClass(digests []manifest.Digest, class retentionClass) []manifest.Digest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return s.classifyLocked(digest) != class })
+}
+
+// closedState is what the store remembers about a release on disk.
+type closedState struct {
+	isComplete bool
+	// isIndexExact is set if the files contain no piece that the index lacks.
+	isIndexExact bool
+	// openCount changes whenever the release is opened, which outdates its snapshots.
+	openCount uint64
+}
+
+func (s *Store) getClosedState(digest manifest.Digest) closedState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closed[digest]
+}
+
+// markIncomplete records that a claimed release has lost a file.
+func (s *Store) markIncomplete(digest manifest.Digest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.closed[digest]
+	state.isComplete = false
+	s.closed[digest] = state
+}
+
+// registerRelease makes r the only user of its files, once no claim on them remains.
+func (s *Store) registerRelease(ctx context.Context, r *Release) error {
+	for {
+		s.mutex.Lock()
+		isOpen, claimEnded := s.releases[r.digest] != nil, s.claims[r.digest]
+		if !isOpen && claimEnded == nil {
+			s.changeCount++
+			state := s.closed[r.digest]
+			state.openCount = s.changeCount
+			s.releases[r.digest], s.closed[r.digest] = r, state
+			r.acceptsOldSeals.Store(s.isActivatedLocked(r.digest))
+		}
+		s.mutex.Unlock()
+		switch {
+		case isOpen:
+			return errors.New("already open")
+		case claimEnded == nil:
+			return nil
+		}
+		select {
+		case <-claimEnded:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	s.inventory.Store(&inventory)
+}
+
+func (s *Store) unregisterRelease(r *Release, state closedState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.changeCount++
+	delete(s.releases, r.digest)
+	if r.isLoaded.Load() {
+		state.openCount = s.changeCount
+		s.closed[r.digest] = state
+	}
+}
+
+// claimRelease grants the right to remove files of a closed release whose class is at most
+// maxClass, and from which only claimant copies. The release cannot be opened until endClaim.
+func (s *Store) claimRelease(digest manifest.Digest, maxClass retentionClass, claimant *Release) (state closedState, isGranted bool) {
+	// Another program may have pointed a symlink at the release.
+	linked, err := listActive(s.directory)
+	if err != nil || slices.Contains(slices.Collect(maps.Values(linked)), digest) || s.isSourceOfOthers(digest, claimant) {
+		return closedState{}, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.claims[digest] != nil || s.classifyLocked(digest) > maxClass {
+		return closedState{}, false
+	}
+	s.claims[digest] = make(chan struct{})
+	return s.closed[digest], true
+}
+
+func (s *Store) endClaim(digest manifest.Digest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.changeCount++
+	close(s.claims[digest])
+	delete(s.claims, digest)
+}
+
+// isSourceOfOthers reports whether an open release other than claimant copies from the release
+// with the given digest. Without a claimant, it is enough that one may still decide to.
+func (s *Store) isSourceOfOthers(digest manifest.Digest, claimant *Release) bool {
+	return slices.ContainsFunc(s.listRegisteredReleases(), func(r *Release) bool {
+		r.mutex.Lock()
+		isReserved := claimant == nil && slices.Contains(r.reservedGarbage, digest)
+		r.mutex.Unlock()
+		return isReserved || r != claimant && r.listUsedFiles()[digest] != nil
+	})
 }

@@ -101,9 +101,8 @@ func TestIdenticalFilesShareAnInodeAndASeal(t *testing.T) {
 func TestExpiredSealIsNotInherited(t *testing.T) {
 	weights, store := generateBytes(1, 5*testPieceSize), openTemporaryStore(t)
 	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
-	expired, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
-	flipByte(t, first.getPath("a.bin"), 0)
-	expired.status, expired.verifiedAt = mustStatFile(t, first.getPath("a.bin")), time.Now().Add(-maxSealAge)
+	expired := rotByte(t, store, first.getPath("a.bin"), 0)
+	expired.verifiedAt = time.Now().Add(-maxSealAge).UnixNano()
 	store.seals.add(expired)
 	require.Equal(t, 1, installRelease(t, store, newFixture(content{"b.bin": weights})).writtenCount)
 }

@@ -46,14 +46,19 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 		budgetBytes = min(budgetBytes, 0) + bytesPerSecond*int64(scrubInterval/time.Second)
 		advanced := make(map[manifest.Digest]scrubCursor)
 		for _, r := range s.listOpenReleases() {
+			if !r.beginCall() {
+				continue
+			}
 			cursor := cursors[r.digest]
 			r.scrubStatuses(&cursor)
 			budgetBytes -= r.scrubContent(ctx, &cursor, budgetBytes, minScrubAge)
 			advanced[r.digest] = cursor
+			r.calls.Done()
 		}
 		cursors = advanced
 		s.restoreSymlinks()
-		s.refreshInventory()
+		s.refreshSpaceReport()
+		s.seals.writeLog()
 	}
 }
 
@@ -86,20 +91,22 @@ func (r *Release) getWrittenSize(file int) int64 {
 func (r *Release) scrubContent(ctx context.Context, cursor *scrubCursor, budgetBytes int64, minAge time.Duration) (readBytes int64) {
 	for range min(maxScrubStatCount, len(r.files)) {
 		file := cursor.hashFile
-		current, isIntact := r.store.seals.findIntact(r.getFilePath(file), r.contentKeys[file])
+		current, _, isIntact := r.findSeal(file)
 		if current != cursor.startSeal {
 			cursor.startSeal, cursor.hashedCount = current, 0
 		}
-		if isIntact && r.isFileSealed(file) && time.Since(current.verifiedAt) >= minAge {
-			buffer := make([]byte, min(int64(r.largestPieceSize), r.getFileSize(file)))
-			for ; isIntact && cursor.hashedCount < len(r.manifest.Files[file].Pieces); cursor.hashedCount++ {
+		if isIntact && current.getAge().Abs() >= minAge {
+			var buffer []byte
+			for extents := r.getFileRun(file); isIntact && cursor.hashedCount < extents.getLength(); cursor.hashedCount++ {
 				if readBytes >= budgetBytes || ctx.Err() != nil || r.ctx.Err() != nil {
 					return readBytes
 				}
-				index := int(r.fileStarts[file]) + cursor.hashedCount
+				index := extents.first + cursor.hashedCount
 				readBytes += r.getExtentSize(index)
-				// After an error the next pass tries the file again.
-				isIntact, _ = r.verifyExtent(index, current.status.inode, buffer)
+				isIntact = false // After an error the next pass tries the file again.
+				_ = r.store.handles.checkRun(r.layout, newSingleRun(index), &buffer, func(check extentCheck) {
+					isIntact = r.applyCheck(check, current.status.inode)
+				})
 			}
 			if isIntact {
 				r.store.seals.renew(current)

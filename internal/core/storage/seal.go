@@ -2,17 +2,17 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"syscall"
 )
 
 const (
-	// maxSealAge is how long a seal spares another release from hashing a shared file.
-	// It bounds the exposure to bit rot, which changes no timestamp.
-	maxSealAge = 24 * time.Hour
 	// maxSealBatchSize is the number of files that share one wait for a timestamp tick.
 	maxSealBatchSize = 4096
+	// maxCheckBatchSize is the number of extents that are hashed between two looks at the seal queue.
+	maxCheckBatchSize = 1024
 )
 
 // IsSealed reports whether every file is verified, read-only and durable.
@@ -44,27 +44,44 @@ func (r *Release) WaitSealed(ctx context.Context) error {
 func (r *Release) checkSeals(first, end int) bool {
 	areAllIntact := true
 	for file := first; file < end; file++ {
-		if !r.isFileSealed(file) {
-			areAllIntact = false
-		} else if _, isIntact := r.store.seals.findIntact(r.getFilePath(file), r.contentKeys[file]); !isIntact {
-			areAllIntact = false
-			r.invalidateFile(file)
+		s, isSealed, isIntact := r.findSeal(file)
+		if !isIntact || s.verifiedAt == 0 && !r.acceptsOldSeals.Load() {
+			if areAllIntact = false; isSealed {
+				r.invalidateFile(file)
+			}
 		}
 	}
 	return areAllIntact
 }
 
-func (r *Release) isFileSealed(file int) bool {
+// findSeal returns the seal of a file that is sealed and has not changed since.
+func (r *Release) findSeal(file int) (s seal, isSealed, isIntact bool) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.files[file].isSealed
+	isSealed, content := r.files[file].isSealed, r.files[file].content
+	r.mutex.Unlock()
+	if isSealed {
+		s, isIntact = r.store.seals.findIntact(r.getFilePath(file), content)
+	}
+	return s, isSealed, isIntact
+}
+
+func (s *fileState) isReadyToSeal() bool {
+	return s.missingCount == 0 && s.writeCount == 0 && !s.isSealed
 }
 
 // queueSealLocked hands a file to the sealer if it is complete.
 func (r *Release) queueSealLocked(file int) {
-	if state := &r.files[file]; state.missingCount == 0 && !state.isQueued {
+	if state := &r.files[file]; state.isReadyToSeal() && !state.isQueued {
 		state.isQueued = true
 		r.sealQueue = append(r.sealQueue, file)
+		r.sealSignal.Notify()
+	}
+}
+
+// queueCheckLocked has an unchecked extent hashed early, if a watch can preserve the result.
+func (r *Release) queueCheckLocked(index int) {
+	if r.files[r.getExtentFile(index)].watch != nil && !r.checked.Test(uint(index)) {
+		r.checkQueue = append(r.checkQueue, int32(index))
 		r.sealSignal.Notify()
 	}
 }
@@ -79,89 +96,78 @@ type sealAttempt struct {
 
 func (r *Release) runSealer() {
 	for r.sealSignal.Wait(r.ctx) {
+		r.waitForRecovery(nil) // Each failed commit would have the files hashed again.
 		err := r.sealQueuedFiles()
 		if err == nil {
-			err = r.checkResumedExtents()
+			err = r.checkQueuedExtents()
 		}
 		if err != nil {
 			r.waitForRecovery(err)
 			r.sealSignal.Notify()
 		}
-		r.mutex.Lock()
-		isFinished := r.sealedCount == len(r.files)
-		r.mutex.Unlock()
-		if isFinished {
-			r.stopWatching()
-		}
 	}
+}
+
+// takeBatch removes up to limit elements from the start of queue, and reports whether more remain.
+func takeBatch[T any](queue *[]T, limit int) (batch []T, hasMore bool) {
+	count := min(len(*queue), limit)
+	if batch, *queue = slices.Clip((*queue)[:count]), (*queue)[count:]; len(*queue) == 0 {
+		*queue = nil
+	}
+	return batch, *queue != nil
 }
 
 func (r *Release) sealQueuedFiles() error {
-	for r.ctx.Err() == nil {
-		attempts := r.dequeueSealAttempts()
-		if len(attempts) == 0 {
-			return nil
-		}
-		err := r.sealFiles(attempts)
-		r.mutex.Lock()
-		for _, attempt := range attempts {
-			if !r.files[attempt.file].isSealed {
-				r.queueSealLocked(attempt.file)
-			}
-		}
-		if r.sealedCount == len(r.files) {
-			r.urgentSignal.Notify()
-			r.monitorSignal.Notify()
-			r.broadcastProgressLocked()
-		}
-		if len(r.links) > 0 {
-			r.copySignal.Notify()
-		}
-		r.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *Release) dequeueSealAttempts() []sealAttempt {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	count := min(len(r.sealQueue), maxSealBatchSize)
 	var attempts []sealAttempt
-	for _, file := range r.sealQueue[:count] {
-		state := &r.files[file]
-		state.isQueued = false
-		if state.missingCount == 0 && !state.isSealed {
-			attempts = append(attempts, sealAttempt{file: file, generation: state.generation})
+	r.mutex.Lock()
+	files, hasMore := takeBatch(&r.sealQueue, maxSealBatchSize)
+	for _, file := range files {
+		if r.files[file].isQueued = false; r.files[file].isReadyToSeal() {
+			attempts = append(attempts, sealAttempt{file: file, generation: r.files[file].generation})
 		}
 	}
-	if r.sealQueue = r.sealQueue[count:]; len(r.sealQueue) == 0 {
-		r.sealQueue = nil
-	} else {
+	r.mutex.Unlock()
+	if hasMore {
 		r.sealSignal.Notify()
 	}
-	return attempts
+	if len(attempts) == 0 {
+		return nil
+	}
+	err := r.sealFiles(attempts)
+	r.store.seals.writeLog()
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, attempt := range attempts {
+		r.queueSealLocked(attempt.file)
+	}
+	if r.sealedCount == len(r.files) {
+		r.urgentSignal.Notify()
+		r.onChange()
+		r.broadcastProgressLocked()
+	}
+	return err
 }
 
 func (r *Release) sealFiles(candidates []sealAttempt) error {
-	attempts := make(map[int]sealAttempt)
+	attempts := make(map[int]*sealAttempt)
 	var newestChange int64
 	for _, attempt := range candidates {
-		path, content := r.getFilePath(attempt.file), r.contentKeys[attempt.file]
-		existing, isIntact := r.store.seals.findIntact(path, content)
-		if isIntact && existing.status.mode == r.getSealedMode(attempt.file) && time.Since(existing.verifiedAt) < maxSealAge {
-			r.markSealed(attempt)
+		if err := r.ctx.Err(); err != nil {
+			return err
+		}
+		attempt.seal.content = r.computeContentKey(attempt.file, nil)
+		existing, isIntact := r.store.seals.findIntact(r.getFilePath(attempt.file), attempt.seal.content)
+		if isIntact && existing.status.mode == r.getFinalMode(attempt.file) && (existing.isFresh() || r.acceptsOldSeals.Load()) {
+			r.markSealed(&attempt)
 			continue
 		}
-		status, isReady, err := r.freezeFile(attempt.file)
+		status, isReady, err := r.setFinalMode(attempt.file)
 		if err != nil {
 			return err
 		}
 		if isReady {
-			attempt.seal = seal{status: status, content: content, verifiedAt: time.Now()}
-			attempts[attempt.file] = attempt
+			attempt.seal.status, attempts[attempt.file] = status, &attempt
 			newestChange = max(newestChange, status.ctime)
 		}
 	}
@@ -172,9 +178,13 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 	r.mutex.Unlock()
 	waitForTimestampTick(newestChange)
 
-	err := r.processExtents(r.ctx, maxHashWorkers, r.listUncheckedExtents(attempts), func(index int, buffer []byte) error {
-		_, err := r.verifyExtent(index, attempts[int(r.extents[index].file)].seal.status.inode, buffer)
-		return err
+	var unchecked []int32
+	for _, attempt := range attempts {
+		unchecked = append(unchecked, r.endFileWatch(attempt.file, &attempt.seal)...)
+	}
+	slices.Sort(unchecked)
+	err := r.store.handles.checkExtents(r.ctx, r.layout, unchecked, func(check extentCheck) {
+		r.applyCheck(check, attempts[r.getExtentFile(check.index)].seal.status.inode)
 	})
 	if err != nil {
 		return err
@@ -188,29 +198,25 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 	return nil
 }
 
-// freezeFile gives a complete file its final mode and returns its status. It reports
+// setFinalMode gives a complete file its final mode and returns its status. It reports
 // false if the stored file is not what the release's state says.
-func (r *Release) freezeFile(file int) (status fileStatus, isReady bool, err error) {
-	path, size, mode := r.getFilePath(file), r.getFileSize(file), r.getSealedMode(file)
+func (r *Release) setFinalMode(file int) (status fileStatus, isReady bool, err error) {
+	path, size, mode := r.getFilePath(file), r.getFileSize(file), r.getFinalMode(file)
 	status, err = statFile(path)
 	if err != nil || !status.mode.IsRegular() || status.size != size {
-		r.invalidateFile(file)
-		if size > getStoredSize(path) {
+		if r.invalidateFile(file); size > getStoredSize(path) {
 			return status, false, nil
 		}
-		// An empty or overlong file needs no piece, only its size.
-		h, err := r.acquireWritable(file)
-		if err == nil {
-			h.release()
-		}
-		return status, false, err
+		return status, false, r.allocateFile(file) // An empty or overlong file needs no piece, only its size.
 	}
 	if status.mode != mode {
-		if err := r.store.disk.chmod(path, mode); err != nil {
+		if err = r.store.disk.chmod(path, mode); errors.Is(err, syscall.EPERM) {
+			return status, false, r.store.disk.vacate(path) // Another user has replaced the file.
+		} else if err != nil {
 			return status, false, err
 		}
 		r.mutex.Lock()
-		r.markFileDirtyLocked(file)
+		r.markFileDirtyLocked(file, nil)
 		r.mutex.Unlock()
 		if status, err = statFile(path); err == nil && status.mode != mode {
 			return status, false, fmt.Errorf("%s has mode %s after a change to %s", path, status.mode, mode)
@@ -219,65 +225,112 @@ func (r *Release) freezeFile(file int) (status fileStatus, isReady bool, err err
 	return status, err == nil && status.size == size, nil
 }
 
-// listUncheckedExtents ends the watches of the files, whose status now shows any change,
-// and returns the extents that no watch vouches for.
-func (r *Release) listUncheckedExtents(attempts map[int]sealAttempt) []int32 {
+// endFileWatch ends the watch of a file whose status in pending now shows any change. It
+// sets pending.verifiedAt, and returns the stored extents that remain to be hashed.
+func (r *Release) endFileWatch(file int, pending *seal) []int32 {
+	var stored, unchecked []int32
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pollWatcherLocked()
-	var extents []int32
-	for file, attempt := range attempts {
-		h, isWatched := r.watched[file]
-		isExclusive := isWatched && h.opened.inode == attempt.seal.status.inode
-		for index := range r.listFileExtents(file) {
-			if !isExclusive || !r.checked.Test(uint(index)) {
-				extents = append(extents, int32(index))
+	for index := range r.listFileExtents(file) {
+		if r.written.Test(uint(index)) || r.presumed.Test(uint(index)) {
+			if stored = append(stored, int32(index)); !r.checked.Test(uint(index)) {
+				unchecked = append(unchecked, int32(index))
 			}
 		}
-		r.unwatchFileLocked(file)
 	}
-	slices.Sort(extents)
-	return extents
+	inheritedAt := r.files[file].inheritedAt
+	ended := r.detachWatchLocked(file)
+	r.mutex.Unlock()
+	pending.verifiedAt = getUnixNanoseconds()
+	if !r.store.watcher.endWatch(ended, r.getFilePath(file)) || ended.inode != pending.status.inode {
+		return stored
+	}
+	if inheritedAt != 0 {
+		pending.verifiedAt = inheritedAt
+	}
+	return unchecked
 }
 
-// verifyExtent hashes an extent of the file with the given inode, and reports damage.
-func (r *Release) verifyExtent(index int, inode uint64, buffer []byte) (isIntact bool, err error) {
-	file := int(r.extents[index].file)
-	h, err := r.store.handles.acquire(r.getFilePath(file))
-	if err == nil {
-		defer h.release()
-		if h.opened.inode != inode {
-			r.invalidateFile(file)
-			return false, nil
-		}
-		if buffer, err = r.store.readBytesFrom(h, r.layout, index, buffer); err == nil {
-			_, err = r.manifest.VerifyPiece(int(r.extents[index].piece), buffer)
-		}
+// applyCheck reports whether an extent of the file with the given inode was found intact, and
+// otherwise reports the damage.
+func (r *Release) applyCheck(check extentCheck, inode uint64) bool {
+	switch {
+	case check.inode != 0 && check.inode != inode:
+		r.invalidateFile(r.getExtentFile(check.index))
+	case check.err != nil:
+		r.reportDamagedExtent(check.index, check.err)
+	default:
+		return true
 	}
-	if err == nil || isTransientReadError(err) {
-		return err == nil, err
-	}
-	r.reportDamagedExtent(index, err)
-	return false, nil
+	return false
 }
 
-// markSealed completes an attempt, unless damage to the file was found meanwhile.
-func (r *Release) markSealed(attempt sealAttempt) {
-	// A descriptor open for writing would keep a repaired file from being executed.
-	path := r.getFilePath(attempt.file)
-	if h := r.store.handles.getCached(path); h != nil {
-		if h.isWritable {
-			r.store.handles.evict(path)
-		}
-		h.release()
-	}
+// markSealed completes an attempt, unless damage to the file was found meanwhile. An attempt
+// without a status relies on a seal that the table has already.
+func (r *Release) markSealed(attempt *sealAttempt) {
+	r.store.handles.evict(r.getFilePath(attempt.file)) // A writable descriptor would keep the file from being executed.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if state := &r.files[attempt.file]; state.generation == attempt.generation {
-		if attempt.seal != (seal{}) {
-			r.store.seals.add(attempt.seal)
-		}
-		state.isSealed = true
-		r.sealedCount++
+	state := &r.files[attempt.file]
+	if state.generation != attempt.generation {
+		return
 	}
+	if attempt.seal.status != (fileStatus{}) {
+		r.store.seals.add(attempt.seal)
+	}
+	state.isSealed, state.content = true, attempt.seal.content
+	r.sealedCount++
+	for _, duplicate := range r.duplicates[attempt.file] {
+		r.queueLinkLocked(duplicate)
+	}
+	delete(r.duplicates, attempt.file)
+}
+
+// checkQueuedExtents hashes extents that watched files contained before their watch began, so
+// that sealing has nothing left to read. Sealing covers any that this call fails to hash.
+func (r *Release) checkQueuedExtents() error {
+	watches := make(map[int]*watch)
+	r.mutex.Lock()
+	extents, hasMore := takeBatch(&r.checkQueue, maxCheckBatchSize)
+	extents = slices.DeleteFunc(extents, func(index int32) bool {
+		file := r.getExtentFile(int(index))
+		watches[file] = r.files[file].watch
+		return watches[file] == nil || !r.written.Test(uint(index)) || r.checked.Test(uint(index))
+	})
+	r.mutex.Unlock()
+	if hasMore {
+		r.sealSignal.Notify()
+	}
+	return r.store.handles.checkExtents(r.ctx, r.layout, extents, func(check extentCheck) {
+		file := r.getExtentFile(check.index)
+		if r.applyCheck(check, watches[file].inode) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			if r.files[file].watch == watches[file] && r.written.Test(uint(check.index)) {
+				r.checked.Set(uint(check.index))
+			}
+		}
+	})
+}
+
+// sealUnfinishedFiles ends the watches of a closing release. It seals what they have shown to
+// be right, so that neither a restart nor a takeover has to hash it again.
+func (r *Release) sealUnfinishedFiles() {
+	pending := make(map[int]*seal)
+	var newestChange int64
+	r.mutex.Lock()
+	durable := r.durable.Union(r.presumed)
+	watched := slices.DeleteFunc(r.listAllFiles(), func(file int) bool { return r.files[file].watch == nil })
+	r.mutex.Unlock()
+	for _, file := range watched {
+		status, _ := statFile(r.getFilePath(file)) // The zero status matches no watch.
+		pending[file] = &seal{status: status, content: r.computeContentKey(file, durable)}
+		newestChange = max(newestChange, status.ctime)
+	}
+	waitForTimestampTick(newestChange)
+	for file, s := range pending {
+		if unchecked := r.endFileWatch(file, s); len(unchecked) == 0 && r.countFileExtents(durable, file) > 0 {
+			r.store.seals.add(*s)
+		}
+	}
+	r.store.seals.writeLog()
 }

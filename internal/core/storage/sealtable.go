@@ -1,87 +1,116 @@
 package storage
 
 import (
-	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// fileStatus is the part of an inode that shows whether the file changed. No system
-// call sets ctime to a chosen value, so every later change makes it differ.
-type fileStatus struct {
-	inode, linkCount uint64
-	size             int64
-	mode             fs.FileMode
-	mtime, ctime     int64 // nanoseconds
-}
-
-func newFileStatus(info fs.FileInfo) fileStatus {
-	stat := info.Sys().(*syscall.Stat_t)
-	return fileStatus{
-		inode:     stat.Ino,
-		linkCount: uint64(stat.Nlink), //nolint:unconvert // Nlink has 32 bits on arm64.
-		size:      stat.Size,
-		mode:      info.Mode(),
-		mtime:     stat.Mtim.Nano(),
-		ctime:     stat.Ctim.Nano(),
-	}
-}
-
-func statFile(path string) (fileStatus, error) {
-	info, err := os.Lstat(path)
-	if err != nil {
-		return fileStatus{}, err
-	}
-	return newFileStatus(info), nil
-}
-
-// maxTimestampTick is the longest period of the kernel's coarse clock (CONFIG_HZ=100).
-const maxTimestampTick = 10 * time.Millisecond
-
-// waitForTimestampTick returns once a new write must get a ctime above the given one.
-// Before Linux 6.13, all changes within one tick share a timestamp.
-func waitForTimestampTick(ctime int64) {
-	for start := time.Now(); time.Since(start) < 2*maxTimestampTick; time.Sleep(time.Millisecond) {
-		var now unix.Timespec
-		if unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) == nil && now.Nano() > ctime {
-			return
-		}
-	}
-}
+const (
+	// maxSealAge is how long a seal spares a release from hashing a file. It bounds the
+	// exposure to bit rot, which changes no timestamp.
+	maxSealAge = 24 * time.Hour
+	// maxObsoleteSealRecords is how many records the log may have beyond twice the seals.
+	maxObsoleteSealRecords = 1024
+)
 
 // seal records that a file with this status had this content.
 type seal struct {
-	status     fileStatus
-	content    contentKey
-	verifiedAt time.Time
+	status  fileStatus
+	content contentKey
+	// verifiedAt is when the oldest part was hashed, in Unix nanoseconds. It is 0 for a seal
+	// from an earlier mount, since a crash or a file system check can change data unnoticed.
+	verifiedAt int64
 }
 
-// sealTable holds the seals that this process made. They are kept by inode, so that
-// releases which share a file through hard links share its seal.
+func getUnixNanoseconds() int64 { return time.Now().UnixNano() }
+
+func (s seal) getAge() time.Duration { return time.Since(time.Unix(0, s.verifiedAt)) }
+
+func (s seal) isFresh() bool { return s.getAge().Abs() < maxSealAge }
+
+// sealTable holds the seals of a store. They are kept by inode, so that releases which
+// share a file share its seal. A log that is never synced carries them over a restart.
 type sealTable struct {
+	disk    disk
+	logPath string
+	mountID mountID
+
 	// relinkMutex hides the moment between a link count change and the seal's update.
 	relinkMutex sync.RWMutex
 
-	mutex sync.Mutex
-	seals map[uint64]seal
+	logMutex    sync.Mutex
+	loggedCount int // the records in the log, or -1 if it must be rewritten
+
+	mutex    sync.Mutex
+	seals    map[uint64]seal
+	unlogged []seal // a seal without a link count stands for a removal
 }
 
-func newSealTable() *sealTable { return &sealTable{seals: make(map[uint64]seal)} }
+func openSealTable(d disk, logPath string, currentMount mountID) *sealTable {
+	t := &sealTable{disk: d, logPath: logPath, mountID: currentMount, loggedCount: -1, seals: make(map[uint64]seal)}
+	encoded, _ := os.ReadFile(logPath) // A lost log only costs hashing.
+	for _, s := range parseSealLog(encoded, currentMount) {
+		if t.seals[s.status.inode] = s; s.status.linkCount == 0 {
+			delete(t.seals, s.status.inode)
+		}
+	}
+	return t
+}
+
+// writeLog appends the changes since its last call.
+func (t *sealTable) writeLog() {
+	t.logMutex.Lock()
+	defer t.logMutex.Unlock()
+	t.mutex.Lock()
+	records := t.unlogged
+	t.unlogged = nil
+	isRewritten := len(records) > 0 && (t.loggedCount < 0 || t.loggedCount > 2*len(t.seals)+maxObsoleteSealRecords)
+	var encoded []byte
+	if isRewritten {
+		records, encoded, t.loggedCount = slices.Collect(maps.Values(t.seals)), encodeSealLogHeader(t.mountID), 0
+	}
+	t.mutex.Unlock()
+	for _, s := range records {
+		encoded = appendSealRecord(encoded, s)
+	}
+	if t.loggedCount += len(records); len(encoded) > 0 && t.disk.appendFile(t.logPath, encoded, isRewritten) != nil {
+		// A log that lacks a removal must not be used.
+		t.loggedCount = -1
+		_ = t.disk.removeAll(t.logPath)
+	}
+}
 
 func (t *sealTable) add(s seal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.addLocked(s)
+}
+
+func (t *sealTable) addLocked(s seal) {
 	t.seals[s.status.inode] = s
+	t.unlogged = append(t.unlogged, s)
 }
 
 func (t *sealTable) remove(inode uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.seals, inode)
+	if _, isPresent := t.seals[inode]; isPresent {
+		delete(t.seals, inode)
+		t.unlogged = append(t.unlogged, seal{status: fileStatus{inode: inode}})
+	}
+}
+
+// renew records that the file of s was hashed again, unless s is no longer its seal.
+func (t *sealTable) renew(s seal) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.seals[s.status.inode] == s {
+		s.verifiedAt = getUnixNanoseconds()
+		t.addLocked(s)
+	}
 }
 
 // findByStatus returns the seal of a file that has not changed since it was sealed.
@@ -102,37 +131,40 @@ func (t *sealTable) findIntact(path string, content contentKey) (seal, bool) {
 	return s, err == nil && isIntact && s.content == content
 }
 
-// changeLinkCount calls change, which adds or removes a hard link of h's file and so
-// changes its ctime. An intact seal stays intact unless the size, mode or mtime changed
-// meanwhile.
-func (t *sealTable) changeLinkCount(h *handle, change func() error) error {
-	t.relinkMutex.Lock()
-	defer t.relinkMutex.Unlock()
-	before, err := h.file.Stat()
-	if err != nil {
-		return err
+// findInheritable returns the time of verification of h's file, if the file is at path and
+// has an intact, fresh seal for content. Otherwise it returns 0.
+func (t *sealTable) findInheritable(h *handle, content contentKey) (verifiedAt int64) {
+	if s, isIntact := t.findIntact(h.file.Name(), content); isIntact && s.isFresh() && s.status.inode == h.opened.inode {
+		return s.verifiedAt
 	}
-	if err := change(); err != nil {
-		return err
-	}
-	after, err := h.file.Stat()
-	if err != nil {
-		return err
-	}
-	if s, isIntact := t.findByStatus(newFileStatus(before)); isIntact {
-		status := newFileStatus(after)
-		s.status.linkCount, s.status.ctime = status.linkCount, status.ctime
-		t.add(s)
-	}
-	return nil
+	return 0
 }
 
-// renew records that the file of s was verified again, unless s is no longer its seal.
-func (t *sealTable) renew(s seal) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.seals[s.status.inode] == s {
-		s.verifiedAt = time.Now()
-		t.seals[s.status.inode] = s
+// changeLinks calls change, which adds, moves or removes a name of the file at path and so
+// changes its ctime. An intact seal stays intact unless the size, mode or mtime changed
+// meanwhile. Calls do not overlap, so the status that change receives stays current.
+func (t *sealTable) changeLinks(path string, change func(fileStatus) error) error {
+	file, err := openStatusOnly(path)
+	if err != nil {
+		return err
 	}
+	defer file.Close() // Freeing the blocks of a removed file holds no lock.
+	t.relinkMutex.Lock()
+	defer t.relinkMutex.Unlock()
+	before, err := statOpenFile(file)
+	if err == nil {
+		err = change(before)
+	}
+	if err != nil {
+		return err
+	}
+	after, err := statOpenFile(file)
+	// With whole seconds, the new ctime would hide the changes of up to a second.
+	if s, isIntact := t.findByStatus(before); isIntact && err == nil && after.linkCount > 0 && !isWholeSecond(after.ctime) {
+		s.status.linkCount, s.status.ctime = after.linkCount, after.ctime
+		t.add(s)
+	} else {
+		t.remove(before.inode)
+	}
+	return nil
 }

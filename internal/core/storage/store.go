@@ -1,27 +1,30 @@
 // Package storage keeps releases in a data directory: it writes verified pieces in
-// place, makes them durable, serves them, and switches the "current" symlink.
+// place, makes them durable, serves them, and switches the "current" symlinks.
 // docs/formats/storage.md describes the directory.
 //
 // # Invariants
 //
-//   - Only bytes that match the manifest are written to a release's files or returned
-//     from them. A write therefore cannot damage a release that shares the inode.
+//   - Only bytes that match the manifest are returned from a release's files. A file with
+//     several links is complete, and receives only bytes that are right for all of them.
 //   - A piece counts as durable only after its file and every directory above it were
-//     synced. The piece index is a cache: losing it costs hashing, never a download.
-//   - A release is activated only if this process sealed every file, and no file has
-//     changed since.
-//   - Collect never removes the active release, an open release, or a release that an
-//     open one still copies from.
+//     synced. The index and the seal log are caches: losing them costs hashing, never a download.
+//   - Data that this process did not write is hashed from the disk, not from the page cache.
+//   - A release is activated only if every file has a seal from this mount of the file
+//     system, and has not changed since.
+//   - Opening and activating a complete release allocates no block or inode, and waits for
+//     no other release.
+//   - Only garbage is taken over, and only garbage or evictable releases are deleted.
 //
 // # Concurrency
 //
-// Store and Release are safe for concurrent use. An open Release owns four goroutines
-// (copier, committer, sealer, monitor), which sleep while there is no work and which
-// Close awaits. Release.mutex is never held during disk I/O or a callback. The lock
-// order is Store.catalogMutex, Store.activationMutex, Store.mutex, fileState.openMutex, Release.mutex.
+// Store and Release are safe for concurrent use. An open Release owns three goroutines
+// (copier, committer, sealer), which sleep while there is no work and which Close awaits.
+// Store.mutex and Release.mutex guard memory only, and are never held together or during
+// I/O. Release.planMutex and Store.activationMutex precede fileState.openMutex.
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,9 +33,9 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/semaphore"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -43,11 +46,14 @@ const (
 	lockName      = "lock"
 	currentName   = "current"
 	channelsName  = "channels"
-	probeName     = "probe"
 	releasesName  = "releases"
 	manifestsName = "manifests"
 	indexesName   = "indexes"
 	stateName     = "state"
+	sealLogName   = "seals"    // in indexesName
+	probeName     = ".probe"   // in releasesName
+	rebuildName   = ".rebuild" // in releasesName
+	trashPrefix   = ".trash-"  // in releasesName
 )
 
 const formatVersion = "rackswarm data directory 1"
@@ -56,17 +62,14 @@ const (
 	publicDirectoryMode  fs.FileMode = 0o755
 	privateDirectoryMode fs.FileMode = 0o700
 	privateFileMode      fs.FileMode = 0o600
-	sealedFileMode       fs.FileMode = 0o444
-	sealedExecutableMode fs.FileMode = 0o555
+	finalFileMode        fs.FileMode = 0o444
+	finalExecutableMode  fs.FileMode = 0o555
 )
 
 // Options configures a Store. The zero value is valid.
 type Options struct {
 	// Logger receives damage and disk fault reports. Nil discards them.
 	Logger *slog.Logger
-	// IsPageCacheUnbounded leaves all pages to the kernel. It spares disk reads on a node
-	// that serves each piece several times, and has no model to keep resident.
-	IsPageCacheUnbounded bool
 	// OnDeleted is called after each deletion of a release. It may be nil.
 	OnDeleted func(Deletion)
 
@@ -76,27 +79,32 @@ type Options struct {
 
 // Store is a locked data directory.
 type Store struct {
-	directory string
-	logger    *slog.Logger
-	lock      *flock.Flock
-	disk      disk
-	handles   *handleCache
-	pages     *pageCache
-	seals     *sealTable
-	canWatch  bool
+	directories
 
-	// catalogMutex keeps Collect from removing a release that is being opened or
-	// chosen as a donor.
-	catalogMutex sync.Mutex
-	// activationMutex serializes changes of the "current" symlink.
+	options Options
+	logger  *slog.Logger
+	lock    *flock.Flock
+	disk    disk
+	handles *handleCache
+	seals   *sealTable
+	watcher *watcher
+	// anchors are the entries whose loss checkDirectory detects, by path.
+	anchors map[string]fs.FileInfo
+
 	activationMutex sync.Mutex
-	activated       map[string]manifest.Digest // by channel: the target that its symlink should have
-	retention       atomic.Pointer[Retention]
-	inventory       atomic.Pointer[Inventory]
-	onDeleted       func(Deletion)
+	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.
+	deletionSlot  *semaphore.Weighted
+	reportedTrash map[string]bool
 
-	mutex    sync.Mutex
-	releases map[manifest.Digest]*Release
+	mutex     sync.Mutex
+	releases  map[manifest.Digest]*Release // open, or being opened or closed
+	closed    map[manifest.Digest]closedState
+	claims    map[manifest.Digest]chan struct{} // closed when the claim ends
+	activated map[string]manifest.Digest        // by channel: the target that its symlink should have
+	retention *Retention
+	space     spaceReport
+	// changeCount counts the events that change which files the stored releases have or share.
+	changeCount uint64
 }
 
 // Open creates the data directory if necessary and locks it. It returns ErrLocked if
@@ -107,34 +115,27 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("create data directory %q: %w", dataDirectory, err)
 	}
 	s := &Store{
-		directory: directory,
-		logger:    options.Logger,
-		lock:      flock.New(filepath.Join(directory, lockName)),
-		disk:      disk{intercept: options.intercept},
-		handles:   newHandleCache(),
-		seals:     newSealTable(),
-		canWatch:  isLocalFileSystem(directory) && !options.isWatchDisabled,
-		onDeleted: options.OnDeleted,
-		releases:  make(map[manifest.Digest]*Release),
-	}
-	s.pages = newPageCache(s.handles)
-	s.pages.isUnbounded = options.IsPageCacheUnbounded
-	if s.logger == nil {
-		s.logger = slog.New(slog.DiscardHandler)
+		options:       options,
+		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		lock:          flock.New(filepath.Join(directory, lockName)),
+		disk:          disk{intercept: options.intercept},
+		handles:       newHandleCache(),
+		deletionSlot:  semaphore.NewWeighted(1),
+		reportedTrash: make(map[string]bool),
+		releases:      make(map[manifest.Digest]*Release),
+		closed:        make(map[manifest.Digest]closedState),
+		claims:        make(map[manifest.Digest]chan struct{}),
 	}
 	isLocked, err := s.lock.TryLock()
 	if err == nil && !isLocked {
 		err = ErrLocked
 	}
 	if err == nil {
-		err = s.initialize()
+		err = s.initialize(directory)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", dataDirectory, err), s.lock.Close())
 	}
-	s.activated = s.ListActive()
-	s.pages.setLiveDirectory(s.GetReleasePath(s.activated[DefaultChannel]))
-	s.refreshInventory()
 	return s, nil
 }
 
@@ -144,7 +145,8 @@ func (s *Store) Close() error {
 	for _, release := range s.listOpenReleases() {
 		errs = append(errs, release.Close())
 	}
-	s.handles.evictDirectory(s.directory)
+	s.handles.evictAll()
+	s.watcher.close()
 	return errors.Join(append(errs, s.lock.Close())...)
 }
 
@@ -154,12 +156,12 @@ func (s *Store) GetStateDirectory() string { return GetStateDirectory(s.director
 // GetStateDirectory is Store.GetStateDirectory for a reader that does not lock dataDirectory.
 func GetStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, stateName) }
 
-// GetReleasePath returns the absolute path of the directory that holds a release's files.
-func (s *Store) GetReleasePath(digest manifest.Digest) string {
-	return s.getPath(releasesName, digest.String())
+// listOpenReleases omits the releases that are still being opened.
+func (s *Store) listOpenReleases() []*Release {
+	return slices.DeleteFunc(s.listRegisteredReleases(), func(r *Release) bool { return !r.isLoaded.Load() })
 }
 
-func (s *Store) listOpenReleases() []*Release {
+func (s *Store) listRegisteredReleases() []*Release {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Values(s.releases))
@@ -168,17 +170,8 @@ func (s *Store) listOpenReleases() []*Release {
 func (s *Store) getOpenRelease(digest manifest.Digest) *Release {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.releases[digest]
-}
-
-func (s *Store) getPath(names ...string) string {
-	return filepath.Join(append([]string{s.directory}, names...)...)
-}
-
-func (s *Store) getManifestPath(digest manifest.Digest) string {
-	return s.getPath(manifestsName, digest.String())
-}
-
-func (s *Store) getIndexPath(digest manifest.Digest) string {
-	return s.getPath(indexesName, digest.String())
+	if r := s.releases[digest]; r != nil && r.isLoaded.Load() {
+		return r
+	}
+	return nil
 }

@@ -35,7 +35,7 @@ func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
 	require.Equal(t, len(f.pieces), d.writtenCount)
 	require.Equal(t, f.manifest.GetSizeBytes(), d.GetDurableBytes())
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, directory).mode)
-	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, store.getPath(releasesName)).mode)
+	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, store.releasesDirectory).mode)
 	require.NoError(t, exec.CommandContext(t.Context(), d.getPath("run.sh")).Run())
 	actual, isActive := store.GetActive(DefaultChannel)
 	require.True(t, isActive)
@@ -59,12 +59,12 @@ func TestOpenRejectsUnknownFormat(t *testing.T) {
 
 func TestLoadManifestTreatsDamageAsAbsence(t *testing.T) {
 	store, f := openTemporaryStore(t), newMixedFixture()
-	require.NoError(t, store.saveManifest(f.manifest.Marshal()))
+	require.NoError(t, store.saveManifest(newLayout("", f.digest, f.manifest)))
 	flipByte(t, store.getManifestPath(f.digest), 3)
 	_, err := store.LoadManifest(f.digest)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
-	require.NoError(t, store.saveManifest(f.manifest.Marshal()))
+	require.NoError(t, store.saveManifest(newLayout("", f.digest, f.manifest)))
 	actual, err := store.LoadManifest(f.digest)
 	require.NoError(t, err)
 	require.Equal(t, f.manifest.Marshal(), actual)
@@ -147,7 +147,7 @@ func TestCommitGroupsSyncsAndPrecedesDurableBytes(t *testing.T) {
 }
 
 func TestConcurrentDuplicateWritesAreHarmless(t *testing.T) {
-	f := newFixture(content{"a.bin": generateBytes(1, 2*minWatchedFileSize), "b.bin": generateBytes(2, 9*testPieceSize)})
+	f := newFixture(content{"a.bin": generateBytes(1, 2*watchedFileSize), "b.bin": generateBytes(2, 9*testPieceSize)})
 	d := openDownload(t, openTemporaryStore(t), f)
 	errs := make([]error, 4)
 	var writers sync.WaitGroup
@@ -170,7 +170,7 @@ func TestConcurrentDuplicateWritesAreHarmless(t *testing.T) {
 
 func TestManyFilesUseBoundedDescriptors(t *testing.T) {
 	files := make(content)
-	for index := range 5 * maxCachedHandles {
+	for index := range 5 * maxHandleLimit {
 		files[fmt.Sprintf("directory-%d/%d", index%7, index)] = fmt.Append(nil, index)
 	}
 	countDescriptors := func() int {
@@ -182,7 +182,7 @@ func TestManyFilesUseBoundedDescriptors(t *testing.T) {
 	initialCount := countDescriptors()
 	d := openDownload(t, store, newFixture(files))
 	d.writePieces(0, len(files)-1)
-	require.Less(t, countDescriptors(), initialCount+2*maxCachedHandles)
+	require.Less(t, countDescriptors(), initialCount+2*maxHandleLimit)
 	d.activate()
 	require.NoError(t, store.Close())
 	require.Less(t, countDescriptors(), initialCount)

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -95,7 +94,11 @@ func TestFullFileSystem(t *testing.T) {
 	fillerPath := filepath.Join(directory, "filler")
 	require.NoError(t, os.WriteFile(fillerPath, make([]byte, 800<<10), 0o600))
 	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, nil)
-	require.Equal(t, fmt.Errorf("open release %s: %w", f.digest, &SpaceError{512 << 10, getAvailableBytes(t, directory)}), err)
+	var spaceErr *SpaceError
+	require.ErrorAs(t, err, &spaceErr)
+	margin := store.readFileSystem().margin
+	require.Equal(t, Space{512 << 10, 2}.add(margin), spaceErr.Needed)
+	require.Equal(t, getAvailableBytes(t, directory), spaceErr.Available.Bytes)
 
 	// tmpfs reserves nothing, so the download waits for space that others have taken.
 	require.NoError(t, os.Remove(fillerPath))
@@ -103,9 +106,8 @@ func TestFullFileSystem(t *testing.T) {
 	d.writePieces(0, 1)
 	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600), syscall.ENOSPC)
 	require.ErrorIs(t, d.attemptPiece(1), ErrDiskFull)
-	var spaceErr *SpaceError
 	waitUntilTrue(t, func() bool { return errors.As(d.GetFault(), &spaceErr) })
-	require.Equal(t, int64(512<<10-testPieceSize), spaceErr.NeededBytes)
+	require.Equal(t, 512<<10+margin.Bytes, spaceErr.Needed.Bytes)
 	require.NoError(t, os.Remove(fillerPath))
 	waitUntilTrue(t, func() bool { return d.GetFault() == nil })
 	d.activate()
@@ -119,7 +121,7 @@ func TestReadOnlyFileSystem(t *testing.T) {
 	store := openStore(t, directory, Options{})
 	active := installRelease(t, store, newMixedFixture())
 	next := newFixture(content{"model.bin": generateBytes(9, 3*testPieceSize)})
-	require.NoError(t, store.saveManifest(next.manifest.Marshal()))
+	require.NoError(t, store.saveManifest(newLayout("", next.digest, next.manifest)))
 	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 
 	d := openDownload(t, store, next)
@@ -131,14 +133,20 @@ func TestReadOnlyFileSystem(t *testing.T) {
 	d.activate()
 }
 
-func mountXFS(t *testing.T) string {
+// createImage returns a file that contains an empty file system.
+func createImage(t *testing.T, fileSystemName string, options ...string) string {
 	t.Helper()
-	if _, err := exec.LookPath("mkfs.xfs"); err != nil {
-		t.Skip("needs mkfs.xfs")
+	program, imagePath := "mkfs."+fileSystemName, filepath.Join(t.TempDir(), "image")
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skipf("needs %s", program)
 	}
-	imagePath := filepath.Join(t.TempDir(), "xfs.img")
-	output, err := exec.CommandContext(t.Context(), "mkfs.xfs", "-m", "reflink=1", "-d", "file,size=320m,name="+imagePath).CombinedOutput()
-	require.NoError(t, err, string(output))
+	runCommand(t, "truncate", "--size=320M", imagePath)
+	runCommand(t, program, append(options, imagePath)...)
+	return imagePath
+}
+
+func mountImage(t *testing.T, imagePath string) string {
+	t.Helper()
 	return mountFileSystem(t, "-o", "loop", imagePath)
 }
 
@@ -146,7 +154,7 @@ func TestPreallocatedReleaseCompletesOnAFullDisk(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	directory := mountXFS(t)
+	directory := mountImage(t, createImage(t, "xfs"))
 	d := openDownload(t, openStore(t, directory, Options{}), newFixture(content{"model.bin": generateBytes(1, 8<<20)}))
 	d.writePieces(0, 1)
 	filler, err := os.Create(filepath.Join(directory, "filler"))
@@ -154,26 +162,6 @@ func TestPreallocatedReleaseCompletesOnAFullDisk(t *testing.T) {
 	require.NoError(t, unix.Fallocate(int(filler.Fd()), 0, 0, getAvailableBytes(t, directory)-1<<20))
 	require.NoError(t, filler.Close())
 	d.activate()
-}
-
-func TestReflinksShareBlocksButNotDamage(t *testing.T) {
-	if !enterMountNamespace(t) {
-		return
-	}
-	directory := mountXFS(t)
-	store, weights := openStore(t, directory, Options{}), generateBytes(1, 8<<20)
-	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
-	availableBytes := getAvailableBytes(t, directory)
-
-	second := installRelease(t, store, newFixture(content{"b.bin": weights, "executable.sh": weights}))
-	require.Zero(t, second.writtenCount)
-	require.Less(t, availableBytes-getAvailableBytes(t, directory), int64(1<<20))
-	require.Equal(t, uint64(1), mustStatFile(t, second.getPath("b.bin")).linkCount)
-	require.True(t, first.checkSeals(0, 1))
-
-	flipByte(t, second.getPath("b.bin"), 0)
-	second.activate()
-	requireTree(t, first.directory, first.fixture)
 }
 
 // createMemoryCgroup returns the cgroup.procs file of a new child of this process's

@@ -65,28 +65,71 @@ func (l *layout) compareTree() (treeDifferences, error) {
 
 // repairTree durably removes the entries that the manifest does not list, creates its
 // empty directories, and restores the mode of every directory.
-func (r *Release) repairTree() error {
+func (r *Release) repairTree(isInService bool) error {
 	differences, err := r.compareTree()
 	if err != nil {
 		return err
 	}
-	disk, batch := r.store.disk, newCommitBatch()
-	var errs []error
+	disk, changed := r.store.disk, make(pathSet)
+	var creationErr, cleanupErr error
 	for _, path := range differences.unlistedEntries {
 		r.logger.Warn("removing an entry that the manifest does not list", "path", path)
 		path = filepath.Join(r.directory, path)
-		errs = append(errs, disk.removeAll(path))
-		batch.addPath(filepath.Dir(path), r.store.directory)
+		cleanupErr = errors.Join(cleanupErr, disk.removeAll(path))
+		changed.addWithParents(filepath.Dir(path), r.store.releasesDirectory)
 	}
 	for _, path := range differences.missingDirectories {
 		path = filepath.Join(r.directory, path)
-		errs = append(errs, disk.makeDirectories(path, publicDirectoryMode))
-		batch.addPath(path, r.store.directory)
+		creationErr = errors.Join(creationErr, disk.makeDirectories(path, publicDirectoryMode))
+		changed.addWithParents(path, r.store.releasesDirectory)
 	}
 	for _, path := range differences.wrongModeDirectories {
 		path = filepath.Join(r.directory, path)
-		errs = append(errs, disk.chmod(path, publicDirectoryMode))
-		batch.addPath(path, r.store.directory)
+		cleanupErr = errors.Join(cleanupErr, disk.chmod(path, publicDirectoryMode))
+		changed.addWithParents(path, r.store.releasesDirectory)
 	}
-	return errors.Join(append(errs, r.syncBatch(batch))...)
+	if errors.Is(errors.Join(creationErr, cleanupErr), fs.ErrPermission) {
+		if !isInService && r.rebuildTree() == nil {
+			return nil
+		}
+		r.logger.Warn("entries of another user remain in the release", "error", cleanupErr)
+		cleanupErr = nil
+	}
+	return errors.Join(creationErr, cleanupErr, r.store.syncPaths(changed))
+}
+
+// rebuildTree replaces the release's directory by a new one that links the same files. That
+// removes a directory of another user, which can be neither emptied nor moved out. The old
+// directory becomes trash.
+func (r *Release) rebuildTree() error {
+	s, root, created := r.store, filepath.Join(r.store.releasesDirectory, rebuildName), make(pathSet)
+	// Collect must not see the directory as trash before the exchange.
+	discard := func() { _ = s.disk.rename(root, getTrashPath(root)) }
+	discard()
+	defer discard()
+	makeDirectory := func(path string) error {
+		created.addWithParents(path, root)
+		return s.disk.makeDirectories(path, publicDirectoryMode)
+	}
+	for _, path := range r.manifest.EmptyDirectories {
+		if err := makeDirectory(filepath.Join(root, path)); err != nil {
+			return err
+		}
+	}
+	for file, description := range r.manifest.Files {
+		path := filepath.Join(root, description.Path)
+		if err := makeDirectory(filepath.Dir(path)); err != nil {
+			return err
+		}
+		if err := s.seals.changeLinks(r.getFilePath(file), func(fileStatus) error { return s.disk.link(r.getFilePath(file), path) }); err != nil {
+			return err
+		}
+	}
+	if err := s.syncPaths(created); err != nil {
+		return err
+	}
+	if err := s.disk.exchange(root, r.directory); err != nil {
+		return err
+	}
+	return s.disk.syncPath(s.releasesDirectory)
 }

@@ -84,7 +84,7 @@ func loadActiveLayout(dataDirectory, channel string) (*layout, error) {
 	if !isActive {
 		return nil, ErrNoActiveRelease
 	}
-	l, err := loadLayout(directory, digest)
+	l, err := directories{manifestsDirectory: filepath.Join(directory, manifestsName)}.loadLayout(digest)
 	if err != nil {
 		return nil, err
 	}
@@ -104,29 +104,27 @@ func (l *layout) describeStatusProblem(file int) (reason string, canHash bool) {
 		return "is not a regular file", false
 	case status.size != l.getFileSize(file):
 		return fmt.Sprintf("has %d bytes, expected %d", status.size, l.getFileSize(file)), false
-	case status.mode != l.getSealedMode(file):
-		return fmt.Sprintf("has mode %s, expected %s", status.mode, l.getSealedMode(file)), true
+	case status.mode != l.getFinalMode(file):
+		return fmt.Sprintf("has mode %s, expected %s", status.mode, l.getFinalMode(file)), true
 	}
 	return "", true
 }
 
 // countDamagedExtents returns the number of damaged extents by file.
 func countDamagedExtents(ctx context.Context, l *layout, extents []int32) (map[int]int, error) {
-	reader := &Store{handles: newHandleCache()}
-	reader.pages = newPageCache(reader.handles)
-	reader.pages.setLiveDirectory(l.directory)
-	defer reader.handles.evictDirectory(l.directory)
+	handles := newHandleCache()
+	defer handles.evictAll()
 	var mutex sync.Mutex
+	var permissionErr error
 	counts := make(map[int]int)
-	err := l.processExtents(ctx, maxHashWorkers, extents, func(index int, buffer []byte) error {
-		err := reader.checkExtent(l, index, buffer)
-		if err == nil || isTransientReadError(err) || errors.Is(err, fs.ErrPermission) {
-			return err
-		}
+	err := handles.checkExtents(ctx, l, extents, func(check extentCheck) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		counts[int(l.extents[index].file)]++
-		return nil
+		if errors.Is(check.err, fs.ErrPermission) {
+			permissionErr = check.err
+		} else if check.err != nil {
+			counts[l.getExtentFile(check.index)]++
+		}
 	})
-	return counts, err
+	return counts, cmp.Or(err, permissionErr)
 }

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"fmt"
-	"io"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -11,103 +10,135 @@ import (
 // commit makes durable. It blocks while the disk is maxUncommittedBytes behind, and
 // fails during a disk fault (see GetFault).
 func (r *Release) WritePiece(piece manifest.VerifiedPiece) error {
-	index := piece.GetIndex()
-	if index >= len(r.manifest.Pieces) || len(piece.GetBytes()) != r.manifest.Pieces[index].Size {
-		return fmt.Errorf("write piece %d: %d bytes were not verified against this release's manifest", index, len(piece.GetBytes()))
+	if !r.beginCall() {
+		return ErrClosed
 	}
-	for extentIndex := range r.listPieceExtents(index) {
-		if err := r.writeExtent(extentIndex, piece.GetBytes()); err != nil {
-			return fmt.Errorf("write piece %d: %w", index, err)
-		}
+	defer r.calls.Done()
+	index, err := r.chooseExtent(piece)
+	if err == nil && index != noExtent {
+		err = r.writeData(newSingleRun(index), piece.GetBytes())
+	}
+	if err != nil {
+		return fmt.Errorf("write piece %d: %w", piece.GetIndex(), err)
 	}
 	return nil
 }
 
-// writeExtent writes verified data to an extent, unless it is written already or will
-// arrive with a link.
-func (r *Release) writeExtent(index int, data []byte) error {
-	file := int(r.extents[index].file)
-	for r.ctx.Err() == nil {
-		var isNeeded bool
-		var generation uint32
+// chooseExtent returns the extent that receives a downloaded piece, or noExtent if the piece
+// is held. The copier fills the piece's other extents.
+func (r *Release) chooseExtent(piece manifest.VerifiedPiece) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if piece.GetIndex() >= r.knownCount || piece.GetHash() != r.manifest.Pieces[piece.GetIndex()].Hash {
+		return noExtent, fmt.Errorf("%d bytes were not verified against this release's hashes", len(piece.GetBytes()))
+	}
+	if r.locations[piece.GetIndex()].isValid() {
+		return noExtent, nil
+	}
+	for index := range r.listPieceExtents(piece.GetIndex()) {
+		if r.files[r.getExtentFile(index)].method == fillByWrite {
+			return index, nil
+		}
+	}
+	index := int(r.pieceStarts[piece.GetIndex()])
+	r.fillByWriteLocked(r.getExtentFile(index))
+	return index, nil
+}
+
+// runWrite is a way to store the extents of a run.
+type runWrite struct {
+	extents run
+	// isBuffered is set if the bytes pass through the page cache.
+	isBuffered bool
+	// store changes the file. Its result is the time at which the bytes were last hashed, in
+	// Unix nanoseconds, or 0 if they are unverified.
+	store func(h *handle) (verifiedAt int64, err error)
+}
+
+// writeData writes verified bytes. A failure starts a disk fault.
+func (r *Release) writeData(extents run, data []byte) error {
+	err := r.executeWrite(r.newDataWrite(extents, data))
+	if err == nil || isDiskError(err) || r.ctx.Err() != nil {
+		return err
+	}
+	return r.recordFailedWrite(extents, data, err)
+}
+
+func (r *Release) newDataWrite(extents run, data []byte) runWrite {
+	return runWrite{extents: extents, isBuffered: true, store: func(h *handle) (int64, error) {
+		return getUnixNanoseconds(), r.store.disk.writeAt(h.file, data, r.getRunOffset(extents))
+	}}
+}
+
+// executeWrite waits for room in the commits, and repeats the write until it counts.
+func (r *Release) executeWrite(write runWrite) error {
+	file := r.getExtentFile(write.extents.first)
+	for {
 		var fault error
 		err := r.waitUntil(r.ctx, func() bool {
-			isNeeded, generation, fault = r.isWriteNeededLocked(index), r.files[file].generation, r.fault
-			if r.uncommittedBytes < maxUncommittedBytes {
+			if fault = r.fault; r.canWriteLocked(file) {
 				return true
 			}
 			fault = r.getFaultLocked()
-			return !isNeeded || fault != nil
+			return fault != nil
 		})
-		switch {
-		case err != nil:
+		if err != nil {
 			return ErrClosed
-		case !isNeeded:
-			return nil
-		case fault != nil:
+		}
+		if fault != nil {
 			return fault
 		}
-		isStored, err := r.attemptWrite(index, data, generation)
-		if err != nil {
-			return r.recordFailedWrite(index, data, err)
-		}
-		if isStored {
-			return nil
+		if isStored, err := r.attemptWrite(write); isStored || err != nil {
+			return err
 		}
 	}
-	return ErrClosed
-}
-
-func (r *Release) isWriteNeededLocked(index int) bool {
-	_, isLinkPlanned := r.links[int(r.extents[index].file)]
-	if isLinkPlanned && r.isHeldLocked(int(r.extents[index].piece)) {
-		return false
-	}
-	return !r.written.Test(uint(index))
 }
 
 // attemptWrite reports false if the file was found changed and the write must be repeated.
-func (r *Release) attemptWrite(index int, data []byte, generation uint32) (bool, error) {
+func (r *Release) attemptWrite(write runWrite) (bool, error) {
+	file := r.getExtentFile(write.extents.first)
+	state := &r.files[file]
+	r.mutex.Lock()
+	if r.written.OnesBetween(uint(write.extents.first), uint(write.extents.end)) == uint(write.extents.getLength()) {
+		r.mutex.Unlock()
+		return true, nil
+	}
+	generation := state.generation
+	state.writeCount++
+	r.mutex.Unlock()
+
 	defer r.writeLatency.finishWrite(r.writeLatency.startWrite())
-	file := int(r.extents[index].file)
-	h, err := r.acquireWritable(file)
-	if err != nil {
-		return false, err
-	}
-	defer h.release()
-	isWatched := r.watchFile(file, h)
-	// A write past the end of a truncated file would hide the truncation.
-	if size, err := h.file.Seek(0, io.SeekEnd); err != nil {
-		return false, err
-	} else if size != r.getFileSize(file) {
-		r.invalidateFile(file)
-		return false, nil
-	}
-	if err := r.store.disk.writeAt(h.file, data, r.extents[index].offset); err != nil {
-		return false, err
+	var verifiedAt int64
+	h, err := r.acquireWritable(file, true)
+	if err == nil {
+		defer h.release()
+		verifiedAt, err = write.store(h)
 	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.files[file].generation != generation {
-		return false, nil
+	state.writeCount--
+	defer r.queueSealLocked(file)
+	if err != nil || state.generation != generation {
+		return false, err
 	}
-	r.markWrittenLocked(index)
-	if isWatched && r.watched[file] == h {
-		r.checked.Set(uint(index))
+	if state.watch == nil || state.watch.inode != h.opened.inode {
+		verifiedAt = 0
 	}
+	r.markFileDirtyLocked(file, h)
+	for index := range write.extents.listExtents() {
+		r.checked.Clear(uint(index))
+		r.inheritSealLocked(index, verifiedAt)
+		r.markWrittenLocked(index)
+		r.queueCheckLocked(index)
+		r.setDurableLocked(index, false)
+		r.pending.written = append(r.pending.written, int32(index))
+		if write.isBuffered {
+			r.pending.buffered = append(r.pending.buffered, int32(index))
+			r.pending.sizeBytes += r.getExtentSize(index)
+			r.uncommittedBytes += r.getExtentSize(index)
+		}
+	}
+	r.requestCommitIfDueLocked()
 	return true, nil
-}
-
-func (r *Release) markWrittenLocked(index int) {
-	if r.written.Test(uint(index)) {
-		return
-	}
-	file := int(r.extents[index].file)
-	r.written.Set(uint(index))
-	r.missingBytes -= r.getExtentSize(index)
-	r.files[file].missingCount--
-	delete(r.lost, int(r.extents[index].piece))
-	r.markExtentDirtyLocked(index)
-	r.queueSealLocked(file)
 }

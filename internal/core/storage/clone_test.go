@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// cutUnaligned cuts files into pieces whose bounds are not those of any block.
+func cutUnaligned(files content) *fixture { return newFixtureWithPieceSize(unalignedPieceSize, files) }
+
+const unalignedPieceSize = 256<<10 + 13
+
+func TestChangedFileSharesBlocksAndVerification(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	weights := generateBytes(1, 100*unalignedPieceSize)
+	changed := slices.Clone(weights)
+	changed[7*unalignedPieceSize], changed[60*unalignedPieceSize] = ^changed[7*unalignedPieceSize], ^changed[60*unalignedPieceSize]
+	const changedBytes = 2 * unalignedPieceSize
+	for _, fileSystemName := range []string{"xfs", "btrfs"} {
+		t.Run(fileSystemName, func(t *testing.T) {
+			directory := mountImage(t, createImage(t, fileSystemName))
+			store := openStore(t, directory, Options{})
+			first := installRelease(t, store, cutUnaligned(content{"model.bin": weights}))
+			store.disk.syncFileSystem(directory)
+			availableBytes, fix := getAvailableBytes(t, directory), cutUnaligned(content{"model.bin": changed})
+
+			var second *download
+			readBytes, writtenBytes := measureIO(t, func() {
+				second = openDownload(t, store, fix)
+				second.complete()
+			})
+			require.Less(t, readBytes, changedBytes/4)
+			require.Less(t, writtenBytes, changedBytes*5/4)
+			store.disk.syncFileSystem(directory)
+			require.Less(t, availableBytes-getAvailableBytes(t, directory), int64(len(weights)/4))
+			second.activate()
+			require.True(t, first.checkSeals(0, 1))
+
+			// A damaged source passes on no verification, and shares no repair.
+			flipByte(t, second.getPath("model.bin"), 30*unalignedPieceSize)
+			requireTree(t, first.directory, first.fixture)
+			require.NoError(t, first.Close())
+			require.NoError(t, collectAllBut(store))
+			require.Equal(t, 3, installRelease(t, store, cutUnaligned(content{"model.bin": weights})).writtenCount)
+		})
+	}
+}
+
+func TestMovedRangesAreClonedOnlyIfAligned(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	store, weights := openStore(t, mountImage(t, createImage(t, "xfs")), Options{}), generateBytes(1, 100*largePieceSize)
+	installRelease(t, store, newLargeFixture(content{"model.bin": weights}))
+	moved := newLargeFixture(content{"model.bin": append(generateBytes(2, largePieceSize), weights...), "tool.sh": weights})
+	_, writtenBytes := measureIO(t, func() { installRelease(t, store, moved) })
+	require.Less(t, writtenBytes, 2*largePieceSize)
+
+	weights = generateBytes(3, 10*unalignedPieceSize)
+	installRelease(t, store, cutUnaligned(content{"model.bin": weights}))
+	require.Zero(t, installRelease(t, store, cutUnaligned(content{"model.bin": weights[unalignedPieceSize:]})).writtenCount)
+}

@@ -1,0 +1,225 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// maxStrandedShare is how much reusable data a takeover may give up, as a share of the data
+// that it keeps. Pieces that the new file needs at other offsets are overwritten and
+// downloaded again, so a file with more of them is copied instead.
+const maxStrandedShare = 0.02
+
+// takeover moves a file of garbage into a release, which then overwrites the pieces that differ.
+type takeover struct {
+	file   int
+	source sourceFile
+	// matches pairs each extent of file with a stored extent of source at the same offset, whose
+	// hash is equal or cannot be compared yet.
+	matches []extentMatch
+}
+
+type extentMatch struct{ index, sourceIndex int }
+
+// planTakeoversLocked chooses a file of garbage for each of files that has no data yet.
+func (r *Release) planTakeoversLocked(files []int) []takeover {
+	var takeovers []takeover
+	isTaken := make(map[sourceFile]bool)
+	for _, file := range files {
+		if len(r.sources.garbage) == 0 || !r.isUnwrittenLocked(file) {
+			continue
+		}
+		source, isFound := r.findGarbageFileLocked(file)
+		if !isFound || isTaken[source] {
+			continue
+		}
+		if matches := r.matchExtentsLocked(file, source); len(matches) > 0 {
+			isTaken[source] = true
+			takeovers = append(takeovers, takeover{file, source, matches})
+		}
+	}
+	return takeovers
+}
+
+// findGarbageFileLocked returns the file of garbage that supplies most pieces of file, or else
+// one with the same path.
+func (r *Release) findGarbageFileLocked(file int) (sourceFile, bool) {
+	best, isFound := r.sources.garbage[r.manifest.Files[file].Path]
+	pieceCounts := make(map[sourceFile]int)
+	for index := range r.listFileExtents(file) {
+		source := r.locations[r.getExtentPiece(index)]
+		if !source.isValid() || source.release == r.self || source.release.class != classGarbage {
+			continue
+		}
+		candidate := sourceFile{source.release, source.getFile()}
+		if pieceCounts[candidate]++; pieceCounts[candidate] > pieceCounts[best] {
+			best, isFound = candidate, true
+		}
+	}
+	return best, isFound
+}
+
+// matchExtentsLocked returns nothing if a takeover would strand too much.
+func (r *Release) matchExtentsLocked(file int, source sourceFile) []extentMatch {
+	old, extents := source.release, r.getFileRun(file)
+	var matches []extentMatch
+	var matchedBytes, strandedBytes int64
+	index := extents.first
+	for sourceIndex := range old.listFileExtents(source.index) {
+		if !old.stored.Test(uint(sourceIndex)) {
+			continue
+		}
+		offset, size := old.extents[sourceIndex].offset, old.getExtentSize(sourceIndex)
+		for index < extents.end-1 && r.extents[index].offset < offset {
+			index++
+		}
+		isSameRange := r.extents[index].offset == offset && r.getExtentSize(index) == size
+		_, isSupplied := old.supplied[sourceIndex]
+		switch {
+		case isSameRange && (r.getExtentPiece(index) >= r.knownCount || r.getExtentHash(index) == old.getExtentHash(sourceIndex)):
+			matches = append(matches, extentMatch{index, sourceIndex})
+			matchedBytes += size
+		case isSupplied || !isSameRange && r.hasUnknownPiecesLocked(file):
+			strandedBytes += size
+		}
+	}
+	if float64(strandedBytes) > maxStrandedShare*float64(matchedBytes) {
+		return nil
+	}
+	return matches
+}
+
+// takeOverFiles carries out the takeovers that are still possible. Any other file is copied.
+func (r *Release) takeOverFiles(ctx context.Context, takeovers []takeover) {
+	isClaimed := make(map[*sourceRelease]bool)
+	for _, t := range takeovers {
+		source := t.source.release
+		if _, isAttempted := isClaimed[source]; isAttempted {
+			continue
+		}
+		state, isGranted := r.store.claimRelease(source.digest, classGarbage, r)
+		if isGranted {
+			defer r.store.endClaim(source.digest)
+		}
+		isClaimed[source] = isGranted && state.openCount == source.openCount
+	}
+	takeovers = slices.DeleteFunc(takeovers, func(t takeover) bool { return !isClaimed[t.source.release] })
+	if len(takeovers) == 0 {
+		return
+	}
+	if err := r.prepareTakeovers(takeovers); err != nil {
+		r.logger.Warn("files of a superseded release are copied instead of taken over", "error", err)
+		return
+	}
+	for _, t := range takeovers {
+		if ctx.Err() != nil {
+			return
+		}
+		if err := r.takeOverFile(t); err != nil {
+			r.logger.Debug("file is copied instead of taken over", "path", r.manifest.Files[t.file].Path, "error", err)
+		}
+	}
+}
+
+// prepareTakeovers makes everything durable that a restart needs to find the moved pieces.
+func (r *Release) prepareTakeovers(takeovers []takeover) error {
+	if err := r.store.saveManifest(r.layout); err != nil {
+		return err
+	}
+	paths := make(pathSet)
+	for _, t := range takeovers {
+		if err := r.makeParentDirectories(r.getFilePath(t.file)); err != nil {
+			return err
+		}
+		paths.addWithParents(filepath.Dir(r.getFilePath(t.file)), r.store.releasesDirectory)
+		if r.draft == nil {
+			continue
+		}
+		r.mutex.Lock()
+		for _, match := range t.matches {
+			if match.index >= r.knownCount {
+				r.manifest.Pieces[match.index].Hash = t.source.release.getExtentHash(match.sourceIndex)
+			}
+		}
+		r.mutex.Unlock()
+		if err := r.saveHashes(r.getFileRun(t.file)); err != nil {
+			return err
+		}
+		paths.addWithParents(r.store.getHashesPath(r.digest), r.store.indexesDirectory)
+	}
+	return r.store.syncPaths(paths)
+}
+
+func (r *Release) takeOverFile(t takeover) error {
+	state, old := &r.files[t.file], t.source.release
+	state.openMutex.Lock()
+	defer state.openMutex.Unlock()
+	if !r.resetUnwrittenFile(t.file) {
+		return errors.New("file is partly written")
+	}
+	started, verifiedAt, err := r.moveFile(t.source, t.file)
+	if err != nil {
+		return err
+	}
+	r.store.markIncomplete(old.digest)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state.watch, state.isWatchAttempted = started, true
+	r.markEntryDirtyLocked(t.file)
+	r.markPathDirtyLocked(filepath.Dir(t.source.getPath()))
+	for _, match := range t.matches {
+		r.inheritSealLocked(match.index, verifiedAt)
+		r.adoptExtentLocked(match.index)
+	}
+	for sourceIndex := range old.listFileExtents(t.source.index) {
+		old.stored.Clear(uint(sourceIndex))
+		if piece, isSupplied := old.supplied[sourceIndex]; isSupplied && r.locations[piece] == (location{old, sourceIndex}) {
+			r.losePieceLocked(piece)
+		}
+	}
+	return nil
+}
+
+// moveFile moves source to the path of file, and makes it private. It returns the file's
+// watch, and the time of the verification that the watch continues, or 0.
+func (r *Release) moveFile(source sourceFile, file int) (started *watch, verifiedAt int64, err error) {
+	store, sourcePath, path := r.store, source.getPath(), r.getFilePath(file)
+	store.handles.evict(sourcePath)
+	h, err := openHandle(sourcePath)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer h.release()
+	// A service may still use a file that had its final mode.
+	if h.opened.mode != privateFileMode {
+		if err := runExclusively(h.file, func() error { return nil }); err != nil {
+			return nil, 0, err
+		}
+	}
+	if started, _ = store.watcher.startWatch(h); started != nil {
+		verifiedAt = store.seals.findInheritable(h, source.release.contentKeys[source.index])
+	}
+	err = store.seals.changeLinks(sourcePath, func(status fileStatus) error {
+		if status.inode != h.opened.inode || !status.mode.IsRegular() || status.linkCount > 1 {
+			return syscall.EMLINK
+		}
+		if err := store.disk.chmod(sourcePath, privateFileMode); err != nil {
+			return err
+		}
+		return store.disk.rename(sourcePath, path)
+	})
+	if err != nil {
+		store.watcher.endWatch(started, sourcePath)
+		return nil, 0, err
+	}
+	store.seals.remove(h.opened.inode)
+	// The size is set before the file can be sealed. After a failure, the next write sets it.
+	if resized, err := r.openWritable(file); err == nil {
+		resized.release()
+	}
+	return started, verifiedAt, nil
+}

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// largePieceSize makes the bytes of a few pieces stand out from those of manifests and indexes.
+const largePieceSize = 64 << 10
+
+func newLargeFixture(files content) *fixture { return newFixtureWithPieceSize(largePieceSize, files) }
+
+func replaceLargePiece(data []byte, index int) []byte {
+	changed := slices.Clone(data)
+	changed[index*largePieceSize] ^= 1
+	return changed
+}
+
+// leaveGarbage downloads the first pieceCount pieces of f, and closes it as garbage.
+func leaveGarbage(t *testing.T, store *Store, f *fixture, pieceCount int) *download {
+	t.Helper()
+	d := openDownload(t, store, f)
+	if d.writePieces(0, pieceCount); pieceCount == len(f.pieces) {
+		d.complete()
+	}
+	require.NoError(t, d.Close())
+	store.SetRetention(Retention{})
+	return d
+}
+
+func TestSupersededDownloadIsTakenOverWithItsVerification(t *testing.T) {
+	requireWatches(t)
+	first, second := generateBytes(1, 25*largePieceSize), generateBytes(2, 25*largePieceSize)
+	superseded := newLargeFixture(content{"a.bin": first, "b.bin": second})
+	fix := newLargeFixture(content{"renamed/a.bin": replaceLargePiece(first, 3), "b.bin": append(slices.Clone(second), 1)})
+	for _, isRestarted := range []bool{false, true} {
+		store := openTemporaryStore(t)
+		old := leaveGarbage(t, store, superseded, 40)
+		expectedInodes := []uint64{mustStatFile(t, old.getPath("a.bin")).inode, mustStatFile(t, old.getPath("b.bin")).inode}
+		if isRestarted {
+			store = reopenStore(t, store)
+			store.SetRetention(Retention{})
+		}
+
+		var d *download
+		readBytes, writtenBytes := measureIO(t, func() {
+			d = openDownload(t, store, fix)
+			d.complete()
+		})
+		require.Equal(t, 1+10+1, d.writtenCount)
+		require.Less(t, readBytes, 2*largePieceSize)
+		require.Less(t, writtenBytes, 12*largePieceSize)
+		require.Equal(t, expectedInodes, []uint64{mustStatFile(t, d.getPath("renamed/a.bin")).inode, mustStatFile(t, d.getPath("b.bin")).inode})
+		d.activate()
+		require.Zero(t, d.GetDamagedPieceCount())
+	}
+}
+
+func TestDamageToGarbageIsNeverActivated(t *testing.T) {
+	weights := generateBytes(1, watchedFileSize)
+	superseded, fix := newFixture(content{watchedPath: weights}), newFixture(content{watchedPath: replacePiece(weights, 5)})
+	for name, damage := range damageCases {
+		t.Run(name, func(t *testing.T) {
+			store := openTemporaryStore(t)
+			damage.apply(t, leaveGarbage(t, store, superseded, 10).getPath(watchedPath))
+			installRelease(t, store, fix)
+		})
+	}
+}
+
+func TestFileThatOthersUseIsNotTakenOver(t *testing.T) {
+	weights := generateBytes(1, 20*testPieceSize)
+	superseded, fix := newFixture(content{"model.bin": weights}), newFixture(content{"model.bin": replacePiece(weights, 7)})
+	for name, useFile := range map[string]func(t *testing.T, store *Store, old *download){
+		"kept": func(_ *testing.T, store *Store, old *download) {
+			store.SetRetention(Retention{Keep: listDigestsOf(old)})
+		},
+		"evictable": func(_ *testing.T, store *Store, old *download) {
+			store.SetRetention(Retention{Evictable: listDigestsOf(old)})
+		},
+		"no retention yet": func(_ *testing.T, store *Store, _ *download) { store.retention = nil },
+		"linked by the active release": func(t *testing.T, store *Store, _ *download) {
+			t.Helper()
+			installRelease(t, store, newFixture(content{"linked.bin": weights}))
+		},
+		"mapped by a service": func(t *testing.T, _ *Store, old *download) {
+			t.Helper()
+			mapFile(t, old.getPath("model.bin"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openTemporaryStore(t)
+			old := leaveGarbage(t, store, superseded, 20)
+			useFile(t, store, old)
+			require.Equal(t, 1, installRelease(t, store, fix).writtenCount)
+			requireTree(t, old.directory, superseded)
+		})
+	}
+}
+
+func TestFileWithMovedPiecesIsCopiedInsteadOfTakenOver(t *testing.T) {
+	weights, store := generateBytes(1, 20*testPieceSize), openTemporaryStore(t)
+	leaveGarbage(t, store, newFixture(content{"model.bin": weights}), 20)
+	inserted := slices.Insert(slices.Clone(weights), 10*testPieceSize, generateBytes(2, testPieceSize)...)
+	require.Equal(t, 1, installRelease(t, store, newFixture(content{"model.bin": inserted})).writtenCount)
+}
+
+func TestReleaseCanBeResumedAfterItsFilesWereTakenOver(t *testing.T) {
+	weights, store := generateBytes(1, 20*testPieceSize), openTemporaryStore(t)
+	old := leaveGarbage(t, store, newFixture(content{"model.bin": weights}), 20)
+	fix := installRelease(t, store, newFixture(content{"model.bin": replacePiece(weights, 7)}))
+	require.Equal(t, listDigestsOf(fix), store.GetInventory().CompleteReleases)
+	require.Equal(t, 1, installRelease(t, store, old.fixture).writtenCount)
+	requireTree(t, fix.directory, fix.fixture)
+}

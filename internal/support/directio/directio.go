@@ -1,0 +1,83 @@
+// Package directio reads files without the page cache. Such a read evicts nothing, and
+// returns what is on the disk: Linux keeps a page cached after its writeback has failed.
+package directio
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// alignment is a multiple of the logical block size of common devices.
+	alignment = 4 << 10
+	// bufferSize holds 1 MiB at any offset.
+	bufferSize = 1<<20 + alignment
+)
+
+var alignedBuffers = sync.Pool{New: func() any {
+	buffer := make([]byte, bufferSize+alignment)
+	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % alignment)
+	return (*[bufferSize]byte)(buffer[start:])
+}}
+
+// Open opens path for ReadAt, with additional flags for open(2). The error matches
+// errors.ErrUnsupported if the file system has no direct I/O.
+func Open(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT|flags, 0)
+	return file, convertError(err)
+}
+
+// ReadAt fills data from a file that Open returned. Neither data nor offset needs any
+// alignment. The error matches errors.ErrUnsupported if the device needs larger blocks.
+func ReadAt(file *os.File, data []byte, offset int64) error {
+	buffer := alignedBuffers.Get().(*[bufferSize]byte)
+	defer alignedBuffers.Put(buffer)
+	for len(data) > 0 {
+		skippedCount := int(offset % alignment)
+		size := min(bufferSize, (skippedCount+len(data)+alignment-1)/alignment*alignment)
+		// File.ReadAt would continue a short read at an unaligned offset.
+		readCount, err := unix.Pread(int(file.Fd()), buffer[:size], offset-int64(skippedCount))
+		switch {
+		case errors.Is(err, syscall.EINTR):
+			continue
+		case err != nil:
+			return convertError(&fs.PathError{Op: "read", Path: file.Name(), Err: err})
+		case readCount <= skippedCount:
+			return io.ErrUnexpectedEOF
+		}
+		copiedCount := copy(data, buffer[skippedCount:readCount])
+		data, offset = data[copiedCount:], offset+int64(copiedCount)
+	}
+	return nil
+}
+
+func convertError(err error) error {
+	if errors.Is(err, syscall.EINVAL) {
+		return errors.Join(err, errors.ErrUnsupported)
+	}
+	return err
+}
+
+// IsCached reports whether every page of a range of file is in the page cache. It uses
+// mincore(2), since cachestat(2) needs Linux 6.5 and RWF_NOWAIT starts a readahead.
+func IsCached(file *os.File, offset int64, size int) bool {
+	pageSize := os.Getpagesize()
+	skippedCount := int(offset % int64(pageSize))
+	length := uintptr(skippedCount + size)
+	address, err := unix.MmapPtr(int(file.Fd()), offset-int64(skippedCount), nil, length, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	defer unix.MunmapPtr(address, length) //nolint:errcheck // Only invalid arguments fail.
+	pageFlags := make([]byte, (int(length)+pageSize-1)/pageSize)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(address), length, uintptr(unsafe.Pointer(&pageFlags[0])))
+	return errno == 0 && !slices.ContainsFunc(pageFlags, func(flags byte) bool { return flags&1 == 0 })
+}
