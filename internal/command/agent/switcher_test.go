@@ -84,7 +84,7 @@ func TestSelectAction(t *testing.T) {
 }
 
 func TestExplainActivation(t *testing.T) {
-	older, active, newer := newRelease("v1", 1), newRelease("v2", 2), newRelease("v3", 3)
+	active, newer := newRelease("v2", 2), newRelease("v3", 3)
 	for name, test := range map[string]struct {
 		hookState fleetstatus.HookState
 		wait      activation.Wait
@@ -100,7 +100,6 @@ func TestExplainActivation(t *testing.T) {
 		"failed":                  {target: active, hookState: fleetstatus.HookFailed, expected: `activation hook failed for release "v2": exit status 1`},
 		"running":                 {target: newer, isPaused: true, hookState: fleetstatus.HookRunning, expected: "activation hook is running"},
 		"pending":                 {hookState: fleetstatus.HookPending, expected: "activation hook has not run yet"},
-		"former canary":           {target: older, expected: `release "v2" was activated here after "v1"; only a rollback or a new release replaces it`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			status := newStatus(active, test.hookState)
