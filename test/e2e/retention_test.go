@@ -11,6 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// retainedSize is large beside the reserves and the state of a data directory.
+const retainedSize = 16 << 20
+
 func resolveCurrent(t *testing.T, agent *Node) string {
 	t.Helper()
 	path, err := filepath.EvalSymlinks(filepath.Join(agent.DataDirectory, "current"))
@@ -57,7 +60,7 @@ func TestRunningReleaseIsGuardedWhileAPausedRolloutIsPending(t *testing.T) {
 	agent, source := fleet.Agents[0], WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	fleet.MustRun("pause")
-	fleet.StartCommand("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--copies", "1")
 	fleet.WaitUntilServers("is paused", func(server ServerStatus) bool {
 		return strings.Contains(server.Reason, "paused") && fleet.GetStatus().TargetRelease == "v2"
 	})
@@ -115,4 +118,61 @@ func TestRollbackNeedsNoFreeSpace(t *testing.T) {
 	restartAgents(fleet, fleet.Agents)
 	fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.State == "active" && server.Reason == "" })
 	require.Equal(t, []string{"v1", "v2", "v1"}, log.readLines(), "the result of the last hook was saved")
+}
+
+// startFleetWithTwoReleases returns a fleet whose one server holds v1 and v2, on a disk of sizeBytes.
+func startFleetWithTwoReleases(t *testing.T, sizeBytes int) (fleet *Fleet, firstPath string) {
+	t.Helper()
+	fleet = StartFleet(t, 1)
+	restartOnSmallDisk(t, fleet.Agents[0], sizeBytes)
+	fleet.MustRun("publish", WriteRelease(t, 1, retainedSize), "--name", "v1", "--wait")
+	firstPath = resolveCurrent(t, fleet.Agents[0])
+	fleet.MustRun("publish", WriteRelease(t, 2, retainedSize), "--name", "v2", "--wait")
+	return fleet, firstPath
+}
+
+func TestFixTakesOverTheReleaseThatItSupersedes(t *testing.T) {
+	t.Parallel()
+	for name, beginRollout := range map[string]func(*Fleet, string){
+		"staged": func(fleet *Fleet, source string) {
+			fleet.MustRun("publish", source, "--name", "v3", "--stage", "--wait")
+		},
+		"downloading": func(fleet *Fleet, source string) {
+			fleet.MustRun("limit", "--rack-uplink", "16Mbit")
+			fleet.MustRun("publish", source, "--name", "v3", "--copies", "1")
+			fleet.WaitUntilServers("has part of v3", func(server ServerStatus) bool {
+				return server.ActiveRelease == "v3" || server.State == "downloading" && server.VerifiedBytes > retainedSize/3
+			})
+			fleet.MustRun("pause")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet, _ := startFleetWithTwoReleases(t, retainedSize*7/2)
+			model := GenerateBytes(3, retainedSize)
+			beginRollout(fleet, WriteFiles(t, map[string][]byte{"model.bin": model}))
+			copy(model[retainedSize/2:], GenerateBytes(4, retainedSize/50))
+			fix := WriteFiles(t, map[string][]byte{"model.bin": model})
+			fleet.MustRun("publish", fix, "--name", "fix", "--copies", "1")
+			fleet.MustRun("resume")
+			waitForRelease("fix", fix, fleet.Agents...)
+			fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.ActiveRelease == "fix" })
+			require.Less(t, fleet.GetStatus().Servers[0].DownloadedBytes, int64(2*retainedSize+retainedSize*115/100))
+		})
+	}
+}
+
+func TestPreviousReleaseYieldsItsSpaceOnlyIfThatHelps(t *testing.T) {
+	t.Parallel()
+	fleet, firstPath := startFleetWithTwoReleases(t, retainedSize*5/2)
+	agent := fleet.Agents[0]
+	fleet.MustRun("publish", WriteRelease(t, 3, 2*retainedSize), "--name", "too-large", "--copies", "1")
+	fleet.WaitUntilServers("reports the space", func(server ServerStatus) bool { return strings.Contains(server.Reason, "the release needs") })
+	require.DirExists(t, firstPath)
+
+	source := WriteRelease(t, 4, retainedSize)
+	fleet.MustRun("publish", source, "--name", "v3", "--wait")
+	agent.RequireActive(source)
+	require.NoDirExists(t, firstPath)
+	require.Contains(t, agent.ReadStderr(), "is_for_space=true")
 }
