@@ -5,15 +5,16 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// filesContent is the pieces of an open release.
+// filesContent is the pieces of an open release or draft.
 type filesContent struct {
-	manifest *manifest.Manifest
-	release  *storage.Release
+	layout      *manifest.Manifest
+	verifyPiece func(index int, data []byte) (manifest.VerifiedPiece, error)
+	release     *storage.Release
 }
 
-func (c *filesContent) GetPieceCount() int { return len(c.manifest.Pieces) }
+func (c *filesContent) GetPieceCount() int { return len(c.layout.Pieces) }
 
-func (c *filesContent) GetPieceSize(index int) int { return c.manifest.Pieces[index].Size }
+func (c *filesContent) GetPieceSize(index int) int { return c.layout.Pieces[index].Size }
 
 func (c *filesContent) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	piece, err := c.release.ReadPiece(index, buffer)
@@ -21,7 +22,7 @@ func (c *filesContent) ReadPiece(index int, buffer []byte) ([]byte, error) {
 }
 
 func (c *filesContent) WritePiece(index int, data []byte) error {
-	piece, err := c.manifest.VerifyPiece(index, data)
+	piece, err := c.verifyPiece(index, data)
 	if err != nil {
 		return err
 	}

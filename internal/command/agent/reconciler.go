@@ -130,15 +130,22 @@ func (r *reconciler) updateReplicas(ctx context.Context, next *plan) {
 			needed[release.ManifestDigest] = release
 		}
 	}
+	builtManifests := map[manifest.Digest][]byte{}
 	for digest, running := range r.replicas {
 		if _, isNeeded := needed[digest]; !isNeeded {
 			running.stop()
+			if encoded := running.buildManifest(); encoded != nil {
+				builtManifests[manifest.ComputeDigest(encoded)] = encoded
+			}
 			delete(r.replicas, digest)
 		}
 	}
 	for digest, release := range needed {
 		if release != nil {
 			r.ensureReplica(ctx, release)
+			if encoded := builtManifests[digest]; encoded != nil {
+				r.replicas[digest].document.Supply(encoded)
+			}
 		} else if r.replicas[digest] == nil {
 			// Without its manifest the release is lost, and no record asks for a download.
 			if encoded, err := r.store.LoadManifest(digest); err == nil {

@@ -53,6 +53,7 @@ type replicaStatus struct {
 	// release that no record has named since the start, it has only the manifest's digest and size.
 	recordRelease *record.Release
 	hasManifest   bool
+	draft         *manifest.Draft  // nil unless the document is a valid draft
 	manifestError error            // permanent: the signed manifest is invalid
 	openError     error            // of the last attempt, which is repeated
 	release       *storage.Release // nil until the release is open and shared
@@ -105,17 +106,41 @@ func (r *replica) run(ctx context.Context) {
 	if !r.fetchDocument(ctx, r.document) {
 		return
 	}
+	if r.getStatus().recordRelease.IsDraft {
+		r.runDraft(ctx)
+	} else {
+		r.runRelease(ctx)
+	}
+}
+
+// runRelease opens the release and shares it until ctx ends.
+func (r *replica) runRelease(ctx context.Context) {
 	parsed, err := manifest.Parse(r.document.GetBytes())
-	r.updateStatus(func(status *replicaStatus) { status.hasManifest, status.manifestError = true, err })
-	if err != nil {
-		r.logger.Error("signed manifest is invalid", "error", err)
+	if !r.acceptDocument(err) {
 		return
 	}
-	release := r.openRelease(ctx, parsed)
+	release := r.openRelease(ctx, func() (*storage.Release, error) { return r.store.OpenRelease(ctx, r.digest, parsed, r.wake.Notify) })
 	if release == nil {
 		return
 	}
-	r.shareRelease(ctx, &filesContent{manifest: parsed, release: release})
+	defer r.closeRelease(release)
+	id, held, isDownloading := content.GetFilesID(r.digest), release.GetHeldPieces(), r.canDownload(release)
+	r.exchange.AddContent(id, &filesContent{layout: parsed, verifyPiece: parsed.VerifyPiece, release: release}, held, isDownloading)
+	defer r.exchange.RemoveContent(id)
+	r.logger.Info("release opened", "piece_count", len(parsed.Pieces), "held_piece_count", held.Count())
+	r.followRelease(ctx, release, isDownloading, func() {})
+}
+
+// acceptDocument records the result of parsing the manifest or draft, and reports whether it is valid.
+func (r *replica) acceptDocument(parseError error) bool {
+	r.updateStatus(func(status *replicaStatus) { status.hasManifest, status.manifestError = true, parseError })
+	if parseError != nil {
+		r.logger.Error("signed manifest is invalid", "error", parseError)
+	}
+	return parseError == nil
+}
+
+func (r *replica) closeRelease(release *storage.Release) {
 	if err := release.Close(); err != nil {
 		r.logger.Warn("last pieces of a closed release are not durable", "error", err)
 	}
@@ -136,14 +161,14 @@ func (r *replica) fetchDocument(ctx context.Context, document *content.Document)
 }
 
 // openRelease retries until the release is open. It returns nil if ctx ends first.
-func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *storage.Release {
+func (r *replica) openRelease(ctx context.Context, open func() (*storage.Release, error)) *storage.Release {
 	for delay := minOpenRetryDelay; ; delay = min(2*delay, maxOpenRetryDelay) {
 		for r.getStatus().mode.isDeferred() {
 			if !r.wake.Wait(ctx) {
 				return nil
 			}
 		}
-		release, err := r.store.OpenRelease(ctx, r.digest, parsed, r.wake.Notify)
+		release, err := open()
 		if err == nil || ctx.Err() != nil {
 			return release
 		}
@@ -160,19 +185,20 @@ func (r *replica) openRelease(ctx context.Context, parsed *manifest.Manifest) *s
 	}
 }
 
-// shareRelease serves files until ctx ends, and downloads while the mode and the disk allow it.
-func (r *replica) shareRelease(ctx context.Context, files *filesContent) {
-	id, release := content.GetFilesID(r.digest), files.release
-	canDownload := func() bool { return r.getStatus().mode == modeDownload && release.GetFault() == nil }
-	held, isDownloading := release.GetHeldPieces(), canDownload()
-	r.exchange.AddContent(id, files, held, isDownloading)
-	defer r.exchange.RemoveContent(id)
-	r.logger.Info("release opened", "piece_count", files.GetPieceCount(), "held_piece_count", held.Count())
+func (r *replica) canDownload(release *storage.Release) bool {
+	return r.getStatus().mode == modeDownload && release.GetFault() == nil
+}
+
+// followRelease keeps the swarm informed of a shared release until ctx ends, and downloads while
+// the mode and the disk allow it. It calls learnHashes after each wake-up.
+func (r *replica) followRelease(ctx context.Context, release *storage.Release, isDownloading bool, learnHashes func()) {
+	id := content.GetFilesID(r.digest)
 	for {
+		learnHashes()
 		if lost := release.TakeLostPieces(); len(lost) > 0 {
 			r.exchange.WithdrawPieces(id, lost)
 		}
-		if isDownloading != canDownload() {
+		if isDownloading != r.canDownload(release) {
 			isDownloading = !isDownloading
 			if isDownloading && !release.IsSealed() {
 				r.addReusablePieces(ctx, release)

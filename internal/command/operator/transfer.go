@@ -84,7 +84,7 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 // needsHashesFirst reports whether the release may be refused for its name or its size. It is
 // then hashed before anything is sent or evicted, at the cost of reading its new pieces twice.
 func (p *publisher) needsHashesFirst() bool {
-	return p.isNameKnown() || p.source.ListedBytes > p.inventory.AvailableBytes || p.source.ListedBytes > chunking.WindowSize
+	return p.isNameKnown() || p.source.ListedBytes > p.inventory.AvailableBytes
 }
 
 // waitForAnnouncement returns the release or draft to announce, unless ctx ends first.
@@ -98,7 +98,7 @@ func (p *publisher) waitForAnnouncement(ctx context.Context, hashed <-chan struc
 	case p.source.ListedBytes > chunking.WindowSize:
 		draftTimer = time.After(0) // Hashing will wait for the upload.
 	default:
-		_ = draftDelay
+		draftTimer = time.After(draftDelay)
 	}
 	select {
 	case <-hashed:
