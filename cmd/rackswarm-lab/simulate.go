@@ -8,8 +8,13 @@ import (
 	"rackswarm/test/simulator"
 )
 
+type tuningFlags struct {
+	Tune []string `help:"A field of tuning.Parameters, as NAME=VALUE. Repeatable."`
+}
+
 type simulateCommand struct {
 	scenarioFlags
+	tuningFlags
 
 	Seed uint64 `help:"Seed of every random choice." default:"1"`
 	JSON bool   `help:"Print the measurements as one line of JSON."`
@@ -20,7 +25,11 @@ func (c *simulateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	measurements, err := simulator.Run(description, simulator.Options{Seed: c.Seed})
+	parameters, err := simulator.ParseTuning(c.Tune...)
+	if err != nil {
+		return err
+	}
+	measurements, err := simulator.Run(description, simulator.Options{Seed: c.Seed, Tuning: parameters})
 	if err != nil {
 		return err
 	}

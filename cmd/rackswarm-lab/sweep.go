@@ -17,6 +17,8 @@ import (
 )
 
 type sweepCommand struct {
+	tuningFlags
+
 	FirstSeed  int      `help:"Seed of the first network."                                    default:"1"`
 	Count      int      `help:"Number of networks."                                           default:"200"`
 	MaxServers int      `help:"Skip the networks that have more servers. Default: skip none."`
@@ -33,6 +35,10 @@ type sweepResult struct {
 }
 
 func (c *sweepCommand) Run(ctx context.Context) error {
+	parameters, err := simulator.ParseTuning(c.Tune...)
+	if err != nil {
+		return err
+	}
 	var results []*sweepResult
 	for seed := c.FirstSeed; len(results) < c.Count; seed++ {
 		description, err := scenario.Load(scenario.RandomPrefix+strconv.Itoa(seed), "", c.Set...)
@@ -54,7 +60,7 @@ func (c *sweepCommand) Run(ctx context.Context) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			measurements, err := simulator.Run(result.description, simulator.Options{Seed: 1})
+			measurements, err := simulator.Run(result.description, simulator.Options{Seed: 1, Tuning: parameters})
 			if err != nil {
 				return fmt.Errorf("%s: %w", result.description.Name, err)
 			}

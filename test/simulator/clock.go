@@ -1,9 +1,6 @@
 package simulator
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // epoch is the wall-clock time that the nodes see at virtual time zero.
 var epoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -12,7 +9,7 @@ var epoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 // the order of their scheduling.
 type clock struct {
 	now        time.Duration
-	timers     timerHeap
+	timers     []timer // a binary heap; container/heap would take a third of a run's time
 	timerCount uint64
 }
 
@@ -22,37 +19,45 @@ type timer struct {
 	callback func()
 }
 
+func (t *timer) isBefore(other *timer) bool {
+	return t.dueAt < other.dueAt || (t.dueAt == other.dueAt && t.sequence < other.sequence)
+}
+
 func (c *clock) runAfter(delay time.Duration, callback func()) {
 	c.timerCount++
-	c.timers = append(c.timers, timer{dueAt: c.now + max(delay, 0), sequence: c.timerCount, callback: callback})
-	heap.Fix(&c.timers, len(c.timers)-1) // unlike heap.Push, does not allocate
+	c.timers = append(c.timers, timer{})
+	c.siftUp(len(c.timers)-1, timer{dueAt: c.now + max(delay, 0), sequence: c.timerCount, callback: callback})
 }
 
 // advance runs the callbacks that are due within duration.
 func (c *clock) advance(duration time.Duration) {
 	end := c.now + duration
 	for len(c.timers) > 0 && c.timers[0].dueAt <= end {
-		next := c.timers[0]
-		heap.Pop(&c.timers)
+		next := c.popTimer()
 		c.now = next.dueAt
 		next.callback()
 	}
 	c.now = end
 }
 
-type timerHeap []timer
-
-func (h *timerHeap) Len() int      { return len(*h) }
-func (h *timerHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *timerHeap) Push(item any) { *h = append(*h, item.(timer)) }
-
-func (h *timerHeap) Less(i, j int) bool {
-	a, b := &(*h)[i], &(*h)[j]
-	return a.dueAt < b.dueAt || (a.dueAt == b.dueAt && a.sequence < b.sequence)
+// siftUp stores added at the free index, or at an ancestor of it.
+func (c *clock) siftUp(index int, added timer) {
+	for ; index > 0 && added.isBefore(&c.timers[(index-1)/2]); index = (index - 1) / 2 {
+		c.timers[index] = c.timers[(index-1)/2]
+	}
+	c.timers[index] = added
 }
 
-// Pop returns nil, because advance reads the earliest timer beforehand.
-func (h *timerHeap) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
+func (c *clock) popTimer() timer {
+	first, count := c.timers[0], len(c.timers)-1
+	index := 0
+	for child := 1; child < count; child = 2*index + 1 {
+		if child+1 < count && c.timers[child+1].isBefore(&c.timers[child]) {
+			child++
+		}
+		c.timers[index], index = c.timers[child], child
+	}
+	c.siftUp(index, c.timers[count])
+	c.timers = c.timers[:count]
+	return first
 }

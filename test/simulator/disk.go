@@ -39,6 +39,7 @@ func (s *server) hasAllPieces(c *content) bool { return s.held[c.id] != nil && s
 // manifest first, and the files once it has that.
 func (s *server) applyRecord() {
 	s.handleEvent(swarm.LimitsChanged{Limits: s.limits})
+	s.updateDownloading()
 	if s.newest == nil {
 		return
 	}
@@ -73,7 +74,7 @@ func (s *server) shareContent(c *content) {
 	s.recordCompletion(c)
 	s.handleEvent(swarm.ContentAdded{
 		Content: c.id, PieceCount: c.pieceCount, SizeBytes: int64(c.pieceCount) * int64(c.pieceBytes),
-		Held: s.held[c.id].Clone(), IsDownloading: !s.isFull,
+		Held: s.held[c.id].Clone(), IsDownloading: s.canDownload(),
 	})
 }
 
@@ -119,13 +120,17 @@ func (s *server) finishFetch(event swarm.FetchFinished) {
 	}
 }
 
+func (s *server) canDownload() bool { return !s.isFull && !s.isRolloutPaused }
+
+func (s *server) updateDownloading() {
+	for _, c := range s.shared {
+		s.handleEvent(swarm.DownloadingChanged{Content: c.id, IsDownloading: s.canDownload()})
+	}
+}
+
 func (s *server) setDiskFull(isFull bool) {
-	s.execute(func() {
-		for _, c := range s.shared {
-			s.handleEvent(swarm.DownloadingChanged{Content: c.id, IsDownloading: !isFull})
-		}
-	})
 	s.isFull = isFull
+	s.execute(s.updateDownloading)
 }
 
 // damagePieces withdraws a few random pieces, as a failed verification does.

@@ -47,7 +47,7 @@ func (s *server) start() {
 		return
 	}
 	s.node = swarm.NewNode(swarm.Config{
-		Self: s.Member, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Self: s.Member, Tuning: s.tuning, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	s.sessions, s.fetches, s.timerAt, s.shared = map[*server]*connection{}, map[swarm.Transfer]bool{}, 0, nil
 	s.handleEvent(swarm.FleetChanged{Fleet: s.fleet})
@@ -67,6 +67,19 @@ func (s *server) resume() {
 	for _, callback := range backlog {
 		s.execute(callback)
 	}
+}
+
+// scheduleStall stops and continues the process at random, as a competing load would.
+func (s *server) scheduleStall() {
+	maxStall := s.Fleet.MaxStall.Duration
+	maxRun := float64(maxStall) * (1 - s.Fleet.StallShare) / s.Fleet.StallShare
+	s.runAfter(time.Duration(s.random.Float64()*maxRun), func() {
+		s.isPaused = s.node != nil
+		s.runAfter(time.Duration(s.random.Float64()*float64(maxStall)), func() {
+			s.resume()
+			s.scheduleStall()
+		})
+	})
 }
 
 // execute runs callback in the server's process: now, on resumption, or never.

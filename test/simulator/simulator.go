@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/core/swarm/tuning"
 	"rackswarm/internal/format/topology"
 	"rackswarm/test/lab/scenario"
 )
@@ -24,13 +25,15 @@ const startupDuration = 5 * time.Second
 
 // Options are the settings that a scenario does not have.
 type Options struct {
-	Seed uint64
+	Seed   uint64
+	Tuning *tuning.Parameters // the defaults if nil
 }
 
 type simulation struct {
 	clock
 	*scenario.Scenario
 
+	tuning        *tuning.Parameters
 	random        *rand.Rand
 	fleet         *topology.Fleet
 	sites         []*site
@@ -42,6 +45,7 @@ type simulation struct {
 	releases         map[string]*release
 	publicationCount int
 	newest           *release
+	isRolloutPaused  bool
 	limits           swarm.Limits
 	selector         scenario.Selector[*server]
 
@@ -59,7 +63,7 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
 	s := &simulation{
-		Scenario: description, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		Scenario: description, tuning: options.Tuning, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		serversByName: map[string]*server{}, links: map[string]duplex{},
 		releases: map[string]*release{},
 	}
@@ -70,6 +74,11 @@ func startSimulation(description *scenario.Scenario, options Options) *simulatio
 		}
 	}
 	s.advance(startupDuration)
+	for _, machine := range s.servers {
+		if s.Fleet.StallShare > 0 && !machine.IsOrigin {
+			machine.scheduleStall()
+		}
+	}
 	return s
 }
 

@@ -138,7 +138,7 @@ func (s *simulation) executeCommand(step scenario.Step) error {
 	rate := int64(step.Share * float64(s.Topology.UplinkRate)) // zero is unlimited
 	switch {
 	case step.Args[0] == "pause" || step.Args[0] == "resume":
-		s.limits.IsPaused = step.Args[0] == "pause"
+		s.isRolloutPaused = step.Args[0] == "pause"
 	case slices.Contains(step.Args, "--rack-uplink"):
 		s.limits.RackIngressBitsPerSecond, s.limits.RackEgressBitsPerSecond = rate, rate
 	case slices.Contains(step.Args, "--site-link"):

@@ -1,7 +1,9 @@
 package swarm
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,37 +18,26 @@ const stallThreshold = 2 * time.Second
 
 // A content is this node's state for one sequence of pieces.
 type content struct {
-	id            ContentID
-	sizeBytes     int64
-	held          *bitset.BitSet
-	missingCount  int
-	knownCount    int // length of the prefix whose hashes are known
-	hasBase       bool
-	earlierCount  uint // pieces held at the last check for lagging neighbours
-	isDownloading bool
-	progressAt    time.Time
+	pieceset.Holding
 
-	// unneeded is held, plus the pieces of fetches that are not late.
+	id           ContentID
+	missingCount int
+	// unneeded is Pieces, plus the pieces of fetches that are not late.
 	unneeded *bitset.BitSet
-	// firstWord is a lower bound on the first word of held with a missing piece.
-	firstWord int
+	// firstMissing is a lower bound on the first piece that is not held.
+	firstMissing uint
+
+	startedAt     time.Time // of the download
+	progressAt    time.Time
+	pieceInterval time.Duration // moving average of the time between two pieces
 }
 
-func (c *content) isIncomplete() bool { return c.isDownloading && c.missingCount > 0 }
+func (c *content) isIncomplete() bool { return c.IsDownloading && c.missingCount > 0 }
 
-func (c *content) containsPiece(piece int) bool { return piece >= 0 && uint(piece) < c.held.Len() }
+func (c *content) containsPiece(piece int) bool { return piece >= 0 && uint(piece) < c.Pieces.Len() }
 
-func (n *Node) findContent(id ContentID) *content {
-	for _, c := range n.contents {
-		if c.id == id {
-			return c
-		}
-	}
-	return nil
-}
-
-func (n *Node) isDownloading() bool {
-	return slices.ContainsFunc(n.contents, (*content).isIncomplete)
+func (c *content) getPieceBytes() int64 {
+	return max(int64(c.SizeBytes)/int64(max(c.Pieces.Len(), 1)), 1)
 }
 
 func (n *Node) addContent(event ContentAdded) {
@@ -55,45 +46,50 @@ func (n *Node) addContent(event ContentAdded) {
 	if event.Held != nil {
 		event.Held.Copy(held)
 	}
-	n.contents = append(n.contents, &content{
-		id: event.Content, sizeBytes: event.SizeBytes, isDownloading: event.IsDownloading, progressAt: n.now,
-		knownCount: event.PieceCount - event.UnknownPieceCount, hasBase: event.HasBase,
-		held: held, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
-	})
-	n.announceSnapshot()
+	c := &content{
+		Holding: pieceset.Holding{
+			Pieces: held, SizeBytes: uint64(event.SizeBytes), KnownCount: uint(max(event.PieceCount-event.UnknownPieceCount, 0)),
+			IsDownloading: event.IsDownloading, HasBase: event.HasBase,
+		},
+		id: event.Content, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
+	}
+	n.contents, n.contentsByID[c.id] = append(n.contents, c), c
+	n.announceContent(c)
 }
 
 func (n *Node) removeContent(id ContentID) {
-	if c := n.findContent(id); c != nil {
+	if c := n.contentsByID[id]; c != nil {
 		n.cancelFetches(func(f *fetch) bool { return f.content == c })
 		n.contents = slices.DeleteFunc(n.contents, func(other *content) bool { return other == c })
-		n.announceSnapshot()
+		delete(n.contentsByID, id)
+		n.announceContent(c)
 	}
 }
 
 func (n *Node) setDownloading(id ContentID, isDownloading bool) {
-	if c := n.findContent(id); c != nil && c.isDownloading != isDownloading {
-		c.isDownloading, c.progressAt = isDownloading, n.now
-		n.announceSnapshot()
-	}
-}
-
-func (n *Node) learnHashes(id ContentID, knownCount int) {
-	if c := n.findContent(id); c != nil && knownCount > c.knownCount {
-		c.knownCount = min(knownCount, int(c.held.Len()))
-		n.announceSnapshot()
+	if c := n.contentsByID[id]; c != nil && c.IsDownloading != isDownloading {
+		c.IsDownloading = isDownloading
+		n.announceContent(c)
 	}
 }
 
 func (n *Node) setBase(id ContentID, hasBase bool) {
-	if c := n.findContent(id); c != nil && c.hasBase != hasBase {
-		c.hasBase = hasBase
-		n.announceSnapshot()
+	if c := n.contentsByID[id]; c != nil && c.HasBase != hasBase {
+		c.HasBase = hasBase
+		n.announceContent(c)
+	}
+}
+
+func (n *Node) learnHashes(id ContentID, knownCount int) {
+	if c := n.contentsByID[id]; c != nil && knownCount > int(c.KnownCount) {
+		c.KnownCount, n.needsPick = min(uint(knownCount), c.Pieces.Len()), true
+		n.forScheduler.getChange(id)
+		n.requestReport()
 	}
 }
 
 func (n *Node) acquirePieces(id ContentID, pieces []int) {
-	if c := n.findContent(id); c != nil {
+	if c := n.contentsByID[id]; c != nil {
 		for _, piece := range pieces {
 			if c.containsPiece(piece) {
 				n.addPiece(c, piece)
@@ -104,110 +100,131 @@ func (n *Node) acquirePieces(id ContentID, pieces []int) {
 }
 
 func (n *Node) addPiece(c *content, piece int) {
-	if c.held.Test(uint(piece)) {
+	if c.Pieces.Test(uint(piece)) {
 		return
 	}
-	c.held.Set(uint(piece))
+	c.Pieces.Set(uint(piece))
 	c.unneeded.Set(uint(piece))
 	c.missingCount--
-	c.progressAt = n.now
-	n.forScheduler.add(c.id, piece)
+	c.pieceInterval, c.progressAt = c.pieceInterval+(min(n.now.Sub(c.progressAt), n.Tuning.MaxDelay)-c.pieceInterval)/8, n.now
+	n.forScheduler.addPiece(c, piece)
 	n.queueHave(c, piece)
 	if c.missingCount == 0 {
-		// The scheduler must choose another importer in this node's stead.
-		n.forScheduler.needsSnapshot = true
-		n.requestReport()
+		// The scheduler must learn that this node can no longer import.
+		n.forScheduler.getChange(c.id).isReplaced = true
+		n.listDownloads()
 	}
 }
 
 func (n *Node) losePieces(id ContentID, pieces []int) {
-	c := n.findContent(id)
+	c := n.contentsByID[id]
 	if c == nil {
 		return
 	}
 	for _, piece := range pieces {
-		if c.containsPiece(piece) && c.held.Test(uint(piece)) {
-			c.held.Clear(uint(piece))
+		if c.containsPiece(piece) && c.Pieces.Test(uint(piece)) {
+			c.Pieces.Clear(uint(piece))
 			c.unneeded.Clear(uint(piece))
 			c.missingCount++
 		}
 	}
-	c.firstWord, c.progressAt = 0, n.now
-	n.announceSnapshot()
+	c.firstMissing = 0
+	n.announceContent(c)
 }
 
-// announceSnapshot publishes a change that deltas cannot express.
-func (n *Node) announceSnapshot() {
-	n.needsPick = true
-	n.forSubscribers.needsSnapshot, n.haveAt = true, n.now
-	n.forScheduler.needsSnapshot = true
+// announceContent publishes a change of c that a delta cannot express.
+func (n *Node) announceContent(c *content) {
+	c.startedAt, c.progressAt = n.now, n.now
+	n.needsPick, n.haveAt, n.checkAt = true, n.now, n.now
+	n.forSubscribers.getChange(c.id).isReplaced = true
+	n.forScheduler.getChange(c.id).isReplaced = true
+	n.listDownloads()
 	n.requestReport()
+}
+
+func (n *Node) listDownloads() {
+	n.downloads = slices.DeleteFunc(slices.Clone(n.contents), func(c *content) bool { return !c.isIncomplete() })
+	slices.SortStableFunc(n.downloads, func(a, b *content) int {
+		return cmp.Compare(int64(a.missingCount)*a.getPieceBytes(), int64(b.missingCount)*b.getPieceBytes())
+	})
 }
 
 func (n *Node) buildSnapshot() *swarmpb.Have {
 	have := &swarmpb.Have{IsSnapshot: true}
 	for _, c := range n.contents {
-		have.Holdings = append(have.Holdings, &swarmpb.Holdings{
-			Content: uint64(c.id), Runs: pieceset.Encode(c.held.EachSet()),
-			PieceCount: uint32(c.held.Len()), SizeBytes: uint64(c.sizeBytes), IsDownloading: c.isDownloading,
-			UnknownPieceCount: uint32(int(c.held.Len()) - c.knownCount), HasBase: c.hasBase,
-		})
+		have.Holdings = append(have.Holdings, pieceset.EncodeHolding(uint64(c.id), &c.Holding))
 	}
 	return have
 }
 
 // A changeLog collects what one audience has not been told yet.
 type changeLog struct {
-	needsSnapshot bool
-	pieces        map[ContentID][]int
-	pieceCount    int
+	changes   map[ContentID]*change
+	byteCount int64 // of the added pieces
 }
 
-func (l *changeLog) isPending() bool { return l.needsSnapshot || l.pieceCount > 0 }
+type change struct {
+	isReplaced bool
+	pieces     []int
+}
 
-func (l *changeLog) add(id ContentID, piece int) {
-	if l.needsSnapshot {
-		return
+func (l *changeLog) isPending() bool { return len(l.changes) > 0 }
+
+func (l *changeLog) getChange(id ContentID) *change {
+	if l.changes == nil {
+		l.changes = map[ContentID]*change{}
 	}
-	if l.pieces == nil {
-		l.pieces = map[ContentID][]int{}
+	if l.changes[id] == nil {
+		l.changes[id] = &change{}
 	}
-	l.pieces[id] = append(l.pieces[id], piece)
-	l.pieceCount++
+	return l.changes[id]
+}
+
+func (l *changeLog) addPiece(c *content, piece int) {
+	l.byteCount += c.getPieceBytes()
+	if change := l.getChange(c.id); !change.isReplaced {
+		change.pieces = append(change.pieces, piece)
+	}
 }
 
 // drainChanges empties log into a message, or returns nil if it was empty.
 func (n *Node) drainChanges(log *changeLog) *swarmpb.Have {
-	var have *swarmpb.Have
-	if log.needsSnapshot {
-		have = n.buildSnapshot()
-	} else if log.pieceCount > 0 {
-		have = &swarmpb.Have{}
-		for _, c := range n.contents {
-			if pieces := log.pieces[c.id]; len(pieces) > 0 {
-				slices.Sort(pieces)
-				have.Holdings = append(have.Holdings, &swarmpb.Holdings{Content: uint64(c.id), Runs: pieceset.Encode(slices.Values(pieces))})
-			}
-		}
+	if !log.isPending() {
+		return nil
 	}
-	clear(log.pieces)
-	log.needsSnapshot, log.pieceCount = false, 0
+	have := &swarmpb.Have{}
+	for _, id := range slices.Sorted(maps.Keys(log.changes)) {
+		var entry *swarmpb.Holdings
+		switch c, change := n.contentsByID[id], log.changes[id]; {
+		case c == nil:
+			entry = &swarmpb.Holdings{Content: uint64(id), IsRemoved: true}
+		case change.isReplaced:
+			entry = pieceset.EncodeHolding(uint64(id), &c.Holding)
+		default:
+			slices.Sort(change.pieces)
+			entry = pieceset.EncodeDelta(uint64(id), &c.Holding, pieceset.Encode(slices.Values(change.pieces)))
+		}
+		have.Holdings = append(have.Holdings, entry)
+	}
+	clear(log.changes)
+	log.byteCount = 0
 	return have
 }
 
 // ExplainStall returns why the download of id makes no progress, or "".
 func (n *Node) ExplainStall(now time.Time, id ContentID) string {
-	c := n.findContent(id)
+	c := n.contentsByID[id]
 	switch {
 	case c == nil || !c.isIncomplete():
 		return ""
-	case n.limits.IsPaused:
-		return "paused by an operator"
 	case now.Sub(c.progressAt) < stallThreshold:
 		return ""
 	}
 	if index := slices.IndexFunc(n.fetches, func(f *fetch) bool { return f.content == c }); index >= 0 {
 		return fmt.Sprintf("waiting for a slow transfer from %q", n.fetches[index].Peer)
+	}
+	if piece, _ := c.Pieces.NextClear(0); piece >= c.KnownCount {
+		return fmt.Sprintf("waiting for the hashes of %d pieces", c.Pieces.Len()-c.KnownCount)
 	}
 	if !n.isSchedulerResponsive(now) {
 		return fmt.Sprintf("no scheduler of site %q is reachable", n.Self.Site)

@@ -7,28 +7,11 @@ import (
 
 	"rackswarm/internal/core/swarm/scheduler"
 	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/core/swarm/tuning"
 	"rackswarm/internal/format/topology"
 )
 
-// How long a report may go unanswered before its sender takes the scheduler
-// duty. The first node to take it tells the rest, so the delays are staggered.
-const (
-	// standbyTimeout applies to the first standby, unless the connection broke.
-	standbyTimeout = 350 * time.Millisecond
-	// standbyStagger is added for each earlier standby.
-	standbyStagger = 350 * time.Millisecond
-	// memberTimeout applies to the most preferred member that is not a standby.
-	memberTimeout = 2 * time.Second
-	// startupTimeout replaces it while no scheduler is known.
-	startupTimeout = 500 * time.Millisecond
-	// rankStagger is added for each doubling of the number of preferred members.
-	rankStagger = 400 * time.Millisecond
-
-	// redialDelay is how long a node waits before it reports after a disconnect.
-	redialDelay = 250 * time.Millisecond
-)
-
-// comparePreference orders candidates for the duty: agents first, then by rank.
+// comparePreference orders candidates for leadership: agents first, then by rank.
 func comparePreference(a, b topology.Member) int {
 	if a.IsOrigin != b.IsOrigin {
 		if a.IsOrigin {
@@ -40,7 +23,7 @@ func comparePreference(a, b topology.Member) int {
 }
 
 // rankCandidacy finds this node's position among its site's candidates. With
-// no scheduler known, it asks the neighbours for theirs.
+// no scheduler known, it asks the neighbors for theirs.
 func (n *Node) rankCandidacy() {
 	n.candidacyRank = 0
 	for _, location := range n.fleet.ListRacks(n.Self.Site) {
@@ -54,61 +37,62 @@ func (n *Node) rankCandidacy() {
 		if n.unansweredSince.IsZero() {
 			n.unansweredSince = n.now
 		}
-		for _, mate := range n.neighbors {
-			n.send(mate.name, &swarmpb.Message{Kind: &swarmpb.Message_Query{Query: &swarmpb.Query{}}})
+		for _, r := range n.neighbors {
+			n.sendMessage(r.name, &swarmpb.Message{Kind: &swarmpb.Message_Query{Query: &swarmpb.Query{}}})
 		}
 	}
 }
 
+// computeTakeoverTime returns when an unanswered report makes this node the leader.
+// The first node to take over tells the rest, so the delays are staggered.
 func (n *Node) computeTakeoverTime() time.Time {
-	var delay time.Duration
-	switch stagger := time.Duration(math.Log2(float64(1+n.candidacyRank)) * float64(rankStagger)); {
+	timeout := n.computeTimeout()
+	delay := tuning.ScaleDuration(timeout, 1+math.Log2(float64(1+n.candidacyRank)))
+	switch {
 	case n.schedulerName == "":
-		delay = startupTimeout + stagger
 	case n.standbyOrder == 0:
-		delay = memberTimeout + stagger
+		delay += n.Tuning.ElectionTimeout
 	case n.isDisconnected:
-		delay = time.Duration(n.standbyOrder-1) * standbyStagger
+		delay = time.Duration(n.standbyOrder-1) * timeout
 	default:
-		delay = standbyTimeout + time.Duration(n.standbyOrder-1)*standbyStagger
+		delay = time.Duration(n.standbyOrder) * timeout
 	}
 	return n.unansweredSince.Add(delay)
 }
 
 func (n *Node) isSchedulerResponsive(now time.Time) bool {
 	return n.schedulerName != "" && !n.isDisconnected &&
-		(n.unansweredSince.IsZero() || now.Sub(n.unansweredSince) < standbyTimeout+standbyStagger)
+		(n.unansweredSince.IsZero() || now.Sub(n.unansweredSince) < 2*n.computeTimeout())
 }
 
 func (n *Node) checkElection() {
 	switch {
 	case n.unansweredSince.IsZero() || n.now.Before(n.computeTakeoverTime()):
 	case n.scheduler == nil:
-		n.takeDuty()
+		n.becomeLeader()
 	default:
 		// A scheduler that is missing from its own membership does not answer itself.
 		n.unansweredSince = time.Time{}
 	}
 }
 
-func (n *Node) takeDuty() {
-	config := scheduler.Config{Self: n.Self, Fleet: n.fleet, Limits: n.limits, Send: n.send}
+func (n *Node) becomeLeader() {
+	config := scheduler.Config{Self: n.Self, Fleet: n.fleet, Limits: n.limits, Tuning: n.Tuning, Random: n.Random}
 	// Only a standby's claim overrides a scheduler that others still hear. Any
 	// other member may have timed out because it is slow itself.
 	if n.standbyOrder > 0 {
 		config.Predecessor = n.schedulerName
 	}
-	n.follow(n.Self.Name)
+	n.followScheduler(n.Self.Name)
 	n.scheduler = scheduler.New(n.now, config)
 }
 
-// follow reports to name from now on, and gives up the duty if it held it.
-func (n *Node) follow(name string) {
+// followScheduler reports to name from now on, and stops this node's own scheduler.
+func (n *Node) followScheduler(name string) {
 	n.scheduler, n.schedulerName = nil, name
 	n.heardAt, n.unansweredSince, n.isDisconnected = time.Time{}, time.Time{}, false
-	n.standbyOrder, n.roundTrip, n.results = 0, 0, nil
-	n.reportInterval, n.reportAt = scheduler.IdleReportInterval, n.now
-	n.forScheduler.needsSnapshot = true
+	n.standbyOrder, n.results, n.needsSnapshot = 0, nil, true
+	n.reportInterval, n.reportAt = n.Tuning.IdleInterval, n.now
 }
 
 func (n *Node) handleDirective(sender string, directive *swarmpb.Directive) {
@@ -123,11 +107,11 @@ func (n *Node) handleDirective(sender string, directive *swarmpb.Directive) {
 			}
 			return
 		}
-		n.follow(sender)
+		n.followScheduler(sender)
 	}
-	n.obeyDirective(directive)
+	n.applyDirective(directive)
 	if directive.GetIsHandover() && n.scheduler == nil {
-		n.takeDuty()
+		n.becomeLeader()
 	}
 }
 
@@ -149,7 +133,7 @@ func (n *Node) shouldFollow(claimant topology.Member, directive *swarmpb.Directi
 
 func (n *Node) sendRedirect(receiver string) {
 	if n.isSchedulerResponsive(n.now) && receiver != n.Self.Name {
-		n.send(receiver, &swarmpb.Message{Kind: &swarmpb.Message_Redirect{Redirect: &swarmpb.Redirect{Scheduler: n.schedulerName}}})
+		n.sendMessage(receiver, &swarmpb.Message{Kind: &swarmpb.Message_Redirect{Redirect: &swarmpb.Redirect{Scheduler: n.schedulerName}}})
 	}
 }
 
@@ -161,7 +145,7 @@ func (n *Node) handleRedirect(sender, name string) {
 			n.scheduler.HandleRedirect(n.now, sender, name)
 		}
 	case name != n.Self.Name && (n.schedulerName == "" || n.schedulerName == sender):
-		n.follow(name)
+		n.followScheduler(name)
 	}
 }
 
@@ -169,8 +153,8 @@ func (n *Node) handleSchedulerDisconnect(name string) {
 	if n.scheduler != nil {
 		n.scheduler.HandleDisconnect(n.now, name)
 	} else if name == n.schedulerName {
-		n.isDisconnected, n.forScheduler.needsSnapshot, n.results = true, true, nil
-		n.heardAt, n.reportAt = time.Time{}, n.now.Add(redialDelay)
+		n.isDisconnected, n.needsSnapshot, n.results = true, true, nil
+		n.heardAt, n.reportAt = time.Time{}, n.now.Add(n.Tuning.RetryInterval)
 		if n.unansweredSince.IsZero() {
 			n.unansweredSince = n.now
 		}

@@ -47,15 +47,15 @@ func (site *testSite) advanceTime(duration time.Duration) {
 	}
 }
 
-// requireOneScheduler checks that names follow one of them, the only one with
-// the duty, and returns it.
+// requireOneScheduler checks that names follow one of them, the only
+// leader, and returns it.
 func (site *testSite) requireOneScheduler(t *testing.T, names []string) string {
 	t.Helper()
 	expected := site.nodes[names[0]].node.schedulerName
 	require.Contains(t, names, expected)
 	for _, name := range names {
 		require.Equal(t, expected, site.nodes[name].node.schedulerName, "scheduler of %s", name)
-		require.Equal(t, name == expected, site.nodes[name].node.IsScheduler(), "duty of %s", name)
+		require.Equal(t, name == expected, site.nodes[name].node.IsScheduler(), "leadership of %s", name)
 	}
 	return expected
 }

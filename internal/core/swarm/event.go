@@ -28,7 +28,8 @@ type FleetChanged struct{ Fleet *topology.Fleet }
 // LimitsChanged replaces the operator's limits.
 type LimitsChanged struct{ Limits Limits }
 
-// Limits are the operator's fleet-wide limits.
+// Limits are the operator's fleet-wide limits. A node applies the caps; its
+// caller applies a pause, with DownloadingChanged.
 type Limits = scheduler.Limits
 
 // ContentAdded starts sharing a content. The node takes ownership of Held.

@@ -12,12 +12,12 @@ import (
 
 func TestRarestPiecesAreFetchedFirst(t *testing.T) {
 	n := startDownload("a1-x", "a1-y")
-	n.deliverEvent(LimitsChanged{Limits: Limits{IsPaused: true}})
+	n.deliverEvent(DownloadingChanged{Content: testContent})
 	n.receiveHave("a1-x", 0, 1, 2, 3, 8)
 	n.receiveHave("a1-y", 0, 1, 2, 3, 9)
 	require.Empty(t, n.takeFetches(), "fetches while paused")
 
-	n.deliverEvent(LimitsChanged{})
+	n.deliverEvent(DownloadingChanged{Content: testContent, IsDownloading: true})
 	require.ElementsMatch(t, []Transfer{buildTransfer("a1-x", 8), buildTransfer("a1-y", 9)}, n.takeFetches()[:2])
 }
 
@@ -41,7 +41,7 @@ func startContestedFetch(t *testing.T) *testNode {
 
 func TestLateFetchIsDuplicatedAndLoserCancelled(t *testing.T) {
 	n := startContestedFetch(t)
-	n.advanceTime(3*time.Second, "a1-x", "a1-y")
+	n.advanceTime(9*time.Second, "a1-x", "a1-y")
 	require.Equal(t, []Transfer{buildTransfer("a1-y", 5)}, n.takeFetches())
 	require.Empty(t, takeActions[CancelFetch](n), "a fetch that makes progress continues")
 
@@ -52,18 +52,17 @@ func TestLateFetchIsDuplicatedAndLoserCancelled(t *testing.T) {
 	require.Empty(t, n.takeFetches())
 }
 
-func TestFetchFromSilentPeerIsCancelled(t *testing.T) {
+func TestFetchFromSilentPeerIsDuplicatedEarly(t *testing.T) {
 	n := startContestedFetch(t)
-	n.advanceTime(3*time.Second, "a1-y")
-	require.Equal(t, []CancelFetch{{buildTransfer("a1-x", 5)}}, takeActions[CancelFetch](n))
+	n.advanceTime(1500*time.Millisecond, "a1-y")
 	require.Equal(t, []Transfer{buildTransfer("a1-y", 5)}, n.takeFetches())
 }
 
-func TestOwnPauseIsNotBlamedOnPeer(t *testing.T) {
+func TestOwnStallIsNotBlamedOnPeer(t *testing.T) {
 	n := startContestedFetch(t)
 	n.now = n.now.Add(time.Minute)
 	n.deliverEvent(TimerFired{})
-	require.Empty(t, takeActions[CancelFetch](n))
+	require.Empty(t, n.takeFetches())
 }
 
 func TestFailedFetchMovesToAnotherHolder(t *testing.T) {
@@ -78,13 +77,18 @@ func TestFailedFetchMovesToAnotherHolder(t *testing.T) {
 	}
 }
 
-func TestSenderOfCorruptPieceIsAvoided(t *testing.T) {
+func TestSenderOfCorruptPiecesIsBackedOff(t *testing.T) {
 	n := startDownload("a1-x")
 	n.receiveHave("a1-x", 5)
-	n.finishFetch(n.takeFetches()[0], OutcomeCorrupt)
-	n.receiveHave("a1-x", 5, 6)
-	n.advanceTime(10 * time.Second)
-	require.Empty(t, n.takeFetches())
+	fetchCount := 0
+	for range 20 * time.Second / tickInterval {
+		for _, transfer := range n.takeFetches() {
+			fetchCount++
+			n.finishFetch(transfer, OutcomeCorrupt)
+		}
+		n.advanceTime(tickInterval)
+	}
+	require.InDelta(t, 9, fetchCount, 2, "the backoff doubles up to MaxBackoff")
 }
 
 func TestRemovingContentCancelsItsFetches(t *testing.T) {
@@ -99,10 +103,10 @@ func TestSubscriberLearnsOfStoredAndLostPieces(t *testing.T) {
 	collectAnnouncements := func() map[uint]bool {
 		n.advanceTime(time.Second, "a1-x")
 		for _, sent := range takeActions[SendMessage](n) {
-			if sent.Message.GetHave().GetIsSnapshot() {
-				clear(announced)
-			}
 			for _, holdings := range sent.Message.GetHave().GetHoldings() {
+				if holdings.GetPieceCount() > 0 {
+					clear(announced)
+				}
 				for piece := range pieceset.EachPiece(holdings.GetRuns()) {
 					announced[piece] = true
 				}

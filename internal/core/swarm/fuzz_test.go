@@ -71,7 +71,7 @@ func fillMessage(t *rapid.T, message protoreflect.Message) {
 	}
 }
 
-// A fuzzedNode checks each action of a node that starts with the scheduler duty.
+// A fuzzedNode checks each action of a node that starts with leadership.
 type fuzzedNode struct {
 	*testNode
 
@@ -95,9 +95,9 @@ func (n *fuzzedNode) deliverValidReport(t *rapid.T) {
 
 func (n *fuzzedNode) deliverValidSiteUpdate(t *rapid.T) {
 	update := &swarmpb.SiteUpdate{
-		IsSnapshot: true, IntervalMs: 5000,
-		Holdings: []*swarmpb.SiteHoldings{{Content: uint64(testContent), PieceCount: testPieceCount, NeedsOffers: true}},
+		Have: buildHave(drawPieces(t)...), TimeoutMs: 5000,
 	}
+	update.Have.Holdings[0].OfferLimit = 8
 	for _, piece := range drawPieces(t) {
 		update.Offers = append(update.Offers, &swarmpb.Offer{Lease: buildLeases(rapid.SampledFrom(fuzzNames).Draw(t, "source"), uint32(piece))[0]})
 	}
@@ -121,9 +121,12 @@ func (n *fuzzedNode) deliverLocalEvent(t *rapid.T) {
 		PiecesAcquired{Content: testContent, Pieces: drawPieces(t)},
 		PiecesLost{Content: testContent, Pieces: drawPieces(t)},
 		DownloadingChanged{Content: testContent, IsDownloading: flag},
-		LimitsChanged{Limits: Limits{IsPaused: flag, RackIngressBitsPerSecond: 1e6, SiteLinkBitsPerSecond: 1e6}},
+		LimitsChanged{Limits: Limits{RackIngressBitsPerSecond: 1e6, SiteLinkBitsPerSecond: 1e6}},
 		FleetChanged{Fleet: buildFleet(append(rapid.SliceOfDistinct(rapid.SampledFrom(fuzzPeers), rapid.ID).Draw(t, "members"), "a1-self")...)},
 		ContentRemoved{Content: testContent},
+		BaseChanged{Content: testContent, HasBase: flag},
+		HashesLearned{Content: testContent, KnownPieceCount: len(drawPieces(t))},
+		ContentAdded{Content: testContent, PieceCount: testPieceCount, UnknownPieceCount: testPieceCount, IsDownloading: true},
 		ContentAdded{Content: testContent, PieceCount: testPieceCount, IsDownloading: true},
 	}).Draw(t, "event"))
 }

@@ -4,127 +4,37 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/core/swarm/tuning"
+	"rackswarm/internal/format/topology"
 )
 
-const (
-	// neighborCount is how many peers a node subscribes to. With 4, a piece
-	// reaches each of 64 servers in 3 hops.
-	neighborCount = 4
-	// maxSubscriberCount bounds the Have messages that one change causes.
-	maxSubscriberCount = 256
+// maxSubscriberCount bounds the Have messages that one change causes, and a node's neighbors.
+const maxSubscriberCount = 256
 
-	// A Have is sent haveInterval after the previous one, or sooner if it
-	// announces maxHavePieces or maxHaveBytes. The last endgamePieces of a
-	// download are announced at once, since they decide when the rack finishes.
-	// A Have usually leaves during another event, which saves a timer's wake-up;
-	// haveSlack is how long it waits for one.
-	haveInterval  = 150 * time.Millisecond
-	haveSlack     = 100 * time.Millisecond
-	maxHavePieces = 32
-	maxHaveBytes  = 4 << 20
-	endgamePieces = 48
-
-	// starvationTimeout is how long a download may idle before the node tries
-	// other neighbours and tells the scheduler.
-	starvationTimeout = 500 * time.Millisecond
-	// extraNeighborCount bounds the neighbours that it then adds.
-	extraNeighborCount = 3
-	// lagInterval is how far a neighbour may be behind before it has a substitute.
-	lagInterval = 1500 * time.Millisecond
-	// reconnectDelay is how long a disconnected neighbour has a substitute.
-	reconnectDelay = time.Second
-)
-
-// neighborhood is the part of a Node that trades pieces without a scheduler.
+// neighborhood is the part of a Node that exchanges holdings with its rack peers.
 type neighborhood struct {
-	group      []string // the nodes to choose neighbours from, in an agreed order
-	neighbors  []*neighbor
-	extras     []string
-	excluded   map[string]time.Time // disconnected, and until when
-	starvedAt  time.Time
-	lagCheckAt time.Time
-
+	neighbors      []*neighbor
 	subscribers    []string
 	forSubscribers changeLog
 	haveAt         time.Time
-
-	needsPick         bool
-	suspendedUntil    time.Time // after a local write error
-	pickCount         int       // rotates the order of the suppliers
-	extraRequestCount int       // allowed beyond minRequestCount
-	typicalLatency    time.Duration
-	silenceCount      int // consecutive checks that found a silent peer
 }
 
-// A neighbor is a peer whose pieces this node subscribes to.
+// A neighbor is a rack peer whose holdings this node subscribes to.
 type neighbor struct {
-	*peer
+	name          string
+	inventory     pieceset.Inventory
+	heardAt       time.Time // of its latest Have, or of the subscription
+	resubscribeAt time.Time // zero unless it is disconnected
 
-	name     string
-	holdings map[ContentID]*bitset.BitSet
-	// isLagging is set while it is far behind, so that it has a substitute.
-	isLagging bool
+	fetchCount   int
+	failureCount int // consecutive fetches that failed or were late
+	retryAt      time.Time
 }
 
-func (n *Node) regroup() {
-	members := n.fleet.ListRackMembers(n.Self.Location)
-	n.group = n.group[:0]
-	for _, member := range members {
-		n.group = append(n.group, member.Name)
-	}
-	n.updateSubscriptions()
-}
-
-// chooseNeighbors follows a generalized de Bruijn graph, which is connected,
-// has the least diameter for its degree, and gives every node as many
-// subscribers as neighbours. The next node in order replaces an unusable one.
-func (n *Node) chooseNeighbors() []string {
-	var chosen []string
-	isUsable := func(name string) bool {
-		_, isExcluded := n.excluded[name]
-		return name != n.Self.Name && !isExcluded && !slices.Contains(chosen, name)
-	}
-	start := max(slices.Index(n.group, n.Self.Name), 0) * neighborCount
-	expectedCount := neighborCount
-	for offset := 0; offset < len(n.group) && len(chosen) < expectedCount; offset++ {
-		if name := n.group[(start+offset)%len(n.group)]; isUsable(name) {
-			chosen = append(chosen, name)
-			if current := n.findNeighbor(name); current != nil && (current.isLagging || n.now.Before(current.slowUntil)) {
-				expectedCount = min(expectedCount+1, 2*neighborCount)
-			}
-		}
-	}
-	for _, name := range n.extras {
-		if isUsable(name) && slices.Contains(n.group, name) {
-			chosen = append(chosen, name)
-		}
-	}
-	return chosen
-}
-
-func (n *Node) updateSubscriptions() {
-	chosen := n.chooseNeighbors()
-	n.neighbors = slices.DeleteFunc(n.neighbors, func(current *neighbor) bool {
-		isDropped := !slices.Contains(chosen, current.name)
-		if isDropped {
-			n.sendSubscribe(current.name, true)
-		}
-		return isDropped
-	})
-	for _, name := range chosen {
-		if n.findNeighbor(name) == nil {
-			n.neighbors = append(n.neighbors, &neighbor{name: name, peer: n.getPeer(name)})
-			n.sendSubscribe(name, false)
-		}
-	}
-}
-
-func (n *Node) sendSubscribe(name string, isCancelled bool) {
-	n.send(name, &swarmpb.Message{Kind: &swarmpb.Message_Subscribe{Subscribe: &swarmpb.Subscribe{IsCancelled: isCancelled}}})
+func (r *neighbor) findHolding(c *content) *pieceset.Holding {
+	return r.inventory.FindHolding(uint64(c.id), c.Pieces.Len())
 }
 
 func (n *Node) findNeighbor(name string) *neighbor {
@@ -136,87 +46,87 @@ func (n *Node) findNeighbor(name string) *neighbor {
 	return nil
 }
 
-// dropNeighbor ends the subscriptions in both directions after a disconnect.
-func (n *Node) dropNeighbor(name string) {
-	n.removeSubscriber(name)
-	if dropped := n.findNeighbor(name); dropped != nil {
-		n.neighbors = slices.DeleteFunc(n.neighbors, func(other *neighbor) bool { return other == dropped })
-		if n.excluded == nil {
-			n.excluded = map[string]time.Time{}
+// chooseNeighbors takes the next member of the rack, which keeps the graph connected,
+// and those of a generalized de Bruijn graph, which has a small diameter. Both give every
+// node as many subscribers as neighbors. The members after one that cannot supply a download are added too.
+func (n *Node) chooseNeighbors() []string {
+	members := n.fleet.ListRackMembers(n.Self.Location)
+	ownIndex := max(slices.IndexFunc(members, func(m topology.Member) bool { return m.Name == n.Self.Name }), 0)
+	downloads := n.downloads
+	if len(downloads) == 0 {
+		downloads = []*content{nil}
+	}
+	var chosen []string
+	for _, c := range downloads {
+		var visited []string
+		for slot := range n.Tuning.NeighborCount {
+			start, skipCount := ownIndex*(n.Tuning.NeighborCount-1)+slot+len(members)/2, 0
+			if slot == 0 {
+				start = ownIndex
+			}
+			for offset := 0; offset < len(members) && len(visited) < maxSubscriberCount; offset++ {
+				name := members[(start+offset)%len(members)].Name
+				if name == n.Self.Name || slices.Contains(visited, name) {
+					continue
+				}
+				if visited = append(visited, name); c == nil || n.canSupply(n.findNeighbor(name), c, skipCount) {
+					break
+				}
+				skipCount++
+			}
 		}
-		n.excluded[name] = n.now.Add(reconnectDelay)
-		n.updateSubscriptions()
+		chosen = append(chosen, visited...)
 	}
+	return chosen
 }
 
-// needsNeighborCheck is true while a disconnected neighbour has no substitute.
-func (n *Node) needsNeighborCheck() bool {
-	return len(n.excluded) > 0 && len(n.neighbors) < neighborCount
-}
-
-// checkNeighbors retries disconnected neighbours. When a download starves, it
-// also renews every subscription, in case one was lost, and tries other peers,
-// in case the usual ones are stopped.
-func (n *Node) checkNeighbors() {
-	hasChanged := n.markLaggingNeighbors()
-	for name, until := range n.excluded {
-		if n.now.After(until) {
-			delete(n.excluded, name)
-			hasChanged = true
-		}
+// canSupply is false once r is known to fail or to lack c, or has been silent with
+// nothing to give. Each skipped member lengthens that timeout, since the whole rack may be waiting.
+func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
+	if r == nil {
+		return true
 	}
-	if len(n.listStarvedContents()) > 0 && n.now.Sub(n.starvedAt) >= starvationTimeout && len(n.group) > 0 {
-		n.starvedAt, hasChanged = n.now, true
-		n.addExtraNeighbor(n.group[n.Random.IntN(len(n.group))])
-		n.requestReport()
-		for _, current := range n.neighbors {
-			n.sendSubscribe(current.name, false)
-		}
-	}
-	if hasChanged {
-		n.updateSubscriptions()
-	}
-}
-
-// addExtraNeighbor replaces the oldest extra neighbour with name.
-func (n *Node) addExtraNeighbor(name string) {
-	if n.findNeighbor(name) == nil {
-		n.extras = append(n.extras[max(len(n.extras)+1-extraNeighborCount, 0):], name)
-		n.updateSubscriptions()
-	}
-}
-
-// markLaggingNeighbors finds the neighbours that hold fewer pieces
-// than this node did lagInterval ago. It reports whether any mark changed.
-func (n *Node) markLaggingNeighbors() (hasChanged bool) {
-	if n.now.Before(n.lagCheckAt) {
+	holding := r.findHolding(c)
+	switch {
+	case r.failureCount > 0 || !r.resubscribeAt.IsZero():
 		return false
+	case holding == nil && r.inventory.HasSnapshot():
+		return n.now.Sub(c.startedAt) < n.Tuning.ReadyTimeout
 	}
-	n.lagCheckAt = n.now.Add(lagInterval)
-	for _, current := range n.neighbors {
-		isLagging := slices.ContainsFunc(n.contents, func(c *content) bool {
-			pieces := current.holdings[c.id]
-			return c.isIncomplete() && c.earlierCount > 0 && (pieces == nil || pieces.Count() < c.earlierCount)
-		})
-		hasChanged, current.isLagging = hasChanged || isLagging != current.isLagging, isLagging
-	}
-	for _, c := range n.contents {
-		c.earlierCount = c.held.Len() - uint(c.missingCount)
-	}
-	return hasChanged
+	timeout := time.Duration(1+skipCount) * max(n.computeTimeout(), tuning.ScaleDuration(c.pieceInterval, n.Tuning.LateFactor))
+	return min(n.now.Sub(r.heardAt), n.now.Sub(c.startedAt)) < timeout || (holding != nil && !c.Pieces.IsSuperSet(holding.Pieces))
 }
 
-func (n *Node) listStarvedContents() []uint64 {
-	var ids []uint64
-	for _, c := range n.contents {
-		isIdle := c.isIncomplete() && !n.limits.IsPaused && n.now.Sub(c.progressAt) >= starvationTimeout
-		// A fetch that has only just started may be about to be refused, like those before it.
-		isReceiving := func(f *fetch) bool { return f.content == c && !f.isLate && n.now.Sub(f.startedAt) > busyBackoff }
-		if isIdle && !slices.ContainsFunc(n.fetches, isReceiving) {
-			ids = append(ids, uint64(c.id))
+func (n *Node) updateSubscriptions() {
+	chosen := n.chooseNeighbors()
+	n.neighbors = slices.DeleteFunc(n.neighbors, func(current *neighbor) bool {
+		isDropped := !slices.Contains(chosen, current.name)
+		if isDropped && current.resubscribeAt.IsZero() {
+			n.sendSubscribe(current.name, true)
+		}
+		return isDropped
+	})
+	for _, name := range chosen {
+		if current := n.findNeighbor(name); current == nil {
+			n.neighbors = append(n.neighbors, &neighbor{name: name, heardAt: n.now})
+			n.sendSubscribe(name, false)
+		} else if !current.resubscribeAt.IsZero() && !n.now.Before(current.resubscribeAt) {
+			current.resubscribeAt = n.now.Add(n.Tuning.MaxBackoff)
+			n.sendSubscribe(name, false)
 		}
 	}
-	return ids
+}
+
+func (n *Node) sendSubscribe(name string, isCancelled bool) {
+	n.sendMessage(name, &swarmpb.Message{Kind: &swarmpb.Message_Subscribe{Subscribe: &swarmpb.Subscribe{IsCancelled: isCancelled}}})
+}
+
+// handleNeighborDisconnect ends the subscriptions in both directions.
+func (n *Node) handleNeighborDisconnect(name string) {
+	n.removeSubscriber(name)
+	if r := n.findNeighbor(name); r != nil {
+		r.inventory, r.resubscribeAt, n.checkAt = pieceset.Inventory{}, n.now.Add(2*n.Tuning.RetryInterval), n.now
+	}
 }
 
 func (n *Node) removeSubscriber(name string) {
@@ -227,41 +137,24 @@ func (n *Node) handleSubscribe(sender string, subscribe *swarmpb.Subscribe) {
 	n.removeSubscriber(sender)
 	if !subscribe.GetIsCancelled() && len(n.subscribers) < maxSubscriberCount {
 		n.subscribers = append(n.subscribers, sender)
-		n.send(sender, &swarmpb.Message{Kind: &swarmpb.Message_Have{Have: n.buildSnapshot()}})
+		n.sendMessage(sender, &swarmpb.Message{Kind: &swarmpb.Message_Have{Have: n.buildSnapshot()}})
 	}
 }
 
 func (n *Node) handleHave(sender string, have *swarmpb.Have) {
-	from := n.findNeighbor(sender)
-	if from == nil {
-		return
-	}
-	n.needsPick = true
-	if have.GetIsSnapshot() {
-		from.holdings = map[ContentID]*bitset.BitSet{}
-	}
-	for _, holdings := range pieceset.LimitContents(have.GetHoldings()) {
-		id := ContentID(holdings.GetContent())
+	if r := n.findNeighbor(sender); r != nil {
+		r.inventory.ApplyHave(have)
+		r.heardAt, n.needsPick = n.now, true
 		if have.GetIsSnapshot() {
-			if pieces, err := pieceset.Decode(holdings.GetRuns(), holdings.GetPieceCount()); err == nil {
-				from.holdings[id] = pieces
-			}
-		} else if pieces := from.holdings[id]; pieces != nil && pieceset.Apply(pieces, holdings.GetRuns(), true) != nil {
-			delete(from.holdings, id)
+			r.resubscribeAt, n.checkAt = time.Time{}, n.now
 		}
 	}
 }
 
-func (n *Node) forgetNeighborPiece(transfer Transfer) {
-	if from := n.findNeighbor(transfer.Peer); from != nil && from.holdings[transfer.Content] != nil {
-		from.holdings[transfer.Content].Clear(uint(transfer.Piece))
-	}
-}
-
+// queueHave announces the last pieces of a download at once, since they decide when the rack finishes.
 func (n *Node) queueHave(c *content, piece int) {
-	n.forSubscribers.add(c.id, piece)
-	pieceCount := n.forSubscribers.pieceCount
-	if c.missingCount < endgamePieces || pieceCount >= maxHavePieces || int64(pieceCount)*c.sizeBytes/int64(c.held.Len()) >= maxHaveBytes {
+	n.forSubscribers.addPiece(c, piece)
+	if c.missingCount < n.Tuning.EndgamePieceCount || n.forSubscribers.byteCount >= n.Tuning.HaveBytes {
 		n.haveAt = n.now
 	}
 }
@@ -270,9 +163,9 @@ func (n *Node) flushHaves() {
 	if !n.forSubscribers.isPending() || n.now.Before(n.haveAt) {
 		return
 	}
-	n.haveAt = n.now.Add(haveInterval)
+	n.haveAt = n.now.Add(n.Tuning.HaveInterval)
 	message := &swarmpb.Message{Kind: &swarmpb.Message_Have{Have: n.drainChanges(&n.forSubscribers)}}
 	for _, subscriber := range n.subscribers {
-		n.send(subscriber, message)
+		n.sendMessage(subscriber, message)
 	}
 }

@@ -1,9 +1,9 @@
 // Package swarm decides which piece each node fetches from which peer.
 //
-// Inside a rack, every node subscribes to a few neighbours and fetches from
+// Inside a rack, every node subscribes to a few neighbors and fetches from
 // them rarest first, with no coordinator. A piece enters a rack only under a
-// lease from the site's scheduler (package scheduler), a duty that one node per
-// site holds and that passes to a standby when that node fails.
+// lease from the site's scheduler (package scheduler). One node per site is the
+// leader that runs it, and a standby takes over when that node fails.
 //
 // A Node is a pure state machine: it does no I/O, reads no clock, starts no
 // goroutine and iterates in a defined order. The agent drives it with sockets
@@ -12,28 +12,24 @@
 package swarm
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"rackswarm/internal/core/swarm/scheduler"
 	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/core/swarm/tuning"
 	"rackswarm/internal/format/topology"
 )
 
-const (
-	// checkInterval spaces the checks for stalls while a download is incomplete.
-	checkInterval = 200 * time.Millisecond
-	// pauseThreshold is how late an event must be to show that this process was
-	// stopped, in which case the silence of other nodes means nothing.
-	pauseThreshold = 200 * time.Millisecond
-	// distantFuture is the timer interval when nothing is due.
-	distantFuture = time.Hour
-)
+// distantFuture is the timer interval when nothing is due.
+const distantFuture = time.Hour
 
 // Config configures a Node.
 type Config struct {
 	Self   topology.Member
 	Random *rand.Rand
+	Tuning *tuning.Parameters // the defaults if nil
 }
 
 // Node is the swarm state of one agent or origin. It is not safe for concurrent use.
@@ -46,27 +42,37 @@ type Node struct {
 	actions  []Action
 	loopback []*swarmpb.Message // sent by this node to itself
 
-	fleet    *topology.Fleet
-	limits   Limits
-	contents []*content
-	fetches  []*fetch // in order of issue
-	peers    map[string]*peer
+	// peakDelay is the longest recent stall of this process or round trip to the scheduler, as of peakDelayAt.
+	peakDelay   time.Duration
+	peakDelayAt time.Time
+
+	fleet        *topology.Fleet
+	limits       Limits
+	contents     []*content // in order of addition
+	contentsByID map[ContentID]*content
+	downloads    []*content // the incomplete contents, smallest first
+	fetches      []*fetch   // in order of issue
+	silenceCount int        // checks that found a silent source since a lease last completed
 
 	neighborhood
+	picker
 	follower
-	scheduler *scheduler.Scheduler // nil unless this node holds the duty
+	scheduler *scheduler.Scheduler // nil unless this node is the leader
 }
 
 // NewNode returns a node that knows no peer and shares no content yet.
 func NewNode(config Config) *Node {
-	return &Node{Config: config, fleet: topology.NewFleet(nil, nil), peers: map[string]*peer{}}
+	if config.Tuning == nil {
+		config.Tuning = tuning.GetDefaults()
+	}
+	return &Node{Config: config, fleet: topology.NewFleet(nil, nil), contentsByID: map[ContentID]*content{}}
 }
 
 // HandleEvent applies event. The returned slice is valid until the next call.
 func (n *Node) HandleEvent(now time.Time, event Event) []Action {
 	n.now, n.actions = now, n.actions[:0]
-	if pause := now.Sub(n.deadline); !n.deadline.IsZero() && pause > pauseThreshold {
-		n.extendDeadlines(pause)
+	if stall := now.Sub(n.deadline); !n.deadline.IsZero() && stall > n.Tuning.CheckInterval {
+		n.extendDeadlines(stall)
 	}
 	n.applyEvent(event)
 	for n.advance(); len(n.loopback) > 0; n.advance() {
@@ -84,13 +90,13 @@ func (n *Node) HandleEvent(now time.Time, event Event) []Action {
 // zero before the first event.
 func (n *Node) NextDeadline() time.Time { return n.deadline }
 
-// IsScheduler reports whether this node holds its site's scheduler duty.
+// IsScheduler reports whether this node runs its site's scheduler.
 func (n *Node) IsScheduler() bool { return n.scheduler != nil }
 
 // HasPiece reports whether the node holds piece of the content id.
 func (n *Node) HasPiece(id ContentID, piece int) bool {
-	c := n.findContent(id)
-	return c != nil && c.containsPiece(piece) && c.held.Test(uint(piece))
+	c := n.contentsByID[id]
+	return c != nil && c.containsPiece(piece) && c.Pieces.Test(uint(piece))
 }
 
 func (n *Node) applyEvent(event Event) {
@@ -98,7 +104,7 @@ func (n *Node) applyEvent(event Event) {
 	case FleetChanged:
 		n.setFleet(event.Fleet)
 	case LimitsChanged:
-		n.limits, n.needsPick = event.Limits, true
+		n.limits = event.Limits
 		if n.scheduler != nil {
 			n.scheduler.SetLimits(event.Limits)
 		}
@@ -119,25 +125,25 @@ func (n *Node) applyEvent(event Event) {
 	case MessageReceived:
 		n.handleMessage(event.Peer, event.Message)
 	case PeerDisconnected:
-		n.dropNeighbor(event.Peer)
+		n.handleNeighborDisconnect(event.Peer)
 		n.handleSchedulerDisconnect(event.Peer)
 	case BytesReceived:
-		n.getPeer(event.Peer).progressAt = n.now
+		n.recordProgress(event.Peer)
 	case FetchFinished:
 		n.finishFetch(event)
 	case TimerFired:
 		// Byte counters are current only now, so only now can a fetch count as silent.
 		if !n.now.Before(n.checkAt) {
-			n.checkAt = n.now.Add(checkInterval)
+			n.checkAt = n.now.Add(n.Tuning.HeartbeatInterval)
 			n.checkFetches()
-			n.checkNeighbors()
+			n.updateSubscriptions()
 		}
 	}
 }
 
 func (n *Node) setFleet(fleet *topology.Fleet) {
 	n.fleet = fleet
-	n.regroup()
+	n.updateSubscriptions()
 	n.rankCandidacy()
 	if n.scheduler != nil {
 		n.scheduler.SetFleet(n.now, fleet)
@@ -178,31 +184,34 @@ func (n *Node) advance() {
 	n.checkElection()
 	n.flushReport()
 	if n.scheduler != nil {
-		n.scheduler.Advance(n.now)
+		for _, envelope := range n.scheduler.Advance(n.now, n.computeTimeout()) {
+			n.sendMessage(envelope.Peer, envelope.Message)
+		}
 	}
 }
 
 func (n *Node) computeDeadline() time.Time {
 	deadline := n.now.Add(distantFuture)
-	consider := func(due time.Time) {
-		if due.Before(deadline) {
-			deadline = due
+	considerDeadline := func(dueAt time.Time) {
+		if dueAt.Before(deadline) {
+			deadline = dueAt
 		}
 	}
-	if len(n.fetches) > 0 || n.isDownloading() || n.needsNeighborCheck() {
-		consider(n.checkAt)
+	if len(n.fetches) > 0 || len(n.downloads) > 0 {
+		considerDeadline(n.checkAt)
 	}
 	if n.forSubscribers.isPending() {
-		consider(n.haveAt.Add(haveSlack))
+		// A Have usually leaves during another event, which saves a timer's wake-up.
+		considerDeadline(n.haveAt.Add(n.Tuning.HaveInterval / 2))
 	}
 	if n.schedulerName != "" {
-		consider(n.reportAt)
+		considerDeadline(n.reportAt)
 	}
 	if !n.unansweredSince.IsZero() {
-		consider(n.computeTakeoverTime())
+		considerDeadline(n.computeTakeoverTime())
 	}
 	if n.scheduler != nil {
-		consider(n.scheduler.NextDeadline())
+		considerDeadline(n.scheduler.GetDeadline())
 	}
 	if deadline.Before(n.now) {
 		return n.now
@@ -210,20 +219,35 @@ func (n *Node) computeDeadline() time.Time {
 	return deadline
 }
 
-func (n *Node) extendDeadlines(pause time.Duration) {
+// computeTimeout returns how long this node waits for a peer, and how late its own heartbeat
+// may be. It follows the delays that the node has seen, so a busy server or link is not taken for a dead one.
+func (n *Node) computeTimeout() time.Duration {
+	return max(n.Tuning.MinTimeout, tuning.ScaleDuration(n.peakDelay, n.Tuning.DelayFactor))
+}
+
+func (n *Node) observeDelay(delay time.Duration) {
+	decay := math.Exp(-n.now.Sub(n.peakDelayAt).Seconds() / n.Tuning.DelayTimeConstant.Seconds())
+	n.peakDelay, n.peakDelayAt = max(tuning.ScaleDuration(n.peakDelay, decay), min(delay, n.Tuning.MaxDelay)), n.now
+}
+
+// extendDeadlines discounts a period in which this process did not run, when the silence of other nodes means nothing.
+func (n *Node) extendDeadlines(stall time.Duration) {
+	n.observeDelay(stall)
 	for _, f := range n.fetches {
-		f.startedAt = f.startedAt.Add(pause)
-		f.peer.progressAt = n.now
+		f.startedAt, f.progressAt = f.startedAt.Add(stall), n.now
+	}
+	for _, current := range n.neighbors {
+		current.heardAt = current.heardAt.Add(stall)
 	}
 	if !n.unansweredSince.IsZero() {
-		n.unansweredSince = n.now
+		n.unansweredSince = n.unansweredSince.Add(stall)
 	}
 	if n.scheduler != nil {
-		n.scheduler.ExtendDeadlines(pause)
+		n.scheduler.ExtendDeadlines(stall)
 	}
 }
 
-func (n *Node) send(receiver string, message *swarmpb.Message) {
+func (n *Node) sendMessage(receiver string, message *swarmpb.Message) {
 	if receiver == n.Self.Name {
 		n.loopback = append(n.loopback, message)
 	} else {

@@ -31,7 +31,7 @@ func TestLeaseIsExecutedAndItsOutcomeReported(t *testing.T) {
 		OutcomeBusy:        swarmpb.Status_STATUS_BUSY,
 		OutcomeMissing:     swarmpb.Status_STATUS_SOURCE_FAILED,
 		OutcomeCorrupt:     swarmpb.Status_STATUS_SOURCE_FAILED,
-		OutcomeUnreachable: swarmpb.Status_STATUS_SILENT,
+		OutcomeUnreachable: swarmpb.Status_STATUS_INTERRUPTED,
 		OutcomeLocalError:  swarmpb.Status_STATUS_DECLINED,
 	} {
 		n := startDownload("a2-scheduler", "b1-x")
@@ -52,8 +52,8 @@ func TestImpossibleLeaseIsRefused(t *testing.T) {
 		"unknown content":    {buildLeases("b1-x", 5), ContentRemoved{Content: testContent}, swarmpb.Status_STATUS_DECLINED},
 		"suspended download": {buildLeases("b1-x", 5), DownloadingChanged{Content: testContent}, swarmpb.Status_STATUS_DECLINED},
 		"piece out of range": {buildLeases("b1-x", testPieceCount), TimerFired{}, swarmpb.Status_STATUS_DECLINED},
-		"unknown source":     {buildLeases("c1-x", 5), TimerFired{}, swarmpb.Status_STATUS_SOURCE_FAILED},
-		"itself as source":   {buildLeases("a1-self", 5), TimerFired{}, swarmpb.Status_STATUS_SOURCE_FAILED},
+		"unknown source":     {buildLeases("c1-x", 5), TimerFired{}, swarmpb.Status_STATUS_INTERRUPTED},
+		"itself as source":   {buildLeases("a1-self", 5), TimerFired{}, swarmpb.Status_STATUS_INTERRUPTED},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startDownload("a2-scheduler", "b1-x")
@@ -66,12 +66,12 @@ func TestImpossibleLeaseIsRefused(t *testing.T) {
 }
 
 func TestOnlyTheFollowedSchedulerGrantsLeases(t *testing.T) {
-	n := startDownload("a2-scheduler", "a2-rival", "b1-x")
+	n := startDownload("a2-scheduler", "a2-competitor", "b1-x")
 	for _, sender := range []string{"b1-x", "a3-unlisted"} {
 		n.receiveDirective(sender, &swarmpb.Directive{Leases: buildLeases("b1-x", 5)})
 	}
 	n.receiveDirective("a2-scheduler", &swarmpb.Directive{})
-	n.receiveDirective("a2-rival", &swarmpb.Directive{Leases: buildLeases("b1-x", 5)})
+	n.receiveDirective("a2-competitor", &swarmpb.Directive{Leases: buildLeases("b1-x", 5)})
 	require.Empty(t, n.takeFetches())
 }
 

@@ -19,7 +19,7 @@ import (
 const (
 	controlProtocol = "rackswarm-control/1"
 	dataProtocol    = "rackswarm-data/2"
-	protocolVersion = 1
+	protocolVersion = 2
 )
 
 // readBufferBytes is small because TLS already buffers a whole record, and

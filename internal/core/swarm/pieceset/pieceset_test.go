@@ -3,6 +3,7 @@ package pieceset
 import (
 	"flag"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -47,11 +48,6 @@ func TestInvalidRunsLeaveSetUnchanged(t *testing.T) {
 	}
 }
 
-func TestDecodeRejectsExcessivePieceCount(t *testing.T) {
-	_, err := Decode(nil, MaxPieceCount+1)
-	require.ErrorIs(t, err, ErrInvalidRuns)
-}
-
 func drawSet(t *rapid.T, pieceCount uint) *bitset.BitSet {
 	set := bitset.New(pieceCount)
 	for range rapid.IntRange(0, 8).Draw(t, "range count") {
@@ -65,20 +61,26 @@ func TestOperationsMatchBitSetArithmetic(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pieceCount := rapid.UintRange(1, 300).Draw(t, "piece count")
 		set, first, second := drawSet(t, pieceCount), drawSet(t, pieceCount), drawSet(t, pieceCount)
-		difference := set.Difference(first).Difference(second)
-
-		start := rapid.UintRange(0, pieceCount+64).Draw(t, "search start")
-		expected, isExpected := difference.NextSet(start)
-		actual, isFound := FindNext(set, start, first, second)
-		require.Equal(t, isExpected, isFound)
-		require.Equal(t, expected, actual)
-
-		require.True(t, difference.Equal(Subtract(bitset.New(pieceCount).SetAll(), set, first, second)))
-
-		decoded, err := Decode(Encode(set.EachSet()), uint32(pieceCount))
-		require.NoError(t, err)
+		decoded := bitset.New(pieceCount)
+		require.NoError(t, Apply(decoded, Encode(set.EachSet()), true))
 		require.True(t, set.Equal(decoded))
 		require.NoError(t, Apply(decoded, Encode(first.EachSet()), false))
 		require.True(t, set.Difference(first).Equal(decoded))
+
+		end := rapid.UintRange(0, pieceCount).Draw(t, "end")
+		expected := set.Difference(first).Intersection(bitset.New(pieceCount).FlipRange(0, end))
+		var candidates Candidates
+		require.Equal(t, expected.Any(), candidates.Collect(set, 0, end, int(pieceCount), first))
+		if expected.None() {
+			return
+		}
+		rarest := expected.Difference(second)
+		require.Equal(t, rarest.Any(), candidates.Avoid(second))
+		if rarest.Any() {
+			expected = rarest
+		}
+		lowest, _ := expected.NextSet(0)
+		require.Equal(t, lowest, candidates.GetFirst())
+		require.True(t, expected.Test(candidates.ChooseRandom(rand.New(rand.NewPCG(uint64(end), 0)))))
 	})
 }

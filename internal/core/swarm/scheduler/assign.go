@@ -1,162 +1,240 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
-
-	"rackswarm/internal/core/swarm/pieceset"
 )
 
-const (
-	// maxSkipCount bounds the search among pieces whose holders refuse uploads.
-	maxSkipCount = 16
+// A source is a member that can send pieces of one content out of its rack.
+type source struct {
+	holder
 
-	// The thresholds of canTakeEntry, for rack.uploadSlowness and view.entryLatency.
-	maxUploadSlowness = 1.75
-	slowEntryLatency  = 2 * targetLatency
-	probeInterval     = 5 * time.Second
-)
-
-// scheduleContent runs one pass over c. The order of the steps is their
-// priority for uplink egress and ingress.
-func (s *Scheduler) scheduleContent(c *content) {
-	c.needsOffers = false
-	for _, v := range c.views {
-		if v.isStale {
-			s.refreshView(c, v)
-		}
-		if !v.isReady {
-			s.checkReadiness(c, v)
-		}
-		c.needsOffers = c.needsOffers || v.needsPieces()
-		s.isActive = s.isActive || !v.isReady || v.needsPieces() || s.now.Sub(v.importedAt) < busyPeriod
-	}
-	s.classifyPieces(c)
-	s.declineOffers(c)
-	if s.Limits.IsPaused || s.isAwaitingRival() {
-		return
-	}
-	s.leaseImports(c)
-	s.makeOffers(c)
+	state *rackContent
+	end   uint    // above its highest piece
+	wait  float64 // seconds that a further transfer would take
 }
 
-// serveInTurn calls serve for the item with the lowest cost, repeatedly, until
-// serve has returned false for every item.
-func serveInTurn[Item any](items []Item, computeCost func(Item) float64, serve func(Item) bool) {
-	items = slices.Clone(items)
-	for len(items) > 0 {
-		cheapest, lowestCost := 0, computeCost(items[0])
-		for index := 1; index < len(items); index++ {
-			if cost := computeCost(items[index]); cost < lowestCost {
-				cheapest, lowestCost = index, cost
+// isPreferred reports whether src's capacity should be used before any other: it
+// has first copies, or it needs no uplink.
+func (src *source) isPreferred() bool { return src.state.isScarce || src.IsCore() }
+
+func (src *source) isReliable() bool { return src.isHealthy() && src.uploads.failureCount == 0 }
+
+// A pass assigns the transfers of one content.
+type pass struct {
+	*Scheduler
+	*content
+
+	sources []source // with room, the shortest wait first
+	// encodable has the pieces that some holder can supply as a delta. It is nil until needed.
+	encodable *bitset.BitSet
+}
+
+// assignTransfers fills the windows of the racks and the offer limits of the remote sites.
+//
+// A rack must pass on each piece that it brings into the site. So it first takes
+// its share of such new pieces, then competes with the remote sites for what
+// the other racks have, and takes further new pieces only if it still has room.
+func (s *Scheduler) assignTransfers(c *content) {
+	p := &pass{Scheduler: s, content: c}
+	p.collectSources()
+	var racks []*rackContent
+	var receivers []destination
+	var downloadingCount float64
+	for _, state := range c.racks {
+		if state.IsDownloading {
+			downloadingCount++
+			if state.rack.ingress.hasRoom(s.now) {
+				state.backlog = int(c.unique.IntersectionCardinality(state.Pieces) + c.unique.IntersectionCardinality(state.pending))
+				racks = append(racks, state)
+				receivers = append(receivers, destination{&state.receiver, func() bool { return p.leaseFromRack(state, false) }})
 			}
 		}
-		if !serve(items[cheapest]) {
-			items = slices.Delete(items, cheapest, cheapest+1)
+	}
+	for _, state := range c.sites {
+		if state.OfferLimit > 0 {
+			state.waitingCount = int(state.pending.DifferenceCardinality(state.Pieces))
+			receivers = append(receivers, destination{&state.receiver, func() bool { return p.makeOffer(state) }})
 		}
 	}
-}
+	computeBacklogShare := func(state *rackContent) float64 { return float64(state.backlog) / state.rack.ingress.computeSize() }
+	compareBacklogs := func(a, b *rackContent) int { return cmp.Compare(computeBacklogShare(a), computeBacklogShare(b)) }
 
-// A receiver is a rack that takes part in one pass.
-type receiver struct {
-	*view
-
-	backlog    int            // pieces that it has or is importing, and no other rack of the site
-	nextPieces map[*view]uint // by source rack: where the search resumes
-}
-
-// leaseImports fills the ingress window of each rack.
-//
-// A piece that the site lacks is an entry. The rack that imports it must pass it
-// on, so each rack first takes its share of the entries, then what the other
-// racks have, and further entries only if it still has room.
-func (s *Scheduler) leaseImports(c *content) {
-	var receivers []*receiver
-	var rackCount float64
-	for _, v := range c.views {
-		if !v.needsPieces() {
-			continue
-		}
-		rackCount++
-		if v.rack.ingress.hasRoom(s.now) {
-			backlog := c.unique.IntersectionCardinality(v.present) + c.unique.IntersectionCardinality(v.leased)
-			receivers = append(receivers, &receiver{view: v, backlog: int(backlog), nextPieces: map[*view]uint{}})
-		}
-	}
-	computeBacklogShare := func(r *receiver) float64 { return float64(r.backlog) / float64(r.rack.ingress.computeSize(s.now)) }
-	leaseEntry := func(r *receiver) bool {
-		isLeased := r.rack.ingress.hasRoom(s.now) && s.canTakeEntry(c, r) && (s.acceptOffer(c, r.view) || s.leaseUnsentPiece(c, r.view))
-		if isLeased {
-			r.backlog++
-			r.entryAt = s.now
-		}
-		return isLeased
-	}
-	serveInTurn(receivers, computeBacklogShare, func(r *receiver) bool {
-		return computeBacklogShare(r) < 1/rackCount && leaseEntry(r)
+	serveInTurn(racks, compareBacklogs, func(state *rackContent) bool {
+		return computeBacklogShare(state) < s.Tuning.ImportShare/downloadingCount && !p.isBehind(state) && p.leaseNewPiece(state)
 	})
-	serveInTurn(receivers, func(r *receiver) float64 { return r.rack.ingress.estimateWait(s.now) }, func(r *receiver) bool {
-		return r.rack.ingress.hasRoom(s.now) && s.leaseWithinSite(c, r)
-	})
-	serveInTurn(receivers, computeBacklogShare, leaseEntry)
+	serveInTurn(receivers, func(a, b destination) int {
+		return cmp.Or(compareTrueFirst(a.HasBase, b.HasBase), cmp.Compare(a.coveredCount, b.coveredCount))
+	}, func(d destination) bool { return d.serve() })
+	serveInTurn(racks, compareBacklogs, p.leaseNewPiece)
+	s.declineOffers(c)
 }
 
-// canTakeEntry is false for a rack that would keep the others waiting: one that
-// is slow to pass on the entries that it has, or, except for an occasional probe,
-// one whose ingress is slow. A rack that is behind only because its mates are
-// slow to send completes entries quickly, and must take them.
-func (s *Scheduler) canTakeEntry(c *content, r *receiver) bool {
-	if r.rack.uploadSlowness > maxUploadSlowness && r.backlog > r.rack.egress.computeSize(s.now) {
+// A destination is a receiver, and the function that starts one transfer to it if possible.
+type destination struct {
+	*receiver
+
+	serve func() bool
+}
+
+// serveInTurn calls serve for the least item, repeatedly, until it has returned false for every item.
+func serveInTurn[Item any](items []Item, compare func(a, b Item) int, serve func(Item) bool) {
+	for items = slices.Clone(items); len(items) > 0; {
+		least := 0
+		for index := range items {
+			if compare(items[index], items[least]) < 0 {
+				least = index
+			}
+		}
+		if !serve(items[least]) {
+			items = slices.Delete(items, least, least+1)
+		}
+	}
+}
+
+// isBehind reports whether state's rack does not keep up with the pieces that its
+// site has. The other racks would wait for any new piece that it brought in.
+func (p *pass) isBehind(state *rackContent) bool {
+	return p.candidates.Collect(p.localSamples[0], state.firstMissing, state.KnownCount, 0, state.Pieces, state.pending)
+}
+
+func (p *pass) collectSources() {
+	for _, state := range p.content.racks {
+		for _, h := range state.sources {
+			if last, isFound := h.Pieces.PreviousSet(p.pieceCount - 1); isFound {
+				p.sources = append(p.sources, source{holder: h, state: state, end: last + 1})
+			}
+		}
+	}
+	p.sortSources()
+}
+
+func (p *pass) sortSources() {
+	p.sources = slices.DeleteFunc(p.sources, func(src source) bool {
+		return !src.uploads.hasRoom(p.now) || (!src.IsCore() && !src.rack.egress.hasRoom(p.now))
+	})
+	for index := range p.sources {
+		src := &p.sources[index]
+		// The port breaks the tie between the members of one rack.
+		portWait, uplinkWait := src.uploads.estimateWait(src.state.expectedSize), src.rack.egress.estimateWait(src.state.expectedSize)
+		src.wait = uplinkWait + portWait*sampleWeight
+	}
+	slices.SortStableFunc(p.sources, func(a, b source) int {
+		return cmp.Or(compareTrueFirst(a.isReliable(), b.isReliable()), compareTrueFirst(a.isPreferred(), b.isPreferred()), cmp.Compare(a.wait, b.wait))
+	})
+}
+
+// choosePiece returns the rarest piece that src can send to r. A piece that no other
+// rack or site has comes first, so a slow source spends its capacity on first copies.
+func (p *pass) choosePiece(src *source, r *receiver, isRemote bool) (piece uint, isFound bool) {
+	excluded := []*bitset.BitSet{r.Pieces, r.pending}
+	if r.HasBase && !src.HasBase && (isRemote || p.advertised.HasBase) {
+		excluded = append(excluded, p.getEncodable())
+	}
+	if !src.isHealthy() && !p.now.Before(p.fallbackUntil) {
+		for _, other := range p.listOtherReceivers(r, &src.state.receiver) {
+			excluded = append(excluded, other.Pieces)
+		}
+	}
+	if !p.candidates.Collect(src.Pieces, r.firstMissing, min(src.end, r.KnownCount), p.Tuning.LookaheadWordCount, excluded...) {
+		return 0, false
+	}
+	others := p.listOtherReceivers(r, &src.state.receiver)
+	if isRemote { // the holders nearest to the receiver matter most
+		slices.Reverse(others)
+	}
+	for _, other := range others {
+		p.candidates.Avoid(other.Pieces, other.pending)
+	}
+	if src.member == src.state.seed {
+		p.candidates.Avoid(src.state.Pieces)
+	}
+	if isRemote { // other sites choose at the same time
+		return p.candidates.ChooseRandom(p.Random), true
+	}
+	return p.candidates.GetFirst(), true
+}
+
+func (p *pass) getEncodable() *bitset.BitSet {
+	if p.encodable == nil {
+		p.encodable = bitset.New(p.pieceCount)
+		for _, state := range p.content.racks {
+			for _, h := range state.sources {
+				if h.HasBase {
+					p.encodable.InPlaceUnion(h.Pieces)
+				}
+			}
+		}
+		for _, state := range p.sites {
+			if state.HasBase {
+				p.encodable.InPlaceUnion(state.Pieces)
+			}
+		}
+	}
+	return p.encodable
+}
+
+// leaseNewPiece leases to a rack a piece from a scarce rack or from another site.
+func (p *pass) leaseNewPiece(state *rackContent) bool {
+	isEligible := state.HasBase || !p.advertised.HasBase
+	isLeased := isEligible && (p.leaseFromRack(state, true) || p.acceptOffer(state))
+	if isLeased {
+		state.backlog++
+	}
+	return isLeased
+}
+
+// leaseFromRack leases to a rack one piece from another rack of the site that is scarce, or from one that is not.
+func (p *pass) leaseFromRack(state *rackContent, isScarce bool) bool {
+	if !state.rack.ingress.hasRoom(p.now) {
 		return false
 	}
-	return r.entryLatency < slowEntryLatency || s.now.Sub(r.entryAt) > probeInterval || !c.isSlow(r.view)
-}
-
-// leaseWithinSite leases to r the oldest useful piece of the least loaded rack.
-func (s *Scheduler) leaseWithinSite(c *content, r *receiver) bool {
-	for _, holder := range s.listSourceRacks(c, r.view) {
-		if holder == r.view || holder.isScarce {
+	for index := range p.sources {
+		src := &p.sources[index]
+		if src.state == state || src.state.isScarce != isScarce {
 			continue
 		}
-		// A busy rack sends a piece once. The receiver of that copy sends the next.
-		excluded := []*bitset.BitSet{r.present, r.leased}
-		if !holder.rack.hasSpareEgress() {
-			excluded = append(excluded, c.relaying)
-		}
-		for range maxSkipCount {
-			piece, isFound := pieceset.FindNext(holder.present, r.nextPieces[holder], excluded...)
-			if !isFound {
-				r.nextPieces[holder] = c.pieceCount
-				break
-			}
-			r.nextPieces[holder] = piece + 1
-			if source := s.chooseSourceMember(c, holder, piece); source != nil && s.leasePiece(c, r.view, piece, source) {
-				if c.unique.Test(piece) {
-					c.relaying.Set(piece)
-				}
-				return true
-			}
+		if piece, isFound := p.choosePiece(src, &state.receiver, false); isFound {
+			return p.leasePiece(state, &transfer{piece: piece, sourceName: src.Name, source: src.member})
 		}
 	}
 	return false
 }
 
-// leaseUnsentPiece leases to v the next piece of a scarce rack.
-func (s *Scheduler) leaseUnsentPiece(c *content, v *view) bool {
-	piece, isFound := pieceset.FindNext(c.unsent, 0, v.present)
-	if !isFound {
+func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
+	if t.importer = p.chooseImporter(state, t); t.importer == nil {
 		return false
 	}
-	source := s.chooseSource(c, piece, s.listSourceRacks(c, nil))
-	return source != nil && s.leasePiece(c, v, piece, source)
+	t.content, t.receiver = p.content, &state.receiver
+	p.startTransfer(t)
+	directive := p.getDirective(t.importer)
+	directive.Leases = append(directive.Leases, t.encodeLease())
+	if !state.isScarce {
+		p.covered.Set(t.piece)
+	}
+	p.advertised.Pieces.Set(t.piece)
+	if t.source != nil {
+		p.sortSources()
+	}
+	return true
 }
 
-func (s *Scheduler) leasePiece(c *content, v *view, piece uint, source *member) bool {
-	importer := s.chooseImporter(c, v, piece, source.Name)
-	if importer != nil {
-		s.issueLease(&lease{content: c, view: v, piece: piece, importer: importer, source: source, sourceName: source.Name})
+// chooseImporter keeps each source paired with one of the first importers, so that its
+// pieces share one warm connection. It uses further importers while those have no room.
+func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
+	var best *member
+	bestWait := 0.0
+	pairedIndex := int(ComputeRank(t.sourceName) >> 32 % uint64(len(state.importers)))
+	for index, h := range state.importers {
+		wait := h.imports.estimateWait(state.expectedSize)
+		if index == pairedIndex && !p.now.Before(state.rack.congestedUntil) {
+			wait /= p.Tuning.PairingBias
+		}
+		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || wait < bestWait) {
+			best, bestWait = h.member, wait
+		}
 	}
-	return importer != nil
+	return best
 }

@@ -10,252 +10,172 @@ import (
 	"rackswarm/internal/core/swarm/swarmpb"
 )
 
-const (
-	// importerCount is how many members of a rack import at one time: enough to
-	// carry on when one stalls, and few enough to keep handshakes off the uplink.
-	importerCount = 3
-
-	// maxContentCount bounds the contents of a site, except for this node's own.
-	maxContentCount       = 2 * pieceset.MaxContentCount
-	maxRemoteContentCount = maxContentCount + pieceset.MaxContentCount
-
-	// A rack imports nothing until its members have said what they hold. It
-	// waits for all of them, or for most and then reportQuietPeriod, or for reportTimeout.
-	reportQuietPeriod = 100 * time.Millisecond
-	reportTimeout     = 600 * time.Millisecond
-)
-
 // A content is the site's state for one sequence of pieces.
 type content struct {
-	id            uint64
-	pieceCount    uint
-	expectedBytes float64 // smoothed wire size of a piece
-	views         []*view
-	progressAt    time.Time // of the last import
+	id         uint64
+	pieceCount uint
+	pieceBytes float64 // mean size
+	racks      []*rackContent
+	sites      []*siteContent // of the connected sites that share it
 
-	// The sets below are recomputed in each pass.
-	available *bitset.BitSet // present in a rack that is not scarce
-	claimed   *bitset.BitSet // available, or leased to any rack
-	unsent    *bitset.BitSet // present in a scarce rack only, and not yet on its way anywhere
-	unique    *bitset.BitSet // claimed by exactly one rack
-	relaying  *bitset.BitSet // present in one rack only, and leased to another
-	scratch   *bitset.BitSet
+	isActive     bool // a rack or a remote site needs pieces
+	isChanged    bool // since the last pass
+	missingBytes float64
+	scratch      *bitset.BitSet
 
-	needsOffers bool
-	advertised  *bitset.BitSet // claimed, as last sent to other sites
-	exported    *bitset.BitSet // offered to, or taken by, another site
+	demand
 }
 
-// A view is one rack's state for one content.
-type view struct {
-	rack       *rack
-	present    *bitset.BitSet // held by a member that can be relied on to share it
-	leased     *bitset.BitSet
-	importers  []*member
-	isStale    bool // present and importers need recomputing
-	hasOrigin  bool
-	knownCount uint // pieces whose hashes every healthy member knows
-	isScarce   bool
-	sourceCost float64 // scratch space of listSourceRacks
-	isEndgame  bool    // every missing piece is leased
+// A receiver is a rack or a remote site, as the destination of one content.
+type receiver struct {
+	*pieceset.Holding
 
-	// expectedBytes is the smoothed wire size of this rack's imports. A rack that
-	// lags may import large pieces while the others import tiny ones.
-	expectedBytes float64
+	pending      *bitset.BitSet // leased or offered
+	expectedSize float64        // moving average of the wire bytes of a piece
+	latency      time.Duration  // moving average
 
-	createdAt  time.Time
-	reportedAt time.Time
-	isReady    bool
-
-	typicalLatency time.Duration // of a lease; zero until one completes
-	provenAt       time.Time     // issue time of a recent lease that completed in time
-	entryLatency   time.Duration // of leases from other sites, which leaseImports calls entries
-	entryAt        time.Time
-	importedCount  int
-	importedAt     time.Time
-	samples        [sampleCount]sample // oldest first
-	sampleAt       time.Time
+	// Computed in each pass.
+	coveredCount uint // of Pieces and pending
+	firstMissing uint
 }
 
-func (v *view) needsPieces() bool {
-	return v.isReady && len(v.importers) > 0 && !v.present.All()
+func newReceiver(c *content, holding *pieceset.Holding) receiver {
+	return receiver{Holding: holding, pending: bitset.New(c.pieceCount), expectedSize: c.pieceBytes}
 }
 
-func (s *Scheduler) findContent(id uint64) *content {
-	for _, c := range s.contents {
-		if c.id == id {
-			return c
-		}
+func (r *receiver) updateProgress() {
+	r.coveredCount = r.Pieces.UnionCardinality(r.pending)
+	r.firstMissing, _ = r.Pieces.NextClear(0)
+}
+
+// applyHoldings applies an entry of m's report, which its inventory already reflects.
+func (s *Scheduler) applyHoldings(m *member, entry *swarmpb.Holdings) {
+	c := s.contentsByID[entry.GetContent()]
+	if entry.GetPieceCount() > 0 {
+		c = s.addContent(m, entry)
 	}
-	return nil
+	if c == nil {
+		return
+	}
+	holding, state := m.findHolding(c), c.findRack(m.rack)
+	if state == nil {
+		if holding == nil {
+			return
+		}
+		state = newRackContent(c, m.rack)
+		c.racks = append(c.racks, state)
+	}
+	if holding == nil || entry.GetPieceCount() > 0 {
+		state.isStale = true
+	} else if m.isHealthy() && m != state.seed {
+		_ = pieceset.Apply(state.Pieces, entry.GetRuns(), true) // the inventory has validated the runs
+	}
+	if holding != nil && (holding.KnownCount > state.KnownCount) {
+		state.observeKnownCount(s.now, holding.KnownCount)
+	}
+	c.isChanged, s.needsPass = true, true
 }
 
 // addContent returns the content that reporter describes, or nil if it is
 // refused. This node knows the signed manifest, so its own reports prevail.
-func (s *Scheduler) addContent(reporter *member, reported *swarmpb.Holdings) *content {
-	count, isSelf := uint(reported.GetPieceCount()), reporter.Name == s.Self.Name
-	switch c := s.findContent(reported.GetContent()); {
-	case c != nil && c.pieceCount == count:
+func (s *Scheduler) addContent(reporter *member, entry *swarmpb.Holdings) *content {
+	id, count, isSelf := entry.GetContent(), uint(entry.GetPieceCount()), reporter.Name == s.Self.Name
+	c := s.contentsByID[id]
+	if reporter.inventory.FindHolding(id, count) == nil || (c != nil && (c.pieceCount == count || !isSelf)) {
 		return c
-	case c != nil && isSelf:
-		s.discardContent(c)
-	case c != nil || (len(s.contents) >= maxContentCount && !isSelf):
-		return nil
 	}
-	c := &content{
-		id: reported.GetContent(), pieceCount: count,
-		expectedBytes: float64(reported.GetSizeBytes()) / float64(count),
-		available:     bitset.New(count), claimed: bitset.New(count), unsent: bitset.New(count),
-		unique: bitset.New(count), relaying: bitset.New(count),
-		scratch: bitset.New(count), advertised: bitset.New(count), exported: bitset.New(count),
-	}
-	s.contents = append(s.contents, c)
-	return c
-}
-
-// discardContent forgets c, and asks every member again for what it holds.
-func (s *Scheduler) discardContent(c *content) {
-	s.cancelLeases(swarmpb.Status_STATUS_DECLINED, func(l *lease) bool { return l.content == c })
-	s.withdrawContent(c)
-	s.contents = slices.DeleteFunc(s.contents, func(other *content) bool { return other == c })
-	for _, m := range s.members {
-		delete(m.holdings, c.id)
-		m.getDirective().NeedsSnapshot = true
-	}
-}
-
-// findView returns nil if c is nil or no member of r has reported it.
-func (c *content) findView(r *rack) *view {
 	if c != nil {
-		for _, v := range c.views {
-			if v.rack == r {
-				return v
+		s.removeContent(c)
+		for _, r := range s.racks {
+			for _, m := range r.members {
+				s.getDirective(m).NeedsSnapshot = true
 			}
 		}
 	}
-	return nil
+	totalCount := count
+	for _, other := range s.contents {
+		totalCount += other.pieceCount
+	}
+	if !isSelf && (len(s.contents) >= pieceset.MaxContentCount || totalCount > pieceset.MaxTotalPieceCount) {
+		return nil
+	}
+	c = &content{id: id, pieceCount: count, pieceBytes: max(float64(entry.GetSizeBytes())/float64(count), 1), scratch: bitset.New(count)}
+	c.demand = newDemand(s.now, count)
+	s.contents, s.contentsByID[id] = append(s.contents, c), c
+	for _, site := range s.remoteSites {
+		s.linkSiteContent(site, c)
+	}
+	return c
 }
 
-func (c *content) addView(r *rack, now time.Time) *view {
-	v := c.findView(r)
-	if v == nil {
-		v = &view{
-			rack: r, createdAt: now, expectedBytes: c.expectedBytes,
-			present: bitset.New(c.pieceCount), leased: bitset.New(c.pieceCount),
-		}
-		c.views = append(c.views, v)
+func (s *Scheduler) removeContent(c *content) {
+	s.cancelTransfers(func(t *transfer) bool { return t.content == c })
+	s.contents = slices.DeleteFunc(s.contents, func(other *content) bool { return other == c })
+	delete(s.contentsByID, c.id)
+	for _, site := range s.remoteSites {
+		site.withdrawContent(c)
 	}
-	return v
+}
+
+// findRack returns nil if no member of r has reported c.
+func (c *content) findRack(r *rack) *rackContent {
+	for _, state := range c.racks {
+		if state.rack == r {
+			return state
+		}
+	}
+	return nil
 }
 
 func (s *Scheduler) invalidateRack(r *rack) {
 	s.needsPass = true
 	for _, c := range s.contents {
-		if v := c.findView(r); v != nil {
-			v.isStale = true
+		if state := c.findRack(r); state != nil {
+			state.isStale, c.isChanged = true, true
 		}
 	}
 }
 
-// refreshView recomputes which pieces v's rack has and who imports the rest. A
-// penalized member's pieces count only if they exist nowhere else.
-func (s *Scheduler) refreshView(c *content, v *view) {
-	v.isStale, v.hasOrigin = false, false
-	v.present.ClearAll()
-	v.knownCount = c.pieceCount
-	hasBase := slices.ContainsFunc(v.rack.members, func(m *member) bool {
-		h := m.holdings[c.id]
-		return h != nil && h.hasBase && h.isDownloading && m.isHealthy(s.now) && !h.pieces.All()
-	})
-	var healthy, lagging, penalized []*member // that need pieces
-	lastResort := c.scratch.ClearAll()
-	for _, m := range v.rack.members {
-		h := m.holdings[c.id]
-		if h == nil || !m.isResponsive {
-			continue
-		}
-		v.hasOrigin = v.hasOrigin || m.IsOrigin
-		group := &penalized
-		if m.isHealthy(s.now) {
-			v.present.InPlaceUnion(h.pieces)
-			group = &healthy
-			if h.isLagging {
-				group = &lagging
-			}
-		} else if m.isLastResort(s.now, c) {
-			lastResort.InPlaceUnion(h.pieces)
-		}
-		if h.isDownloading && group == &healthy {
-			v.knownCount = min(v.knownCount, h.knownCount)
-		}
-		if h.isDownloading && (h.hasBase || !hasBase) && len(*group) < importerCount && !h.pieces.All() {
-			*group = append(*group, m)
+// refreshContent recomputes what a pass needs to know of c.
+func (s *Scheduler) refreshContent(c *content) {
+	c.isChanged, c.isActive, c.missingBytes = false, false, 0
+	for _, state := range c.racks {
+		if state.isStale {
+			s.refreshRack(c, state)
 		}
 	}
-	// With no healthy member, the penalized ones get the chance to prove themselves.
-	if v.importers = healthy; len(healthy) == 0 {
-		v.importers = penalized
-		for _, m := range penalized {
-			v.present.InPlaceUnion(m.holdings[c.id].pieces)
+	c.racks = slices.DeleteFunc(c.racks, func(state *rackContent) bool { return state.memberCount == 0 && state.pending.None() })
+	for _, state := range c.racks {
+		s.updateScarcity(c, state)
+		s.updateReadiness(c, state)
+		state.updateProgress()
+		state.IsDownloading = len(state.importers) > 0 && !state.Pieces.All()
+		// A suspected member may hold the only copy of a piece that the others lack.
+		c.isActive = c.isActive || state.IsDownloading || state.hasUnresolvedSuspect
+		if state.IsDownloading {
+			c.missingBytes = max(c.missingBytes, float64(c.pieceCount-state.coveredCount)*c.pieceBytes)
 		}
 	}
-	// A lone importer may lead only because it is slow to pass its pieces on.
-	if len(healthy) < 2 && len(lagging) > 0 {
-		v.importers = append(v.importers, lagging[0])
+	for _, state := range c.sites {
+		if state.OfferLimit > 0 {
+			state.updateProgress()
+			c.isActive, c.missingBytes = true, max(c.missingBytes, float64(c.pieceCount-state.coveredCount)*c.pieceBytes)
+		}
 	}
-	if lastResort.Any() {
-		s.subtractHeldElsewhere(c, v, lastResort)
-		v.present.InPlaceUnion(lastResort)
-	}
+	s.updateDemand(c)
 }
 
-// subtractHeldElsewhere removes from set what other racks and sites have.
-func (s *Scheduler) subtractHeldElsewhere(c *content, v *view, set *bitset.BitSet) {
-	for _, other := range c.views {
-		if other != v {
-			set.InPlaceDifference(other.present)
-			set.InPlaceDifference(other.leased)
-		}
-	}
-	for _, n := range s.remoteSites {
-		if remote := n.findContent(c); remote != nil {
-			set.InPlaceDifference(remote.claimed)
-		}
-	}
-}
-
-func (s *Scheduler) checkReadiness(c *content, v *view) {
-	reportedCount, awaitedCount := 0, 0
-	for _, m := range v.rack.members {
-		if m.holdings[c.id] != nil {
-			reportedCount++
-		} else if s.now.Before(m.silentAt) {
-			awaitedCount++
-		}
-	}
-	v.isReady = awaitedCount == 0 ||
-		(reportedCount > awaitedCount && s.now.Sub(v.reportedAt) >= reportQuietPeriod) ||
-		s.now.Sub(v.createdAt) >= reportTimeout
-}
-
-// checkContents drops what no member shares any more, and checks the rest.
+// checkContents drops what no member shares any more, and applies the passage of time to the rest.
 func (s *Scheduler) checkContents() {
-	s.contents = slices.DeleteFunc(s.contents, func(c *content) bool {
-		c.views = slices.DeleteFunc(c.views, func(v *view) bool {
-			return v.leased.None() && !slices.ContainsFunc(v.rack.members, func(m *member) bool { return m.holdings[c.id] != nil })
-		})
-		for _, v := range c.views {
-			s.sampleProgress(c, v)
-			v.isEndgame = v.present.UnionCardinality(v.leased) == c.pieceCount
-			// What counts as present depends on time and on other racks while a
-			// penalty lasts, and once more when it ends.
-			v.isStale = v.isStale || slices.ContainsFunc(v.rack.members, func(m *member) bool {
-				return s.now.Before(m.penalizedUntil.Add(2 * idleCheckInterval))
-			})
+	for _, c := range slices.Clone(s.contents) {
+		if len(c.racks) == 0 {
+			s.removeContent(c)
 		}
-		if len(c.views) == 0 {
-			s.withdrawContent(c)
+		if c.isActive {
+			for _, state := range c.racks {
+				state.isStale = state.isStale || state.hasUnresolvedSuspect
+			}
+			s.checkDemand(c)
 		}
-		return len(c.views) == 0
-	})
+	}
 }

@@ -1,186 +1,215 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
-
-	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/core/swarm/swarmpb"
 	"rackswarm/internal/format/topology"
 )
 
-// How often a member reports when nothing changes.
-const (
-	// IdleReportInterval applies while nothing is being downloaded.
-	IdleReportInterval = 5 * time.Second
-	// DownloadReportInterval applies to a member that is downloading.
-	DownloadReportInterval = time.Second
-	// busyReportInterval applies to importers, sources and standbys.
-	busyReportInterval = 150 * time.Millisecond
-)
-
-const (
-	// silenceMargin is how late a heartbeat may be. It covers the queues on the
-	// way and one TCP retransmission timeout.
-	silenceMargin = 550 * time.Millisecond
-	// busyPeriod is how long a member reports often after its last transfer.
-	busyPeriod = 2 * time.Second
-	// announceInterval spaces the directives to a member that does not follow.
-	announceInterval = time.Second
-)
+// failureQuorum is how many rack peers must report that a member does not deliver.
+const failureQuorum = 2
 
 // A member is a node of this site.
 type member struct {
 	topology.Member
 
-	rack     *rack
-	rank     uint64
-	holdings map[uint64]*holding // by content; nil until a snapshot arrives
+	rack             *rack
+	rank             uint64
+	inventory        pieceset.Inventory
+	imports, uploads port
 
 	isResponsive bool
-	silentAt     time.Time // when the member counts as stalled
+	silentAt     time.Time // when it stops being responsive
 	announceAt   time.Time
-	roundTrip    time.Duration
-
-	health
-	refusedUntil     time.Time // it answered "busy"
-	busyUntil        time.Time
-	imports, uploads activity
+	failingPeers []*member // according to its latest report
+	// suspectedAt is when it became unresponsive or was reported as failing, or zero.
+	suspectedAt   time.Time
+	demotionCount int
 
 	directive      *swarmpb.Directive // pending, or nil
 	reportInterval time.Duration      // last one sent
+	activeUntil    time.Time          // until then it reports often
 	standbyOrder   int
 }
 
-// A holding is what one member has of one content.
-type holding struct {
-	pieces        *bitset.BitSet
-	isDownloading bool
-	knownCount    uint
-	hasBase       bool
-	isLagging     bool // far behind the rack's best member
-}
+func (m *member) isHealthy() bool { return m.isResponsive && m.suspectedAt.IsZero() }
 
-func (m *member) hasPiece(c *content, piece uint) bool {
-	h := m.holdings[c.id]
-	return h != nil && h.pieces.Test(piece)
-}
+func (m *member) hasTransfers() bool { return m.imports.transferCount+m.uploads.transferCount > 0 }
 
-func (m *member) getDirective() *swarmpb.Directive {
-	if m.directive == nil {
-		m.directive = &swarmpb.Directive{}
-	}
-	return m.directive
+func (m *member) findHolding(c *content) *pieceset.Holding {
+	return m.inventory.FindHolding(c.id, c.pieceCount)
 }
 
 // HandleReport applies a member's report.
 func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Report) {
 	s.now = now
-	m := s.members[peer]
+	m, have := s.members[peer], report.GetHave()
 	if m == nil {
 		return
 	}
-	isSnapshot := report.GetHave().GetIsSnapshot()
-	if m.holdings == nil && !isSnapshot {
-		m.getDirective().NeedsSnapshot = true
-		s.needsPass = true
+	entries := m.inventory.ApplyHave(have)
+	if !m.inventory.HasSnapshot() {
+		s.getDirective(m).NeedsSnapshot = true
 		return
 	}
-	m.silentAt = now.Add(parseInterval(report.GetIntervalMs()) + silenceMargin)
-	m.roundTrip = time.Duration(report.GetRoundTripMs()) * time.Millisecond
-	if !m.isResponsive {
-		m.isResponsive = true
+	m.silentAt = now.Add(DecodeDuration(report.GetIntervalMs(), s.Tuning.IdleInterval) + s.Tuning.MinTimeout)
+	if have.GetIsSnapshot() {
 		s.invalidateRack(m.rack)
 	}
-	if isSnapshot {
-		s.replaceHoldings(m, report.GetHave().GetHoldings())
-	} else {
-		s.addHoldings(m, report.GetHave().GetHoldings())
+	s.updateHealth(m, true, report.GetFailingPeers())
+	if report.GetIsCongested() && m.hasTransfers() {
+		if !s.now.Before(m.rack.congestedUntil) {
+			s.invalidateRack(m.rack)
+		}
+		m.rack.congestedUntil = now.Add(s.Tuning.FallbackPeriod)
+	}
+	for _, entry := range entries {
+		s.applyHoldings(m, entry)
 	}
 	for _, result := range report.GetResults() {
-		s.handleLeaseResult(m, result)
+		s.handleResult(result, func(t *transfer) bool { return t.importer == m })
 	}
-	if isSnapshot {
+	if have.GetIsSnapshot() {
 		s.adoptLeases(m, report.GetLeases())
 	}
-	for _, name := range report.GetFailedPeers() {
-		s.handleComplaint(m, s.members[name])
-	}
-	for _, id := range report.GetStarvedContents() {
-		s.leaseWithinRack(m, s.findContent(id))
-	}
 	if report.GetNeedsReply() {
-		m.getDirective()
-		s.flushDirective(m)
+		s.getDirective(m)
 	}
 }
 
-func (s *Scheduler) replaceHoldings(m *member, snapshot []*swarmpb.Holdings) {
-	m.holdings = map[uint64]*holding{}
-	for _, reported := range pieceset.LimitContents(snapshot) {
-		pieces, err := pieceset.Decode(reported.GetRuns(), reported.GetPieceCount())
-		if err != nil || pieces.Len() == 0 {
-			continue
+// updateHealth records whether reporter is responsive and which peers fail it,
+// and updates which members of its rack are suspected.
+func (s *Scheduler) updateHealth(reporter *member, isResponsive bool, failingNames []string) {
+	var failingPeers []*member
+	for _, name := range failingNames[:min(len(failingNames), len(reporter.rack.members))] {
+		if m := s.members[name]; m != nil && m != reporter && m.rack == reporter.rack && !slices.Contains(failingPeers, m) {
+			failingPeers = append(failingPeers, m)
 		}
-		if c := s.addContent(m, reported); c != nil {
-			m.holdings[c.id] = &holding{
-				pieces: pieces, isDownloading: reported.GetIsDownloading(), hasBase: reported.GetHasBase(),
-				knownCount: pieces.Len() - min(uint(reported.GetUnknownPieceCount()), pieces.Len()),
+	}
+	if isResponsive == reporter.isResponsive && slices.Equal(failingPeers, reporter.failingPeers) {
+		return
+	}
+	reporter.isResponsive, reporter.failingPeers = isResponsive, failingPeers
+	reportCounts, reporterCount := map[*member]int{}, 0
+	for _, m := range reporter.rack.members {
+		for _, failing := range m.failingPeers {
+			reportCounts[failing]++
+		}
+		if m.isResponsive {
+			reporterCount++
+		}
+	}
+	for _, m := range reporter.rack.members {
+		if m.isResponsive && reportCounts[m] < max(min(failureQuorum, reporterCount-1), 1) {
+			m.suspectedAt = time.Time{}
+		} else if m.suspectedAt.IsZero() {
+			m.suspectedAt = s.now
+			for _, t := range s.transfers {
+				if t.importer == m || t.source == m {
+					s.markLate(t, swarmpb.Status_STATUS_DECLINED)
+				}
 			}
-			c.addView(m.rack, s.now).reportedAt = s.now
 		}
 	}
-	s.invalidateRack(m.rack)
-}
-
-func (s *Scheduler) addHoldings(m *member, deltas []*swarmpb.Holdings) {
-	for _, delta := range pieceset.LimitContents(deltas) {
-		h := m.holdings[delta.GetContent()]
-		if h == nil || pieceset.Apply(h.pieces, delta.GetRuns(), true) != nil {
-			continue
-		}
-		if v := s.findContent(delta.GetContent()).findView(m.rack); v != nil && m.isHealthy(s.now) {
-			_ = pieceset.Apply(v.present, delta.GetRuns(), true) // validated against the same length above
-			s.needsPass = true
-		}
-	}
+	s.invalidateRack(reporter.rack)
 }
 
 func (s *Scheduler) checkMembers() {
 	for _, r := range s.racks {
-		r.updateCapacity(s.now)
-		for _, m := range r.members {
+		for _, m := range slices.Clone(r.members) {
 			if m.isResponsive && s.now.After(m.silentAt) {
 				s.suspendMember(m)
 			}
-			if !m.isResponsive && !s.now.Before(m.announceAt) {
-				m.getDirective().NeedsSnapshot = true
-				m.announceAt = s.now.Add(announceInterval)
-			}
 			if m.isResponsive && m.reportInterval != s.chooseReportInterval(m) {
-				m.getDirective()
+				s.getDirective(m)
+			}
+			if !m.isResponsive && !s.now.Before(m.announceAt) {
+				s.getDirective(m).NeedsSnapshot = true
+				m.announceAt = s.now.Add(2 * s.Tuning.RetryInterval)
 			}
 		}
 	}
 }
 
-// suspendMember stops relying on m until its next report.
+// suspendMember gives m no further work until its next report.
 func (s *Scheduler) suspendMember(m *member) {
-	if m.imports.inFlight+m.uploads.inFlight > 0 {
-		m.failureCount++
-		s.sortMembers(m.rack)
-	}
-	m.isResponsive = false
-	m.announceAt = s.now.Add(announceInterval)
-	s.cancelLeasesOf(m)
-	s.invalidateRack(m.rack)
+	m.announceAt = s.now.Add(2 * s.Tuning.RetryInterval)
+	s.updateHealth(m, false, nil)
 }
 
 func (s *Scheduler) disconnectMember(m *member) {
-	m.silentAt = s.now
 	if m.isResponsive {
 		s.suspendMember(m)
 	}
-	m.holdings = nil
+	s.cancelTransfers(func(t *transfer) bool { return t.importer == m || t.source == m })
+	m.silentAt, m.inventory = s.now, pieceset.Inventory{}
+	s.invalidateRack(m.rack)
+}
+
+// demoteMember prefers the other members of m's rack from now on.
+func (s *Scheduler) demoteMember(m *member) {
+	m.demotionCount++
+	s.sortMembers(m.rack)
+}
+
+// recordFailure backs off p, a port of m. The transfers that had started before
+// its previous failure have the same cause, and do not count.
+func (s *Scheduler) recordFailure(m *member, p *port, startedAt time.Time) {
+	if !startedAt.Before(p.failedAt) {
+		p.failureCount++
+		p.failedAt, p.retryAt = s.now, s.now.Add(s.Tuning.ComputeBackoff(p.failureCount))
+		if p.failureCount > 1 {
+			s.demoteMember(m)
+		}
+	}
+}
+
+// markActive makes m report often, so that its failure is noticed quickly.
+func (s *Scheduler) markActive(m *member) {
+	m.activeUntil = s.now.Add(s.Tuning.ElectionTimeout)
+	if m.reportInterval != s.chooseReportInterval(m) {
+		s.getDirective(m)
+	}
+}
+
+func (s *Scheduler) chooseReportInterval(m *member) time.Duration {
+	if s.now.Before(m.activeUntil) || m.hasTransfers() || (s.isActive && m.standbyOrder > 0) {
+		return max(s.Tuning.HeartbeatInterval, 3*s.computeBatchInterval())
+	}
+	return s.Tuning.IdleInterval
+}
+
+// getDirective returns the directive that m gets in the next pass.
+func (s *Scheduler) getDirective(m *member) *swarmpb.Directive {
+	if m.directive == nil {
+		m.directive, s.directed, s.needsPass = &swarmpb.Directive{}, append(s.directed, m), true
+	}
+	return m.directive
+}
+
+func (s *Scheduler) flushDirectives() {
+	followerCount := -1
+	for _, m := range s.directed {
+		directive, interval := m.directive, s.chooseReportInterval(m)
+		// A member whose interval shrinks reports at once.
+		if silentAt := s.now.Add(interval + 2*s.Tuning.MinTimeout); interval < m.reportInterval && silentAt.Before(m.silentAt) {
+			m.silentAt = silentAt
+		}
+		m.directive, m.reportInterval = nil, interval
+		directive.ReportIntervalMs, directive.BatchIntervalMs = EncodeDuration(interval), EncodeDuration(s.computeBatchInterval())
+		directive.StandbyOrder = uint32(m.standbyOrder)
+		if directive.GetNeedsSnapshot() {
+			if followerCount < 0 {
+				followerCount = s.CountFollowers()
+			}
+			directive.FollowerCount, directive.Predecessor = uint32(followerCount), s.GetPredecessor()
+		}
+		if s.members[m.Name] == m {
+			s.sendMessage(m.Name, &swarmpb.Message{Kind: &swarmpb.Message_Directive{Directive: directive}})
+		}
+	}
+	s.directed = s.directed[:0]
 }

@@ -1,301 +1,314 @@
 package scheduler
 
 import (
-	"errors"
+	"cmp"
 	"slices"
 	"time"
-
-	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/core/swarm/swarmpb"
 )
 
-const (
-	activeUpdateInterval = 200 * time.Millisecond
-	idleUpdateInterval   = 3 * time.Second
-	// queryInterval spaces the attempts to find another site's scheduler.
-	queryInterval = 400 * time.Millisecond
-	// distantSiteDelay is how long adjacent sites must have offered nothing
-	// before pieces are routed through a site without being stored there.
-	distantSiteDelay = 3 * time.Second
-
-	linkReserve = 8 // offers to a site before any has completed
-	// linkGain lets offers wait at the importing site, so that it always has one.
-	linkGain = 1.5
-)
+// queryRackCount is how many racks of a site are asked for its scheduler at a time.
+const queryRackCount = 3
 
 // A remoteSite is another site, represented by its scheduler.
 type remoteSite struct {
-	site       string
-	isAdjacent bool
+	name        string
+	link        window        // from it
+	baseLatency time.Duration // lowest of a transfer from it
+	// firstHop is the linked site through which a shortest route reaches this one, or nil.
+	firstHop *remoteSite
 
-	scheduler   string // "" if unknown
-	isConnected bool   // its snapshot has arrived
-	silentAt    time.Time
-	queryAt     time.Time
-	queryCount  int
+	scheduler  string // "" if unknown
+	inventory  pieceset.Inventory
+	silentAt   time.Time
+	queryAt    time.Time
+	queryCount int
 
-	contents map[uint64]*remoteContent // what it told us
-	told     map[uint64]bool           // by content: the needs_offers that we last sent
-	update   *swarmpb.SiteUpdate       // pending, or nil
-	updateAt time.Time
-	interval time.Duration // promised in the last update
-
-	link        window // toward it
-	baseLatency time.Duration
-	importCount int              // leases from it
-	offers      []*offer         // made to it
-	received    []*swarmpb.Offer // from it, not yet leased, in piece order
+	advertised map[uint64]*advertisement // by content
+	update     *swarmpb.SiteUpdate       // pending, or nil
+	updatedAt  time.Time
+	interval   time.Duration // promised in the last update
+	pacer      Pacer
 }
 
-// A remoteContent is another site's state for one content.
-type remoteContent struct {
-	claimed     *bitset.BitSet // held or being imported there
-	offered     *bitset.BitSet // by us, and outstanding
-	needsOffers bool
+// An advertisement is what a remote site has been told about one content.
+type advertisement struct {
+	pieceset.Holding
+
+	version int
 }
 
-func (n *remoteSite) findContent(c *content) *remoteContent {
-	if remote := n.contents[c.id]; remote != nil && remote.claimed.Len() == c.pieceCount {
-		return remote
+// A siteContent is a remote site's state for one content.
+type siteContent struct {
+	receiver
+
+	site           *remoteSite
+	waitingCount   int            // offers to it that it has not accepted; computed in each pass
+	offers         []waitingOffer // from it
+	requestedCount int            // the offer limit that it gets
+	isNearest      bool
+}
+
+// isSuspended reports whether the site neither has nor downloads the whole content.
+func (state *siteContent) isSuspended() bool { return !state.IsDownloading && !state.Pieces.All() }
+
+func (c *content) findSite(site *remoteSite) *siteContent {
+	for _, state := range c.sites {
+		if state.site == site {
+			return state
+		}
 	}
 	return nil
 }
 
-func (n *remoteSite) getUpdate() *swarmpb.SiteUpdate {
-	if n.update == nil {
-		n.update = &swarmpb.SiteUpdate{}
-	}
-	return n.update
-}
-
-// observeLatency keeps the lowest latency of a transfer between the two sites.
-func (n *remoteSite) observeLatency(latency time.Duration) {
-	if n.baseLatency == 0 || latency < n.baseLatency {
-		n.baseLatency = latency
+// linkSiteContent makes c.sites agree with site's inventory.
+func (s *Scheduler) linkSiteContent(site *remoteSite, c *content) {
+	c.isChanged, s.needsPass = true, true
+	switch holding, state := site.inventory.FindHolding(c.id, c.pieceCount), c.findSite(site); {
+	case holding != nil && state != nil:
+		state.Holding = holding
+	case holding != nil:
+		c.sites = append(c.sites, &siteContent{receiver: newReceiver(c, holding), site: site})
+	case state != nil:
+		s.cancelTransfers(func(t *transfer) bool { return t.receiver == &state.receiver })
+		c.sites = slices.DeleteFunc(c.sites, func(other *siteContent) bool { return other == state })
 	}
 }
 
 func (s *Scheduler) rebuildRemoteSites() {
 	previous := s.remoteSites
 	s.remoteSites = nil
-	for _, site := range s.Fleet.Sites() {
-		if site == s.Self.Site {
-			continue
+	for _, name := range s.Fleet.Sites() {
+		if index := slices.IndexFunc(previous, func(site *remoteSite) bool { return site.name == name }); index >= 0 {
+			s.remoteSites, previous = append(s.remoteSites, previous[index]), slices.Delete(previous, index, index+1)
+		} else if name != s.Self.Site {
+			s.remoteSites = append(s.remoteSites, &remoteSite{name: name, link: s.newWindow(initialRackCount)})
 		}
-		n := &remoteSite{site: site, link: window{reserve: linkReserve, gain: linkGain}}
-		if index := slices.IndexFunc(previous, func(n *remoteSite) bool { return n.site == site }); index >= 0 {
-			n = previous[index]
-			previous = slices.Delete(previous, index, index+1)
-		}
-		n.isAdjacent = s.isAdjacent(site)
-		s.remoteSites = append(s.remoteSites, n)
 	}
-	for _, n := range previous {
-		s.resetRemoteSite(n)
+	for _, site := range previous {
+		s.resetSession(site, "")
+	}
+	firstHops := s.searchSites(func(string) bool { return true })
+	for _, site := range s.remoteSites {
+		site.firstHop = nil
+		if name := firstHops[site.name]; name != site.name {
+			site.firstHop = s.findSiteByName(name)
+		}
 	}
 }
 
-// isAdjacent reports whether site is linked to this one directly, or through
-// sites that have no members and so cannot relay.
-func (s *Scheduler) isAdjacent(site string) bool {
-	reached := []string{s.Self.Site}
-	for index := 0; index < len(reached); index++ {
-		if s.Fleet.AreLinked(reached[index], site) {
-			return true
-		}
-		for _, link := range s.Fleet.SiteLinks() {
-			for _, end := range []string{link.A, link.B} {
-				if s.Fleet.AreLinked(reached[index], end) && len(s.Fleet.ListRacks(end)) == 0 && !slices.Contains(reached, end) {
-					reached = append(reached, end)
+// searchSites returns the sites that are reachable through those for which
+// canPass is true, each with the first site on a shortest route to it.
+func (s *Scheduler) searchSites(canPass func(name string) bool) map[string]string {
+	firstHops := map[string]string{s.Self.Site: ""}
+	for queue := []string{s.Self.Site}; len(queue) > 0; queue = queue[1:] {
+		for _, name := range s.listLinkedSites(queue[0]) {
+			if _, isReached := firstHops[name]; !isReached {
+				if firstHops[name] = cmp.Or(firstHops[queue[0]], name); canPass(name) {
+					queue = append(queue, name)
 				}
 			}
 		}
 	}
-	return false
+	return firstHops
 }
 
+// countFreeSlots returns how many more transfers the route from site admits.
+func (site *remoteSite) countFreeSlots(now time.Time) int {
+	if site.firstHop != nil {
+		return min(site.link.countFreeSlots(now), site.firstHop.link.countFreeSlots(now))
+	}
+	return site.link.countFreeSlots(now)
+}
+
+// findRemoteSite returns nil unless peer is a member of another site.
 func (s *Scheduler) findRemoteSite(peer string) *remoteSite {
 	node, _ := s.Fleet.FindMember(peer)
-	if index := slices.IndexFunc(s.remoteSites, func(n *remoteSite) bool { return n.site == node.Site }); index >= 0 {
+	return s.findSiteByName(node.Site)
+}
+
+func (s *Scheduler) findSiteByName(name string) *remoteSite {
+	if index := slices.IndexFunc(s.remoteSites, func(site *remoteSite) bool { return site.name == name }); index >= 0 {
 		return s.remoteSites[index]
 	}
 	return nil
 }
 
-// resetRemoteSite voids the offers in both directions and what n has told us.
+// resetSession voids the offers in both directions and what site has advertised.
 // Leases that are already running continue.
-func (s *Scheduler) resetRemoteSite(n *remoteSite) {
-	s.endOffers(n, func(*offer) bool { return true })
-	n.isConnected, n.contents, n.received, n.update = false, nil, nil, nil
-	s.needsPass = true
+func (s *Scheduler) resetSession(site *remoteSite, scheduler string) {
+	site.scheduler, site.inventory, site.update = scheduler, pieceset.Inventory{}, nil
+	for _, c := range s.contents {
+		s.linkSiteContent(site, c)
+	}
 }
 
-func (s *Scheduler) disconnectRemoteSite(n *remoteSite) {
-	s.resetRemoteSite(n)
-	n.scheduler = ""
-}
-
-// sendSnapshot starts a session with n's scheduler.
-func (s *Scheduler) sendSnapshot(n *remoteSite, needsSnapshot bool) {
-	n.told = map[uint64]bool{}
-	n.update = &swarmpb.SiteUpdate{IsSnapshot: true, NeedsSnapshot: needsSnapshot}
-	s.needsPass = true
+// sendSnapshot starts a session with site's scheduler.
+func (s *Scheduler) sendSnapshot(site *remoteSite, needsSnapshot bool) {
+	site.advertised, s.needsPass = map[uint64]*advertisement{}, true
+	site.update = &swarmpb.SiteUpdate{Have: &swarmpb.Have{IsSnapshot: true}, NeedsSnapshot: needsSnapshot}
 }
 
 // HandleRedirect contacts the scheduler that peer, in another site, follows.
 func (s *Scheduler) HandleRedirect(now time.Time, peer, scheduler string) {
 	s.now = now
-	n := s.findRemoteSite(peer)
-	if n == nil || s.findRemoteSite(scheduler) != n || scheduler == n.scheduler || (n.isConnected && peer != n.scheduler) {
+	site := s.findRemoteSite(peer)
+	if site == nil || s.findRemoteSite(scheduler) != site || scheduler == site.scheduler || (site.inventory.HasSnapshot() && peer != site.scheduler) {
 		return
 	}
-	s.resetRemoteSite(n)
-	n.scheduler, n.silentAt = scheduler, now.Add(2*silenceMargin)
-	s.sendSnapshot(n, true)
+	s.resetSession(site, scheduler)
+	site.silentAt = now.Add(s.Tuning.ElectionTimeout)
+	s.sendSnapshot(site, true)
 }
 
 // HandleSiteUpdate applies a message from another site's scheduler.
 func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb.SiteUpdate) {
 	s.now = now
-	n := s.findRemoteSite(peer)
+	site := s.findRemoteSite(peer)
 	switch {
-	case n == nil:
+	case site == nil:
 		return
-	case update.GetIsSnapshot():
-		pending := n.update
-		s.resetRemoteSite(n)
-		n.isConnected, n.contents = true, map[uint64]*remoteContent{}
-		if update.GetNeedsSnapshot() || peer != n.scheduler || pending.GetIsSnapshot() {
-			s.sendSnapshot(n, false)
+	case update.GetHave().GetIsSnapshot():
+		needsSnapshot := update.GetNeedsSnapshot() || peer != site.scheduler || site.update.GetHave().GetIsSnapshot()
+		if s.resetSession(site, peer); needsSnapshot {
+			s.sendSnapshot(site, false)
 		}
-		n.scheduler = peer
-	case !n.isConnected:
+	case !site.inventory.HasSnapshot():
 		s.HandleRedirect(now, peer, peer)
 		return
-	case peer != n.scheduler:
+	case peer != site.scheduler:
 		return
 	}
-	n.silentAt = now.Add(parseInterval(update.GetIntervalMs()) + silenceMargin)
-	// Each content can be removed and added in one update.
-	for _, holdings := range update.GetHoldings()[:min(len(update.GetHoldings()), 2*maxRemoteContentCount)] {
-		s.applySiteHoldings(n, holdings)
+	site.silentAt = now.Add(DecodeDuration(update.GetTimeoutMs(), 3*s.Tuning.IdleInterval))
+	for _, entry := range site.inventory.ApplyHave(update.GetHave()) {
+		if c := s.contentsByID[entry.GetContent()]; c != nil {
+			s.linkSiteContent(site, c)
+		}
 	}
 	for _, result := range update.GetResults() {
-		s.handleOfferResult(n, result)
+		s.handleResult(result, func(t *transfer) bool { return t.site == site && t.importer == nil })
 	}
-	s.queueOffers(n, update.GetOffers())
-	s.needsPass = s.needsPass || len(update.GetHoldings())+len(update.GetResults())+len(update.GetOffers()) > 0
-}
-
-func (s *Scheduler) applySiteHoldings(n *remoteSite, holdings *swarmpb.SiteHoldings) {
-	id := holdings.GetContent()
-	if holdings.GetIsRemoved() || holdings.GetPieceCount() > 0 {
-		s.endOffers(n, func(o *offer) bool { return o.content.id == id })
-		delete(n.contents, id)
-	}
-	if count := uint(holdings.GetPieceCount()); count > 0 && count <= pieceset.MaxPieceCount && len(n.contents) < maxRemoteContentCount {
-		n.contents[id] = &remoteContent{claimed: bitset.New(count), offered: bitset.New(count)}
-	}
-	if remote := n.contents[id]; remote != nil {
-		err := errors.Join(
-			pieceset.Apply(remote.claimed, holdings.GetAddedRuns(), true),
-			pieceset.Apply(remote.claimed, holdings.GetRemovedRuns(), false),
-		)
-		remote.needsOffers = holdings.GetNeedsOffers() && err == nil
+	for _, offer := range update.GetOffers() {
+		s.queueOffer(site, offer)
+		s.needsPass = true
 	}
 }
 
 func (s *Scheduler) checkRemoteSites() {
-	if !slices.ContainsFunc(s.contents, func(c *content) bool { return c.needsOffers && !c.claimed.All() }) {
-		s.localOfferAt = s.now
-	}
-	if !slices.ContainsFunc(s.remoteSites, func(n *remoteSite) bool { return n.isConnected }) {
+	if !slices.ContainsFunc(s.remoteSites, func(site *remoteSite) bool { return site.inventory.HasSnapshot() }) {
 		s.isolatedAt = s.now
 	}
-	for _, n := range s.remoteSites {
-		if n.scheduler != "" && s.now.After(n.silentAt) {
-			s.disconnectRemoteSite(n)
+	for _, site := range s.remoteSites {
+		if site.scheduler != "" && s.now.After(site.silentAt) {
+			s.resetSession(site, "")
 		}
-		if n.scheduler == "" && !s.now.Before(n.queryAt) && s.shouldImportFrom(n) {
-			s.queryScheduler(n)
+		if site.scheduler == "" && !s.now.Before(site.queryAt) {
+			s.queryScheduler(site)
 		}
-		if n.isAdjacent && len(n.received) > 0 {
-			s.localOfferAt = s.now
-		}
-		s.expireOffers(n)
 	}
 }
 
-func (s *Scheduler) shouldImportFrom(n *remoteSite) bool {
-	return n.isAdjacent || s.now.Sub(s.localOfferAt) > distantSiteDelay
-}
-
-// queryScheduler asks one member in each of a few racks of n for its
+// queryScheduler asks one member in each of a few racks of site for its
 // scheduler, and different members each time.
-func (s *Scheduler) queryScheduler(n *remoteSite) {
-	racks := s.Fleet.ListRacks(n.site)
-	for offset := range min(len(racks), 3) {
-		members := s.Fleet.ListRackMembers(racks[(n.queryCount+offset)%len(racks)])
-		s.Send(members[n.queryCount%len(members)].Name, &swarmpb.Message{Kind: &swarmpb.Message_Query{Query: &swarmpb.Query{}}})
+func (s *Scheduler) queryScheduler(site *remoteSite) {
+	racks := s.Fleet.ListRacks(site.name)
+	for offset := range min(len(racks), queryRackCount) {
+		members := s.Fleet.ListRackMembers(racks[(site.queryCount+offset)%len(racks)])
+		s.sendMessage(members[site.queryCount%len(members)].Name, &swarmpb.Message{Kind: &swarmpb.Message_Query{Query: &swarmpb.Query{}}})
 	}
-	n.queryCount++
-	n.queryAt = s.now.Add(queryInterval)
+	site.queryCount++
+	site.queryAt = s.now.Add(s.Tuning.RetryInterval)
 }
 
-// withdrawContent tells the other sites that no member shares c any more.
-func (s *Scheduler) withdrawContent(c *content) {
-	for _, n := range s.remoteSites {
-		s.endOffers(n, func(o *offer) bool { return o.content == c })
-		if _, wasTold := n.told[c.id]; wasTold {
-			delete(n.told, c.id)
-			update := n.getUpdate()
-			update.Holdings = append(update.Holdings, &swarmpb.SiteHoldings{Content: c.id, IsRemoved: true})
-		}
+// getUpdate returns the message that site gets as soon as its pacer allows.
+func (site *remoteSite) getUpdate() *swarmpb.SiteUpdate {
+	if site.update == nil {
+		site.update = &swarmpb.SiteUpdate{}
+	}
+	return site.update
+}
+
+func (site *remoteSite) addHoldings(entry *swarmpb.Holdings) {
+	update := site.getUpdate()
+	if update.Have == nil {
+		update.Have = &swarmpb.Have{}
+	}
+	update.Have.Holdings = append(update.Have.Holdings, entry)
+}
+
+func (site *remoteSite) addResult(result *swarmpb.Result) {
+	if site.inventory.HasSnapshot() {
+		update := site.getUpdate()
+		update.Results = append(update.Results, result)
 	}
 }
 
-func (s *Scheduler) flushSiteUpdates() {
-	for _, c := range s.contents {
-		added := pieceset.Encode(pieceset.Subtract(c.scratch, c.claimed, c.advertised).EachSet())
-		removed := pieceset.Encode(pieceset.Subtract(c.scratch, c.advertised, c.claimed).EachSet())
-		c.claimed.Copy(c.advertised)
-		for _, n := range s.remoteSites {
-			if n.scheduler != "" {
-				s.advertiseContent(n, c, added, removed)
-			}
-		}
+// withdrawContent tells site that no member shares c any more.
+func (site *remoteSite) withdrawContent(c *content) {
+	if site.advertised[c.id] != nil && site.scheduler != "" {
+		delete(site.advertised, c.id)
+		site.addHoldings(&swarmpb.Holdings{Content: c.id, IsRemoved: true})
 	}
-	interval := idleUpdateInterval
+}
+
+// flushSiteUpdates reports whether an update still waits for its pacer.
+func (s *Scheduler) flushSiteUpdates() (isPending bool) {
+	interval := s.Tuning.IdleInterval
 	if s.isActive {
-		interval = activeUpdateInterval
+		interval = max(s.Tuning.HeartbeatInterval, 3*s.computeBatchInterval())
 	}
-	for _, n := range s.remoteSites {
-		if n.scheduler == "" || (n.update == nil && s.now.Before(n.updateAt) && interval >= n.interval) {
+	for _, site := range s.remoteSites {
+		isDue := site.update != nil || s.now.Sub(site.updatedAt) >= min(interval, site.interval) || interval < site.interval
+		if site.scheduler == "" || (!isDue && !slices.ContainsFunc(s.contents, site.needsAdvertisement)) {
 			continue
 		}
-		update := n.getUpdate()
-		// The promise allows for the wait until the check that sends the heartbeat.
-		update.IntervalMs = toMilliseconds(interval + interval/2)
-		n.update, n.updateAt, n.interval = nil, s.now.Add(interval), interval
-		s.Send(n.scheduler, &swarmpb.Message{Kind: &swarmpb.Message_SiteUpdate{SiteUpdate: update}})
+		if s.now.Before(site.pacer.GetReadyTime()) {
+			isPending = true
+			continue
+		}
+		for _, c := range s.contents {
+			site.advertiseContent(c)
+		}
+		update := site.getUpdate()
+		update.TimeoutMs = EncodeDuration(interval + s.Tuning.ElectionTimeout + s.timeout)
+		site.update, site.updatedAt, site.interval = nil, s.now, interval
+		site.pacer.AddMessage(s.now, s.computeBatchInterval())
+		s.sendMessage(site.scheduler, &swarmpb.Message{Kind: &swarmpb.Message_SiteUpdate{SiteUpdate: update}})
 	}
+	return isPending
 }
 
-func (s *Scheduler) advertiseContent(n *remoteSite, c *content, added, removed []uint32) {
-	holdings := &swarmpb.SiteHoldings{
-		Content: c.id, AddedRuns: added, RemovedRuns: removed,
-		NeedsOffers: c.needsOffers && s.shouldImportFrom(n),
+// getRequestedCount returns the offer limit that site gets for c.
+func (site *remoteSite) getRequestedCount(c *content) int {
+	if state := c.findSite(site); state != nil && c.advertised.IsDownloading {
+		return state.requestedCount
 	}
-	neededOffers, wasTold := n.told[c.id]
-	if !wasTold {
-		holdings.PieceCount = uint32(c.pieceCount)
-		holdings.AddedRuns, holdings.RemovedRuns = pieceset.Encode(c.claimed.EachSet()), nil
-	} else if len(added)+len(removed) == 0 && neededOffers == holdings.GetNeedsOffers() {
+	return 0
+}
+
+// needsAdvertisement reports whether a change of c should not wait for the next heartbeat.
+func (site *remoteSite) needsAdvertisement(c *content) bool {
+	sent := site.advertised[c.id]
+	return sent == nil || (sent.version != c.version &&
+		(site.getRequestedCount(c) > 2*sent.OfferLimit || sent.KnownCount != c.advertised.KnownCount || sent.IsDownloading != c.advertised.IsDownloading))
+}
+
+func (site *remoteSite) advertiseContent(c *content) {
+	sent := site.advertised[c.id]
+	if sent != nil && sent.version == c.version {
 		return
 	}
-	n.told[c.id] = holdings.GetNeedsOffers()
-	update := n.getUpdate()
-	update.Holdings = append(update.Holdings, holdings)
+	current := c.advertised
+	current.OfferLimit = site.getRequestedCount(c)
+	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.HasBase != current.HasBase {
+		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
+	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount {
+		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))
+		entry.RemovedRuns = pieceset.Encode(sent.Pieces.Difference(current.Pieces).EachSet())
+		site.addHoldings(entry)
+	}
+	current.Pieces = current.Pieces.Clone()
+	site.advertised[c.id] = &advertisement{Holding: current, version: c.version}
 }

@@ -3,9 +3,13 @@
 //
 // Members report what they hold, and receive leases: permissions to fetch one
 // piece from one source. Between sites the exporting scheduler makes offers,
-// which the importing scheduler turns into leases. Every uplink and site link
-// has a window that bounds its transfers in flight and sizes itself from their
-// completion rate, so no link rate is configured.
+// which the importing scheduler turns into leases. Five rules decide them:
+//
+//   - Every port and link has a window that follows its measured rate (window.go).
+//   - The receiver that is furthest behind is served first, by the source with the shortest wait (assign.go).
+//   - A source sends its rarest piece, so it repeats one only when it has no first copy to send (assign.go).
+//   - A site imports what it has nearby only if its racks would otherwise be idle (demand.go).
+//   - A piece that may still arrive is imported again as late as the remaining time allows (rackcontent.go).
 //
 // All state is soft: a new scheduler rebuilds it from one report per member,
 // and two schedulers in one site cost duplicate transfers only. A Scheduler
@@ -14,33 +18,21 @@
 package scheduler
 
 import (
-	"hash/fnv"
+	"cmp"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/core/swarm/tuning"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 )
 
-const (
-	// passInterval batches the reports that arrive close together into one
-	// scheduling pass, and so their leases into one message.
-	passInterval = 4 * time.Millisecond
-	// activeCheckInterval and idleCheckInterval space the checks for timeouts.
-	activeCheckInterval = 50 * time.Millisecond
-	idleCheckInterval   = time.Second
-)
-
-// Limits are the operator's fleet-wide limits. A rate of zero is unlimited.
-type Limits struct {
-	IsPaused                 bool
-	RackIngressBitsPerSecond int64
-	RackEgressBitsPerSecond  int64
-	SiteLinkBitsPerSecond    int64
-}
-
-func (l Limits) hasCap() bool {
-	return l.RackIngressBitsPerSecond > 0 || l.RackEgressBitsPerSecond > 0 || l.SiteLinkBitsPerSecond > 0
-}
+// Limits are the operator's fleet-wide limits, of which a scheduler applies the caps.
+// A pause reaches it as members that do not download.
+type Limits = record.Limits
 
 // Config configures a Scheduler.
 type Config struct {
@@ -48,10 +40,17 @@ type Config struct {
 	Fleet       *topology.Fleet
 	Limits      Limits
 	Predecessor string // the scheduler that this one succeeds, or ""
-	Send        func(peer string, message *swarmpb.Message)
+	Tuning      *tuning.Parameters
+	Random      *rand.Rand
 }
 
-// Scheduler is the state of one site's scheduler duty.
+// An Envelope is a message that the caller must send to Peer.
+type Envelope struct {
+	Peer    string
+	Message *swarmpb.Message
+}
+
+// Scheduler is the state of one site's leader.
 type Scheduler struct {
 	Config
 
@@ -60,26 +59,27 @@ type Scheduler struct {
 	passAt    time.Time // earliest time of the next pass
 	checkAt   time.Time
 	needsPass bool
-	isActive  bool // some member or remote site is downloading
+	timeout   time.Duration // of this node, which grows with its stalls
+	isActive  bool          // some rack or remote site needs pieces
 
-	members     map[string]*member
-	racks       []*rack
-	remoteSites []*remoteSite
-	contents    []*content // in order of arrival, which is their priority
-	leases      []*lease   // in order of issue
+	members      map[string]*member
+	racks        []*rack
+	remoteSites  []*remoteSite
+	contents     []*content // in order of arrival
+	contentsByID map[uint64]*content
+	transfers    []*transfer // in order of issue
 
-	standbys     []*member
-	handoverAt   time.Time // earliest time of the next handover
-	localOfferAt time.Time // when an adjacent site last had something to offer
-	isolatedAt   time.Time // last check that found no other site connected
+	standbys   []*member
+	isolatedAt time.Time // last check that found no other site connected
+
+	candidates pieceset.Candidates
+	directed   []*member // with a pending directive
+	outbox     []Envelope
 }
 
 // New returns a scheduler that announces itself in its first Advance.
 func New(now time.Time, config Config) *Scheduler {
-	s := &Scheduler{
-		Config: config, now: now, startedAt: now, checkAt: now,
-		handoverAt: now.Add(minTenure), localOfferAt: now,
-	}
+	s := &Scheduler{Config: config, startedAt: now, contentsByID: map[uint64]*content{}}
 	s.SetFleet(now, config.Fleet)
 	if predecessor := s.members[config.Predecessor]; predecessor != nil {
 		predecessor.silentAt = now
@@ -87,37 +87,34 @@ func New(now time.Time, config Config) *Scheduler {
 	return s
 }
 
-// ComputeRank orders the nodes of a fleet pseudo-randomly and identically on
-// every node. A lower rank is preferred.
-func ComputeRank(name string) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(name)) // a hash.Hash never fails
-	// FNV leaves similar names close together; the multiplication scatters them.
-	sum := hash.Sum64()
-	return (sum ^ sum>>32) * 0x9e3779b97f4a7c15
-}
-
 // SetFleet replaces the membership, keeping the state of unchanged members.
 func (s *Scheduler) SetFleet(now time.Time, fleet *topology.Fleet) {
-	s.now, s.Fleet = now, fleet
+	s.now, s.checkAt, s.Fleet = now, now, fleet
 	s.rebuildRacks()
 	s.rebuildRemoteSites()
-	s.checkAt = now
+	s.applyCaps()
 }
 
-// SetLimits replaces the operator's limits. Time that is owed at the previous
-// rates is forgiven.
+// SetLimits replaces the operator's limits.
 func (s *Scheduler) SetLimits(limits Limits) {
-	if limits == s.Limits {
-		return
-	}
-	for _, r := range s.racks {
-		r.ingress.pacedUntil, r.egress.pacedUntil = s.now, s.now
-	}
-	for _, n := range s.remoteSites {
-		n.link.pacedUntil = s.now
-	}
 	s.Limits, s.needsPass = limits, true
+	s.applyCaps()
+}
+
+func (s *Scheduler) hasCap() bool {
+	return s.Limits.RackIngressBitsPerSecond > 0 || s.Limits.RackEgressBitsPerSecond > 0 || s.Limits.SiteLinkBitsPerSecond > 0
+}
+
+func (s *Scheduler) applyCaps() {
+	for _, r := range s.racks {
+		if !r.IsCore() {
+			r.ingress.setCap(s.Limits.RackIngressBitsPerSecond)
+			r.egress.setCap(s.Limits.RackEgressBitsPerSecond)
+		}
+	}
+	for _, site := range s.remoteSites {
+		site.link.setCap(s.Limits.SiteLinkBitsPerSecond)
+	}
 }
 
 // HandleDisconnect discards what peer has reported, since deltas may be lost.
@@ -125,69 +122,100 @@ func (s *Scheduler) HandleDisconnect(now time.Time, peer string) {
 	s.now = now
 	if m := s.members[peer]; m != nil {
 		s.disconnectMember(m)
-	}
-	for _, n := range s.remoteSites {
-		if n.scheduler == peer {
-			s.disconnectRemoteSite(n)
-		}
+	} else if site := s.findRemoteSite(peer); site != nil && site.scheduler == peer {
+		s.resetSession(site, "")
 	}
 }
 
 // ExtendDeadlines discounts a period in which this process did not run, so
-// that its own pause is not blamed on other nodes.
-func (s *Scheduler) ExtendDeadlines(pause time.Duration) {
+// that its own stall is not blamed on other nodes.
+func (s *Scheduler) ExtendDeadlines(stall time.Duration) {
 	for _, m := range s.members {
-		m.silentAt = m.silentAt.Add(pause)
+		m.silentAt = m.silentAt.Add(stall)
 	}
-	for _, n := range s.remoteSites {
-		n.silentAt = n.silentAt.Add(pause)
+	for _, site := range s.remoteSites {
+		site.silentAt = site.silentAt.Add(stall)
 	}
-	for _, l := range s.leases {
-		l.issuedAt = l.issuedAt.Add(pause)
+	for _, t := range s.transfers {
+		t.startedAt = t.startedAt.Add(stall)
 	}
 }
 
-// NextDeadline returns when Advance has work to do.
-func (s *Scheduler) NextDeadline() time.Time {
+// GetDeadline returns when Advance has work to do.
+func (s *Scheduler) GetDeadline() time.Time {
 	if s.needsPass && s.passAt.Before(s.checkAt) {
 		return s.passAt
 	}
 	return s.checkAt
 }
 
-// Advance checks the timeouts that are due, issues leases and offers, and
-// sends the resulting messages.
-func (s *Scheduler) Advance(now time.Time) {
-	if now.Before(s.NextDeadline()) {
-		return
+// Advance checks the timeouts that are due, and issues leases and offers. The
+// returned messages are valid until the next call. timeout is how late a message
+// of this node may be.
+func (s *Scheduler) Advance(now time.Time, timeout time.Duration) []Envelope {
+	if now.Before(s.GetDeadline()) {
+		return nil
 	}
-	s.now = now
-	if !now.Before(s.checkAt) {
+	s.now, s.outbox, s.timeout = now, s.outbox[:0], timeout
+	isCheckDue := !now.Before(s.checkAt)
+	if isCheckDue {
 		s.checkMembers()
 		s.checkRemoteSites()
-		s.expireLeases()
+		s.checkTransfers()
 		s.checkContents()
-		s.checkDuty()
-		s.checkAt = now.Add(idleCheckInterval)
+		s.checkLeadership()
+		s.checkAt = now.Add(s.Tuning.RetryInterval)
 	}
-	s.isActive = false
-	for _, c := range s.contents {
-		s.scheduleContent(c)
+	s.runPass()
+	if isCheckDue {
+		s.sampleWindows()
 	}
 	s.flushDirectives()
-	s.flushSiteUpdates()
+	isUpdatePending := s.flushSiteUpdates()
 
-	if activeCheckAt := now.Add(activeCheckInterval); s.isActive && activeCheckAt.Before(s.checkAt) {
+	if activeCheckAt := now.Add(s.Tuning.CheckInterval); s.isActive && activeCheckAt.Before(s.checkAt) {
 		s.checkAt = activeCheckAt
 	}
 	// Under a cap, the passage of time alone makes room for further leases.
-	s.needsPass = s.isActive && s.Limits.hasCap()
-	s.passAt = now.Add(passInterval)
+	s.needsPass = isUpdatePending || (s.isActive && s.hasCap())
+	s.passAt = now.Add(s.Tuning.PassInterval)
+	return s.outbox
 }
 
-func toMilliseconds(duration time.Duration) uint32 { return uint32(duration.Milliseconds()) }
+// runPass fills the windows. Smaller contents go first, so that a fix or a
+// manifest does not wait for a large release.
+func (s *Scheduler) runPass() {
+	var active []*content
+	for _, c := range s.contents {
+		if c.isActive || c.isChanged {
+			if s.refreshContent(c); c.isActive {
+				active = append(active, c)
+			}
+		}
+	}
+	s.isActive = len(active) > 0 || len(s.transfers) > 0
+	slices.SortStableFunc(active, func(a, b *content) int { return cmp.Compare(a.missingBytes, b.missingBytes) })
+	for _, c := range active {
+		if !s.isAwaitingLeader() {
+			s.assignTransfers(c)
+		}
+		s.requestOffers(c)
+	}
+}
 
-// parseInterval bounds an interval that a peer promised.
-func parseInterval(milliseconds uint32) time.Duration {
-	return min(time.Duration(milliseconds)*time.Millisecond, IdleReportInterval)
+func (s *Scheduler) sendMessage(peer string, message *swarmpb.Message) {
+	s.outbox = append(s.outbox, Envelope{Peer: peer, Message: message})
+}
+
+// computeBatchInterval returns the least time between two messages of one peer to this scheduler.
+func (s *Scheduler) computeBatchInterval() time.Duration {
+	return max(s.Tuning.BatchInterval, time.Duration(len(s.racks)+len(s.remoteSites))*s.Tuning.PeerInterval)
+}
+
+// EncodeDuration converts duration to the milliseconds of a message.
+func EncodeDuration(duration time.Duration) uint32 { return uint32(duration.Milliseconds()) }
+
+// DecodeDuration converts the milliseconds of a peer's message, up to limit.
+func DecodeDuration(milliseconds uint32, limit time.Duration) time.Duration {
+	return min(time.Duration(milliseconds)*time.Millisecond, limit)
 }

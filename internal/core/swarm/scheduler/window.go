@@ -4,112 +4,194 @@ import (
 	"math"
 	"time"
 
-	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/core/swarm/tuning"
 )
 
 const (
-	// targetLatency is the unit of a window's gain. It covers the control round
-	// trips through saturated uplinks.
-	targetLatency = 200 * time.Millisecond
-	// maxWindow bounds the transfers in flight on one link, for tiny pieces.
-	maxWindow = 512
-
+	// MaxWindow bounds the transfers in flight on one resource, for tiny pieces.
+	MaxWindow = 1024
 	// wireOverhead converts payload bytes to bytes on a link with a 1500-byte
 	// MTU: Ethernet, IP, TCP and TLS headers, and acknowledgements.
 	wireOverhead = 1.05
 	// capBurst is how much unused time a capped link may make up.
 	capBurst = 100 * time.Millisecond
+	// sampleWeight is the weight of one transfer in a moving average.
+	sampleWeight = 1.0 / 8
 )
 
-// A window admits transfers to one direction of one link.
+// A window admits transfers to one direction of one port or link.
 //
-// Its size is gain times the number of transfers that complete per
-// targetLatency, plus a reserve. By Little's law it grows every round trip while
-// transfers take less than gain times targetLatency, and stops once they queue.
-// They queue in their senders, not on the link.
+// It holds the bytes that the resource has been seen to carry in its target
+// latency, plus a reserve. By Little's law it grows while transfers take less than
+// that latency, and stops once they queue. They queue in their senders, not on the link.
 type window struct {
-	reserve        float64 // size when nothing has completed
-	gain           float64
-	minCompletions float64 // keeps the size while a slow source holds the rate down
-	inFlight       int
+	tuning *tuning.Parameters
 
-	completions float64 // per targetLatency, smoothed
-	decayedAt   time.Time
-	latency     time.Duration // smoothed
-	pacedUntil  time.Time     // when the bytes admitted so far will have passed at the cap
+	transferCount int
+	byteCount     float64 // expected wire bytes of those transfers
+	lastBytes     float64 // of the latest completed transfer
+	initialCount  float64 // the size until the rate is known
+
+	rate          float64 // bytes per second, as of rateAt
+	rateAt        time.Time
+	peakRate      float64
+	latency       time.Duration // moving average
+	targetLatency time.Duration // moving average
+
+	capBitsPerSecond int64
+	pacedUntil       time.Time // when the bytes admitted so far will have passed at the cap
 }
 
-// getTimeConstant lengthens the smoothing on a slow link, where transfers
-// complete in bursts that would pass for a high rate.
-func (w *window) getTimeConstant() float64 { return float64(max(targetLatency, w.latency*2/3)) }
+// newWindow returns a window that initially feeds rackCount racks.
+func (s *Scheduler) newWindow(rackCount float64) window {
+	return window{tuning: s.Tuning, initialCount: rackCount * s.Tuning.InitialWindow}
+}
 
-func (w *window) countCompletions(now time.Time) float64 {
-	if now.After(w.decayedAt) {
-		w.completions *= math.Exp(-float64(now.Sub(w.decayedAt)) / w.getTimeConstant())
-		w.decayedAt = now
+// computeSize returns the number of transfers that w admits.
+func (w *window) computeSize() float64 {
+	meanBytes := w.lastBytes
+	if w.transferCount > 0 {
+		meanBytes = w.byteCount / float64(w.transferCount)
 	}
-	return w.completions
+	size := w.tuning.WindowReserve + w.peakRate*w.targetLatency.Seconds()/max(meanBytes, 1)
+	return min(max(size, w.initialCount), MaxWindow)
 }
 
-// addCompletion enlarges the window, by more if the transfer's path has a long baseLatency.
-func (w *window) addCompletion(now time.Time, latency, baseLatency time.Duration) {
-	completions := w.countCompletions(now)
-	if w.latency == 0 {
-		w.latency = latency
+func (w *window) countFreeSlots(now time.Time) int {
+	if now.Before(w.pacedUntil) {
+		return 0
 	}
-	w.latency += (latency - w.latency) / 8
-	w.completions = completions + float64(targetLatency+baseLatency)/w.getTimeConstant()
+	return max(int(w.computeSize())-w.transferCount, 0)
 }
 
-func (w *window) computeSize(now time.Time) int {
-	return min(int(w.gain*max(w.countCompletions(now), w.minCompletions)+w.reserve), maxWindow)
+func (w *window) hasRoom(now time.Time) bool { return w.countFreeSlots(now) > 0 }
+
+// estimateWait returns the seconds that a further transfer of byteCount would take.
+// A resource without a measured rate is assumed to carry one such transfer per RateTimeConstant.
+func (w *window) estimateWait(byteCount float64) float64 {
+	if w.peakRate == 0 {
+		return float64(w.transferCount) * w.tuning.RateTimeConstant.Seconds() / w.initialCount
+	}
+	return (w.byteCount + byteCount) / w.peakRate
 }
 
-func (w *window) hasRoom(now time.Time) bool {
-	return w.inFlight < w.computeSize(now) && !now.Before(w.pacedUntil)
-}
-
-// estimateWait is proportional to the time that one more transfer would take.
-func (w *window) estimateWait(now time.Time) float64 {
-	return float64(w.inFlight+1) / (w.countCompletions(now) + 1)
-}
-
-// A reservation is one transfer's share of a window.
-type reservation struct {
-	window        *window
-	admittedAt    time.Time
-	byteCount     float64 // charged against the cap
-	bitsPerSecond int64
-}
-
-func (w *window) admit(now time.Time, expectedBytes float64, bitsPerSecond int64) reservation {
-	w.inFlight++
+func (w *window) addTransfer(now time.Time, byteCount float64) {
+	w.transferCount++
+	w.byteCount += byteCount
 	if earliest := now.Add(-capBurst); w.pacedUntil.Before(earliest) {
 		w.pacedUntil = earliest
 	}
-	r := reservation{window: w, admittedAt: now, byteCount: expectedBytes, bitsPerSecond: bitsPerSecond}
-	r.charge(expectedBytes)
-	return r
+	w.chargeCap(byteCount)
 }
 
-func (r reservation) charge(byteCount float64) {
-	if r.bitsPerSecond > 0 {
-		seconds := byteCount * 8 * wireOverhead / float64(r.bitsPerSecond)
-		r.window.pacedUntil = r.window.pacedUntil.Add(time.Duration(seconds * float64(time.Second)))
+func (w *window) removeTransfer(byteCount float64) {
+	w.transferCount--
+	w.byteCount -= byteCount
+}
+
+// setCap forgets the bytes that were charged at another cap.
+func (w *window) setCap(bitsPerSecond int64) {
+	if bitsPerSecond != w.capBitsPerSecond {
+		w.capBitsPerSecond, w.pacedUntil = bitsPerSecond, time.Time{}
 	}
 }
 
-// release frees the reservation and corrects its charge to wireBytes. The
-// zero reservation ignores the call.
-func (r reservation) release(now time.Time, status swarmpb.Status, wireBytes uint32, baseLatency time.Duration) {
-	if r.window == nil {
-		return
+func (w *window) chargeCap(byteCount float64) {
+	if w.capBitsPerSecond > 0 {
+		w.pacedUntil = w.pacedUntil.Add(tuning.ScaleDuration(time.Second, byteCount*8*wireOverhead/float64(w.capBitsPerSecond)))
 	}
-	r.window.inFlight--
-	if status != swarmpb.Status_STATUS_LATE { // which has sent an unknown part
-		r.charge(float64(wireBytes) - r.byteCount)
+}
+
+// getTimeConstant lengthens the average on a slow link, where transfers
+// complete in bursts that would pass for a high rate.
+func (w *window) getTimeConstant() float64 {
+	return max(w.tuning.RateTimeConstant, w.latency).Seconds()
+}
+
+func (w *window) getRate(now time.Time) float64 {
+	if now.After(w.rateAt) {
+		w.rate, w.rateAt = w.rate*math.Exp(-now.Sub(w.rateAt).Seconds()/w.getTimeConstant()), now
 	}
-	if wireBytes > 0 {
-		r.window.addCompletion(now, now.Sub(r.admittedAt), baseLatency)
+	return w.rate
+}
+
+func (w *window) addCompletion(now time.Time, wireBytes float64, latency, targetLatency time.Duration) {
+	rate := w.getRate(now)
+	w.latency, w.targetLatency = addLatencySample(w.latency, latency), addLatencySample(w.targetLatency, targetLatency)
+	w.rate, w.lastBytes = rate+wireBytes/w.getTimeConstant(), wireBytes
+	w.peakRate = max(w.peakRate, w.rate)
+}
+
+func (w *window) isFull() bool { return float64(w.transferCount+1) > w.computeSize() }
+
+func (w *window) decayPeak(now time.Time, timeConstant time.Duration) {
+	weight := w.tuning.CheckInterval.Seconds() / timeConstant.Seconds()
+	w.peakRate += weight * (w.getRate(now) - w.peakRate)
+	w.initialCount += weight * (1 - w.initialCount)
+}
+
+// decayIfCongested is called once per CheckInterval. Only the rate of a congested window
+// shows its resource's capacity, so any other keeps its size.
+func (w *window) decayIfCongested(now time.Time) {
+	if w.isFull() || (w.transferCount > 0 && w.latency > w.targetLatency) {
+		w.decayPeak(now, w.tuning.PeakTimeConstant)
+	}
+}
+
+func (w *window) decayIngress(now time.Time) {
+	if w.isFull() {
+		w.decayPeak(now, w.tuning.IngressTimeConstant)
+	}
+}
+
+// addLatencySample returns the moving average after sample. An average of zero has no samples.
+func addLatencySample(average, sample time.Duration) time.Duration {
+	if average == 0 {
+		return sample
+	}
+	return average + tuning.ScaleDuration(sample-average, sampleWeight)
+}
+
+// A port is one direction of a member's network port, with the member's health in that role.
+type port struct {
+	window
+
+	succeededAt  time.Time // latest start of a transfer that completed
+	failedAt     time.Time
+	failureCount int // consecutive
+	retryAt      time.Time
+}
+
+// hasRoom admits one transfer at a time after a failure.
+func (p *port) hasRoom(now time.Time) bool {
+	return !now.Before(p.retryAt) && (p.failureCount == 0 || p.transferCount == 0) && p.window.hasRoom(now)
+}
+
+func (p *port) recordSuccess(startedAt time.Time) {
+	if startedAt.After(p.succeededAt) {
+		p.succeededAt = startedAt
+	}
+	if !startedAt.Before(p.failedAt) {
+		p.failureCount = 0
+	}
+}
+
+// A Pacer spaces the messages to one peer. After a quiet period a few leave at
+// once, so that a small content takes no longer than its round trips.
+type Pacer struct{ readyAt time.Time }
+
+const pacerBurstCount = 8
+
+// GetReadyTime returns the earliest time of the next message.
+func (p *Pacer) GetReadyTime() time.Time { return p.readyAt }
+
+// AddMessage accounts for a message that is sent at now.
+func (p *Pacer) AddMessage(now time.Time, interval time.Duration) {
+	if earliest := now.Add(-pacerBurstCount * interval); p.readyAt.Before(earliest) {
+		p.readyAt = earliest
+	}
+	p.readyAt = p.readyAt.Add(interval)
+	if latest := now.Add(interval); p.readyAt.After(latest) {
+		p.readyAt = latest
 	}
 }

@@ -32,10 +32,8 @@ const (
 	Status_STATUS_BUSY Status = 2
 	// The source lacked the piece, or sent wrong bytes.
 	Status_STATUS_SOURCE_FAILED Status = 3
-	// The transfer took too long, through the fault of either end.
-	Status_STATUS_LATE Status = 4
-	// No bytes arrived, which a congested link in between can cause too.
-	Status_STATUS_SILENT Status = 5
+	// The transfer is late or its connection failed, through the fault of either end.
+	Status_STATUS_INTERRUPTED Status = 4
 )
 
 // Enum value maps for Status.
@@ -45,16 +43,14 @@ var (
 		1: "STATUS_DECLINED",
 		2: "STATUS_BUSY",
 		3: "STATUS_SOURCE_FAILED",
-		4: "STATUS_LATE",
-		5: "STATUS_SILENT",
+		4: "STATUS_INTERRUPTED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_STORED":        0,
 		"STATUS_DECLINED":      1,
 		"STATUS_BUSY":          2,
 		"STATUS_SOURCE_FAILED": 3,
-		"STATUS_LATE":          4,
-		"STATUS_SILENT":        5,
+		"STATUS_INTERRUPTED":   4,
 	}
 )
 
@@ -87,8 +83,6 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 
 // Message is one control message between two nodes. Every message is a hint:
 // a wrong one costs time or traffic, and cannot alter a release.
-//
-// Piece sets are run-length encoded as alternating (gap, length) values.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -251,7 +245,7 @@ func (*Message_Redirect) isMessage_Kind() {}
 
 func (*Message_SiteUpdate) isMessage_Kind() {}
 
-// Subscribe asks a neighbour for a snapshot Have, followed by deltas.
+// Subscribe asks a rack peer for a snapshot Have, followed by deltas.
 type Subscribe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsCancelled   bool                   `protobuf:"varint,1,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
@@ -296,10 +290,10 @@ func (x *Subscribe) GetIsCancelled() bool {
 	return false
 }
 
-// Have tells a subscriber which pieces the sender serves.
+// Have tells the receiver which pieces a node or a site holds.
 type Have struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Contents that are not listed in a snapshot are no longer shared.
+	// Contents that a snapshot does not list are no longer shared.
 	IsSnapshot    bool        `protobuf:"varint,1,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
 	Holdings      []*Holdings `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -350,20 +344,28 @@ func (x *Have) GetHoldings() []*Holdings {
 	return nil
 }
 
-// Holdings lists pieces of one content: all of them in a snapshot, otherwise
-// those acquired since the previous message.
+// Holdings describes one content. Piece sets are run-length encoded as
+// alternating (gap, length) values.
 type Holdings struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Content uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
 	Runs    []uint32               `protobuf:"varint,2,rep,packed,name=runs,proto3" json:"runs,omitempty"`
-	// The remaining fields are set in snapshots only.
-	PieceCount    uint32 `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	IsDownloading bool   `protobuf:"varint,5,opt,name=is_downloading,json=isDownloading,proto3" json:"is_downloading,omitempty"`
+	// If not zero, this message replaces all that the receiver knows of the content.
+	PieceCount uint32 `protobuf:"varint,3,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	// Set with piece_count.
+	SizeBytes uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Set with piece_count. False: the sender only serves.
+	IsDownloading bool `protobuf:"varint,5,opt,name=is_downloading,json=isDownloading,proto3" json:"is_downloading,omitempty"`
 	// Trailing pieces whose hashes the sender does not know yet.
 	UnknownPieceCount uint32 `protobuf:"varint,6,opt,name=unknown_piece_count,json=unknownPieceCount,proto3" json:"unknown_piece_count,omitempty"`
-	// The sender can decode and supply the delta form of the pieces.
-	HasBase       bool `protobuf:"varint,7,opt,name=has_base,json=hasBase,proto3" json:"has_base,omitempty"`
+	// Set with piece_count. The sender can decode and supply the delta form of the pieces.
+	HasBase bool `protobuf:"varint,7,opt,name=has_base,json=hasBase,proto3" json:"has_base,omitempty"`
+	// The sender no longer shares the content.
+	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// Sites only: pieces that the site needs again.
+	RemovedRuns []uint32 `protobuf:"varint,9,rep,packed,name=removed_runs,json=removedRuns,proto3" json:"removed_runs,omitempty"`
+	// Sites only: how many offers may wait at the sender.
+	OfferLimit    uint32 `protobuf:"varint,10,opt,name=offer_limit,json=offerLimit,proto3" json:"offer_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,27 @@ func (x *Holdings) GetHasBase() bool {
 	return false
 }
 
+func (x *Holdings) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *Holdings) GetRemovedRuns() []uint32 {
+	if x != nil {
+		return x.RemovedRuns
+	}
+	return nil
+}
+
+func (x *Holdings) GetOfferLimit() uint32 {
+	if x != nil {
+		return x.OfferLimit
+	}
+	return 0
+}
+
 // Report goes from a member to its site's scheduler, and is also its heartbeat.
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -454,15 +477,13 @@ type Report struct {
 	Results []*Result              `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	// In a snapshot: the leases that the member is still executing.
 	Leases []*Lease `protobuf:"bytes,3,rep,name=leases,proto3" json:"leases,omitempty"`
-	// The longest time until the member's next report.
+	// The time until the member's next report.
 	IntervalMs uint32 `protobuf:"varint,4,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
 	NeedsReply bool   `protobuf:"varint,5,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
-	// Smoothed time from a report to its reply.
-	RoundTripMs uint32 `protobuf:"varint,6,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	// Contents of which no neighbour offers a missing piece.
-	StarvedContents []uint64 `protobuf:"fixed64,7,rep,packed,name=starved_contents,json=starvedContents,proto3" json:"starved_contents,omitempty"`
-	// Neighbours that failed or were slow to deliver since the previous report.
-	FailedPeers   []string `protobuf:"bytes,8,rep,name=failed_peers,json=failedPeers,proto3" json:"failed_peers,omitempty"`
+	// Neighbors whose latest fetch failed or is late.
+	FailingPeers []string `protobuf:"bytes,6,rep,name=failing_peers,json=failingPeers,proto3" json:"failing_peers,omitempty"`
+	// Fetches from neighbors queue, so the ports of the rack are slow.
+	IsCongested   bool `protobuf:"varint,7,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,25 +553,18 @@ func (x *Report) GetNeedsReply() bool {
 	return false
 }
 
-func (x *Report) GetRoundTripMs() uint32 {
+func (x *Report) GetFailingPeers() []string {
 	if x != nil {
-		return x.RoundTripMs
-	}
-	return 0
-}
-
-func (x *Report) GetStarvedContents() []uint64 {
-	if x != nil {
-		return x.StarvedContents
+		return x.FailingPeers
 	}
 	return nil
 }
 
-func (x *Report) GetFailedPeers() []string {
+func (x *Report) GetIsCongested() bool {
 	if x != nil {
-		return x.FailedPeers
+		return x.IsCongested
 	}
-	return nil
+	return false
 }
 
 // Lease permits one fetch of one piece from one source.
@@ -617,14 +631,13 @@ func (x *Lease) GetSource() string {
 // Result ends a lease or an offer.
 type Result struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Content   uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
-	Piece     uint32                 `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
-	Status    Status                 `protobuf:"varint,3,opt,name=status,proto3,enum=rackswarm.swarm.v1.Status" json:"status,omitempty"`
-	WireBytes uint32                 `protobuf:"varint,4,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
-	// Tells the result of a cancelled lease from that of its replacement.
-	Source        string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lease     *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Status    Status                 `protobuf:"varint,2,opt,name=status,proto3,enum=rackswarm.swarm.v1.Status" json:"status,omitempty"`
+	WireBytes uint32                 `protobuf:"varint,3,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	// Offers only: the latency that the importing site's windows allow for.
+	TargetLatencyMs uint32 `protobuf:"varint,4,opt,name=target_latency_ms,json=targetLatencyMs,proto3" json:"target_latency_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -657,18 +670,11 @@ func (*Result) Descriptor() ([]byte, []int) {
 	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Result) GetContent() uint64 {
+func (x *Result) GetLease() *Lease {
 	if x != nil {
-		return x.Content
+		return x.Lease
 	}
-	return 0
-}
-
-func (x *Result) GetPiece() uint32 {
-	if x != nil {
-		return x.Piece
-	}
-	return 0
+	return nil
 }
 
 func (x *Result) GetStatus() Status {
@@ -685,15 +691,15 @@ func (x *Result) GetWireBytes() uint32 {
 	return 0
 }
 
-func (x *Result) GetSource() string {
+func (x *Result) GetTargetLatencyMs() uint32 {
 	if x != nil {
-		return x.Source
+		return x.TargetLatencyMs
 	}
-	return ""
+	return 0
 }
 
 // Directive goes from a scheduler to a member of its site. It also asserts
-// that the sender holds the scheduler duty.
+// that the sender is the leader.
 type Directive struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Leases           []*Lease               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
@@ -702,13 +708,16 @@ type Directive struct {
 	// 1 for the first member to take over from the sender, 2 for the next; 0 for none.
 	StandbyOrder  uint32 `protobuf:"varint,4,opt,name=standby_order,json=standbyOrder,proto3" json:"standby_order,omitempty"`
 	NeedsSnapshot bool   `protobuf:"varint,5,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
-	// The scheduler that the sender has just succeeded.
-	Predecessor   string `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// With needs_snapshot: the scheduler that the sender has just succeeded.
+	Predecessor string `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// With needs_snapshot: the members that report to the sender.
 	FollowerCount uint32 `protobuf:"varint,7,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
 	// The receiver must take over now.
-	IsHandover    bool `protobuf:"varint,8,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsHandover bool `protobuf:"varint,8,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
+	// The least time between two reports of results.
+	BatchIntervalMs uint32 `protobuf:"varint,9,opt,name=batch_interval_ms,json=batchIntervalMs,proto3" json:"batch_interval_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -797,6 +806,13 @@ func (x *Directive) GetIsHandover() bool {
 	return false
 }
 
+func (x *Directive) GetBatchIntervalMs() uint32 {
+	if x != nil {
+		return x.BatchIntervalMs
+	}
+	return 0
+}
+
 // Query asks which scheduler the receiver follows.
 type Query struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -882,16 +898,15 @@ func (x *Redirect) GetScheduler() string {
 // SiteUpdate goes between the schedulers of two sites, and is also their heartbeat.
 type SiteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A snapshot voids all offers between the two sites.
-	IsSnapshot    bool            `protobuf:"varint,1,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
-	NeedsSnapshot bool            `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
-	Holdings      []*SiteHoldings `protobuf:"bytes,3,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// What the site holds or is importing. A snapshot voids all offers between the two sites.
+	Have          *Have `protobuf:"bytes,1,opt,name=have,proto3" json:"have,omitempty"`
+	NeedsSnapshot bool  `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	// Pieces that the receiving site may import, each from the named source.
-	Offers []*Offer `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
+	Offers []*Offer `protobuf:"bytes,3,rep,name=offers,proto3" json:"offers,omitempty"`
 	// Outcomes of the receiver's offers.
-	Results []*Result `protobuf:"bytes,5,rep,name=results,proto3" json:"results,omitempty"`
-	// The longest time until the sender's next update.
-	IntervalMs    uint32 `protobuf:"varint,6,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
+	Results []*Result `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
+	// The time without an update after which the session has failed.
+	TimeoutMs     uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,11 +941,11 @@ func (*SiteUpdate) Descriptor() ([]byte, []int) {
 	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *SiteUpdate) GetIsSnapshot() bool {
+func (x *SiteUpdate) GetHave() *Have {
 	if x != nil {
-		return x.IsSnapshot
+		return x.Have
 	}
-	return false
+	return nil
 }
 
 func (x *SiteUpdate) GetNeedsSnapshot() bool {
@@ -938,13 +953,6 @@ func (x *SiteUpdate) GetNeedsSnapshot() bool {
 		return x.NeedsSnapshot
 	}
 	return false
-}
-
-func (x *SiteUpdate) GetHoldings() []*SiteHoldings {
-	if x != nil {
-		return x.Holdings
-	}
-	return nil
 }
 
 func (x *SiteUpdate) GetOffers() []*Offer {
@@ -961,112 +969,26 @@ func (x *SiteUpdate) GetResults() []*Result {
 	return nil
 }
 
-func (x *SiteUpdate) GetIntervalMs() uint32 {
+func (x *SiteUpdate) GetTimeoutMs() uint32 {
 	if x != nil {
-		return x.IntervalMs
+		return x.TimeoutMs
 	}
 	return 0
-}
-
-// SiteHoldings lists changes to the pieces that a site holds or is importing.
-type SiteHoldings struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Content uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
-	// Set when added_runs replaces the whole set.
-	PieceCount    uint32   `protobuf:"varint,2,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
-	AddedRuns     []uint32 `protobuf:"varint,3,rep,packed,name=added_runs,json=addedRuns,proto3" json:"added_runs,omitempty"`
-	RemovedRuns   []uint32 `protobuf:"varint,4,rep,packed,name=removed_runs,json=removedRuns,proto3" json:"removed_runs,omitempty"`
-	NeedsOffers   bool     `protobuf:"varint,5,opt,name=needs_offers,json=needsOffers,proto3" json:"needs_offers,omitempty"`
-	IsRemoved     bool     `protobuf:"varint,6,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SiteHoldings) Reset() {
-	*x = SiteHoldings{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SiteHoldings) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SiteHoldings) ProtoMessage() {}
-
-func (x *SiteHoldings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SiteHoldings.ProtoReflect.Descriptor instead.
-func (*SiteHoldings) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *SiteHoldings) GetContent() uint64 {
-	if x != nil {
-		return x.Content
-	}
-	return 0
-}
-
-func (x *SiteHoldings) GetPieceCount() uint32 {
-	if x != nil {
-		return x.PieceCount
-	}
-	return 0
-}
-
-func (x *SiteHoldings) GetAddedRuns() []uint32 {
-	if x != nil {
-		return x.AddedRuns
-	}
-	return nil
-}
-
-func (x *SiteHoldings) GetRemovedRuns() []uint32 {
-	if x != nil {
-		return x.RemovedRuns
-	}
-	return nil
-}
-
-func (x *SiteHoldings) GetNeedsOffers() bool {
-	if x != nil {
-		return x.NeedsOffers
-	}
-	return false
-}
-
-func (x *SiteHoldings) GetIsRemoved() bool {
-	if x != nil {
-		return x.IsRemoved
-	}
-	return false
 }
 
 // Offer permits one import of one piece into another site.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The source is at its site's core, so the transfer crosses no uplink there.
-	IsFromCore    bool `protobuf:"varint,2,opt,name=is_from_core,json=isFromCore,proto3" json:"is_from_core,omitempty"`
+	// The source is scarce, or at its site's core.
+	IsPreferred   bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[12]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1000,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[12]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1013,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetLease() *Lease {
@@ -1101,9 +1023,9 @@ func (x *Offer) GetLease() *Lease {
 	return nil
 }
 
-func (x *Offer) GetIsFromCore() bool {
+func (x *Offer) GetIsPreferred() bool {
 	if x != nil {
-		return x.IsFromCore
+		return x.IsPreferred
 	}
 	return false
 }
@@ -1128,7 +1050,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xea\x01\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xcd\x02\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1138,7 +1060,13 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12%\n" +
 	"\x0eis_downloading\x18\x05 \x01(\bR\risDownloading\x12.\n" +
 	"\x13unknown_piece_count\x18\x06 \x01(\rR\x11unknownPieceCount\x12\x19\n" +
-	"\bhas_base\x18\a \x01(\bR\ahasBase\"\xd3\x02\n" +
+	"\bhas_base\x18\a \x01(\bR\ahasBase\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\b \x01(\bR\tisRemoved\x12!\n" +
+	"\fremoved_runs\x18\t \x03(\rR\vremovedRuns\x12\x1f\n" +
+	"\voffer_limit\x18\n" +
+	" \x01(\rR\n" +
+	"offerLimit\"\xa9\x02\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
@@ -1146,21 +1074,19 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\vinterval_ms\x18\x04 \x01(\rR\n" +
 	"intervalMs\x12\x1f\n" +
 	"\vneeds_reply\x18\x05 \x01(\bR\n" +
-	"needsReply\x12\"\n" +
-	"\rround_trip_ms\x18\x06 \x01(\rR\vroundTripMs\x12)\n" +
-	"\x10starved_contents\x18\a \x03(\x06R\x0fstarvedContents\x12!\n" +
-	"\ffailed_peers\x18\b \x03(\tR\vfailedPeers\"O\n" +
+	"needsReply\x12#\n" +
+	"\rfailing_peers\x18\x06 \x03(\tR\ffailingPeers\x12!\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"O\n" +
 	"\x05Lease\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\rR\x05piece\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\tR\x06source\"\xa3\x01\n" +
-	"\x06Result\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
-	"\x05piece\x18\x02 \x01(\rR\x05piece\x122\n" +
-	"\x06status\x18\x03 \x01(\x0e2\x1a.rackswarm.swarm.v1.StatusR\x06status\x12\x1d\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\"\xb8\x01\n" +
+	"\x06Result\x12/\n" +
+	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x122\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1a.rackswarm.swarm.v1.StatusR\x06status\x12\x1d\n" +
 	"\n" +
-	"wire_bytes\x18\x04 \x01(\rR\twireBytes\x12\x16\n" +
-	"\x06source\x18\x05 \x01(\tR\x06source\"\xe8\x02\n" +
+	"wire_bytes\x18\x03 \x01(\rR\twireBytes\x12*\n" +
+	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\"\x94\x03\n" +
 	"\tDirective\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
 	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +
@@ -1170,41 +1096,28 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\vpredecessor\x18\x06 \x01(\tR\vpredecessor\x12%\n" +
 	"\x0efollower_count\x18\a \x01(\rR\rfollowerCount\x12\x1f\n" +
 	"\vis_handover\x18\b \x01(\bR\n" +
-	"isHandover\"\a\n" +
+	"isHandover\x12*\n" +
+	"\x11batch_interval_ms\x18\t \x01(\rR\x0fbatchIntervalMs\"\a\n" +
 	"\x05Query\"(\n" +
 	"\bRedirect\x12\x1c\n" +
-	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\x9c\x02\n" +
+	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xe9\x01\n" +
 	"\n" +
-	"SiteUpdate\x12\x1f\n" +
-	"\vis_snapshot\x18\x01 \x01(\bR\n" +
-	"isSnapshot\x12%\n" +
-	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12<\n" +
-	"\bholdings\x18\x03 \x03(\v2 .rackswarm.swarm.v1.SiteHoldingsR\bholdings\x121\n" +
-	"\x06offers\x18\x04 \x03(\v2\x19.rackswarm.swarm.v1.OfferR\x06offers\x124\n" +
-	"\aresults\x18\x05 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x12\x1f\n" +
-	"\vinterval_ms\x18\x06 \x01(\rR\n" +
-	"intervalMs\"\xcd\x01\n" +
-	"\fSiteHoldings\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x1f\n" +
-	"\vpiece_count\x18\x02 \x01(\rR\n" +
-	"pieceCount\x12\x1d\n" +
+	"SiteUpdate\x12,\n" +
+	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x12%\n" +
+	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x121\n" +
+	"\x06offers\x18\x03 \x03(\v2\x19.rackswarm.swarm.v1.OfferR\x06offers\x124\n" +
+	"\aresults\x18\x04 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x12\x1d\n" +
 	"\n" +
-	"added_runs\x18\x03 \x03(\rR\taddedRuns\x12!\n" +
-	"\fremoved_runs\x18\x04 \x03(\rR\vremovedRuns\x12!\n" +
-	"\fneeds_offers\x18\x05 \x01(\bR\vneedsOffers\x12\x1d\n" +
-	"\n" +
-	"is_removed\x18\x06 \x01(\bR\tisRemoved\"Z\n" +
+	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"[\n" +
 	"\x05Offer\x12/\n" +
-	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12 \n" +
-	"\fis_from_core\x18\x02 \x01(\bR\n" +
-	"isFromCore*\x7f\n" +
+	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12!\n" +
+	"\fis_preferred\x18\x02 \x01(\bR\visPreferred*s\n" +
 	"\x06Status\x12\x11\n" +
 	"\rSTATUS_STORED\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x01\x12\x0f\n" +
 	"\vSTATUS_BUSY\x10\x02\x12\x18\n" +
-	"\x14STATUS_SOURCE_FAILED\x10\x03\x12\x0f\n" +
-	"\vSTATUS_LATE\x10\x04\x12\x11\n" +
-	"\rSTATUS_SILENT\x10\x05B'Z%rackswarm/internal/core/swarm/swarmpbb\x06proto3"
+	"\x14STATUS_SOURCE_FAILED\x10\x03\x12\x16\n" +
+	"\x12STATUS_INTERRUPTED\x10\x04B'Z%rackswarm/internal/core/swarm/swarmpbb\x06proto3"
 
 var (
 	file_internal_core_swarm_swarmpb_swarm_proto_rawDescOnce sync.Once
@@ -1219,22 +1132,21 @@ func file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_swarm_swarmpb_swarm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_swarm_swarmpb_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_core_swarm_swarmpb_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_core_swarm_swarmpb_swarm_proto_goTypes = []any{
-	(Status)(0),          // 0: rackswarm.swarm.v1.Status
-	(*Message)(nil),      // 1: rackswarm.swarm.v1.Message
-	(*Subscribe)(nil),    // 2: rackswarm.swarm.v1.Subscribe
-	(*Have)(nil),         // 3: rackswarm.swarm.v1.Have
-	(*Holdings)(nil),     // 4: rackswarm.swarm.v1.Holdings
-	(*Report)(nil),       // 5: rackswarm.swarm.v1.Report
-	(*Lease)(nil),        // 6: rackswarm.swarm.v1.Lease
-	(*Result)(nil),       // 7: rackswarm.swarm.v1.Result
-	(*Directive)(nil),    // 8: rackswarm.swarm.v1.Directive
-	(*Query)(nil),        // 9: rackswarm.swarm.v1.Query
-	(*Redirect)(nil),     // 10: rackswarm.swarm.v1.Redirect
-	(*SiteUpdate)(nil),   // 11: rackswarm.swarm.v1.SiteUpdate
-	(*SiteHoldings)(nil), // 12: rackswarm.swarm.v1.SiteHoldings
-	(*Offer)(nil),        // 13: rackswarm.swarm.v1.Offer
+	(Status)(0),        // 0: rackswarm.swarm.v1.Status
+	(*Message)(nil),    // 1: rackswarm.swarm.v1.Message
+	(*Subscribe)(nil),  // 2: rackswarm.swarm.v1.Subscribe
+	(*Have)(nil),       // 3: rackswarm.swarm.v1.Have
+	(*Holdings)(nil),   // 4: rackswarm.swarm.v1.Holdings
+	(*Report)(nil),     // 5: rackswarm.swarm.v1.Report
+	(*Lease)(nil),      // 6: rackswarm.swarm.v1.Lease
+	(*Result)(nil),     // 7: rackswarm.swarm.v1.Result
+	(*Directive)(nil),  // 8: rackswarm.swarm.v1.Directive
+	(*Query)(nil),      // 9: rackswarm.swarm.v1.Query
+	(*Redirect)(nil),   // 10: rackswarm.swarm.v1.Redirect
+	(*SiteUpdate)(nil), // 11: rackswarm.swarm.v1.SiteUpdate
+	(*Offer)(nil),      // 12: rackswarm.swarm.v1.Offer
 }
 var file_internal_core_swarm_swarmpb_swarm_proto_depIdxs = []int32{
 	2,  // 0: rackswarm.swarm.v1.Message.subscribe:type_name -> rackswarm.swarm.v1.Subscribe
@@ -1248,18 +1160,19 @@ var file_internal_core_swarm_swarmpb_swarm_proto_depIdxs = []int32{
 	3,  // 8: rackswarm.swarm.v1.Report.have:type_name -> rackswarm.swarm.v1.Have
 	7,  // 9: rackswarm.swarm.v1.Report.results:type_name -> rackswarm.swarm.v1.Result
 	6,  // 10: rackswarm.swarm.v1.Report.leases:type_name -> rackswarm.swarm.v1.Lease
-	0,  // 11: rackswarm.swarm.v1.Result.status:type_name -> rackswarm.swarm.v1.Status
-	6,  // 12: rackswarm.swarm.v1.Directive.leases:type_name -> rackswarm.swarm.v1.Lease
-	6,  // 13: rackswarm.swarm.v1.Directive.cancelled_leases:type_name -> rackswarm.swarm.v1.Lease
-	12, // 14: rackswarm.swarm.v1.SiteUpdate.holdings:type_name -> rackswarm.swarm.v1.SiteHoldings
-	13, // 15: rackswarm.swarm.v1.SiteUpdate.offers:type_name -> rackswarm.swarm.v1.Offer
-	7,  // 16: rackswarm.swarm.v1.SiteUpdate.results:type_name -> rackswarm.swarm.v1.Result
-	6,  // 17: rackswarm.swarm.v1.Offer.lease:type_name -> rackswarm.swarm.v1.Lease
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 11: rackswarm.swarm.v1.Result.lease:type_name -> rackswarm.swarm.v1.Lease
+	0,  // 12: rackswarm.swarm.v1.Result.status:type_name -> rackswarm.swarm.v1.Status
+	6,  // 13: rackswarm.swarm.v1.Directive.leases:type_name -> rackswarm.swarm.v1.Lease
+	6,  // 14: rackswarm.swarm.v1.Directive.cancelled_leases:type_name -> rackswarm.swarm.v1.Lease
+	3,  // 15: rackswarm.swarm.v1.SiteUpdate.have:type_name -> rackswarm.swarm.v1.Have
+	12, // 16: rackswarm.swarm.v1.SiteUpdate.offers:type_name -> rackswarm.swarm.v1.Offer
+	7,  // 17: rackswarm.swarm.v1.SiteUpdate.results:type_name -> rackswarm.swarm.v1.Result
+	6,  // 18: rackswarm.swarm.v1.Offer.lease:type_name -> rackswarm.swarm.v1.Lease
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_swarm_swarmpb_swarm_proto_init() }
@@ -1282,7 +1195,7 @@ func file_internal_core_swarm_swarmpb_swarm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_swarm_swarmpb_swarm_proto_rawDesc), len(file_internal_core_swarm_swarmpb_swarm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

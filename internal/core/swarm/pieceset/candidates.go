@@ -1,0 +1,82 @@
+package pieceset
+
+import (
+	"math"
+	"math/bits"
+	"math/rand/v2"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+const wordBits = 64
+
+// Candidates narrows the pieces that one transfer could carry to the rarest.
+// All sets of one search must have the same length. The zero value is ready to use.
+type Candidates struct {
+	words, spare []candidateWord
+}
+
+type candidateWord struct {
+	index int
+	mask  uint64
+}
+
+// Collect starts a search among the pieces of offered, from start to before end,
+// that no excluded set has. It keeps those in the first wordCount words that
+// have any, or only the first piece if wordCount is 0. It reports whether there are any.
+func (c *Candidates) Collect(offered *bitset.BitSet, start, end uint, wordCount int, excluded ...*bitset.BitSet) bool {
+	c.words = c.words[:0]
+	words := offered.Words()[:(end+wordBits-1)/wordBits]
+	for index := int(start / wordBits); index < len(words) && len(c.words) < max(wordCount, 1); index++ {
+		mask := words[index]
+		if mask == 0 {
+			continue
+		}
+		for _, set := range excluded {
+			mask &^= set.Words()[index]
+		}
+		if index == int(end/wordBits) {
+			mask &^= math.MaxUint64 << (end % wordBits)
+		}
+		if wordCount == 0 {
+			mask &= -mask
+		}
+		if mask != 0 {
+			c.words = append(c.words, candidateWord{index: index, mask: mask})
+		}
+	}
+	return len(c.words) > 0
+}
+
+// Avoid drops the candidates that any of sets has, unless none would remain.
+// It reports whether the candidates are now outside sets.
+func (c *Candidates) Avoid(sets ...*bitset.BitSet) bool {
+	c.spare = c.spare[:0]
+	for _, word := range c.words {
+		for _, set := range sets {
+			word.mask &^= set.Words()[word.index]
+		}
+		if word.mask != 0 {
+			c.spare = append(c.spare, word)
+		}
+	}
+	if len(c.spare) == 0 {
+		return false
+	}
+	c.words, c.spare = c.spare, c.words
+	return true
+}
+
+// GetFirst returns the lowest candidate.
+func (c *Candidates) GetFirst() uint {
+	return uint(c.words[0].index*wordBits + bits.TrailingZeros64(c.words[0].mask))
+}
+
+// ChooseRandom returns any candidate, so that nodes that search at the same time choose different ones.
+func (c *Candidates) ChooseRandom(random *rand.Rand) uint {
+	word := c.words[random.IntN(len(c.words))]
+	for range random.IntN(bits.OnesCount64(word.mask)) {
+		word.mask &= word.mask - 1
+	}
+	return uint(word.index*wordBits + bits.TrailingZeros64(word.mask))
+}

@@ -1,0 +1,111 @@
+package pieceset
+
+import (
+	"errors"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/swarm/swarmpb"
+)
+
+// Limits on what one peer can make a node allocate.
+const (
+	// MaxPieceCount bounds the pieces of one content, as a manifest does.
+	MaxPieceCount = 1 << 20
+	// MaxContentCount and MaxTotalPieceCount bound all contents of one peer together.
+	MaxContentCount    = 4096
+	MaxTotalPieceCount = 64 * MaxPieceCount
+)
+
+// A Holding is what one node or site has of one content.
+type Holding struct {
+	Pieces        *bitset.BitSet
+	SizeBytes     uint64
+	KnownCount    uint // length of the prefix whose hashes are known
+	OfferLimit    int
+	IsDownloading bool
+	HasBase       bool
+}
+
+// An Inventory is what one peer has announced. The zero value is empty.
+type Inventory struct {
+	holdings   map[uint64]*Holding
+	pieceCount uint
+}
+
+// HasSnapshot reports whether a snapshot has arrived.
+func (i *Inventory) HasSnapshot() bool { return i.holdings != nil }
+
+// FindHolding returns nil unless the peer shares content with pieceCount pieces.
+func (i *Inventory) FindHolding(content uint64, pieceCount uint) *Holding {
+	if holding := i.holdings[content]; holding != nil && holding.Pieces.Len() == pieceCount {
+		return holding
+	}
+	return nil
+}
+
+// ApplyHave ignores deltas before the first snapshot, and drops a content that is
+// invalid or exceeds a limit. It returns the entries of have that it applied.
+func (i *Inventory) ApplyHave(have *swarmpb.Have) []*swarmpb.Holdings {
+	if have.GetIsSnapshot() {
+		*i = Inventory{holdings: map[uint64]*Holding{}}
+	}
+	if !i.HasSnapshot() {
+		return nil
+	}
+	// The budget bounds the work of one message, which can name a content repeatedly.
+	budget := MaxTotalPieceCount
+	for index, entry := range have.GetHoldings() {
+		if holding := i.applyEntry(entry); holding != nil {
+			budget -= int(holding.Pieces.Len())
+		}
+		if budget < 0 {
+			return have.GetHoldings()[:index+1]
+		}
+	}
+	return have.GetHoldings()
+}
+
+func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
+	id, count := entry.GetContent(), uint(entry.GetPieceCount())
+	if count > 0 || entry.GetIsRemoved() {
+		i.removeHolding(id)
+	}
+	if count > 0 && count <= MaxPieceCount && i.pieceCount+count <= MaxTotalPieceCount && len(i.holdings) < MaxContentCount {
+		i.pieceCount += count
+		i.holdings[id] = &Holding{
+			Pieces: bitset.New(count), SizeBytes: entry.GetSizeBytes(), IsDownloading: entry.GetIsDownloading(), HasBase: entry.GetHasBase(),
+		}
+	}
+	holding := i.holdings[id]
+	if holding == nil {
+		return nil
+	}
+	holding.KnownCount = holding.Pieces.Len() - min(uint(entry.GetUnknownPieceCount()), holding.Pieces.Len())
+	holding.OfferLimit = int(entry.GetOfferLimit())
+	if errors.Join(Apply(holding.Pieces, entry.GetRuns(), true), Apply(holding.Pieces, entry.GetRemovedRuns(), false)) != nil {
+		i.removeHolding(id)
+	}
+	return holding
+}
+
+func (i *Inventory) removeHolding(id uint64) {
+	if holding := i.holdings[id]; holding != nil {
+		i.pieceCount -= holding.Pieces.Len()
+		delete(i.holdings, id)
+	}
+}
+
+// EncodeHolding returns the entry that replaces a receiver's holding of content with h.
+func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
+	entry := EncodeDelta(content, h, Encode(h.Pieces.EachSet()))
+	entry.PieceCount, entry.SizeBytes, entry.IsDownloading, entry.HasBase = uint32(h.Pieces.Len()), h.SizeBytes, h.IsDownloading, h.HasBase
+	return entry
+}
+
+// EncodeDelta returns the entry that adds runs to a receiver's copy of h.
+func EncodeDelta(content uint64, h *Holding, runs []uint32) *swarmpb.Holdings {
+	return &swarmpb.Holdings{
+		Content: content, Runs: runs, UnknownPieceCount: uint32(h.Pieces.Len() - h.KnownCount), OfferLimit: uint32(h.OfferLimit),
+	}
+}

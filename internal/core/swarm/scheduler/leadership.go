@@ -1,0 +1,105 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+)
+
+// CountFollowers returns the number of members that report to this scheduler.
+func (s *Scheduler) CountFollowers() int {
+	followerCount := 0
+	for _, m := range s.members {
+		if m.isResponsive {
+			followerCount++
+		}
+	}
+	return followerCount
+}
+
+// isAwaitingLeader reports whether this node may have become leader only
+// because it was cut off. The site's other leader paces the same uplink, so
+// leases from both would double a cap.
+func (s *Scheduler) isAwaitingLeader() bool {
+	return s.hasCap() && s.now.Sub(s.isolatedAt) < s.Tuning.ElectionTimeout && len(s.members) > 1 && s.CountFollowers() <= 1
+}
+
+// GetPredecessor returns the scheduler that this one has just succeeded, or "".
+// Naming it makes it and its followers switch without a timeout. That lasts
+// until the predecessor has found even its idle members silent.
+func (s *Scheduler) GetPredecessor() string {
+	if s.now.Sub(s.startedAt) < s.Tuning.IdleInterval+s.Tuning.MinTimeout {
+		return s.Predecessor
+	}
+	return ""
+}
+
+// Announce repeats this scheduler's claim to peer, a competing leader.
+func (s *Scheduler) Announce(peer string) {
+	if m := s.members[peer]; m != nil && !m.isResponsive && !s.now.Before(m.announceAt.Add(-s.Tuning.RetryInterval)) {
+		m.announceAt, s.checkAt = s.now, s.now
+	}
+}
+
+// checkLeadership appoints the standbys, and hands over if this node or its
+// uplink is slow, since the control traffic of the whole site passes through both.
+func (s *Scheduler) checkLeadership() {
+	self := s.members[s.Self.Name]
+	if self == nil {
+		return
+	}
+	s.appointStandbys(self)
+	if !s.isActive || s.now.Sub(s.startedAt) < s.Tuning.MinLeaderDuration {
+		return
+	}
+	var successor *member
+	for _, standby := range s.standbys {
+		if successor == nil || standby.rack.getPeakRate() > successor.rack.getPeakRate() {
+			successor = standby
+		}
+	}
+	ownRate := self.rack.getPeakRate()
+	if successor != nil && (!self.isHealthy() || (ownRate > 0 && successor.rack.getPeakRate() > s.Tuning.HandoverRatio*ownRate)) {
+		s.getDirective(successor).IsHandover = true
+		s.startedAt, s.Predecessor = s.now, ""
+	}
+}
+
+// appointStandbys takes the most preferred agent of the fastest racks, which reports
+// often anyway. The one in this node's own rack is first: no uplink delays its
+// heartbeats, so it can use the shortest timeout.
+func (s *Scheduler) appointStandbys(self *member) {
+	var standbys []*member
+	for _, r := range s.racks {
+		if index := slices.IndexFunc(r.members, func(m *member) bool { return m != self && !m.IsOrigin && m.isHealthy() }); index >= 0 {
+			standbys = append(standbys, r.members[index])
+		}
+	}
+	computeScore := func(m *member) float64 {
+		if m.standbyOrder > 0 { // keeps racks of similar rates from alternating
+			return m.rack.getPeakRate() * (1 + 1/float64(1+m.standbyOrder))
+		}
+		return m.rack.getPeakRate()
+	}
+	slices.SortStableFunc(standbys, func(a, b *member) int {
+		return cmp.Or(compareTrueFirst(a.rack == self.rack, b.rack == self.rack), cmp.Compare(computeScore(b), computeScore(a)))
+	})
+	standbys = standbys[:min(len(standbys), s.Tuning.StandbyCount)]
+	for _, m := range slices.Concat(s.standbys, standbys) {
+		if order := slices.Index(standbys, m) + 1; order != m.standbyOrder {
+			m.standbyOrder = order
+			s.getDirective(m)
+		}
+	}
+	s.standbys = standbys
+}
+
+func compareTrueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
+}

@@ -1,0 +1,222 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/swarm/pieceset"
+	"rackswarm/internal/core/swarm/tuning"
+)
+
+// A rackContent is one rack's state for one content. Its Pieces are those that
+// need no import, and its KnownCount bounds those that may be imported.
+type rackContent struct {
+	receiver
+
+	rack    *rack
+	isStale bool // refreshRack must run
+
+	// Computed by refreshRack.
+	memberCount          int      // that share the content
+	importers            []holder // most preferred first
+	sources              []holder
+	hasOrigin            bool
+	hasSeed              bool    // the origin or a complete copy is here
+	seed                 *member // the only such member, while isScarce
+	hasUnresolvedSuspect bool    // Pieces includes some that only suspected members hold
+
+	// isScarce is set while the rack holds first copies that no other rack or site has.
+	isScarce bool
+
+	// KnownCount rises to nextKnownCount, which a member first reported at nextKnownAt.
+	nextKnownCount uint
+	nextKnownAt    time.Time
+	reportedAt     time.Time // latest report of a count above KnownCount
+
+	backlog int // pieces that no other rack of the site has or imports; computed in each pass
+}
+
+// A holder is a member, with what it holds of one content.
+type holder struct {
+	*member
+	*pieceset.Holding
+}
+
+func newRackContent(c *content, r *rack) *rackContent {
+	return &rackContent{receiver: newReceiver(c, &pieceset.Holding{Pieces: bitset.New(c.pieceCount)}), rack: r, isStale: true}
+}
+
+// computeDuplicateDelay returns how long state waits for pieces that are late or
+// held by a suspected member. Other pieces keep its uplink busy meanwhile, so the
+// wait costs nothing until the download nears its end.
+func (s *Scheduler) computeDuplicateDelay(state *rackContent) time.Duration {
+	return min(tuning.ScaleDuration(state.estimateRemainingTime(), s.Tuning.DuplicateDelayShare), s.Tuning.MaxDuplicateDelay)
+}
+
+// computeQueueTime returns how much of its own transfer time a rack keeps requested. A long queue
+// covers delayed messages and a stalled scheduler, and a short one lets the racks finish together.
+func (s *Scheduler) computeQueueTime(state *rackContent) time.Duration {
+	maxQueueTime := s.Tuning.MaxQueueTime + tuning.ScaleDuration(s.timeout-s.Tuning.MinTimeout, s.Tuning.StallQueueShare)
+	return max(min(tuning.ScaleDuration(state.estimateRemainingTime(), s.Tuning.QueueTimeShare), maxQueueTime), s.Tuning.MinQueueTime)
+}
+
+// estimateRemainingTime returns how long the pieces would take that no member has and no lease covers.
+func (state *rackContent) estimateRemainingTime() time.Duration {
+	unrequestedCount := state.Pieces.Len() - min(state.coveredCount, state.Pieces.Len())
+	return tuning.ScaleDuration(time.Second, min(float64(unrequestedCount)*state.expectedSize/max(state.rack.ingress.peakRate, 1), time.Hour.Seconds()))
+}
+
+// refreshRack recomputes which pieces a rack has, who imports the rest, and who supplies other racks.
+func (s *Scheduler) refreshRack(c *content, state *rackContent) {
+	var holders, seeds []holder
+	for _, m := range state.rack.members {
+		if h := m.findHolding(c); h != nil {
+			holders = append(holders, holder{m, h})
+			if m.isHealthy() && ((m.IsOrigin && !h.IsDownloading) || h.Pieces.All()) {
+				seeds = append(seeds, holder{m, h})
+			}
+		}
+	}
+	slices.SortStableFunc(holders, func(a, b holder) int {
+		return cmp.Or(compareTrueFirst(a.isHealthy(), b.isHealthy()), compareTrueFirst(a.HasBase, b.HasBase))
+	})
+	state.hasOrigin = slices.ContainsFunc(seeds, func(h holder) bool { return h.IsOrigin })
+	state.isStale, state.memberCount, state.hasSeed, state.seed = false, len(holders), len(seeds) > 0, nil
+	// The port of a sole seed may be the bottleneck, so the pieces that it sends
+	// to other racks return from there.
+	if state.isScarce && len(seeds) == 1 {
+		state.seed = seeds[0].member
+	}
+	s.chooseImporters(state, holders)
+	s.chooseSources(c, state, holders)
+	s.collectPieces(c, state, holders)
+}
+
+func (s *Scheduler) countImporters(r *rack) int {
+	if s.now.Before(r.congestedUntil) {
+		return s.Tuning.MaxImporterCount
+	}
+	return s.Tuning.ImporterCount
+}
+
+// chooseImporters takes the downloading members that are like the most preferred one.
+// A suspected member imports alone, since it may be unable to share with another.
+func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
+	state.importers, state.HasBase = state.importers[:0], len(holders) > 0 && holders[0].HasBase
+	for _, h := range holders {
+		if !h.isResponsive || !h.IsDownloading || h.Pieces.All() || h.member == state.seed {
+			continue
+		}
+		if len(state.importers) == 0 {
+			state.HasBase = h.HasBase
+		} else if !h.isHealthy() || h.HasBase != state.HasBase || len(state.importers) == s.countImporters(state.rack) {
+			return
+		}
+		state.importers = append(state.importers, h)
+	}
+}
+
+// chooseSources takes the most preferred members, and any other that holds further pieces.
+func (s *Scheduler) chooseSources(c *content, state *rackContent, holders []holder) {
+	state.sources = state.sources[:0]
+	supplied := c.scratch.ClearAll()
+	for _, h := range holders {
+		isPreferred := h.isHealthy() && h.HasBase == holders[0].HasBase && (len(state.sources) < s.countImporters(state.rack))
+		if h.isResponsive && (isPreferred || h.member == state.seed || !supplied.IsSuperSet(h.Pieces)) {
+			state.sources = append(state.sources, h)
+			supplied.InPlaceUnion(h.Pieces)
+		}
+	}
+}
+
+// collectPieces counts the pieces of a suspected member until its duplicate delay has passed.
+func (s *Scheduler) collectPieces(c *content, state *rackContent, holders []holder) {
+	state.Pieces.ClearAll()
+	claimed := c.scratch.ClearAll()
+	var suspects []holder
+	for _, h := range holders {
+		if h.member == state.seed {
+			continue
+		}
+		claimed.InPlaceUnion(h.Pieces)
+		if h.isHealthy() || (len(state.importers) > 0 && h == state.importers[0]) {
+			state.Pieces.InPlaceUnion(h.Pieces)
+		} else {
+			suspects = append(suspects, h)
+		}
+	}
+	state.coveredCount = claimed.UnionCardinality(state.pending)
+	delay := s.computeDuplicateDelay(state)
+	state.hasUnresolvedSuspect = false
+	for _, h := range suspects {
+		if len(state.importers) > 0 && s.now.Sub(h.suspectedAt) < delay && !state.Pieces.IsSuperSet(h.Pieces) {
+			state.Pieces.InPlaceUnion(h.Pieces)
+			state.hasUnresolvedSuspect = true
+		}
+	}
+}
+
+// updateScarcity decides whether state's rack is scarce. Such a rack does not count as
+// its site's copy, so that the site's other racks get its pieces from whoever received them first.
+func (s *Scheduler) updateScarcity(c *content, state *rackContent) {
+	isScarce := state.hasSeed && (state.isScarce || state.hasOrigin)
+	if state.hasSeed && !isScarce {
+		unsent := c.scratch.ClearAll()
+		for _, h := range state.sources {
+			unsent.InPlaceUnion(h.Pieces)
+		}
+		for _, other := range c.listOtherReceivers(&state.receiver, nil) {
+			unsent.InPlaceDifference(other.Pieces)
+			unsent.InPlaceDifference(other.pending)
+		}
+		isScarce = unsent.Count() >= s.Tuning.ScarcePieceCount
+	}
+	if isScarce != state.isScarce {
+		state.isScarce = isScarce
+		s.refreshRack(c, state)
+	}
+}
+
+// listOtherReceivers returns the racks, then the remote sites, except for two of them.
+func (c *content) listOtherReceivers(first, second *receiver) []*receiver {
+	others := make([]*receiver, 0, len(c.racks)+len(c.sites))
+	for _, state := range c.racks {
+		others = append(others, &state.receiver)
+	}
+	for _, state := range c.sites {
+		others = append(others, &state.receiver)
+	}
+	return slices.DeleteFunc(others, func(other *receiver) bool { return other == first || other == second })
+}
+
+func (state *rackContent) observeKnownCount(now time.Time, knownCount uint) {
+	if state.reportedAt = now; state.nextKnownCount == state.KnownCount {
+		state.nextKnownCount, state.nextKnownAt = knownCount, now
+	}
+}
+
+// updateReadiness lets a rack import a piece once its members have had the time to
+// report that they hold it by local reuse. A single piece costs less than the wait.
+func (s *Scheduler) updateReadiness(c *content, state *rackContent) {
+	if state.nextKnownCount == state.KnownCount {
+		return
+	}
+	reportedCount, awaitedCount, highestCount := 0, 0, uint(0)
+	for _, m := range state.rack.members {
+		if h := m.findHolding(c); h != nil && h.KnownCount >= state.nextKnownCount {
+			reportedCount, highestCount = reportedCount+1, max(highestCount, h.KnownCount)
+		} else if s.now.Before(m.silentAt) {
+			awaitedCount++
+		}
+	}
+	isQuiet := reportedCount > awaitedCount && s.now.Sub(state.reportedAt) >= s.Tuning.QuietPeriod
+	if awaitedCount == 0 || isQuiet || c.pieceCount == 1 || s.now.Sub(state.nextKnownAt) >= s.Tuning.ReadyTimeout {
+		if state.KnownCount = state.nextKnownCount; highestCount > state.KnownCount {
+			state.observeKnownCount(s.now, highestCount)
+			s.updateReadiness(c, state)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/core/swarm/tuning"
+)
+
+// A transfer is one piece on its way into a rack of this site (a lease), or to another site (an offer).
+type transfer struct {
+	content    *content
+	receiver   *receiver
+	piece      uint
+	sourceName string
+	source     *member     // nil if the source is in another site
+	importer   *member     // nil for an offer
+	site       *remoteSite // the other site, or nil
+
+	windows      []*window
+	expectedSize float64 // charged to each of windows
+	startedAt    time.Time
+	// lateAt is zero until the transfer is late. It then occupies no window, but may still complete.
+	lateAt time.Time
+}
+
+func (t *transfer) encodeLease() *swarmpb.Lease {
+	return &swarmpb.Lease{Content: t.content.id, Piece: uint32(t.piece), Source: t.sourceName}
+}
+
+// startTransfer charges t to the resources of this site on its path.
+func (s *Scheduler) startTransfer(t *transfer) {
+	if t.importer != nil {
+		t.windows = append(t.windows, &t.importer.rack.ingress, &t.importer.imports.window)
+		if t.site != nil {
+			t.windows = append(t.windows, &t.site.link)
+			if t.site.firstHop != nil {
+				t.windows = append(t.windows, &t.site.firstHop.link)
+			}
+		}
+	}
+	if t.source != nil {
+		t.windows = append(t.windows, &t.source.uploads.window)
+		if !t.source.IsCore() {
+			t.windows = append(t.windows, &t.source.rack.egress)
+		}
+	}
+	t.startedAt, t.expectedSize = s.now, t.receiver.expectedSize
+	for _, w := range t.windows {
+		w.addTransfer(s.now, t.expectedSize)
+	}
+	for _, m := range []*member{t.importer, t.source} {
+		if m != nil {
+			s.markActive(m)
+		}
+	}
+	t.receiver.pending.Set(t.piece)
+	t.receiver.coveredCount++
+	s.transfers = append(s.transfers, t)
+}
+
+// adoptLeases takes on the running leases that m's snapshot lists and this
+// scheduler does not know, which its predecessor issued.
+func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
+	for _, lease := range running[:min(len(running), MaxWindow)] {
+		c, piece := s.contentsByID[lease.GetContent()], uint(lease.GetPiece())
+		if c == nil || piece >= c.pieceCount {
+			continue
+		}
+		if state := c.findRack(m.rack); state != nil && !state.pending.Test(piece) {
+			s.startTransfer(&transfer{
+				content: c, receiver: &state.receiver, piece: piece, importer: m,
+				sourceName: lease.GetSource(), source: s.members[lease.GetSource()], site: s.findRemoteSite(lease.GetSource()),
+			})
+		}
+	}
+}
+
+// handleResult ends the transfer that result names, if its sender owns it.
+func (s *Scheduler) handleResult(result *swarmpb.Result, isOwner func(*transfer) bool) {
+	lease := result.GetLease()
+	index := slices.IndexFunc(s.transfers, func(t *transfer) bool {
+		return t.piece == uint(lease.GetPiece()) && t.content.id == lease.GetContent() && t.sourceName == lease.GetSource() && isOwner(t)
+	})
+	if index < 0 {
+		return
+	}
+	t := s.transfers[index]
+	s.transfers = slices.Delete(s.transfers, index, index+1)
+	answer := &swarmpb.Result{Lease: lease, Status: result.GetStatus(), WireBytes: result.GetWireBytes()}
+	if result.GetStatus() == swarmpb.Status_STATUS_STORED {
+		answer.TargetLatencyMs = EncodeDuration(s.recordCompletion(t, result))
+	}
+	// An interrupted transfer has sent an unknown part, and stays charged in full.
+	if result.GetStatus() != swarmpb.Status_STATUS_INTERRUPTED {
+		for _, w := range t.windows {
+			w.chargeCap(float64(result.GetWireBytes()) - t.expectedSize)
+		}
+	}
+	s.releaseTransfer(t, answer)
+	t.receiver.pending.Clear(t.piece)
+}
+
+// recordCompletion updates the measurements of t's path. It returns the target latency of the source's windows.
+func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.Duration {
+	latency, wireBytes := s.now.Sub(t.startedAt), max(float64(result.GetWireBytes()), 1)
+	t.receiver.latency = addLatencySample(t.receiver.latency, latency)
+	t.receiver.expectedSize += sampleWeight * (wireBytes - t.receiver.expectedSize)
+
+	targetLatency, windows := DecodeDuration(result.GetTargetLatencyMs(), time.Minute), t.windows
+	if t.importer != nil {
+		t.importer.imports.recordSuccess(t.startedAt)
+		r := t.importer.rack
+		baseLatency := &r.baseLatency
+		if t.site != nil {
+			baseLatency = &t.site.baseLatency
+		}
+		*baseLatency = min(cmp.Or(*baseLatency, latency), latency)
+		targetLatency = *baseLatency + s.computeBatchInterval() + s.computeQueueTime(t.content.findRack(r))
+		r.ingress.addCompletion(s.now, wireBytes, latency, targetLatency)
+		// The other windows must hold what the ingress window holds, its reserve included.
+		targetLatency += tuning.ScaleDuration(time.Second, s.Tuning.WindowReserve*wireBytes/r.ingress.peakRate)
+		windows = windows[1:]
+	}
+	for _, w := range windows {
+		gain := s.Tuning.PathGain
+		if t.source != nil && w == &t.source.rack.egress {
+			gain = s.Tuning.EgressGain
+		}
+		w.addCompletion(s.now, wireBytes, latency, tuning.ScaleDuration(targetLatency, gain))
+	}
+	if t.importer != nil {
+		t.content.receivedCount++
+	}
+	if t.source != nil {
+		if state := t.content.findRack(t.source.rack); state != nil && !state.hasSeed {
+			t.content.sentCount++
+		}
+		t.source.uploads.recordSuccess(t.startedAt)
+		return targetLatency
+	}
+	if t.site != nil { // the exporter also counts the time until an offer is accepted
+		targetLatency += s.computeLeadTime(t.site) / 2
+	}
+	return targetLatency
+}
+
+// releaseTransfer frees t's windows, applies result to the health of its ends, and
+// passes it on to the source's scheduler. Only the first call for t has an effect.
+func (s *Scheduler) releaseTransfer(t *transfer, result *swarmpb.Result) {
+	t.content.isChanged, s.needsPass = true, true
+	if !t.lateAt.IsZero() {
+		return
+	}
+	for _, w := range t.windows {
+		w.removeTransfer(t.expectedSize)
+	}
+	status := result.GetStatus()
+	// An end that has completed a later transfer works, so the other end is at fault.
+	isInterrupted := status == swarmpb.Status_STATUS_INTERRUPTED
+	if t.importer != nil && isInterrupted && !t.importer.imports.succeededAt.After(t.startedAt) {
+		s.recordFailure(t.importer, &t.importer.imports, t.startedAt)
+	}
+	switch {
+	case t.source == nil && t.site != nil:
+		t.site.addResult(result)
+	case t.source == nil:
+	case status == swarmpb.Status_STATUS_BUSY:
+		t.source.uploads.retryAt = s.now.Add(s.Tuning.MinBackoff)
+	case status == swarmpb.Status_STATUS_SOURCE_FAILED, isInterrupted && !t.source.uploads.succeededAt.After(t.startedAt):
+		s.recordFailure(t.source, &t.source.uploads, t.startedAt)
+	}
+}
+
+func (s *Scheduler) markLate(t *transfer, status swarmpb.Status) {
+	if t.lateAt.IsZero() {
+		s.releaseTransfer(t, &swarmpb.Result{Lease: t.encodeLease(), Status: status})
+		t.lateAt = s.now
+	}
+}
+
+// cancelTransfers ends the transfers that shouldCancel selects, and tells their importers.
+func (s *Scheduler) cancelTransfers(shouldCancel func(*transfer) bool) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
+		if !shouldCancel(t) {
+			return false
+		}
+		lease := t.encodeLease()
+		s.releaseTransfer(t, &swarmpb.Result{Lease: lease, Status: swarmpb.Status_STATUS_DECLINED})
+		t.receiver.pending.Clear(t.piece)
+		if t.importer != nil {
+			directive := s.getDirective(t.importer)
+			// A member applies cancellations first, so it must not get a lease with its own.
+			directive.Leases = slices.DeleteFunc(directive.Leases, func(pending *swarmpb.Lease) bool { return proto.Equal(pending, lease) })
+			directive.CancelledLeases = append(directive.CancelledLeases, lease)
+		}
+		return true
+	})
+}
+
+// computeTimeout returns the age at which t is late.
+func (s *Scheduler) computeTimeout(t *transfer) time.Duration {
+	latency := max(cmp.Or(t.receiver.latency, s.Tuning.InitialLatency), s.Tuning.MinQueueTime)
+	if t.importer == nil { // the importing site decides first
+		return tuning.ScaleDuration(latency, 2*s.Tuning.LateFactor)
+	}
+	// A slow link delays all of its transfers, but a slow port is the fault of one server.
+	if t.site != nil {
+		latency = max(latency, cmp.Or(t.site.link.latency, s.Tuning.InitialLatency))
+	} else if t.source != nil {
+		latency = max(latency, t.source.rack.egress.latency)
+	}
+	return tuning.ScaleDuration(latency, s.Tuning.LateFactor)
+}
+
+// checkTransfers frees the windows of late transfers, and cancels those that their racks cannot wait for.
+func (s *Scheduler) checkTransfers() {
+	for _, t := range s.transfers {
+		if s.now.Sub(t.startedAt) > s.computeTimeout(t) {
+			status := swarmpb.Status_STATUS_INTERRUPTED
+			if t.importer == nil {
+				status = swarmpb.Status_STATUS_DECLINED
+			}
+			s.markLate(t, status)
+		}
+	}
+	var slowReceivers []*receiver
+	s.cancelTransfers(func(t *transfer) bool {
+		if t.lateAt.IsZero() || t.importer == nil {
+			return !t.lateAt.IsZero() && s.now.Sub(t.lateAt) > s.Tuning.MaxDuplicateDelay
+		}
+		state := t.content.findRack(t.importer.rack)
+		isCancelled := s.now.Sub(t.lateAt) >= s.computeDuplicateDelay(state)
+		if isCancelled && t.importer.isResponsive && !slices.Contains(slowReceivers, t.receiver) {
+			slowReceivers = append(slowReceivers, t.receiver)
+		}
+		return isCancelled
+	})
+	// Without this backoff, a rack whose uplink became slow would never finish a transfer.
+	for _, r := range slowReceivers {
+		r.latency = min(cmp.Or(r.latency, s.Tuning.InitialLatency)*3/2, time.Minute)
+	}
+}

@@ -1,0 +1,199 @@
+// Package tuning holds every parameter that decides the speed and traffic of
+// the swarm. The product always uses the defaults; the simulator varies them.
+// journal/site-scheduler.md has the measured effect of each.
+package tuning
+
+import "time"
+
+// Parameters are the tunables of a swarm.Node and its scheduler.
+type Parameters struct {
+	// Windows, which admit transfers to ports and links.
+
+	// QueueTimeShare is the share of its remaining download time that a rack keeps
+	// requested, beyond the base latency of the path.
+	QueueTimeShare float64
+	// MinQueueTime and MaxQueueTime bound that time. Stalls of the scheduler raise the latter.
+	MinQueueTime, MaxQueueTime time.Duration
+	// StallQueueShare is the share of the scheduler's extra timeout that is added to MaxQueueTime.
+	StallQueueShare float64
+	// EgressGain is the size of an uplink's egress window relative to the ingress windows
+	// that it feeds. Near 1, the scheduler and not TCP decides who gets a busy uplink.
+	EgressGain float64
+	// PathGain is the same for a port or a site link, which should be full only if it is the bottleneck.
+	PathGain float64
+	// WindowReserve is the number of transfers that a window admits beyond its measured rate.
+	WindowReserve float64
+	// InitialWindow is the number of transfers that a rack imports before its rate is known.
+	InitialWindow float64
+	// RateTimeConstant is the shortest period over which a rate is averaged.
+	RateTimeConstant time.Duration
+	// PeakTimeConstant is how fast a congested window converges from its peak rate to its current one.
+	PeakTimeConstant time.Duration
+	// IngressTimeConstant is the same for a rack's ingress. It is longer, so that
+	// the window of a source that becomes slow shrinks first and the rack turns to others.
+	IngressTimeConstant time.Duration
+
+	// Choice of pieces and servers.
+
+	// LookaheadWordCount is how many 64-piece words of useful pieces compete on
+	// rarity. At 0, the lowest index is always chosen.
+	LookaheadWordCount int
+	// ScarcePieceCount is how many pieces that exist nowhere else make a rack scarce.
+	ScarcePieceCount uint
+	// ImportShare scales the share of a site's new pieces that each rack imports before it takes any from other racks.
+	ImportShare float64
+	// ImporterCount is how many servers of a rack import.
+	ImporterCount int
+	// MaxImporterCount replaces it in a rack whose ports are congested.
+	MaxImporterCount int
+	// PairingBias is how much slower than another importer the one paired with a source may be.
+	PairingBias float64
+	// OfferLeadTime is how early a site requests the offers that it will need.
+	OfferLeadTime time.Duration
+	// IdleRateShare is the share of its peak rate below which a rack's ingress is idle.
+	IdleRateShare float64
+	// OverdueTime is how long a rack with idle ingress waits for a piece that is
+	// nearby, before its site requests the piece from farther away.
+	OverdueTime time.Duration
+	// StallTimeout is how long a site waits without any import before it asks every site.
+	StallTimeout time.Duration
+	// FallbackPeriod is how long a site then keeps asking every site.
+	FallbackPeriod time.Duration
+	// QuietPeriod and ReadyTimeout bound how long a rack waits for its members to
+	// report local pieces: after the latest report of a majority, and in total.
+	QuietPeriod, ReadyTimeout time.Duration
+
+	// Failure handling.
+
+	// LateFactor times the typical latency is the age at which a transfer is late.
+	LateFactor float64
+	// InitialLatency stands in for the typical latency until a transfer completes.
+	InitialLatency time.Duration
+	// DuplicateDelayShare is the share of a rack's remaining download time for which it
+	// waits for a late transfer or a suspected server, before it imports their pieces again.
+	DuplicateDelayShare float64
+	// MaxDuplicateDelay bounds that wait.
+	MaxDuplicateDelay time.Duration
+	// MinBackoff doubles with each consecutive failure of a server, up to MaxBackoff.
+	MinBackoff, MaxBackoff time.Duration
+	// MinTimeout is the least time that a node waits for an answer or a late heartbeat.
+	MinTimeout time.Duration
+	// DelayFactor times the longest recent process stall or round trip replaces MinTimeout if it is longer.
+	DelayFactor float64
+	// DelayTimeConstant is how long such a delay counts as recent, and MaxDelay bounds it.
+	DelayTimeConstant, MaxDelay time.Duration
+
+	// Control traffic.
+
+	// CheckInterval spaces the checks for timeouts during a rollout.
+	CheckInterval time.Duration
+	// PassInterval batches the messages that arrive close together into one scheduling pass.
+	PassInterval time.Duration
+	// HeartbeatInterval applies to importers, sources, standbys and site sessions
+	// during a rollout, and IdleInterval to all else.
+	HeartbeatInterval, IdleInterval time.Duration
+	// BatchInterval spaces the results and offers that one node sends to another.
+	BatchInterval time.Duration
+	// PeerInterval times a scheduler's racks and remote sites replaces BatchInterval
+	// if it is longer, which bounds the messages on that scheduler's uplink.
+	PeerInterval time.Duration
+	// RetryInterval spaces the attempts to reach a scheduler, a member or a neighbor.
+	RetryInterval time.Duration
+
+	// Leadership.
+
+	// StandbyCount is how many members are ready to succeed a scheduler.
+	StandbyCount int
+	// ElectionTimeout is how long any other member waits for the scheduler.
+	ElectionTimeout time.Duration
+	// MinLeaderDuration bounds the rate of handovers.
+	MinLeaderDuration time.Duration
+	// HandoverRatio is how many times faster another rack must be to get the scheduler.
+	HandoverRatio float64
+
+	// Inside a rack.
+
+	// NeighborCount is how many working rack peers a node subscribes to.
+	NeighborCount int
+	// HaveInterval spaces a node's announcements, unless they reach HaveBytes or
+	// fewer than EndgamePieceCount pieces are missing.
+	HaveInterval      time.Duration
+	HaveBytes         int64
+	EndgamePieceCount int
+	// PipelineBytes is how much a node requests from one neighbor at a time.
+	PipelineBytes int64
+	// CongestedLatency is the latency above which a node sends fewer requests.
+	CongestedLatency time.Duration
+}
+
+// GetDefaults returns the parameters of the product.
+func GetDefaults() *Parameters {
+	return &Parameters{
+		QueueTimeShare:      0.1,
+		MaxQueueTime:        500 * time.Millisecond,
+		MinQueueTime:        250 * time.Millisecond,
+		StallQueueShare:     0.5,
+		EgressGain:          1.1,
+		PathGain:            1.6,
+		WindowReserve:       2,
+		InitialWindow:       6,
+		RateTimeConstant:    300 * time.Millisecond,
+		PeakTimeConstant:    time.Second,
+		IngressTimeConstant: 4 * time.Second,
+
+		LookaheadWordCount: 32,
+		ScarcePieceCount:   4,
+		ImportShare:        1,
+		ImporterCount:      3,
+		MaxImporterCount:   12,
+		PairingBias:        4,
+		OfferLeadTime:      250 * time.Millisecond,
+		IdleRateShare:      0.5,
+		OverdueTime:        time.Second,
+		StallTimeout:       3 * time.Second,
+		FallbackPeriod:     10 * time.Second,
+		QuietPeriod:        100 * time.Millisecond,
+		ReadyTimeout:       600 * time.Millisecond,
+
+		LateFactor:          4,
+		InitialLatency:      2 * time.Second,
+		DuplicateDelayShare: 0.25,
+		MaxDuplicateDelay:   10 * time.Second,
+		MinBackoff:          50 * time.Millisecond,
+		MaxBackoff:          4 * time.Second,
+		MinTimeout:          450 * time.Millisecond,
+		DelayFactor:         1.5,
+		DelayTimeConstant:   20 * time.Second,
+		MaxDelay:            3 * time.Second,
+
+		CheckInterval:     50 * time.Millisecond,
+		PassInterval:      4 * time.Millisecond,
+		HeartbeatInterval: 200 * time.Millisecond,
+		IdleInterval:      5 * time.Second,
+		BatchInterval:     50 * time.Millisecond,
+		PeerInterval:      4 * time.Millisecond,
+		RetryInterval:     500 * time.Millisecond,
+
+		StandbyCount:      3,
+		ElectionTimeout:   2 * time.Second,
+		MinLeaderDuration: 2 * time.Second,
+		HandoverRatio:     2,
+
+		NeighborCount:     4,
+		HaveInterval:      150 * time.Millisecond,
+		HaveBytes:         2 << 20,
+		EndgamePieceCount: 48,
+		PipelineBytes:     1 << 20,
+		CongestedLatency:  120 * time.Millisecond,
+	}
+}
+
+// ComputeBackoff returns how long a server is not used after failureCount consecutive failures.
+func (p *Parameters) ComputeBackoff(failureCount int) time.Duration {
+	return min(p.MinBackoff<<min(failureCount, 16), p.MaxBackoff)
+}
+
+// ScaleDuration returns duration times factor.
+func ScaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
