@@ -77,7 +77,7 @@ func (r *run) setDiskFault(_ context.Context, step scenario.Step, nodes []*testb
 }
 
 // damageFiles damages the files whose relative paths match the step's pattern. Without
-// one it damages the release's files, which it recognizes by their sizes.
+// one it damages the release's files, which it recognizes by their sizes, or an origin's packs.
 func (r *run) damageFiles(_ context.Context, step scenario.Step, nodes []*testbed.Node) error {
 	isReleaseSize := map[int64]bool{}
 	for _, release := range r.releases {
@@ -86,7 +86,10 @@ func (r *run) damageFiles(_ context.Context, step scenario.Step, nodes []*testbe
 		}
 	}
 	for _, node := range nodes {
-		damagedCount := 0
+		damagedCount, pattern := 0, step.Pattern
+		if pattern == "" && node.Role == testbed.RoleOrigin {
+			pattern = "pieces/*.pack"
+		}
 		err := filepath.Walk(node.BackingDirectory, func(path string, info fs.FileInfo, err error) error {
 			if errors.Is(err, fs.ErrNotExist) { // The node's process is renaming files meanwhile.
 				return nil
@@ -94,7 +97,7 @@ func (r *run) damageFiles(_ context.Context, step scenario.Step, nodes []*testbe
 			if err != nil || !info.Mode().IsRegular() {
 				return err
 			}
-			if step.Pattern == "" && isReleaseSize[info.Size()] || scenario.MatchName([]string{filepath.Join(node.BackingDirectory, step.Pattern)}, path) {
+			if pattern == "" && isReleaseSize[info.Size()] || scenario.MatchName([]string{filepath.Join(node.BackingDirectory, pattern)}, path) {
 				damagedCount++
 				return damageFile(path, info.Size(), step.Mode)
 			}

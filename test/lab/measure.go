@@ -17,11 +17,19 @@ import (
 
 const bytesPerMiB = 1 << 20
 
-// metricNames lists the keys of Measurement.Metrics, which docs/lab.md defines.
+// metricNames lists the keys of Measurement.Metrics.
 var metricNames = []string{
-	"seconds", "floors", "bounds", "p50_seconds", "p99_seconds", "added_seconds", "slowdown", "fill_gbit_per_second",
+	// The time until the last, the median and the 99th-percentile activation, and the release size over the first.
+	"seconds", "floors", "bounds", "p50_seconds", "p99_seconds", "fill_gbit_per_second",
+	// The difference from, and the ratio to, a control run without the compared steps.
+	"added_seconds", "slowdown",
+	// The most copies through one link, and those of the leading server less those of the last.
 	"rack_ingress_copies", "rack_egress_copies", "site_ingress_copies", "server_ingress_copies", "origin_egress_copies", "progress_spread",
-	"rack_ingress_share", "rack_egress_share", "site_link_share", "drops", "latency_p50_ms", "latency_p99_ms",
+	// The highest mean payload rate of a link as a share of the uplink rate, and the packets that all links dropped.
+	"rack_ingress_share", "rack_egress_share", "site_link_share", "drops",
+	// The round trip of a competing TCP flow across the last rack's uplink.
+	"latency_p50_ms", "latency_p99_ms",
+	// Mean CPU use. That of a node includes the packet forwarding that the kernel does on its behalf.
 	"machine_cores", "fleet_cores", "agent_mean_cores", "agent_max_cores", "origin_cores", "tracker_cores", "lab_cores",
 	"agent_peak_mib", "origin_peak_mib", "tracker_peak_mib", "tracker_bytes_per_server",
 }

@@ -25,32 +25,40 @@ var commandModes = []string{"", modeRefused, modeMayFail}
 
 // actions holds the values of a step's action key.
 var actions = map[string]action{
+	// A command must succeed, unless its mode says otherwise. One that names a release restarts the clock, unless keep_clock.
 	"publish":       {execute: (*run).publishRelease, modes: commandModes, needsRelease: true},
 	"rollback":      {execute: (*run).rollBackRelease, modes: commandModes, needsRelease: true},
 	"command":       {execute: (*run).runCommand, modes: commandModes},
 	"join-commands": {execute: (*run).joinCommands},
 	"kill-commands": {execute: (*run).killCommands},
 
+	// Like publish and wait for the channel called release, on its own clock. Floors refer to the default channel.
 	"publish-channel": {execute: (*run).publishChannel, needsRelease: true},
 	"wait-channel":    {execute: (*run).waitForChannel, needsRelease: true},
 
+	// With check_resume, a killed server may later receive only what it had reported missing, plus 5% and 512 KiB.
 	"start":           {execute: (*run).startProcesses},
 	"kill":            {execute: (*run).killProcesses},
 	"pause":           {execute: buildSignalAction(syscall.SIGSTOP)},
 	"resume":          {execute: buildSignalAction(syscall.SIGCONT)},
 	"start-mock-peer": {execute: (*run).startMockPeers, modes: []string{"wrong-bytes", "stall", "false-holdings", "replay"}},
-	"set-rate":        {execute: (*run).setRate},
-	"set-disk":        {execute: (*run).setDiskFault, modes: []string{"healthy", "full", "read-only", "slow"}},
-	"damage":          {execute: (*run).damageFiles, modes: []string{"flip", "truncate", "delete"}},
-	"back-up-disk":    {execute: (*run).backUpDisks},
-	"replace-disk":    {execute: (*run).replaceDisks, modes: []string{"empty", "backup"}},
+	// Sets links, or else the ports of nodes, to share of their rate. A share of 0 drops every packet silently.
+	"set-rate":     {execute: (*run).setRate},
+	"set-disk":     {execute: (*run).setDiskFault, modes: []string{"healthy", "full", "read-only", "slow"}},
+	"damage":       {execute: (*run).damageFiles, modes: []string{"flip", "truncate", "delete"}},
+	"back-up-disk": {execute: (*run).backUpDisks},
+	"replace-disk": {execute: (*run).replaceDisks, modes: []string{"empty", "backup"}},
 
-	"reset-clock":              {execute: (*run).resetClock},
-	"wait":                     {execute: (*run).waitForRelease},
-	"hold":                     {execute: (*run).holdReleases},
-	"wait-ready":               {execute: (*run).waitForReadiness},
-	"wait-traffic":             {execute: (*run).waitForTraffic},
-	"wait-repair":              {execute: (*run).waitForRepair},
+	"reset-clock": {execute: (*run).resetClock},
+	// Measures, and rehashes. Without release, the servers must agree on one that is not superseded.
+	"wait": {execute: (*run).waitForRelease},
+	// Measures during its own triggers. No server may switch meanwhile, except to release.
+	"hold":       {execute: (*run).holdReleases},
+	"wait-ready": {execute: (*run).waitForReadiness},
+	// Measures the time until share of the release has crossed links, or else the ports of nodes.
+	"wait-traffic": {execute: (*run).waitForTraffic},
+	"wait-repair":  {execute: (*run).waitForRepair},
+	// pattern is a regular expression for the reason of each server in status, or for any log.
 	"wait-reason":              {execute: (*run).waitForReason},
 	"expect-log":               {execute: (*run).expectLog, modes: []string{"present", "absent"}},
 	"expect-no-data":           {execute: (*run).expectNoData},

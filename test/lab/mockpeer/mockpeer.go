@@ -80,7 +80,9 @@ func Run(ctx context.Context, config Config) error {
 	session, err := trackerclient.NewSession(trackerclient.Config{
 		Addresses: config.Trackers, Dialer: mock.dialer, Self: config.Self, Ledger: mock.ledger,
 		StateDirectory: stateDirectory, Logger: config.Logger,
-		GetStatus: func() fleetstatus.Report { return fleetstatus.Report{IsReady: true, Channels: []fleetstatus.ChannelReport{{Name: record.DefaultChannel}}} },
+		GetStatus: func() fleetstatus.Report {
+			return fleetstatus.Report{IsReady: true, Channels: []fleetstatus.ChannelReport{{Name: record.DefaultChannel}}}
+		},
 		OnFleet: func(fleet *topology.Fleet) {
 			mock.fleet.Store(fleet)
 			mock.exchange.SetFleet(fleet)

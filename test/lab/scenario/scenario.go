@@ -41,8 +41,8 @@ type Topology struct {
 
 	UplinkRate   Rate `toml:"uplink_rate"    json:"uplink_bits_per_second"`
 	SiteLinkRate Rate `toml:"site_link_rate" json:"site_link_bits_per_second"` // 0 is twice UplinkRate
-	IsPortShaped bool `toml:"shape_ports"    json:"shape_ports"`
-	HasRackPool  bool `toml:"rack_pool"      json:"rack_pool"`
+	IsPortShaped bool `toml:"shape_ports"    json:"shape_ports"`               // at ten times UplinkRate
+	HasRackPool  bool `toml:"rack_pool"      json:"rack_pool"`                 // the servers of a rack share ten times UplinkRate
 	// RelativeRates holds multiples of UplinkRate, by pattern of a host, a rack or a site link.
 	RelativeRates map[string]float64 `toml:"relative_rates" json:"relative_rates,omitempty"`
 
@@ -108,7 +108,7 @@ func (s *Scenario) ListChanges(name string) (rootName string, changes []syntheti
 	return name, changes
 }
 
-// Step is one action and its trigger. docs/lab.md lists the fields that each action reads.
+// Step is one action and its trigger. Steps run in order.
 type Step struct {
 	Action string `toml:"action"`
 
@@ -117,10 +117,10 @@ type Step struct {
 	After       Duration `toml:"after"`
 	AfterFloors float64  `toml:"after_floors"`
 
-	Nodes  []string `toml:"nodes"`
+	Nodes  []string `toml:"nodes"` // shell patterns and @groups; the default is every server
 	Except []string `toml:"except"`
 	Label  string   `toml:"label"` // adds the selected nodes to the group @label
-	Links  []string `toml:"links"`
+	Links  []string `toml:"links"` // patterns of uplinks (s1-r1) and site links (s1:s2)
 
 	Release string   `toml:"release"`
 	Args    []string `toml:"args"`
