@@ -54,9 +54,11 @@ func (a *testAgent) start(config Config) {
 	a.node = &node{config: config, store: store}
 	require.NoError(a.t, a.createComponents())
 	exchange := startTask(context.Background(), func(ctx context.Context) { assert.NoError(a.t, a.exchange.Run(ctx)) })
+	deltas := startTask(context.Background(), a.deltas.Run)
 	role := startTask(context.Background(), func(ctx context.Context) { assert.NoError(a.t, a.role.run(ctx)) })
 	a.stop = func() {
 		role.stop()
+		deltas.stop()
 		exchange.stop()
 		require.NoError(a.t, store.Close())
 	}

@@ -23,6 +23,7 @@ func (r *replica) runDraft(ctx context.Context) {
 		return
 	}
 	defer r.closeRelease(release)
+	defer r.deltas.AttachLayout(ctx, r.digest, draft.Layout)()
 	id := content.GetFilesID(r.digest)
 	isDownloading := r.canDownload(release)
 	r.exchange.AddDraft(id, &filesContent{layout: draft.Layout, verifyPiece: draft.VerifyPiece, release: release}, isDownloading)

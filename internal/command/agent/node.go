@@ -34,12 +34,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/command/agent/agentpb"
+	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/advertise"
+	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/monitoring"
 	"rackswarm/internal/service/trackerclient"
@@ -56,6 +59,7 @@ type role interface {
 	// fillReport adds the record position and the releases. It must not wait for the disk.
 	fillReport(report *fleetstatus.Report)
 	countDamagedPieces() int64
+	openDeltaBase(digest manifest.Digest) (deltacoder.Base, error)
 }
 
 // node holds the components of one agent or origin.
@@ -67,6 +71,7 @@ type node struct {
 	server     *transport.Server
 	routes     *http.ServeMux
 	exchange   *exchange.Exchange
+	deltas     *delta.Service
 	peers      *peerDirectory
 	session    *trackerclient.Session
 	gossip     *gossip
@@ -120,6 +125,10 @@ func (n *node) createComponents() (err error) {
 		Self: config.Self, Dialer: n.dialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
 	})
 	n.exchange.Register(n.server)
+	n.deltas = delta.New(delta.Config{
+		StateDirectory: n.store.GetStateDirectory(), Exchange: n.exchange, Logger: config.Logger,
+		OpenBase: func(digest manifest.Digest) (deltacoder.Base, error) { return n.role.openDeltaBase(digest) },
+	})
 	n.peers = newPeerDirectory(config.Self, func(fleet *topology.Fleet) {
 		n.exchange.SetFleet(fleet)
 		n.advertiser.NotifyFleetChanged()
@@ -174,7 +183,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	<-n.peers.loaded // a resumed hook needs the rack's members for its turn
 	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.advertiser.Run, n.gossip.catchUp, n.gossip.run} {
+	for _, run := range []func(context.Context){n.advertiser.Run, n.deltas.Run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -40,7 +40,7 @@ type reconciler struct {
 func newReconciler(n *node) *reconciler {
 	wake, logger := wakeup.NewSignal(), n.config.Logger
 	r := &reconciler{
-		replicaConfig: replicaConfig{store: n.store, exchange: n.exchange, logger: logger, onChange: wake.Notify},
+		replicaConfig: replicaConfig{store: n.store, exchange: n.exchange, deltas: n.deltas, logger: logger, onChange: wake.Notify},
 		self:          n.config.Self,
 		ledger:        n.ledger,
 		caughtUp:      n.gossip.caughtUp,
@@ -95,6 +95,7 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		r.setRetention(next)
 	}
 	modes := next.selectModes(next.getStatus)
+	r.deltas.SetReleases(r.listDeltaReleases(modes))
 	for digest, running := range r.replicas {
 		running.setMode(modes[digest])
 	}

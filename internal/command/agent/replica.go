@@ -10,6 +10,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/content"
+	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/support/wakeup"
 )
@@ -24,6 +25,7 @@ const (
 type replicaConfig struct {
 	store    *storage.Store
 	exchange *exchange.Exchange
+	deltas   *delta.Service
 	logger   *slog.Logger
 	onChange func() // called after a replicaStatus has changed; must not block
 }
@@ -124,6 +126,7 @@ func (r *replica) runRelease(ctx context.Context) {
 		return
 	}
 	defer r.closeRelease(release)
+	defer r.deltas.AttachLayout(ctx, r.digest, parsed)()
 	id, held, isDownloading := content.GetFilesID(r.digest), release.GetHeldPieces(), r.canDownload(release)
 	r.exchange.AddContent(id, &filesContent{layout: parsed, verifyPiece: parsed.VerifyPiece, release: release}, held, isDownloading)
 	defer r.exchange.RemoveContent(id)

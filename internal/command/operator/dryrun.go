@@ -44,6 +44,7 @@ func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) 
 	if err != nil {
 		return nil, err
 	}
+	defer p.stopDeltaPlan()
 	startTime := time.Now()
 	stopStatus := o.progress.showStatus(func() string { return p.describeProgress(startTime, true) })
 	err = p.transfer.Reader.HashAll(ctx)
@@ -62,12 +63,12 @@ func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return p.buildPlan(snapshot, hashTime), nil
+	return p.buildPlan(ctx, snapshot, hashTime), nil
 }
 
-func (p *publisher) buildPlan(snapshot *fleetstatus.Snapshot, hashTime time.Duration) *Plan {
+func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapshot, hashTime time.Duration) *Plan {
 	plan := &Plan{Release: p.release, Shortages: []SpaceShortage{}, Summary: Summary{
-		FileCount: len(p.manifest.Files), Sizes: p.measureSizes(), UploadBytes: measureNewPieces(p.manifest, slices.Collect(maps.Values(p.inventory.Manifests))),
+		FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: measureNewPieces(p.manifest, slices.Collect(maps.Values(p.inventory.Manifests))),
 	}}
 	if channel := p.start.GetChannel(p.operator.channel); !isSameRelease(&p.release, channel.Staged) && !isSameRelease(&p.release, channel.Active) {
 		plan.Discarded = channel.Staged

@@ -57,7 +57,11 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 	if err := p.fetchInventory(ctx, start, history); err != nil {
 		return err
 	}
-	return p.openSource(ctx, listing, history, base)
+	if err := p.openSource(ctx, listing, history, base); err != nil {
+		return err
+	}
+	p.startDeltaPlan(ctx)
+	return nil
 }
 
 // listHistory returns the manifests by which the source is cut, the most relevant first.

@@ -67,6 +67,9 @@ type publisher struct {
 	inventory   *upload.Inventory
 	source      *chunking.Source
 	transfer    *upload.Transfer
+	// getDeltaPlan waits for planDelta, which overlaps the first reads and the upload.
+	getDeltaPlan  func() deltaPlan
+	stopDeltaPlan func()
 
 	// Set by completeRelease, once every piece is hashed.
 	manifest *manifest.Manifest
@@ -77,13 +80,14 @@ type publisher struct {
 }
 
 func (o *Operator) newPublisher(request PublishRequest) *publisher {
-	return &publisher{operator: o, request: request, connector: &originConnector{operator: o, failures: map[string]error{}}}
+	return &publisher{operator: o, request: request, connector: &originConnector{operator: o, failures: map[string]error{}}, stopDeltaPlan: func() {}}
 }
 
 // Publish returns once the release is durable at an origin, and active or staged in a committed record.
 func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Publication, error) {
 	p := o.newPublisher(request)
 	publication, err := p.publishRelease(ctx)
+	p.stopDeltaPlan()
 	if err != nil {
 		p.connector.disconnect()
 		p.withdrawIfFinal(ctx, err)
@@ -110,7 +114,7 @@ func (p *publisher) publishRelease(ctx context.Context) (*Publication, error) {
 	}
 	publication := &Publication{
 		Rollout:   newRollout(committed.State, p.operator.channel, p.request.Name, nil),
-		Summary:   Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(), UploadBytes: p.uploadedBytes, Discarded: discarded},
+		Summary:   Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: p.uploadedBytes, Discarded: discarded},
 		publisher: p, originName: p.connector.name,
 	}
 	// The origin then keeps the release without waiting for a tracker. If this fails, it still
@@ -162,8 +166,13 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 
 // describeRelease returns the release whose manifest or draft is document.
 func (p *publisher) describeRelease(document []byte) record.Release {
-	return record.Release{
+	release := record.Release{
 		Name: p.request.Name, ManifestDigest: manifest.ComputeDigest(document), ManifestSize: int64(len(document)),
 		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize,
 	}
+	// Content that is published again is not its own base.
+	if plan := p.getDeltaPlan(); plan.BaseDigest != release.ManifestDigest {
+		release.Delta = plan.Delta
+	}
+	return release
 }

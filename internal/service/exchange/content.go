@@ -32,7 +32,6 @@ type sharedContent struct {
 	calls      sync.WaitGroup // ReadPiece and WritePiece calls in progress
 
 	// Guarded by Exchange.mutex.
-	base      *deltaBase          // nil unless this node can code deltas
 	writes    map[*fetch]struct{} // fetches whose piece is being written
 	isRemoved bool
 }
@@ -73,6 +72,7 @@ func (e *Exchange) addContent(id swarm.ContentID, content Content, held *bitset.
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.contents[id] = shared
+	added.HasBase = e.deltaBases[id] != nil
 	e.dispatchEvent(added)
 }
 

@@ -51,7 +51,8 @@ type deltaBase struct {
 	consecutiveFailures int
 }
 
-// SetDeltaCoder lets this node request and send deltas of id. A nil coder ends that.
+// SetDeltaCoder lets this node request and send deltas of id, until it is called with nil.
+// It may precede AddContent.
 func (e *Exchange) SetDeltaCoder(id swarm.ContentID, coder DeltaCoder) {
 	var base *deltaBase
 	if coder != nil && !e.config.IsCompressionDisabled {
@@ -59,23 +60,24 @@ func (e *Exchange) SetDeltaCoder(id swarm.ContentID, coder DeltaCoder) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if content := e.contents[id]; content != nil {
-		e.setBase(content, base)
-	}
+	e.setBase(id, base)
 }
 
 // setBase requires e.mutex.
-func (e *Exchange) setBase(content *sharedContent, base *deltaBase) {
-	hadBase := content.base != nil
-	if content.base = base; hadBase != (base != nil) {
-		e.dispatchEvent(swarm.BaseChanged{Content: content.id, HasBase: base != nil})
+func (e *Exchange) setBase(id swarm.ContentID, base *deltaBase) {
+	hadBase := e.deltaBases[id] != nil
+	if e.deltaBases[id] = base; base == nil {
+		delete(e.deltaBases, id)
+	}
+	if hadBase != (base != nil) && e.contents[id] != nil {
+		e.dispatchEvent(swarm.BaseChanged{Content: id, HasBase: base != nil})
 	}
 }
 
 // selectEncoding returns the smallest form of a piece that this node can decode
 // and produce, and its base if that is a delta. The caller holds e.mutex.
 func (e *Exchange) selectEncoding(content *sharedContent, index int) (encoding, *deltaBase) {
-	switch base := content.base; {
+	switch base := e.deltaBases[content.id]; {
 	case e.config.IsCompressionDisabled:
 		return encodingRaw, nil
 	case base == nil || base.failedPieces.Test(uint(index)) || !base.HasBase(index):
@@ -97,9 +99,9 @@ func (e *Exchange) recordBaseUse(content *sharedContent, base *deltaBase, index 
 		e.config.Logger.Warn("delta base is unusable for a piece; using its plain form", "piece_index", index, "error", err)
 	}
 	base.failedPieces.Set(uint(index))
-	if base.consecutiveFailures++; base.consecutiveFailures == maxConsecutiveBaseFailures && content.base == base && !content.isRemoved {
+	if base.consecutiveFailures++; base.consecutiveFailures == maxConsecutiveBaseFailures && e.deltaBases[content.id] == base {
 		e.config.Logger.Warn("delta base is lost; using plain pieces", "error", err)
-		e.setBase(content, nil)
+		e.setBase(content.id, nil)
 	}
 }
 

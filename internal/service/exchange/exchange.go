@@ -80,6 +80,7 @@ type Exchange struct {
 	maintenanceCount       int
 	fleet                  *topology.Fleet
 	contents               map[swarm.ContentID]*sharedContent
+	deltaBases             map[swarm.ContentID]*deltaBase
 	sessions               map[string]*controlSession
 	redialTimes            map[string]time.Time
 	downloaders            map[stripeKey]*downloader
@@ -114,6 +115,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		node:             node,
 		fleet:            topology.NewFleet(nil, nil),
 		contents:         map[swarm.ContentID]*sharedContent{},
+		deltaBases:       map[swarm.ContentID]*deltaBase{},
 		sessions:         map[string]*controlSession{},
 		redialTimes:      map[string]time.Time{},
 		downloaders:      map[stripeKey]*downloader{},

@@ -119,7 +119,7 @@ func (c *catalog) applyRetention() error {
 		return err
 	}
 	for _, digest := range documents {
-		if !slices.Contains(retained, digest) && !slices.Contains(current.deltaMaps, digest) {
+		if !slices.Contains(retained, digest) {
 			err = errors.Join(err, c.pieces.RemoveDocument(digest))
 		}
 	}

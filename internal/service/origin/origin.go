@@ -29,6 +29,7 @@ import (
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload"
@@ -44,6 +45,7 @@ type Config struct {
 	Store    *storage.Store
 	Ledger   *record.Ledger
 	Exchange *exchange.Exchange
+	Deltas   *delta.Service
 	// CaughtUp is closed once the node has learned the fleet's newest record.
 	CaughtUp <-chan struct{}
 	// OnChange is called when FillReport may have a new result. It must not block.
@@ -125,15 +127,18 @@ func (o *Origin) reconcile(ctx context.Context, state record.State) {
 		o.config.Exchange.SetLimits(limits)
 	}
 	previous, next, mayDownload := o.replicas, map[manifest.Digest]*replica{}, map[manifest.Digest]bool{}
-	for _, channel := range state.Channels {
-		for _, release := range o.listSharedReleases(channel) {
+	deltas := map[manifest.Digest]delta.Release{}
+	for _, name := range state.ListChannelNames() {
+		for _, release := range o.listSharedReleases(state.GetChannel(name)) {
 			digest := release.ManifestDigest
 			if next[digest] = cmp.Or(next[digest], previous[digest]); next[digest] == nil {
 				next[digest] = o.startReplica(ctx, *release)
 			}
 			mayDownload[digest] = mayDownload[digest] || !state.Limits.IsPaused || release.IsRollback
+			deltas[digest] = delta.Release{Delta: release.Delta, IsDownloading: mayDownload[digest] && !next[digest].getStatus().wasComplete}
 		}
 	}
+	o.config.Deltas.SetReleases(deltas)
 	o.mutex.Lock()
 	o.state, o.replicas = state, next
 	o.mutex.Unlock()

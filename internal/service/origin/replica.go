@@ -109,6 +109,7 @@ func (r *replica) shareRelease(ctx context.Context) error {
 	}
 	view := r.origin.pieces.OpenRelease(release, r.wake.Notify)
 	defer view.Close()
+	defer r.origin.config.Deltas.AttachLayout(ctx, r.release.ManifestDigest, release)()
 	held := bitset.New(uint(len(release.Pieces)))
 	acquired, _ := view.TakeChanges()
 	for _, index := range acquired {
@@ -131,6 +132,7 @@ func (r *replica) shareDraft(ctx context.Context) error {
 	defer hashes.Close()
 	view := r.origin.pieces.OpenDraft(draft.Layout, r.wake.Notify)
 	defer view.Close()
+	defer r.origin.config.Deltas.AttachLayout(ctx, r.release.ManifestDigest, draft.Layout)()
 	peers.AddDraft(r.id, &filesContent{replica: r, view: view, verifyPiece: draft.VerifyPiece}, false)
 	defer peers.RemoveContent(r.id)
 	r.logger.Info("draft opened", "piece_count", len(draft.Layout.Pieces))

@@ -14,7 +14,6 @@ type retention struct {
 	named []manifest.Digest
 	// evictable has the other retained releases, newest first.
 	evictable []manifest.Digest
-	deltaMaps []manifest.Digest
 	// isPublishing is set while a publication may have stored pieces that no manifest lists.
 	isPublishing bool
 	// isUncertain is set if the manifest of a retained release could not be read.
@@ -32,16 +31,12 @@ func computeRetention(history []*record.Record, releaseCount int) retention {
 	for name, channel := range newest.Channels {
 		result.isPublishing = result.isPublishing || channel.Reservation != nil || channel.Uploading != nil
 		retained = append(retained, listNewestReleases(history, name, releaseCount)...)
-		for _, release := range listReleases(channel) {
-			result.deltaMaps = append(result.deltaMaps, release.Delta.MapDigest)
-		}
 	}
 	slices.SortFunc(retained, compareNewestFirst)
 	for _, release := range retained {
 		if !slices.Contains(result.listReleases(), release.ManifestDigest) {
 			result.evictable = append(result.evictable, release.ManifestDigest)
 		}
-		result.deltaMaps = append(result.deltaMaps, release.Delta.MapDigest)
 	}
 	return result
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/piecestore"
 	"rackswarm/internal/format/manifest"
@@ -41,14 +42,34 @@ func (o *Origin) LoadManifest(digest manifest.Digest) []byte {
 	return encoded
 }
 
-// OpenFile implements upload.Backend.
-func (o *Origin) OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, error) {
+// findView returns the pieces of a retained release.
+func (o *Origin) findView(digest manifest.Digest) (*piecestore.View, error) {
+	if err := o.CheckReadiness(); err != nil {
+		return nil, err
+	}
 	if o.catalog.getViews()[digest] == nil {
 		o.catalog.openRetained()
 	}
-	view := o.catalog.getViews()[digest]
-	if view == nil {
-		return nil, fmt.Errorf("release %.12s is not retained", digest)
+	if view := o.catalog.getViews()[digest]; view != nil {
+		return view, nil
+	}
+	return nil, fmt.Errorf("release %.12s is not retained", digest)
+}
+
+// OpenDeltaBase returns a retained release, of which single pieces may be missing.
+func (o *Origin) OpenDeltaBase(digest manifest.Digest) (deltacoder.Base, error) {
+	view, err := o.findView(digest)
+	if err != nil {
+		return deltacoder.Base{}, err
+	}
+	return deltacoder.Base{Manifest: view.GetLayout(), ReadPiece: view.ReadPiece}, nil
+}
+
+// OpenFile implements upload.Backend.
+func (o *Origin) OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, error) {
+	view, err := o.findView(digest)
+	if err != nil {
+		return nil, err
 	}
 	if fileCount := len(view.GetLayout().Files); fileIndex < 0 || fileIndex >= fileCount {
 		return nil, fmt.Errorf("file index %d is out of range for %d files", fileIndex, fileCount)

@@ -1,0 +1,31 @@
+package agent
+
+import (
+	"rackswarm/internal/core/deltacoder"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/service/delta"
+)
+
+func (a *agentRole) openDeltaBase(digest manifest.Digest) (deltacoder.Base, error) {
+	base, err := a.store.OpenBase(digest)
+	if err != nil {
+		return deltacoder.Base{}, err
+	}
+	return deltacoder.Base{
+		Manifest: base.GetManifest(), ReadRange: base.ReadRange,
+		ReadPiece: func(index int, buffer []byte) ([]byte, error) {
+			piece, err := base.ReadPiece(index, buffer)
+			return piece.GetBytes(), err
+		},
+	}, nil
+}
+
+// listDeltaReleases describes the replicas, which are about to get modes.
+func (r *reconciler) listDeltaReleases(modes map[manifest.Digest]replicaMode) map[manifest.Digest]delta.Release {
+	releases := map[manifest.Digest]delta.Release{}
+	for digest, running := range r.replicas {
+		status := running.getStatus()
+		releases[digest] = delta.Release{Delta: status.recordRelease.Delta, IsDownloading: !modes[digest].isPaused() && !status.wasSealed}
+	}
+	return releases
+}

@@ -1,0 +1,189 @@
+// Package deltacoder applies a delta map to the pieces of a release: it reads the
+// matching ranges of the base release, and encodes against them.
+//
+// Every type is safe for concurrent use.
+package deltacoder
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"rackswarm/internal/format/deltacodec"
+	"rackswarm/internal/format/deltamap"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+)
+
+// maxBasePieceReads bounds the base pieces that are hashed to encode one piece.
+// The ranges of further ones are sent plain.
+const maxBasePieceReads = 64
+
+// Base is a local release that deltas refer to.
+type Base struct {
+	Manifest *manifest.Manifest
+	// ReadPiece returns a verified piece, in buffer if its capacity suffices.
+	ReadPiece func(index int, buffer []byte) ([]byte, error)
+	// ReadRange fills data with unverified bytes of a file. If it is nil, whole pieces are read.
+	ReadRange func(fileIndex int, offset int64, data []byte) error
+}
+
+// Extent is a position in a release.
+type Extent struct {
+	FileIndex int
+	Offset    int64
+}
+
+// RangeCoder encodes any range of a release.
+type RangeCoder struct {
+	deltaMap *deltamap.Map
+	base     Base
+	// basePieceStarts has, for each file of the base, the offset of each piece.
+	basePieceStarts [][]int64
+}
+
+// Coder is the exchange.DeltaCoder of a manifest or draft.
+type Coder struct {
+	*RangeCoder
+
+	id      uint32
+	layout  *manifest.Manifest
+	extents []Extent // by piece index
+}
+
+// workspace is the reusable memory of one call.
+type workspace struct {
+	base  []byte
+	spans []deltacodec.Span
+	// piece holds the base piece at pieceIndex, unless that is negative.
+	piece      []byte
+	pieceIndex int
+	readCount  int
+}
+
+var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
+
+func getWorkspace() *workspace {
+	w := workspacePool.Get().(*workspace)
+	w.pieceIndex, w.readCount = -1, 0
+	return w
+}
+
+// New returns the coder of layout, which is a manifest or the layout of a draft.
+// deltaMap and base are those that delta names.
+func New(delta record.Delta, deltaMap *deltamap.Map, base Base, layout *manifest.Manifest) (*Coder, error) {
+	if err := deltaMap.Validate(base.Manifest, layout); err != nil {
+		return nil, err
+	}
+	id := binary.BigEndian.Uint32(delta.BaseDigest[:]) ^ binary.BigEndian.Uint32(delta.MapDigest[:])
+	return &Coder{RangeCoder: NewRangeCoder(deltaMap, base), id: id, layout: layout, extents: ListFirstExtents(layout)}, nil
+}
+
+// NewRangeCoder requires that the ranges of deltaMap lie within base.
+func NewRangeCoder(deltaMap *deltamap.Map, base Base) *RangeCoder {
+	c := &RangeCoder{deltaMap: deltaMap, base: base}
+	for _, file := range base.Manifest.Files {
+		starts, offset := make([]int64, len(file.Pieces)), int64(0)
+		for position, index := range file.Pieces {
+			starts[position] = offset
+			offset += int64(base.Manifest.Pieces[index].Size)
+		}
+		c.basePieceStarts = append(c.basePieceStarts, starts)
+	}
+	return c
+}
+
+// ListFirstExtents returns the first occurrence of each piece of layout.
+func ListFirstExtents(layout *manifest.Manifest) []Extent {
+	extents := make([]Extent, len(layout.Pieces))
+	for fileIndex, file := range slices.Backward(layout.Files) {
+		offset := file.Size
+		for _, index := range slices.Backward(file.Pieces) {
+			offset -= int64(layout.Pieces[index].Size)
+			extents[index] = Extent{fileIndex, offset}
+		}
+	}
+	return extents
+}
+
+// GetID identifies the base and the map.
+func (c *Coder) GetID() uint32 { return c.id }
+
+// HasBase reports whether the map covers a part of the piece.
+func (c *Coder) HasBase(index int) bool {
+	return len(c.findRanges(c.extents[index], c.layout.Pieces[index].Size)) > 0
+}
+
+func (c *RangeCoder) findRanges(start Extent, size int) []deltamap.Range {
+	return c.deltaMap.FindRanges(start.FileIndex, start.Offset, int64(size))
+}
+
+// EncodePiece is EncodeRange for the piece at index.
+func (c *Coder) EncodePiece(index int, dst, piece []byte) (encoded []byte, isSmaller bool, err error) {
+	return c.EncodeRange(c.extents[index], dst, piece)
+}
+
+// EncodeRange is deltacodec.Encode for the data at start. It verifies the base,
+// since receivers blame the sender of a delta that yields other bytes.
+func (c *RangeCoder) EncodeRange(start Extent, dst, data []byte) (encoded []byte, isSmaller bool, err error) {
+	w := getWorkspace()
+	defer workspacePool.Put(w)
+	w.base, w.spans = slices.Grow(w.base[:0], len(data))[:len(data)], w.spans[:0]
+	for _, matched := range c.findRanges(start, len(data)) {
+		offset := int(matched.Offset - start.Offset)
+		size, err := c.readVerifiedRange(w, matched, w.base[offset:][:matched.Size], maxBasePieceReads)
+		if err != nil {
+			return nil, false, err
+		}
+		if size > matched.LeadingBytes {
+			w.spans = append(w.spans, deltacodec.Span{Offset: offset + matched.LeadingBytes, Size: size - matched.LeadingBytes, Type: matched.Type})
+		}
+	}
+	encoded, isSmaller = deltacodec.Encode(dst, data, w.base, w.spans)
+	return encoded, isSmaller, nil
+}
+
+// ReadBase fills base with the counterpart of the piece at index. Unmapped bytes
+// are zero, so that every node decodes any delta to the same bytes.
+func (c *Coder) ReadBase(index int, base []byte, isVerified bool) (err error) {
+	w := getWorkspace()
+	defer workspacePool.Put(w)
+	start, filledSize := c.extents[index], int64(0)
+	for _, matched := range c.findRanges(start, len(base)) {
+		offset := matched.Offset - start.Offset
+		clear(base[filledSize:offset])
+		filledSize = offset + matched.Size
+		if isVerified || c.base.ReadRange == nil {
+			_, err = c.readVerifiedRange(w, matched, base[offset:filledSize], math.MaxInt)
+		} else {
+			err = c.base.ReadRange(matched.BaseFileIndex, matched.BaseOffset, base[offset:filledSize])
+		}
+		if err != nil {
+			return fmt.Errorf("read %d bytes at offset %d of %q: %w", matched.Size, matched.BaseOffset, c.base.Manifest.Files[matched.BaseFileIndex].Path, err)
+		}
+	}
+	clear(base[filledSize:])
+	return nil
+}
+
+// readVerifiedRange fills data from whole pieces of the base, until w has read maxReadCount of them.
+func (c *RangeCoder) readVerifiedRange(w *workspace, matched deltamap.Range, data []byte, maxReadCount int) (size int, err error) {
+	pieces, starts := c.base.Manifest.Files[matched.BaseFileIndex].Pieces, c.basePieceStarts[matched.BaseFileIndex]
+	next, _ := slices.BinarySearch(starts, matched.BaseOffset+1)
+	for position := next - 1; size < len(data); position++ {
+		if index := int(pieces[position]); index != w.pieceIndex {
+			if w.readCount++; w.readCount > maxReadCount {
+				break
+			}
+			piece, err := c.base.ReadPiece(index, w.piece)
+			if err != nil {
+				return 0, err
+			}
+			w.piece, w.pieceIndex = piece, index
+		}
+		size += copy(data[size:], w.piece[matched.BaseOffset+int64(size)-starts[position]:])
+	}
+	return size, nil
+}
