@@ -52,7 +52,7 @@ func TestCutRefusesIncompleteSource(t *testing.T) {
 		if graph, hasGraph := contents["model.onnx"]; hasGraph && format.FileName != "model.onnx" {
 			tests[`"model.onnx.data" is missing, but "model.onnx" requires`] = map[string]string{"model.onnx": graph}
 		}
-		contents[format.FileName] = contents[format.FileName][:3000]
+		contents[format.FileName] = contents[format.FileName][:4000]
 		tests[fmt.Sprintf("%q is a truncated", format.FileName)] = contents
 	}
 	for expectedError, contents := range tests {

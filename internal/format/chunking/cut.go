@@ -70,7 +70,7 @@ func (l *Listing) Cut(ctx context.Context, options CutOptions) (*Cuts, error) {
 	}
 
 	cuts := &Cuts{Tables: tables, PieceSize: pieceSize}
-	selector := newCutSelector(options.History, pieceSize, options.PieceSize != 0)
+	selector := newCutSelector(tables, options.History, pieceSize, options.PieceSize != 0)
 	if cuts.FilePieces, err = l.cutFiles(ctx, tables, selector); errors.Is(err, errTooManyPieces) {
 		// Inherited cuts are too fine for a release that has grown this much.
 		selector.minPieceSize = pieceSize

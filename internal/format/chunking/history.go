@@ -52,17 +52,23 @@ type candidate struct {
 	isCopied bool
 }
 
-func newCutSelector(history []*manifest.Manifest, pieceSize int, isExplicit bool) *cutSelector {
+// newCutSelector returns a selector for the files of tables.
+func newCutSelector(tables []layout.Table, history []*manifest.Manifest, pieceSize int, isExplicit bool) *cutSelector {
+	isNewPath, isNewSize := map[string]bool{}, map[int64]bool{}
+	for _, table := range tables {
+		isNewPath[table.Path], isNewSize[table.Size] = true, true
+	}
 	selector := &cutSelector{pieceSize: pieceSize, isExplicit: isExplicit, minPieceSize: MinPieceSize}
 	bytesByPieceSize := map[int]int64{}
 	for _, release := range history {
 		index := releaseIndex{manifest: release, byPath: map[string]*manifest.File{}, bySize: map[int64]*manifest.File{}}
 		for fileIndex := range release.Files {
-			if file := &release.Files[fileIndex]; file.Size > MinPieceSize {
+			file := &release.Files[fileIndex]
+			if file.Size > MinPieceSize && (isNewPath[file.Path] || isNewSize[file.Size]) {
 				index.byPath[file.Path], index.bySize[file.Size] = file, file
-				if len(file.Pieces) > 1 {
-					bytesByPieceSize[getLargestSize(index.copyCuts(file))] += file.Size
-				}
+			}
+			if len(file.Pieces) > 1 {
+				bytesByPieceSize[getLargestSize(index.copyCuts(file))] += file.Size
 			}
 		}
 		selector.releases = append(selector.releases, index)

@@ -1,6 +1,7 @@
 package chunking
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -137,4 +138,21 @@ func TestCutAbandonsInheritedCutsAboveThePieceLimit(t *testing.T) {
 	cuts, err := listing.Cut(t.Context(), CutOptions{History: []*manifest.Manifest{earlier}})
 	require.NoError(t, err)
 	require.Len(t, cuts.FilePieces[0], fileSize/computePieceSize(2*fileSize))
+}
+
+// BenchmarkCutOneFileAgainstHistory is the work that precedes the first piece of a small fix.
+func BenchmarkCutOneFileAgainstHistory(b *testing.B) {
+	earlier := &manifest.Manifest{}
+	var baseFiles []layout.File
+	for index := range manifest.MaxFileCount - 1 {
+		file := manifest.File{Path: fmt.Sprint("directory/", index), Size: int64(2000 + index), Pieces: []int32{int32(index)}}
+		earlier.Files, earlier.Pieces = append(earlier.Files, file), append(earlier.Pieces, manifest.Piece{Size: int(file.Size)})
+		baseFiles = append(baseFiles, layout.File{Path: file.Path, Size: file.Size})
+	}
+	listing, err := ListDirectory(b.Context(), writeTree(b, map[string]string{"config.json": "{}"}), ListOptions{})
+	require.NoError(b, err)
+	for b.Loop() {
+		_, err := listing.Cut(b.Context(), CutOptions{BaseFiles: baseFiles, History: slices.Repeat([]*manifest.Manifest{earlier}, 8)})
+		require.NoError(b, err)
+	}
 }

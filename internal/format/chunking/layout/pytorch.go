@@ -48,7 +48,8 @@ type storageFinder struct {
 // result is empty if archive has no valid data.pkl.
 func readPyTorchStorages(archive *zip.Reader) map[string]pyTorchStorage {
 	index := slices.IndexFunc(archive.File, func(member *zip.File) bool { return path.Base(member.Name) == "data.pkl" })
-	if index < 0 || archive.File[index].UncompressedSize64 > maxPickleSize {
+	// PyTorch never compresses it, and inflating would escape the limit on reads.
+	if index < 0 || archive.File[index].Method != zip.Store || archive.File[index].UncompressedSize64 > maxPickleSize {
 		return nil
 	}
 	member := archive.File[index]

@@ -28,9 +28,9 @@ func parseTar(file *io.SectionReader) ([]Tensor, error) {
 	for range maxTarMemberCount {
 		header, err := archive.Next()
 		switch {
-		case errors.Is(err, io.EOF) && file.Size() >= dataEnd+tarBlockSize:
+		case errors.Is(err, io.EOF) && hasTarTrailer(file, dataEnd):
 			return tensors, nil
-		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF): // An archive ends with an empty block.
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 			return nil, errTruncated
 		case err != nil && !errors.Is(err, tar.ErrInsecurePath): // Names are never used as paths here.
 			return nil, err
@@ -51,6 +51,15 @@ func parseTar(file *io.SectionReader) ([]Tensor, error) {
 		}
 	}
 	return tensors, nil
+}
+
+// hasTarTrailer reports whether the last block read is the empty one that closes
+// an archive. tar.Reader also reports a clean end after a member or a PAX header.
+func hasTarTrailer(file *io.SectionReader, dataEnd int64) bool {
+	end, _ := file.Seek(0, io.SeekCurrent)
+	var block [tarBlockSize]byte
+	_, err := file.ReadAt(block[:], end-tarBlockSize)
+	return err == nil && end-tarBlockSize >= dataEnd && end%tarBlockSize == 0 && block == [tarBlockSize]byte{}
 }
 
 // isSparseMember reports whether header.Size exceeds the size in the archive.

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -218,12 +219,13 @@ func encodeNeMo(metadata string, tensors []Tensor) []byte {
 	return EncodeTar([]Tensor{{Name: "./model_config.yaml", Data: []byte(metadata)}, {Name: "./model_weights.ckpt", Data: encodePyTorch("", tensors)}})
 }
 
-// EncodeTar returns a tar archive with one file for each of members.
+// EncodeTar returns a tar archive with one file for each of members. As with
+// Python's tarfile, each has a PAX header for its fractional time.
 func EncodeTar(members []Tensor) []byte {
 	var file bytes.Buffer
 	archive := tar.NewWriter(&file)
 	for _, member := range members {
-		headerErr := archive.WriteHeader(&tar.Header{Name: member.Name, Size: int64(len(member.Data))})
+		headerErr := archive.WriteHeader(&tar.Header{Name: member.Name, Size: int64(len(member.Data)), ModTime: time.Unix(1, 1), Format: tar.FormatPAX})
 		_, err := archive.Write(member.Data)
 		panicOnError(errors.Join(headerErr, err))
 	}
