@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,43 @@ func TestPublishLeavesOutOrRefusesMistakes(t *testing.T) {
 	require.Contains(t, result.Stderr, "Skipped .git")
 	require.Contains(t, result.Stderr, "Excluded 1 path matching *.log")
 	fleet.RequireActive(expected)
+}
+
+func TestPieceSizeFollowsHeldContentAcrossReleasesAndChannels(t *testing.T) {
+	t.Parallel()
+	const pieceSize = 128 << 10 // the default just above 512 MiB, and twice that of the model alone
+	fleet, model := StartFleet(t, 0), GenerateBytes(1, largeSize)
+	large := WriteFiles(t, map[string][]byte{"model.bin": model, "zeros": nil})
+	require.NoError(t, os.Truncate(filepath.Join(large, "zeros"), 512<<20))
+	mustPublish(t, fleet, large, "--name", "large")
+	mustPublish(t, fleet, WriteRelease(t, 2, 1000), "--name", "tiny", "--stage")
+
+	model[0]++
+	fixed := WriteFiles(t, map[string][]byte{"renamed.bin": model})
+	first := mustPublish(t, fleet, fixed, "--name", "fixed")
+	require.EqualValues(t, pieceSize, first.UploadBytes)
+	second := mustPublish(t, fleet, fixed, "--name", "copy", "--channel", "other")
+	require.Zero(t, second.UploadBytes)
+	require.Equal(t, first.ManifestDigest, second.ManifestDigest)
+}
+
+func TestEditedArchiveAndGGUFAreNotSentAgain(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	buildSource := func(metadata string, addedRow []byte) string {
+		files := map[string][]byte{}
+		for formatIndex, format := range layouttest.Formats {
+			tensors := []layouttest.Tensor{
+				{Name: "embedding", Data: append(GenerateBytes(byte(2*formatIndex), 512<<10), addedRow...), ColumnCount: 256},
+				{Name: "weight", Data: GenerateBytes(byte(2*formatIndex+1), 512<<10), ColumnCount: 256},
+			}
+			for name, content := range format.EncodeFiles(metadata, tensors) {
+				files[format.Name+"/"+name] = content
+			}
+		}
+		return WriteFiles(t, files)
+	}
+	mustPublish(t, fleet, buildSource("", nil), "--name", "v1")
+	edited := mustPublish(t, fleet, buildSource(strings.Repeat("x", 600), GenerateBytes(99, 512)), "--name", "v2")
+	require.Less(t, edited.UploadBytes, int64(32<<10))
 }

@@ -2,6 +2,8 @@ package chunking
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +83,16 @@ func TestCutChecksTheMergedRelease(t *testing.T) {
 	base := layouttest.OpenFiles(map[string][]byte{"m.index.json": []byte(formatShardIndex("bin")), "1.bin": {1}})
 	require.NoError(t, cutTree(t, map[string]string{"2.bin": ""}, ListOptions{}, CutOptions{BaseFiles: base}))
 	require.ErrorContains(t, cutTree(t, nil, ListOptions{}, CutOptions{BaseFiles: base}), `"2.bin" is missing`)
+}
+
+func TestCutReadsAGraphOfTheBaseOnlyIfItsDataMayHaveChanged(t *testing.T) {
+	format := layouttest.Formats[slices.IndexFunc(layouttest.Formats, func(format layouttest.Format) bool { return format.Name == "onnx-external" })]
+	graph := layouttest.OpenFiles(map[string][]byte{"asr/model.onnx": format.EncodeFiles("", smallTensors)["model.onnx"]})
+	err := cutTree(t, map[string]string{"asr/model.onnx.data": "short"}, ListOptions{}, CutOptions{BaseFiles: graph})
+	require.ErrorContains(t, err, "truncated ONNX external data")
+	err = cutTree(t, nil, ListOptions{}, CutOptions{BaseFiles: graph, DeletedPaths: []string{"asr/model.onnx.data"}})
+	require.ErrorContains(t, err, `"asr/model.onnx.data" is missing`)
+
+	graph[0].Reader = strings.NewReader("") // A read would fail.
+	require.NoError(t, cutTree(t, map[string]string{"asr/config.json": "{}", "vad/weights": "x"}, ListOptions{}, CutOptions{BaseFiles: graph}))
 }

@@ -36,6 +36,8 @@ type CutOptions struct {
 	// BaseFiles belong to the release besides the listed files, and are not cut.
 	// Only small files that refer to other files are read, if they have a Reader.
 	BaseFiles []layout.File
+	// DeletedPaths were in the release that BaseFiles come from.
+	DeletedPaths []string
 }
 
 // Cuts is the division of the listed files into pieces. Slices are in the order of the listing.
@@ -64,7 +66,7 @@ func (l *Listing) Cut(ctx context.Context, options CutOptions) (*Cuts, error) {
 	if err := checkPieceCount(int(l.sizeBytes/int64(pieceSize)), pieceSize); err != nil {
 		return nil, err
 	}
-	tables, err := l.inspectFiles(ctx, options.BaseFiles)
+	tables, err := l.inspectFiles(ctx, options)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package chunking
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -21,6 +22,9 @@ const (
 	maxReferrerSize = 32 << 20
 )
 
+// textExtensions are those of the files that a configuration fix usually changes.
+var textExtensions = []string{".json", ".yaml", ".yml", ".toml", ".pbtxt", ".txt", ".md", ".py"}
+
 // inspection is what the first bytes and the header of a file reveal.
 type inspection struct {
 	defect     string   // why the file is not what its name says, or empty
@@ -28,23 +32,35 @@ type inspection struct {
 }
 
 // inspectFiles returns the tables of the listed files, and checks that the release is complete.
-func (l *Listing) inspectFiles(ctx context.Context, baseFiles []layout.File) ([]layout.Table, error) {
-	tables := make([]layout.Table, len(l.files)+len(baseFiles))
+func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layout.Table, error) {
+	tables := make([]layout.Table, len(l.files)+len(options.BaseFiles))
 	inspections := make([]inspection, len(tables))
-	err := parallel.RunJobs(ctx, getWorkerCount(), len(tables), func(_, index int) (err error) {
-		if index >= len(l.files) {
-			file := baseFiles[index-len(l.files)]
-			if file.Size > maxReferrerSize || !isShardIndex(file.Path) && path.Ext(file.Path) != ".onnx" {
-				file.Reader = nil
-			}
-			tables[index], inspections[index], err = inspectFile(ctx, file)
-			return err
-		}
+	err := parallel.RunJobs(ctx, getWorkerCount(), len(l.files), func(_, index int) error {
 		return l.readFile(index, func(reader io.ReaderAt) (err error) {
 			source := &l.files[index]
 			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
 			return err
 		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	mayHoldChangedData := listDataDirectories(tables[:len(l.files)], options.DeletedPaths)
+	err = parallel.RunJobs(ctx, getWorkerCount(), len(options.BaseFiles), func(_, baseIndex int) (err error) {
+		file, index := options.BaseFiles[baseIndex], len(l.files)+baseIndex
+		isReferrer := isShardIndex(file.Path) || path.Ext(file.Path) == ".onnx" && mayHoldChangedData[path.Dir(file.Path)]
+		if !isReferrer || file.Size > maxReferrerSize {
+			file.Reader = nil
+		} else if file.Reader != nil {
+			// The base is on another machine, so one read replaces one per tensor.
+			content, err := readPrefix(file, file.Size)
+			if err != nil {
+				return err
+			}
+			file.Reader = bytes.NewReader(content)
+		}
+		tables[index], inspections[index], err = inspectFile(ctx, file)
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -56,6 +72,31 @@ func (l *Listing) inspectFiles(ctx context.Context, baseFiles []layout.File) ([]
 	return tables[:len(l.files)], err
 }
 
+// listDataDirectories returns the directories above each changed or deleted file
+// that could be ONNX external data. Other graphs of the base need not be read.
+func listDataDirectories(tables []layout.Table, deletedPaths []string) map[string]bool {
+	paths := slices.Clone(deletedPaths)
+	for _, table := range tables {
+		if table.Format == "" && !slices.Contains(textExtensions, path.Ext(table.Path)) {
+			paths = append(paths, table.Path)
+		}
+	}
+	directories := map[string]bool{}
+	for _, filePath := range paths {
+		for directory := path.Dir(path.Clean(filePath)); !directories[directory]; directory = path.Dir(directory) {
+			directories[directory] = true
+		}
+	}
+	return directories
+}
+
+// readPrefix returns up to limit bytes from the start of file.
+func readPrefix(file layout.File, limit int64) ([]byte, error) {
+	prefix := make([]byte, min(file.Size, limit))
+	_, err := io.ReadFull(io.NewSectionReader(file.Reader, 0, file.Size), prefix)
+	return prefix, err
+}
+
 func inspectFile(ctx context.Context, file layout.File) (layout.Table, inspection, error) {
 	var result inspection
 	if file.Reader != nil {
@@ -63,8 +104,8 @@ func inspectFile(ctx context.Context, file layout.File) (layout.Table, inspectio
 		if isShardIndex(file.Path) {
 			limit = maxReferrerSize
 		}
-		prefix := make([]byte, min(file.Size, limit))
-		if _, err := io.ReadFull(io.NewSectionReader(file.Reader, 0, file.Size), prefix); err != nil {
+		prefix, err := readPrefix(file, limit)
+		if err != nil {
 			return layout.Table{}, result, err
 		}
 		result.defect = findDefect(file.Path, prefix)

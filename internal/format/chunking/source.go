@@ -73,7 +73,7 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 		if entries, emptyDirectories, err = base.mergeListing(l); err != nil {
 			return nil, err
 		}
-		options.BaseFiles = base.openFiles(entries)
+		options.BaseFiles, options.DeletedPaths = base.openFiles(entries), base.DeletedPaths
 	}
 	cuts, err := l.Cut(ctx, options)
 	if err != nil {
