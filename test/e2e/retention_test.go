@@ -138,10 +138,10 @@ func TestFixTakesOverTheReleaseThatItSupersedes(t *testing.T) {
 			fleet.MustRun("publish", source, "--name", "v3", "--stage", "--wait")
 		},
 		"downloading": func(fleet *Fleet, source string) {
-			fleet.MustRun("limit", "--rack-uplink", "16Mbit")
+			fleet.MustRun("limit", "--rack-uplink", "24Mbit")
 			fleet.MustRun("publish", source, "--name", "v3", "--copies", "1")
 			fleet.WaitUntilServers("has part of v3", func(server ServerStatus) bool {
-				return server.ActiveRelease == "v3" || server.State == "downloading" && server.VerifiedBytes > retainedSize/3
+				return server.ActiveRelease == "v3" || server.State == "downloading" && server.VerifiedBytes > retainedSize*6/10
 			})
 			fleet.MustRun("pause")
 		},
