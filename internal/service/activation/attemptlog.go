@@ -20,8 +20,6 @@ import (
 
 const (
 	attemptFileName = "attempts.pb"
-	// saveInterval merges the syncs that the attempts of a rack cause.
-	saveInterval = 100 * time.Millisecond
 	// saveRetryDelay applies after a disk error.
 	saveRetryDelay = 5 * time.Second
 	// maxRolloutCount bounds the rollouts of a log. Only those of records that
@@ -67,7 +65,9 @@ func OpenAttemptLog(stateDirectory string, getState func() record.State, logger 
 func (l *AttemptLog) Run(ctx context.Context) {
 	var lastError error
 	for ctx.Err() == nil && l.saveRequests.Wait(ctx) {
-		err, delay := l.save(), saveInterval
+		startedAt := time.Now()
+		err := l.save()
+		delay := time.Since(startedAt) // leaves the disk to others half of the time
 		if err != nil {
 			if lastError == nil {
 				l.logger.Warn("activation attempts not saved; retrying", "error", err)

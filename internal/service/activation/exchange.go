@@ -20,6 +20,8 @@ const (
 
 	// callTimeout is how long a node may take to answer before it counts as silent.
 	callTimeout = 2 * time.Second
+	// reconnectTimeout applies instead to a tracker whose last call has timed out.
+	reconnectTimeout = 500 * time.Millisecond
 	// failureTimeout applies instead if silence counts as a failure, since loading a model can stall a host.
 	failureTimeout = 5 * time.Second
 	// probationDuration is how long after its hook a server's silence still counts as a failure.
@@ -33,8 +35,9 @@ func newPeerKey(node topology.Member) peerKey { return peerKey{name: node.Name, 
 
 // peerState is the last that this server has heard of a rack peer or a tracker.
 type peerState struct {
-	isSilent bool // the last call failed, and the peer has not called since
-	phase    activationpb.Phase
+	isSilent    bool // the last call failed, and the peer has not called since
+	hasTimedOut bool // that call failed by its timeout, so awaiting the next would be slow
+	phase       activationpb.Phase
 	// reloadedAt is when the peer was last seen in phaseReloading.
 	reloadedAt time.Time
 }
@@ -65,7 +68,7 @@ func (g *ReloadGroup) Announce(position record.Position) {
 // HandleRequest answers another server.
 func (g *ReloadGroup) HandleRequest(request *activationpb.ReloadMessage) *activationpb.ReloadMessage {
 	if caller, isKnown := g.config.GetFleet().FindMember(request.GetNodeName()); isKnown {
-		g.updatePeer(caller, request)
+		g.updatePeer(caller, request, false)
 	}
 	g.mergeAttempts(request.GetAttemptList())
 	g.wake.Notify()
@@ -78,20 +81,21 @@ func (g *ReloadGroup) buildMessage(key rolloutKey, request *activationpb.ReloadM
 	return &activationpb.ReloadMessage{NodeName: g.config.Self.Name, Phase: g.phase, AttemptList: g.config.Attempts.encodeShared(key, g.config.Self, request)}
 }
 
-// exchangeWithAll calls nodes, and returns how many of them claim a slot. It does not
-// wait for a node that is known to be silent, which calls every peer before it reloads.
+// exchangeWithAll calls nodes, and returns how many of them claim a slot.
 func (g *ReloadGroup) exchangeWithAll(ctx context.Context, request turn, nodes []topology.Member) (claimCount int) {
 	message := g.buildMessage(request.key, nil)
 	var awaitedCalls sync.WaitGroup
 	var claims atomic.Int64
 	for _, node := range nodes {
-		observed, timeout := g.findObservedAttempt(request, node), callTimeout
-		if observed != (attempt{}) {
+		observed, timeout, calls := g.findObservedAttempt(request, node), callTimeout, &awaitedCalls
+		switch {
+		case observed != (attempt{}):
 			timeout = failureTimeout
-		}
-		calls := &awaitedCalls
-		if g.getPeer(node).isSilent && observed == (attempt{}) {
-			calls = &g.calls
+		case !g.getPeer(node).hasTimedOut:
+		case request.isSwitch() && node.Name == "" && !g.canReachTracker():
+			timeout = reconnectTimeout // A tracker does not announce its return.
+		default:
+			calls = &g.calls // A server that returns calls every peer before it reloads.
 		}
 		calls.Go(func() {
 			response := g.exchangeWith(ctx, node, message, timeout)
@@ -131,7 +135,7 @@ func (g *ReloadGroup) exchangeWith(ctx context.Context, node topology.Member, re
 		response = nil
 	}
 	if ctx.Err() == nil {
-		g.updatePeer(node, response)
+		g.updatePeer(node, response, response == nil && callContext.Err() != nil)
 		g.mergeAttempts(response.GetAttemptList())
 	}
 	return response
@@ -149,14 +153,14 @@ func (g *ReloadGroup) mergeAttempts(list *activationpb.AttemptList) {
 }
 
 // updatePeer records a message from node; nil if node is silent.
-func (g *ReloadGroup) updatePeer(node topology.Member, message *activationpb.ReloadMessage) {
+func (g *ReloadGroup) updatePeer(node topology.Member, message *activationpb.ReloadMessage, hasTimedOut bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	peer := g.peers[newPeerKey(node)]
 	if peer.phase == phaseReloading || message.GetPhase() == phaseReloading {
 		peer.reloadedAt = time.Now()
 	}
-	peer.isSilent, peer.phase = message == nil, message.GetPhase()
+	peer.isSilent, peer.hasTimedOut, peer.phase = message == nil, hasTimedOut, message.GetPhase()
 	g.peers[newPeerKey(node)] = peer
 }
 
@@ -182,6 +186,10 @@ func (g *ReloadGroup) listPeersInPhase(phases ...activationpb.Phase) []topology.
 		peer, isKnown := g.peers[newPeerKey(member)]
 		return !isKnown || peer.isSilent || !slices.Contains(phases, peer.phase)
 	})
+}
+
+func (g *ReloadGroup) canReachTracker() bool {
+	return slices.ContainsFunc(g.listTrackers(), func(tracker topology.Member) bool { return !g.getPeer(tracker).isSilent })
 }
 
 // listTrackers returns the trackers as members without a name.

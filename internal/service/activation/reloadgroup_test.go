@@ -184,6 +184,19 @@ func TestFailuresInSeveralRacksHaltTheFleet(t *testing.T) {
 	}
 }
 
+func TestTrackerThatHasReturnedIsAskedBeforeASwitch(t *testing.T) {
+	runInVirtualTime(t, "three racks", testFleetConfig{rackSizes: []int{1, 1, 1}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		late := fleet.servers[2]
+		late.group.updatePeer(topology.Member{Address: testTrackerAddress}, nil, true)
+		late.isDown.Store(true)
+		rollout := testRollout{sequence: 1, getBehavior: behaveEverywhere(hookFails)}
+		require.Equal(t, 2, fleet.runRollout(rollout).switchCount)
+		late.isDown.Store(false)
+		require.Zero(t, fleet.runRollout(rollout).switchCount)
+	})
+}
+
 func TestFailuresInOneRackHaltNoOther(t *testing.T) {
 	runInVirtualTime(t, "two racks", testFleetConfig{rackSizes: []int{4, 4}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
 		t.Helper()
@@ -223,11 +236,13 @@ func TestRolloutDuration(t *testing.T) {
 	for name, test := range map[string]struct {
 		config            testFleetConfig
 		deadCount         int
+		maxDelay          time.Duration
 		expectedHookCount int
 	}{
-		"slow start":                      {config: testFleetConfig{rackSizes: []int{40}}, expectedHookCount: 5},
-		"no slow start":                   {config: testFleetConfig{rackSizes: []int{40}, neverHalts: true}, expectedHookCount: 4},
-		"dead servers and a dead tracker": {config: testFleetConfig{rackSizes: []int{40}, hasTracker: true}, deadCount: 4, expectedHookCount: 5},
+		"slow start":    {config: testFleetConfig{rackSizes: []int{40}}, expectedHookCount: 5},
+		"no slow start": {config: testFleetConfig{rackSizes: []int{40}, neverHalts: true}, expectedHookCount: 4},
+		"dead servers":  {config: testFleetConfig{rackSizes: []int{40}}, deadCount: 4, expectedHookCount: 5},
+		"dead tracker":  {config: testFleetConfig{rackSizes: []int{40}, hasTracker: true}, expectedHookCount: 5, maxDelay: 5 * reconnectTimeout},
 	} {
 		runInVirtualTime(t, name, test.config, func(t *testing.T, fleet *testFleet) {
 			t.Helper()
@@ -237,7 +252,7 @@ func TestRolloutDuration(t *testing.T) {
 			}
 			actual := fleet.runRollout(testRollout{sequence: 1, getDownloadTime: func(int) time.Duration { return downloadTime }})
 			t.Logf("%s after the download, with %d calls per server", actual.duration-downloadTime, fleet.callCount.Load()/40)
-			require.Less(t, actual.duration-downloadTime, time.Duration(test.expectedHookCount)*testHookDuration+callTimeout)
+			require.Less(t, actual.duration-downloadTime, time.Duration(test.expectedHookCount)*testHookDuration+time.Second+test.maxDelay)
 		})
 	}
 }
