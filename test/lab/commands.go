@@ -49,6 +49,11 @@ func (r *run) joinCommands(ctx context.Context, _ scenario.Step, _ []*testbed.No
 }
 
 func (r *run) publishRelease(ctx context.Context, step scenario.Step, nodes []*testbed.Node) error {
+	if r.scenario.Release.IsCold {
+		if err := r.dropCachedFiles(r.releases[step.Release]); err != nil {
+			return err
+		}
+	}
 	return r.startCommand(ctx, step, nodes, func(ctx context.Context) error {
 		return r.distributor.Publish(ctx, r.releases[step.Release], step)
 	})

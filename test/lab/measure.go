@@ -32,6 +32,7 @@ var metricNames = []string{
 	// Mean CPU use. That of a node includes the packet forwarding that the kernel does on its behalf.
 	"machine_cores", "fleet_cores", "agent_mean_cores", "agent_max_cores", "origin_cores", "tracker_cores", "lab_cores",
 	"agent_peak_mib", "origin_peak_mib", "tracker_peak_mib", "tracker_bytes_per_server",
+	"agent_written_copies", "origin_written_copies",
 }
 
 // snapshot holds every cumulative counter at one time.
@@ -165,7 +166,11 @@ func (r *run) addProcessMetrics(measurement *Measurement, start, end *snapshot, 
 	for _, node := range r.bed.Nodes {
 		cores := (end.usage[node].CPU - start.usage[node].CPU).Seconds() / measurement.Metrics["seconds"]
 		peakMiB := float64(end.usage[node].PeakRSSBytes) / bytesPerMiB
+		writtenCopies := float64(end.usage[node].WrittenBytes-start.usage[node].WrittenBytes) / float64(measurement.ReleaseBytes)
 		measurement.Metrics["fleet_cores"] += cores
+		if node.Role == testbed.RoleOrigin {
+			measurement.raiseMetric("origin_written_copies", writtenCopies)
+		}
 		switch {
 		case node.Role == testbed.RoleOrigin || node.Role == testbed.RoleTracker:
 			measurement.raiseMetric(string(node.Role)+"_cores", cores)
@@ -174,6 +179,7 @@ func (r *run) addProcessMetrics(measurement *Measurement, start, end *snapshot, 
 			measurement.Metrics["agent_mean_cores"] += cores / float64(len(nodes))
 			measurement.raiseMetric("agent_max_cores", cores)
 			measurement.raiseMetric("agent_peak_mib", peakMiB)
+			measurement.raiseMetric("agent_written_copies", writtenCopies)
 		}
 	}
 }

@@ -76,6 +76,11 @@ func (r *Release) linkChangedFiles(parent *Release) error {
 	}
 	for path, file := range r.Tree {
 		if file == parent.Tree[path] {
+			// The parent's copy serves both, which saves the disk a whole release.
+			own := filepath.Join(r.Directory, path)
+			if err := errors.Join(os.Remove(own), os.Link(filepath.Join(parent.Directory, path), own)); err != nil {
+				return err
+			}
 			continue
 		}
 		link := filepath.Join(r.Partial.Directory, path)

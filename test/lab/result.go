@@ -135,6 +135,9 @@ func (m *Measurement) writeReport(report *strings.Builder) {
 		metrics["origin_cores"], metrics["tracker_cores"], metrics["lab_cores"])
 	fmt.Fprintf(report, "  memory   peak agent %.0f MiB, origin %.0f MiB, tracker %.0f MiB\n",
 		metrics["agent_peak_mib"], metrics["origin_peak_mib"], metrics["tracker_peak_mib"])
+	if metrics["origin_written_copies"] > 0 {
+		fmt.Fprintf(report, "  written  at most %.3f copies by a server, %.3f by the origin\n", metrics["agent_written_copies"], metrics["origin_written_copies"])
+	}
 	const linksPerLine = 4
 	report.WriteString("  links    copies in/out of each rack, and A to B/B to A for each site link A:B")
 	for index, link := range m.Links {

@@ -80,6 +80,8 @@ type Release struct {
 	PieceSize Size   `toml:"piece_size" json:"piece_size_bytes,omitempty"`
 	// WeightFiles is the number of large files; 0 is the generator's default.
 	WeightFiles int `toml:"weight_files" json:"weight_files,omitempty"`
+	// IsCold drops the source and the nodes' files from the page cache before each publication.
+	IsCold bool `toml:"cold" json:"cold,omitempty"`
 }
 
 // Channel describes a channel beside the default one. It has one release, of the same name.

@@ -33,16 +33,18 @@ type Node struct {
 }
 
 type process struct {
-	command      *exec.Cmd
-	exited       chan struct{}
-	isKilled     atomic.Bool
-	peakRSSBytes int64 // the last reading
+	command  *exec.Cmd
+	exited   chan struct{}
+	isKilled atomic.Bool
+	// The last readings.
+	peakRSSBytes, writtenBytes int64
 }
 
 // Usage is the cost of the processes of a node.
 type Usage struct {
 	CPU          time.Duration
 	PeakRSSBytes int64
+	WrittenBytes int64 // to disks; zero on tmpfs
 }
 
 // GetSite returns the name of the node's site.
@@ -155,16 +157,22 @@ func (n *Node) ReadUsage() Usage {
 		return Usage{}
 	}
 	cpu := n.process.readCPU(n.IsRunning())
-	return Usage{CPU: n.previousUsage.CPU + cpu, PeakRSSBytes: max(n.previousUsage.PeakRSSBytes, n.process.peakRSSBytes)}
+	return Usage{
+		CPU: n.previousUsage.CPU + cpu, PeakRSSBytes: max(n.previousUsage.PeakRSSBytes, n.process.peakRSSBytes),
+		WrittenBytes: n.previousUsage.WrittenBytes + n.process.writtenBytes,
+	}
 }
 
-// readCPU returns the CPU time of the process, and refreshes peakRSSBytes.
+// readCPU returns the CPU time of the process, and refreshes peakRSSBytes and writtenBytes.
 func (p *process) readCPU(isRunning bool) time.Duration {
 	if isRunning {
 		processID := p.command.Process.Pid
 		if proc, err := procfs.NewProc(processID); err == nil {
 			if status, err := proc.NewStatus(); err == nil {
 				p.peakRSSBytes = max(p.peakRSSBytes, int64(status.VmHWM))
+			}
+			if counters, err := proc.IO(); err == nil {
+				p.writtenBytes = int64(counters.WriteBytes)
 			}
 		}
 		// This is clock_getcpuclockid(3). It has nanosecond resolution, which /proc lacks.
