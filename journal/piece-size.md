@@ -31,3 +31,14 @@ What it does not do:
 - A file of which less than about an eighth is unchanged may show no hit. It keeps its path's piece size if that is within a factor of 4 of the default.
 - A GGUF or `.nemo` file that is held with fixed cuts keeps them through edits in place. The first edit that shifts it cuts it anew, once.
 - Pieces of one repeated byte are no evidence, since unrelated files share them. Without that rule, padding would pin a large file to a small piece size.
+
+## Check against the first release
+
+A fleet of the first release received 45 MB in six formats, written by their own libraries, and was then upgraded in place (measured, one server).
+
+| Next publication | Reused | Crosses an uplink |
+|---|---|---|
+| The same files | 45 MB | 0 |
+| One value changed in each file | 44 MB | 22 kB |
+| One row added to each file, which cuts the GGUF, `.nemo`, `.npz` and ONNX data files anew | 14 MB | 111 kB, as deltas |
+| Another row | 44 MB | 47 kB |

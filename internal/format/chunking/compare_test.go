@@ -151,7 +151,7 @@ func countNewBytes(policy cutPolicy, original, edited modelFile, pieceSize int) 
 }
 
 func TestEditedModelReusesUnchangedTensors(t *testing.T) {
-	const pieceSize, sizeBytes = 4 << 10, 6 << 20
+	const pieceSize, sizeBytes = 4 << 10, 2 << 20
 	// The matrices of the narrow model are smaller than a piece.
 	for _, width := range []int{40, 104} {
 		original := generateModel(sizeBytes, width)

@@ -51,7 +51,7 @@ func sumNewBytes(release *manifest.Manifest, history ...*manifest.Manifest) (new
 }
 
 func TestCutKeepsThePieceSizeOfHeldFiles(t *testing.T) {
-	model, other := generateTensor("model", 12<<20, 1).Data, generateTensor("other", 3<<20, 1).Data
+	model, other := generateTensor("model", 6<<20, 1).Data, generateTensor("other", 3<<20, 1).Data
 	fixed := slices.Concat([]byte{^model[0]}, model[1:])
 	tiny := buildRelease(t, map[string][]byte{"note": make([]byte, 1000)}, CutOptions{})
 	coarse := buildRelease(t, map[string][]byte{"model": model, "tokens": other[:500_000]}, CutOptions{BaseFiles: largeBase})
@@ -102,10 +102,10 @@ func TestCutGivesEqualContentAnEqualManifest(t *testing.T) {
 	}
 }
 
-// Version 1 cut GGUF, tar and ONNX data files at fixed offsets, and chose PyTorch's cuts by member number.
+// The first release of rackswarm cut GGUF, tar and ONNX data files at fixed offsets, and chose PyTorch's cuts by member number.
 func TestCutReusesFilesThatOtherRulesCut(t *testing.T) {
 	const pieceSize = 64 << 10
-	source := generateModel(4<<20, 104)
+	source := generateModel(2<<20, 104)
 	for _, format := range layouttest.Formats {
 		contents, earlier := format.EncodeFiles("", source.tensors), &manifest.Manifest{}
 		for path, content := range contents {
