@@ -122,11 +122,17 @@ func TestKeyRotationRecoversFromHighestSequenceNumber(t *testing.T) {
 	require.NoError(t, err)
 	state := head.Newest.State.Clone()
 	state.Position.Sequence, state.Position.Nonce = math.MaxUint64, math.MaxUint64
-	*state.GetChannel(record.DefaultChannel).Active = state.GetChannel(record.DefaultChannel).Recent[slices.IndexFunc(state.GetChannel(record.DefaultChannel).Recent, func(release record.Release) bool { return release.Name == "unauthorized" })]
-	state.GetChannel(record.DefaultChannel).Active.Position = state.Position
+	channel := state.GetChannel(record.DefaultChannel)
+	*channel.Active = channel.Recent[slices.IndexFunc(channel.Recent, func(release record.Release) bool { return release.Name == "unauthorized" })]
+	channel.Active.Position = state.Position
 	highest, err := record.Sign(stolen, state)
 	require.NoError(t, err)
-	require.NoError(t, trackers.SubmitRecord(t.Context(), highest.Envelope))
+	// The group commits no such record, but a tracker takes it as the parent of a proposal, as it would from a node.
+	submitHighest := func() error {
+		_, err := trackers.SubmitRecord(t.Context(), highest, highest, DefaultTimeout)
+		return err
+	}
+	require.NoError(t, submitHighest())
 	fleet.WaitUntilServers("runs the unauthorized release", func(server ServerStatus) bool { return server.ActiveRelease == "unauthorized" })
 	fleet.RequireActive(unauthorized)
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "rotate-key")
@@ -134,14 +140,14 @@ func TestKeyRotationRecoversFromHighestSequenceNumber(t *testing.T) {
 	require.Contains(t, fleet.MustRun("rotate-key").Stdout, `"unauthorized" stays active`)
 	fleet.MustRun("rollback", "v1", "--wait")
 	fleet.RequireActive(legitimate)
-	require.True(t, transport.IsAuthenticationError(trackers.SubmitRecord(t.Context(), highest.Envelope)))
+	require.True(t, transport.IsAuthenticationError(submitHighest()))
 
 	// An emptied tracker learns the rotation from the nodes.
 	fleet.Trackers[0].Kill()
 	fleet.Trackers[0].EraseDataDirectory()
 	fleet.Trackers[0].Start()
 	fleet.WaitUntilRegistered()
-	require.True(t, transport.IsAuthenticationError(trackers.SubmitRecord(t.Context(), highest.Envelope)))
+	require.True(t, transport.IsAuthenticationError(submitHighest()))
 	publishEverywhere(t, fleet, "v2", 3)
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -16,11 +17,21 @@ import (
 func CreateDirectory(tb testing.TB) string {
 	tb.Helper()
 	directory := tb.TempDir()
-	tb.Cleanup(func() { removeTree(tb, directory) })
+	tb.Cleanup(func() { RemoveTree(tb, directory) })
 	return directory
 }
 
-func removeTree(tb testing.TB, directory string) {
+// CopyTree replaces destination with a copy of source that keeps modes, links and times, as a backup does.
+func CopyTree(tb testing.TB, source, destination string) {
+	tb.Helper()
+	require.NoError(tb, os.MkdirAll(destination, 0o700))
+	RemoveTree(tb, destination)
+	output, err := exec.CommandContext(tb.Context(), "cp", "-a", source, destination).CombinedOutput()
+	require.NoError(tb, err, "%s", output)
+}
+
+// RemoveTree removes directory, which may contain read-only directories.
+func RemoveTree(tb testing.TB, directory string) {
 	tb.Helper()
 	require.NoError(tb, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {

@@ -118,7 +118,7 @@ func (n *Node) Start() {
 // EraseDataDirectory gives a stopped node an empty disk.
 func (n *Node) EraseDataDirectory() {
 	n.tb.Helper()
-	removeTree(n.tb, n.DataDirectory)
+	RemoveTree(n.tb, n.DataDirectory)
 }
 
 // RequireActive fails the test unless current has exactly the files of sourceDirectory.

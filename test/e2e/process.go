@@ -43,9 +43,21 @@ type Process struct {
 // Start starts rackswarm with args.
 func Start(tb testing.TB, args ...string) *Process {
 	tb.Helper()
-	process := &Process{tb: tb, command: exec.Command(GetBinaryPath(tb), args...), exited: make(chan struct{})}
+	return StartWith(tb, StartOptions{BinaryPath: GetBinaryPath(tb)}, args...)
+}
+
+// StartOptions select another build of rackswarm, and add to its environment.
+type StartOptions struct {
+	BinaryPath  string
+	Environment []string
+}
+
+// StartWith is Start with options.
+func StartWith(tb testing.TB, options StartOptions, args ...string) *Process {
+	tb.Helper()
+	process := &Process{tb: tb, command: exec.Command(options.BinaryPath, args...), exited: make(chan struct{})}
 	process.command.Stdout, process.command.Stderr = &process.stdout, &process.stderr
-	process.command.Env = buildEnvironment(tb)
+	process.command.Env = append(buildEnvironment(tb), options.Environment...)
 	process.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	process.command.WaitDelay = time.Second // a hook may keep the pipes open
 	require.NoError(tb, process.command.Start())

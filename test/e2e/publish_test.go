@@ -151,11 +151,12 @@ func TestPublishKilledAfterEachStageIsSafeToRepeat(t *testing.T) {
 	}
 }
 
-func TestCommandsNeedOnlyOneTracker(t *testing.T) {
+func TestCommandsNeedOnlyAMajorityOfTrackers(t *testing.T) {
 	t.Parallel()
 	fleet := NewFleet(t)
-	fleet.StartTracker()
-	fleet.StartTracker()
+	for range 3 {
+		fleet.StartTracker()
+	}
 	fleet.StartOrigin("ams")
 	fleet.StartAgent("ams", "r1")
 	fleet.WaitUntilRegistered()

@@ -108,8 +108,7 @@ func TestRetentionOnServerAndOrigin(t *testing.T) {
 	fleet.MustRun("rollback", "v2", "--wait") // only the origin retained it
 	agent.RequireActive(sources["v2"])
 
-	fleet.MustRun("rollback", "v1") // nobody retained it
-	fleet.WaitUntilServers("explains the stall", func(server ServerStatus) bool { return strings.Contains(server.Reason, "waiting for the manifest") })
+	fleet.Run("rollback", "v1").RequireFailure(t, 1, "no node is known to hold it")
 	agent.RequireActive(sources["v2"])
 }
 

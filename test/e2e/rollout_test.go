@@ -37,7 +37,7 @@ func TestWaitNamesPendingServerUntilTimeoutOrSupersession(t *testing.T) {
 
 func TestTrackerRestartDoesNotEndWaitEarly(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 2)
+	fleet := StartFleet(t, 3) // an emptied tracker needs a majority of them
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
 	fleet.Agents[1].SendSignal(syscall.SIGSTOP)
 	source := WriteRelease(t, 2, smallSize)

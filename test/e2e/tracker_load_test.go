@@ -58,12 +58,17 @@ func BenchmarkTrackerLoad(b *testing.B) {
 	usage := load.measure(func() { time.Sleep(loadPhaseTime) })
 	b.ReportMetric(usage.cpuSeconds/usage.seconds, "idle-cores")
 
-	signed, err := record.Sign(operator, record.State{
-		Position: record.Position{Sequence: 1}, Channels: map[string]record.Channel{record.DefaultChannel: {Active: &record.Release{Name: "v1", ManifestSize: 1, SizeBytes: loadReleaseSize}}},
-	})
+	load.fleet.MustRun("limit", "--site-link", "100Gbit") // forms the group
+	head, err := load.client.GetHead(b.Context())
 	require.NoError(b, err)
+	state := head.Newest.State.Clone()
+	state.Position.Sequence, state.ParentDigest = state.Position.Sequence+1, head.Newest.Digest
+	state.Channels[record.DefaultChannel] = record.Channel{Active: &record.Release{Name: "v1", ManifestSize: 1, SizeBytes: loadReleaseSize}}
+	signed, err := record.Sign(operator, state)
+	require.NoError(b, err)
+	time.Sleep(5 * time.Second) // the nodes store the earlier records
 	usage = load.measure(func() {
-		b.ReportMetric(load.broadcastRecord(signed).Seconds(), "record-s")
+		b.ReportMetric(load.broadcastRecord(head.Newest, signed).Seconds(), "record-s")
 		end := time.Now().Add(loadPhaseTime)
 		require.NoError(b, load.client.WatchSnapshots(b.Context(), trackerclient.WatchOptions{}, func(*fleetstatus.Snapshot) (bool, error) {
 			return time.Now().After(end), nil
@@ -142,13 +147,14 @@ func (l *trackerLoad) simulateReport(rackIndex int) fleetstatus.Report {
 }
 
 // broadcastRecord returns the time until every node has verified and synced signed.
-func (l *trackerLoad) broadcastRecord(signed *record.Record) time.Duration {
+func (l *trackerLoad) broadcastRecord(parent, signed *record.Record) time.Duration {
 	var accepted []<-chan struct{}
 	for _, ledger := range l.ledgers {
 		accepted = append(accepted, ledger.WatchChanges())
 	}
 	start := time.Now()
-	require.NoError(l.b, l.client.SubmitRecord(l.b.Context(), signed.Envelope))
+	_, err := l.client.SubmitRecord(l.b.Context(), parent, signed, DefaultTimeout)
+	require.NoError(l.b, err)
 	for _, changed := range accepted {
 		<-changed
 	}

@@ -45,7 +45,7 @@ func TestUnreachableServerStaysListedUntilRemoved(t *testing.T) {
 
 func TestEmptiedTrackerRecoversRecordsAndServers(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 2)
+	fleet := StartFleet(t, 3) // an emptied tracker needs a majority of them
 	fleet.MustRun("publish", WriteRelease(t, 1, 100_000), "--name", "v1", "--wait")
 	fleet.MustRun("publish", WriteRelease(t, 2, 100_000), "--name", "v2", "--wait")
 	fleet.Agents[1].Kill()
@@ -55,7 +55,7 @@ func TestEmptiedTrackerRecoversRecordsAndServers(t *testing.T) {
 
 	status := fleet.GetStatus()
 	require.Equal(t, "v2", status.TargetRelease)
-	require.Len(t, status.Servers, 2)
+	require.Len(t, status.Servers, 3)
 	fleet.Run("rollback", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "agent-2")
 
 	var history fleetstatus.History

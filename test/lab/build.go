@@ -11,14 +11,14 @@ import (
 	"path/filepath"
 )
 
-// clockOffsetVariable holds a duration that a binary built with clock skew adds to its wall clock.
-const clockOffsetVariable = "LAB_CLOCK_OFFSET"
+// ClockOffsetVariable holds a duration that a binary built with clock skew adds to its wall clock.
+const ClockOffsetVariable = "LAB_CLOCK_OFFSET"
 
 // skewedNow replaces time.Now. Linux has no namespace for the wall clock, and Go
 // reads it without the C library, so only a rebuild can skew one process.
 const skewedNow = `
 var labClockOffset = func() int64 {
-	text, _ := syscall.Getenv("` + clockOffsetVariable + `")
+	text, _ := syscall.Getenv("` + ClockOffsetVariable + `")
 	offset, _ := ParseDuration(text)
 	return int64(offset / Second)
 }()

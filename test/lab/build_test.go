@@ -20,7 +20,7 @@ func TestClockOverlaySkewsOnlyTheWallClock(t *testing.T) {
 	require.NoError(t, os.WriteFile(sourcePath, []byte(source), 0o600))
 
 	command := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlayPath, sourcePath)
-	command.Env = append(os.Environ(), "CGO_ENABLED=0", clockOffsetVariable+"=-6h")
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", ClockOffsetVariable+"=-6h")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, string(output))
 	var wallSeconds, elapsedHours int64

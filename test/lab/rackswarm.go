@@ -69,7 +69,7 @@ func (r *rackswarm) buildEnvironment(node *testbed.Node) []string {
 	}
 	for pattern, offset := range r.bed.Scenario.Fleet.ClockOffsets {
 		if scenario.MatchName([]string{pattern}, node.Name) {
-			environment = append(environment, clockOffsetVariable+"="+offset.String())
+			environment = append(environment, ClockOffsetVariable+"="+offset.String())
 		}
 	}
 	return environment

@@ -13,7 +13,7 @@ type rootCommand struct {
 	Version kong.VersionFlag `env:"-" help:"Print the version and exit."`
 
 	// Commands that run a node.
-	Tracker trackerCommand `cmd:"" group:"Nodes:" help:"Run a tracker: membership, the newest record, status and the dashboard."`
+	Tracker trackerCommand `cmd:"" group:"Nodes:" help:"Run a tracker: membership, the order of commands, status and the dashboard."`
 	Origin  originCommand  `cmd:"" group:"Nodes:" help:"Run an origin: accept publications, seed them and retain releases."`
 	Agent   agentCommand   `cmd:"" group:"Nodes:" help:"Run an agent: download, verify, serve and activate releases."`
 
@@ -31,6 +31,9 @@ type rootCommand struct {
 	Releases releasesCommand `cmd:"" group:"Inspection:" help:"Show who published, activated or rolled back what, and when."`
 	Report   reportCommand   `cmd:"" group:"Inspection:" help:"Show how the rollout of a release went, and what limited it."`
 	Verify   verifyCommand   `cmd:"" group:"Inspection:" help:"Rehash the active release of a data directory, offline."`
+
+	// Commands that manage the tracker group.
+	Trackers trackersCommand `cmd:"" group:"Trackers:" help:"List, add, remove or recover the members of the tracker group."`
 
 	// Commands that manage credentials.
 	Init        initCommand        `cmd:"" group:"Credentials:" help:"Create the credentials of a new fleet."`

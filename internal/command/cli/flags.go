@@ -49,7 +49,7 @@ type dataDirectoryFlags struct {
 
 // trackerFlags are embedded by commands that contact the trackers.
 type trackerFlags struct {
-	Tracker addressList `help:"Tracker address. Repeatable; any one reachable tracker is enough." placeholder:"HOST:PORT" required:""`
+	Tracker addressList `help:"Tracker address. Repeatable: list every tracker of the fleet." placeholder:"HOST:PORT" required:""`
 }
 
 // addressList is a repeatable flag of HOST:PORT values.

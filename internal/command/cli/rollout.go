@@ -66,7 +66,10 @@ func (f rolloutFlags) followRollout(ctx context.Context, environment *environmen
 	startTime := time.Now()
 	rollout, err := start(ctx, commander)
 	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("%w: %w", context.Cause(ctx), operator.ErrOutcomeUnknown)
+		if !errors.Is(err, operator.ErrUnchanged) {
+			err = operator.ErrOutcomeUnknown
+		}
+		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
 	}
 	if err == nil {
 		err = environment.printResult("", rolloutResult{

@@ -1,57 +1,17 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 )
-
-// RollBack makes the earlier release called name active again. It works without an origin.
-func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) {
-	release, err := o.findRelease(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	newest, err := o.changeChannel(ctx, func(channel *channelEdit) error { return channel.rollBackTo(*release) })
-	if err != nil {
-		return nil, err
-	}
-	return newRollout(newest.State, o.channel, name, nil), nil
-}
-
-// findRelease returns the committed release called name, from the newest record or the trackers' history.
-func (o *Operator) findRelease(ctx context.Context, name string) (*record.Release, error) {
-	head, err := o.trackers.GetHead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	channel := head.Newest.GetState().GetChannel(o.channel)
-	if release := findRecent(channel, name); release != nil {
-		return release, nil
-	}
-	history, err := o.trackers.ListRecords(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, stored := range slices.Backward(history) {
-		if release := findRecent(stored.State.GetChannel(o.channel), name); release != nil {
-			return release, nil
-		}
-	}
-	if len(channel.Recent) == 0 {
-		return nil, fmt.Errorf("unknown release %q: no release has been published in channel %q", name, o.channel)
-	}
-	var names []string
-	for _, release := range channel.Recent {
-		names = append(names, fmt.Sprintf("%q", release.Name))
-	}
-	return nil, fmt.Errorf("unknown release %q: the recent releases are %s", name, strings.Join(names, ", "))
-}
 
 // ClearHalt lets a rollout continue that failed activations have halted.
 func (o *Operator) ClearHalt(ctx context.Context) (*Rollout, error) {
@@ -69,10 +29,10 @@ func (o *Operator) ClearHalt(ctx context.Context) (*Rollout, error) {
 // Activate switches the servers that match a selector, or every server if there
 // is no selector, to the staged release called name.
 func (o *Operator) Activate(ctx context.Context, name string, selectors []record.Selector) (*Rollout, error) {
-	if err := o.checkSelectors(ctx, selectors); err != nil {
-		return nil, err
-	}
-	newest, err := o.changeChannel(ctx, func(channel *channelEdit) error { return channel.activateStaged(name, selectors) })
+	checkSelectors := sync.OnceValue(func() error { return o.checkSelectors(ctx, selectors) })
+	newest, err := o.changeChannel(ctx, func(channel *channelEdit) error {
+		return cmp.Or(checkSelectors(), channel.activateStaged(name, selectors))
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -84,13 +44,13 @@ func (o *Operator) checkSelectors(ctx context.Context, selectors []record.Select
 	if len(selectors) == 0 {
 		return nil
 	}
-	fleet, err := o.trackers.GetStatus(ctx)
+	snapshot, err := o.trackers.GetSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	var problems []error
 	for _, selector := range selectors {
-		if !slices.ContainsFunc(fleet.Servers, func(server fleetstatus.Node) bool { return selector.Matches(server.GetMember()) }) {
+		if !slices.ContainsFunc(snapshot.ListServers(o.channel), func(server *fleetstatus.NodeStatus) bool { return selector.Matches(server.Member) }) {
 			problems = append(problems, fmt.Errorf("no known server matches %s", describeSelector(selector)))
 		}
 	}

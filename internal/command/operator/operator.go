@@ -1,11 +1,10 @@
 // Package operator implements the commands that change the desired state of a
 // fleet: publish, activate, rollback, limit, pause, resume and key management.
 //
-// Each command derives a state from the newest record, signs it, and commits it
-// by compare-and-swap at the origin; after a conflict it derives the state again.
-// Only publish needs the origin: the others fall back to the trackers. A command
-// whose effect is already in the newest record issues nothing, so every command
-// is safe to repeat. An Operator runs one command at a time.
+// Each command derives a state from the newest record, signs it, and has the tracker
+// group commit it by compare-and-swap; after a conflict it derives the state again.
+// Only publish needs an origin. Every command is safe to repeat. An Operator runs
+// one command at a time.
 package operator
 
 import (
@@ -14,6 +13,7 @@ import (
 	"io"
 	"os"
 	"os/user"
+	"sync"
 
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
@@ -24,7 +24,10 @@ import (
 var (
 	// ErrSuperseded reports that a later command has replaced the effect of this one.
 	ErrSuperseded = errors.New("superseded")
-	// ErrOutcomeUnknown reports a failure after a signed record may have reached the fleet.
+	// ErrUnchanged reports that the trackers were unavailable before the command submitted its record.
+	ErrUnchanged = errors.New("nothing was changed")
+	// ErrOutcomeUnknown reports a failure after a signed record may have reached the
+	// trackers. It may still be committed, until any other record is.
 	ErrOutcomeUnknown = errors.New("the outcome is unknown, and the command is safe to repeat")
 )
 
@@ -42,6 +45,7 @@ type Operator struct {
 	dialer           *transport.Dialer
 	trackers         *trackerclient.Client
 	trackerAddresses []string
+	warnOnce         sync.Once // about a record that few servers have stored
 	channel          string
 	progress         *progressPrinter
 }

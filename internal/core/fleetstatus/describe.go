@@ -36,7 +36,7 @@ func (s *Snapshot) describeNodes(channel *Channel, target *record.Release, lists
 			RackIngressBitsPerSecond: limits.RackIngressBitsPerSecond, RackEgressBitsPerSecond: limits.RackEgressBitsPerSecond,
 			SiteLinkBitsPerSecond: limits.SiteLinkBitsPerSecond, CapsChange: s.findChange(subjectCaps), PauseChange: s.findChange(subjectPause),
 		},
-		Origins: []Node{}, Servers: make([]Node, 0, len(s.Nodes)), Links: s.describeLinks(channel), Trackers: s.Trackers,
+		Origins: []Node{}, Servers: make([]Node, 0, len(s.Nodes)), Links: s.describeLinks(channel), Trackers: s.Trackers, Group: s.Group,
 	}
 	if target != nil {
 		fleet.TargetRelease, fleet.TargetSizeBytes = target.Name, target.SizeBytes

@@ -49,7 +49,8 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channel string) *Hi
 	for _, signed := range slices.Backward(records) {
 		state := &signed.State
 		entry, release := newHistoryEntry(signed)
-		isStep := state.Action == record.ActionReserve || state.Action == record.ActionWithdraw || state.Action == record.ActionUpload && isListed[entry.Name]
+		isStep := slices.Contains([]record.Action{record.ActionFormGroup, record.ActionReserve, record.ActionWithdraw}, state.Action) ||
+			state.Action == record.ActionUpload && isListed[entry.Name]
 		if isStep || state.ActionChannel != "" && state.ActionChannel != channel {
 			continue
 		}

@@ -22,6 +22,7 @@ type AgedSnapshot struct {
 func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
 	merged := *slices.MaxFunc(current, func(a, b AgedSnapshot) int { return a.State.Position.Compare(b.State.Position) }).Snapshot
 	merged.Nodes, merged.Trackers, merged.RemovedNames = nil, nil, nil
+	merged.Group = selectGroup(current, merged.Group)
 	selection := nodeSelection{}
 	for _, source := range current {
 		merged.Trackers = append(merged.Trackers, source.Trackers...)

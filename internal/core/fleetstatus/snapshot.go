@@ -29,6 +29,7 @@ type Snapshot struct {
 	RackBytesPerSecond int64
 	// Trackers are those whose knowledge the snapshot combines.
 	Trackers []Tracker
+	Group    TrackerGroup
 	// Uptime is the longest time that one of Trackers has run without a pause.
 	Uptime time.Duration
 }
@@ -107,7 +108,9 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 		State: state, RemovedNames: encoded.GetRemovedNames(), Links: decodeLinks(encoded.GetLinks()),
 		RackBytesPerSecond: encoded.GetRackBytesPerSecond(), Uptime: time.Duration(encoded.GetUptimeMilliseconds()) * time.Millisecond,
 		Nodes: make([]NodeStatus, len(encoded.GetNodes())),
+		Group: decodeGroup(encoded.GetGroup()),
 		Trackers: []Tracker{{
+			Problem: encoded.GetGroup().GetProblem(),
 			Address: trackerAddress, DashboardURL: encoded.GetDashboardUrl(),
 			CertificateSerial: encoded.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(encoded.GetCertificateExpiryUnixSeconds()),
 		}},

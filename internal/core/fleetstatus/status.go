@@ -66,7 +66,8 @@ type Fleet struct {
 	Servers          []Node `json:"servers"`
 	Links            []Link `json:"links"`
 	// Trackers lists the trackers whose views the document combines.
-	Trackers []Tracker `json:"trackers"`
+	Trackers []Tracker    `json:"trackers"`
+	Group    TrackerGroup `json:"tracker_group"`
 	// Only Snapshot.DescribeFleet sets the fields below.
 	Channels []ChannelSummary `json:"channels"`
 	Warnings []string         `json:"warnings"`
@@ -83,6 +84,7 @@ type Limits struct {
 
 // Tracker describes a tracker that answered.
 type Tracker struct {
+	Problem              string    `json:"problem"`       // why it cannot commit a record; empty if it can
 	Address              string    `json:"address"`       // as dialed by the client
 	DashboardURL         string    `json:"dashboard_url"` // on the tracker's host; empty if disabled
 	CertificateSerial    string    `json:"certificate_serial"`

@@ -117,6 +117,9 @@ func listFleetRows(fleet *Fleet) [][]string {
 		}
 		rows = append(rows, []string{"Tracker:", description})
 	}
+	if len(fleet.Group.Members) > 1 || fleet.Group.Problem != "" {
+		rows = append(rows, []string{"Group:", fleet.Group.Describe()})
+	}
 	return rows
 }
 

@@ -14,7 +14,7 @@ import (
 
 // ListWarnings describes what an operator should fix although no node has failed.
 func (s *Snapshot) ListWarnings(now time.Time) []string {
-	return slices.Concat([]string{}, s.listLabelWarnings(), s.listCertificateWarnings(now))
+	return slices.Concat([]string{}, s.listTrackerWarnings(), s.listLabelWarnings(), s.listCertificateWarnings(now))
 }
 
 // listLabelWarnings finds labels that differ only in letter case. Each spelling

@@ -30,7 +30,7 @@ func TestLedgerRefusesTheCompetitorOfItsNewestRecord(t *testing.T) {
 	}
 }
 
-func TestForkIsReportedUntilTheNextEpoch(t *testing.T) {
+func TestAnotherHistoryIsRefusedUntilTheNextEpoch(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 	root := signChild(t, fleet, nil)
 	own, other := signChild(t, fleet, root), signChild(t, fleet, root)
@@ -40,13 +40,13 @@ func TestForkIsReportedUntilTheNextEpoch(t *testing.T) {
 		"record without a group": signAt(t, fleet.Operator, 9),
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory := t.TempDir()
-			ledger := openLedger(t, directory, fleet.Node)
+			ledger := openLedger(t, t.TempDir(), fleet.Node)
 			requireAccept(t, ledger, own, true)
 			require.NoError(t, ledger.CheckFork())
-			requireAccept(t, ledger, higher, true)
+			_, err := ledger.Accept(higher.Envelope)
+			require.ErrorIs(t, err, ErrForked)
 			require.ErrorIs(t, ledger.CheckFork(), ErrForked)
-			require.ErrorIs(t, openLedger(t, directory, fleet.Node).CheckFork(), ErrForked)
+			require.Equal(t, []*Record{own, higher}, []*Record{ledger.GetNewest(), ledger.GetCompetitor()})
 
 			requireAccept(t, ledger, signState(t, fleet.Operator, State{Position: Position{Epoch: 1, Sequence: 1}, Trackers: TrackerGroup{ID: 3}}), true)
 			requireAccept(t, ledger, other, false)

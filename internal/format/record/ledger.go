@@ -62,9 +62,8 @@ func OpenLedger(directory string, trusted *credentials.Credentials) (*Ledger, er
 		return nil, fmt.Errorf("open record ledger %s: %w", directory, err)
 	}
 	ledger, snapshot := &Ledger{directory: directory, trusted: trusted}, &ledgerSnapshot{history: history, changed: make(chan struct{})}
-	for index, stored := range history {
+	for _, stored := range history {
 		trusted.Revoke(stored.State.Position.Generation, stored.RevokedSerials)
-		ledger.detectFork(history[max(index-1, 0):index], stored)
 		snapshot.storedPosition = stored.State.Position
 	}
 	ledger.snapshot.Store(snapshot)
@@ -124,7 +123,7 @@ func isIntact(encoded []byte) bool {
 
 // Accept verifies envelope and, if it is above the newest record, makes it
 // durable and then the newest. An error wraps ErrInvalid if the envelope is at fault,
-// ErrForked if it competes with the newest record, and is otherwise a local disk error.
+// ErrForked if it provably belongs to another history, and is otherwise a local disk error.
 func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	if newest := l.GetNewest(); newest != nil && bytes.Equal(newest.Envelope, envelope) {
 		return false, nil // the common case in gossip needs no signature check
@@ -137,9 +136,9 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
 	previous, newest := l.snapshot.Load(), l.GetNewest().GetState()
-	// Whoever has seen the record that lost the compare-and-swap must not be able to substitute it.
-	if found := l.detectFork(previous.history, candidate); found != nil && candidate.State.Position.IsSiblingOf(newest.Position) {
-		return false, found.newError()
+	// Only a new epoch moves a node to another history, which may be behind its own.
+	if err := l.detectFork(candidate); err != nil {
+		return false, err
 	}
 	if candidate.State.Position.Compare(newest.Position) <= 0 {
 		return false, nil
@@ -156,26 +155,18 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	return true, nil
 }
 
-// RetryStore stores the newest record, if it is not on the disk.
+// RetryStore writes the newest record if the last write has failed, and so clears GetStoreError.
 func (l *Ledger) RetryStore() {
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
 	history, newest := l.snapshot.Load().history, l.GetNewest()
-	if l.GetStoredPosition() != newest.GetState().Position && l.storeRecord(newest, history[:len(history)-1]) == nil {
+	if newest != nil && l.GetStoreError() != nil && l.storeRecord(newest, history[:len(history)-1]) == nil {
 		l.replaceSnapshot(history, newest.State.Position)
 	}
 }
 
 func (l *Ledger) replaceSnapshot(history []*Record, storedPosition Position) {
 	close(l.snapshot.Swap(&ledgerSnapshot{history: history, storedPosition: storedPosition, changed: make(chan struct{})}).changed)
-}
-
-func (l *Ledger) detectFork(history []*Record, candidate *Record) *fork {
-	found := findFork(history, candidate)
-	if known := l.fork.Load(); found != nil && (known == nil || ComparePositions(found.first, known.first) > 0) {
-		l.fork.Store(found)
-	}
-	return found
 }
 
 func isShortage(err error) bool {
@@ -255,14 +246,6 @@ func (l *Ledger) GetNewestPosition() Position { return l.GetNewest().GetState().
 // GetStoredPosition returns the position of the highest record on the disk. It is
 // below GetNewestPosition only after AllowUnstored.
 func (l *Ledger) GetStoredPosition() Position { return l.snapshot.Load().storedPosition }
-
-// CheckFork returns ErrForked if the ledger has seen two histories in the epoch of its newest record.
-func (l *Ledger) CheckFork() error {
-	if found := l.fork.Load(); found != nil && found.first.State.Position.hasEpochOf(l.GetNewestPosition()) {
-		return found.newError()
-	}
-	return nil
-}
 
 // GetStoreError returns the disk error of the last attempt to store a newer record, or nil.
 func (l *Ledger) GetStoreError() error {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"strings"
 	"time"
 
 	// The standard library can emit the dictionary as part of incompressible input.
@@ -21,10 +23,11 @@ const StreamProtocol = "rackswarm-tracker/1"
 
 // The paths of the operator API.
 const (
-	PathHead       = "/v1/tracker/head"
-	PathRecords    = "/v1/tracker/records"
-	PathSubmit     = "/v1/tracker/submit"
-	PathRemoveNode = "/v1/tracker/remove-node"
+	PathHead       = "/v2/tracker/head"
+	PathSurvey     = "/v2/tracker/survey"
+	PathRecords    = "/v2/tracker/records"
+	PathSubmit     = "/v2/tracker/submit"
+	PathRemoveNode = "/v2/tracker/remove-node"
 	PathStatus     = "/v2/tracker/status"
 	PathReports    = "/v1/tracker/reports"
 )
@@ -53,6 +56,13 @@ func (x *Settings) GetReportInterval() time.Duration {
 // unreachable. It allows for retransmissions on a saturated uplink.
 func (x *Settings) GetReportTimeout() time.Duration {
 	return 2*x.GetReportInterval() + 3*time.Second
+}
+
+// IsLoopbackAddress reports whether address (HOST:PORT) denotes the host that dials it.
+func IsLoopbackAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip := net.ParseIP(host)
+	return host == "" || strings.EqualFold(host, "localhost") || ip.IsLoopback() || ip.IsUnspecified()
 }
 
 // NewMember converts member to its wire form, without a generation.

@@ -37,10 +37,11 @@ type Snapshot struct {
 	// The rate at which the slowest rack received in the last rollout that measured one.
 	RackBytesPerSecond int64 `protobuf:"varint,7,opt,name=rack_bytes_per_second,json=rackBytesPerSecond,proto3" json:"rack_bytes_per_second,omitempty"`
 	// How long the tracker has run without a pause.
-	UptimeMilliseconds           int64  `protobuf:"varint,8,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
-	DashboardUrl                 string `protobuf:"bytes,9,opt,name=dashboard_url,json=dashboardUrl,proto3" json:"dashboard_url,omitempty"`
-	CertificateSerial            string `protobuf:"bytes,10,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
-	CertificateExpiryUnixSeconds int64  `protobuf:"varint,11,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
+	UptimeMilliseconds           int64        `protobuf:"varint,8,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
+	DashboardUrl                 string       `protobuf:"bytes,9,opt,name=dashboard_url,json=dashboardUrl,proto3" json:"dashboard_url,omitempty"`
+	CertificateSerial            string       `protobuf:"bytes,10,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
+	CertificateExpiryUnixSeconds int64        `protobuf:"varint,11,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
+	Group                        *GroupStatus `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -150,6 +151,13 @@ func (x *Snapshot) GetCertificateExpiryUnixSeconds() int64 {
 		return x.CertificateExpiryUnixSeconds
 	}
 	return 0
+}
+
+func (x *Snapshot) GetGroup() *GroupStatus {
+	if x != nil {
+		return x.Group
+	}
+	return nil
 }
 
 // NodeStatus is the last report of one process.
@@ -341,7 +349,7 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\xb5\x04\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\xee\x04\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +
@@ -354,7 +362,8 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\rdashboard_url\x18\t \x01(\tR\fdashboardUrl\x12-\n" +
 	"\x12certificate_serial\x18\n" +
 	" \x01(\tR\x11certificateSerial\x12E\n" +
-	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\"\xb8\x03\n" +
+	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\x127\n" +
+	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\"\xb8\x03\n" +
 	"\n" +
 	"NodeStatus\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x127\n" +
@@ -391,23 +400,25 @@ var file_internal_format_trackerpb_snapshot_proto_goTypes = []any{
 	(*Change)(nil),         // 2: rackswarm.tracker.v1.Change
 	(*LinkCounter)(nil),    // 3: rackswarm.tracker.v1.LinkCounter
 	(*ReleaseTraffic)(nil), // 4: rackswarm.tracker.v1.ReleaseTraffic
-	(*Member)(nil),         // 5: rackswarm.tracker.v1.Member
-	(*Details)(nil),        // 6: rackswarm.tracker.v1.Details
-	(*Progress)(nil),       // 7: rackswarm.tracker.v1.Progress
+	(*GroupStatus)(nil),    // 5: rackswarm.tracker.v1.GroupStatus
+	(*Member)(nil),         // 6: rackswarm.tracker.v1.Member
+	(*Details)(nil),        // 7: rackswarm.tracker.v1.Details
+	(*Progress)(nil),       // 8: rackswarm.tracker.v1.Progress
 }
 var file_internal_format_trackerpb_snapshot_proto_depIdxs = []int32{
 	1, // 0: rackswarm.tracker.v1.Snapshot.nodes:type_name -> rackswarm.tracker.v1.NodeStatus
 	3, // 1: rackswarm.tracker.v1.Snapshot.links:type_name -> rackswarm.tracker.v1.LinkCounter
 	4, // 2: rackswarm.tracker.v1.Snapshot.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
 	2, // 3: rackswarm.tracker.v1.Snapshot.changes:type_name -> rackswarm.tracker.v1.Change
-	5, // 4: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
-	6, // 5: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
-	7, // 6: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 4: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
+	6, // 5: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
+	7, // 6: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
+	8, // 7: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_snapshot_proto_init() }
@@ -415,6 +426,7 @@ func file_internal_format_trackerpb_snapshot_proto_init() {
 	if File_internal_format_trackerpb_snapshot_proto != nil {
 		return
 	}
+	file_internal_format_trackerpb_group_proto_init()
 	file_internal_format_trackerpb_report_proto_init()
 	file_internal_format_trackerpb_tracker_proto_init()
 	type x struct{}

@@ -74,7 +74,7 @@ func (x RemoveNodeResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RemoveNodeResponse_Outcome.Descriptor instead.
 func (RemoveNodeResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Member is the replicated entry of one node name. The higher generation wins.
@@ -315,8 +315,9 @@ func (x *Topology) GetSiteLinks() []*SiteLink {
 
 // Inventory identifies the replicated state that a node holds.
 type Inventory struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RecordPosition *recordpb.Position     `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the newest record on its disk.
+	RecordPosition *recordpb.Position `protobuf:"bytes,1,opt,name=record_position,json=recordPosition,proto3" json:"record_position,omitempty"`
 	// The XOR of the hashes of the entries in the node's membership table.
 	MembershipDigest uint64 `protobuf:"fixed64,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -372,9 +373,14 @@ type Hello struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// Random, and constant for the life of a process.
-	InstanceId    uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InstanceId uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// The highest version of records that the node reads; 0 means 1.
+	RecordVersion uint32 `protobuf:"varint,3,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
+	// The address that the node has dialed, and all of its --tracker addresses.
+	TrackerAddress      string   `protobuf:"bytes,4,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
+	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -419,6 +425,27 @@ func (x *Hello) GetInstanceId() uint64 {
 		return x.InstanceId
 	}
 	return 0
+}
+
+func (x *Hello) GetRecordVersion() uint32 {
+	if x != nil {
+		return x.RecordVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetTrackerAddress() string {
+	if x != nil {
+		return x.TrackerAddress
+	}
+	return ""
+}
+
+func (x *Hello) GetConfiguredAddresses() []string {
+	if x != nil {
+		return x.ConfiguredAddresses
+	}
+	return nil
 }
 
 // NodeMessage travels from a node to a tracker. An absent field is unchanged,
@@ -734,138 +761,6 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
 }
 
-// Origin is an origin that the tracker knows.
-type Origin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	IsReady       bool                   `protobuf:"varint,2,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Origin) Reset() {
-	*x = Origin{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Origin) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Origin) ProtoMessage() {}
-
-func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
-func (*Origin) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Origin) GetMember() *Member {
-	if x != nil {
-		return x.Member
-	}
-	return nil
-}
-
-func (x *Origin) GetIsReady() bool {
-	if x != nil {
-		return x.IsReady
-	}
-	return false
-}
-
-func (x *Origin) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-// Head is what a command needs before it signs a record.
-type Head struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest signed record; empty if there is none.
-	Envelope []byte    `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	Origins  []*Origin `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
-	// The servers that the tracker knows, and those of them that it reaches.
-	ServerCount          uint32 `protobuf:"varint,3,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
-	ReachableServerCount uint32 `protobuf:"varint,4,opt,name=reachable_server_count,json=reachableServerCount,proto3" json:"reachable_server_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *Head) Reset() {
-	*x = Head{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Head) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Head) ProtoMessage() {}
-
-func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Head.ProtoReflect.Descriptor instead.
-func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Head) GetEnvelope() []byte {
-	if x != nil {
-		return x.Envelope
-	}
-	return nil
-}
-
-func (x *Head) GetOrigins() []*Origin {
-	if x != nil {
-		return x.Origins
-	}
-	return nil
-}
-
-func (x *Head) GetServerCount() uint32 {
-	if x != nil {
-		return x.ServerCount
-	}
-	return 0
-}
-
-func (x *Head) GetReachableServerCount() uint32 {
-	if x != nil {
-		return x.ReachableServerCount
-	}
-	return 0
-}
-
 // Records is a list of signed records in ascending order.
 type Records struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -876,7 +771,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +783,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,56 +796,12 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Records) GetEnvelopes() [][]byte {
 	if x != nil {
 		return x.Envelopes
-	}
-	return nil
-}
-
-type SubmitRecordRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Envelope      []byte                 `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SubmitRecordRequest) Reset() {
-	*x = SubmitRecordRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SubmitRecordRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SubmitRecordRequest) ProtoMessage() {}
-
-func (x *SubmitRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SubmitRecordRequest.ProtoReflect.Descriptor instead.
-func (*SubmitRecordRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *SubmitRecordRequest) GetEnvelope() []byte {
-	if x != nil {
-		return x.Envelope
 	}
 	return nil
 }
@@ -964,7 +815,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +827,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +840,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1008,7 +859,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +871,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +884,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveNodeResponse) GetOutcome() RemoveNodeResponse_Outcome {
@@ -1055,7 +906,7 @@ type PeerFile struct {
 
 func (x *PeerFile) Reset() {
 	*x = PeerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +918,7 @@ func (x *PeerFile) String() string {
 func (*PeerFile) ProtoMessage() {}
 
 func (x *PeerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +931,7 @@ func (x *PeerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFile.ProtoReflect.Descriptor instead.
 func (*PeerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerFile) GetFormatVersion() uint32 {
@@ -1116,7 +967,7 @@ type LastReport struct {
 
 func (x *LastReport) Reset() {
 	*x = LastReport{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +979,7 @@ func (x *LastReport) String() string {
 func (*LastReport) ProtoMessage() {}
 
 func (x *LastReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +992,7 @@ func (x *LastReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastReport.ProtoReflect.Descriptor instead.
 func (*LastReport) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LastReport) GetName() string {
@@ -1181,7 +1032,7 @@ type TrackerFile struct {
 
 func (x *TrackerFile) Reset() {
 	*x = TrackerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1044,7 @@ func (x *TrackerFile) String() string {
 func (*TrackerFile) ProtoMessage() {}
 
 func (x *TrackerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[18]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1057,7 @@ func (x *TrackerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerFile.ProtoReflect.Descriptor instead.
 func (*TrackerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{18}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TrackerFile) GetFormatVersion() uint32 {
@@ -1278,11 +1129,14 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x80\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"^\n" +
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xe1\x01\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
-	"instanceId\"\xb0\x03\n" +
+	"instanceId\x12%\n" +
+	"\x0erecord_version\x18\x03 \x01(\rR\rrecordVersion\x12'\n" +
+	"\x0ftracker_address\x18\x04 \x01(\tR\x0etrackerAddress\x121\n" +
+	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\"\xb0\x03\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1310,20 +1164,9 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0frecords_request\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordsRequest\x126\n" +
 	"\x17is_membership_requested\x18\x05 \x01(\bR\x15isMembershipRequested\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\a\n" +
-	"\x05Empty\"q\n" +
-	"\x06Origin\x124\n" +
-	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x19\n" +
-	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb3\x01\n" +
-	"\x04Head\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
-	"\aorigins\x18\x02 \x03(\v2\x1c.rackswarm.tracker.v1.OriginR\aorigins\x12!\n" +
-	"\fserver_count\x18\x03 \x01(\rR\vserverCount\x124\n" +
-	"\x16reachable_server_count\x18\x04 \x01(\rR\x14reachableServerCount\"'\n" +
+	"\x05Empty\"'\n" +
 	"\aRecords\x12\x1c\n" +
-	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"1\n" +
-	"\x13SubmitRecordRequest\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"'\n" +
+	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xd0\x01\n" +
 	"\x12RemoveNodeResponse\x12J\n" +
@@ -1367,7 +1210,7 @@ func file_internal_format_trackerpb_tracker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_format_trackerpb_tracker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(RemoveNodeResponse_Outcome)(0), // 0: rackswarm.tracker.v1.RemoveNodeResponse.Outcome
 	(*Member)(nil),                  // 1: rackswarm.tracker.v1.Member
@@ -1380,53 +1223,48 @@ var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(*Settings)(nil),                // 8: rackswarm.tracker.v1.Settings
 	(*TrackerMessage)(nil),          // 9: rackswarm.tracker.v1.TrackerMessage
 	(*Empty)(nil),                   // 10: rackswarm.tracker.v1.Empty
-	(*Origin)(nil),                  // 11: rackswarm.tracker.v1.Origin
-	(*Head)(nil),                    // 12: rackswarm.tracker.v1.Head
-	(*Records)(nil),                 // 13: rackswarm.tracker.v1.Records
-	(*SubmitRecordRequest)(nil),     // 14: rackswarm.tracker.v1.SubmitRecordRequest
-	(*RemoveNodeRequest)(nil),       // 15: rackswarm.tracker.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 16: rackswarm.tracker.v1.RemoveNodeResponse
-	(*PeerFile)(nil),                // 17: rackswarm.tracker.v1.PeerFile
-	(*LastReport)(nil),              // 18: rackswarm.tracker.v1.LastReport
-	(*TrackerFile)(nil),             // 19: rackswarm.tracker.v1.TrackerFile
-	(*recordpb.Position)(nil),       // 20: rackswarm.record.v1.Position
-	(*Details)(nil),                 // 21: rackswarm.tracker.v1.Details
-	(*Progress)(nil),                // 22: rackswarm.tracker.v1.Progress
-	(*Traffic)(nil),                 // 23: rackswarm.tracker.v1.Traffic
-	(*LinkCounter)(nil),             // 24: rackswarm.tracker.v1.LinkCounter
-	(*ReleaseTraffic)(nil),          // 25: rackswarm.tracker.v1.ReleaseTraffic
+	(*Records)(nil),                 // 11: rackswarm.tracker.v1.Records
+	(*RemoveNodeRequest)(nil),       // 12: rackswarm.tracker.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 13: rackswarm.tracker.v1.RemoveNodeResponse
+	(*PeerFile)(nil),                // 14: rackswarm.tracker.v1.PeerFile
+	(*LastReport)(nil),              // 15: rackswarm.tracker.v1.LastReport
+	(*TrackerFile)(nil),             // 16: rackswarm.tracker.v1.TrackerFile
+	(*recordpb.Position)(nil),       // 17: rackswarm.record.v1.Position
+	(*Details)(nil),                 // 18: rackswarm.tracker.v1.Details
+	(*Progress)(nil),                // 19: rackswarm.tracker.v1.Progress
+	(*Traffic)(nil),                 // 20: rackswarm.tracker.v1.Traffic
+	(*LinkCounter)(nil),             // 21: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),          // 22: rackswarm.tracker.v1.ReleaseTraffic
 }
 var file_internal_format_trackerpb_tracker_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
 	2,  // 1: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
-	20, // 2: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
+	17, // 2: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
 	1,  // 3: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
 	6,  // 4: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
 	5,  // 5: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	21, // 6: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	22, // 7: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	23, // 8: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	18, // 6: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	19, // 7: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	20, // 8: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
 	3,  // 9: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
 	4,  // 10: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
 	8,  // 11: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
 	3,  // 12: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	20, // 13: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
-	1,  // 14: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
-	11, // 15: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
-	0,  // 16: rackswarm.tracker.v1.RemoveNodeResponse.outcome:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	3,  // 17: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 18: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	21, // 19: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	22, // 20: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	3,  // 21: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	18, // 22: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	24, // 23: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	25, // 24: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 13: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	0,  // 14: rackswarm.tracker.v1.RemoveNodeResponse.outcome:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
+	3,  // 15: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 16: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	18, // 17: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	19, // 18: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 19: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	15, // 20: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	21, // 21: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	22, // 22: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_tracker_proto_init() }
@@ -1441,7 +1279,7 @@ func file_internal_format_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_tracker_proto_rawDesc), len(file_internal_format_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,21 +5,19 @@ import (
 	"net/http"
 	"time"
 
-	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
 )
 
 const (
-	maxRequestSize = record.MaxEnvelopeSize + 1<<10
+	maxRequestSize = 2*record.MaxEnvelopeSize + 1<<10
 	// catchUpPollTimeout is how long a request waits for the tracker to catch up before status 503.
 	catchUpPollTimeout = time.Second
 )
 
 // newAPIHandler returns the operator API, and opens its read-only calls to the viewers of server.
-// Only a submission is served before
-// the tracker has caught up, because a signed record can only move it forwards.
+// It includes the calls between the members of the group.
 func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	mux := http.NewServeMux()
 	handleReadOnly := func(pattern string, handler http.Handler) {
@@ -27,58 +25,36 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 		server.AllowViewers(pattern, handler)
 	}
 	mux.Handle("POST "+trackerpb.PathSubmit, transport.NewHandler(maxRequestSize, t.submitRecord))
-	handleReadOnly("POST "+trackerpb.PathHead, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.getHead)))
+	handleReadOnly("POST "+trackerpb.PathHead, transport.NewHandler(maxRequestSize, t.getHead))
+	mux.Handle("POST "+trackerpb.PathSurvey, transport.NewHandler(maxRequestSize, t.getSurvey))
 	handleReadOnly("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listEnvelopes)))
 	mux.Handle("POST "+trackerpb.PathRemoveNode, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.removeNode)))
 	handleReadOnly("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))
 	handleReadOnly("GET "+trackerpb.PathReports, t.requireCaughtUp(http.HandlerFunc(t.serveReports)))
-	return transport.RequireOperator(mux)
+	routes := http.NewServeMux()
+	routes.Handle("/", transport.RequireOperator(mux))
+	t.group.Register(server, routes)
+	return routes
 }
 
 func (t *Tracker) requireCaughtUp(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		select {
-		case <-t.caughtUp:
-			next.ServeHTTP(response, request)
+		if err := t.waitUntilCaughtUp(request.Context()); err != nil {
+			transport.WriteError(response, err)
 			return
-		case <-time.After(catchUpPollTimeout):
-		case <-request.Context().Done():
 		}
-		http.Error(response, errCatchingUp.Error(), http.StatusServiceUnavailable)
+		next.ServeHTTP(response, request)
 	})
 }
 
-func (t *Tracker) submitRecord(_ context.Context, request *trackerpb.SubmitRecordRequest) (*trackerpb.Empty, error) {
-	submitted, err := record.Verify(t.credentials, request.GetEnvelope())
-	if err != nil {
-		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
+func (t *Tracker) waitUntilCaughtUp(ctx context.Context) error {
+	select {
+	case <-t.caughtUp:
+		return nil
+	case <-time.After(catchUpPollTimeout):
+	case <-ctx.Done():
 	}
-	t.saveMutex.Lock()
-	defer t.saveMutex.Unlock()
-	if newest := t.ledger.GetNewest(); submitted.State.ParentDigest != (record.Digest{}) && newest != nil && newest.Digest != submitted.Digest &&
-		newest.State.Position.Generation == submitted.State.Position.Generation && newest.State.Position.Sequence >= submitted.State.Position.Sequence {
-		return nil, transport.NewStatusError(http.StatusConflict, "record %s does not extend record %s", submitted.State.Position, newest.State.Position)
-	}
-	_, err = t.ledger.Accept(request.GetEnvelope())
-	return &trackerpb.Empty{}, err
-}
-
-func (t *Tracker) getHead(context.Context, *trackerpb.Empty) (*trackerpb.Head, error) {
-	fleet := t.GetStatus()
-	head := &trackerpb.Head{ServerCount: uint32(len(fleet.Servers))}
-	for _, server := range fleet.Servers {
-		if server.State != fleetstatus.StateUnreachable {
-			head.ReachableServerCount++
-		}
-	}
-	if newest := t.ledger.GetNewest(); newest != nil {
-		head.Envelope = newest.Envelope
-	}
-	for _, origin := range fleet.Origins {
-		head.Origins = append(head.Origins,
-			&trackerpb.Origin{Member: trackerpb.NewMember(origin.GetMember()), IsReady: origin.IsReady, Reason: origin.Reason})
-	}
-	return head, nil
+	return newUnavailableError(errCatchingUp)
 }
 
 func (t *Tracker) listEnvelopes(context.Context, *trackerpb.Empty) (*trackerpb.Records, error) {

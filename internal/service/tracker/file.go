@@ -41,6 +41,7 @@ func (t *Tracker) runSaver(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		t.ledger.RetryStore()
 		err := t.save()
 		if err != nil && previousError == nil {
 			t.logger.Error("tracker state not saved; retrying", "error", err)

@@ -89,7 +89,7 @@ func (n *fakeNode) buildReport() *trackerpb.NodeMessage {
 
 func (n *fakeNode) buildHello() *trackerpb.NodeMessage {
 	message := n.buildReport()
-	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID}
+	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID, RecordVersion: record.Version}
 	return message
 }
 
@@ -155,7 +155,7 @@ func (f *fixture) submit(state record.State) *record.Record {
 	require.NoError(f.t, err)
 	signed, err := record.Sign(f.fleet.Operator, state)
 	require.NoError(f.t, err)
-	_, err = f.submitRecord(f.t.Context(), &trackerpb.SubmitRecordRequest{Envelope: signed.Envelope})
+	_, err = f.ledger.Accept(signed.Envelope)
 	require.NoError(f.t, err)
 	return signed
 }

@@ -33,6 +33,7 @@ func (t *Tracker) ListCollectors() []prometheus.Collector {
 
 var (
 	caughtUpMetric     = newMetric("tracker_caught_up", "1 once the tracker has caught up. The fleet metrics are absent until then.")
+	canCommitMetric    = newMetric("tracker_can_commit", "0 while the tracker cannot commit a record to its group.")
 	pausedMetric       = newMetric("fleet_paused", "1 while distribution is paused.")
 	readyOriginsMetric = newMetric("fleet_ready_origins", "Origins that accept publications.")
 	duplicatesMetric   = newMetric("fleet_duplicate_nodes", "Live nodes whose name belongs to another live node.")
@@ -75,7 +76,8 @@ func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(metric *prometheus.Desc, value int64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
 	}
-	isCaughtUp := t.CheckReadiness() == nil
+	sendGauge(canCommitMetric, countIf(t.buildGroupStatus().GetProblem() == ""))
+	isCaughtUp := t.isCaughtUp()
 	if sendGauge(caughtUpMetric, countIf(isCaughtUp)); !isCaughtUp {
 		return
 	}

@@ -15,6 +15,7 @@ type node struct {
 	owner    *session   // the session that the name stands for; nil if none is open
 	// lastReport is the report of the owner, or of the previous owner. It is never nil.
 	lastReport *report
+	witness    witnessState
 }
 
 // addSession probes the other sessions of the name: after a power loss, the
@@ -24,7 +25,7 @@ func (n *node) addSession(added *session, now time.Time) error {
 		return fmt.Errorf("node name %q has reached the limit of %d connections", added.member.Name, maxSessionsPerName)
 	}
 	n.sessions = slices.DeleteFunc(n.sessions, func(other *session) bool {
-		isSameProcess := other.instanceID == added.instanceID
+		isSameProcess := other.hello.GetInstanceId() == added.hello.GetInstanceId()
 		if isSameProcess {
 			other.close()
 		} else {

@@ -147,7 +147,7 @@ func (t *Tracker) hasNewerState(current *session) bool {
 }
 
 func (t *Tracker) hasNewerRecord(current *session) bool {
-	return current.position.Compare(t.ledger.GetNewestPosition()) > 0
+	return current.position.Compare(record.SelectNewer(t.ledger.GetNewest(), t.ledger.GetCompetitor()).GetState().Position) > 0
 }
 
 // requestState asks one node per distinct table and per distinct record to upload it.

@@ -65,7 +65,7 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 	}
 	monitor, err := monitoring.Listen(ctx, monitoring.Config{
 		Address: config.MetricsAddress, Collectors: tracker.ListCollectors(), Credentials: config.Credentials,
-		CheckReadiness: tracker.CheckReadiness, Logger: config.Logger,
+		CheckReadiness: tracker.checkHealth, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

@@ -33,11 +33,11 @@ const (
 
 // session is the stream of one process. Tracker.mutex guards its mutable fields.
 type session struct {
-	member     topology.Member
-	instanceID uint64
-	node       *node
-	close      context.CancelFunc
-	wake       wakeup.Signal // signals the writer
+	member topology.Member
+	hello  *trackerpb.Hello
+	node   *node
+	close  context.CancelFunc
+	wake   wakeup.Signal // signals the writer
 
 	report         *report
 	reportDeadline time.Time // when the node becomes unreachable
@@ -111,7 +111,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 	}
 	opened := &session{
 		member:       message.GetHello().GetMember().ToTopologyMember(),
-		instanceID:   message.GetHello().GetInstanceId(),
+		hello:        message.GetHello(),
 		close:        cancel,
 		wake:         wakeup.NewSignal(),
 		report:       &report{},
@@ -166,8 +166,9 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 		return err
 	}
 	for _, envelope := range message.GetEnvelopes() {
-		if _, err := t.ledger.Accept(envelope); err != nil {
+		if _, err := t.ledger.Accept(envelope); err != nil && !errors.Is(err, record.ErrForked) { // the group reports a fork
 			t.logger.Warn("record from node not accepted", "node_name", current.member.Name, "error", err)
+			break
 		}
 	}
 
@@ -201,4 +202,5 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 	}
 	t.resolveDigest(current)
 	t.updateReport(current, message, now)
+	t.updateWitness(current, message, now)
 }

@@ -31,6 +31,7 @@ func (t *Tracker) ListRecords() []*record.Record { return t.ledger.ListHistory()
 func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trackerpb.Snapshot {
 	identity := t.credentials.GetIdentity()
 	snapshot := &trackerpb.Snapshot{
+		Group:        t.buildGroupStatus(),
 		DashboardUrl: t.dashboardURL, CertificateSerial: identity.Serial, CertificateExpiryUnixSeconds: identity.ExpiresAt.Unix(),
 		RackBytesPerSecond: t.reports.rackBytesPerSecond.Load(),
 	}

@@ -1,9 +1,9 @@
 // Package tracker holds the membership, the newest signed record and the status
-// of a fleet. It is never on the path of a piece, and is trusted only for hints.
+// of a fleet. It is never on the path of a piece, and cannot sign.
 //
-// Trackers share nothing: nodes carry records and membership between them. A
-// tracker cannot tell whether its disk is current, so after every start it
-// collects both from the nodes, and answers operators only once it has caught up.
+// The trackers of a group order records by consensus. Nodes carry the membership
+// between them, and the records too. A tracker cannot tell whether its disk is
+// current, so after every start it collects both from the nodes.
 //
 // Tracker.mutex guards all mutable state and is never held during I/O. Each
 // session has a reader, which applies the node's messages, and a writer, which
@@ -13,6 +13,7 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -27,6 +28,7 @@ import (
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/activation"
+	"rackswarm/internal/service/trackergroup"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
@@ -45,6 +47,7 @@ type Config struct {
 type Tracker struct {
 	logger       *slog.Logger
 	ledger       *record.Ledger
+	group        *trackergroup.Group // its methods must not be called with mutex held, except GetView
 	filePath     string
 	credentials  *credentials.Credentials
 	dashboardURL string
@@ -95,6 +98,14 @@ func New(config Config) (*Tracker, error) {
 	if err := tracker.load(); err != nil {
 		return nil, err
 	}
+	group, err := trackergroup.New(trackergroup.Config{
+		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger,
+		CheckWitnesses: tracker.checkWitnesses, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	tracker.group = group
 	return tracker, nil
 }
 
@@ -107,6 +118,7 @@ func (t *Tracker) Register(server *transport.Server) {
 // Run reconciles the sessions and saves the state until ctx is cancelled.
 func (t *Tracker) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
+	workers.Go(func() { t.group.Run(ctx) })
 	workers.Go(func() { t.runReconciler(ctx) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })
@@ -120,11 +132,21 @@ var errCatchingUp = errors.New("tracker is collecting the newest record and the 
 
 // CheckReadiness returns an error until the tracker has caught up.
 func (t *Tracker) CheckReadiness() error {
+	if !t.isCaughtUp() {
+		return errCatchingUp
+	}
+	return nil
+}
+
+// checkHealth is CheckReadiness, and an error while the tracker cannot store records.
+func (t *Tracker) checkHealth() error { return cmp.Or(t.CheckReadiness(), t.ledger.GetStoreError()) }
+
+func (t *Tracker) isCaughtUp() bool {
 	select {
 	case <-t.caughtUp:
-		return nil
+		return true
 	default:
-		return errCatchingUp
+		return false
 	}
 }
 

@@ -44,31 +44,19 @@ type Origin struct {
 type Head struct {
 	Newest  *record.Record // verified; nil if the fleet has no record
 	Origins []Origin       // the ready ones first
-
-	serverCount, reachableServerCount int // the highest counts of any tracker
+	// ServerCount servers are known, of which ReachableServerCount report.
+	ServerCount, ReachableServerCount int
+	// GroupProblem is why the tracker cannot commit a record, or empty.
+	GroupProblem string
 }
 
-// CheckQuorum returns an error unless a tracker reaches more than half of the
-// servers. A partition or a lost disk may otherwise hide records above Newest.
-func (h *Head) CheckQuorum() error {
-	switch {
-	case h.serverCount == 0:
-		return errors.New("the trackers know no server, so unless the fleet is new their state is stale")
-	case 2*h.reachableServerCount <= h.serverCount:
-		return fmt.Errorf("the trackers reach only %d of %d servers, so their newest record may be stale", h.reachableServerCount, h.serverCount)
-	default:
-		return nil
-	}
-}
+// HasGroup reports whether the fleet has formed its tracker group.
+func (h *Head) HasGroup() bool { return h.Newest.GetState().Trackers.ID != 0 }
 
-// GetHead returns the highest record and all origins that the trackers know.
+// GetHead returns the highest record and all origins that the trackers know. It needs no majority, and so may be stale.
 func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 	heads, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (*Head, error) {
-		var response trackerpb.Head
-		if err := c.call(ctx, address, trackerpb.PathHead, &trackerpb.Empty{}, &response); err != nil {
-			return nil, err
-		}
-		return c.decodeHead(&response)
+		return c.requestHead(ctx, address, trackerpb.HeadRequest_CONSISTENCY_LOCAL)
 	})
 	if err != nil {
 		return nil, err
@@ -76,8 +64,8 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 	merged := &Head{}
 	for _, head := range heads {
 		merged.Newest = record.SelectNewer(merged.Newest, head.Newest)
-		merged.serverCount = max(merged.serverCount, head.serverCount)
-		merged.reachableServerCount = max(merged.reachableServerCount, head.reachableServerCount)
+		merged.ServerCount = max(merged.ServerCount, head.ServerCount)
+		merged.ReachableServerCount = max(merged.ReachableServerCount, head.ReachableServerCount)
 	}
 	for _, isReady := range []bool{true, false} {
 		for _, head := range heads {
@@ -91,26 +79,33 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 	return merged, nil
 }
 
+func (c *Client) requestHead(ctx context.Context, address string, consistency trackerpb.HeadRequest_Consistency) (*Head, error) {
+	var response trackerpb.Head
+	if err := c.call(ctx, address, trackerpb.PathHead, &trackerpb.HeadRequest{Consistency: consistency, TrackerAddress: address}, &response); err != nil {
+		return nil, err
+	}
+	return c.decodeHead(&response)
+}
+
 func (c *Client) decodeHead(response *trackerpb.Head) (head *Head, err error) {
-	head = &Head{serverCount: int(response.GetServerCount()), reachableServerCount: int(response.GetReachableServerCount())}
+	head = &Head{
+		ServerCount: int(response.GetServerCount()), ReachableServerCount: int(response.GetReachableServerCount()), GroupProblem: response.GetGroup().GetProblem(),
+	}
 	for _, origin := range response.GetOrigins() {
 		member := origin.GetMember().ToTopologyMember()
 		member.IsOrigin = true
 		head.Origins = append(head.Origins, Origin{Member: member, IsReady: origin.GetIsReady(), Reason: origin.GetReason()})
 	}
-	if envelope := response.GetEnvelope(); len(envelope) > 0 {
-		head.Newest, err = record.Verify(c.dialer.GetCredentials(), envelope)
-	}
+	head.Newest, err = c.verifyRecord(response.GetEnvelope())
 	return head, err
 }
 
-// SubmitRecord returns once a tracker has stored envelope or holds a higher
-// record. The tracker then pushes it to every node.
-func (c *Client) SubmitRecord(ctx context.Context, envelope []byte) error {
-	_, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (struct{}, error) {
-		return struct{}{}, c.call(ctx, address, trackerpb.PathSubmit, &trackerpb.SubmitRecordRequest{Envelope: envelope}, &trackerpb.Empty{})
-	})
-	return err
+// verifyRecord returns nil for an empty envelope.
+func (c *Client) verifyRecord(envelope []byte) (verified *record.Record, err error) {
+	if len(envelope) > 0 {
+		verified, err = record.Verify(c.dialer.GetCredentials(), envelope)
+	}
+	return verified, err
 }
 
 // ListRecords returns the verified records that the trackers retain, oldest first.
@@ -142,8 +137,12 @@ var (
 )
 
 // RemoveNode removes an unreachable node from the fleet. It is idempotent. The
-// node is added again if it reconnects.
+// node is added again if it reconnects. It needs a majority of the group, since
+// an isolated site could otherwise make its own servers a majority of the witnesses.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	if _, err := c.GetWritableHead(ctx, HeadOptions{IsConfirmed: true}); err != nil {
+		return fmt.Errorf("remove node %q: nothing was changed: %w", name, err)
+	}
 	for deadline := time.Now().Add(removalTimeout); ; {
 		err := c.requestRemoval(ctx, name)
 		if err == nil {

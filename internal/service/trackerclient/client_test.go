@@ -23,8 +23,8 @@ func TestClientCombinesTrackers(t *testing.T) {
 	f.startTracker(stale)
 	f.startTracker(current)
 	f.waitForCatchUp(f.startNode("origin", t.TempDir(), stale))
-	require.NoError(t, f.newClient(stale).SubmitRecord(t.Context(), f.signRecord(1, "v1").Envelope))
-	require.NoError(t, f.newClient(current).SubmitRecord(t.Context(), f.signRecord(2, "v2").Envelope))
+	require.NoError(t, f.relayRecord(f.newClient(stale), f.signRecord(1, "v1")))
+	require.NoError(t, f.relayRecord(f.newClient(current), f.signRecord(2, "v2")))
 	_, err := f.newClient(current).GetHead(t.Context()) // waits until this tracker has caught up
 	require.NoError(t, err)
 
@@ -44,7 +44,7 @@ func TestTrackerRefusesForeignRecordAndNodeCredentials(t *testing.T) {
 	t.Parallel()
 	f, address := newFixture(t), e2e.ReserveAddress(t)
 	f.startTracker(address)
-	err := f.newClient(address).SubmitRecord(t.Context(), newFixture(t).signRecord(1, "v1").Envelope)
+	err := f.relayRecord(f.newClient(address), newFixture(t).signRecord(1, "v1"))
 	require.True(t, transport.HasStatus(err, http.StatusBadRequest), "error: %v", err)
 
 	dialer := transport.NewDialer(f.Node, transport.Options{})

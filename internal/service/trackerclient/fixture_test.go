@@ -113,6 +113,12 @@ func (f *fixture) signRecord(sequence uint64, name string) *record.Record {
 	return signed
 }
 
+// relayRecord gives the trackers a record as one that is committed already, by submitting it as its own parent.
+func (f *fixture) relayRecord(client *Client, relayed *record.Record) error {
+	_, err := client.SubmitRecord(f.t.Context(), relayed, relayed, e2e.DefaultTimeout)
+	return err
+}
+
 func (f *fixture) waitForStatus(client *Client, condition func(*fleetstatus.Fleet) bool) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), e2e.DefaultTimeout)
 	defer cancel()

@@ -19,7 +19,9 @@ const (
 	// catchUpTimeout replaces RetryTimeout for a tracker that answers that it is catching up.
 	catchUpTimeout = 30 * time.Second
 	attemptTimeout = 5 * time.Second
-	retryDelay     = 100 * time.Millisecond
+	// commandAttemptTimeout covers a tracker's waits for its group and for the servers.
+	commandAttemptTimeout = 6 * time.Second
+	retryDelay            = 100 * time.Millisecond
 	// answerGracePeriod is how long a call waits for the other trackers after the first answer.
 	answerGracePeriod = 250 * time.Millisecond
 )
@@ -80,10 +82,8 @@ func retryCall(ctx context.Context, address string, attempt func(context.Context
 		switch {
 		case err == nil:
 			return nil
-		case transport.HasStatus(err, http.StatusNotFound):
-			return fmt.Errorf("%s is a rackswarm node, but not a tracker: %w", address, err)
 		case isPermanent(err):
-			return fmt.Errorf("tracker %s: %w", address, err)
+			return explainFailure(address, time.Since(start), err)
 		case transport.HasStatus(err, http.StatusServiceUnavailable):
 			deadline = start.Add(catchUpTimeout)
 		}

@@ -22,7 +22,7 @@ func TestNodeHasRecordAndPeersWhenCaughtUp(t *testing.T) {
 	f.startTracker(address, link)
 	f.waitForCatchUp(first)
 	signed := f.signRecord(1, "v1")
-	require.NoError(t, f.newClient(address).SubmitRecord(t.Context(), signed.Envelope))
+	require.NoError(t, f.relayRecord(f.newClient(address), signed))
 
 	second := f.startNode("second", t.TempDir(), address)
 	f.waitForCatchUp(second)
@@ -69,7 +69,7 @@ func TestRecordIsRetriedAfterDiskFault(t *testing.T) {
 	require.NoError(t, os.Remove(directory))
 	f.startTracker(address)
 	client := f.newClient(address)
-	require.NoError(t, client.SubmitRecord(t.Context(), f.signRecord(1, "v1").Envelope))
+	require.NoError(t, f.relayRecord(client, f.signRecord(1, "v1")))
 	f.waitForStatus(client, func(fleet *fleetstatus.Fleet) bool {
 		return len(fleet.Servers) == 1 && strings.Contains(fleet.Servers[0].Reason, "cannot accept the newest record: store record")
 	})
@@ -86,7 +86,7 @@ func TestNodesCarryStateBetweenTrackers(t *testing.T) {
 	f.startTracker(second)
 	f.startNode("both", t.TempDir(), first, second)
 	onlyFirst, onlySecond := f.startNode("only-first", t.TempDir(), first), f.startNode("only-second", t.TempDir(), second)
-	require.NoError(t, f.newClient(first).SubmitRecord(t.Context(), f.signRecord(1, "v1").Envelope))
+	require.NoError(t, f.relayRecord(f.newClient(first), f.signRecord(1, "v1")))
 	e2e.WaitUntil(t, "the record crosses trackers", func() bool { return onlySecond.config.Ledger.GetNewest() != nil })
 	f.waitForMemberCount(onlySecond, 3)
 	f.waitForStatus(f.newClient(first, second), func(fleet *fleetstatus.Fleet) bool {

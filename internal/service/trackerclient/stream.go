@@ -144,7 +144,10 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 	self := c.session.resolveSelf(c.conn.LocalAddr())
 	err := c.conn.SetUserTimeout(acknowledgementTimeout)
 	if err == nil {
-		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{Member: trackerpb.NewMember(self), InstanceId: c.session.instanceID}}, false)
+		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
+			Member: trackerpb.NewMember(self), InstanceId: c.session.instanceID, RecordVersion: record.Version,
+			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses,
+		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
 	for err == nil {

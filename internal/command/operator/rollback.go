@@ -1,0 +1,97 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/wakeup"
+)
+
+const (
+	// holderTimeout is how long a rollback waits for the report of a node that has just stored the release.
+	holderTimeout      = time.Second
+	holderPollInterval = 250 * time.Millisecond
+)
+
+// RollBack makes the earlier release called name active again, and supersedes every
+// running publication. It needs no origin, but some node that holds the release.
+func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) {
+	// The first snapshot is read while the trackers are asked for the newest record.
+	var prefetch sync.WaitGroup
+	defer prefetch.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	getSnapshot := sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return o.trackers.GetSnapshot(ctx) })
+	prefetch.Go(func() { _, _ = getSnapshot() })
+
+	var heldRelease *record.Release
+	committed, err := o.changeChannel(ctx, func(channel *channelEdit) error {
+		release, err := o.findReleaseIn(ctx, channel.Channel, name)
+		if err != nil {
+			return err
+		}
+		if !isSameRelease(release, channel.Active) && !isSameRelease(release, channel.Staged) && !isSameRelease(release, heldRelease) {
+			if err := o.checkHeld(ctx, getSnapshot, release); err != nil {
+				return err
+			}
+			heldRelease = release
+		}
+		return channel.rollBackTo(*release)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newRollout(committed.State, o.channel, name, nil), nil
+}
+
+// checkHeld returns an error unless the last report of some node, reachable or not, has release.
+func (o *Operator) checkHeld(ctx context.Context, getFirstSnapshot func() (*fleetstatus.Snapshot, error), release *record.Release) error {
+	snapshot, err := getFirstSnapshot()
+	for deadline := time.Now().Add(holderTimeout); err == nil && len(snapshot.ListHolders(release.ManifestDigest)) == 0; {
+		if time.Now().After(deadline) || !wakeup.Sleep(ctx, holderPollInterval) {
+			return fmt.Errorf("cannot roll back to release %q: no node is known to hold it; "+
+				"`rackswarm releases` lists those that are held, and publish --stage distributes this one again", release.Name)
+		}
+		snapshot, err = o.trackers.GetSnapshot(ctx)
+	}
+	return err
+}
+
+// findRelease returns the committed release called name.
+func (o *Operator) findRelease(ctx context.Context, name string) (*record.Release, error) {
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return o.findReleaseIn(ctx, head.Newest.GetState().GetChannel(o.channel), name)
+}
+
+// findReleaseIn searches channel, and then the trackers' history.
+func (o *Operator) findReleaseIn(ctx context.Context, channel record.Channel, name string) (*record.Release, error) {
+	if release := findRecent(channel, name); release != nil {
+		return new(*release), nil
+	}
+	if len(channel.Recent) == 0 {
+		return nil, fmt.Errorf("unknown release %q: no release has been published in channel %q", name, o.channel)
+	}
+	history, err := o.trackers.ListRecords(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, stored := range slices.Backward(history) {
+		if release := findRecent(stored.State.GetChannel(o.channel), name); release != nil {
+			return release, nil
+		}
+	}
+	var names []string
+	for _, release := range channel.Recent {
+		names = append(names, fmt.Sprintf("%q", release.Name))
+	}
+	return nil, fmt.Errorf("unknown release %q: the recent releases are %s", name, strings.Join(names, ", "))
+}

@@ -1,0 +1,307 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	stdlog "log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/core/consensus/consensuspb"
+	"rackswarm/internal/format/record"
+)
+
+const (
+	// maxInflightCount bounds the unacknowledged messages to one follower.
+	maxInflightCount = 32
+	// termBlockMask rounds the term in a ballot up, so that only the first election of a cluster waits for a disk.
+	termBlockMask = 1<<20 - 1
+)
+
+// cluster is this process's voter in one Raft log.
+type cluster struct {
+	id   uint64
+	node *raft.RawNode
+	log  *log
+
+	leaderSeenAt time.Time
+	// waitedAt is the last time at which this voter, and not the others, may have delayed an election.
+	waitedAt   time.Time
+	replacedAt time.Time // of the last attempt to replace a voter
+	// logCurrentAt is the last time at which the ledger held no record above log.head.
+	logCurrentAt time.Time
+	// reads are confirmed by the leader, and finish once their index is applied.
+	reads []raft.ReadState
+}
+
+func (c *cluster) isLeader() bool { return c.node.BasicStatus().RaftState == raft.StateLeader }
+
+func (r *Replica) hasLeader() bool {
+	return r.cluster != nil && r.cluster.node.BasicStatus().Lead != raft.None && r.now.Sub(r.cluster.leaderSeenAt) < electionTimeout
+}
+
+func (r *Replica) joinCluster(id uint64, storage *log) {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.voterID, Storage: storage, Applied: storage.appliedIndex,
+		HeartbeatTick: 1, ElectionTick: int(electionTimeout / TickInterval), CheckQuorum: true, PreVote: true, AsyncStorageWrites: true,
+		MaxSizePerMsg: record.MaxEnvelopeSize, MaxInflightMsgs: maxInflightCount, MaxUncommittedEntriesSize: maxInflightCount * record.MaxEnvelopeSize,
+		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		panic(err) // the configuration is constant
+	}
+	r.cluster = &cluster{id: id, node: node, log: storage, leaderSeenAt: r.now, waitedAt: r.now, logCurrentAt: r.now}
+	r.formableSince = time.Time{}
+	r.config.Logger.Debug("joined a cluster", "cluster_id", id, "voter_id", r.voterID)
+}
+
+// leaveCluster is always safe, since to the other voters it is a crash.
+func (r *Replica) leaveCluster(reason string) {
+	r.config.Logger.Debug("left the cluster", "cluster_id", r.cluster.id, "reason", reason)
+	r.cluster, r.voterID, r.writes.continuations = nil, r.generateID(), nil
+}
+
+// runCluster handles the output of Raft, then leaves a cluster that is of no more use.
+func (r *Replica) runCluster() {
+	for r.cluster.node.HasReady() {
+		if err := r.handleReady(r.cluster.node.Ready()); err != nil {
+			r.leaveCluster(err.Error())
+			return
+		}
+	}
+	if r.cluster.isLeader() {
+		r.cluster.leaderSeenAt = r.now
+	}
+	if err := r.checkCluster(); err != nil {
+		r.leaveCluster(err.Error())
+	}
+}
+
+func (r *Replica) checkCluster() error {
+	current, newest := r.cluster, r.GetNewest()
+	if !r.writes.isEmpty() {
+		current.waitedAt = r.now
+	}
+	if record.ComparePositions(newest, current.log.head) <= 0 {
+		current.logCurrentAt = r.now
+	}
+	leaderAbsence := min(r.now.Sub(current.leaderSeenAt), r.now.Sub(current.waitedAt))
+	switch {
+	case current.log.appliedIndex >= adoptedEntryIndex && !current.log.hasMembersOf(newest):
+		return errors.New("the members have changed")
+	case r.now.Sub(current.logCurrentAt) > 2*electionTimeout:
+		return errors.New("the log lacks a committed record")
+	case leaderAbsence > clusterTimeout, leaderAbsence > electionTimeout && !r.reachesMajorityOfCluster():
+		return errors.New("it has no leader")
+	default:
+		return r.checkFitness()
+	}
+}
+
+func (r *Replica) reachesMajorityOfCluster() bool {
+	voterCount := 1
+	for _, address := range r.ListAddresses() {
+		if known := r.findPeer(address); known != nil && known.status.GetClusterId() == r.cluster.id {
+			voterCount++
+		}
+	}
+	return 2*voterCount > len(r.ListAddresses())
+}
+
+// checkFitness returns why this process must not vote, or nil.
+func (r *Replica) checkFitness() error {
+	if r.writes.err != nil {
+		return fmt.Errorf("the tracker cannot store records: %w", r.writes.err)
+	}
+	if r.isRecovering() {
+		return nil
+	}
+	return r.config.Ledger.CheckFork()
+}
+
+func (r *Replica) handleReady(ready raft.Ready) error {
+	for _, message := range ready.Messages {
+		var err error
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			err = r.appendEntries(message)
+		case raft.LocalApplyThread:
+			err = r.applyEntries(message.GetEntries())
+		default:
+			r.sendMessage(message)
+		}
+		if err != nil {
+			return err
+		}
+		for _, response := range message.GetResponses() {
+			r.sendResponse(response)
+		}
+	}
+	r.finishReads(ready.ReadStates)
+	return r.cluster.log.compactEntries()
+}
+
+// sendResponse holds back the promises on which the next cluster relies until they are durable.
+func (r *Replica) sendResponse(response *raftpb.Message) {
+	deliver := func() {
+		if response.GetTo() == r.voterID {
+			_ = r.cluster.node.Step(response) // refuses the acknowledgement of a voter that has been replaced
+		} else {
+			r.sendMessage(response)
+		}
+	}
+	if response.GetType() == raftpb.MsgAppResp || response.GetType() == raftpb.MsgVoteResp && response.GetTerm() > r.writes.storedBallot.GetTerm() {
+		r.writes.runWhenStored(deliver)
+	} else {
+		deliver()
+	}
+}
+
+// appendEntries extends the log, and updates the ballot to match.
+func (r *Replica) appendEntries(message *raftpb.Message) error {
+	storage, term := r.cluster.log, r.cluster.node.BasicStatus().GetTerm()
+	hasSnapshot := !raft.IsEmptySnap(message.GetSnapshot())
+	if hasSnapshot {
+		if err := storage.restoreSnapshot(message.GetSnapshot(), r.decodeRecord); err != nil {
+			return err
+		}
+		r.storeCommitted(storage.head)
+		r.updateCurrency()
+	}
+	if err := storage.Append(message.GetEntries()); err != nil {
+		return err
+	}
+	next := r.cloneBallot()
+	next.Term = max(next.GetTerm(), term|termBlockMask)
+	if hasSnapshot || len(message.GetEntries()) > 0 {
+		pending, lastTerm, err := r.findPendingInLog()
+		if err != nil {
+			return err
+		}
+		// A log that ends in an earlier term may still lack entries of the leader. A sole
+		// voter has no pending record: nobody learns of an entry before the ledger has it.
+		if lastTerm == term && (pending != nil || term != next.GetAcceptedTerm()) && len(storage.voterIDs) > 1 {
+			next.AcceptedTerm, next.PendingEnvelope = term, pending.GetEnvelope()
+		}
+	}
+	r.writes.setBallot(next)
+	return nil
+}
+
+func (r *Replica) cloneBallot() *consensuspb.Ballot {
+	clone := &consensuspb.Ballot{}
+	proto.Merge(clone, r.writes.ballot)
+	return clone
+}
+
+// findPendingInLog returns the record that would be the head if the whole log were
+// committed, unless it is the head already. It stores that record's ancestors, which
+// are committed, since operators sign only children of committed records.
+func (r *Replica) findPendingInLog() (pending *record.Record, lastTerm uint64, err error) {
+	storage := r.cluster.log
+	entries, lastTerm, err := storage.listUnapplied()
+	head := storage.head
+	for _, entry := range entries {
+		if proposed := r.decodeEntry(entry); storage.isSuccessor(head, proposed, entry.GetIndex()) {
+			r.storeCommitted(head)
+			head, pending = proposed, proposed
+		}
+	}
+	return pending, lastTerm, err
+}
+
+func (r *Replica) applyEntries(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if err := r.applyEntry(entry); err != nil {
+			return err
+		}
+	}
+	r.updateCurrency()
+	return nil
+}
+
+// updateCurrency sets isCurrent once the log has applied an entry of a leader.
+func (r *Replica) updateCurrency() {
+	if r.cluster.log.appliedIndex > adoptedEntryIndex && !r.isCurrent {
+		complete := r.cloneBallot()
+		r.isCurrent, complete.IsComplete = true, true
+		r.writes.setBallot(complete)
+	}
+}
+
+func (r *Replica) decodeEntry(entry *raftpb.Entry) *record.Record {
+	if entry.GetType() != raftpb.EntryNormal {
+		return nil
+	}
+	return r.decodeRecord(entry.GetData())
+}
+
+func (r *Replica) applyEntry(entry *raftpb.Entry) error {
+	storage := r.cluster.log
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		var change raftpb.ConfChangeV2
+		if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
+			return fmt.Errorf("decode configuration change: %w", err)
+		}
+		storage.confState = r.cluster.node.ApplyConfChange(&change)
+		if changes := change.GetChanges(); len(changes) > 0 { // the entry that ends a joint configuration has none
+			storage.voterIDs[string(change.GetContext())] = changes[0].GetNodeId()
+		}
+	} else if proposed := r.decodeEntry(entry); storage.isSuccessor(storage.head, proposed, entry.GetIndex()) {
+		r.storeCommitted(proposed)
+		storage.head = proposed
+	}
+	storage.appliedIndex = entry.GetIndex()
+	return nil
+}
+
+// replaceVoter makes the leader substitute the process at a member's address for the voter that it succeeds.
+func (r *Replica) replaceVoter() {
+	if !r.cluster.isLeader() || r.now.Sub(r.cluster.replacedAt) < retryInterval {
+		return
+	}
+	for _, address := range r.ListAddresses() {
+		known, previousID := r.findPeer(address), r.cluster.log.voterIDs[address]
+		if known == nil || !r.canJoin(known.status) || previousID == 0 || r.isVoter(known.status.GetVoterId()) {
+			continue
+		}
+		r.cluster.replacedAt = r.now
+		// Raft drops the proposal while another change is in progress.
+		_ = r.cluster.node.ProposeConfChange(&raftpb.ConfChangeV2{
+			Context: []byte(address),
+			Changes: []*raftpb.ConfChangeSingle{
+				{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(known.status.GetVoterId())},
+				{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &previousID},
+			},
+		})
+	}
+}
+
+func (r *Replica) isVoter(id uint64) bool {
+	for _, voterID := range r.cluster.log.voterIDs {
+		if voterID == id {
+			return true
+		}
+	}
+	return false
+}
+
+// encodeReadContext returns a value that no other read in the cluster has.
+func encodeReadContext(voterID, readID uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, readID), voterID)
+}
+
+func (r *Replica) finishReads(confirmed []raft.ReadState) {
+	reads := append(r.cluster.reads, confirmed...) //nolint:gocritic // stored below
+	for len(reads) > 0 && reads[0].Index <= r.cluster.log.appliedIndex {
+		readID := binary.BigEndian.Uint64(reads[0].RequestCtx)
+		r.writes.runWhenStored(func() { r.finishedReadID = max(r.finishedReadID, readID) })
+		reads = reads[1:]
+	}
+	r.cluster.reads = reads
+}

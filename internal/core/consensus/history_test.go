@@ -1,0 +1,326 @@
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/record"
+)
+
+var (
+	firstSeed    = flag.Uint64("first-seed", 0, "seed of the first random history")
+	historyCount = flag.Uint64("history-count", 40, "number of random histories")
+)
+
+const (
+	faultDuration    = 90 * time.Second
+	clientCount      = 3
+	commandTimeout   = 13 * time.Second
+	proposalInterval = 300 * time.Millisecond
+	witnessTimeout   = 1 * time.Second
+	checkInterval    = 20 * time.Millisecond
+)
+
+// command replaces the newest record and returns the previous one, or only reads it.
+type command struct {
+	startedAt, endedAt time.Duration
+	isRead             bool
+	parent, signed     *record.Record
+	isSucceeded        bool
+}
+
+// registerModel is the specification: one register that holds the newest record.
+var registerModel = porcupine.Model{
+	Init: func() any { return record.Digest{} },
+	Step: func(state, input, _ any) (bool, any) {
+		applied, _ := input.(*command)
+		if applied.isRead {
+			return state == applied.parent.GetDigest(), state
+		}
+		return state == applied.parent.GetDigest(), applied.signed.Digest
+	},
+}
+
+// history is one random run: clients that issue commands, and faults.
+type history struct {
+	*world
+
+	commands  []*command
+	isStopped bool
+	backups   map[*simulatedTracker]disk
+	// lostDisks holds the trackers that have not caught up since they lost their disks.
+	lostDisks map[*simulatedTracker]bool
+}
+
+// waitAt calls onDone in tracker's process once isDone holds there, and retry at every proposalInterval until then.
+func (h *history) waitAt(tracker *simulatedTracker, deadline time.Duration, retry func(), isDone func() bool, onDone func()) {
+	var retryAt time.Duration
+	var check func()
+	check = func() {
+		if h.now >= retryAt && !isDone() {
+			retryAt = h.now + proposalInterval
+			retry()
+		}
+		if isDone() {
+			onDone()
+		} else if h.now < deadline {
+			h.scheduleOn(&tracker.host, checkInterval, check)
+		}
+	}
+	h.scheduleOn(&tracker.host, h.oneWayDelay, check)
+}
+
+func (h *history) confirmAt(tracker *simulatedTracker, deadline time.Duration, onConfirmed func()) {
+	firstID := uint64(math.MaxUint64)
+	h.waitAt(tracker, deadline, func() { firstID = min(firstID, tracker.replica.StartRead(h.readClock(tracker))) },
+		func() bool { return tracker.replica.IsReadFinished(firstID) }, onConfirmed)
+}
+
+// runCommand follows the protocol of an operator's command at random trackers, then starts the next.
+func (h *history) runCommand() {
+	if h.isStopped {
+		return
+	}
+	current, deadline := &command{startedAt: h.now, isRead: h.random.IntN(3) == 0}, h.now+commandTimeout
+	h.commands = append(h.commands, current)
+	endCommand := func(isSucceeded bool) {
+		if current.endedAt == 0 {
+			current.endedAt, current.isSucceeded = h.now, isSucceeded
+			h.schedule(h.drawDuration(time.Second), h.runCommand)
+		}
+	}
+	h.schedule(h.drawDuration(commandTimeout), func() { endCommand(false) }) // a timeout, or an interrupt
+	tracker := pickRandom(h.world, h.trackers)
+	if current.isRead {
+		h.confirmAt(tracker, deadline, func() {
+			current.parent = tracker.ledger.GetNewest()
+			endCommand(true)
+		})
+		return
+	}
+	h.waitAt(tracker, deadline, func() {}, func() bool { return tracker.replica.CheckWritable() == nil }, func() {
+		current.parent = tracker.ledger.GetNewest()
+		current.signed = h.signRecord(current.parent, record.ActionPublish, h.drawMembers(current.parent))
+		for _, receiver := range []*simulatedTracker{tracker, pickRandom(h.world, h.trackers)} {
+			h.submitAt(receiver, current.signed, deadline, endCommand)
+		}
+	})
+}
+
+func (h *history) submitAt(tracker *simulatedTracker, signed *record.Record, deadline time.Duration, endCommand func(isSucceeded bool)) {
+	signedAt := h.now
+	isWitnessed := func() bool {
+		return h.isServerMajority(func(server *simulatedServer) bool {
+			return tracker.reports[server].position.Compare(signed.State.Position) >= 0
+		})
+	}
+	getOutcome := func() Outcome { return FindOutcome(tracker.ledger.history, signed) }
+	propose := func() { tracker.replica.Propose(h.readClock(tracker), signed) }
+	h.waitAt(tracker, deadline, propose, func() bool { return getOutcome() != OutcomeUndecided }, func() {
+		if getOutcome() == OutcomeRejected {
+			require.NotEqual(h.t, signed, h.children[signed.State.ParentDigest], "a committed record is reported as rejected")
+			endCommand(false)
+			return
+		}
+		waitEnd := h.now + witnessTimeout
+		h.waitAt(tracker, deadline, func() {}, func() bool { return isWitnessed() || h.now > waitEnd }, func() {
+			if isWitnessed() && h.now-signedAt < WitnessLease {
+				endCommand(true)
+			} else {
+				h.confirmAt(tracker, deadline, func() { endCommand(true) })
+			}
+		})
+	})
+}
+
+// drawMembers usually keeps the members of parent, and otherwise adds or removes one.
+func (h *history) drawMembers(parent *record.Record) []string {
+	addresses := slices.Clone(parent.State.Trackers.Addresses)
+	if h.random.IntN(25) != 0 {
+		return addresses
+	}
+	address := pickRandom(h.world, h.trackers).address
+	if index := slices.Index(addresses, address); index < 0 {
+		return append(addresses, address)
+	} else if len(addresses) > 1 {
+		return slices.Delete(addresses, index, index+1)
+	}
+	return addresses
+}
+
+func pickRandom[T any](w *world, values []T) T { return values[w.random.IntN(len(values))] }
+
+// injectFault starts one random fault, and schedules the next.
+func (h *history) injectFault() {
+	if h.isStopped {
+		return
+	}
+	h.schedule(h.drawDuration(5*time.Second), h.injectFault)
+	tracker, duration := pickRandom(h.world, h.trackers), h.drawDuration(8*time.Second)
+	switch h.random.IntN(13) {
+	case 0, 1:
+		h.restartTracker(tracker, duration)
+	case 2:
+		tracker.pausedUntil = max(tracker.pausedUntil, h.now+duration)
+	case 3:
+		h.partitionAtRandom()
+	case 4, 5:
+		h.healNetwork()
+	case 6:
+		h.backups[tracker] = tracker.disk
+	case 7, 8:
+		h.loseDisks(duration, tracker)
+	case 9:
+		h.loseDisks(duration, h.trackers[h.random.IntN(len(h.trackers)):]...)
+	case 10:
+		for _, server := range h.servers[h.random.IntN(len(h.servers)):] {
+			server.isDown = true
+			h.schedule(duration, func() { h.startServer(server) })
+		}
+	case 12:
+		tracker.writeTime = 4 * time.Second
+		h.schedule(duration, func() { tracker.writeTime = 50 * time.Millisecond })
+	case 11:
+		tracker.ledger.isFull = true
+		h.schedule(duration, func() { tracker.ledger.isFull = false })
+	}
+}
+
+func (h *history) restartTracker(tracker *simulatedTracker, downtime time.Duration) {
+	tracker.isDown = true
+	h.schedule(downtime/time.Duration(1+h.random.IntN(20)), func() {
+		if tracker.isDown {
+			h.startTracker(tracker)
+		}
+	})
+}
+
+// partitionAtRandom cuts between two sides, in both directions or in one.
+func (h *history) partitionAtRandom() {
+	for _, tracker := range h.trackers {
+		tracker.side = h.random.IntN(2)
+	}
+	for _, server := range h.servers {
+		server.side = h.random.IntN(2)
+	}
+	if h.partitionBySide(); h.random.IntN(4) == 0 {
+		h.isCut = func(from, to *host) bool { return from.side > to.side }
+	}
+}
+
+// loseDisks wipes or restores trackers, within either condition of the guarantee: a majority of
+// the servers hold every record that the trackers hold, or most members keep their disks.
+func (h *history) loseDisks(downtime time.Duration, trackers ...*simulatedTracker) {
+	isWitnessed := h.isEverythingWitnessed()
+	if !isWitnessed && !h.keepsMostDisks(trackers) {
+		return
+	}
+	for _, tracker := range trackers {
+		h.lostDisks[tracker] = true
+		h.restartTracker(tracker, downtime)
+		backup, hasBackup := h.backups[tracker]
+		if tracker.disk = h.newDisk(); !hasBackup || h.random.IntN(3) == 0 {
+			continue
+		}
+		tracker.ledger.history, tracker.ballot = backup.ledger.history, proto.CloneOf(backup.ballot)
+		// A tracker recognizes a copy of its directory, but not a snapshot of its device.
+		if isSnapshot := isWitnessed && h.random.IntN(2) == 0; !isSnapshot && tracker.ballot != nil {
+			tracker.ballot.IsComplete = false
+		}
+	}
+}
+
+func (h *history) isEverythingWitnessed() bool {
+	newest := h.getNewestCommitted()
+	hasPending := func(tracker *simulatedTracker) bool {
+		return record.ComparePositions(h.records[string(tracker.ballot.GetPendingEnvelope())], newest) > 0 || !tracker.replica.writes.isEmpty()
+	}
+	return !slices.ContainsFunc(h.trackers, hasPending) &&
+		h.isServerMajority(func(server *simulatedServer) bool { return server.ledger.GetNewest() == newest })
+}
+
+// keepsMostDisks counts every tracker that has yet to catch up, since the members may be changing.
+func (h *history) keepsMostDisks(victims []*simulatedTracker) bool {
+	newest, lostCount := h.getNewestCommitted(), 0
+	for _, tracker := range h.trackers {
+		if !tracker.isDown && tracker.replica.isCurrent {
+			delete(h.lostDisks, tracker)
+		}
+		isMember := slices.Contains(newest.State.Trackers.Addresses, tracker.address)
+		if h.lostDisks[tracker] || isMember && !tracker.ballot.GetIsComplete() || slices.Contains(victims, tracker) {
+			lostCount++
+		}
+	}
+	return 2*lostCount < len(newest.State.Trackers.Addresses)
+}
+
+// checkLinearizable keeps a command without a result only if its record is committed.
+func (h *history) checkLinearizable() (succeededCount int) {
+	var operations []porcupine.Operation
+	for _, issued := range h.commands {
+		operation := porcupine.Operation{Input: issued, Call: int64(issued.startedAt), Return: int64(issued.endedAt)}
+		if issued.isSucceeded {
+			succeededCount++
+		} else if operation.Return = math.MaxInt64; issued.signed == nil || h.children[issued.parent.GetDigest()] != issued.signed {
+			continue
+		}
+		operations = append(operations, operation)
+	}
+	require.True(h.t, porcupine.CheckOperations(registerModel, operations), "the history is not linearizable")
+	return succeededCount
+}
+
+func runHistory(t *testing.T, seed uint64) (succeededCount int) {
+	t.Helper()
+	memberCount := []int{1, 2, 3, 5}[seed%4]
+	h := &history{world: newWorld(t, seed, memberCount+1, 5), backups: map[*simulatedTracker]disk{}, lostDisks: map[*simulatedTracker]bool{}}
+	h.formGroup(h.trackers[:memberCount]...)
+	h.commands = []*command{{signed: h.getNewestCommitted(), endedAt: h.now, isSucceeded: true}}
+	h.oneWayDelay, h.maxJitter = h.drawDuration(60*time.Millisecond), 1+h.drawDuration(150*time.Millisecond)
+	for _, tracker := range h.trackers {
+		tracker.writeTime = pickRandom(h.world, []time.Duration{time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond})
+	}
+	h.lossRate = pickRandom(h.world, []float64{0, 0, 0.02, 0.1})
+	for range clientCount {
+		h.runCommand()
+	}
+	h.injectFault()
+	h.runFor(faultDuration)
+
+	h.isStopped, h.lossRate = true, 0
+	h.healNetwork()
+	h.runFor(commandTimeout + 10*time.Second)
+	newest := h.getNewestCommitted()
+	var members []*simulatedTracker
+	for _, address := range newest.State.Trackers.Addresses {
+		members = append(members, h.findTracker(address))
+	}
+	h.requireWritable(members...)
+	last := &command{startedAt: h.now, parent: newest, signed: h.signRecord(newest, record.ActionPublish, listAddresses(members)), isSucceeded: true}
+	require.True(t, h.commitRecord(last.signed, 5*time.Second, members...), "the group does not resume unaided")
+	last.endedAt, h.commands = h.now, append(h.commands, last)
+	h.runFor(3 * time.Second)
+	for _, server := range h.servers {
+		// With one committed child per record, an ascending history is part of one chain.
+		require.True(t, slices.IsSortedFunc(server.ledger.history, record.ComparePositions))
+		require.Equal(t, last.signed, server.ledger.GetNewest())
+	}
+	return h.checkLinearizable()
+}
+
+func TestRandomHistoriesAreLinearizable(t *testing.T) {
+	succeededCount := 0
+	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { succeededCount += runHistory(t, seed) })
+	}
+	t.Logf("%d commands succeeded in %d histories", succeededCount, *historyCount)
+	require.GreaterOrEqual(t, uint64(succeededCount), 10**historyCount, "too few commands succeed to test anything")
+}

@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/core/consensus/consensuspb"
+	"rackswarm/internal/format/record"
+)
+
+// peer is the process that answers at the address of another member. Whoever
+// answers there is that member: a certificate proves only that it belongs to the fleet.
+type peer struct {
+	status      *consensuspb.Status
+	answeredAt  time.Time
+	firstSeenAt time.Time // the process started before this time
+	voterID     uint64    // from its last status or message
+}
+
+// NewPollRequest returns the request with which to poll address.
+func (r *Replica) NewPollRequest(address string) *consensuspb.PollRequest {
+	newest := r.config.Ledger.GetNewest()
+	request := &consensuspb.PollRequest{Position: record.EncodePosition(newest.GetState().Position)}
+	if known := r.peers[address]; known != nil {
+		request.Envelope = selectEnvelope(newest, record.DecodePosition(known.status.GetPosition()))
+	}
+	return request
+}
+
+// selectEnvelope returns the envelope of newest, unless its receiver is at that position or beyond.
+func selectEnvelope(newest *record.Record, receiverPosition record.Position) []byte {
+	if newest.GetState().Position.Compare(receiverPosition) <= 0 {
+		return nil
+	}
+	return newest.Envelope
+}
+
+// HandlePoll answers a poll, from a member or from any other holder of node credentials.
+func (r *Replica) HandlePoll(now time.Time, request *consensuspb.PollRequest) *consensuspb.Status {
+	r.now = now
+	r.storeCommitted(r.decodeRecord(request.GetEnvelope()))
+	r.advance()
+	status := r.getStatus()
+	status.Envelope = selectEnvelope(r.config.Ledger.GetNewest(), record.DecodePosition(request.GetPosition()))
+	return status
+}
+
+func (r *Replica) getStatus() *consensuspb.Status {
+	status := &consensuspb.Status{
+		TokenDigest: r.tokenDigest,
+		VoterId:     r.voterID,
+		IsAvailable: r.cluster == nil && r.writes.isEmpty() && r.checkFitness() == nil,
+		IsCurrent:   r.isCurrent,
+		Addresses:   r.ListAddresses(),
+		IsRecovery:  r.isRecovering(),
+		Position:    record.EncodePosition(r.config.Ledger.GetNewest().GetState().Position),
+	}
+	if r.cluster != nil {
+		status.ClusterId, status.HasLeader, status.IsLeader = r.cluster.id, r.hasLeader(), r.cluster.isLeader()
+		status.IsVoting = r.CheckWritable() == nil && len(r.cluster.log.confState.GetVotersOutgoing()) == 0
+	}
+	if status.GetIsAvailable() {
+		status.Ballot = r.writes.ballot
+	}
+	return status
+}
+
+// HandleStatus applies the answer to a poll of address. Answers from one address must arrive in order.
+func (r *Replica) HandleStatus(now time.Time, address string, status *consensuspb.Status) {
+	r.now = now
+	r.storeCommitted(r.decodeRecord(status.GetEnvelope()))
+	if r.ownAddresses[address] = bytes.Equal(status.GetTokenDigest(), r.tokenDigest); r.ownAddresses[address] {
+		delete(r.peers, address)
+	} else {
+		known := r.peers[address]
+		if known == nil || !bytes.Equal(known.status.GetTokenDigest(), status.GetTokenDigest()) {
+			known = &peer{firstSeenAt: now}
+			r.peers[address] = known
+		}
+		known.status, known.answeredAt, known.voterID = status, now, status.GetVoterId()
+	}
+	r.advance()
+}
+
+// HandlePollFailure records that nothing answers at address.
+func (r *Replica) HandlePollFailure(now time.Time, address string) {
+	r.now = now
+	if known := r.peers[address]; known != nil {
+		known.answeredAt = time.Time{}
+	}
+	r.advance()
+}
+
+// AddOwnAddress records that an operator has reached this process at address. A
+// process behind address translation may be unable to learn that by polling.
+func (r *Replica) AddOwnAddress(now time.Time, address string) {
+	r.now = now
+	if slices.Contains(r.ListAddresses(), address) && r.findPeer(address) == nil {
+		r.ownAddresses[address] = true
+		r.advance()
+	}
+}
+
+// findPeer returns the other process at address, or nil if none has answered within statusTimeout.
+func (r *Replica) findPeer(address string) *peer {
+	if known := r.peers[address]; known != nil && r.now.Sub(known.answeredAt) < statusTimeout {
+		return known
+	}
+	return nil
+}
+
+// findSender returns the member whose status has the digest of token, or nil.
+func (r *Replica) findSender(token []byte) *peer {
+	digest := sha256.Sum256(token)
+	for _, address := range r.ListAddresses() {
+		if known := r.peers[address]; known != nil && bytes.Equal(known.status.GetTokenDigest(), digest[:]) {
+			return known
+		}
+	}
+	return nil
+}
+
+// IsMemberToken reports whether HandleMessage accepts messages with token.
+func (r *Replica) IsMemberToken(token []byte) bool { return r.findSender(token) != nil }
+
+// HandleMessage applies a Raft message. The first one addressed to the voter ID selects its cluster.
+func (r *Replica) HandleMessage(now time.Time, message *consensuspb.Message) {
+	r.now = now
+	sender, step := r.findSender(message.GetToken()), &raftpb.Message{}
+	if sender == nil || proto.Unmarshal(message.GetRaftMessage(), step) != nil || step.GetTo() != r.voterID {
+		return
+	}
+	sender.voterID = step.GetFrom()
+	if r.cluster == nil && r.checkFitness() == nil {
+		r.joinCluster(message.GetClusterId(), newLog())
+	}
+	if r.cluster == nil || r.cluster.id != message.GetClusterId() {
+		return
+	}
+	_ = r.cluster.node.Step(step) // refuses the responses of a voter that has been replaced
+	if lead := r.cluster.node.BasicStatus().Lead; lead == step.GetFrom() {
+		r.cluster.leaderSeenAt = now
+	}
+	r.advance()
+}
+
+func (r *Replica) sendMessage(message *raftpb.Message) {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	for _, address := range r.ListAddresses() {
+		if known := r.peers[address]; known != nil && known.voterID == message.GetTo() {
+			r.config.SendMessage(address, &consensuspb.Message{Token: r.config.Token, ClusterId: r.cluster.id, RaftMessage: encoded})
+			break
+		}
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		// If it is lost, the next heartbeat makes the leader send another.
+		r.cluster.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+	}
+}

@@ -1,0 +1,160 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/consensus/consensuspb"
+	"rackswarm/internal/format/record"
+)
+
+// newGroupWorld returns a working group of memberCount trackers that are 80 ms apart, with three servers.
+func newGroupWorld(t *testing.T, seed uint64, memberCount int) *world {
+	t.Helper()
+	w := newWorld(t, seed, memberCount, 3)
+	w.oneWayDelay = 40 * time.Millisecond
+	w.formGroup(w.trackers...)
+	w.runFor(5 * time.Second)
+	return w
+}
+
+func (w *world) findLeader() *simulatedTracker {
+	return w.trackers[slices.IndexFunc(w.trackers, func(tracker *simulatedTracker) bool {
+		return !tracker.isDown && tracker.replica.cluster != nil && tracker.replica.cluster.isLeader()
+	})]
+}
+
+func (w *world) signNext() *record.Record {
+	newest := w.getNewestCommitted()
+	return w.signRecord(newest, record.ActionPublish, newest.State.Trackers.Addresses)
+}
+
+func (w *world) stopServers() {
+	for _, server := range w.servers {
+		server.isDown = true
+	}
+}
+
+func TestCommandsWorkWithinFiveSecondsOfTheLeadersDeath(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newGroupWorld(t, seed, 3+2*int(seed%2))
+		w.stopServers()
+		w.findLeader().isDown = true
+		require.True(t, w.commitRecord(w.signNext(), 5*time.Second, w.trackers...), "seed %d", seed)
+	}
+}
+
+func TestSlowDisksCauseNoElection(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	for _, tracker := range w.trackers {
+		tracker.writeTime = 4 * time.Second
+	}
+	expected := w.findLeader().replica.cluster.node.BasicStatus().GetTerm()
+	for range 5 {
+		require.True(t, w.commitRecord(w.signNext(), commandTimeout, w.trackers...))
+	}
+	require.Equal(t, expected, w.findLeader().replica.cluster.node.BasicStatus().GetTerm())
+
+	for _, tracker := range w.trackers {
+		w.startTracker(tracker)
+	}
+	require.True(t, w.commitRecord(w.signNext(), time.Minute, w.trackers...), "a cluster forms on slow disks")
+}
+
+// The leader commits a record and is lost before anyone else learns that it is committed.
+func TestFormationAdoptsARecordThatOnlyABallotHolds(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	leader, committed := w.findLeader(), w.signNext()
+	witness := w.trackers[(slices.Index(w.trackers, leader)+1)%3]
+	w.isCut = func(from, to *host) bool {
+		return from == &leader.host && (to != &witness.host || witness.replica.GetPending() != nil)
+	}
+	require.True(t, w.commitRecord(committed, time.Second, leader))
+	leader.isDown = true
+	survivors := slices.DeleteFunc(slices.Clone(w.trackers), func(tracker *simulatedTracker) bool { return tracker == leader })
+	for _, tracker := range survivors {
+		require.NotEqual(t, committed, tracker.ledger.GetNewest())
+		w.startTracker(tracker)
+	}
+	w.requireWritable(survivors...)
+	w.runFor(time.Second)
+	require.Equal(t, committed, survivors[0].ledger.GetNewest())
+}
+
+func TestRestartedGroupNeedsServersOrARecovery(t *testing.T) {
+	for _, memberCount := range []int{1, 2, 3, 5} {
+		t.Run(fmt.Sprint("members=", memberCount), func(t *testing.T) {
+			w := newGroupWorld(t, 1, memberCount)
+			w.stopServers()
+			require.True(t, w.commitRecord(w.signNext(), time.Second, w.trackers...), "a group that has kept running needs no server")
+			for _, tracker := range w.trackers {
+				w.startTracker(tracker)
+			}
+			w.startServer(w.servers[0])
+			require.False(t, w.commitRecord(w.signNext(), time.Minute, w.trackers...))
+			require.ErrorContains(t, w.trackers[0].replica.CheckWritable(), "too few servers")
+
+			recovery := w.signRecord(w.getNewestCommitted(), record.ActionRecoverGroup, listAddresses(w.trackers))
+			require.True(t, w.commitRecord(recovery, 5*time.Second, w.trackers...))
+			require.True(t, w.commitRecord(w.signNext(), 5*time.Second, w.trackers...))
+		})
+	}
+}
+
+func TestRollingRestartNeedsNoServer(t *testing.T) {
+	for _, memberCount := range []int{2, 3, 5} {
+		w := newGroupWorld(t, 1, memberCount)
+		w.stopServers()
+		for _, tracker := range w.trackers {
+			tracker.disk = w.newDisk()
+			w.startTracker(tracker)
+			require.True(t, w.commitRecord(w.signNext(), 5*time.Second, w.trackers...), "%d members", memberCount)
+			w.runFor(5 * time.Second)
+		}
+	}
+}
+
+func TestLogRefusesARecordThatIsNoSuccessor(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	addresses := listAddresses(w.trackers)
+	for name, modify := range map[string]func(*record.State){
+		"another parent":     func(state *record.State) { state.ParentDigest[0]++ },
+		"a gap":              func(state *record.State) { state.Position.Sequence++ },
+		"another epoch":      func(state *record.State) { state.Position.Epoch++ },
+		"two members change": func(state *record.State) { state.Trackers.Addresses = addresses[:1] },
+	} {
+		proposed, leader := w.signNext(), w.findLeader()
+		modify(&proposed.State)
+		require.NoError(t, leader.replica.cluster.node.Propose(proposed.Envelope))
+		w.runFor(time.Second)
+		require.NotEqual(t, proposed, leader.ledger.GetNewest(), name)
+	}
+	require.True(t, w.commitRecord(w.signNext(), time.Second, w.trackers...))
+}
+
+// Every node holds the credentials with which a member connects.
+func TestMessageWithoutAMembersTokenIsIgnored(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	leader := w.findLeader()
+	follower := w.trackers[(slices.Index(w.trackers, leader)+1)%3]
+	var captured []*consensuspb.Message
+	leader.replica.config.SendMessage = func(address string, message *consensuspb.Message) {
+		if address == follower.address {
+			captured = append(captured, message)
+		}
+	}
+	leader.replica.Propose(w.readClock(leader), w.signNext())
+	require.NotEmpty(t, captured)
+	for _, token := range [][]byte{leader.replica.tokenDigest, leader.replica.config.Token} {
+		require.Nil(t, follower.replica.GetPending())
+		for _, message := range captured {
+			message.Token = token
+			follower.replica.HandleMessage(w.readClock(follower), message)
+		}
+	}
+	require.NotNil(t, follower.replica.GetPending())
+}

@@ -1,0 +1,75 @@
+package fleetstatus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"rackswarm/internal/format/trackerpb"
+)
+
+// TrackerGroup is the state of the trackers that order the fleet's records.
+type TrackerGroup struct {
+	// Members is empty until the first command that changes the fleet.
+	Members []GroupMember `json:"members"`
+	// Problem is why commands fail, or empty.
+	Problem string `json:"problem"`
+}
+
+// GroupMember is one member, as the tracker that supplied the TrackerGroup sees it.
+type GroupMember struct {
+	Address string `json:"address"`
+	Role    string `json:"role"` // leader, follower, waiting or unreachable
+}
+
+func decodeGroup(encoded *trackerpb.GroupStatus) TrackerGroup {
+	group := TrackerGroup{Members: []GroupMember{}, Problem: encoded.GetProblem()}
+	for _, member := range encoded.GetMembers() {
+		group.Members = append(group.Members, GroupMember{Address: member.GetAddress(), Role: member.GetRole()})
+	}
+	return group
+}
+
+// selectGroup returns the view of a tracker that can commit, or else fallback.
+func selectGroup(snapshots []AgedSnapshot, fallback TrackerGroup) TrackerGroup {
+	for _, snapshot := range snapshots {
+		if len(snapshot.Group.Members) > 0 && snapshot.Group.Problem == "" {
+			return snapshot.Group
+		}
+	}
+	return fallback
+}
+
+// Describe returns one line on whether commands work, and on what would stop them.
+func (g TrackerGroup) Describe() string {
+	var absent []string
+	for _, member := range g.Members {
+		if !slices.Contains([]string{"leader", "follower"}, member.Role) {
+			absent = append(absent, member.Address+" is "+member.Role)
+		}
+	}
+	spareCount := (len(g.Members)-1)/2 - len(absent)
+	switch {
+	case g.Problem != "":
+		return "commands fail: " + g.Problem
+	case len(g.Members) == 0:
+		return "not formed yet; the first command that changes the fleet forms it"
+	case len(g.Members) == 1:
+		return "1 member"
+	case len(g.Members) == 2:
+		return "2 members, and both are needed for commands; add a third to survive the loss of one"
+	default:
+		return strings.Join(append([]string{fmt.Sprintf("%d members, of which commands survive the loss of %d more", len(g.Members), max(spareCount, 0))}, absent...), "; ")
+	}
+}
+
+// listTrackerWarnings names the trackers that cannot commit although the group can.
+func (s *Snapshot) listTrackerWarnings() []string {
+	var warnings []string
+	for _, tracker := range s.Trackers {
+		if tracker.Problem != "" && s.Group.Problem == "" {
+			warnings = append(warnings, fmt.Sprintf("tracker %s: %s", tracker.Address, tracker.Problem))
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,119 @@
+package trackerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
+)
+
+// HeadOptions select the guarantees of GetWritableHead.
+type HeadOptions struct {
+	// IsConfirmed makes the head include every record committed before the call, at
+	// the cost of a round trip between the trackers. Otherwise it may lag briefly.
+	IsConfirmed bool
+	// NeedsGroup disregards a tracker that knows of no group.
+	NeedsGroup bool
+}
+
+// GetWritableHead returns the head of the first tracker that can commit a record,
+// or that knows of no group. It waits for one for RetryTimeout.
+func (c *Client) GetWritableHead(ctx context.Context, options HeadOptions) (*Head, error) {
+	consistency := trackerpb.HeadRequest_CONSISTENCY_WRITABLE
+	if options.IsConfirmed {
+		consistency = trackerpb.HeadRequest_CONSISTENCY_CONFIRMED
+	}
+	return raceTrackers(ctx, c.addresses, RetryTimeout, func(ctx context.Context, address string) (*Head, error) {
+		head, err := c.requestHead(ctx, address, consistency)
+		if err == nil && options.NeedsGroup && !head.HasGroup() {
+			return nil, transport.NewStatusError(http.StatusServiceUnavailable, "it has not received the fleet's newest record")
+		}
+		return head, err
+	})
+}
+
+// Receipt is the certain outcome of a submission.
+type Receipt struct {
+	IsCommitted bool
+	// Newest is set unless IsCommitted. It is a competing child of the parent, or descends from one.
+	Newest *record.Record
+	// WitnessCount of the ServerCount known servers have stored the committed record.
+	WitnessCount, ServerCount int
+}
+
+// SubmitRecord proposes child, whose parent is nil in a new fleet, until a tracker
+// knows the outcome or timeout passes. After an error the record may yet be committed.
+func (c *Client) SubmitRecord(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*Receipt, error) {
+	return raceTrackers(ctx, c.addresses, timeout, func(ctx context.Context, address string) (*Receipt, error) {
+		request := &trackerpb.SubmitRequest{Envelope: child.Envelope, ParentEnvelope: parent.GetEnvelope(), TrackerAddress: address}
+		var response trackerpb.SubmitResponse
+		if err := c.call(ctx, address, trackerpb.PathSubmit, request, &response); err != nil {
+			return nil, err
+		}
+		newest, err := c.verifyRecord(response.GetNewestEnvelope())
+		return &Receipt{
+			IsCommitted: response.GetIsCommitted(), Newest: newest, WitnessCount: int(response.GetWitnessCount()), ServerCount: int(response.GetServerCount()),
+		}, err
+	})
+}
+
+// raceTrackers repeats attempt on every address concurrently, and returns the first
+// success. Its error has the last cause of each address.
+func raceTrackers[T any](ctx context.Context, addresses []string, timeout time.Duration, attempt func(context.Context, string) (T, error)) (T, error) {
+	raceContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	successes, failures := make(chan T, len(addresses)), make([]error, len(addresses))
+	var calls sync.WaitGroup
+	startedAt := time.Now()
+	for index, address := range addresses {
+		calls.Go(func() {
+			cause := errNoAnswer
+			for {
+				attemptContext, cancelAttempt := context.WithTimeout(raceContext, commandAttemptTimeout)
+				value, err := attempt(attemptContext, address)
+				if cancelAttempt(); err == nil {
+					successes <- value
+					cancel()
+					return
+				}
+				if raceContext.Err() == nil {
+					cause = err
+				}
+				if isPermanent(cause) || !wakeup.Sleep(raceContext, retryDelay) {
+					failures[index] = explainFailure(address, time.Since(startedAt), cause)
+					return
+				}
+			}
+		})
+	}
+	calls.Wait()
+	if len(successes) > 0 {
+		return <-successes, nil
+	}
+	var zero T
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return zero, ctx.Err()
+	}
+	return zero, errors.Join(failures...)
+}
+
+var errNoAnswer = errors.New("no answer")
+
+// explainFailure describes the last error of a call that has been repeated for elapsed.
+func explainFailure(address string, elapsed time.Duration, err error) error {
+	switch {
+	case transport.HasStatus(err, http.StatusNotFound):
+		return fmt.Errorf("%s is a rackswarm node, but not a tracker, or one of another version: %w", address, err)
+	case isPermanent(err), transport.HasStatus(err, http.StatusServiceUnavailable):
+		return fmt.Errorf("tracker %s: %w", address, err)
+	default:
+		return fmt.Errorf("tracker %s is %w after %s: %w", address, ErrUnreachable, elapsed.Round(time.Second), err)
+	}
+}

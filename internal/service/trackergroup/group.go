@@ -1,0 +1,191 @@
+// Package trackergroup runs a consensus.Replica with a clock, a disk and connections.
+//
+// Group.mutex guards the replica, and is never held during I/O. One goroutine performs
+// the replica's writes. Readers use the View that each input leaves behind. Each
+// member's address has three goroutines: they poll it, send it messages and copy its history.
+package trackergroup
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
+)
+
+// Config holds the dependencies of a Group.
+type Config struct {
+	StateDirectory string // must exist, and be used by no other process
+	Credentials    *credentials.Credentials
+	Ledger         *record.Ledger
+	// CheckWitnesses is as in consensus.Config. It must not call the Group.
+	CheckWitnesses func(since time.Time) error
+	Logger         *slog.Logger
+}
+
+// View is an immutable description of the group.
+type View struct {
+	Members []consensus.Member
+	// WriteError is why this tracker cannot commit a record now, or nil.
+	WriteError error
+}
+
+func (v *View) isEqual(other *View) bool {
+	return slices.Equal(v.Members, other.Members) && fmt.Sprint(v.WriteError) == fmt.Sprint(other.WriteError)
+}
+
+// Group is the part of one tracker in its group. It is safe for concurrent use.
+type Group struct {
+	config    Config
+	dialer    *transport.Dialer
+	processID uint64
+	view      atomic.Pointer[View]
+	// viewChanges wakes Run, which starts and stops the links.
+	viewChanges wakeup.Signal
+	writes      chan func() error // has room for the one that the replica may start
+
+	mutex   sync.Mutex
+	replica *consensus.Replica
+	links   map[string]*link // by address
+	// stepped is closed and replaced after each input of the replica.
+	stepped chan struct{}
+}
+
+// New loads the ballot. Call Register, then Run.
+func New(config Config) (*Group, error) {
+	file, err := openBallotFile(config.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	ballot, err := file.load(config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	group := &Group{
+		config: config, dialer: transport.NewDialer(config.Credentials, transport.Options{}), processID: rand.Uint64(),
+		viewChanges: wakeup.NewSignal(), writes: make(chan func() error, 1), links: map[string]*link{}, stepped: make(chan struct{}),
+	}
+	group.replica = consensus.NewReplica(consensus.Config{
+		Ledger:         config.Ledger,
+		VerifyRecord:   newRecordCache(config.Credentials).verifyRecord,
+		Ballot:         ballot,
+		StoreBallot:    file.store,
+		CheckWitnesses: config.CheckWitnesses,
+		SendMessage:    group.enqueueMessage,
+		Token:          []byte(cryptorand.Text()),
+		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:         config.Logger,
+	}, time.Now())
+	group.view.Store(group.buildView())
+	return group, nil
+}
+
+// Register mounts the protocols between members. Members hold node credentials, so routes must admit those.
+func (g *Group) Register(server *transport.Server, routes *http.ServeMux) {
+	server.HandleStream(messageProtocol, g.receiveMessages)
+	routes.Handle("POST "+pollPath, transport.NewHandler(maxPollSize, g.answerPoll))
+	routes.Handle("POST "+historyPath, transport.NewHandler(maxPollSize, g.listHistory))
+}
+
+// GetProcessID returns a random value by which a client recognizes two addresses of one tracker.
+func (g *Group) GetProcessID() uint64 { return g.processID }
+
+// GetView returns the state of the group as this tracker sees it.
+func (g *Group) GetView() *View { return g.view.Load() }
+
+// Run drives the replica until ctx is cancelled.
+func (g *Group) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer g.dialer.Close()
+	defer workers.Wait()
+	workers.Go(func() { g.performWrites(ctx) })
+	ticker := time.NewTicker(consensus.TickInterval)
+	defer ticker.Stop()
+	logger := viewLogger{logger: g.config.Logger}
+	for {
+		g.updateLinks(ctx, &workers)
+		logger.logView(g.GetView(), time.Now())
+		select {
+		case <-ticker.C:
+			g.applyInput(g.replica.Tick)
+		case <-g.viewChanges:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *Group) performWrites(ctx context.Context) {
+	for {
+		select {
+		case write := <-g.writes:
+			err := write()
+			g.applyInput(func(now time.Time) { g.replica.FinishWrite(now, err) })
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// applyInput calls input with the mutex held, and wakes the waiters.
+func (g *Group) applyInput(input func(now time.Time)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	input(time.Now())
+	if write := g.replica.StartWrite(); write != nil {
+		g.writes <- write
+	}
+	if view := g.buildView(); !view.isEqual(g.GetView()) {
+		g.view.Store(view)
+		g.viewChanges.Notify()
+	}
+	close(g.stepped)
+	g.stepped = make(chan struct{})
+}
+
+func (g *Group) buildView() *View {
+	return &View{Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable()}
+}
+
+// outageLogDelay keeps elections and restarts out of the log.
+const outageLogDelay = 8 * time.Second
+
+// viewLogger logs each change of leader, and each lasting outage once.
+type viewLogger struct {
+	logger         *slog.Logger
+	leaderAddress  string
+	outageStart    time.Time
+	isOutageLogged bool
+}
+
+func (l *viewLogger) logView(view *View, now time.Time) {
+	if view.WriteError == nil || len(view.Members) == 0 {
+		l.outageStart, l.isOutageLogged = time.Time{}, false
+		for _, member := range view.Members {
+			if member.Role == consensus.RoleLeader && member.Address != l.leaderAddress {
+				l.leaderAddress = member.Address
+				l.logger.Info("tracker group has a leader", "leader_address", member.Address, "member_count", len(view.Members))
+				return
+			}
+		}
+		return
+	}
+	if l.outageStart.IsZero() {
+		l.outageStart, l.leaderAddress = now, ""
+	}
+	if !l.isOutageLogged && now.Sub(l.outageStart) > outageLogDelay {
+		l.isOutageLogged = true
+		l.logger.Warn("tracker accepts no commands", "reason", view.WriteError)
+	}
+}

@@ -1,0 +1,284 @@
+package order
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/e2e"
+	"rackswarm/test/lab"
+	"rackswarm/test/lab/network"
+)
+
+var binaryPath = flag.String("binary", "", "test the rackswarm binary at this absolute `PATH`, instead of a build whose clocks can be skewed")
+
+const siteLinkRate = 1e9
+
+// buildDirectory is created by TestMain.
+var buildDirectory string
+
+var getBinary = sync.OnceValues(func() (string, error) {
+	if *binaryPath != "" {
+		return *binaryPath, nil
+	}
+	if err := e2e.TrackSources(); err != nil {
+		return "", err
+	}
+	path := filepath.Join(buildDirectory, "rackswarm")
+	return path, lab.BuildProduct(context.Background(), path, true)
+})
+
+func TestMain(m *testing.M) {
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "rackswarm-order-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
+	e2e.Main(m)
+}
+
+// layout describes a fleet. Site i has a tracker if i < trackerCount, and an origin if i < originCount.
+type layout struct {
+	siteCount, trackerCount, originCount, agentsPerSite int
+
+	needsNamespaces bool
+	roundTrip       time.Duration // between two sites
+	binary          string        // overrides -binary
+}
+
+// threeSites is the recommended deployment.
+var threeSites = layout{siteCount: 3, trackerCount: 3, originCount: 2, agentsPerSite: 2, needsNamespaces: true}
+
+// oneSite is the smallest one.
+var oneSite = layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 3}
+
+// fleet has one host in each site. Its commands may run concurrently.
+type fleet struct {
+	t         *testing.T
+	binary    string
+	directory string
+	network   *network.Network // nil on loopback
+
+	trackers, origins, agents []*node
+}
+
+type node struct {
+	*e2e.Process
+
+	fleet       *fleet
+	name        string
+	site        int
+	address     string
+	args        []string
+	clockOffset time.Duration
+}
+
+// newFleet returns a fleet whose nodes have not started.
+func newFleet(t *testing.T, plan layout) *fleet {
+	t.Helper()
+	if plan.needsNamespaces && os.Geteuid() != 0 {
+		t.Skip("partitions need network namespaces, which need root")
+	}
+	binary, err := getBinary()
+	require.NoError(t, err)
+	f := &fleet{t: t, binary: cmp.Or(plan.binary, binary), directory: e2e.CreateDirectory(t)}
+	if plan.needsNamespaces {
+		f.createNetwork(plan)
+	}
+	f.startProcess(0, 0, "init", f.getPath("credentials")).Wait().RequireSuccess(t)
+	for site := range plan.trackerCount {
+		f.addTracker(site)
+	}
+	for site := range plan.siteCount {
+		if site < plan.originCount {
+			f.addPeer(&f.origins, "origin", site)
+		}
+		for range plan.agentsPerSite {
+			f.addPeer(&f.agents, "agent", site, "--rack", "r1")
+		}
+	}
+	return f
+}
+
+// startFleet returns a fleet that has the release v1 on every server.
+func startFleet(t *testing.T, plan layout) *fleet {
+	t.Helper()
+	f := newFleet(t, plan)
+	startNodes(f.listNodes()...)
+	f.waitUntilRegistered()
+	f.publish(0, "v1", "--wait").RequireSuccess(t)
+	return f
+}
+
+func (f *fleet) createNetwork(plan layout) {
+	f.network = network.New(network.Config{Queue: time.Second})
+	f.t.Cleanup(func() { require.NoError(f.t, f.network.Close()) })
+	for index := range plan.siteCount {
+		site, err := f.network.AddSite(fmt.Sprint("s", index))
+		require.NoError(f.t, err)
+		_, err = f.network.AddHost(site, fmt.Sprint("host", index), 0, false)
+		require.NoError(f.t, err)
+		for _, other := range f.network.Sites[:index] {
+			require.NoError(f.t, f.network.AddSiteLink(other, site, siteLinkRate, plan.roundTrip))
+		}
+	}
+	require.NoError(f.t, f.network.InstallNeighbors())
+	require.NoError(f.t, f.network.UpdateRoutes())
+}
+
+// isolateSites cuts sites from all the others, and restores every other link.
+func (f *fleet) isolateSites(sites ...int) {
+	isIsolated := func(site *network.Switch) bool { return slices.Contains(sites, slices.Index(f.network.Sites, site)) }
+	for _, link := range f.network.SiteLinks {
+		share := 1.0
+		if isIsolated(link.A) != isIsolated(link.B) {
+			share = 0
+		}
+		require.NoError(f.t, link.SetRateShare(share))
+	}
+}
+
+func (f *fleet) healNetwork() { f.isolateSites() }
+
+func (f *fleet) getPath(elements ...string) string {
+	return filepath.Join(f.directory, filepath.Join(elements...))
+}
+
+func (f *fleet) listNodes() []*node { return slices.Concat(f.trackers, f.origins, f.agents) }
+
+func (f *fleet) addNode(nodes *[]*node, role string, site int) *node {
+	added := &node{fleet: f, name: fmt.Sprint(role, "-", len(*nodes)), site: site}
+	if f.network == nil {
+		added.address = e2e.ReserveAddress(f.t)
+	} else {
+		added.address = netip.AddrPortFrom(f.network.Sites[site].Hosts[0].Address, uint16(7000+len(f.listNodes()))).String()
+	}
+	added.args = []string{role, "--listen", added.address, "--data-dir", f.getPath(added.name), "--credentials", f.getPath("credentials", "node")}
+	*nodes = append(*nodes, added)
+	return added
+}
+
+// addTracker adds a tracker that later commands list, and that the existing nodes do not.
+func (f *fleet) addTracker(site int) *node { return f.addNode(&f.trackers, "tracker", site) }
+
+func (f *fleet) addPeer(nodes *[]*node, role string, site int, args ...string) {
+	added := f.addNode(nodes, role, site)
+	added.args = slices.Concat(added.args, []string{"--node-name", added.name, "--site", fmt.Sprint("s", site)}, listTrackerArgs(f.trackers...), args)
+}
+
+func listTrackerArgs(trackers ...*node) []string {
+	var args []string
+	for _, tracker := range trackers {
+		args = append(args, "--tracker", tracker.address)
+	}
+	return args
+}
+
+func (f *fleet) startProcess(site int, clockOffset time.Duration, args ...string) (process *e2e.Process) {
+	options := e2e.StartOptions{BinaryPath: f.binary, Environment: []string{lab.ClockOffsetVariable + "=" + clockOffset.String()}}
+	if f.network == nil {
+		return e2e.StartWith(f.t, options, args...)
+	}
+	require.NoError(f.t, f.network.Sites[site].Hosts[0].Run(func() error {
+		process = e2e.StartWith(f.t, options, args...)
+		return nil
+	}))
+	return process
+}
+
+func startNodes(nodes ...*node) {
+	for _, started := range nodes {
+		started.Process = started.fleet.startProcess(started.site, started.clockOffset, started.args...)
+	}
+}
+
+func killNodes(nodes ...*node) {
+	for _, killed := range nodes {
+		killed.Kill()
+	}
+}
+
+func (n *node) eraseDisk() { e2e.RemoveTree(n.fleet.t, n.fleet.getPath(n.name)) }
+
+// backUpDisk replaces the backup of the node, which must not be writing.
+func (n *node) backUpDisk() {
+	e2e.CopyTree(n.fleet.t, n.fleet.getPath(n.name), n.fleet.getPath(n.name+".backup"))
+}
+
+func (n *node) restoreDisk() {
+	e2e.CopyTree(n.fleet.t, n.fleet.getPath(n.name+".backup"), n.fleet.getPath(n.name))
+}
+
+// readActive returns the name of the release that the server has active, or "".
+func (n *node) readActive() string {
+	name, _ := os.ReadFile(n.fleet.getPath(n.name, "current", "name"))
+	return string(name)
+}
+
+// startCommand starts an operator's command in site. It lists every tracker, unless args list one.
+func (f *fleet) startCommand(site int, clockOffset time.Duration, args ...string) *e2e.Process {
+	if !slices.Contains(args, "--tracker") {
+		args = slices.Concat(args, listTrackerArgs(f.trackers...))
+	}
+	return f.startProcess(site, clockOffset, slices.Concat(args, []string{"--credentials", f.getPath("credentials", "operator")})...)
+}
+
+func (f *fleet) runCommand(site int, args ...string) e2e.Result {
+	return f.startCommand(site, 0, args...).Wait()
+}
+
+// listPublishArgs returns the command that publishes a release whose file "name" holds its name.
+func (f *fleet) listPublishArgs(name string, args ...string) []string {
+	return append([]string{"publish", e2e.WriteFiles(f.t, map[string][]byte{"name": []byte(name)}), "--name", name}, args...)
+}
+
+func (f *fleet) publish(site int, name string, args ...string) e2e.Result {
+	return f.runCommand(site, f.listPublishArgs(name, args...)...)
+}
+
+func (f *fleet) getStatus() (status e2e.Status) {
+	require.NoError(f.t, json.Unmarshal([]byte(f.runCommand(0, "status", "--json").RequireSuccess(f.t).Stdout), &status))
+	return status
+}
+
+func (f *fleet) waitUntilRegistered() {
+	e2e.WaitUntil(f.t, "every node reports", func() bool {
+		status := f.getStatus()
+		return len(status.Servers) == len(f.agents) && len(status.Origins) == len(f.origins) &&
+			!slices.ContainsFunc(status.Servers, func(server e2e.ServerStatus) bool { return server.State == "unreachable" }) &&
+			!slices.ContainsFunc(status.Origins, func(origin e2e.OriginStatus) bool { return !origin.IsReady })
+	})
+}
+
+func (f *fleet) waitUntilActive(name string, agents ...*node) {
+	f.t.Helper()
+	e2e.WaitUntil(f.t, "the servers have activated "+name, func() bool {
+		return !slices.ContainsFunc(agents, func(agent *node) bool { return agent.readActive() != name })
+	})
+}
+
+// limits are the caps that the limit command prints.
+type limits struct{ rackIngress, siteLink string }
+
+func parseLimits(output string) (parsed limits) {
+	for line := range strings.Lines(output) {
+		if value, isMatch := strings.CutPrefix(line, "Rack ingress:"); isMatch {
+			parsed.rackIngress = strings.TrimSpace(value)
+		} else if value, isMatch := strings.CutPrefix(line, "Site link:"); isMatch {
+			parsed.siteLink = strings.TrimSpace(value)
+		}
+	}
+	return parsed
+}

@@ -1,0 +1,231 @@
+package order
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/e2e"
+)
+
+// threeTrackers is threeSites without partitions.
+var threeTrackers = layout{siteCount: 3, trackerCount: 3, originCount: 1, agentsPerSite: 1}
+
+// listRoles returns the role of each member, by address.
+func (f *fleet) listRoles(args ...string) map[string]string {
+	var document struct {
+		Members []struct {
+			Address string `json:"address"`
+			Role    string `json:"role"`
+		} `json:"members"`
+	}
+	require.NoError(f.t, json.Unmarshal([]byte(f.runCommand(0, append([]string{"trackers", "--json"}, args...)...).RequireSuccess(f.t).Stdout), &document))
+	roles := map[string]string{}
+	for _, member := range document.Members {
+		roles[member.Address] = member.Role
+	}
+	return roles
+}
+
+// waitForMembers returns the leader, once the group consists of members and the others follow it.
+func (f *fleet) waitForMembers(members ...*node) (leader *node) {
+	f.t.Helper()
+	e2e.WaitUntil(f.t, "the members have a leader", func() bool {
+		followerCount := 0
+		leader = nil
+		for _, member := range members {
+			switch roles := f.listRoles("--tracker", member.address); {
+			case len(roles) != len(members):
+			case roles[member.address] == "leader":
+				leader = member
+			case roles[member.address] == "follower":
+				followerCount++
+			}
+		}
+		return leader != nil && followerCount == len(members)-1
+	})
+	return leader
+}
+
+func TestGroupOutlastsEachLeaderAndItsDisk(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	killNodes(f.agents...) // only the members can supply the records
+	for round := range 3 {
+		leader := f.waitForMembers(f.trackers...)
+		leader.Kill()
+		leader.eraseDisk()
+		f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+round, "Mbit")).RequireSuccess(t)
+		startNodes(leader)
+		f.waitForMembers(f.trackers...)
+		e2e.WaitUntil(t, "the new member has the whole history", func() bool {
+			history := f.runCommand(0, "releases", "--json", "--tracker", leader.address).Stdout
+			return strings.Contains(history, `"publish"`) && strings.Count(history, `"limit"`) == round+1
+		})
+	}
+}
+
+func TestMemberWithALostDiskDoesNotVoteAwayARecord(t *testing.T) {
+	t.Parallel()
+	for name, loseDisk := range map[string]func(*node){"erased": (*node).eraseDisk, "restored": (*node).restoreDisk} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, threeTrackers)
+			holder, lost, stale := f.trackers[0], f.trackers[1], f.trackers[2]
+			f.waitForMembers(f.trackers...)
+			lost.Stop()
+			lost.backUpDisk()
+			startNodes(lost)
+			f.waitForMembers(f.trackers...)
+			killNodes(slices.Concat(f.agents, f.origins, []*node{stale})...)
+			f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+			killNodes(holder, lost)
+			loseDisk(lost)
+
+			startNodes(slices.Concat(f.agents, []*node{lost, stale})...)
+			requireRefused(t, f.runCommand(0, "pause"), "has lost its disk", holder.address)
+			startNodes(holder)
+			require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "pause").RequireSuccess(t).Stdout).siteLink)
+		})
+	}
+}
+
+func TestGroupResumesFromTheServersAfterLosingEveryDisk(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+	killNodes(slices.Concat(f.trackers, f.origins)...)
+	for _, tracker := range f.trackers {
+		tracker.eraseDisk()
+	}
+	f.origins[0].eraseDisk()
+	startNodes(slices.Concat(f.trackers, f.origins)...)
+	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "resume").RequireSuccess(t).Stdout).siteLink)
+	f.runCommand(0, "publish", e2e.WriteRelease(t, 1, 100), "--name", "v1").RequireFailure(t, 1, "different content")
+}
+
+func TestTwoTrackersAreBothNeeded(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, layout{siteCount: 2, trackerCount: 2, originCount: 1, agentsPerSite: 1})
+	require.Contains(t, f.runCommand(0, "status").RequireSuccess(t).Stdout, "both are needed")
+	killNodes(append(f.agents, f.trackers[1])...)
+	requireRefused(t, f.runCommand(0, "pause"), f.trackers[1].address)
+	require.Contains(t, f.runCommand(0, "status").RequireSuccess(t).Stdout, "no majority")
+
+	f.trackers[1].eraseDisk()
+	startNodes(f.trackers[1]) // the other one has kept running, so no server is needed
+	f.runCommand(0, "pause").RequireSuccess(t)
+}
+
+func TestFleetWithoutServersAcceptsCommands(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, layout{siteCount: 3, trackerCount: 3})
+	startNodes(f.trackers[1:]...)
+	f.runCommand(0, "pause").RequireSuccess(t)
+	killNodes(f.trackers[1:]...)
+	startNodes(f.trackers...)
+	require.Contains(t, f.runCommand(0, "limit", "--site-link", "1Gbit").RequireSuccess(t).Stdout, "paused")
+	f.waitForMembers(f.trackers...)
+}
+
+func TestCommandsWithDisjointListsFormOneGroup(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, threeTrackers)
+	startNodes(f.listNodes()...)
+	f.waitUntilRegistered()
+	var commands []*e2e.Process
+	for index, option := range []string{"--rack-ingress", "--rack-egress", "--site-link"} {
+		commands = append(commands, f.startCommand(0, 0, "limit", option, "500Mbit", "--tracker", f.trackers[index].address))
+	}
+	for _, command := range commands {
+		command.Wait().RequireSuccess(t)
+	}
+	f.waitForMembers(f.trackers...)
+	require.NotContains(t, f.runCommand(0, "limit").RequireSuccess(t).Stdout, "unlimited")
+}
+
+func TestTrackerOutsideTheGroupFormsNoSecondOne(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	outsider := f.addTracker(0)
+	for _, agent := range f.agents {
+		agent.Stop()
+		agent.args = append(agent.args, listTrackerArgs(outsider)...)
+	}
+	startNodes(append(f.agents, outsider)...)
+	f.trackers[0].Kill()
+	requireRefused(t, f.runCommand(0, "pause", "--tracker", outsider.address), "not a member", f.trackers[0].address)
+}
+
+func TestMembersAreAddedAndRemoved(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	first, second, third := f.trackers[0], f.addTracker(0), f.addTracker(0)
+	f.runCommand(0, "trackers", "add", second.address).RequireFailure(t, 1, "start the tracker")
+	f.runCommand(0, "trackers", "remove", first.address).RequireFailure(t, 1, "last member")
+	startNodes(second, third)
+	for _, added := range []*node{second, third, third} {
+		f.runCommand(0, "trackers", "add", added.address).RequireSuccess(t)
+	}
+	f.waitForMembers(first, second, third)
+
+	first.Kill()
+	f.runCommand(0, "trackers", "remove", second.address).RequireFailure(t, 1, "would have no majority")
+	f.runCommand(0, "trackers", "remove", first.address).RequireSuccess(t)
+	f.runCommand(0, "trackers", "remove", second.address).RequireSuccess(t)
+	f.waitForMembers(third)
+	f.runCommand(0, "pause").RequireSuccess(t)
+}
+
+func TestRecoveryContinuesWithTheTrackersThatAnswer(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	f.waitForMembers(f.trackers...)
+	require.Contains(t, f.runCommand(0, "trackers", "recover").RequireSuccess(t).Stdout, "needs no recovery")
+	f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+	killNodes(f.trackers[1:]...)
+	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
+	f.publish(0, "v2", "--wait").RequireSuccess(t)
+	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "limit").RequireSuccess(t).Stdout).siteLink)
+
+	startNodes(f.trackers[1:]...) // a majority of the old group
+	requireRefused(t, f.runCommand(0, append([]string{"pause"}, listTrackerArgs(f.trackers[1:]...)...)...), "not a member")
+	f.runCommand(0, "trackers", "add", f.trackers[1].address).RequireSuccess(t)
+	f.waitForMembers(f.trackers[:2]...)
+}
+
+// A tracker with an empty disk that no node reaches cannot tell its fleet from a new one.
+func TestTwoHistoriesStopCommandsUntilRecovery(t *testing.T) {
+	t.Parallel()
+	for name, commandCount := range map[string]int{"shorter": 0, "longer": 8} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, oneSite)
+			f.publish(0, "v2", "--wait").RequireSuccess(t)
+			killNodes(f.listNodes()...)
+			for _, erased := range slices.Concat(f.trackers, f.origins) {
+				erased.eraseDisk()
+				startNodes(erased)
+			}
+			require.Contains(t, f.runCommand(0, "pause").RequireSuccess(t).Stderr, "Formed the tracker group")
+			for index := range commandCount {
+				f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+index, "Mbit")).RequireSuccess(t)
+			}
+			f.runCommand(0, "resume").RequireSuccess(t)
+			f.publish(0, "v1").RequireSuccess(t)
+
+			startNodes(f.agents...)
+			e2e.WaitUntil(t, "status names the fault", func() bool {
+				return strings.Contains(f.runCommand(0, "status").Stdout, "commands fail: the fleet has two histories")
+			})
+			requireRefused(t, f.runCommand(0, "pause"), "two histories", "trackers recover")
+			f.waitUntilActive("v2", f.agents...)
+			require.Contains(t, f.runCommand(0, "trackers", "recover").RequireSuccess(t).Stdout, "is discarded")
+			f.requireFinal("v2")
+		})
+	}
+}
