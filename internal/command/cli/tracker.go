@@ -21,7 +21,7 @@ type trackerCommand struct {
 
 	Listen          string   `default:"0.0.0.0:7070" help:"Address for nodes and operator commands." placeholder:"HOST:PORT"`
 	SiteLink        []string `help:"Direct link between two sites. Repeatable. Without any, every pair of sites is linked." placeholder:"A:B"`
-	DashboardListen string   `default:"127.0.0.1:0" help:"Address of the read-only web dashboard, which has no authentication; 'off' disables it. The default is a free loopback port, which status prints." placeholder:"HOST:PORT"`
+	DashboardListen string   `default:"auto" help:"Address of the read-only web dashboard, which has no authentication; 'off' disables it. 'auto' is 127.0.0.1:7090 or, with another port in --listen, a free loopback port that stays the same across restarts." placeholder:"HOST:PORT"`
 }
 
 func (c *trackerCommand) Run(ctx context.Context, environment *environment) error {
@@ -29,7 +29,7 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 		ListenAddress: c.Listen, MetricsAddress: c.MetricsListen, DataDirectory: c.DataDir, Logger: environment.logger,
 	}
 	if !strings.EqualFold(c.DashboardListen, "off") {
-		config.DashboardAddress = c.DashboardListen
+		config.DashboardAddress = strings.ToLower(c.DashboardListen)
 	}
 	for _, text := range c.SiteLink {
 		link, err := topology.ParseSiteLink(text)

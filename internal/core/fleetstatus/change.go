@@ -8,7 +8,7 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// The subjects of a Change, besides "channel NAME".
+// The subjects of a Change, besides those of each channel.
 const (
 	subjectCaps  = "caps"
 	subjectPause = "pause"
@@ -16,8 +16,10 @@ const (
 
 func getChannelSubject(name string) string { return "channel " + name }
 
-// Change names the newest record that changed one subject: the caps, the pause
-// or the releases of a channel.
+func getRollbackSubject(channel string) string { return "rollback " + channel }
+
+// Change names the newest record that changed one subject: the caps, the pause,
+// the releases of a channel, or the release to which it was rolled back.
 type Change struct {
 	Subject   string        `json:"-"`
 	Action    record.Action `json:"action"`
@@ -59,7 +61,7 @@ func isCausedByRecord(subject string, state *record.State) bool {
 	case subjectPause:
 		return state.Action == record.ActionPause
 	default:
-		return subject == getChannelSubject(state.ActionChannel)
+		return subject == getChannelSubject(state.ActionChannel) || subject == getRollbackSubject(state.ActionChannel)
 	}
 }
 
@@ -71,6 +73,9 @@ func listChangedSubjects(previous, next *record.State) []string {
 	}
 	if previous.Limits.IsPaused != next.Limits.IsPaused {
 		subjects = append(subjects, subjectPause)
+	}
+	if next.Action == record.ActionRollback {
+		subjects = append(subjects, getRollbackSubject(next.ActionChannel))
 	}
 	isSameRelease := func(a, b *record.Release) bool { return a.Name == b.Name && a.Position == b.Position }
 	for _, name := range next.ListChannelNames() {
@@ -86,6 +91,11 @@ func listChangedSubjects(previous, next *record.State) []string {
 // FindChannelChange returns the last change of the releases of channel, or nil if it is not known.
 func (s *Snapshot) FindChannelChange(channel string) *Change {
 	return s.findChange(getChannelSubject(channel))
+}
+
+// FindRollback returns the last rollback of channel, or nil if it is not known.
+func (s *Snapshot) FindRollback(channel string) *Change {
+	return s.findChange(getRollbackSubject(channel))
 }
 
 func (s *Snapshot) findChange(subject string) *Change {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -66,4 +67,9 @@ func JoinNames(names []string, maxCount int) string {
 		return strings.Join(names, ", ")
 	}
 	return fmt.Sprintf("%s, and %d more", strings.Join(names[:maxCount], ", "), len(names)-maxCount)
+}
+
+// RemoveDigits makes reasons equal that differ only in their numbers.
+func RemoveDigits(reason string) string {
+	return strings.Join(strings.FieldsFunc(reason, unicode.IsDigit), "")
 }

@@ -25,7 +25,7 @@ func (s *Snapshot) listLabelWarnings() []string {
 		node := &s.Nodes[index]
 		sites.addNode(node.Site, node.Name)
 		if !node.IsCore() {
-			racks.addNode(node.Location.String(), node.Name)
+			racks.addNode(node.String(), node.Name)
 		}
 		for _, channel := range node.Report.Channels {
 			channels.addNode(channel.Name, node.Name)

@@ -168,7 +168,8 @@ func (r *rollout) addSample(view *fleetstatus.Rollout, counts serverCounts) {
 		}
 		samples, state.SampleInterval = samples[:maxSampleCount/2], time.Duration(float64(state.BusyTime)/(maxSampleCount/2))
 	}
-	r.Report.Samples = append(samples, sample)
+	samples = append(samples, sample)
+	r.Report.Samples = samples
 }
 
 // close makes the report final.
@@ -198,15 +199,16 @@ func (r *rollout) buildReport() Report {
 // rankServers sets the fields of report that name servers.
 func (r *rollout) rankServers(report *Report) {
 	servers := r.Progress.Servers
-	var done []string
-	report.UnfinishedServers, report.SlowestServers = []string{}, []Server{}
+	var done, unfinished []string
 	for _, name := range slices.Sorted(maps.Keys(servers)) {
 		if servers[name].IsDone {
 			done = append(done, name)
-		} else if len(report.UnfinishedServers) < maxNameCount {
-			report.UnfinishedServers = append(report.UnfinishedServers, name)
+		} else {
+			unfinished = append(unfinished, name)
 		}
 	}
+	slices.SortStableFunc(unfinished, func(a, b string) int { return cmp.Compare(servers[a].VerifiedBytes, servers[b].VerifiedBytes) })
+	report.UnfinishedServers, report.SlowestServers = append([]string{}, unfinished[:min(len(unfinished), maxNameCount)]...), []Server{}
 	slices.SortStableFunc(done, func(a, b string) int { return servers[b].getFinishTime().Compare(servers[a].getFinishTime()) })
 	buildServer := func(name string) Server { return servers[name].buildServer(name, report.StartedAt) }
 	if len(done) > 0 {

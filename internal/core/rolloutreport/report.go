@@ -60,7 +60,7 @@ type Report struct {
 
 	ServerCount int `json:"server_count"`
 	DoneCount   int `json:"done_count"`
-	// UnfinishedServers names the first maxNameCount servers that are not done.
+	// UnfinishedServers names up to maxNameCount servers that are not done, the least advanced first.
 	UnfinishedServers []string `json:"unfinished_servers"`
 	// MedianServer and LastServer rank the servers that are done, and are nil without one.
 	MedianServer   *Server  `json:"median_server"`

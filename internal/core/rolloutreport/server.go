@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
@@ -19,12 +18,13 @@ const (
 
 // serverProgress is the course of one server so far. Its times are zero until the event.
 type serverProgress struct {
-	Location     string        `json:"location"`
-	DownloadedAt time.Time     `json:"downloaded_at,omitzero"`
-	SwitchedAt   time.Time     `json:"switched_at,omitzero"`
-	ActivatedAt  time.Time     `json:"activated_at,omitzero"`
-	IsDone       bool          `json:"is_done,omitempty"`
-	Reasons      []timedReason `json:"reasons,omitempty"` // the latest last
+	Location      string        `json:"location"`
+	DownloadedAt  time.Time     `json:"downloaded_at,omitzero"`
+	SwitchedAt    time.Time     `json:"switched_at,omitzero"`
+	ActivatedAt   time.Time     `json:"activated_at,omitzero"`
+	VerifiedBytes int64         `json:"verified_bytes"`
+	IsDone        bool          `json:"is_done,omitempty"`
+	Reasons       []timedReason `json:"reasons,omitempty"` // the latest last
 }
 
 type timedReason struct {
@@ -55,7 +55,7 @@ func (p *serverProgress) update(step *step, node *fleetstatus.NodeStatus, reason
 	markEvent(&p.DownloadedAt, replica.State == fleetstatus.StateStaged)
 	markEvent(&p.SwitchedAt, isSwitched)
 	markEvent(&p.ActivatedAt, isSwitched && !hasFailed && !local.HookState.IsUnfinished())
-	p.Location = node.Location.String()
+	p.Location, p.VerifiedBytes = node.String(), replica.VerifiedBytes
 	p.IsDone = !p.ActivatedAt.IsZero() || !isSelected && !p.DownloadedAt.IsZero() && step.release != step.channel.Uploading
 
 	counts.total++
@@ -82,9 +82,9 @@ func (p *serverProgress) update(step *step, node *fleetstatus.NodeStatus, reason
 
 // addReason counts reasons that differ only in their numbers as one.
 func (p *serverProgress) addReason(text string, duration time.Duration) {
-	removeDigits := func(text string) string { return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "") }
 	added := timedReason{Text: strings.ToValidUTF8(text[:min(len(text), maxReasonSize)], ""), Duration: duration}
-	index := slices.IndexFunc(p.Reasons, func(reason timedReason) bool { return removeDigits(reason.Text) == removeDigits(added.Text) })
+	key := fleetstatus.RemoveDigits(added.Text)
+	index := slices.IndexFunc(p.Reasons, func(reason timedReason) bool { return fleetstatus.RemoveDigits(reason.Text) == key })
 	if index >= 0 {
 		added.Duration += p.Reasons[index].Duration
 	} else if len(p.Reasons) == maxReasonCount {

@@ -41,6 +41,9 @@ func (r *Report) DescribeCommand() string {
 	return "publication"
 }
 
+// Describe returns the state as words.
+func (s State) Describe() string { return strings.ReplaceAll(string(s), "_", " ") }
+
 // Describe returns the cause as words.
 func (c Cause) Describe() string { return strings.ReplaceAll(string(c), "_", " ") }
 
@@ -51,7 +54,7 @@ func (r *Report) ListFacts() [][]string {
 		release += " in channel " + r.Channel
 	}
 	servers := fmt.Sprintf("%d of %d done", r.DoneCount, r.ServerCount)
-	if len(r.UnfinishedServers) > 0 {
+	if len(r.UnfinishedServers) > 0 && r.DoneCount > 0 {
 		names := r.UnfinishedServers[:min(len(r.UnfinishedServers), maxSlowestCount)]
 		if servers += "; unfinished: " + strings.Join(names, ", "); len(names) < r.ServerCount-r.DoneCount {
 			servers += fmt.Sprintf(", and %d more", r.ServerCount-r.DoneCount-len(names))
@@ -94,6 +97,8 @@ type Table struct {
 	Title  string
 	Header []string
 	Rows   [][]string
+	// HasTextColumn is set if the last column holds sentences.
+	HasTextColumn bool
 }
 
 // ListTables returns the details of the report. It omits empty tables.
@@ -106,11 +111,11 @@ func (r *Report) ListTables() []Table {
 		}
 		phases.Rows = append(phases.Rows, []string{string(phase.Name), phase.StartedAt.UTC().Format(time.TimeOnly), ended, FormatSeconds(phase.DurationSeconds)})
 	}
-	bottlenecks := Table{Title: "What limited it", Header: []string{"Limit", "For", "Detail"}}
+	bottlenecks := Table{Title: "What limited it", Header: []string{"Limit", "For", "Detail"}, HasTextColumn: true}
 	for _, bottleneck := range r.Bottlenecks {
 		bottlenecks.Rows = append(bottlenecks.Rows, []string{bottleneck.Cause.Describe(), FormatSeconds(bottleneck.Seconds), bottleneck.Detail})
 	}
-	servers := Table{Title: "Slowest servers", Header: []string{"Slowest server", "Site/rack", "Downloaded", "Active", "Reason"}}
+	servers := Table{Title: "Slowest servers", Header: []string{"Slowest server", "Site/rack", "Downloaded", "Active", "Reason"}, HasTextColumn: true}
 	for _, server := range r.SlowestServers {
 		servers.Rows = append(servers.Rows, []string{
 			server.Name, server.Location, FormatSeconds(server.DownloadedSeconds), FormatSeconds(server.ActivatedSeconds), cmp.Or(server.Reason, "-"),

@@ -1,6 +1,7 @@
-// Package dashboard serves a read-only web page of the fleet's status. The page
-// is rendered on the server, has no script, and loads only its own style sheet.
-// It has no authentication, so access is controlled by the listen address.
+// Package dashboard serves read-only web pages of the fleet's status. They are
+// rendered on the server, and work without a script; assets/live.js fetches the
+// page again every second and applies the differences in place. They load no
+// outside assets. There is no authentication, so the listen address controls access.
 package dashboard
 
 import (
@@ -11,58 +12,97 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/rolloutreport"
 	"rackswarm/internal/format/record"
 )
 
-const contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; " +
+	"base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 
-//go:embed page.html style.css
-var assets embed.FS
+var (
+	//go:embed assets
+	assets embed.FS
+	//go:embed templates
+	templateFiles embed.FS
 
-var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"formatPercentage":    fleetstatus.FormatPercentage,
-	"formatRate":          fleetstatus.FormatRate,
-	"formatSize":          fleetstatus.FormatSize,
-	"formatTime":          fleetstatus.FormatTime,
-	"formatTimeRemaining": fleetstatus.FormatTimeRemaining,
-	"computeDecile":       func(fraction float64) int { return int(fraction * 10) },
-}).ParseFS(assets, "page.html"))
+	templates = template.Must(template.New("").Funcs(template.FuncMap{
+		"formatPercentage": fleetstatus.FormatPercentage,
+		"formatRate":       fleetstatus.FormatRate,
+		"formatSize":       fleetstatus.FormatSize,
+		"formatTime":       fleetstatus.FormatTime,
+		"formatTimeLeft":   fleetstatus.FormatTimeRemaining,
+		"protectNames":     protectNames,
+	}).ParseFS(templateFiles, "templates/*.html"))
+)
 
-// Source supplies the data of the page.
+// Source supplies the data of the pages.
 type Source interface {
 	CheckReadiness() error
-	GetStatus() *fleetstatus.Fleet
+	GetSnapshot() *fleetstatus.Snapshot
 	ListRecords() []*record.Record
+	ListReports(isSelected func(*rolloutreport.Report) bool) []rolloutreport.Report
 }
 
 // NewHandler returns the dashboard of source.
 func NewHandler(source Source) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /style.css", http.FileServerFS(assets))
-	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
-		view := newPage(source, time.Now())
-		view.IsRefreshing = request.URL.Query().Get("refresh") != "off"
-		var rendered bytes.Buffer
-		if err := pageTemplate.Execute(&rendered, view); err != nil {
-			http.Error(response, fmt.Sprintf("render dashboard: %v", err), http.StatusInternalServerError)
-			return
-		}
-		response.Header().Set("Content-Type", "text/html; charset=utf-8")
-		response.Header().Set("Cache-Control", "no-store")
-		_, _ = rendered.WriteTo(response) // fails only if the browser has disconnected
-	})
+	for _, path := range []string{"/assets/style.css", "/assets/live.js"} {
+		mux.Handle("GET "+path, http.FileServerFS(assets))
+	}
+	mux.Handle("GET /{$}", newPageHandler(source, buildOverviewPage))
+	mux.Handle("GET /servers", newPageHandler(source, buildServersPage))
+	mux.Handle("GET /rollouts", newPageHandler(source, buildRolloutsPage))
+	mux.Handle("GET /report", newPageHandler(source, buildReportPage))
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		response.Header().Set("X-Content-Type-Options", "nosniff")
+		response.Header().Set("Cache-Control", "no-store")
 		if !isHostAllowed(request) {
 			http.Error(response, "on a loopback address, the Host header must be localhost or an IP address", http.StatusForbidden)
 			return
 		}
 		mux.ServeHTTP(response, request)
 	})
+}
+
+// pageBuilder completes base, and returns the name of a template with its data.
+type pageBuilder func(base *page) (templateName string, data any)
+
+func newPageHandler(source Source, buildPage pageBuilder) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		base := &page{Now: time.Now(), source: source, query: request.URL.Query(), statusCode: http.StatusOK}
+		var templateName string
+		var data any
+		if err := source.CheckReadiness(); err != nil {
+			templateName, data = base.buildErrorPage(http.StatusServiceUnavailable, "Not ready", fmt.Sprintf("The %v.", err))
+		} else {
+			base.selectChannel(source.GetSnapshot())
+			templateName, data = buildPage(base)
+		}
+		var rendered bytes.Buffer
+		if err := templates.ExecuteTemplate(&rendered, templateName, data); err != nil {
+			http.Error(response, fmt.Sprintf("render dashboard: %v", err), http.StatusInternalServerError)
+			return
+		}
+		response.Header().Set("Content-Type", "text/html; charset=utf-8")
+		response.WriteHeader(base.statusCode)
+		_, _ = rendered.WriteTo(response) // fails only if the browser has disconnected
+	})
+}
+
+// protectNames escapes text, and marks the words that a browser would break at a hyphen or a slash.
+func protectNames(text string) template.HTML {
+	words := strings.Split(template.HTMLEscapeString(text), " ")
+	for index, word := range words {
+		if strings.ContainsAny(word, "-/") {
+			words[index] = `<span class="name">` + word + `</span>`
+		}
+	}
+	return template.HTML(strings.Join(words, " "))
 }
 
 // isHostAllowed prevents DNS rebinding, by which a web page could read a loopback listener.

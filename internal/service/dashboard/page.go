@@ -1,67 +1,116 @@
 package dashboard
 
 import (
+	"cmp"
+	"net/url"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 )
 
+// The paths of the pages. They are relative, so that a reverse proxy can add a prefix.
 const (
-	maxStragglerCount = 10
-	maxHistoryCount   = 10
+	overviewPath = "./"
+	serversPath  = "servers"
+	rolloutsPath = "rollouts"
+	reportPath   = "report"
 )
 
-// page is the data of page.html.
+// page is what every page has: the header, and the channel that it shows.
 type page struct {
-	Now          time.Time
-	IsRefreshing bool
-	// NotReadyError replaces the whole status until the tracker has caught up.
-	NotReadyError error
+	Now   time.Time
+	Title string
+	// Channels are all channels, and Rollout is the selected one. Both are nil until the tracker is ready.
+	Channels []*fleetstatus.Rollout
+	Rollout  *fleetstatus.Rollout
+	Path     string // of the navigation entry to which the page belongs
 
-	Fleet               *fleetstatus.Fleet
-	Summary             *fleetstatus.Summary
-	States              []fleetstatus.State
-	Stragglers          []fleetstatus.Straggler
-	CertificateWarnings []string
-	SiteLinks           []fleetstatus.Link
-	History             []fleetstatus.HistoryEntry
-
-	ingress, egress map[string]fleetstatus.Link // by "site/rack"
+	source     Source
+	snapshot   *fleetstatus.Snapshot
+	query      url.Values
+	statusCode int
 }
 
-func newPage(source Source, now time.Time) *page {
-	if err := source.CheckReadiness(); err != nil {
-		return &page{Now: now, NotReadyError: err}
+// selectChannel selects the channel that the query names, or else the first one.
+func (p *page) selectChannel(snapshot *fleetstatus.Snapshot) {
+	p.snapshot = snapshot
+	for _, name := range snapshot.ListChannelNames() {
+		p.Channels = append(p.Channels, snapshot.DescribeRollout(name))
 	}
-	fleet := source.GetStatus()
-	summary := fleetstatus.Summarize(fleet)
-	history := new(fleetstatus.Snapshot).DescribeHistory(source.ListRecords(), "default").Entries
-	view := &page{
-		Now:                 now,
-		Fleet:               fleet,
-		Summary:             summary,
-		States:              fleetstatus.States,
-		Stragglers:          summary.Stragglers[:min(len(summary.Stragglers), maxStragglerCount)],
-		CertificateWarnings: fleet.Warnings,
-		History:             history[:min(len(history), maxHistoryCount)],
-		ingress:             map[string]fleetstatus.Link{},
-		egress:              map[string]fleetstatus.Link{},
+	name := cmp.Or(p.query.Get("channel"), p.Channels[0].Name)
+	if index := slices.IndexFunc(p.Channels, func(channel *fleetstatus.Rollout) bool { return channel.Name == name }); index >= 0 {
+		p.Rollout = p.Channels[index]
+	} else {
+		p.Rollout = snapshot.DescribeRollout(name)
 	}
-	for _, link := range fleet.Links {
-		switch link.Kind {
-		case fleetstatus.LinkRackIngress:
-			view.ingress[link.To] = link
-		case fleetstatus.LinkRackEgress:
-			view.egress[link.From] = link
-		case fleetstatus.LinkSite:
-			view.SiteLinks = append(view.SiteLinks, link)
-		}
-	}
-	return view
 }
 
-// GetIngress returns the traffic into rack.
-func (p *page) GetIngress(rack *fleetstatus.Group) fleetstatus.Link { return p.ingress[rack.String()] }
+// HasChannels reports whether the fleet uses a channel other than the default one.
+func (p *page) HasChannels() bool {
+	return slices.ContainsFunc(p.Channels, func(channel *fleetstatus.Rollout) bool { return channel.Name != record.DefaultChannel })
+}
 
-// GetEgress returns the traffic out of rack.
-func (p *page) GetEgress(rack *fleetstatus.Group) fleetstatus.Link { return p.egress[rack.String()] }
+// BuildURL returns the URL of path in the selected channel. parameters alternate between names and values.
+func (p *page) BuildURL(path string, parameters ...string) string {
+	query := url.Values{}
+	if p.HasChannels() {
+		query.Set("channel", p.Rollout.Name)
+	}
+	for pair := range slices.Chunk(parameters, 2) {
+		query.Set(pair[0], pair[1])
+	}
+	if len(query) == 0 {
+		return path
+	}
+	return path + "?" + query.Encode()
+}
+
+// ListNavigation returns the links of the header.
+func (p *page) ListNavigation() []navigationLink {
+	links := []navigationLink{{Text: "Overview", URL: overviewPath}, {Text: "Servers", URL: serversPath}, {Text: "Rollouts", URL: rolloutsPath}}
+	for index, link := range links {
+		links[index].IsCurrent, links[index].URL = link.URL == p.Path, p.BuildURL(link.URL)
+	}
+	return links
+}
+
+type navigationLink struct {
+	Text, URL string
+	IsCurrent bool
+}
+
+// errorPage is the data of error.html.
+type errorPage struct {
+	*page
+
+	Message string
+}
+
+func (p *page) buildErrorPage(statusCode int, title, message string) (string, any) {
+	p.statusCode, p.Title = statusCode, title
+	return "error.html", errorPage{page: p, Message: message}
+}
+
+// table is the data of the template "table". A narrow screen shows each row as a block.
+type table struct {
+	Title   string
+	Columns []column
+	Rows    []row
+	// EmptyText replaces a table without rows.
+	EmptyText string
+	// MoreText and MoreURL link to the rows that are omitted.
+	MoreText, MoreURL string
+}
+
+// column has one of the classes of style.css: name, number, label, text or state.
+type column struct {
+	Title, Class string
+}
+
+type row struct {
+	Key   string // identifies the row across updates
+	URL   string // of the first cell, or empty
+	Cells []string
+}

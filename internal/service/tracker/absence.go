@@ -21,10 +21,10 @@ func (l *absenceLog) update(snapshot *fleetstatus.Snapshot, now time.Time) {
 		switch {
 		case !node.IsReachable && !hasLeft && (node.SilentTime < snapshot.Uptime || snapshot.IsAbsent(node)):
 			l.since[node.Name] = now.Add(-node.SilentTime)
-			l.logger.Warn("node unreachable", "node_name", node.Name, "location", node.Location.String(), "reason", node.UnreachableReason)
+			l.logger.Warn("node unreachable", "node_name", node.Name, "location", node.String(), "reason", node.UnreachableReason)
 		case node.IsReachable && hasLeft:
 			delete(l.since, node.Name)
-			l.logger.Info("node returned", "node_name", node.Name, "location", node.Location.String(), "absence", now.Sub(leftAt).Round(time.Second))
+			l.logger.Info("node returned", "node_name", node.Name, "location", node.String(), "absence", now.Sub(leftAt).Round(time.Second))
 		}
 	}
 	for _, name := range snapshot.RemovedNames {

@@ -50,7 +50,7 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 	var dashboardListener net.Listener
 	var dashboardURL string
 	if config.DashboardAddress != "" {
-		if dashboardListener, err = new(net.ListenConfig).Listen(ctx, "tcp", config.DashboardAddress); err != nil {
+		if dashboardListener, err = dashboard.Listen(ctx, config.DashboardAddress, listener.Addr(), config.DataDirectory, config.Logger); err != nil {
 			return fmt.Errorf("--dashboard-listen: %w", err)
 		}
 		defer dashboardListener.Close()

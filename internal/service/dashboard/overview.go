@@ -1,0 +1,230 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/rolloutreport"
+	"rackswarm/internal/format/topology"
+)
+
+const (
+	maxStragglerRowCount = 6
+	// maxRecentCount limits the rollouts and the commands on the overview.
+	maxRecentCount = 6
+	// maxNamedCount limits the servers that are named for a release which few of them run.
+	maxNamedCount = 8
+)
+
+// overviewPage is the data of overview.html.
+type overviewPage struct {
+	*page
+
+	Notices  []notice
+	Releases []runningRelease
+	Sites    []site
+	Charts   []*chart
+	// ReportURL is that of the rollout which Charts show.
+	ReportURL string
+
+	Stragglers, Infrastructure, SiteLinks, Reports, History table
+}
+
+// notice is a fact for the headline. Its Class is "warning", or empty for a deliberate setting.
+type notice struct {
+	Class, Title, Text string
+}
+
+// runningRelease is a release that servers have active.
+type runningRelease struct {
+	fleetstatus.ActiveRelease
+
+	ServerNames []string // empty unless few servers run the release
+}
+
+type site struct {
+	*fleetstatus.Group
+
+	Racks []rack
+}
+
+type rack struct {
+	*fleetstatus.Group
+
+	IsSlowest       bool
+	Ingress, Egress fleetstatus.Link
+	// CellClasses has the classes of one square for each server.
+	CellClasses []string
+}
+
+func buildOverviewPage(base *page) (string, any) {
+	rollout := base.Rollout
+	base.Path, base.Title = overviewPath, string(rollout.Condition.Kind)
+	view := &overviewPage{
+		page: base, Notices: listNotices(base), Releases: listRunningReleases(rollout), Sites: listSites(rollout),
+		Stragglers: buildStragglerTable(base), Infrastructure: buildInfrastructureTable(base), SiteLinks: buildSiteLinkTable(rollout),
+		History: buildHistoryTable(base, maxRecentCount),
+	}
+	remainingCount := maxRecentCount
+	reports := base.source.ListReports(func(report *rolloutreport.Report) bool {
+		if report.Channel == rollout.Name {
+			remainingCount--
+		}
+		return report.Channel == rollout.Name && remainingCount >= 0
+	})
+	if view.Reports = buildReportTable(base, reports); remainingCount < 0 {
+		view.Reports.MoreText, view.Reports.MoreURL = "All rollouts", base.BuildURL(rolloutsPath)
+	}
+	if rollout.Release == nil {
+		return "overview.html", view
+	}
+	base.Title = fmt.Sprintf("%s %s %s", rollout.Condition.Kind, rollout.Release.Name, fleetstatus.FormatPercentage(rollout.Summary.GetFraction()))
+	for index := range reports {
+		if report := &reports[index]; report.Release == rollout.Release.Name {
+			view.Charts, view.ReportURL = buildCharts(report), buildReportURL(base, report)
+			break
+		}
+	}
+	return "overview.html", view
+}
+
+func listNotices(base *page) []notice {
+	var notices []notice
+	fleet, channel := base.Rollout.Fleet, base.snapshot.GetChannel(base.Rollout.Name)
+	if fleet.IsPaused {
+		notices = append(notices, notice{"warning", "Paused", fleet.Limits.PauseChange.Describe()})
+	}
+	if caps := fleet.Limits.DescribeCaps(); caps != "" {
+		notices = append(notices, notice{"", "Capped", caps + fleet.Limits.CapsChange.Describe()})
+	}
+	if channel.Active != nil && channel.Active.IsRollback {
+		notices = append(notices, notice{"", "Rolled back", "to " + channel.Active.Name + base.snapshot.FindRollback(channel.Name).Describe()})
+	}
+	for _, warning := range base.snapshot.ListWarnings(base.Now) {
+		notices = append(notices, notice{"warning", "Warning", warning})
+	}
+	return notices
+}
+
+func listRunningReleases(rollout *fleetstatus.Rollout) []runningRelease {
+	var releases []runningRelease
+	for _, active := range rollout.Summary.CountActiveReleases() {
+		var names []string
+		for _, server := range rollout.Summary.Servers {
+			if server.ActiveRelease == active.Name && active.ServerCount <= maxNamedCount && active.ServerCount < rollout.ServerCount {
+				names = append(names, server.Name)
+			}
+		}
+		releases = append(releases, runningRelease{ActiveRelease: active, ServerNames: names})
+	}
+	return releases
+}
+
+func listSites(rollout *fleetstatus.Rollout) []site {
+	links := map[fleetstatus.LinkID]fleetstatus.Link{}
+	for _, link := range rollout.Fleet.Links {
+		links[link.LinkID] = link
+	}
+	var sites []site
+	for _, siteGroup := range rollout.Summary.Children {
+		described := site{Group: siteGroup}
+		for _, group := range siteGroup.Children {
+			added := rack{
+				Group: group, IsSlowest: group == rollout.Summary.SlowestRack,
+				Ingress: links[fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: group.Site, To: group.String()}],
+				Egress:  links[fleetstatus.LinkID{Kind: fleetstatus.LinkRackEgress, From: group.String(), To: group.Site}],
+			}
+			for _, server := range group.Servers {
+				classes := fmt.Sprintf("%s decile-%d", server.State, int(server.GetFraction()*10))
+				if server.Reason != "" {
+					classes += " blocked"
+				}
+				added.CellClasses = append(added.CellClasses, classes)
+			}
+			described.Racks = append(described.Racks, added)
+		}
+		sites = append(sites, described)
+	}
+	return sites
+}
+
+// ListStates returns the states that any server has.
+func (p *overviewPage) ListStates() []fleetstatus.State {
+	var states []fleetstatus.State
+	for _, state := range fleetstatus.States {
+		if p.Rollout.StateCounts[state] > 0 {
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+// buildStragglerTable has one row for the nodes of each state and reason.
+func buildStragglerTable(base *page) table {
+	stragglers := base.Rollout.Summary.Stragglers
+	var keys []string
+	groups := map[string][]fleetstatus.Straggler{}
+	for _, node := range stragglers {
+		key := string(node.State) + " " + fleetstatus.RemoveDigits(node.Explanation)
+		if groups[key] == nil {
+			keys = append(keys, key)
+		}
+		groups[key] = append(groups[key], node)
+	}
+	result := table{
+		Title:   "Needs attention",
+		Columns: []column{{"Node", "name"}, {"Rack", "label"}, {"State", "state"}, {"Verified", "number"}, {"Reason", "text"}},
+	}
+	for _, key := range keys[:min(len(keys), maxStragglerRowCount)] {
+		first, racks := groups[key][0], map[topology.Location]bool{}
+		for _, node := range groups[key] {
+			racks[node.GetLocation()] = true
+		}
+		name, location := first.Name, first.GetLocation().String()
+		if otherCount := len(groups[key]) - 1; otherCount > 0 {
+			name += fmt.Sprintf(" and %d more", otherCount)
+		}
+		if len(racks) > 1 {
+			location = fleetstatus.FormatCount(len(racks), "rack")
+		}
+		result.Rows = append(result.Rows, row{Key: key, Cells: []string{
+			name, location, string(first.State), fleetstatus.FormatPercentage(first.GetFraction()), first.Explanation,
+		}})
+	}
+	if len(stragglers) > len(result.Rows) {
+		result.MoreText, result.MoreURL = fmt.Sprintf("List all %d", len(stragglers)), base.BuildURL(serversPath, "state", attentionFilter)
+	}
+	return result
+}
+
+func buildInfrastructureTable(base *page) table {
+	result := table{Title: "Trackers and origins", Columns: []column{{"Node", "name"}, {"Role", "label"}, {"State", "state"}, {"Detail", "text"}}}
+	for _, address := range base.snapshot.State.Trackers.Addresses {
+		result.Rows = append(result.Rows, row{Key: address, Cells: []string{address, "tracker", "member", ""}})
+	}
+	for _, origin := range base.Rollout.Fleet.Origins {
+		result.Rows = append(result.Rows, row{Key: origin.Name + " " + origin.Address, Cells: []string{
+			origin.Name, "origin", origin.DescribeReadiness(), cmp.Or(origin.Reason, "at "+origin.GetLocation().String()),
+		}})
+	}
+	if len(base.Rollout.Fleet.Origins) == 0 {
+		result.Rows = append(result.Rows, row{Cells: []string{"none", "origin", "not ready", "A publication needs an origin."}})
+	}
+	return result
+}
+
+func buildSiteLinkTable(rollout *fleetstatus.Rollout) table {
+	result := table{
+		Title: "Site links", EmptyText: "This release has crossed no site link.",
+		Columns: []column{{"Direction", "name"}, {"Rate", "number"}, {"This release", "number"}, {"Copies", "number"}},
+	}
+	for _, link := range rollout.Fleet.Links {
+		if link.Kind == fleetstatus.LinkSite && (link.ReleaseBytes > 0 || link.BytesPerSecond > 0) {
+			result.Rows = append(result.Rows, row{Key: link.String(), Cells: []string{
+				link.String(), fleetstatus.FormatRate(link.BytesPerSecond), fleetstatus.FormatSize(link.ReleaseBytes), fmt.Sprintf("%.2f", link.Copies),
+			}})
+		}
+	}
+	return result
+}

@@ -1,0 +1,105 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/rolloutreport"
+)
+
+// rolloutsPage is the data of rollouts.html.
+type rolloutsPage struct {
+	*page
+
+	Reports, History table
+}
+
+func buildRolloutsPage(base *page) (string, any) {
+	base.Path, base.Title = rolloutsPath, "Rollouts"
+	reports := base.source.ListReports(func(report *rolloutreport.Report) bool { return report.Channel == base.Rollout.Name })
+	return "rollouts.html", rolloutsPage{page: base, Reports: buildReportTable(base, reports), History: buildHistoryTable(base, math.MaxInt)}
+}
+
+func buildReportURL(base *page, report *rolloutreport.Report) string {
+	return base.BuildURL(reportPath, "id", strconv.FormatInt(report.ID, 10))
+}
+
+func buildReportTable(base *page, reports []rolloutreport.Report) table {
+	result := table{
+		Title: "Rollouts", EmptyText: "This tracker has seen no rollout.",
+		Columns: []column{{"Release", "name"}, {"Result", "state"}, {"Started", "label"}, {"Duration", "number"}, {"Servers", "number"}, {"Limited by", "label"}},
+	}
+	for index := range reports {
+		report, url := &reports[index], buildReportURL(base, &reports[index])
+		name := report.Release
+		if report.IsRollback {
+			name += " (rollback)"
+		}
+		result.Rows = append(result.Rows, row{Key: url, URL: url, Cells: []string{
+			name, report.State.Describe(), fleetstatus.FormatTime(report.StartedAt), rolloutreport.FormatSeconds(report.DurationSeconds),
+			fmt.Sprintf("%d of %d", report.DoneCount, report.ServerCount), report.LimitedBy.Describe(),
+		}})
+	}
+	return result
+}
+
+func buildHistoryTable(base *page, maxCount int) table {
+	result := table{
+		Title: "Commands", EmptyText: "No command has been issued.",
+		Columns: []column{{"Command", "name"}, {"Time", "label"}, {"Operator", "label"}, {"Held by", "number"}, {"Detail", "text"}},
+	}
+	entries := base.snapshot.DescribeHistory(base.source.ListRecords(), base.Rollout.Name).Entries
+	for _, entry := range entries[:min(len(entries), maxCount)] {
+		result.Rows = append(result.Rows, row{Key: entry.Position.String(), Cells: []string{
+			strings.TrimSpace(string(entry.Action) + " " + entry.Name), fleetstatus.FormatTime(entry.CreatedAt),
+			cmp.Or(entry.Operator, entry.Signer), entry.DescribeHolders(), entry.Detail,
+		}})
+	}
+	if len(entries) > maxCount {
+		result.MoreText, result.MoreURL = fmt.Sprintf("All %d commands", len(entries)), base.BuildURL(rolloutsPath)+"#commands"
+	}
+	return result
+}
+
+// reportPage is the data of report.html.
+type reportPage struct {
+	*page
+
+	Report *rolloutreport.Report
+	Charts []*chart
+	Tables []table
+}
+
+func buildReportPage(base *page) (string, any) {
+	base.Path = rolloutsPath
+	reports := base.source.ListReports(func(report *rolloutreport.Report) bool {
+		return strconv.FormatInt(report.ID, 10) == base.query.Get("id")
+	})
+	if len(reports) == 0 {
+		return base.buildErrorPage(http.StatusNotFound, "No such report", fmt.Sprintf("This tracker keeps the reports of the last %d rollouts.", rolloutreport.MaxReportCount))
+	}
+	view := reportPage{page: base, Report: &reports[0], Charts: buildCharts(&reports[0])}
+	base.Title = "Report of " + view.Report.Release
+	for _, source := range view.Report.ListTables() {
+		converted := table{Title: source.Title}
+		for index, title := range source.Header {
+			class := "number"
+			if index == 0 {
+				class = "name"
+			} else if index == len(source.Header)-1 && source.HasTextColumn {
+				class = "text"
+			}
+			converted.Columns = append(converted.Columns, column{title, class})
+		}
+		for _, cells := range source.Rows {
+			converted.Rows = append(converted.Rows, row{Key: cells[0], Cells: cells})
+		}
+		view.Tables = append(view.Tables, converted)
+	}
+	return "report.html", view
+}

@@ -1,0 +1,115 @@
+package dashboard
+
+import (
+	"slices"
+	"strings"
+
+	"rackswarm/internal/core/fleetstatus"
+)
+
+const (
+	// attentionFilter is the value of the state filter that selects the stragglers.
+	attentionFilter = "attention"
+	// maxServerRowCount bounds the cost of a page. The filters reach the other servers.
+	maxServerRowCount = 2000
+)
+
+// serversPage is the data of servers.html.
+type serversPage struct {
+	*page
+
+	Search     string
+	Filters    []filter
+	Servers    []serverRow
+	MatchCount int
+}
+
+// serverRow has the cells of one server. They are formatted here, because a
+// function call in a template costs several times as much.
+type serverRow struct {
+	Name, Address, Location, State, ActiveRelease, Verified, Hook, Reason string
+}
+
+// filter is a select element. Its first option selects every server.
+type filter struct {
+	Name, Label, Value string
+	Options            []filterOption
+}
+
+type filterOption struct {
+	Value, Text string
+}
+
+// noReleaseFilter is the value of the release filter for servers that run none. No release has this name.
+const noReleaseFilter = "\t"
+
+// GetFilterValue returns the value of the release filter that selects the release.
+func (r runningRelease) GetFilterValue() string { return getReleaseFilterValue(r.Name) }
+
+func getReleaseFilterValue(name string) string {
+	if name == "" {
+		return noReleaseFilter
+	}
+	return name
+}
+
+func buildServersPage(base *page) (string, any) {
+	base.Path, base.Title = serversPath, "Servers"
+	summary := base.Rollout.Summary
+	view := &serversPage{page: base, Search: strings.TrimSpace(base.query.Get("search")), Filters: listFilters(base)}
+	explanations := map[*fleetstatus.Node]string{}
+	for _, straggler := range summary.Stragglers {
+		explanations[straggler.Node] = straggler.Explanation
+	}
+	matchesFilter := func(name string, values ...string) bool {
+		return base.query.Get(name) == "" || slices.Contains(values, base.query.Get(name))
+	}
+	for _, server := range summary.Servers {
+		described := serverRow{
+			Name: server.Name, Address: server.Address, Location: server.GetLocation().String(), State: string(server.State), ActiveRelease: server.ActiveRelease,
+			Verified: fleetstatus.FormatPercentage(server.GetFraction()), Hook: string(server.HookState), Reason: explanations[server],
+		}
+		states := []string{described.State}
+		if described.Reason != "" {
+			states = append(states, attentionFilter)
+		}
+		if matchesFilter("state", states...) && matchesFilter("rack", described.Location) &&
+			matchesFilter("release", getReleaseFilterValue(server.ActiveRelease)) && described.containsText(view.Search) {
+			if view.MatchCount++; view.MatchCount <= maxServerRowCount {
+				view.Servers = append(view.Servers, described)
+			}
+		}
+	}
+	return "servers.html", view
+}
+
+func (r *serverRow) containsText(text string) bool {
+	return text == "" || strings.Contains(strings.ToLower(r.Name+"\n"+r.Address+"\n"+r.Reason), strings.ToLower(text))
+}
+
+func listFilters(base *page) []filter {
+	states := filter{Name: "state", Label: "State", Options: []filterOption{{"", "any"}, {attentionFilter, "needs attention"}}}
+	for _, state := range fleetstatus.States {
+		states.Options = append(states.Options, filterOption{string(state), string(state)})
+	}
+	racks := filter{Name: "rack", Label: "Rack", Options: []filterOption{{"", "any"}}}
+	for _, group := range base.Rollout.Summary.ListRacks() {
+		racks.Options = append(racks.Options, filterOption{group.String(), group.String()})
+	}
+	releases := filter{Name: "release", Label: "Runs", Options: []filterOption{{"", "any"}, {noReleaseFilter, "nothing"}}}
+	for _, active := range base.Rollout.Summary.CountActiveReleases() {
+		if active.Name != "" {
+			releases.Options = append(releases.Options, filterOption{active.Name, active.Name})
+		}
+	}
+	filters := []filter{states, racks, releases}
+	for index := range filters {
+		selected := &filters[index]
+		// A value that matches nothing any more still shows why the list is empty.
+		selected.Value = base.query.Get(selected.Name)
+		if !slices.ContainsFunc(selected.Options, func(option filterOption) bool { return option.Value == selected.Value }) {
+			selected.Options = append(selected.Options, filterOption{selected.Value, selected.Value})
+		}
+	}
+	return filters
+}
