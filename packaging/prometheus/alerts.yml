@@ -27,8 +27,8 @@ groups:
 
       - alert: RackswarmRolloutStalled
         expr: |
-          max by (site, rack) (rackswarm_fleet_servers{state=~"downloading|verifying"}) > 0
-          and max by (site, rack) (changes(rackswarm_fleet_verified_bytes[10m])) == 0
+          max by (channel, site, rack) (rackswarm_fleet_servers{state=~"downloading|verifying"}) > 0
+          and max by (channel, site, rack) (changes(rackswarm_fleet_verified_bytes[10m])) == 0
           unless on () max(rackswarm_fleet_paused) == 1
         for: 5m
         labels: {severity: warning}
@@ -36,25 +36,32 @@ groups:
           summary: Rack {{ $labels.site }}/{{ $labels.rack }} makes no progress. rackswarm status gives the reason.
 
       - alert: RackswarmServersFailed
-        expr: max by (site, rack) (rackswarm_fleet_servers{state="failed"}) > 0
+        expr: max by (channel, site, rack) (rackswarm_fleet_servers{state="failed"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }} have failed."
 
       - alert: RackswarmServersUnreachable
-        expr: min by (site, rack) (rackswarm_fleet_servers{state="unreachable"}) > 0
+        expr: min by (channel, site, rack) (rackswarm_fleet_servers{state="unreachable"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }} report to no tracker."
 
       - alert: RackswarmHookFailed
-        expr: max by (site, rack) (rackswarm_fleet_failed_hooks) > 0
+        expr: max by (channel, site, rack) (rackswarm_fleet_failed_hooks) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The activation hook failed on {{ $value }} servers in {{ $labels.site }}/{{ $labels.rack }}.
+
+      - alert: RackswarmRolloutHalted
+        expr: max by (channel) (rackswarm_fleet_rollout_stopped{condition="halted"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Activation has halted. Roll back, or repair the failed servers and run rackswarm clear-halt.
 
       - alert: RackswarmDuplicateNodeName
         expr: max(rackswarm_fleet_duplicate_nodes) > 0
