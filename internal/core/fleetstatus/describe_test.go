@@ -1,6 +1,8 @@
 package fleetstatus_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -90,4 +93,18 @@ func TestChangeOfCapsOutlivesLaterCommands(t *testing.T) {
 	require.Equal(t, record.ActionLimit, describeLimits(records).CapsChange.Action)
 	require.Equal(t, record.ActionPause, describeLimits(records).PauseChange.Action)
 	require.Nil(t, describeLimits(records[2:]).CapsChange, "the oldest retained record did not set the caps")
+}
+
+func TestLargestReportIsAccepted(t *testing.T) {
+	reason := strings.Repeat("x", 2*fleetstatus.MaxReasonSize)
+	position := record.Position{Generation: 1, Epoch: 1, Sequence: 1 << 40, Nonce: 1 << 63}
+	replica := fleetstatus.ReleaseReport{State: fleetstatus.StateDownloading, Reason: reason, IsHalted: true}
+	channel := fleetstatus.ChannelReport{
+		Name: reason[:63], ActiveRelease: reason[:255], ActivePosition: position, HookState: fleetstatus.HookSucceeded,
+		Reason: reason, Releases: slices.Repeat([]fleetstatus.ReleaseReport{replica}, 3),
+	}
+	details, _ := fleetstatus.EncodeReport(&fleetstatus.Report{
+		Reason: reason, Channels: slices.Repeat([]fleetstatus.ChannelReport{channel}, record.MaxChannelCount), HeldDigests: make([]manifest.Digest, 10_000),
+	})
+	require.NoError(t, fleetstatus.ValidateDetails(details))
 }

@@ -15,13 +15,13 @@ import (
 
 const (
 	// MaxDetailsSize limits the encoded details of a report, in bytes.
-	MaxDetailsSize = 64 << 10
+	MaxDetailsSize = 128 << 10
 	// MaxReasonSize limits each reason of a report, in bytes. The channels of a
 	// node share it, down to minReasonSize each.
 	MaxReasonSize = 1024
 	minReasonSize = 128
 	// maxReleaseCount limits the releases of a report, over all its channels.
-	maxReleaseCount = 256
+	maxReleaseCount = 4 * record.MaxChannelCount
 	// maxExpiryUnixSeconds is the year 10000, which JSON timestamps cannot express.
 	maxExpiryUnixSeconds = 253_402_300_800
 )
