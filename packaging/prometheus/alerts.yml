@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: No tracker is ready. Rollouts continue, but operator commands fail.
 
+      - alert: RackswarmNoMajority
+        expr: max(rackswarm_tracker_can_commit) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: No tracker can commit, so a rollback would fail. rackswarm trackers gives the reason.
+
       - alert: RackswarmTrackerDown
         expr: up{job="rackswarm-tracker"} == 0
         for: 10m

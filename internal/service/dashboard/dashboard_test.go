@@ -108,7 +108,7 @@ func TestEveryServerCanBeListedAndFiltered(t *testing.T) {
 func TestPagesShowChannelsTrackersChartsAndReports(t *testing.T) {
 	source := newLargeSource("v2")
 	overview := readPage(t, source, "")
-	for _, expected := range []string{"default downloading v2", "tts active voice-7", "tracker-3:7070", "Link use busiest site link 112 MB/s mean rack uplink 108 MB/s"} {
+	for _, expected := range []string{"default downloading v2", "tts active voice-7", "tracker-3:7070 tracker unreachable", "Link use busiest site link 112 MB/s mean rack uplink 108 MB/s"} {
 		require.Contains(t, overview, expected)
 	}
 	require.Contains(t, readPage(t, source, "?channel=tts"), "running on 25 of 25 servers")

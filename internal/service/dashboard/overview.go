@@ -92,6 +92,9 @@ func buildOverviewPage(base *page) (string, any) {
 func listNotices(base *page) []notice {
 	var notices []notice
 	fleet, channel := base.Rollout.Fleet, base.snapshot.GetChannel(base.Rollout.Name)
+	if problem := fleet.Group.Problem; problem != "" {
+		notices = append(notices, notice{"warning", "Commands fail", problem})
+	}
 	if fleet.IsPaused {
 		notices = append(notices, notice{"warning", "Paused", fleet.Limits.PauseChange.Describe()})
 	}
@@ -200,8 +203,9 @@ func buildStragglerTable(base *page) table {
 
 func buildInfrastructureTable(base *page) table {
 	result := table{Title: "Trackers and origins", Columns: []column{{"Node", "name"}, {"Role", "label"}, {"State", "state"}, {"Detail", "text"}}}
-	for _, address := range base.snapshot.State.Trackers.Addresses {
-		result.Rows = append(result.Rows, row{Key: address, Cells: []string{address, "tracker", "member", ""}})
+	result.Note = "Tracker group: " + base.snapshot.Group.Describe() + "."
+	for _, member := range base.snapshot.Group.Members {
+		result.Rows = append(result.Rows, row{Key: member.Address, Cells: []string{member.Address, "tracker", member.Role, ""}})
 	}
 	for _, origin := range base.Rollout.Fleet.Origins {
 		result.Rows = append(result.Rows, row{Key: origin.Name + " " + origin.Address, Cells: []string{

@@ -100,6 +100,7 @@ type table struct {
 	Rows    []row
 	// EmptyText replaces a table without rows.
 	EmptyText string
+	Note      string // follows the rows
 	// MoreText and MoreURL link to the rows that are omitted.
 	MoreText, MoreURL string
 }

@@ -78,7 +78,9 @@ func newLargeSource(releaseName string) *mockSource {
 	buildSnapshot := func(channel record.Channel, seconds int64) *fleetstatus.Snapshot {
 		snapshot := fixture.NewSnapshot(channel, fixture.NewOrigin("origin-1", fixture.WithSealed(channel.Active)))
 		snapshot.State.Channels["tts"] = record.Channel{Active: other}
-		snapshot.State.Trackers.Addresses = []string{"tracker-1:7070", "tracker-2:7070", "tracker-3:7070"}
+		snapshot.Group.Members = []fleetstatus.GroupMember{
+			{Address: "tracker-1:7070", Role: "leader"}, {Address: "tracker-2:7070", Role: "follower"}, {Address: "tracker-3:7070", Role: "unreachable"},
+		}
 		traffic := fleetstatus.ReleaseTraffic{Channel: record.DefaultChannel, RolloutID: next.Name}
 		addLink := func(link fleetstatus.LinkID, rate int64) {
 			count := fleetstatus.TrafficCount{WireBytes: rate * seconds, DecodedBytes: rate * seconds}
