@@ -2,28 +2,39 @@ package storage
 
 import (
 	"fmt"
-	"slices"
+
+	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/format/manifest"
 )
 
-// Base reads a complete local release, open or not, as the base of a delta. It holds no
+// Base reads a local release, open or not, as the base of a delta. It holds no
 // resource and does not protect the release: after a deletion, its reads fail.
 type Base struct {
 	store  *Store
 	layout *layout
 }
 
-// OpenBase returns an error unless every piece of the release is durable.
+// OpenBase returns an error unless at least half of the release is durable. A read of the
+// rest fails or returns arbitrary bytes.
 func (s *Store) OpenBase(digest manifest.Digest) (*Base, error) {
-	l, err := s.loadLayout(digest)
-	if err == nil && !slices.Contains(s.GetInventory().CompleteReleases, digest) {
+	base := &Base{store: s}
+	var durable *bitset.BitSet
+	var err error
+	if r := s.getOpenRelease(digest); r != nil {
+		r.mutex.Lock()
+		base.layout, durable = r.layout, r.durable.Clone()
+		r.mutex.Unlock()
+	} else if base.layout, err = s.loadLayout(digest); err == nil {
+		durable, err = s.loadIndex(base.layout)
+	}
+	if err == nil && (base.layout.draft != nil || 2*durable.Count() < durable.Len()) {
 		err = ErrPieceNotHeld
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open base release %s: %w", digest, err)
 	}
-	return &Base{store: s, layout: l}, nil
+	return base, nil
 }
 
 // GetManifest returns the manifest of the release.

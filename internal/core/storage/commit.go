@@ -161,9 +161,15 @@ func (r *Release) commit() error {
 	return err
 }
 
+// writeIndex includes the presumed extents only once the release is closed, since their
+// saved hashes may change until then.
 func (r *Release) writeIndex() {
 	r.mutex.Lock()
-	encoded, hasFault := encodeIndex(r.digest, r.durable.Union(r.presumed)), r.fault != nil
+	indexed := r.durable
+	if r.ctx.Err() != nil {
+		indexed = indexed.Union(r.presumed)
+	}
+	encoded, hasFault := encodeIndex(r.digest, indexed), r.fault != nil
 	r.mutex.Unlock()
 	err := r.store.disk.overwriteFile(r.store.getIndexPath(r.digest), encoded)
 	if r.isIndexWritten = err == nil; err != nil && !hasFault {

@@ -107,15 +107,19 @@ func (r *Release) allocateFile(file int) error {
 	return err
 }
 
-// copyJob is a run whose pieces are consecutive in one source file too.
+// copyJob is a run whose pieces are consecutive in one source file too, or that repeats one piece.
 type copyJob struct {
-	extents run
-	source  location // of the first extent
+	extents    run
+	source     location // of the first extent
+	isRepeated bool
 }
 
-// getPart returns the job for a part of j's extents.
-func (j copyJob) getPart(extents run) copyJob {
-	return copyJob{extents, location{j.source.release, j.source.index + extents.first - j.extents.first}}
+// getSingleJob returns the job for one of j's extents.
+func (j copyJob) getSingleJob(index int) copyJob {
+	if !j.isRepeated {
+		j.source.index += index - j.extents.first
+	}
+	return copyJob{extents: newSingleRun(index), source: j.source}
 }
 
 // copyExtents clones what it can, and copies the rest.
@@ -150,22 +154,35 @@ func (r *Release) planCopyJobs(extents []int32, isClone bool) []copyJob {
 	if isClone {
 		maxBytes = maxCloneBytes
 	}
-	var jobs []copyJob
-	for _, extents := range r.groupRuns(needed, maxBytes, func(position int) bool {
-		previous := sources[position-1]
-		return sources[position] == location{previous.release, previous.index + 1} && sources[position].getOffset() > 0
-	}) {
-		jobs, sources = append(jobs, copyJob{extents, sources[0]}), sources[extents.getLength():]
+	isConsecutive := func(position int) bool {
+		return position > 0 && sources[position].getOffset() > 0 &&
+			sources[position] == location{sources[position-1].release, sources[position-1].index + 1}
+	}
+	isRepeated := func(position int) bool { return position > 0 && !isClone && sources[position] == sources[position-1] }
+	runs := r.groupRuns(needed, maxBytes, func(position int) bool {
+		return isConsecutive(position) && !isRepeated(position-1) || isRepeated(position) && !isConsecutive(position-1)
+	})
+	jobs, position := make([]copyJob, len(runs)), 0
+	for index, extents := range runs {
+		jobs[index] = copyJob{extents, sources[position], extents.getLength() > 1 && isRepeated(position+1)}
+		position += extents.getLength()
 	}
 	return jobs
 }
 
 // copyRun reads, hashes and writes the pieces of job. It withdraws those that are damaged.
 func (r *Release) copyRun(job copyJob, buffer *[]byte) error {
-	data := resizeBuffer(buffer, r.getRunSize(job.extents))
-	err := r.store.handles.readFile(job.source.getPath(), data, job.source.getOffset())
-	for index := job.extents.first; index < job.extents.end && err == nil; index++ {
-		err = r.verifyExtent(index, r.sliceExtent(job.extents, index, data))
+	data, distinct := resizeBuffer(buffer, r.getRunSize(job.extents)), job.extents
+	if job.isRepeated {
+		distinct = newSingleRun(job.extents.first)
+	}
+	distinctSize := r.getRunSize(distinct)
+	err := r.store.handles.readFile(job.source.getPath(), data[:distinctSize], job.source.getOffset())
+	for index := distinct.first; index < distinct.end && err == nil; index++ {
+		err = r.verifyExtent(index, r.sliceExtent(distinct, index, data))
+	}
+	for size := distinctSize; size < int64(len(data)); size *= 2 {
+		copy(data[size:], data[:size])
 	}
 	switch {
 	case err == nil:
@@ -180,7 +197,7 @@ func (r *Release) copyRun(job copyJob, buffer *[]byte) error {
 		return nil
 	}
 	for index := range job.extents.listExtents() {
-		if err := r.copyRun(job.getPart(newSingleRun(index)), buffer); err != nil {
+		if err := r.copyRun(job.getSingleJob(index), buffer); err != nil {
 			return err
 		}
 	}

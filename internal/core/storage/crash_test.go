@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ type crashPoint struct {
 	download      *fixture   // the release being downloaded
 	durablePieces []uint     // its pieces that counted in GetDurableBytes
 	allowedActive []*fixture // nil stands for no active release
+	// durableHashes are the pieces that were ever durable in any release.
+	durableHashes map[manifest.Digest]bool
 }
 
 // crashRecorder serializes the store's operations and captures a crashPoint after each.
@@ -27,6 +30,7 @@ type crashRecorder struct {
 	model         *diskModel
 	download      *download
 	allowedActive []*fixture
+	durableHashes map[manifest.Digest]bool
 	points        []crashPoint
 }
 
@@ -40,7 +44,7 @@ func (c *crashRecorder) intercept(op operation, path string, execute func() erro
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	err := refuseClones(op, path, execute)
+	err := skipSyncs(op, path, execute)
 	if c.model != nil {
 		c.model.recordOperation(op, path)
 		c.capturePoint(fmt.Sprintf("%s %.12s", op, filepath.Base(path)))
@@ -56,8 +60,10 @@ func (c *crashRecorder) capturePoint(name string) {
 		point.download = d.fixture
 		for index := range d.durable.EachSet() {
 			point.durablePieces = append(point.durablePieces, uint(d.extents[index].piece))
+			c.durableHashes[d.getExtentHash(int(index))] = true
 		}
 	}
+	point.durableHashes = maps.Clone(c.durableHashes)
 	c.points = append(c.points, point)
 }
 
@@ -68,16 +74,22 @@ func (c *crashRecorder) setPromises(d *download, allowedActive ...*fixture) {
 	c.capturePoint("promise")
 }
 
+func openRecordedStore(t *testing.T, directory string) (*Store, *crashRecorder) {
+	t.Helper()
+	recorder := &crashRecorder{allowedActive: []*fixture{nil}, durableHashes: make(map[manifest.Digest]bool)}
+	store := openStore(t, directory, Options{intercept: recorder.intercept})
+	recorder.model = newDiskModel(t, store.directory)
+	return store, recorder
+}
+
 // recordCrashPoints runs a first rollout, a fix that links and copies, a rollback and a
 // collection.
-func recordCrashPoints(t *testing.T) []crashPoint {
+func recordCrashPoints(t *testing.T, directory string) []crashPoint {
 	t.Helper()
 	weights, vocabulary := generateBytes(1, 4*testPieceSize+9), generateBytes(2, 700)
 	first := newFixture(content{"model/weights.bin": weights, "model/vocabulary": vocabulary, "empty": {}}, "logs")
 	second := newFixture(content{"weights.bin": replacePiece(weights, 1), "text/vocabulary": vocabulary, "run.sh": {1}})
-	recorder := &crashRecorder{}
-	store := openStore(t, t.TempDir(), Options{intercept: recorder.intercept})
-	recorder.model, recorder.allowedActive = newDiskModel(t, store.directory), []*fixture{nil}
+	store, recorder := openRecordedStore(t, directory)
 
 	var active *fixture
 	for _, f := range []*fixture{first, second, first} {
@@ -97,8 +109,9 @@ func recordCrashPoints(t *testing.T) []crashPoint {
 	return recorder.points
 }
 
-func TestPowerLossAfterEveryOperation(t *testing.T) {
-	points := recordCrashPoints(t)
+// forEachCrash calls check with each point, and with each data directory that a crash there can leave.
+func forEachCrash(t *testing.T, points []crashPoint, check func(t *testing.T, point crashPoint, directory string)) {
+	t.Helper()
 	require.Greater(t, len(points), 70)
 	for index, point := range points {
 		t.Run(fmt.Sprint(index, " ", point.name), func(t *testing.T) {
@@ -106,10 +119,69 @@ func TestPowerLossAfterEveryOperation(t *testing.T) {
 			// A probability of 1 is a SIGKILL, which loses nothing that was written.
 			for _, survivalProbability := range []float64{0, 0.5, 1} {
 				t.Logf("survival probability %v, seed %d", survivalProbability, index)
-				checkRecovery(t, point, point.image.restoreAfterCrash(t, survivalProbability, uint64(index)))
+				check(t, point, point.image.restoreAfterCrash(t, survivalProbability, uint64(index)))
 			}
 		})
 	}
+}
+
+func TestPowerLossAfterEveryOperation(t *testing.T) {
+	forEachCrash(t, recordCrashPoints(t, t.TempDir()), checkRecovery)
+}
+
+func TestPowerLossWhileCloning(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	points := recordCrashPoints(t, mountImage(t, createImage(t, "xfs")))
+	isClone := func(point crashPoint) bool { return point.name == "clone weights.bin" }
+	require.True(t, slices.ContainsFunc(points, isClone))
+	forEachCrash(t, points, checkRecovery)
+}
+
+func TestPowerLossDuringTakeovers(t *testing.T) {
+	first, second := generateBytes(1, 6*testPieceSize), generateBytes(2, 6*testPieceSize)
+	superseded := newFixture(content{"a.bin": first, "b/b.bin": second})
+	fix := newFixture(content{"a.bin": replacePiece(first, 4), "b/b.bin": replacePiece(second, 2)})
+	store, recorder := openRecordedStore(t, t.TempDir())
+	store.SetRetention(Retention{})
+	old := openDownload(t, store, superseded)
+	recorder.setPromises(old, nil)
+	old.writePieces(0, 10)
+	require.NoError(t, old.Close())
+	recorder.setPromises(old, nil)
+
+	draft := openDraftDownload(t, store, fix, 1)
+	recorder.setPromises(draft.download, nil)
+	for _, end := range []int{2, 7, 9} {
+		draft.streamPieces(end)
+		draft.commitNow()
+	}
+	require.NoError(t, draft.Close())
+	recorder.setPromises(draft.download, nil)
+	final := openDownload(t, store, fix)
+	recorder.setPromises(final, nil)
+	final.complete()
+	require.NoError(t, store.Collect(t.Context()))
+	require.Equal(t, 2+2, draft.writtenCount+final.writtenCount)
+
+	forEachCrash(t, recorder.points, func(t *testing.T, point crashPoint, directory string) {
+		t.Helper()
+		store := openStore(t, directory, Options{intercept: skipSyncs})
+		store.SetRetention(Retention{})
+		d := openDownload(t, store, fix)
+		for index, piece := range fix.manifest.Pieces {
+			if _, err := d.ReadPiece(index, nil); point.durableHashes[piece.Hash] {
+				require.NoError(t, err, "a durable piece was lost")
+			}
+		}
+		d.activate()
+		require.Zero(t, d.GetDamagedPieceCount(), "an index named a piece that was not stored")
+		// The superseded release must not share an inode that the fix has changed.
+		store.SetRetention(Retention{Keep: listDigestsOf(d)})
+		installRelease(t, store, superseded)
+		requireTree(t, d.directory, fix)
+	})
 }
 
 func checkRecovery(t *testing.T, point crashPoint, directory string) {

@@ -24,11 +24,39 @@ type inodeState struct {
 
 // diskModel tracks which state of each inode a power loss cannot take away. It promises
 // no more than fsync(2): a file's sync covers its data and mode, a directory's sync
-// covers its entries, and nothing else is ordered.
+// covers its entries, and nothing else is ordered. A rename is atomic, also between directories.
 type diskModel struct {
 	t             *testing.T
 	root          string
 	live, durable map[uint64]inodeState
+	moves         []move // of which neither directory has been synced
+}
+
+// entry is a name in a directory.
+type entry struct {
+	directory uint64
+	name      string
+}
+
+// move is a rename between directories.
+type move struct {
+	inode    uint64
+	from, to entry
+}
+
+// apply changes the entries in states as the move did, or as if it had not happened.
+func (m move) apply(states map[uint64]inodeState, isDone bool) {
+	for _, changed := range []entry{m.from, m.to} {
+		state := states[changed.directory]
+		entries := make(map[string]uint64)
+		if maps.Copy(entries, state.entries); isDone == (changed == m.to) {
+			entries[changed.name] = m.inode
+		} else {
+			delete(entries, changed.name)
+		}
+		state.entries = entries
+		states[changed.directory] = state
+	}
 }
 
 func newDiskModel(t *testing.T, root string) *diskModel {
@@ -41,9 +69,29 @@ func newDiskModel(t *testing.T, root string) *diskModel {
 
 // recordOperation updates the model after an operation has completed.
 func (m *diskModel) recordOperation(op operation, path string) {
+	before := maps.Clone(m.live)
 	m.readTree(m.root)
-	if status, err := statFile(path); err == nil && op == operationSync {
+	status, err := statFile(path)
+	switch {
+	case err != nil:
+	case op == operationSync:
+		m.moves = slices.DeleteFunc(m.moves, func(pending move) bool {
+			isSynced := pending.from.directory == status.inode || pending.to.directory == status.inode
+			if isSynced {
+				pending.apply(m.durable, true)
+			}
+			return isSynced
+		})
 		m.durable[status.inode] = m.live[status.inode]
+	case op == operationRename:
+		to := entry{mustStatFile(m.t, filepath.Dir(path)).inode, filepath.Base(path)}
+		for directory, state := range before {
+			for name, inode := range state.entries {
+				if inode == status.inode && directory != to.directory && m.live[directory].entries[name] != inode {
+					m.moves = append(m.moves, move{inode, entry{directory, name}, to})
+				}
+			}
+		}
 	}
 }
 
@@ -58,8 +106,8 @@ func (m *diskModel) readTree(path string) uint64 {
 		var entries []fs.DirEntry
 		entries, err = os.ReadDir(path)
 		state.entries = make(map[string]uint64)
-		for _, entry := range entries {
-			state.entries[entry.Name()] = m.readTree(filepath.Join(path, entry.Name()))
+		for _, child := range entries {
+			state.entries[child.Name()] = m.readTree(filepath.Join(path, child.Name()))
 		}
 	default:
 		var target string
@@ -89,10 +137,11 @@ func (m *diskModel) pinInode(path string) {
 type diskImage struct {
 	root          uint64
 	live, durable map[uint64]inodeState
+	moves         []move
 }
 
 func (m *diskModel) captureImage() diskImage {
-	return diskImage{mustStatFile(m.t, m.root).inode, maps.Clone(m.live), maps.Clone(m.durable)}
+	return diskImage{mustStatFile(m.t, m.root).inode, maps.Clone(m.live), maps.Clone(m.durable), slices.Clone(m.moves)}
 }
 
 // restoreAfterCrash writes the image to a new directory. Each unsynced directory entry,
@@ -100,6 +149,12 @@ func (m *diskModel) captureImage() diskImage {
 func (image diskImage) restoreAfterCrash(t *testing.T, survivalProbability float64, seed uint64) string {
 	t.Helper()
 	random := rand.New(rand.NewPCG(seed, 0))
+	image.live, image.durable = maps.Clone(image.live), maps.Clone(image.durable)
+	for _, pending := range image.moves {
+		isDone := random.Float64() < survivalProbability
+		pending.apply(image.live, isDone)
+		pending.apply(image.durable, isDone)
+	}
 	choose := func(inode uint64) inodeState {
 		if random.Float64() < survivalProbability {
 			return image.live[inode]

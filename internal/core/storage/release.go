@@ -204,6 +204,8 @@ func (r *Release) prepare(ctx context.Context) error {
 	}
 	if r.draft == nil {
 		r.prepareActivation()
+	} else {
+		r.writeIndex()
 	}
 	r.TakeLostPieces() // No piece has been reported as held yet.
 	return nil
@@ -219,6 +221,9 @@ func (r *Release) Close() (err error) {
 		r.calls.Wait()
 		if r.isLoaded.Load() {
 			err = r.commit()
+		}
+		if r.isLoaded.Load() && r.draft != nil {
+			r.writeIndex()
 		}
 		r.sealUnfinishedFiles()
 		r.store.handles.evictDirectory(r.directory)

@@ -38,19 +38,18 @@ type sealTable struct {
 	logPath string
 	mountID mountID
 
-	// relinkMutex hides the moment between a link count change and the seal's update.
-	relinkMutex sync.RWMutex
-
 	logMutex    sync.Mutex
 	loggedCount int // the records in the log, or -1 if it must be rewritten
 
-	mutex    sync.Mutex
-	seals    map[uint64]seal
-	unlogged []seal // a seal without a link count stands for a removal
+	mutex sync.Mutex
+	seals map[uint64]seal
+	// inodeLocks hides the moment between a change of an inode's links and its seal's update.
+	inodeLocks map[uint64]chan struct{}
+	unlogged   []seal // a seal without a link count stands for a removal
 }
 
 func openSealTable(d disk, logPath string, currentMount mountID) *sealTable {
-	t := &sealTable{disk: d, logPath: logPath, mountID: currentMount, loggedCount: -1, seals: make(map[uint64]seal)}
+	t := &sealTable{disk: d, logPath: logPath, mountID: currentMount, loggedCount: -1, seals: make(map[uint64]seal), inodeLocks: make(map[uint64]chan struct{})}
 	encoded, _ := os.ReadFile(logPath) // A lost log only costs hashing.
 	for _, s := range parseSealLog(encoded, currentMount) {
 		if t.seals[s.status.inode] = s; s.status.linkCount == 0 {
@@ -124,11 +123,32 @@ func (t *sealTable) findByStatus(status fileStatus) (seal, bool) {
 // findIntact returns the seal of the file at path, if that file was sealed with the
 // given content and has not changed since.
 func (t *sealTable) findIntact(path string, content contentKey) (seal, bool) {
-	t.relinkMutex.RLock()
-	defer t.relinkMutex.RUnlock()
 	status, err := statFile(path)
 	s, isIntact := t.findByStatus(status)
+	if err == nil && !isIntact {
+		defer t.lockInode(status.inode)()
+		status, err = statFile(path)
+		s, isIntact = t.findByStatus(status)
+	}
 	return s, err == nil && isIntact && s.content == content
+}
+
+// lockInode locks one inode only, so that a slow deletion delays nothing else.
+func (t *sealTable) lockInode(inode uint64) (unlock func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for unlocked := t.inodeLocks[inode]; unlocked != nil; unlocked = t.inodeLocks[inode] {
+		t.mutex.Unlock()
+		<-unlocked
+		t.mutex.Lock()
+	}
+	t.inodeLocks[inode] = make(chan struct{})
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		close(t.inodeLocks[inode])
+		delete(t.inodeLocks, inode)
+	}
 }
 
 // findInheritable returns the time of verification of h's file, if the file is at path and
@@ -142,17 +162,19 @@ func (t *sealTable) findInheritable(h *handle, content contentKey) (verifiedAt i
 
 // changeLinks calls change, which adds, moves or removes a name of the file at path and so
 // changes its ctime. An intact seal stays intact unless the size, mode or mtime changed
-// meanwhile. Calls do not overlap, so the status that change receives stays current.
+// meanwhile. Calls for one file do not overlap, so the status that change receives stays current.
 func (t *sealTable) changeLinks(path string, change func(fileStatus) error) error {
 	file, err := openStatusOnly(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close() // Freeing the blocks of a removed file holds no lock.
-	t.relinkMutex.Lock()
-	defer t.relinkMutex.Unlock()
 	before, err := statOpenFile(file)
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	defer t.lockInode(before.inode)()
+	if before, err = statOpenFile(file); err == nil {
 		err = change(before)
 	}
 	if err != nil {

@@ -30,6 +30,19 @@ type sourceRelease struct {
 	supplied map[int]int // by extent: the piece whose location it became
 }
 
+// canLink reports whether a file is finished. One that only lacks its final mode is taken over
+// instead, if it is garbage.
+func (s *sourceRelease) canLink(file int) bool {
+	if s.getFileSize(file) == 0 || !s.containsFile(s.durable, file) {
+		return false
+	}
+	if s.class != classGarbage {
+		return true
+	}
+	status, err := statFile(s.getFilePath(file))
+	return err == nil && status.mode == s.getFinalMode(file)
+}
+
 // sourceFile is a file of some local release.
 type sourceFile struct {
 	release *sourceRelease
@@ -99,7 +112,7 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 	})
 	for _, source := range releases {
 		for file, description := range source.manifest.Files {
-			if description.Size > 0 && source.containsFile(source.durable, file) {
+			if source.canLink(file) {
 				i.files[linkKey{source.contentKeys[file], source.getFinalMode(file)}] = sourceFile{source, file}
 			}
 			if source.class == classGarbage && source.countFileExtents(source.stored, file) > 0 {

@@ -79,7 +79,6 @@ func getAvailableBytes(t *testing.T, directory string) int64 {
 // Root ignores file modes, which would hide a repair that needs write permission.
 func TestUnprivilegedUser(t *testing.T) {
 	requireRoot(t)
-	const nobodyID = 65534
 	runChildTests(t, "Activate|Damage|Repair|Identical|Collect|Sealing|Resume",
 		&syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobodyID, Gid: nobodyID}}, "TMPDIR=/tmp")
 }
