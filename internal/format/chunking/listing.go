@@ -188,7 +188,7 @@ func (l *Listing) readFile(fileIndex int, read func(io.ReaderAt) error) error {
 	}
 	defer file.Close()
 
-	readErr := read(checkedReader{file: file, checkRead: l.options.CheckRead})
+	readErr := read(checkedReader{file: uncachedReader{file}, checkRead: l.options.CheckRead})
 	info, statErr := file.Stat()
 	if statErr == nil && getFileVersion(info) != source.version {
 		return newChangedError(source.path, "modified")
