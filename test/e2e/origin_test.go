@@ -88,3 +88,31 @@ func TestOriginRefillsDamagedPiecesFromFleet(t *testing.T) {
 	fleet.MustRun("rollback", "v1", "--wait")
 	fleet.RequireActive(source)
 }
+
+func TestOriginRecoversFromDeletedPieceStore(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	origin := fleet.Origins[0]
+	fleet.MustRun("publish", WriteRelease(t, 1, largeSize), "--name", "v1", "--wait")
+	require.NoError(t, os.RemoveAll(filepath.Join(origin.DataDirectory, "pieces")))
+	WaitUntil(t, "the origin has refilled", func() bool {
+		return measurePacks(t, origin) >= largeSize && len(listOriginManifests(t, origin)) == 1
+	})
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"new": []byte("file")}), "--name", "v2", "--base", "v1", "--wait")
+}
+
+func TestOriginMigratesEveryReleaseTree(t *testing.T) {
+	t.Parallel()
+	fleet := newFleetIn(t, CreateDirectory(t))
+	runTar(t, "-xzf", filepath.Join(fixtureDirectory, "v1.tar.gz"), "-C", fleet.directory, "--no-same-owner", "./credentials", "./tracker-1", "./origin-1")
+	fleet.StartTracker()
+	origin := fleet.StartOrigin("ams")
+	// The new server has the name of the fixture's, and none of its data.
+	fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilServers("has activated v2", func(server ServerStatus) bool { return server.State == "active" })
+	fleet.MustRun("rollback", "v1", "--wait")
+	fleet.RequireActive(WriteRelease(t, 1, fixtureReleaseSize))
+	fleet.MustRun("publish", t.TempDir(), "--name", "v3", "--base", "v2", "--wait")
+	fleet.RequireActive(WriteRelease(t, 2, fixtureReleaseSize))
+	require.Empty(t, listStoredReleases(t, origin))
+}

@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/upload"
 )
 
@@ -142,7 +143,9 @@ func (p *Publication) Close() {
 func (p *publisher) withdrawIfFinal(ctx context.Context, cause error) {
 	_, isRefused := errors.AsType[*upload.RefusedError](cause)
 	isFinal := isRefused || errors.Is(cause, chunking.ErrSourceChanged) || errors.Is(cause, credentials.ErrPrivateKey)
-	if p.reservation == nil || !isFinal && p.isAnnounced {
+	// Another command to the trackers would only delay the report of their failure.
+	isTrackerFailure := errors.Is(cause, ErrOutcomeUnknown) || errors.Is(cause, trackerclient.ErrUnreachable)
+	if p.reservation == nil || isTrackerFailure || !isFinal && p.isAnnounced {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)

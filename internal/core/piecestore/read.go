@@ -56,7 +56,10 @@ func (l location) readPiece(data []byte) error {
 // isDamage tells an error of the stored bytes from one such as a lack of descriptors.
 func isDamage(err error) bool {
 	// XFS and Btrfs report corrupt metadata as EUCLEAN or EBADMSG.
-	kinds := []error{manifest.ErrHashMismatch, io.EOF, fs.ErrNotExist, syscall.EISDIR, syscall.ENOTDIR, syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG}
+	kinds := []error{
+		manifest.ErrHashMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist,
+		syscall.EISDIR, syscall.ENOTDIR, syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG,
+	}
 	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }
 

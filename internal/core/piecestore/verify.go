@@ -2,6 +2,7 @@ package piecestore
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/directio"
 	"rackswarm/internal/support/parallel"
 )
 
@@ -87,8 +89,8 @@ func (s *Store) replaceRecords(owner *pack, records []packRecord) (lostCount int
 	return len(lost)
 }
 
-// readFromDisk returns the content of a pack, with zeros for unreadable parts. It first
-// drops the cached pages, since those whose writeback failed stay cached and clean.
+// readFromDisk returns the content of a pack, with zeros for unreadable parts. It bypasses
+// the page cache, where pages whose writeback has failed stay, and count as clean.
 func (s *Store) readFromDisk(path string) ([]byte, fileVersion, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -105,21 +107,49 @@ func (s *Store) readFromDisk(path string) ([]byte, fileVersion, error) {
 	if err != nil {
 		return nil, fileVersion{}, err
 	}
-	if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
-		return nil, fileVersion{}, &fs.PathError{Op: "fadvise", Path: path, Err: err}
-	}
 	content := make([]byte, min(info.Size(), maxPackSize))
+	err = readDirectly(path, content)
+	if errors.Is(err, errors.ErrUnsupported) {
+		err = readAfterEviction(file, content)
+	}
+	return content, getFileVersion(info), err
+}
+
+func readDirectly(path string, content []byte) error {
+	file, err := directio.Open(path, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return readChunks(content, func(chunk []byte, offset int64) error { return directio.ReadAt(file, chunk, offset) })
+}
+
+func readAfterEviction(file *os.File, content []byte) error {
+	if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return &fs.PathError{Op: "fadvise", Path: file.Name(), Err: err}
+	}
+	return readChunks(content, func(chunk []byte, offset int64) error {
+		_, err := file.ReadAt(chunk, offset)
+		return err
+	})
+}
+
+func readChunks(content []byte, readAt func(chunk []byte, offset int64) error) error {
 	for offset := 0; offset < len(content); offset += readChunkSize {
-		chunk := content[offset:min(offset+readChunkSize, len(content))]
-		if _, err := file.ReadAt(chunk, int64(offset)); err != nil && !isDamage(err) {
-			return nil, fileVersion{}, err
+		if err := readAt(content[offset:min(offset+readChunkSize, len(content))], int64(offset)); err != nil && !isDamage(err) {
+			return err
 		}
 	}
-	return content, getFileVersion(info), nil
+	return nil
 }
 
 // CheckPacks hashes every pack that another program has changed or deleted. It costs one stat per pack.
 func (s *Store) CheckPacks() error {
+	if _, err := os.Stat(s.directory); errors.Is(err, fs.ErrNotExist) {
+		if err := s.createDirectory(); err != nil {
+			return err
+		}
+	}
 	return s.maintainPacks(s.verifyIfChanged)
 }
 

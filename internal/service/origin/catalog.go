@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,8 +17,8 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-// spaceInterval is how often the available space is measured while nothing else happens.
-const spaceInterval = 10 * time.Second
+// checkInterval is how often the space and the stored manifests are checked while nothing else happens.
+const checkInterval = 10 * time.Second
 
 // catalog keeps a view of each retained release, which protects its pieces, and removes everything else.
 type catalog struct {
@@ -28,6 +29,7 @@ type catalog struct {
 
 	// changeMutex is held while views or documents are added or removed.
 	changeMutex sync.Mutex
+	checkCount  int               // of repairManifest
 	swept       []manifest.Digest // the retained releases at the last removal of unreferenced pieces
 
 	views          atomic.Pointer[map[manifest.Digest]*piecestore.View] // replaced, never modified
@@ -59,11 +61,30 @@ func (c *catalog) run(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-c.wake:
-		case <-time.After(spaceInterval):
+		case <-time.After(checkInterval):
+			c.repairManifest()
 		case <-ctx.Done():
 		}
 	}
 }
+
+// repairManifest checks one stored manifest, and replaces it from memory if it is damaged.
+// An idle origin thus checks each within minutes, at little cost.
+func (c *catalog) repairManifest() {
+	c.changeMutex.Lock()
+	defer c.changeMutex.Unlock()
+	digests := slices.SortedFunc(maps.Keys(c.getViews()), compareDigests)
+	if len(digests) == 0 {
+		return
+	}
+	c.checkCount++
+	digest := digests[c.checkCount%len(digests)]
+	if _, err := c.pieces.LoadDocument(digest); err != nil {
+		c.config.Logger.Warn("stored manifest is damaged", "error", errors.Join(err, c.pieces.SaveDocument(c.getViews()[digest].GetLayout().Marshal())))
+	}
+}
+
+func compareDigests(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 
 // openRetained opens the retained releases whose manifests are stored.
 func (c *catalog) openRetained() {
@@ -213,6 +234,6 @@ func (c *catalog) listHeldDigests() (digests []manifest.Digest) {
 			digests = append(digests, digest)
 		}
 	}
-	slices.SortFunc(digests, func(a, b manifest.Digest) int { return slices.Compare(a[:], b[:]) })
+	slices.SortFunc(digests, compareDigests)
 	return digests
 }

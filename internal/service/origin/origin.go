@@ -19,14 +19,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"rackswarm/internal/core/piecestore"
 	"rackswarm/internal/core/storage"
-	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/delta"
@@ -36,7 +35,11 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-const piecesDirectoryName = "pieces"
+const (
+	piecesDirectoryName = "pieces"
+	// openTimeout is how long an upload waits for the store before it is told the reason, such as a migration.
+	openTimeout = 2 * time.Second
+)
 
 // Config holds the dependencies of an Origin.
 type Config struct {
@@ -121,10 +124,7 @@ func (o *Origin) Run(ctx context.Context) error {
 func (o *Origin) reconcile(ctx context.Context, state record.State) {
 	if state.Position != o.state.Position {
 		o.config.Logger.Info("applying record", "position", state.Position.String(), "action", state.Action)
-		// Each replica pauses by itself, so that a rollback can continue.
-		limits := swarm.Limits(state.Limits)
-		limits.IsPaused = false
-		o.config.Exchange.SetLimits(limits)
+		o.config.Exchange.SetLimits(state.Limits)
 	}
 	previous, next, mayDownload := o.replicas, map[manifest.Digest]*replica{}, map[manifest.Digest]bool{}
 	deltas := map[manifest.Digest]delta.Release{}
@@ -176,14 +176,21 @@ func (o *Origin) CheckReadiness() error {
 
 // WaitReady implements upload.Backend.
 func (o *Origin) WaitReady(ctx context.Context) error {
-	for _, condition := range []<-chan struct{}{o.opened, o.config.CaughtUp} {
-		select {
-		case <-condition:
-		case <-ctx.Done():
-			return fmt.Errorf("the origin is not ready: %w", ctx.Err())
+	select {
+	case <-o.opened:
+	case <-time.After(openTimeout):
+		if err := o.CheckReadiness(); err != nil {
+			return err
 		}
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return nil
+	select {
+	case <-o.config.CaughtUp:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func isClosed(channel <-chan struct{}) bool {

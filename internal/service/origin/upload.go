@@ -38,7 +38,10 @@ type encodedManifest struct {
 
 // LoadManifest implements upload.Backend.
 func (o *Origin) LoadManifest(digest manifest.Digest) []byte {
-	encoded, _ := o.pieces.LoadDocument(digest) // The publication does without it, or names it.
+	encoded, err := o.pieces.LoadDocument(digest)
+	if view := o.catalog.getViews()[digest]; err != nil && view != nil {
+		return view.GetLayout().Marshal() // The stored copy is damaged, and awaits repairManifest.
+	}
 	return encoded
 }
 
