@@ -1,7 +1,6 @@
 package order
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -55,7 +54,6 @@ type layout struct {
 
 	needsNamespaces bool
 	roundTrip       time.Duration // between two sites
-	binary          string        // overrides -binary
 }
 
 // threeSites is the recommended deployment.
@@ -66,7 +64,7 @@ var oneSite = layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSit
 
 // fleet has one host in each site. Its commands may run concurrently.
 type fleet struct {
-	t         *testing.T
+	tb        testing.TB
 	binary    string
 	directory string
 	network   *network.Network // nil on loopback
@@ -86,18 +84,18 @@ type node struct {
 }
 
 // newFleet returns a fleet whose nodes have not started.
-func newFleet(t *testing.T, plan layout) *fleet {
-	t.Helper()
+func newFleet(tb testing.TB, plan layout) *fleet {
+	tb.Helper()
 	if plan.needsNamespaces && os.Geteuid() != 0 {
-		t.Skip("partitions need network namespaces, which need root")
+		tb.Skip("partitions need network namespaces, which need root")
 	}
 	binary, err := getBinary()
-	require.NoError(t, err)
-	f := &fleet{t: t, binary: cmp.Or(plan.binary, binary), directory: e2e.CreateDirectory(t)}
+	require.NoError(tb, err)
+	f := &fleet{tb: tb, binary: binary, directory: e2e.CreateDirectory(tb)}
 	if plan.needsNamespaces {
 		f.createNetwork(plan)
 	}
-	f.startProcess(0, 0, "init", f.getPath("credentials")).Wait().RequireSuccess(t)
+	f.startProcess(0, 0, "init", f.getPath("credentials")).Wait().RequireSuccess(tb)
 	for site := range plan.trackerCount {
 		f.addTracker(site)
 	}
@@ -113,29 +111,29 @@ func newFleet(t *testing.T, plan layout) *fleet {
 }
 
 // startFleet returns a fleet that has the release v1 on every server.
-func startFleet(t *testing.T, plan layout) *fleet {
-	t.Helper()
-	f := newFleet(t, plan)
+func startFleet(tb testing.TB, plan layout) *fleet {
+	tb.Helper()
+	f := newFleet(tb, plan)
 	startNodes(f.listNodes()...)
 	f.waitUntilRegistered()
-	f.publish(0, "v1", "--wait").RequireSuccess(t)
+	f.publish(0, "v1", "--wait").RequireSuccess(tb)
 	return f
 }
 
 func (f *fleet) createNetwork(plan layout) {
 	f.network = network.New(network.Config{Queue: time.Second})
-	f.t.Cleanup(func() { require.NoError(f.t, f.network.Close()) })
+	f.tb.Cleanup(func() { require.NoError(f.tb, f.network.Close()) })
 	for index := range plan.siteCount {
 		site, err := f.network.AddSite(fmt.Sprint("s", index))
-		require.NoError(f.t, err)
+		require.NoError(f.tb, err)
 		_, err = f.network.AddHost(site, fmt.Sprint("host", index), 0, false)
-		require.NoError(f.t, err)
+		require.NoError(f.tb, err)
 		for _, other := range f.network.Sites[:index] {
-			require.NoError(f.t, f.network.AddSiteLink(other, site, siteLinkRate, plan.roundTrip))
+			require.NoError(f.tb, f.network.AddSiteLink(other, site, siteLinkRate, plan.roundTrip))
 		}
 	}
-	require.NoError(f.t, f.network.InstallNeighbors())
-	require.NoError(f.t, f.network.UpdateRoutes())
+	require.NoError(f.tb, f.network.InstallNeighbors())
+	require.NoError(f.tb, f.network.UpdateRoutes())
 }
 
 // isolateSites cuts sites from all the others, and restores every other link.
@@ -146,7 +144,7 @@ func (f *fleet) isolateSites(sites ...int) {
 		if isIsolated(link.A) != isIsolated(link.B) {
 			share = 0
 		}
-		require.NoError(f.t, link.SetRateShare(share))
+		require.NoError(f.tb, link.SetRateShare(share))
 	}
 }
 
@@ -161,7 +159,7 @@ func (f *fleet) listNodes() []*node { return slices.Concat(f.trackers, f.origins
 func (f *fleet) addNode(nodes *[]*node, role string, site int) *node {
 	added := &node{fleet: f, name: fmt.Sprint(role, "-", len(*nodes)), site: site}
 	if f.network == nil {
-		added.address = e2e.ReserveAddress(f.t)
+		added.address = e2e.ReserveAddress(f.tb)
 	} else {
 		added.address = netip.AddrPortFrom(f.network.Sites[site].Hosts[0].Address, uint16(7000+len(f.listNodes()))).String()
 	}
@@ -189,10 +187,10 @@ func listTrackerArgs(trackers ...*node) []string {
 func (f *fleet) startProcess(site int, clockOffset time.Duration, args ...string) (process *e2e.Process) {
 	options := e2e.StartOptions{BinaryPath: f.binary, Environment: []string{lab.ClockOffsetVariable + "=" + clockOffset.String()}}
 	if f.network == nil {
-		return e2e.StartWith(f.t, options, args...)
+		return e2e.StartWith(f.tb, options, args...)
 	}
-	require.NoError(f.t, f.network.Sites[site].Hosts[0].Run(func() error {
-		process = e2e.StartWith(f.t, options, args...)
+	require.NoError(f.tb, f.network.Sites[site].Hosts[0].Run(func() error {
+		process = e2e.StartWith(f.tb, options, args...)
 		return nil
 	}))
 	return process
@@ -210,15 +208,15 @@ func killNodes(nodes ...*node) {
 	}
 }
 
-func (n *node) eraseDisk() { e2e.RemoveTree(n.fleet.t, n.fleet.getPath(n.name)) }
+func (n *node) eraseDisk() { e2e.RemoveTree(n.fleet.tb, n.fleet.getPath(n.name)) }
 
 // backUpDisk replaces the backup of the node, which must not be writing.
 func (n *node) backUpDisk() {
-	e2e.CopyTree(n.fleet.t, n.fleet.getPath(n.name), n.fleet.getPath(n.name+".backup"))
+	e2e.CopyTree(n.fleet.tb, n.fleet.getPath(n.name), n.fleet.getPath(n.name+".backup"))
 }
 
 func (n *node) restoreDisk() {
-	e2e.CopyTree(n.fleet.t, n.fleet.getPath(n.name+".backup"), n.fleet.getPath(n.name))
+	e2e.CopyTree(n.fleet.tb, n.fleet.getPath(n.name+".backup"), n.fleet.getPath(n.name))
 }
 
 // readActive returns the name of the release that the server has active, or "".
@@ -241,7 +239,7 @@ func (f *fleet) runCommand(site int, args ...string) e2e.Result {
 
 // listPublishArgs returns the command that publishes a release whose file "name" holds its name.
 func (f *fleet) listPublishArgs(name string, args ...string) []string {
-	return append([]string{"publish", e2e.WriteFiles(f.t, map[string][]byte{"name": []byte(name)}), "--name", name}, args...)
+	return append([]string{"publish", e2e.WriteFiles(f.tb, map[string][]byte{"name": []byte(name)}), "--name", name}, args...)
 }
 
 func (f *fleet) publish(site int, name string, args ...string) e2e.Result {
@@ -249,12 +247,12 @@ func (f *fleet) publish(site int, name string, args ...string) e2e.Result {
 }
 
 func (f *fleet) getStatus() (status e2e.Status) {
-	require.NoError(f.t, json.Unmarshal([]byte(f.runCommand(0, "status", "--json").RequireSuccess(f.t).Stdout), &status))
+	require.NoError(f.tb, json.Unmarshal([]byte(f.runCommand(0, "status", "--json").RequireSuccess(f.tb).Stdout), &status))
 	return status
 }
 
 func (f *fleet) waitUntilRegistered() {
-	e2e.WaitUntil(f.t, "every node reports", func() bool {
+	e2e.WaitUntil(f.tb, "every node reports", func() bool {
 		status := f.getStatus()
 		return len(status.Servers) == len(f.agents) && len(status.Origins) == len(f.origins) &&
 			!slices.ContainsFunc(status.Servers, func(server e2e.ServerStatus) bool { return server.State == "unreachable" }) &&
@@ -263,8 +261,8 @@ func (f *fleet) waitUntilRegistered() {
 }
 
 func (f *fleet) waitUntilActive(name string, agents ...*node) {
-	f.t.Helper()
-	e2e.WaitUntil(f.t, "the servers have activated "+name, func() bool {
+	f.tb.Helper()
+	e2e.WaitUntil(f.tb, "the servers have activated "+name, func() bool {
 		return !slices.ContainsFunc(agents, func(agent *node) bool { return agent.readActive() != name })
 	})
 }

@@ -23,7 +23,7 @@ func (f *fleet) listRoles(args ...string) map[string]string {
 			Role    string `json:"role"`
 		} `json:"members"`
 	}
-	require.NoError(f.t, json.Unmarshal([]byte(f.runCommand(0, append([]string{"trackers", "--json"}, args...)...).RequireSuccess(f.t).Stdout), &document))
+	require.NoError(f.tb, json.Unmarshal([]byte(f.runCommand(0, append([]string{"trackers", "--json"}, args...)...).RequireSuccess(f.tb).Stdout), &document))
 	roles := map[string]string{}
 	for _, member := range document.Members {
 		roles[member.Address] = member.Role
@@ -33,8 +33,8 @@ func (f *fleet) listRoles(args ...string) map[string]string {
 
 // waitForMembers returns the leader, once the group consists of members and the others follow it.
 func (f *fleet) waitForMembers(members ...*node) (leader *node) {
-	f.t.Helper()
-	e2e.WaitUntil(f.t, "the members have a leader", func() bool {
+	f.tb.Helper()
+	e2e.WaitUntil(f.tb, "the members have a leader", func() bool {
 		followerCount := 0
 		leader = nil
 		for _, member := range members {
@@ -125,10 +125,21 @@ func TestFleetWithoutServersAcceptsCommands(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, layout{siteCount: 3, trackerCount: 3})
 	startNodes(f.trackers[1:]...)
+	requireRefused(t, f.runCommand(0, "pause"), "of which 3 must answer", f.trackers[0].address)
+	startNodes(f.trackers[0])
 	f.runCommand(0, "pause").RequireSuccess(t)
-	killNodes(f.trackers[1:]...)
+	killNodes(f.trackers...)
 	startNodes(f.trackers...)
 	require.Contains(t, f.runCommand(0, "limit", "--site-link", "1Gbit").RequireSuccess(t).Stdout, "paused")
+	f.waitForMembers(f.trackers...)
+}
+
+func TestFirstCommandNeedsOnlyAMajorityOnceServersReport(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, threeTrackers)
+	startNodes(f.listNodes()[1:]...)
+	f.publish(0, "v1", "--wait").RequireSuccess(t)
+	startNodes(f.trackers[0])
 	f.waitForMembers(f.trackers...)
 }
 

@@ -104,22 +104,22 @@ func runHistory(t *testing.T, seed uint64, faultDuration time.Duration) {
 
 func (h *history) checkHistory() {
 	initial := fleetState{limits{"unlimited", "unlimited"}, "v1"}
-	assert.Equal(h.t, porcupine.Ok, checkLinearizable(initial, h.operations), "the history is not linearizable")
+	assert.Equal(h.tb, porcupine.Ok, checkLinearizable(initial, h.operations), "the history is not linearizable")
 	for _, agent := range h.agents {
 		if err := checkActivations(h.activations[agent], h.operations); err != nil {
-			h.t.Errorf("server %s has gone back: %v", agent.name, err)
+			h.tb.Errorf("server %s has gone back: %v", agent.name, err)
 		}
 	}
 	counts := map[outcome]int{}
 	for _, issued := range h.operations {
-		if counts[issued.outcome]++; h.t.Failed() {
-			h.t.Log(issued)
+		if counts[issued.outcome]++; h.tb.Failed() {
+			h.tb.Log(issued)
 		}
 	}
-	if h.t.Failed() {
-		h.t.Log("\n" + strings.Join(h.faults, "\n"))
+	if h.tb.Failed() {
+		h.tb.Log("\n" + strings.Join(h.faults, "\n"))
 	}
-	h.t.Logf("%d trackers, %d faults, commands: %v", len(h.trackers), len(h.faults), counts)
+	h.tb.Logf("%d trackers, %d faults, commands: %v", len(h.trackers), len(h.faults), counts)
 }
 
 func (h *history) watchActivations(ctx context.Context) {

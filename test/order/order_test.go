@@ -27,10 +27,10 @@ func requireRefused(t *testing.T, result e2e.Result, texts ...string) {
 
 // requireFinal requires that the healed fleet accepts a command, and then has name active everywhere.
 func (f *fleet) requireFinal(name string) {
-	f.t.Helper()
+	f.tb.Helper()
 	f.waitUntilRegistered()
-	f.runCommand(0, "limit", "--rack-egress", "9Gbit").RequireSuccess(f.t)
-	require.Equal(f.t, name, f.getStatus().TargetRelease)
+	f.runCommand(0, "limit", "--rack-egress", "9Gbit").RequireSuccess(f.tb)
+	require.Equal(f.tb, name, f.getStatus().TargetRelease)
 	f.waitUntilActive(name, f.agents...)
 }
 
@@ -84,11 +84,11 @@ func TestIsolatedSiteCannotPublish(t *testing.T) {
 		expected     string
 	}{
 		"against a staged release": {0, func(f *fleet) {
-			f.publish(1, "v3", "--stage").RequireSuccess(f.t)
-			f.runCommand(1, "activate", "v3").RequireSuccess(f.t)
+			f.publish(1, "v3", "--stage").RequireSuccess(f.tb)
+			f.runCommand(1, "activate", "v3").RequireSuccess(f.tb)
 		}, "v3"},
-		"from a clock that is ahead": {time.Minute, func(f *fleet) { f.publish(1, "v3").RequireSuccess(f.t) }, "v3"},
-		"against a rollback":         {0, func(f *fleet) { f.runCommand(1, "rollback", "v1").RequireSuccess(f.t) }, "v1"},
+		"from a clock that is ahead": {time.Minute, func(f *fleet) { f.publish(1, "v3").RequireSuccess(f.tb) }, "v3"},
+		"against a rollback":         {0, func(f *fleet) { f.runCommand(1, "rollback", "v1").RequireSuccess(f.tb) }, "v1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"rackswarm/internal/core/fleetstatus"
 )
@@ -23,6 +24,9 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	snapshot, err := client.GetSnapshot(ctx)
 	if err != nil {
 		return err
+	}
+	if problem := snapshot.Group.Problem; problem != "" {
+		fmt.Fprintf(environment.stderr, "Warning: the history may be stale: %s.\n", fleetstatus.EscapeText(problem))
 	}
 	history := snapshot.DescribeHistory(records, string(c.Channel))
 	return environment.printResult(fleetstatus.FormatHistory(history), history)

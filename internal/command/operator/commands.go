@@ -86,5 +86,8 @@ func (o *Operator) GetLimits(ctx context.Context) (record.Limits, error) {
 	if err != nil {
 		return record.Limits{}, err
 	}
+	if head.GroupProblem != "" {
+		o.progress.printLinef("Warning: the limits may be stale: %s.", fleetstatus.EscapeText(head.GroupProblem))
+	}
 	return head.Newest.GetState().Limits, nil
 }

@@ -81,9 +81,14 @@ func (o *Operator) formGroup(ctx context.Context, deadline time.Time) error {
 		return err
 	}
 	addresses := found.selectAddresses(slices.Concat(found.answered, found.silent))
-	if len(found.answered) <= len(found.silent) {
-		return fmt.Errorf("the --tracker flags of this command and of the nodes name %d trackers, of which a majority must answer; "+
-			"if the others do not exist, run `rackswarm trackers recover`: %w", len(addresses), found.explainSilence())
+	// Without a server, only a silent tracker could tell a new fleet from one that has lost the other disks.
+	requiredCount := len(addresses)
+	if slices.ContainsFunc(found.answered, func(tracker *trackerclient.SurveyedTracker) bool { return tracker.Head.ServerCount > 0 }) {
+		requiredCount = len(addresses)/2 + 1
+	}
+	if len(found.answered) < requiredCount {
+		return fmt.Errorf("the --tracker flags of this command and of the nodes name %d trackers, of which %d must answer; "+
+			"if the others do not exist, run `rackswarm trackers recover`: %w", len(addresses), requiredCount, found.explainSilence())
 	}
 	parent, child, err := o.signGroup(ctx, found, found.newest, func(next *record.State) error {
 		next.Action, next.Trackers = record.ActionFormGroup, newTrackerGroup(addresses)

@@ -27,7 +27,7 @@ func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) 
 	defer prefetch.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	getSnapshot := sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return o.trackers.GetSnapshot(ctx) })
+	getSnapshot := sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return o.trackers.GetFirstSnapshot(ctx) })
 	prefetch.Go(func() { _, _ = getSnapshot() })
 
 	var heldRelease *record.Release

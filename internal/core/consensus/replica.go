@@ -29,7 +29,7 @@ const (
 	// TickInterval is the period at which the owner of a Replica calls Tick, and that of heartbeats.
 	TickInterval = 100 * time.Millisecond
 	// electionTimeout is the least time without a leader before an election.
-	electionTimeout = 10 * TickInterval
+	electionTimeout = 8 * TickInterval
 	// clusterTimeout is the time without a leader after which a voter leaves its cluster.
 	clusterTimeout = 3500 * time.Millisecond
 	// statusTimeout is the age after which the status of a member is disregarded.

@@ -74,13 +74,13 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	}
 	t.requestState(sources, now)
 
-	isCaughtUp := t.settings.GetIsCaughtUp()
-	if !isCaughtUp && t.hasCaughtUp(sources, now) {
-		isCaughtUp = true
+	if !t.isCaughtUp() && t.hasCaughtUp(sources, now) {
 		close(t.caughtUp)
 		t.logger.Info("caught up", "connected_count", t.sessionCount, "known_count", len(t.replica.ListMembers()))
 	}
-	t.updateSettings(isCaughtUp)
+	// A node activates on the strength of this setting, so the timeouts of hasCaughtUp do not suffice for it.
+	isConfirmed := t.settings.GetIsCaughtUp() || t.isCaughtUp() && (t.group.GetView().WriteError == nil || t.checkAnswers(t.startedAt, now) == nil)
+	t.updateSettings(isConfirmed)
 	for _, known := range t.nodes {
 		for _, open := range known.sessions {
 			if t.needsMembership(open) || open.settings != t.selectSettings(open) {
@@ -89,7 +89,7 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 		}
 	}
 	minDelay = min(time.Duration(t.sessionCount)*batchDelayPerSession, reconcileInterval)
-	if isCaughtUp && len(sources) == 0 && !hasContestedName {
+	if isConfirmed && len(sources) == 0 && !hasContestedName {
 		return minDelay, quietReconcileInterval
 	}
 	return minDelay, reconcileInterval

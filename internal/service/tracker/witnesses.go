@@ -122,7 +122,7 @@ func (t *Tracker) countCopies(position record.Position, hasStalled bool) (stored
 	return storedCount, pendingCount, len(witnesses)
 }
 
-// checkWitnesses is consensus.Config.CheckWitnesses. It probes the witnesses that have yet to answer.
+// checkWitnesses is consensus.Config.CheckWitnesses.
 func (t *Tracker) checkWitnesses(since time.Time) error {
 	if !t.isCaughtUp() {
 		return errCatchingUp
@@ -132,13 +132,18 @@ func (t *Tracker) checkWitnesses(since time.Time) error {
 	if err := t.checkUnambiguous(); err != nil {
 		return err
 	}
-	now, witnesses := time.Now(), t.listWitnesses()
-	answerCount, validCount := 0, 0
+	return t.checkAnswers(since, time.Now())
+}
+
+// checkAnswers returns an error unless the ledger includes the records that a majority of the
+// witnesses had after since. It probes those that have yet to answer, and requires t.mutex.
+func (t *Tracker) checkAnswers(since, now time.Time) error {
+	witnesses, answerCount, validCount := t.listWitnesses(), 0, 0
 	for _, known := range witnesses {
-		if known.witness.answeredAt.After(since) {
+		if !known.witness.answeredAt.Before(since) {
 			answerCount++
 			validCount += int(countIf(!known.witness.hasLostDisk || t.ledger.GetNewest() == nil))
-		} else if known.owner != nil && now.After(since) && !known.owner.report.receivedAt.After(since) {
+		} else if known.owner != nil && now.After(since) && known.owner.report.receivedAt.Before(since) {
 			known.owner.sendProbe(now)
 		}
 	}

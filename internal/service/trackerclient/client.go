@@ -61,8 +61,11 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 	if err != nil {
 		return nil, err
 	}
-	merged := &Head{}
+	merged := &Head{GroupProblem: heads[0].GroupProblem}
 	for _, head := range heads {
+		if head.GroupProblem == "" {
+			merged.GroupProblem = ""
+		}
 		merged.Newest = record.SelectNewer(merged.Newest, head.Newest)
 		merged.ServerCount = max(merged.ServerCount, head.ServerCount)
 		merged.ReachableServerCount = max(merged.ReachableServerCount, head.ReachableServerCount)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
@@ -116,4 +117,9 @@ func explainFailure(address string, elapsed time.Duration, err error) error {
 	default:
 		return fmt.Errorf("tracker %s is %w after %s: %w", address, ErrUnreachable, elapsed.Round(time.Second), err)
 	}
+}
+
+// GetFirstSnapshot is GetSnapshot for the tracker that answers first, which may know only part of the fleet.
+func (c *Client) GetFirstSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error) {
+	return raceTrackers(ctx, c.addresses, RetryTimeout, c.readSnapshot)
 }

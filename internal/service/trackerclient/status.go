@@ -22,17 +22,22 @@ const firstAnswerTimeout = time.Second
 
 // GetSnapshot returns the merged snapshots of the trackers. No node of it is confirmed.
 func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error) {
-	snapshots, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (first fleetstatus.AgedSnapshot, err error) {
-		err = c.readStatusStream(ctx, address, trackerpb.PathStatus, func(snapshot *fleetstatus.Snapshot) bool {
-			first.Snapshot = snapshot
-			return false
-		})
-		return first, err
+	snapshots, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (fleetstatus.AgedSnapshot, error) {
+		snapshot, err := c.readSnapshot(ctx, address)
+		return fleetstatus.AgedSnapshot{Snapshot: snapshot}, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return fleetstatus.MergeSnapshots(snapshots, fleetstatus.AgedSnapshot{}), nil
+}
+
+func (c *Client) readSnapshot(ctx context.Context, address string) (first *fleetstatus.Snapshot, err error) {
+	err = c.readStatusStream(ctx, address, trackerpb.PathStatus, func(snapshot *fleetstatus.Snapshot) bool {
+		first = snapshot
+		return false
+	})
+	return first, err
 }
 
 // GetStatus returns the status document of every server, relative to the default channel.

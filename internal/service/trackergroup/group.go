@@ -39,6 +39,8 @@ type View struct {
 	Members []consensus.Member
 	// WriteError is why this tracker cannot commit a record now, or nil.
 	WriteError error
+
+	createdAt time.Time
 }
 
 func (v *View) isEqual(other *View) bool {
@@ -155,7 +157,7 @@ func (g *Group) applyInput(input func(now time.Time)) {
 }
 
 func (g *Group) buildView() *View {
-	return &View{Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable()}
+	return &View{Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable(), createdAt: time.Now()}
 }
 
 // outageLogDelay keeps elections and restarts out of the log.

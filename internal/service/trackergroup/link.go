@@ -25,9 +25,11 @@ const (
 	// maxQueuedCount bounds the messages that wait for one member. Raft repeats any that are dropped.
 	maxQueuedCount = 256
 
-	// Members are polled at the first interval while this tracker can commit, and otherwise at the second.
-	idlePollInterval = 400 * time.Millisecond
-	busyPollInterval = 50 * time.Millisecond
+	// Members are polled at the first interval while this tracker can commit. Otherwise
+	// the interval starts at the second, and grows with the age of the View.
+	idlePollInterval   = 400 * time.Millisecond
+	busyPollInterval   = 50 * time.Millisecond
+	pollBackoffDivisor = 20
 	// ownPollInterval applies to an address that leads to this process.
 	ownPollInterval = 30 * time.Second
 	// callTimeout bounds a poll, a dial and an unacknowledged write.
@@ -97,7 +99,7 @@ func (g *Group) selectPollInterval(address string, pollError error) time.Duratio
 	case view.WriteError == nil || pollError != nil:
 		return idlePollInterval
 	default:
-		return busyPollInterval
+		return min(max(time.Since(view.createdAt)/pollBackoffDivisor, busyPollInterval), idlePollInterval)
 	}
 }
 
