@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"rackswarm/test/simulator"
 )
@@ -16,8 +17,9 @@ type simulateCommand struct {
 	scenarioFlags
 	tuningFlags
 
-	Seed uint64 `help:"Seed of every random choice." default:"1"`
-	JSON bool   `help:"Print the measurements as one line of JSON."`
+	Seed            uint64        `help:"Seed of every random choice." default:"1"`
+	HashingDuration time.Duration `help:"Stream each publication over this time."`
+	JSON            bool          `help:"Print the measurements as one line of JSON."`
 }
 
 func (c *simulateCommand) Run() error {
@@ -29,7 +31,7 @@ func (c *simulateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	measurements, err := simulator.Run(description, simulator.Options{Seed: c.Seed, Tuning: parameters})
+	measurements, err := simulator.Run(description, simulator.Options{Seed: c.Seed, Tuning: parameters, HashingDuration: c.HashingDuration})
 	if err != nil {
 		return err
 	}

@@ -7,25 +7,15 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/swarm"
+	"rackswarm/test/lab/scenario"
 )
-
-// A content is a release's files, or its manifest as one piece.
-type content struct {
-	id         swarm.ContentID
-	pieceCount int
-	pieceBytes int
-
-	parent    *content // nil unless the release is derived
-	unchanged *bitset.BitSet
-}
-
-type release struct{ manifest, files *content }
 
 // A disk holds the verified pieces of a server, and survives its process.
 type disk struct {
 	held        map[swarm.ContentID]*bitset.BitSet
 	isFull      bool
-	shared      []*content // added to the running node
+	shared      []*content              // added to the running node
+	knownCounts map[swarm.ContentID]int // as told to the running node
 	completedAt map[*content]time.Duration
 }
 
@@ -35,17 +25,24 @@ func (s *server) eraseDisk() {
 
 func (s *server) hasAllPieces(c *content) bool { return s.held[c.id] != nil && s.held[c.id].All() }
 
-// applyRecord shares the newest release and nothing else, as an agent does: the
-// manifest first, and the files once it has that.
+func (s *server) isSubscribed(r *release) bool {
+	return r.subscribers == nil || s.IsOrigin || scenario.MatchName(r.subscribers, s.Name)
+}
+
+func (s *server) hasBase(c *content) bool { return c.deltaRatio > 0 && s.hasAllPieces(c.parent) }
+
+// applyRecord shares the newest release of each subscribed channel and nothing else,
+// as an agent does: the manifest first, and the files once it has that.
 func (s *server) applyRecord() {
 	s.handleEvent(swarm.LimitsChanged{Limits: s.limits})
 	s.updateDownloading()
-	if s.newest == nil {
-		return
-	}
-	expected := []*content{s.newest.manifest}
-	if s.hasAllPieces(s.newest.manifest) {
-		expected = append(expected, s.newest.files)
+	var expected []*content
+	for _, r := range s.current {
+		if s.isSubscribed(r) {
+			if expected = append(expected, r.manifest); s.hasAllPieces(r.manifest) {
+				expected = append(expected, r.files)
+			}
+		}
 	}
 	previous := s.shared
 	s.shared = expected
@@ -53,6 +50,7 @@ func (s *server) applyRecord() {
 		if !slices.Contains(previous, c) {
 			s.shareContent(c)
 		}
+		s.learnHashes(c)
 	}
 	for _, c := range previous {
 		if !slices.Contains(expected, c) {
@@ -64,18 +62,37 @@ func (s *server) applyRecord() {
 func (s *server) shareContent(c *content) {
 	if s.held[c.id] == nil {
 		s.held[c.id] = bitset.New(uint(c.pieceCount))
-		if c.parent != nil && s.held[c.parent.id] != nil {
-			s.held[c.id] = s.held[c.parent.id].Intersection(c.unchanged)
-		}
 	}
-	if s.misbehavior != "" && c == s.newest.files {
+	if s.misbehavior != "" && c.pieceCount > 1 {
 		s.held[c.id].SetAll()
 	}
-	s.recordCompletion(c)
+	s.reusePieces(c, 0)
+	s.knownCounts[c.id] = c.knownCount
 	s.handleEvent(swarm.ContentAdded{
 		Content: c.id, PieceCount: c.pieceCount, SizeBytes: int64(c.pieceCount) * int64(c.pieceBytes),
-		Held: s.held[c.id].Clone(), IsDownloading: s.canDownload(),
+		Held: s.held[c.id].Clone(), IsDownloading: s.canDownload(), UnknownPieceCount: c.pieceCount - c.knownCount, HasBase: s.hasBase(c),
 	})
+}
+
+// reusePieces stores and returns the known pieces, from firstPiece on, that need no
+// download: those of the parent release, or on the origin those that are uploaded.
+func (s *server) reusePieces(c *content, firstPiece int) (pieces []int) {
+	for piece := firstPiece; piece < c.knownCount; piece++ {
+		if s.IsOrigin || (c.parent != nil && c.unchanged.Test(uint(piece)) && s.held[c.parent.id] != nil && s.held[c.parent.id].Test(uint(piece))) {
+			s.held[c.id].Set(uint(piece))
+			pieces = append(pieces, piece)
+		}
+	}
+	s.recordCompletion(c)
+	return pieces
+}
+
+func (s *server) learnHashes(c *content) {
+	if previousCount := s.knownCounts[c.id]; previousCount < c.knownCount {
+		s.knownCounts[c.id] = c.knownCount
+		s.handleEvent(swarm.PiecesAcquired{Content: c.id, Pieces: s.reusePieces(c, previousCount)})
+		s.handleEvent(swarm.HashesLearned{Content: c.id, KnownPieceCount: c.knownCount})
+	}
 }
 
 func (s *server) recordCompletion(c *content) {
@@ -91,15 +108,17 @@ func (s *server) findShared(id swarm.ContentID) *content {
 	return nil
 }
 
-func (s *server) readPiece(transfer swarm.Transfer) (outcome swarm.Outcome, payloadBytes int) {
+func (s *server) readPiece(transfer swarm.Transfer, receiver *server) (outcome swarm.Outcome, payloadBytes int) {
 	c := s.findShared(transfer.Content)
 	switch {
 	case c == nil || !s.held[c.id].Test(uint(transfer.Piece)) || s.misbehavior == misbehaviorFalseHoldings:
 		return swarm.OutcomeMissing, 0
 	case s.misbehavior == misbehaviorWrongBytes:
 		return swarm.OutcomeCorrupt, c.pieceBytes
+	case s.hasBase(c) && receiver.hasBase(c):
+		return swarm.OutcomeStored, int(c.deltaRatio * float64(c.pieceBytes))
 	default:
-		return swarm.OutcomeStored, c.pieceBytes
+		return swarm.OutcomeStored, int(c.encodedRatio * float64(c.pieceBytes))
 	}
 }
 
@@ -115,12 +134,12 @@ func (s *server) finishFetch(event swarm.FetchFinished) {
 		}
 	}
 	s.handleEvent(event)
-	if c == s.newest.manifest && len(s.shared) == 1 {
+	if event.Outcome == swarm.OutcomeStored && slices.ContainsFunc(s.current, func(r *release) bool { return r.manifest == c }) {
 		s.applyRecord()
 	}
 }
 
-func (s *server) canDownload() bool { return !s.isFull && !s.isRolloutPaused }
+func (s *server) canDownload() bool { return !s.IsOrigin && !s.isFull && !s.isRolloutPaused }
 
 func (s *server) updateDownloading() {
 	for _, c := range s.shared {

@@ -68,7 +68,7 @@ func (d *download) requestPiece(transfer swarm.Transfer) {
 	r := &request{Transfer: transfer}
 	d.requests = append(d.requests, r)
 	d.send(d.ends[0], frameHeaderBytes, func() {
-		r.outcome, r.payloadBytes = d.ends[1].readPiece(transfer)
+		r.outcome, r.payloadBytes = d.ends[1].readPiece(transfer, d.ends[0])
 		d.unsent = append(d.unsent, r)
 		d.sendSegments()
 	})

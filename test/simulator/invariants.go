@@ -21,6 +21,8 @@ func (s *server) findViolation(action swarm.Action) string {
 		switch held := s.held[action.Content]; {
 		case held == nil || uint(action.Piece) >= held.Len():
 			return "fetches an unknown piece"
+		case action.Piece >= s.knownCounts[action.Content]:
+			return "fetches a piece whose hash it does not know"
 		case held.Test(uint(action.Piece)):
 			return "fetches a piece that it holds"
 		case s.fetches[action.Transfer]:

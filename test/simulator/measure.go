@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"rackswarm/test/lab/scenario"
 )
 
 // Measurement is the outcome of one wait or hold step. The fields have the
@@ -58,7 +56,7 @@ func (s *simulation) recordMeasurement(servers []*server, duration time.Duration
 	m := Measurement{
 		Seconds: duration.Seconds(), Floors: duration.Seconds() / s.computeFloor().Seconds(),
 		Bounds:             duration.Seconds() / s.Topology.ComputeBound(int64(s.Release.Size)).Seconds(),
-		OriginEgressCopies: s.countCopies(s.serversByName[scenario.OriginName].port.out),
+		OriginEgressCopies: s.countCopies(s.getOrigin().port.out),
 	}
 	for _, machine := range servers {
 		m.RackIngressCopies = max(m.RackIngressCopies, s.countCopies(machine.rack.uplink.in))

@@ -47,9 +47,10 @@ func (s *server) start() {
 		return
 	}
 	s.node = swarm.NewNode(swarm.Config{
-		Self: s.Member, Tuning: s.tuning, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Self: s.Member, Tuning: s.options.Tuning, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	s.sessions, s.fetches, s.timerAt, s.shared = map[*server]*connection{}, map[swarm.Transfer]bool{}, 0, nil
+	s.knownCounts = map[swarm.ContentID]int{}
 	s.handleEvent(swarm.FleetChanged{Fleet: s.fleet})
 	s.applyRecord()
 }

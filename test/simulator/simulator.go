@@ -2,8 +2,8 @@
 // (package swarm) in virtual time.
 //
 // It models FIFO links, congestion windows, handshakes, the loss of small
-// messages, and process and disk faults. It models no CPU, disk time,
-// compression or tracker. A run uses one goroutine, and is determined by its
+// messages, wire sizes, and process and disk faults. It models no CPU time, disk
+// time or tracker. A run uses one goroutine, and is determined by its
 // scenario and options.
 package simulator
 
@@ -27,13 +27,15 @@ const startupDuration = 5 * time.Second
 type Options struct {
 	Seed   uint64
 	Tuning *tuning.Parameters // the defaults if nil
+	// HashingDuration streams each publication over that time. At zero, the origin starts with every piece.
+	HashingDuration time.Duration
 }
 
 type simulation struct {
 	clock
 	*scenario.Scenario
 
-	tuning        *tuning.Parameters
+	options       Options
 	random        *rand.Rand
 	fleet         *topology.Fleet
 	sites         []*site
@@ -42,12 +44,13 @@ type simulation struct {
 	serversByName map[string]*server
 	links         map[string]duplex // uplinks and site links
 
-	releases         map[string]*release
-	publicationCount int
-	newest           *release
-	isRolloutPaused  bool
-	limits           swarm.Limits
-	selector         scenario.Selector[*server]
+	releases        map[string]*release
+	contentCount    int
+	current         []*release // of every channel
+	newest          *release   // of the default channel
+	isRolloutPaused bool
+	limits          swarm.Limits
+	selector        scenario.Selector[*server]
 
 	startedAt    time.Duration
 	startBytes   map[*link]int64
@@ -63,7 +66,7 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
 	s := &simulation{
-		Scenario: description, tuning: options.Tuning, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		Scenario: description, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		serversByName: map[string]*server{}, links: map[string]duplex{},
 		releases: map[string]*release{},
 	}

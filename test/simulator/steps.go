@@ -6,10 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
-	"rackswarm/internal/core/swarm"
-	"rackswarm/internal/format/chunking"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -17,10 +13,6 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// maxRecordDelay bounds the time that a record takes to reach a server.
 	maxRecordDelay = 50 * time.Millisecond
-	// manifestBytesPerPiece is a piece's hash and size.
-	manifestBytesPerPiece = 36
-	// fixDivisor selects the 2% of the pieces that a fix changes.
-	fixDivisor = 50
 )
 
 // serverActions holds the steps that act on each selected server.
@@ -54,10 +46,12 @@ func (s *simulation) executeStep(step scenario.Step) error {
 	s.advance(step.After.Duration + time.Duration(step.AfterFloors*float64(s.computeFloor())))
 	servers := s.selectServers(step)
 	switch {
-	case step.Action == "publish":
+	case step.Action == "publish" || step.Action == "publish-channel":
 		return s.publishRelease(step)
 	case step.Action == "wait":
-		return s.waitForRelease(servers)
+		return s.waitForRelease(s.newest, servers)
+	case step.Action == "wait-channel":
+		return s.waitForRelease(s.releases[step.Release], s.servers[:len(s.servers)-1])
 	case step.Action == "command":
 		return s.executeCommand(step)
 	case step.Action == "hold":
@@ -89,9 +83,9 @@ func (s *simulation) waitUntil(isDone func() bool) error {
 	return s.violation
 }
 
-func (s *simulation) waitForRelease(servers []*server) error {
-	c, lastAt := s.newest.files, s.startedAt
-	pending := slices.Clone(servers)
+func (s *simulation) waitForRelease(awaited *release, servers []*server) error {
+	c, lastAt := awaited.files, s.startedAt
+	pending := slices.DeleteFunc(slices.Clone(servers), func(machine *server) bool { return !machine.isSubscribed(awaited) })
 	err := s.waitUntil(func() bool {
 		pending = slices.DeleteFunc(pending, func(machine *server) bool {
 			lastAt = max(lastAt, machine.completedAt[c])
@@ -104,33 +98,6 @@ func (s *simulation) waitForRelease(servers []*server) error {
 	}
 	s.recordMeasurement(servers, lastAt-s.startedAt)
 	return err
-}
-
-func (s *simulation) publishRelease(step scenario.Step) error {
-	pieceBytes, err := chunking.SelectPieceSize(int64(s.Release.Size), int(s.Release.PieceSize))
-	if err != nil {
-		return err
-	}
-	id, pieceCount := swarm.ContentID(2*s.publicationCount), (int(s.Release.Size)+pieceBytes-1)/pieceBytes
-	s.publicationCount++
-	published := &release{
-		manifest: &content{id: id + 1, pieceCount: 1, pieceBytes: pieceCount * manifestBytesPerPiece},
-		files:    &content{id: id + 2, pieceCount: pieceCount, pieceBytes: pieceBytes},
-	}
-	if derived, isDerived := s.Derived[step.Release]; isDerived {
-		published.files.parent, published.files.unchanged = s.releases[derived.Parent].files, bitset.New(uint(pieceCount)).SetAll()
-		for piece := 0; derived.Change == "fix" && piece < pieceCount; piece += fixDivisor {
-			published.files.unchanged.Clear(uint(piece))
-		}
-	}
-	for _, c := range []*content{published.manifest, published.files} {
-		s.servers[len(s.servers)-1].held[c.id] = bitset.New(uint(c.pieceCount)).SetAll()
-	}
-	if s.releases[step.Release], s.newest = published, published; !step.KeepsClock {
-		s.resetClock()
-	}
-	s.broadcastRecord()
-	return nil
 }
 
 // executeCommand applies the operator commands pause, resume and limit.

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -46,9 +47,9 @@ func (n *Node) findNeighbor(name string) *neighbor {
 	return nil
 }
 
-// chooseNeighbors takes the next member of the rack, which keeps the graph connected,
-// and those of a generalized de Bruijn graph, which has a small diameter. Both give every
-// node as many subscribers as neighbors. The members after one that cannot supply a download are added too.
+// chooseNeighbors takes the members at fixed distances after this node, which grow
+// geometrically from 1. So the graph is connected, its paths are short, and every node has
+// as many subscribers as neighbors. The members after one that cannot supply a download are added too.
 func (n *Node) chooseNeighbors() []string {
 	members := n.fleet.ListRackMembers(n.Self.Location)
 	ownIndex := max(slices.IndexFunc(members, func(m topology.Member) bool { return m.Name == n.Self.Name }), 0)
@@ -60,10 +61,8 @@ func (n *Node) chooseNeighbors() []string {
 	for _, c := range downloads {
 		var visited []string
 		for slot := range n.Tuning.NeighborCount {
-			start, skipCount := ownIndex*(n.Tuning.NeighborCount-1)+slot+len(members)/2, 0
-			if slot == 0 {
-				start = ownIndex
-			}
+			start := ownIndex + int(math.Round(math.Pow(float64(len(members)), float64(slot)/float64(n.Tuning.NeighborCount))))
+			skipCount := 0
 			for offset := 0; offset < len(members) && len(visited) < maxSubscriberCount; offset++ {
 				name := members[(start+offset)%len(members)].Name
 				if name == n.Self.Name || slices.Contains(visited, name) {
@@ -91,7 +90,7 @@ func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 	case r.failureCount > 0 || !r.resubscribeAt.IsZero():
 		return false
 	case holding == nil && r.inventory.HasSnapshot():
-		return n.now.Sub(c.startedAt) < n.Tuning.ReadyTimeout
+		return n.now.Sub(c.startedAt) < n.Tuning.ReadyTimeout/2
 	}
 	timeout := time.Duration(1+skipCount) * max(n.computeTimeout(), tuning.ScaleDuration(c.pieceInterval, n.Tuning.LateFactor))
 	return min(n.now.Sub(r.heardAt), n.now.Sub(c.startedAt)) < timeout || (holding != nil && !c.Pieces.IsSuperSet(holding.Pieces))
@@ -125,7 +124,7 @@ func (n *Node) sendSubscribe(name string, isCancelled bool) {
 func (n *Node) handleNeighborDisconnect(name string) {
 	n.removeSubscriber(name)
 	if r := n.findNeighbor(name); r != nil {
-		r.inventory, r.resubscribeAt, n.checkAt = pieceset.Inventory{}, n.now.Add(2*n.Tuning.RetryInterval), n.now
+		r.inventory, r.resubscribeAt, n.checkAt = pieceset.Inventory{}, n.now.Add(n.Tuning.RetryInterval), n.now
 	}
 }
 
@@ -163,7 +162,9 @@ func (n *Node) flushHaves() {
 	if !n.forSubscribers.isPending() || n.now.Before(n.haveAt) {
 		return
 	}
-	n.haveAt = n.now.Add(n.Tuning.HaveInterval)
+	if n.haveAt = n.now.Add(n.Tuning.HaveInterval); n.isCongested() {
+		n.haveAt = n.now.Add(n.Tuning.HaveInterval / 3)
+	}
 	message := &swarmpb.Message{Kind: &swarmpb.Message_Have{Have: n.drainChanges(&n.forSubscribers)}}
 	for _, subscriber := range n.subscribers {
 		n.sendMessage(subscriber, message)

@@ -21,7 +21,7 @@ type picker struct {
 	pickCount      int       // rotates the order of the suppliers
 	candidates     pieceset.Candidates
 
-	// extraRequestCount is how many requests are allowed beyond one per neighbor. It shrinks
+	// extraRequestCount is how many requests are allowed beyond MinRequestCount. It shrinks
 	// while they are slow, so that a saturated port or switch queues little.
 	extraRequestCount int
 	typicalLatency    time.Duration // moving average; zero until a fetch completes
@@ -47,12 +47,17 @@ func (n *Node) observeNeighborLatency(latency time.Duration) {
 	}
 }
 
+// isCongested reports whether the ports of the rack, and not its uplink, limit the download.
+func (n *Node) isCongested() bool {
+	return len(n.downloads) > 0 && n.typicalLatency > n.Tuning.CongestedLatency && n.extraRequestCount == 0
+}
+
 func (n *Node) pickPieces() {
 	if !n.needsPick || n.now.Before(n.suspendedUntil) {
 		return
 	}
 	n.needsPick = false
-	freeCount := n.Tuning.NeighborCount + n.extraRequestCount
+	freeCount := n.Tuning.MinRequestCount + n.extraRequestCount
 	for _, f := range n.fetches {
 		if f.neighbor != nil && !f.isLate {
 			freeCount--

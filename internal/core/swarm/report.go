@@ -19,6 +19,7 @@ type follower struct {
 	candidacyRank int // how many members of the site are preferred as scheduler
 
 	needsSnapshot                 bool
+	isReportRequested             bool
 	forScheduler                  changeLog
 	results                       []*swarmpb.Result
 	reportInterval, batchInterval time.Duration
@@ -28,6 +29,7 @@ type follower struct {
 
 // requestReport sends the next report as soon as batching allows.
 func (n *Node) requestReport() {
+	n.isReportRequested = true
 	if earliest := n.pacer.GetReadyTime(); earliest.Before(n.reportAt) && !n.isDisconnected {
 		n.reportAt = earliest
 	}
@@ -51,9 +53,13 @@ func (n *Node) flushReport() {
 		return
 	}
 	report := &swarmpb.Report{
-		Have: n.drainChanges(&n.forScheduler), Results: n.results,
+		Results:     n.results,
 		IntervalMs:  scheduler.EncodeDuration(n.reportInterval),
-		IsCongested: n.typicalLatency > n.Tuning.CongestedLatency && n.extraRequestCount == 0,
+		IsCongested: n.isCongested(),
+	}
+	// The scheduler has no use for the progress of a member that it gives no work.
+	if n.isReportRequested || n.reportInterval < n.Tuning.IdleInterval || len(n.downloads) == 0 || n.needsSnapshot {
+		report.Have = n.drainChanges(&n.forScheduler)
 	}
 	for _, r := range n.neighbors {
 		if r.failureCount > 0 && len(n.downloads) > 0 {
@@ -76,7 +82,7 @@ func (n *Node) flushReport() {
 	if report.NeedsReply = n.now.Sub(n.heardAt) >= replyInterval; report.GetNeedsReply() && n.unansweredSince.IsZero() {
 		n.unansweredSince = n.now
 	}
-	n.results, n.needsSnapshot = nil, false
+	n.results, n.needsSnapshot, n.isReportRequested = nil, false, false
 	n.pacer.AddMessage(n.now, n.batchInterval)
 	// The jitter keeps the members of a site from reporting in step.
 	n.reportAt = n.now.Add(n.reportInterval - time.Duration(n.Random.Int64N(int64(n.reportInterval/8))))

@@ -27,7 +27,9 @@ type pass struct {
 	*Scheduler
 	*content
 
-	sources []source // with room, the shortest wait first
+	isUrgent  bool     // a far larger content is active too
+	mustYield bool     // to a far smaller one
+	sources   []source // with room, the shortest wait first
 	// encodable has the pieces that some holder can supply as a delta. It is nil until needed.
 	encodable *bitset.BitSet
 }
@@ -37,8 +39,8 @@ type pass struct {
 // A rack must pass on each piece that it brings into the site. So it first takes
 // its share of such new pieces, then competes with the remote sites for what
 // the other racks have, and takes further new pieces only if it still has room.
-func (s *Scheduler) assignTransfers(c *content) {
-	p := &pass{Scheduler: s, content: c}
+func (p *pass) assignTransfers() {
+	s, c := p.Scheduler, p.content
 	p.collectSources()
 	var racks []*rackContent
 	var receivers []destination
@@ -46,7 +48,7 @@ func (s *Scheduler) assignTransfers(c *content) {
 	for _, state := range c.racks {
 		if state.IsDownloading {
 			downloadingCount++
-			if state.rack.ingress.hasRoom(s.now) {
+			if p.hasIngressRoom(state) {
 				state.backlog = int(c.unique.IntersectionCardinality(state.Pieces) + c.unique.IntersectionCardinality(state.pending))
 				racks = append(racks, state)
 				receivers = append(receivers, destination{&state.receiver, func() bool { return p.leaseFromRack(state, false) }})
@@ -94,6 +96,10 @@ func serveInTurn[Item any](items []Item, compare func(a, b Item) int, serve func
 	}
 }
 
+func (p *pass) hasIngressRoom(state *rackContent) bool {
+	return state.rack.ingress.hasRoom(p.now) && (!p.mustYield || !state.rack.ingress.exceedsShare(p.Tuning.YieldShare))
+}
+
 // isBehind reports whether state's rack does not keep up with the pieces that its
 // site has. The other racks would wait for any new piece that it brought in.
 func (p *pass) isBehind(state *rackContent) bool {
@@ -113,13 +119,16 @@ func (p *pass) collectSources() {
 
 func (p *pass) sortSources() {
 	p.sources = slices.DeleteFunc(p.sources, func(src source) bool {
-		return !src.uploads.hasRoom(p.now) || (!src.IsCore() && !src.rack.egress.hasRoom(p.now))
+		return !src.uploads.hasRoom(p.now) || (!src.isHealthy() && src.uploads.transferCount > 0) || (!src.IsCore() && !src.rack.egress.hasRoom(p.now))
 	})
 	for index := range p.sources {
 		src := &p.sources[index]
 		// The port breaks the tie between the members of one rack.
 		portWait, uplinkWait := src.uploads.estimateWait(src.state.expectedSize), src.rack.egress.estimateWait(src.state.expectedSize)
 		src.wait = uplinkWait + portWait*sampleWeight
+		if p.isCongested(src.rack) {
+			src.wait = uplinkWait + float64(src.uploads.transferCount)*0.01
+		}
 	}
 	slices.SortStableFunc(p.sources, func(a, b source) int {
 		return cmp.Or(compareTrueFirst(a.isReliable(), b.isReliable()), compareTrueFirst(a.isPreferred(), b.isPreferred()), cmp.Compare(a.wait, b.wait))
@@ -129,6 +138,9 @@ func (p *pass) sortSources() {
 // choosePiece returns the rarest piece that src can send to r. A piece that no other
 // rack or site has comes first, so a slow source spends its capacity on first copies.
 func (p *pass) choosePiece(src *source, r *receiver, isRemote bool) (piece uint, isFound bool) {
+	if (p.mustYield && src.rack.exceedsEgressShare(p.Tuning.YieldShare)) || (!r.HasBase && p.needsDelta() && src.rack.exceedsEgressShare(p.Tuning.PlainShare)) {
+		return 0, false
+	}
 	excluded := []*bitset.BitSet{r.Pieces, r.pending}
 	if r.HasBase && !src.HasBase && (isRemote || p.advertised.HasBase) {
 		excluded = append(excluded, p.getEncodable())
@@ -178,7 +190,7 @@ func (p *pass) getEncodable() *bitset.BitSet {
 
 // leaseNewPiece leases to a rack a piece from a scarce rack or from another site.
 func (p *pass) leaseNewPiece(state *rackContent) bool {
-	isEligible := state.HasBase || !p.advertised.HasBase
+	isEligible := state.HasBase || !p.needsDelta()
 	isLeased := isEligible && (p.leaseFromRack(state, true) || p.acceptOffer(state))
 	if isLeased {
 		state.backlog++
@@ -188,7 +200,7 @@ func (p *pass) leaseNewPiece(state *rackContent) bool {
 
 // leaseFromRack leases to a rack one piece from another rack of the site that is scarce, or from one that is not.
 func (p *pass) leaseFromRack(state *rackContent, isScarce bool) bool {
-	if !state.rack.ingress.hasRoom(p.now) {
+	if !p.hasIngressRoom(state) {
 		return false
 	}
 	for index := range p.sources {
@@ -221,6 +233,16 @@ func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	return true
 }
 
+// sumQueuedBytes returns what a further piece would wait behind on the connection from a source to importer.
+func (s *Scheduler) sumQueuedBytes(importer *member, sourceName string) (byteCount float64) {
+	for _, t := range s.transfers {
+		if t.importer == importer && t.sourceName == sourceName {
+			byteCount += t.expectedSize
+		}
+	}
+	return byteCount
+}
+
 // chooseImporter keeps each source paired with one of the first importers, so that its
 // pieces share one warm connection. It uses further importers while those have no room.
 func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
@@ -229,7 +251,11 @@ func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	pairedIndex := int(ComputeRank(t.sourceName) >> 32 % uint64(len(state.importers)))
 	for index, h := range state.importers {
 		wait := h.imports.estimateWait(state.expectedSize)
-		if index == pairedIndex && !p.now.Before(state.rack.congestedUntil) {
+		if p.isUrgent {
+			wait = p.sumQueuedBytes(h.member, t.sourceName)
+		} else if p.isCongested(state.rack) {
+			wait = float64(h.imports.transferCount) + float64(h.uploads.transferCount)
+		} else if index == pairedIndex {
 			wait /= p.Tuning.PairingBias
 		}
 		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || wait < bestWait) {

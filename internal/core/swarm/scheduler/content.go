@@ -153,7 +153,7 @@ func (s *Scheduler) refreshContent(c *content) {
 		// A suspected member may hold the only copy of a piece that the others lack.
 		c.isActive = c.isActive || state.IsDownloading || state.hasUnresolvedSuspect
 		if state.IsDownloading {
-			c.missingBytes = max(c.missingBytes, float64(c.pieceCount-state.coveredCount)*c.pieceBytes)
+			c.missingBytes = max(c.missingBytes, float64(c.pieceCount-state.Pieces.Count())*c.pieceBytes)
 		}
 	}
 	for _, state := range c.sites {

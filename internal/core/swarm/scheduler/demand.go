@@ -60,13 +60,13 @@ func (s *Scheduler) updateDemand(c *content) {
 		var once, twice, lacking, overdue, entering uint64
 		for _, state := range c.racks {
 			word := state.Pieces.Words()[index] | state.pending.Words()[index]
-			if !state.isScarce && (state.HasBase || !advertised.HasBase || !advertised.IsDownloading) {
+			if !state.isScarce && (state.HasBase || !c.needsDelta()) {
 				once, twice = once|word, twice|once&word
 			}
 			if state.IsDownloading {
 				lacking |= ^word
 				entering |= state.pending.Words()[index]
-				if isOverloaded || (isExhausted && state.rack.isIdle()) {
+				if (isOverloaded || (isExhausted && state.rack.isIdle())) && s.canUseMoreSources(c, state) {
 					overdue |= c.localSamples[0].Words()[index] &^ word
 				}
 			}
@@ -78,6 +78,13 @@ func (s *Scheduler) updateDemand(c *content) {
 	}
 	// Removes the bits of the last word that are beyond the piece count.
 	advertised.Pieces.Words()[len(unneeded)-1] &= math.MaxUint64 >> (-c.pieceCount % 64)
+}
+
+func (d *demand) needsDelta() bool { return d.advertised.HasBase && d.advertised.IsDownloading }
+
+// canUseMoreSources is false for a rack that its own ports limit, or that yields to the racks with the delta base.
+func (s *Scheduler) canUseMoreSources(c *content, state *rackContent) bool {
+	return !s.isCongested(state.rack) && (state.HasBase || !c.needsDelta())
 }
 
 // checkDemand samples what is nearby, and widens the search for sources if the site is idle.
@@ -111,7 +118,9 @@ func (s *Scheduler) checkDemand(c *content) {
 // whose link has room, has long had pieces that this site needs. Under a cap on
 // site links it is false, because no scheduler paces the links that a route passes through.
 func (s *Scheduler) isNearbySiteOverloaded(c *content) bool {
-	isIdle := slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.IsDownloading && state.rack.isIdle() })
+	isIdle := slices.ContainsFunc(c.racks, func(state *rackContent) bool {
+		return state.IsDownloading && state.rack.isIdle() && s.canUseMoreSources(c, state)
+	})
 	return isIdle && s.Limits.SiteLinkBitsPerSecond == 0 &&
 		s.candidates.Collect(c.nearbySamples[0], 0, c.advertised.KnownCount, 0, c.advertised.Pieces, c.covered)
 }

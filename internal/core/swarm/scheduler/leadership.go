@@ -48,19 +48,18 @@ func (s *Scheduler) checkLeadership() {
 		return
 	}
 	s.appointStandbys(self)
-	if !s.isActive || s.now.Sub(s.startedAt) < s.Tuning.MinLeaderDuration {
-		return
-	}
 	var successor *member
 	for _, standby := range s.standbys {
 		if successor == nil || standby.rack.getPeakRate() > successor.rack.getPeakRate() {
 			successor = standby
 		}
 	}
-	ownRate := self.rack.getPeakRate()
-	if successor != nil && (!self.isHealthy() || (ownRate > 0 && successor.rack.getPeakRate() > s.Tuning.HandoverRatio*ownRate)) {
+	isUplinkSlow := successor != nil && self.rack.ingress.transferCount > 0 && successor.rack.getPeakRate() > s.Tuning.HandoverRatio*self.rack.getPeakRate()
+	if successor == nil || (self.isHealthy() && !isUplinkSlow) {
+		s.suitableAt = s.now
+	} else if s.now.Sub(s.suitableAt) > s.Tuning.HandoverDelay {
 		s.getDirective(successor).IsHandover = true
-		s.startedAt, s.Predecessor = s.now, ""
+		s.suitableAt, s.Predecessor = s.now, ""
 	}
 }
 

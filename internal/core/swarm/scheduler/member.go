@@ -61,7 +61,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 	}
 	s.updateHealth(m, true, report.GetFailingPeers())
 	if report.GetIsCongested() && m.hasTransfers() {
-		if !s.now.Before(m.rack.congestedUntil) {
+		if !s.isCongested(m.rack) {
 			s.invalidateRack(m.rack)
 		}
 		m.rack.congestedUntil = now.Add(s.Tuning.FallbackPeriod)
@@ -93,19 +93,31 @@ func (s *Scheduler) updateHealth(reporter *member, isResponsive bool, failingNam
 		return
 	}
 	reporter.isResponsive, reporter.failingPeers = isResponsive, failingPeers
-	reportCounts, reporterCount := map[*member]int{}, 0
-	for _, m := range reporter.rack.members {
+	s.updateSuspects(reporter.rack)
+}
+
+// updateSuspects suspects the unresponsive members of r, and those that enough others report.
+// A slow member finds its neighbors slow too, so a suspect's own reports do not count.
+func (s *Scheduler) updateSuspects(r *rack) {
+	reportCounts, responsiveCount := map[*member]int{}, 0
+	for _, m := range r.members {
 		for _, failing := range m.failingPeers {
 			reportCounts[failing]++
 		}
 		if m.isResponsive {
-			reporterCount++
+			responsiveCount++
 		}
 	}
-	for _, m := range reporter.rack.members {
-		if m.isResponsive && reportCounts[m] < max(min(failureQuorum, reporterCount-1), 1) {
+	quorum := max(min(failureQuorum, responsiveCount-1), 1)
+	for _, m := range slices.SortedStableFunc(slices.Values(r.members), func(a, b *member) int { return reportCounts[b] - reportCounts[a] }) {
+		if m.isResponsive && reportCounts[m] < quorum {
 			m.suspectedAt = time.Time{}
-		} else if m.suspectedAt.IsZero() {
+			continue
+		}
+		for _, failing := range m.failingPeers {
+			reportCounts[failing]--
+		}
+		if m.suspectedAt.IsZero() {
 			m.suspectedAt = s.now
 			for _, t := range s.transfers {
 				if t.importer == m || t.source == m {
@@ -114,7 +126,7 @@ func (s *Scheduler) updateHealth(reporter *member, isResponsive bool, failingNam
 			}
 		}
 	}
-	s.invalidateRack(reporter.rack)
+	s.invalidateRack(r)
 }
 
 func (s *Scheduler) checkMembers() {

@@ -53,7 +53,7 @@ func (s *Scheduler) queueOffer(site *remoteSite, offer *swarmpb.Offer) {
 
 // acceptOffer leases to a rack the best offer that it needs.
 func (p *pass) acceptOffer(state *rackContent) bool {
-	if !state.rack.ingress.hasRoom(p.now) {
+	if !p.hasIngressRoom(state) {
 		return false
 	}
 	var best *siteContent

@@ -29,6 +29,13 @@ type rack struct {
 
 func (r *rack) isIdle() bool { return r.idleShare > 0.5 }
 
+func (s *Scheduler) isCongested(r *rack) bool { return s.now.Before(r.congestedUntil) }
+
+// exceedsEgressShare reports whether the uploads in flight need more than share of r's uplink.
+func (r *rack) exceedsEgressShare(share float64) bool {
+	return r.egress.byteCount > share*r.getPeakRate()*r.ingress.targetLatency.Seconds()
+}
+
 // getPeakRate returns the highest rate that r's uplink has been seen to carry.
 func (r *rack) getPeakRate() float64 { return max(r.ingress.peakRate, r.egress.peakRate) }
 

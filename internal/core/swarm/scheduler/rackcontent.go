@@ -96,7 +96,7 @@ func (s *Scheduler) refreshRack(c *content, state *rackContent) {
 }
 
 func (s *Scheduler) countImporters(r *rack) int {
-	if s.now.Before(r.congestedUntil) {
+	if s.isCongested(r) {
 		return s.Tuning.MaxImporterCount
 	}
 	return s.Tuning.ImporterCount

@@ -70,6 +70,7 @@ type Scheduler struct {
 	transfers    []*transfer // in order of issue
 
 	standbys   []*member
+	suitableAt time.Time // last check that found no reason for a handover
 	isolatedAt time.Time // last check that found no other site connected
 
 	candidates pieceset.Candidates
@@ -79,7 +80,7 @@ type Scheduler struct {
 
 // New returns a scheduler that announces itself in its first Advance.
 func New(now time.Time, config Config) *Scheduler {
-	s := &Scheduler{Config: config, startedAt: now, contentsByID: map[uint64]*content{}}
+	s := &Scheduler{Config: config, startedAt: now, suitableAt: now, contentsByID: map[uint64]*content{}}
 	s.SetFleet(now, config.Fleet)
 	if predecessor := s.members[config.Predecessor]; predecessor != nil {
 		predecessor.silentAt = now
@@ -197,10 +198,17 @@ func (s *Scheduler) runPass() {
 	slices.SortStableFunc(active, func(a, b *content) int { return cmp.Compare(a.missingBytes, b.missingBytes) })
 	for _, c := range active {
 		if !s.isAwaitingLeader() {
-			s.assignTransfers(c)
+			isUrgent := s.isUrgent(c, active[len(active)-1])
+			mustYield := slices.ContainsFunc(active, func(other *content) bool { return s.isUrgent(other, c) })
+			(&pass{Scheduler: s, content: c, isUrgent: isUrgent, mustYield: mustYield}).assignTransfers()
 		}
 		s.requestOffers(c)
 	}
+}
+
+// isUrgent reports whether c is far smaller than other, and is not stalled.
+func (s *Scheduler) isUrgent(c, other *content) bool {
+	return c.missingBytes*s.Tuning.UrgentRatio < other.missingBytes && s.now.Sub(c.progressAt) < s.Tuning.StallTimeout
 }
 
 func (s *Scheduler) sendMessage(peer string, message *swarmpb.Message) {

@@ -32,6 +32,10 @@ func (t *transfer) encodeLease() *swarmpb.Lease {
 	return &swarmpb.Lease{Content: t.content.id, Piece: uint32(t.piece), Source: t.sourceName}
 }
 
+func (t *transfer) hasSuspectedEnd() bool {
+	return (t.importer != nil && !t.importer.isHealthy()) || (t.source != nil && !t.source.isHealthy())
+}
+
 // startTransfer charges t to the resources of this site on its path.
 func (s *Scheduler) startTransfer(t *transfer) {
 	if t.importer != nil {
@@ -72,10 +76,13 @@ func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
 			continue
 		}
 		if state := c.findRack(m.rack); state != nil && !state.pending.Test(piece) {
-			s.startTransfer(&transfer{
+			t := &transfer{
 				content: c, receiver: &state.receiver, piece: piece, importer: m,
 				sourceName: lease.GetSource(), source: s.members[lease.GetSource()], site: s.findRemoteSite(lease.GetSource()),
-			})
+			}
+			if s.startTransfer(t); t.hasSuspectedEnd() {
+				s.markLate(t, swarmpb.Status_STATUS_DECLINED)
+			}
 		}
 	}
 }
@@ -108,6 +115,9 @@ func (s *Scheduler) handleResult(result *swarmpb.Result, isOwner func(*transfer)
 // recordCompletion updates the measurements of t's path. It returns the target latency of the source's windows.
 func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.Duration {
 	latency, wireBytes := s.now.Sub(t.startedAt), max(float64(result.GetWireBytes()), 1)
+	if t.hasSuspectedEnd() && !t.lateAt.IsZero() { // says nothing about the links in between
+		return 0
+	}
 	t.receiver.latency = addLatencySample(t.receiver.latency, latency)
 	t.receiver.expectedSize += sampleWeight * (wireBytes - t.receiver.expectedSize)
 

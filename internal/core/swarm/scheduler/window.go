@@ -122,6 +122,10 @@ func (w *window) addCompletion(now time.Time, wireBytes float64, latency, target
 	w.peakRate = max(w.peakRate, w.rate)
 }
 
+func (w *window) exceedsShare(share float64) bool {
+	return float64(w.transferCount) > share*w.computeSize()
+}
+
 func (w *window) isFull() bool { return float64(w.transferCount+1) > w.computeSize() }
 
 func (w *window) decayPeak(now time.Time, timeConstant time.Duration) {

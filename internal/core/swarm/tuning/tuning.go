@@ -42,6 +42,13 @@ type Parameters struct {
 	ScarcePieceCount uint
 	// ImportShare scales the share of a site's new pieces that each rack imports before it takes any from other racks.
 	ImportShare float64
+	// UrgentRatio is how many times smaller than another an active content must be for that one to yield.
+	UrgentRatio float64
+	// YieldShare is the share of an uplink's window that a yielding content gets.
+	YieldShare float64
+	// PlainShare is the share of an uplink's egress up to which it serves receivers
+	// without the delta base, while racks with it are downloading.
+	PlainShare float64
 	// ImporterCount is how many servers of a rack import.
 	ImporterCount int
 	// MaxImporterCount replaces it in a rack whose ports are congested.
@@ -106,8 +113,8 @@ type Parameters struct {
 	StandbyCount int
 	// ElectionTimeout is how long any other member waits for the scheduler.
 	ElectionTimeout time.Duration
-	// MinLeaderDuration bounds the rate of handovers.
-	MinLeaderDuration time.Duration
+	// HandoverDelay is how long a scheduler or its uplink must be slow before it hands over.
+	HandoverDelay time.Duration
 	// HandoverRatio is how many times faster another rack must be to get the scheduler.
 	HandoverRatio float64
 
@@ -116,12 +123,14 @@ type Parameters struct {
 	// NeighborCount is how many working rack peers a node subscribes to.
 	NeighborCount int
 	// HaveInterval spaces a node's announcements, unless they reach HaveBytes or
-	// fewer than EndgamePieceCount pieces are missing.
+	// fewer than EndgamePieceCount pieces are missing. A congested node uses a third of it.
 	HaveInterval      time.Duration
 	HaveBytes         int64
 	EndgamePieceCount int
 	// PipelineBytes is how much a node requests from one neighbor at a time.
 	PipelineBytes int64
+	// MinRequestCount is how many requests a node keeps in flight however slow they are.
+	MinRequestCount int
 	// CongestedLatency is the latency above which a node sends fewer requests.
 	CongestedLatency time.Duration
 }
@@ -144,6 +153,9 @@ func GetDefaults() *Parameters {
 		LookaheadWordCount: 32,
 		ScarcePieceCount:   4,
 		ImportShare:        1,
+		UrgentRatio:        10,
+		YieldShare:         0.4,
+		PlainShare:         0.9,
 		ImporterCount:      3,
 		MaxImporterCount:   12,
 		PairingBias:        4,
@@ -174,16 +186,17 @@ func GetDefaults() *Parameters {
 		PeerInterval:      4 * time.Millisecond,
 		RetryInterval:     500 * time.Millisecond,
 
-		StandbyCount:      3,
-		ElectionTimeout:   2 * time.Second,
-		MinLeaderDuration: 2 * time.Second,
-		HandoverRatio:     2,
+		StandbyCount:    3,
+		ElectionTimeout: 2 * time.Second,
+		HandoverDelay:   2 * time.Second,
+		HandoverRatio:   2,
 
 		NeighborCount:     4,
 		HaveInterval:      150 * time.Millisecond,
 		HaveBytes:         2 << 20,
 		EndgamePieceCount: 48,
 		PipelineBytes:     1 << 20,
+		MinRequestCount:   8,
 		CongestedLatency:  120 * time.Millisecond,
 	}
 }
