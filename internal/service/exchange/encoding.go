@@ -144,6 +144,11 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 	if response.kind == kindRawPiece {
 		return writePiece(fetch, payload)
 	}
+	reservedBytes := int64(min(fetch.sizeBytes, maxDecodedBytes))
+	if err := e.decodeMemory.Acquire(e.lifetime, reservedBytes); err != nil {
+		return swarm.OutcomeCancelled, err
+	}
+	defer e.decodeMemory.Release(reservedBytes)
 	decoded := allocateFrame(header{payloadBytes: fetch.sizeBytes})
 	defer decoded.release()
 	data := decoded.getPayload()

@@ -10,7 +10,7 @@
 //   - Every FetchPiece gets exactly one FetchFinished.
 //   - Only bytes that Content verified are cached or sent.
 //   - Control messages to a peer arrive in order until a PeerDisconnected.
-//   - Piece memory is bounded by the cache, the upload limits and maxDownloadBytes.
+//   - Piece memory is bounded by the cache, the upload limits, maxDownloadBytes and maxDecodedBytes.
 //
 // # Concurrency
 //
@@ -68,6 +68,7 @@ type Exchange struct {
 	goroutines sync.WaitGroup
 
 	downloadMemory   *semaphore.Weighted
+	decodeMemory     *semaphore.Weighted
 	loadSlots        chan struct{}
 	nodeTimer        *time.Timer
 	maintenanceTimer *time.Timer
@@ -109,6 +110,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		lifetime:         lifetime,
 		stop:             stop,
 		downloadMemory:   semaphore.NewWeighted(maxDownloadBytes),
+		decodeMemory:     semaphore.NewWeighted(maxDecodedBytes),
 		loadSlots:        make(chan struct{}, loadCount),
 		nodeTimer:        newStoppedTimer(),
 		maintenanceTimer: newStoppedTimer(),

@@ -35,6 +35,10 @@ const (
 	// It is a strict limit, which the largest manifest fits.
 	maxDownloadBytes = manifest.MaxEncodedSize
 
+	// maxDecodedBytes bounds the encoded pieces that are being decoded and written, by
+	// their decoded size. The others wait in their smaller form.
+	maxDecodedBytes = 16 << 20
+
 	// maxConcurrentLoads bounds the pieces that are being read and encoded for uploads.
 	// An origin encodes every piece, and runs no service that needs its cores.
 	maxConcurrentLoads       = 4
