@@ -52,7 +52,7 @@ const (
 
 	// checksPerCollection is the number of maintenance runs between garbage collections
 	// while the cache is large. The runtime would let garbage grow to the size of the buffers.
-	checksPerCollection = 10
+	checksPerCollection = 1
 
 	// maxInlineBytes is the largest piece that a connection's own goroutine
 	// hashes, codes, reads or writes. The socket buffers keep the wire busy for
