@@ -102,7 +102,7 @@ func (p *publisher) planDelta(ctx context.Context, originAddress string) deltaPl
 	}
 	base := selectDeltaBase(p.operator.channel, channel, servers)
 	plan := deltaPlan{Delta: record.Delta{BaseDigest: base.ManifestDigest}, baseName: base.Name, originAddress: originAddress}
-	samples := p.readSamples(p.listSourcePieces(), trialSampleCount, trialSampleSize)
+	samples := p.readSamples(ctx, p.listSourcePieces(), trialSampleCount, trialSampleSize)
 	match, err := p.requestMatch(ctx, plan, samples, p.reservation != nil)
 	if err != nil && ctx.Err() == nil {
 		p.operator.progress.printLinef("Sending no deltas, since the origin at %s cannot use %q as the base: %v", originAddress, base.Name, err)

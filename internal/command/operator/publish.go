@@ -113,17 +113,17 @@ func (p *publisher) publishRelease(ctx context.Context) (*Publication, error) {
 	if err != nil {
 		return nil, err
 	}
-	publication := &Publication{
-		Rollout:   newRollout(committed.State, p.operator.channel, p.request.Name, nil),
-		Summary:   Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: p.uploadedBytes, Discarded: discarded},
-		publisher: p, originName: p.connector.name,
-	}
 	// The origin then keeps the release without waiting for a tracker. If this fails, it still
 	// keeps the pieces, since the record that it has holds the reservation.
 	handoverCtx, cancelHandover := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancelHandover()
 	if p.connector.client.AddRecord(handoverCtx, committed) != nil {
 		p.connector.disconnect()
+	}
+	publication := &Publication{
+		Rollout:   newRollout(committed.State, p.operator.channel, p.request.Name, nil),
+		Summary:   Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: p.uploadedBytes, Discarded: discarded},
+		publisher: p, originName: p.connector.name,
 	}
 	repairCtx, cancel := context.WithCancel(ctx)
 	publication.cancel = cancel

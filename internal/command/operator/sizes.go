@@ -49,7 +49,7 @@ func (p *publisher) measureSizes(ctx context.Context) SizeReport {
 	newBytes := measureNewPieces(p.manifest, held)
 	report := SizeReport{SizeBytes: p.release.SizeBytes, ReusedBytes: p.release.SizeBytes - newBytes, PlainBytes: newBytes, WireBytes: newBytes}
 	sampleCount := min(max(int(newBytes/(sampleSpacing*delta.MaxSampleSize)), minSampleCount), delta.MaxSampleCount)
-	samples := p.readSamples(p.listNewPieces(held), sampleCount, delta.MaxSampleSize)
+	samples := p.readSamples(ctx, p.listNewPieces(held), sampleCount, delta.MaxSampleSize)
 	if len(samples) == 0 {
 		return report
 	}

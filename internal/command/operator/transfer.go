@@ -20,6 +20,10 @@ const (
 	// announced as a draft. A release that skips the draft spares every server a takeover.
 	draftDelay = 250 * time.Millisecond
 
+	// maxReadDelay is how long the reading of a larger source waits for its announcement, whose
+	// few reads and syncs would otherwise queue behind the source's on the same disks.
+	maxReadDelay = 300 * time.Millisecond
+
 	// A source of at most smallSourceBytes is announced only if it is not durable
 	// after smallSourceDelay, which usually saves one record on every link.
 	smallSourceBytes = 256 << 10
@@ -39,14 +43,10 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	defer stopRunning()
 	group.Go(func() error { return p.reservation.watchSupersession(running) })
 
-	hashed, needsHashesFirst := make(chan struct{}), p.needsHashesFirst()
+	hashed, announced, needsHashesFirst := make(chan struct{}), make(chan struct{}), p.needsHashesFirst()
 	defer p.operator.progress.showStatus(func() string { return p.describeProgress(startTime, needsHashesFirst && !isClosed(hashed)) })()
 	group.Go(func() error {
-		readSource := p.transfer.Reader.Run
-		if needsHashesFirst {
-			readSource = p.transfer.Reader.HashAll
-		}
-		err := readSource(ctx)
+		err := p.readSource(ctx, announced, needsHashesFirst)
 		if err == nil {
 			err = p.completeRelease(time.Since(startTime))
 		}
@@ -56,6 +56,7 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 		return err
 	})
 	group.Go(func() error {
+		defer close(announced)
 		if release, isDue := p.waitForAnnouncement(running, hashed, needsHashesFirst); isDue {
 			p.isAnnounced = true
 			return p.reservation.announceUpload(ctx, release)
@@ -79,6 +80,20 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	p.operator.progress.printLinef("Uploaded %s of %s in %s.",
 		fleetstatus.FormatSize(p.uploadedBytes), fleetstatus.FormatSize(p.release.SizeBytes), time.Since(startTime).Round(time.Millisecond))
 	return nil
+}
+
+// readSource returns once every piece is hashed.
+func (p *publisher) readSource(ctx context.Context, announced <-chan struct{}, needsHashesFirst bool) error {
+	if needsHashesFirst {
+		return p.transfer.Reader.HashAll(ctx)
+	}
+	if p.source.ListedBytes > chunking.WindowSize {
+		select {
+		case <-announced:
+		case <-time.After(maxReadDelay):
+		}
+	}
+	return p.transfer.Reader.Run(ctx)
 }
 
 // needsHashesFirst reports whether the release may be refused for its name or its size. It is

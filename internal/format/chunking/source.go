@@ -119,11 +119,18 @@ func (s *Source) appendFile(entry cutFileEntry) {
 // It detects a modified file by its metadata and does not hash the piece, which the receiver does.
 func (s *Source) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	size := s.Layout.Pieces[index].Size
-	if s.locations[index].fileIndex == baseFileIndex {
-		return nil, fmt.Errorf("piece %d %w", index, ErrBasePiece)
-	}
 	data := slices.Grow(buffer[:0], size)[:size]
-	return data, s.readRange(s.locations[index], data)
+	return data, s.ReadPiecePart(index, 0, data)
+}
+
+// ReadPiecePart fills data from offset within the piece at index.
+func (s *Source) ReadPiecePart(index, offset int, data []byte) error {
+	start := s.locations[index]
+	if start.fileIndex == baseFileIndex {
+		return fmt.Errorf("piece %d %w", index, ErrBasePiece)
+	}
+	start.offset += int64(offset)
+	return s.readRange(start, data)
 }
 
 func (s *Source) readRange(start pieceLocation, data []byte) error {
