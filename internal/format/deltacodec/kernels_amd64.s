@@ -32,12 +32,12 @@
 
 // Y13 is the shift of a magnitude, Y12 is signFlip, and Y11 is negativeFlip.
 #define START_CONVERSION \
-	START;                                                  \
-	MOVL         $31, BX;                                   \
-	SUBL         FORMAT(elementFormat_exponentBits), BX;    \
-	SUBL         FORMAT(elementFormat_mantissaBits), BX;    \
-	BROADCAST(BX, X13, Y13);                                \
-	VPBROADCASTD FORMAT(elementFormat_signFlip), Y12;       \
+	START;                                               \
+	MOVL         $31, BX;                                \
+	SUBL         FORMAT(elementFormat_exponentBits), BX; \
+	SUBL         FORMAT(elementFormat_mantissaBits), BX; \
+	BROADCAST(BX, X13, Y13);                             \
+	VPBROADCASTD FORMAT(elementFormat_signFlip), Y12;    \
 	VPBROADCASTD FORMAT(elementFormat_negativeFlip), Y11
 
 // FLIP_NEGATIVE applies negativeFlip to Y0.
@@ -46,74 +46,84 @@
 	VPAND  Y11, Y1, Y1; \
 	VPXOR  Y1, Y0, Y0
 
-// LOAD_VALUES converts the left-aligned elements in Y0, and stores them at DI.
-#define LOAD_VALUES \
-	VPXOR   Y12, Y0, Y0; \
-	FLIP_NEGATIVE;       \
-	VPANDN  Y0, Y14, Y1; \
-	VPAND   Y14, Y0, Y0; \
-	VPSRLVD Y13, Y0, Y0; \
-	VPOR    Y1, Y0, Y0;  \
-	VMOVDQU Y0, (DI)(CX*4)
+// SHIFT_MAGNITUDES applies a shift instruction to Y0, and keeps its signs.
+#define SHIFT_MAGNITUDES(instruction) \
+	VPANDN      Y0, Y14, Y1; \
+	VPAND       Y14, Y0, Y0; \
+	instruction Y13, Y0, Y0; \
+	VPAND       Y14, Y0, Y0; \
+	VPOR        Y1, Y0, Y0
 
 // func loadValuesAVX2(current *group, dst *vector, elements []byte)
 TEXT ·loadValuesAVX2(SB), NOSPLIT, $0-40
 	START_CONVERSION
 	MOVQ dst+8(FP), DI
 	MOVQ elements_base+16(FP), SI
+	BROADCAST($(const_signBit+0x7fff), X10, Y10)
 	CMPQ FORMAT(elementFormat_size), $2
 	JB   bytes
 	JA   doublewords
 
 words:
-	VPMOVZXWD (SI)(CX*2), Y0
-	VPSLLD    $16, Y0, Y0
-	LOAD_VALUES
-	REPEAT(8, words)
+	VPMOVSXWD (SI)(CX*2), Y0
+	VPMOVSXWD 16(SI)(CX*2), Y1
+	VPAND     Y10, Y0, Y0
+	VPAND     Y10, Y1, Y1
+	VMOVDQU   Y0, (DI)(CX*4)
+	VMOVDQU   Y1, 32(DI)(CX*4)
+	REPEAT(16, words)
 
 bytes:
 	VPMOVZXBD (SI)(CX*1), Y0
 	VPSLLD    $24, Y0, Y0
-	LOAD_VALUES
+	VPXOR     Y12, Y0, Y0
+	FLIP_NEGATIVE
+	SHIFT_MAGNITUDES(VPSRLVD)
+	VMOVDQU   Y0, (DI)(CX*4)
 	REPEAT(8, bytes)
 
 doublewords:
 	VMOVDQU (SI)(CX*4), Y0
-	LOAD_VALUES
+	SHIFT_MAGNITUDES(VPSRLVD)
+	VMOVDQU Y0, (DI)(CX*4)
 	REPEAT(8, doublewords)
-
-// ALIGN_VALUES puts the left-aligned elements of the current values in Y0.
-#define ALIGN_VALUES \
-	VMOVDQU FIELD(group_values), Y0; \
-	VPANDN  Y0, Y14, Y1;             \
-	VPSLLVD Y13, Y0, Y0;             \
-	VPAND   Y14, Y0, Y0;             \
-	VPOR    Y1, Y0, Y0;              \
-	FLIP_NEGATIVE;                   \
-	VPXOR   Y12, Y0, Y0
 
 // PACK_WORDS narrows eight numbers below 65536 into the low half of their register.
 #define PACK_WORDS(y) \
 	VPACKUSDW y, y, y; \
 	VPERMQ    $0x08, y, y
 
+// NARROW_FLOATS replaces the values in y with 16-bit elements. Y10 is the mask of their magnitude.
+#define NARROW_FLOATS(y) \
+	VPANDN y, Y14, Y2;  \
+	VPSRLD $16, Y2, Y2; \
+	VPAND  Y10, y, y;   \
+	VPOR   Y2, y, y
+
 // func storeValuesAVX2(current *group, elements []byte)
 TEXT ·storeValuesAVX2(SB), NOSPLIT, $0-32
 	START_CONVERSION
-	MOVQ elements_base+8(FP), DI
-	CMPQ FORMAT(elementFormat_size), $2
-	JB   bytes
-	JA   doublewords
+	MOVQ   elements_base+8(FP), DI
+	VPSRLD $16, Y14, Y10
+	CMPQ   FORMAT(elementFormat_size), $2
+	JB     bytes
+	JA     doublewords
 
 words:
-	ALIGN_VALUES
-	VPSRLD  $16, Y0, Y0
-	PACK_WORDS(Y0)
-	VMOVDQU X0, (DI)(CX*2)
-	REPEAT(8, words)
+	VMOVDQU   FIELD(group_values), Y0
+	VMOVDQU   (group_values+32)(AX)(CX*4), Y1
+	NARROW_FLOATS(Y0)
+	NARROW_FLOATS(Y1)
+	VPACKUSDW Y1, Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVDQU   Y0, (DI)(CX*2)
+	REPEAT(16, words)
 
 bytes:
-	ALIGN_VALUES
+	VMOVDQU   FIELD(group_values), Y0
+	SHIFT_MAGNITUDES(VPSLLVD)
+	FLIP_NEGATIVE
+	VPXOR     Y12, Y0, Y0
 	VPSRLD    $24, Y0, Y0
 	PACK_WORDS(Y0)
 	VPACKUSWB X0, X0, X0
@@ -121,7 +131,8 @@ bytes:
 	REPEAT(8, bytes)
 
 doublewords:
-	ALIGN_VALUES
+	VMOVDQU FIELD(group_values), Y0
+	SHIFT_MAGNITUDES(VPSLLVD)
 	VMOVDQU Y0, (DI)(CX*4)
 	REPEAT(8, doublewords)
 
@@ -210,24 +221,26 @@ loop:
 	MOVB      BX, (DI);                      \
 	INCQ      DI
 
-#define GATHER_PAIR(offset, firstLane, secondLane) \
-	MOVL         offset(SP), BX;          \
-	MOVL         (offset+4)(SP), R10;     \
-	VPBROADCASTD (R8)(BX*4), Y0;          \
-	VPBROADCASTD (R8)(R10*4), Y2;         \
-	VPBLENDD     $firstLane, Y0, Y3, Y3;  \
-	VPBLENDD     $secondLane, Y2, Y3, Y3
+// GATHER_PAIR loads the entries of two indexes on the stack into the even and the odd lanes of y.
+#define GATHER_PAIR(offset, y) \
+	MOVL         offset(SP), BX;      \
+	MOVL         (offset+4)(SP), R10; \
+	VPBROADCASTD (R8)(BX*4), y;       \
+	VPBROADCASTD (R8)(R10*4), Y2;     \
+	VPBLENDD     $0xaa, Y2, y, y
 
-// GATHER loads Y3 from the table at R8, at the indexes in Y0. It overwrites Y0, Y2
+// GATHER loads Y3 from the table at R8, at the indexes in Y0. It overwrites Y0, Y2, Y8
 // and 32 bytes of stack. VPGATHERDD is no faster on AMD Zen 5, and Intel's
 // microcode against gather data sampling slows it down.
 #define GATHER \
-	VMOVDQU Y0, (SP);            \
-	VPXOR   Y3, Y3, Y3;          \
-	GATHER_PAIR(0, 0x01, 0x02);  \
-	GATHER_PAIR(8, 0x04, 0x08);  \
-	GATHER_PAIR(16, 0x10, 0x20); \
-	GATHER_PAIR(24, 0x40, 0x80)
+	VMOVDQU  Y0, (SP);          \
+	GATHER_PAIR(0, Y3);         \
+	GATHER_PAIR(8, Y0);         \
+	VPBLENDD $0xcc, Y0, Y3, Y3; \
+	GATHER_PAIR(16, Y8);        \
+	GATHER_PAIR(24, Y0);        \
+	VPBLENDD $0xcc, Y0, Y8, Y8; \
+	VPBLENDD $0xf0, Y8, Y3, Y3
 
 // func predictBinsAVX2(current *group)
 TEXT ·predictBinsAVX2(SB), NOSPLIT, $0-8
@@ -304,9 +317,10 @@ loop:
 	REPEAT(8, loop)
 
 // The stream's states are in Y4 to Y7. DI is the stream, SI is the address of
-// its position, and R9 is the table of shuffles.
+// its position, R9 is the table of shuffles, and Y10 is 16.
 #define START_STREAM(shuffles) \
 	START;                              \
+	VPSLLD  $4, Y15, Y10;               \
 	MOVQ    stream_data(DI), SI;        \
 	ADDQ    stream_position(DI), SI;    \
 	LEAQ    shuffles(SB), R9;           \
@@ -357,8 +371,7 @@ loop:              \
 	LEAQ           (SI)(R10*2), SI;    \
 	SHLL           $5, BX;             \
 	VPSHUFB        (R9)(BX*1), Y1, Y1; \
-	VPSRLD         $31, Y0, Y0;        \
-	VPSLLD         $4, Y0, Y0;         \
+	VPAND          Y10, Y0, Y0;        \
 	VPSLLVD        Y0, states, states; \
 	VPOR           Y1, states, states
 
@@ -374,8 +387,7 @@ loop:              \
 	VMOVDQU   X1, -16(SI);        \
 	ADDL      R10, R10;           \
 	SUBQ      R10, SI;            \
-	VPSRLD    $31, Y0, Y0;        \
-	VPSLLD    $4, Y0, Y0;         \
+	VPAND     Y10, Y0, Y0;        \
 	VPSRLVD   Y0, states, states
 
 // Y12 is the mask of a slot.
