@@ -3,7 +3,6 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -39,10 +37,10 @@ func newGeneratedRelease(seed uint64, fileCount, piecesPerFile, pieceSize int) *
 	return g
 }
 
-// deriveFix returns a release in which one of every period pieces differs.
-func (g *generatedRelease) deriveFix(period int) *generatedRelease {
+// deriveFix returns a release in which one of every period pieces differs, starting with first.
+func (g *generatedRelease) deriveFix(first, period int) *generatedRelease {
 	fix := &generatedRelease{manifest: &manifest.Manifest{Files: g.manifest.Files}, seeds: append([]uint64(nil), g.seeds...)}
-	for index := 0; index < len(fix.seeds); index += period {
+	for index := first; index < len(fix.seeds); index += period {
 		fix.seeds[index] = ^fix.seeds[index]
 	}
 	fix.hashPieces(g.manifest.Pieces[0].Size)
@@ -109,10 +107,7 @@ func measureHeapBytes() float64 {
 func evictRelease(b *testing.B, r *Release) {
 	b.Helper()
 	for index := range r.files {
-		file, err := os.Open(r.getFilePath(index))
-		require.NoError(b, err)
-		require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-		require.NoError(b, file.Close())
+		evictFile(b, r.getFilePath(index))
 	}
 }
 
@@ -125,6 +120,8 @@ func BenchmarkDownload(b *testing.B) {
 	}{
 		{"2GiB-file", 1, 2048, 1 << 20, false},
 		{"2GiB-file-unwatched", 1, 2048, 1 << 20, true},
+		{"32-files", 32, 128, 1 << 20, false},
+		{"32-files-unwatched", 32, 128, 1 << 20, true},
 		{"60000-pieces", 30, 2000, 4 << 10, false},
 		{"600000-pieces", 30, 20_000, 4 << 10, false},
 		{"10000-files", 10_000, 1, 4 << 10, false},
@@ -135,12 +132,13 @@ func BenchmarkDownload(b *testing.B) {
 			b.SetBytes(g.manifest.GetSizeBytes())
 			for b.Loop() {
 				store := openStore(b, b.TempDir(), Options{isWatchDisabled: shape.isWatchDisabled})
-				initialHeapBytes, initialCPUTime := measureHeapBytes(), measureCPUTime(b)
-				r := g.download(b, store)
-				lastPieceAt := time.Now()
-				activateRelease(b, r)
-				b.ReportMetric(time.Since(lastPieceAt).Seconds()*1000, "finish-ms")
-				b.ReportMetric((measureCPUTime(b) - initialCPUTime).Seconds(), "cpu-s")
+				initialHeapBytes := measureHeapBytes()
+				reportCosts(b, func() {
+					r := g.download(b, store)
+					lastPieceAt := time.Now()
+					activateRelease(b, r)
+					b.ReportMetric(time.Since(lastPieceAt).Seconds()*1000, "finish-ms")
+				})
 				b.ReportMetric((measureHeapBytes()-initialHeapBytes)/(1<<20), "heap-MiB")
 				require.NoError(b, store.Close())
 			}
@@ -148,33 +146,54 @@ func BenchmarkDownload(b *testing.B) {
 	}
 }
 
-// BenchmarkInstalledRelease times the operations on a 2 GiB release that is not cached.
+// readDiskCounters returns the bytes that the process has read from and written to block devices.
+func readDiskCounters(b *testing.B) (readBytes, writtenBytes float64) {
+	b.Helper()
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return float64(usage.Inblock * statBlockSize), float64(usage.Oublock * statBlockSize)
+}
+
+// reportCosts runs action, and reports its CPU time and disk traffic.
+func reportCosts(b *testing.B, action func()) {
+	b.Helper()
+	initialRead, initialWritten := readDiskCounters(b)
+	initialCPUTime := measureCPUTime(b)
+	action()
+	readBytes, writtenBytes := readDiskCounters(b)
+	b.ReportMetric((measureCPUTime(b) - initialCPUTime).Seconds(), "cpu-s")
+	b.ReportMetric((readBytes-initialRead)/(1<<20), "read-MiB")
+	b.ReportMetric((writtenBytes-initialWritten)/(1<<20), "written-MiB")
+}
+
+// BenchmarkInstalledRelease times the operations on a release of 32 files and 2 GiB that is
+// not cached. TMPDIR selects the file system.
 func BenchmarkInstalledRelease(b *testing.B) {
-	g := newGeneratedRelease(1, 2, 1024, 1<<20)
-	fix := g.deriveFix(50)
-	renamed := &generatedRelease{manifest: &manifest.Manifest{Pieces: g.manifest.Pieces}, seeds: g.seeds}
-	for _, file := range g.manifest.Files {
-		file.Path += ".renamed"
-		renamed.manifest.Files = append(renamed.manifest.Files, file)
-	}
-	for _, step := range []struct {
-		name string
-		run  func(b *testing.B, store *Store)
-	}{
-		{"fix-2-percent", func(b *testing.B, store *Store) {
+	const fileCount, piecesPerFile, pieceSize = 32, 64, 1<<20 + 8
+	g := newGeneratedRelease(1, fileCount, piecesPerFile, pieceSize)
+	fix, otherFix := g.deriveFix(0, 50), g.deriveFix(1, 50)
+	oneFileFix := g.deriveFix(0, fileCount*piecesPerFile)
+	installFix := func(fix *generatedRelease) func(*testing.B, *Store) {
+		return func(b *testing.B, store *Store) {
 			b.Helper()
 			fix.install(b, store)
-		}},
-		{"rename", func(b *testing.B, store *Store) {
+		}
+	}
+	for _, step := range []struct {
+		name            string
+		hasSpare        bool // a verified release that differs by 2% is garbage
+		isWatchDisabled bool
+		run             func(b *testing.B, store *Store)
+	}{
+		{name: "fix-2-percent", run: installFix(fix)},
+		{name: "fix-2-percent-unwatched", isWatchDisabled: true, run: installFix(fix)},
+		{name: "fix-2-percent-with-spare", hasSpare: true, run: installFix(fix)},
+		{name: "fix-one-file", run: installFix(oneFileFix)},
+		{name: "restart", run: func(b *testing.B, store *Store) {
 			b.Helper()
-			renamed.install(b, store)
+			g.install(b, reopenStore(b, store))
 		}},
-		{"restart", func(b *testing.B, store *Store) {
-			b.Helper()
-			require.NoError(b, store.Close())
-			g.install(b, openStore(b, store.directory, Options{}))
-		}},
-		{"verify", func(b *testing.B, store *Store) {
+		{name: "verify", run: func(b *testing.B, store *Store) {
 			b.Helper()
 			result, err := VerifyActive(b.Context(), store.directory, DefaultChannel)
 			require.NoError(b, err)
@@ -185,12 +204,14 @@ func BenchmarkInstalledRelease(b *testing.B) {
 			b.SetBytes(g.manifest.GetSizeBytes())
 			for b.Loop() {
 				b.StopTimer()
-				store := openStore(b, b.TempDir(), Options{})
+				store := openStore(b, b.TempDir(), Options{isWatchDisabled: step.isWatchDisabled})
+				if step.hasSpare {
+					require.NoError(b, otherFix.install(b, store).Close())
+				}
 				evictRelease(b, g.install(b, store))
-				initialCPUTime := measureCPUTime(b)
+				store.SetRetention(Retention{})
 				b.StartTimer()
-				step.run(b, store)
-				b.ReportMetric((measureCPUTime(b) - initialCPUTime).Seconds(), "cpu-s")
+				reportCosts(b, func() { step.run(b, store) })
 			}
 		})
 	}

@@ -99,14 +99,14 @@ func (r *Release) markPathDirtyLocked(path string) {
 // that one, after it has changed the last file's mode.
 func (r *Release) requestCommitIfDueLocked() {
 	isLarge := r.missingBytes > 0 && r.pending.sizeBytes >= min(maxCommitBytes, max(minCommitBytes, r.missingBytes))
-	if isLarge || r.pending.handleCount >= r.store.handles.limit {
+	if isLarge || r.pending.handleCount >= r.store.handles.commitLimit {
 		r.urgentSignal.Notify()
 	}
 }
 
 // canWriteLocked reports whether the commits have room for another write to file.
 func (r *Release) canWriteLocked(file int) bool {
-	hasHandle := r.pending.files[file] != nil || r.uncommittedHandleCount < 2*r.store.handles.limit
+	hasHandle := r.pending.files[file] != nil || r.uncommittedHandleCount < 2*r.store.handles.commitLimit
 	return hasHandle && r.uncommittedBytes < maxUncommittedBytes
 }
 

@@ -21,7 +21,7 @@ func corruptImage(t *testing.T, imagePath string, data []byte) {
 	require.NoError(t, overwriteBytes(imagePath, int64(offset), []byte{^data[0]}))
 }
 
-func evictFile(t *testing.T, path string) {
+func evictFile(t testingT, path string) {
 	t.Helper()
 	h, err := openHandle(path)
 	require.NoError(t, err)

@@ -18,6 +18,8 @@ import (
 const (
 	minHandleLimit = 2
 	maxHandleLimit = 128
+	// maxCommitHandleLimit lets small files be sealed before their commit, which then needs one sync for each.
+	maxCommitHandleLimit = 2048
 	// descriptorsPerHandle is the share of RLIMIT_NOFILE for each unit of the handle limit.
 	// The cache, a commit and the workers then use less than half of it.
 	descriptorsPerHandle = 16
@@ -115,8 +117,10 @@ func (h *handle) openDirect() (*os.File, error) {
 // handleCache shares open files between all releases of a store. The caller releases
 // every handle that it receives.
 type handleCache struct {
-	// limit bounds the cached handles, and also the open files of a commit or a parallel pass.
+	// limit bounds the cached handles, and also the open files of a parallel pass.
 	limit int
+	// commitLimit is the number of written files that starts a commit. Twice as many block writes.
+	commitLimit int
 
 	mutex   sync.Mutex
 	handles *simplelru.LRU[string, *handle]
@@ -125,9 +129,9 @@ type handleCache struct {
 func newHandleCache() *handleCache {
 	descriptorLimit := unix.Rlimit{Cur: math.MaxInt32}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) // Only invalid arguments fail.
-	limit := int(max(minHandleLimit, min(maxHandleLimit, descriptorLimit.Cur/descriptorsPerHandle)))
+	commitLimit := int(max(minHandleLimit, min(maxCommitHandleLimit, descriptorLimit.Cur/descriptorsPerHandle)))
 	handles, _ := simplelru.NewLRU[string, *handle](math.MaxInt, nil) // Only a size below 1 fails.
-	return &handleCache{limit: limit, handles: handles}
+	return &handleCache{limit: min(maxHandleLimit, commitLimit), commitLimit: commitLimit, handles: handles}
 }
 
 // getCached returns the cached handle of path, or nil.

@@ -275,11 +275,14 @@ func TestEvictionNeedsACommittedReleaseThatThenFits(t *testing.T) {
 	require.NotContains(t, disk.GetInventory().CompleteReleases, disk.evictable.digest)
 }
 
-// A search through the repetitions of a piece for each of them would exceed testTimeout.
+// A search through the repetitions of a piece for each of them would take minutes.
 func TestRepeatedPiecesTakeLinearTime(t *testing.T) {
 	const pieceSize, repetitionCount = 8, 1 << 18
 	f := newFixtureWithPieceSize(pieceSize, content{"zeros.bin": make([]byte, pieceSize*repetitionCount)})
-	d := installRelease(t, openTemporaryStore(t), f)
+	d := openDownload(t, openTemporaryStore(t), f)
+	waitUntilTrue(t, func() bool { return getStoredSize(d.getPath("zeros.bin")) > 0 })
+	d.commitNow() // By now the copier has looked at every missing extent.
+	d.activate()
 	truncateFile(t, d.getPath("zeros.bin"), pieceSize)
 	d.activate()
 	require.Equal(t, 1, d.writtenCount)

@@ -179,6 +179,7 @@ func TestManyFilesUseBoundedDescriptors(t *testing.T) {
 		return len(entries)
 	}
 	store := openTemporaryStore(t)
+	store.handles.commitLimit = maxHandleLimit / 4
 	initialCount := countDescriptors()
 	d := openDownload(t, store, newFixture(files))
 	d.writePieces(0, len(files)-1)
