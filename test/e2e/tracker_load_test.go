@@ -28,18 +28,20 @@ const (
 	loadSessionCount = 1000
 	loadRackSize     = 40
 	loadPhaseTime    = 15 * time.Second
+	loadReloadTime   = 3 * time.Second
 	loadReleaseSize  = 60_000_000_000
 )
 
 // trackerLoad is a real tracker process with real sessions whose downloads are simulated.
 type trackerLoad struct {
-	b         *testing.B
-	fleet     *Fleet
-	tracker   *Node
-	client    *trackerclient.Client
-	ledgers   []*record.Ledger
-	sessions  []*trackerclient.Session
-	startedAt atomic.Pointer[time.Time] // of the simulated download
+	b            *testing.B
+	fleet        *Fleet
+	tracker      *Node
+	client       *trackerclient.Client
+	ledgers      []*record.Ledger
+	sessions     []*trackerclient.Session
+	isActivating atomic.Bool
+	startedAt    atomic.Pointer[time.Time] // of the simulated download
 }
 
 // BenchmarkTrackerLoad measures the tracker's process. Run it with -benchtime 1x.
@@ -69,14 +71,14 @@ func BenchmarkTrackerLoad(b *testing.B) {
 	time.Sleep(5 * time.Second) // the nodes store the earlier records
 	usage = load.measure(func() {
 		b.ReportMetric(load.broadcastRecord(head.Newest, signed).Seconds(), "record-s")
-		end := time.Now().Add(loadPhaseTime)
-		require.NoError(b, load.client.WatchSnapshots(b.Context(), trackerclient.WatchOptions{}, func(*fleetstatus.Snapshot) (bool, error) {
-			return time.Now().After(end), nil
-		}))
+		load.watchStatus()
 	})
 	b.ReportMetric(usage.cpuSeconds/usage.seconds, "rollout-cores")
 	b.ReportMetric(usage.readBytes/usage.seconds/loadSessionCount, "rollout-TLS-B/s/node")
 	b.ReportMetric(usage.residentBytes/(1<<20), "resident-MiB")
+
+	usage = load.measure(load.simulateActivation)
+	b.ReportMetric(usage.cpuSeconds/usage.seconds, "activation-cores")
 
 	for _, command := range []string{"status", "releases", "limit", "pause", "resume"} {
 		start := time.Now()
@@ -141,9 +143,27 @@ func (l *trackerLoad) simulateReport(rackIndex int) fleetstatus.Report {
 		key := fleetstatus.TrafficKey{Source: getLoadLocation(rackIndex + distance)}
 		report.Traffic[key] = fleetstatus.TrafficCount{WireBytes: receivedBytes, DecodedBytes: receivedBytes}
 	}
+	if l.isActivating.Load() {
+		report.Channels[0].Reason = fmt.Sprint("waiting for server ", int(time.Since(*startedAt)/loadReloadTime))
+	}
 	report.DownloadedBytes, report.FreeBytes = byteCount, 1e12-byteCount
 	report.Channels[0].Releases = []fleetstatus.ReleaseReport{{State: fleetstatus.StateDownloading, VerifiedBytes: byteCount}}
 	return report
+}
+
+// simulateActivation changes the details of every node once per loadReloadTime, which wakes the status stream.
+func (l *trackerLoad) simulateActivation() {
+	l.isActivating.Store(true)
+	defer l.isActivating.Store(false)
+	l.watchStatus()
+}
+
+// watchStatus reads the status stream for loadPhaseTime, as --wait does.
+func (l *trackerLoad) watchStatus() {
+	end := time.Now().Add(loadPhaseTime)
+	require.NoError(l.b, l.client.WatchSnapshots(l.b.Context(), trackerclient.WatchOptions{}, func(*fleetstatus.Snapshot) (bool, error) {
+		return time.Now().After(end), nil
+	}))
 }
 
 // broadcastRecord returns the time until every node has verified and synced signed.
