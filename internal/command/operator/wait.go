@@ -187,7 +187,7 @@ func (p *rolloutProgress) describeServer(server *fleetstatus.NodeStatus) (descri
 	switch description = string(node.State); {
 	case node.State == fleetstatus.StateDownloading:
 		description += ", " + fleetstatus.FormatPercentage(node.GetFraction())
-	case node.ActiveRelease == p.release.Name && (node.HookState.IsUnfinished() || node.HookState == fleetstatus.HookFailed && !server.IsReachable):
+	case !server.IsReachable && node.ActiveRelease == p.release.Name && (node.HookState.IsUnfinished() || node.HookState == fleetstatus.HookFailed):
 		description += ", hook " + string(node.HookState)
 	case server.IsReachable && !server.IsConfirmed:
 		description += ", not confirmed yet"

@@ -67,20 +67,21 @@ func findBottleneck(snapshot *fleetstatus.Snapshot, view *fleetstatus.Rollout, c
 	}
 }
 
-// findCappedLink returns a link that is running at its cap, or "".
-func findCappedLink(snapshot *fleetstatus.Snapshot) string {
+// findCappedLink returns the link that is closest to its cap, or "" if none is close.
+func findCappedLink(snapshot *fleetstatus.Snapshot) (name string) {
 	limits := snapshot.State.Limits
 	capBitsPerSecond := map[fleetstatus.LinkKind]int64{
 		fleetstatus.LinkRackIngress: limits.RackIngressBitsPerSecond,
 		fleetstatus.LinkRackEgress:  limits.RackEgressBitsPerSecond,
 		fleetstatus.LinkSite:        limits.SiteLinkBitsPerSecond,
 	}
+	highestShare := cappedShare
 	for _, link := range snapshot.Links {
-		if limit := capBitsPerSecond[link.Kind]; limit > 0 && 8*float64(link.BytesPerSecond) >= cappedShare*float64(limit) {
-			return link.String()
+		if share := computeRatio(8*float64(link.BytesPerSecond), float64(capBitsPerSecond[link.Kind])); share >= highestShare {
+			name, highestShare = link.String(), share
 		}
 	}
-	return ""
+	return name
 }
 
 func computeOriginFraction(view *fleetstatus.Rollout) (fraction float64) {

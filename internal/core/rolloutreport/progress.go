@@ -121,7 +121,11 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) (count
 			continue
 		}
 		server, described := cmp.Or(previous[node.Name], &serverProgress{}), &view.Fleet.Servers[index]
-		server.update(current, node, described.Reason, &counts)
+		reason := described.Reason
+		if r.Report.State == StateCompleted {
+			reason = "" // it would only age
+		}
+		server.update(current, node, reason, &counts)
 		state.Servers[node.Name] = server
 		if !server.DownloadedAt.IsZero() {
 			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+current.release.SizeBytes, state.ParticipantCount+1

@@ -13,9 +13,10 @@ const (
 	// observationInterval is the longest time between two snapshots of a status stream or of the observer.
 	observationInterval = time.Second
 	// A change ends that time early, but not before minSnapshotGap, nor before
-	// snapshotGapPerSession for each session, which bounds the CPU share of a stream.
+	// snapshotGapPerSession for each session, which bounds the CPU share of a stream
+	// (journal/status.md).
 	minSnapshotGap        = 20 * time.Millisecond
-	snapshotGapPerSession = 250 * time.Microsecond
+	snapshotGapPerSession = 500 * time.Microsecond
 	// maxObservationGap is the time without a snapshot after which the process is taken to have been paused.
 	maxObservationGap = 3 * observationInterval
 )
