@@ -1,0 +1,71 @@
+# Status: facts from the nodes, and a wait that needs no clock
+
+## Problem
+
+A node folded all its releases into one state with a release name, and the tracker unfolded it again by that name. Channels cannot be expressed that way,
+and `--wait` was wrong in two ways, both reproduced on `3abcfed` by `TestWaitIgnores*`:
+
+- It took a server's last report, however old. A server that had died and been wiped counted as done.
+- It compared positions, and took any later activation for a canary. A server that ran other content counted as done.
+
+## Reports hold facts
+
+A node reports each channel and manifest digest separately. The tracker stores and streams these reports without interpreting them, and
+each reader relates them to the signed record with the same pure functions. The stream used to carry the finished JSON document.
+That needs one document per channel, and documents of two trackers with different records cannot be merged, so the older one was dropped with its servers.
+
+Traffic is counted per content on the receiving node. The alternative needed no change there: split a node's bytes among its releases by their growth.
+It was not built, because reused pieces make a release grow without traffic, which is exactly the case of an urgent fix beside a large rollout.
+
+## A report made after the command
+
+| Option | Why not |
+|---|---|
+| Compare the report's time with the command's | Two clocks. |
+| Require the position of the command's record | Free, but a repeated command writes no record. |
+| Take the next message that arrives | It may have been in transit, and heartbeats are 4 s apart at 1,000 nodes. |
+| **Number a probe, and have each node echo the number** | Chosen. |
+
+The number is a field of the settings, which the tracker already keeps equal on every stream, so a node that connects later is probed by the same code.
+It costs one message per node and one round trip, while the rollout runs. A repeated `publish --stage --wait` on 120 agents and three trackers
+on one machine took 0.39 s in all (measured, three runs), with one server dead and `--max-unavailable 1`.
+
+A wait also hears every member of the tracker group once (1 s at most), and keeps every server that it has seen until a tombstone names it.
+
+## Who is unavailable
+
+"Unreachable" alone would excuse a server that is reconnecting to a restarted tracker, and every server after a tracker was paused.
+A server must therefore be silent for 5 s during which a tracker ran without a pause. One that has long been dead delays nothing.
+
+A hook that kills its host outruns the report that says it started. The agent now writes that report to its trackers' sockets before it starts the hook.
+
+## CPU
+
+The stream used to wake early only when the last busy server finished, which one busy channel would suppress for all others.
+It now wakes on any change of details, with a minimum gap that grows with the fleet. I guessed that 250 µs per node would do.
+Measured with `BenchmarkTrackerLoad`, 1,000 nodes and one stream, one run each on a machine with a load average of 50 to 120:
+
+| Gap at 1,000 nodes | Idle cores | Downloading | Details changing constantly |
+|---|---|---|---|
+| 250 ms | 0.018 | 0.061 | **0.115** |
+| 500 ms (chosen) | 0.020 | 0.058 | 0.077 |
+
+In a profile, a snapshot cost about 11 ms for a stream, mostly in protobuf, and 5 ms for the recorder of rollout reports.
+Sending only the nodes that changed would cut the first, at the price of state on both ends; it is not needed below the target of 0.1 core.
+
+## Rollout reports
+
+The recorder sees only snapshots, so it is tested without a tracker, and a restart is one long step. Its times are as coarse as the gap above.
+It knows no link's capacity. It names a cause only from evidence (a pause, a cap that is reached, an origin that does not lead the servers, a rack that trails),
+and calls the rest `network`. It cannot tell a slow origin port from equally slow uplinks, and says so.
+
+## Dashboard
+
+A script that renders JSON would repeat the state logic and the formatting in a second language, and would have to escape names itself.
+The pages stay Go templates, and the script only applies the difference between two of them. At 1,000 servers the overview takes 10 ms to render,
+and the list of servers 24 ms (measured), so the script polls a large page less often.
+
+- Moving a DOM node drops its focus and selection, so the script moves the siblings instead.
+- `overflow-wrap: anywhere` had let tables shrink names to fragments. Browsers also break at hyphens, so each name is an inline block.
+  A browser test measures every word at 390 px.
+- The first list of stragglers was ten servers of one slow rack. It now has one row per reason.
