@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -56,7 +57,8 @@ func (s *Store) saveManifest(l *layout) error {
 			return fmt.Errorf("save manifest: %w", newDiskError(err))
 		}
 	}
-	if err := errors.Join(s.disk.syncPath(path), s.disk.syncPath(s.manifestsDirectory)); err != nil {
+	// A file system that has turned read-only refuses the sync, and can still serve the release.
+	if err := errors.Join(s.disk.syncPath(path), s.disk.syncPath(s.manifestsDirectory)); err != nil && !errors.Is(err, syscall.EROFS) {
 		return fmt.Errorf("save manifest: %w", newDiskError(err))
 	}
 	return nil
