@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/durable"
 )
 
@@ -68,7 +69,7 @@ func (s *Store) replaceSymlink(channel string, digest manifest.Digest) error {
 	if err := s.disk.makeDirectories(filepath.Dir(path), publicDirectoryMode); err != nil {
 		return err
 	}
-	nextPath, isNested := path+".next", channel != DefaultChannel
+	nextPath, isNested := path+".next", channel != record.DefaultChannel
 	err := s.disk.vacate(nextPath)
 	if err == nil {
 		err = s.disk.symlink(getSymlinkTarget(digest, isNested), nextPath)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 // generatedRelease computes its pieces on demand, so it can exceed memory. Every piece
@@ -85,7 +86,7 @@ func (g *generatedRelease) install(tb testing.TB, store *Store) *Release {
 func activateRelease(tb testing.TB, r *Release) {
 	tb.Helper()
 	require.NoError(tb, r.WaitSealed(tb.Context()))
-	_, err := r.store.Activate(DefaultChannel, r)
+	_, err := r.store.Activate(record.DefaultChannel, r)
 	require.NoError(tb, err)
 }
 
@@ -195,7 +196,7 @@ func BenchmarkInstalledRelease(b *testing.B) {
 		}},
 		{name: "verify", run: func(b *testing.B, store *Store) {
 			b.Helper()
-			result, err := VerifyActive(b.Context(), store.directory, DefaultChannel)
+			result, err := VerifyActive(b.Context(), store.directory, record.DefaultChannel)
 			require.NoError(b, err)
 			require.Empty(b, result.Problems)
 		}},
@@ -254,7 +255,7 @@ func BenchmarkSharedDisk(b *testing.B) {
 					err = r.WaitSealed(b.Context())
 				}
 				if err == nil {
-					_, err = store.Activate(DefaultChannel, r)
+					_, err = store.Activate(record.DefaultChannel, r)
 				}
 				return err
 			})

@@ -5,14 +5,12 @@ import (
 	"path/filepath"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
-
-// DefaultChannel is the channel whose symlink is directly in the data directory.
-const DefaultChannel = "default"
 
 // getSymlinkPath returns the "current" symlink of channel, whose name is one path component.
 func getSymlinkPath(dataDirectory, channel string) string {
-	if channel == DefaultChannel {
+	if channel == record.DefaultChannel {
 		return filepath.Join(dataDirectory, currentName)
 	}
 	return filepath.Join(dataDirectory, channelsName, channel, currentName)
@@ -34,7 +32,7 @@ func ListActive(dataDirectory string) map[string]manifest.Digest {
 
 // listActive returns an error if the result may lack a channel.
 func listActive(dataDirectory string) (map[string]manifest.Digest, error) {
-	channels := []string{DefaultChannel}
+	channels := []string{record.DefaultChannel}
 	entries, err := os.ReadDir(filepath.Join(dataDirectory, channelsName))
 	if os.IsNotExist(err) {
 		err = nil

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 // crashPoint is the disk after one operation, and what the store had promised by then.
@@ -187,7 +188,7 @@ func TestPowerLossDuringTakeovers(t *testing.T) {
 func checkRecovery(t *testing.T, point crashPoint, directory string) {
 	t.Helper()
 	store := openStore(t, directory, Options{intercept: skipSyncs})
-	digest, isActive := store.GetActive(DefaultChannel)
+	digest, isActive := store.GetActive(record.DefaultChannel)
 	position := slices.IndexFunc(point.allowedActive, func(f *fixture) bool {
 		return f == nil && !isActive || f != nil && f.digest == digest
 	})

@@ -17,6 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/format/record"
 )
 
 // damageCase changes a file within its first two pieces.
@@ -129,7 +131,7 @@ func TestDamageAfterSealingIsNeverActivated(t *testing.T) {
 			d := openDownload(t, store, f)
 			d.complete()
 			damage.apply(t, d.getPath(watchedPath))
-			_, err := store.Activate(DefaultChannel, d.Release)
+			_, err := store.Activate(record.DefaultChannel, d.Release)
 			require.ErrorIs(t, err, ErrNotSealed)
 			d.activate()
 		})
@@ -249,7 +251,7 @@ func TestScrubRestoresTheSymlinkOnlyForAnIntactRelease(t *testing.T) {
 	f, store := newMixedFixture(), openTemporaryStore(t)
 	previous := installRelease(t, store, newWatchedFixture())
 	active := installRelease(t, store, f)
-	linkPath := getSymlinkPath(store.directory, DefaultChannel)
+	linkPath := getSymlinkPath(store.directory, record.DefaultChannel)
 
 	require.NoError(t, errors.Join(os.Remove(linkPath), os.Symlink(previous.directory, linkPath)))
 	store.restoreSymlinks()

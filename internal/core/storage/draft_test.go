@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 // draftDownload streams a fixture as a draft with one piece per hash segment.
@@ -71,7 +72,7 @@ func TestFinalReleaseTakesOverItsDraft(t *testing.T) {
 		store.SetRetention(Retention{})
 		draft := openDraftDownload(t, store, final, 1)
 		draft.streamPieces(streamedCount)
-		_, err := store.Activate(DefaultChannel, draft.Release)
+		_, err := store.Activate(record.DefaultChannel, draft.Release)
 		require.ErrorIs(t, err, ErrNotSealed)
 		require.Empty(t, store.GetInventory().CompleteReleases)
 

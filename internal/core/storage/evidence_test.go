@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/format/record"
 )
 
 // These tests check that cached pages and timestamps count only where Linux guarantees them.
@@ -47,7 +49,7 @@ func TestResumeHashesTheDiskInsteadOfTheCache(t *testing.T) {
 
 			store = openStore(t, store.directory, Options{})
 			require.Equal(t, len(f.pieces)-9, installRelease(t, store, f).writtenCount)
-			result, err := VerifyActive(t.Context(), store.directory, DefaultChannel)
+			result, err := VerifyActive(t.Context(), store.directory, record.DefaultChannel)
 			require.NoError(t, err)
 			require.Empty(t, result.Problems)
 		})
@@ -61,7 +63,7 @@ func TestVerifyAndScrubReadTheDiskInsteadOfTheCache(t *testing.T) {
 	imagePath, f := createImage(t, "ext4"), newWatchedFixture()
 	d := installRelease(t, openStore(t, mountImage(t, imagePath), Options{}), f)
 	corruptImage(t, imagePath, f.pieces[3])
-	result, err := VerifyActive(t.Context(), d.store.directory, DefaultChannel)
+	result, err := VerifyActive(t.Context(), d.store.directory, record.DefaultChannel)
 	require.NoError(t, err)
 	require.Len(t, result.Problems, 1)
 	d.scrubContent(t.Context(), &scrubCursor{}, watchedFileSize, 0)
@@ -95,7 +97,7 @@ func TestSealsOfAnEarlierMountActivateNothing(t *testing.T) {
 	require.Less(t, readBytes, watchedFileSize/4, "the active release is left to the scrub")
 	require.Equal(t, 1, installRelease(t, store, previous).writtenCount)
 
-	_, err := store.Activate(DefaultChannel, resumed.Release)
+	_, err := store.Activate(record.DefaultChannel, resumed.Release)
 	require.ErrorIs(t, err, ErrNotSealed)
 	resumed.activate()
 	require.Equal(t, 1, resumed.writtenCount)
@@ -125,7 +127,7 @@ func TestChangeWithinTheSecondOfASealIsNeverActivated(t *testing.T) {
 		d := openDownload(t, store, newFixture(content{path: weights}))
 		d.complete()
 		flipByte(t, d.getPath(path), 0)
-		_, err := store.Activate(DefaultChannel, d.Release)
+		_, err := store.Activate(record.DefaultChannel, d.Release)
 		require.ErrorIs(t, err, ErrNotSealed)
 		d.activate()
 	}

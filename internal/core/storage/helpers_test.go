@@ -19,6 +19,7 @@ import (
 	"go.uber.org/goleak"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -181,7 +182,7 @@ func (d *download) complete() {
 func (d *download) activate() {
 	d.t.Helper()
 	d.complete()
-	path, err := d.store.Activate(DefaultChannel, d.Release)
+	path, err := d.store.Activate(record.DefaultChannel, d.Release)
 	require.NoError(d.t, err)
 	require.Equal(d.t, d.store.GetReleasePath(d.digest), path)
 	requireCurrent(d.t, d.store.directory, d.fixture)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"rackswarm/internal/format/record"
 )
 
 // drawFixture draws from few paths and pieces, so that releases overlap in every way.
@@ -89,7 +91,7 @@ func (m *storeMachine) activateRelease(t *rapid.T) {
 	for err := ErrNotSealed; err != nil; {
 		require.ErrorIs(t, err, ErrNotSealed)
 		d.complete()
-		_, err = m.store.Activate(DefaultChannel, d.Release)
+		_, err = m.store.Activate(record.DefaultChannel, d.Release)
 	}
 	for _, other := range m.downloads {
 		other.commitNow()

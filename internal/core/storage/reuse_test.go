@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 // refuseClones makes a test use hard links on any file system.
@@ -87,12 +88,12 @@ func TestIdenticalFilesShareAnInodeAndASeal(t *testing.T) {
 	requireTree(t, first.directory, first.fixture)
 
 	// Neither the links nor their removal may force a rollback to hash again.
-	_, err := store.Activate(DefaultChannel, first.Release)
+	_, err := store.Activate(record.DefaultChannel, first.Release)
 	require.NoError(t, err)
 	require.NoError(t, second.Close())
 	require.NoError(t, collectAllBut(store))
 	require.NoDirExists(t, second.directory)
-	_, err = store.Activate(DefaultChannel, first.Release)
+	_, err = store.Activate(record.DefaultChannel, first.Release)
 	require.NoError(t, err)
 	actual, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
 	require.Equal(t, original.verifiedAt, actual.verifiedAt)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
@@ -21,7 +22,7 @@ func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "new", "data")
 	store, f := openStore(t, directory, Options{}), newMixedFixture()
 	d := openDownload(t, store, f)
-	_, err := store.Activate(DefaultChannel, d.Release)
+	_, err := store.Activate(record.DefaultChannel, d.Release)
 	require.ErrorIs(t, err, ErrNotSealed)
 	require.NoFileExists(t, filepath.Join(directory, currentName))
 
@@ -37,7 +38,7 @@ func TestActivateExposesExactlyThePublishedFiles(t *testing.T) {
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, directory).mode)
 	require.Equal(t, fs.ModeDir|0o755, mustStatFile(t, store.releasesDirectory).mode)
 	require.NoError(t, exec.CommandContext(t.Context(), d.getPath("run.sh")).Run())
-	actual, isActive := store.GetActive(DefaultChannel)
+	actual, isActive := store.GetActive(record.DefaultChannel)
 	require.True(t, isActive)
 	require.Equal(t, f.digest, actual)
 }
@@ -84,7 +85,7 @@ func TestReleaseRejectsInvalidCalls(t *testing.T) {
 	require.NoError(t, d.Close())
 	require.ErrorIs(t, d.attemptPiece(0), ErrClosed)
 	require.ErrorIs(t, d.WaitSealed(t.Context()), ErrClosed)
-	_, err = store.Activate(DefaultChannel, d.Release)
+	_, err = store.Activate(record.DefaultChannel, d.Release)
 	require.ErrorIs(t, err, ErrClosed)
 }
 
@@ -191,10 +192,10 @@ func TestManyFilesUseBoundedDescriptors(t *testing.T) {
 
 func TestVerifyActiveNamesEveryProblem(t *testing.T) {
 	store, f := openTemporaryStore(t), newMixedFixture()
-	_, err := VerifyActive(t.Context(), store.directory, DefaultChannel)
+	_, err := VerifyActive(t.Context(), store.directory, record.DefaultChannel)
 	require.ErrorIs(t, err, ErrNoActiveRelease)
 	d := installRelease(t, store, f)
-	result, err := VerifyActive(t.Context(), store.directory, DefaultChannel)
+	result, err := VerifyActive(t.Context(), store.directory, record.DefaultChannel)
 	require.NoError(t, err)
 	require.Equal(t, &Verification{Digest: f.digest, Path: d.directory, FileCount: 6, SizeBytes: f.manifest.GetSizeBytes()}, result)
 
@@ -204,7 +205,7 @@ func TestVerifyActiveNamesEveryProblem(t *testing.T) {
 	require.NoError(t, os.Remove(d.getPath("logs/empty")))
 	require.NoError(t, os.Chmod(d.getPath("run.sh"), 0o444))
 	require.NoError(t, os.WriteFile(d.getPath("stray"), nil, 0o644))
-	result, err = VerifyActive(t.Context(), store.directory, DefaultChannel)
+	result, err = VerifyActive(t.Context(), store.directory, record.DefaultChannel)
 	require.NoError(t, err)
 	require.Equal(t, []Problem{
 		{"logs/empty", "is a missing directory"},
