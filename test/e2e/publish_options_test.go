@@ -62,9 +62,15 @@ func TestCopiesCountsOnlyLiveHolders(t *testing.T) {
 	t.Parallel()
 	fleet, source := StartFleet(t, 1), WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", source, "--name", "v1")
-	fleet.Run("publish", source, "--name", "v1", "--copies", "3", "--timeout", "2s").RequireFailure(t, 3, "is committed", "knows only 2 nodes")
+	requireWaiting := func(expected string, args ...string) {
+		publish := fleet.StartCommand(append([]string{"publish", source, "--name", "v1"}, args...)...)
+		publish.WaitForStderr(expected)
+		publish.SendSignal(syscall.SIGINT)
+		publish.Wait().RequireFailure(t, 130, "is committed, but keep its source")
+	}
+	requireWaiting("the fleet knows only 2 nodes", "--copies", "3")
 	fleet.Agents[0].SendSignal(syscall.SIGSTOP)
-	fleet.Run("publish", source, "--name", "v1", "--timeout", "2s").RequireFailure(t, 3, "keep its source", "agent-1")
+	requireWaiting("nearest from agent-1")
 	require.Equal(t, 1, mustPublish(t, fleet, WriteRelease(t, 2, smallSize), "--name", "v2", "--copies", "1").CopyCount)
 	require.Equal(t, 1, mustPublish(t, fleet, source, "--name", "v1", "--channel", "unsubscribed").CopyCount)
 	fleet.Run("publish", source, "--name", "v3", "--copies", "0").RequireFailure(t, 2, "--copies")

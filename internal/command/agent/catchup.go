@@ -167,4 +167,4 @@ func (g *gossip) exchangeWithAll(ctx context.Context, peers []topology.Member) (
 	return answerCount, hasCaughtUpAnswer
 }
 
-func (g *gossip) isCaughtUp() bool { return isClosed(g.caughtUp) }
+func (g *gossip) isCaughtUp() bool { return wakeup.IsClosed(g.caughtUp) }

@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -55,7 +56,7 @@ func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
 	if !d.isAlone() {
 		d.onFleet(fleet)
 	}
-	if !isClosed(d.loaded) {
+	if !wakeup.IsClosed(d.loaded) {
 		close(d.loaded)
 	}
 }

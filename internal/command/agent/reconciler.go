@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"rackswarm/internal/core/storage"
-	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -78,14 +77,11 @@ func (r *reconciler) run(ctx context.Context) {
 }
 
 func (r *reconciler) reconcile(ctx context.Context) {
-	newest, isCaughtUp := r.ledger.GetNewest(), isClosed(r.caughtUp)
+	newest, isCaughtUp := r.ledger.GetNewest(), wakeup.IsClosed(r.caughtUp)
 	previous, next := r.plan.Load(), r.newPlan(newest.GetState())
 	if state := next.state; state.Position != previous.state.Position {
 		r.logger.Info("applying record", "position", state.Position.String(), "action", state.Action)
-		// Each replica pauses by itself, so that a rollback can continue.
-		limits := swarm.Limits(state.Limits)
-		limits.IsPaused = false
-		r.exchange.SetLimits(limits)
+		r.exchange.SetLimits(state.Limits)
 	}
 	// A superseded release closes and becomes garbage before its successor opens, and takes it over.
 	r.collector.isDeferred.Store(true)
@@ -180,7 +176,7 @@ func (r *reconciler) setRetention(next *plan) {
 
 func (r *reconciler) isAnyReplicaOpening() bool {
 	for _, running := range r.replicas {
-		if !running.getStatus().mode.isDeferred() && !isClosed(running.openAttempted) {
+		if !running.getStatus().mode.isDeferred() && !wakeup.IsClosed(running.openAttempted) {
 			return true
 		}
 	}

@@ -262,7 +262,7 @@ func (r *replica) updateStatus(update func(*replicaStatus)) {
 	update(&r.status)
 	isAttempted := r.status.release != nil || r.status.openError != nil || r.status.manifestError != nil
 	r.mutex.Unlock()
-	if isAttempted && !isClosed(r.openAttempted) {
+	if isAttempted && !wakeup.IsClosed(r.openAttempted) {
 		close(r.openAttempted)
 	}
 	r.onChange()

@@ -97,7 +97,7 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channe
 	active := current.getStatus(status.ManifestDigest)
 	facts := switchFacts{
 		status: status, limits: current.state.Limits, target: target, isActiveSealed: active.isSealed(),
-		isCaughtUp: isCaughtUp, hasCatchUpTimedOut: isClosed(s.catchUpTimedOut),
+		isCaughtUp: isCaughtUp, hasCatchUpTimedOut: wakeup.IsClosed(s.catchUpTimedOut),
 	}
 	var local replicaStatus
 	if target != nil {

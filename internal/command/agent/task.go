@@ -2,16 +2,9 @@ package agent
 
 import (
 	"context"
-)
 
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
-}
+	"rackswarm/internal/support/wakeup"
+)
 
 // task is a goroutine that its owner cancels and awaits.
 type task struct {
@@ -39,4 +32,4 @@ func (t *task) stop() {
 }
 
 // isRunning reports whether the goroutine has yet to exit. It is false for a nil task.
-func (t *task) isRunning() bool { return t != nil && !isClosed(t.done) }
+func (t *task) isRunning() bool { return t != nil && !wakeup.IsClosed(t.done) }

@@ -1,6 +1,9 @@
 package operator
 
-import "rackswarm/internal/format/chunking"
+import (
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/chunking"
+)
 
 // reportListing prints where the release differs from the source directory.
 func (o *Operator) reportListing(listing *chunking.Listing, options chunking.ListOptions) {
@@ -11,6 +14,6 @@ func (o *Operator) reportListing(listing *chunking.Listing, options chunking.Lis
 		o.progress.printLinef("Skipped %s", path)
 	}
 	for index, pattern := range options.Excludes {
-		o.progress.printLinef("Excluded %s matching %s", formatCount(listing.ExcludedCounts[index], "path"), pattern)
+		o.progress.printLinef("Excluded %s matching %s", fleetstatus.FormatCount(listing.ExcludedCounts[index], "path"), pattern)
 	}
 }

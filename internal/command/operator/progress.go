@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
-
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/support/terminal"
 )
@@ -88,5 +86,3 @@ func describeTransfer(doneBytes, totalBytes int64, startTime time.Time) string {
 	return fmt.Sprintf("%s of %s (%d%%), %s/s", fleetstatus.FormatSize(doneBytes), fleetstatus.FormatSize(totalBytes),
 		doneBytes*100/max(totalBytes, 1), fleetstatus.FormatSize(int64(float64(doneBytes)/time.Since(startTime).Seconds())))
 }
-
-func formatCount(count int, noun string) string { return english.Plural(count, noun, "") }

@@ -160,7 +160,7 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 	}
 	p.release = p.describeRelease(p.manifest.Marshal())
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
-		formatCount(len(p.manifest.Files), "file"), fleetstatus.FormatSize(p.source.ListedBytes), hashTime.Round(time.Millisecond))
+		fleetstatus.FormatCount(len(p.manifest.Files), "file"), fleetstatus.FormatSize(p.source.ListedBytes), hashTime.Round(time.Millisecond))
 	if named := p.inventory.NamedRelease; named != nil && named.ManifestDigest != p.release.ManifestDigest {
 		return fmt.Errorf("release name %q already exists with different content; choose another --name", named.Name)
 	}

@@ -44,7 +44,7 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	group.Go(func() error { return p.reservation.watchSupersession(running) })
 
 	hashed, announced, needsHashesFirst := make(chan struct{}), make(chan struct{}), p.needsHashesFirst()
-	defer p.operator.progress.showStatus(func() string { return p.describeProgress(startTime, needsHashesFirst && !isClosed(hashed)) })()
+	defer p.operator.progress.showStatus(func() string { return p.describeProgress(startTime, needsHashesFirst && !wakeup.IsClosed(hashed)) })()
 	group.Go(func() error {
 		err := p.readSource(ctx, announced, needsHashesFirst)
 		if err == nil {
@@ -182,13 +182,4 @@ func (p *publisher) describeProgress(startTime time.Time, isOnlyHashing bool) st
 		return "Waiting for the origin to make the release durable"
 	}
 	return "Uploading: " + describeTransfer(doneBytes, totalBytes, startTime) + ", " + fleetstatus.FormatSize(sentBytes) + " sent"
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

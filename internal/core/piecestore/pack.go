@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -75,14 +76,7 @@ func (p *pack) getIndexPath() string {
 	return strings.TrimSuffix(p.path, packExtension) + indexExtension
 }
 
-func (p *pack) isSynced() bool {
-	select {
-	case <-p.synced:
-		return true
-	default:
-		return false
-	}
-}
+func (p *pack) isSynced() bool { return wakeup.IsClosed(p.synced) }
 
 // packRecord is a piece in a pack, as the pack's index lists it.
 type packRecord struct {

@@ -8,6 +8,7 @@ import (
 
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/parallel"
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -181,18 +182,14 @@ func (r *Reader) ReleaseSegment(index int) { r.segments[index].release() }
 func (r *Reader) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	blockIndex, _ := slices.BinarySearchFunc(r.blocks, index, func(candidate block, index int) int { return candidate.end - 1 - index })
 	size := r.source.getListedSize(index)
-	select {
-	case <-r.blocks[blockIndex].segment.released:
-	default:
-		if size > 0 {
-			offset := 0
-			for earlier := r.blocks[blockIndex].start; earlier < index; earlier++ {
-				offset += r.source.getListedSize(earlier)
-			}
-			return r.buffers[blockIndex%len(r.buffers)][offset : offset+size : offset+size], nil
-		}
+	if size == 0 || wakeup.IsClosed(r.blocks[blockIndex].segment.released) {
+		return r.source.ReadPiece(index, buffer)
 	}
-	return r.source.ReadPiece(index, buffer)
+	offset := 0
+	for earlier := r.blocks[blockIndex].start; earlier < index; earlier++ {
+		offset += r.source.getListedSize(earlier)
+	}
+	return r.buffers[blockIndex%len(r.buffers)][offset : offset+size : offset+size], nil
 }
 
 // HashAll is Run for a caller that needs no bytes before it has every hash.

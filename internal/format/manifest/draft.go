@@ -45,6 +45,16 @@ func MarshalDraft(layout *Manifest, segmentPieceCounts []int, publicKey ed25519.
 	return marshalMessage(message)
 }
 
+// Marshal returns the encoded draft, as MarshalDraft made it.
+func (d *Draft) Marshal() []byte {
+	segmentPieceCounts := make([]int, d.GetSegmentCount())
+	for index := range segmentPieceCounts {
+		start, end := d.GetSegmentRange(index)
+		segmentPieceCounts[index] = end - start
+	}
+	return MarshalDraft(d.Layout, segmentPieceCounts, d.publicKey)
+}
+
 // ParseDraft decodes and validates a draft. The result has no hashes yet.
 func ParseDraft(encoded []byte) (*Draft, error) {
 	draft, err := decodeDraft(encoded)

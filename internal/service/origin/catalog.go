@@ -193,7 +193,7 @@ func (c *catalog) evictOnce(evictionCount int64) bool {
 		return true
 	}
 	current := c.updateViews()
-	if current.isUncertain || !isClosed(c.config.CaughtUp) {
+	if current.isUncertain || !wakeup.IsClosed(c.config.CaughtUp) {
 		return false
 	}
 	removedCount, err := c.pieces.RemoveUnreferenced()

@@ -166,7 +166,7 @@ func (o *Origin) listSharedReleases(channel record.Channel) []*record.Release {
 
 // CheckReadiness returns why the origin cannot use its store yet, or nil.
 func (o *Origin) CheckReadiness() error {
-	if isClosed(o.opened) {
+	if wakeup.IsClosed(o.opened) {
 		return nil
 	}
 	o.mutex.Lock()
@@ -190,14 +190,5 @@ func (o *Origin) WaitReady(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
 	}
 }

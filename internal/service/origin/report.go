@@ -5,6 +5,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/service/content"
+	"rackswarm/internal/support/wakeup"
 )
 
 // FillReport sets the fields of report that depend on the role. It never waits for the disk.
@@ -30,7 +31,7 @@ func (o *Origin) FillReport(report *fleetstatus.Report) {
 
 // GetDamagedPieceCount returns the number of stored pieces that this process has found damaged.
 func (o *Origin) GetDamagedPieceCount() int64 {
-	if !isClosed(o.opened) {
+	if !wakeup.IsClosed(o.opened) {
 		return 0
 	}
 	return o.pieces.GetUsage().DamagedPieceCount

@@ -155,7 +155,8 @@ func startTransfer(tb testing.TB, source *chunking.Source) *Transfer {
 	transfer, err := NewTransfer(source)
 	require.NoError(tb, err)
 	var reading sync.WaitGroup
-	reading.Go(func() { _ = transfer.Reader.Run(tb.Context()) })
+	ctx := tb.Context()
+	reading.Go(func() { _ = transfer.Reader.Run(ctx) })
 	tb.Cleanup(reading.Wait)
 	return transfer
 }

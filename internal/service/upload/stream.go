@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/upload/uploadpb"
+	"rackswarm/internal/support/wakeup"
 )
 
 // Transfer is a release that is sent while it is read. It may be sent again after a
@@ -124,12 +125,7 @@ func (s *stream) offerSegments(ctx context.Context) error {
 
 // signHashedSegments returns one batch of the consecutive segments from first on that are hashed.
 func (s *stream) signHashedSegments(first int) (segments [][]byte) {
-	for index, size := first, 0; index < len(s.pendingCounts) && size < maxBatchSize; index++ {
-		select {
-		case <-s.Reader.WatchSegment(index):
-		default:
-			return segments
-		}
+	for index, size := first, 0; index < len(s.pendingCounts) && size < maxBatchSize && wakeup.IsClosed(s.Reader.WatchSegment(index)); index++ {
 		segments = append(segments, s.Draft.SignSegment(s.privateKey, index, s.Reader.GetHashes(index)))
 		size += s.Draft.GetSegmentSize(index)
 	}

@@ -39,3 +39,13 @@ func Sleep(ctx context.Context, delay time.Duration) bool {
 		return false
 	}
 }
+
+// IsClosed reports whether channel, on which nothing is sent, is closed. It never blocks.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
