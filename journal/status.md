@@ -38,6 +38,7 @@ A wait also hears every member of the tracker group once (1 s at most), and keep
 A server must therefore be silent for 5 s during which a tracker ran without a pause. One that has long been dead delays nothing.
 
 A hook that kills its host outruns the report that says it started. The agent now writes that report to its trackers' sockets before it starts the hook.
+If no tracker was up then, the wait learns of it from the activation attempts that the rack peers pass on.
 
 ## CPU
 

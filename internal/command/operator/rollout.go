@@ -137,17 +137,22 @@ func (r *Rollout) classifyServer(progress *rolloutProgress, server *fleetstatus.
 	hasFailedHook := isSwitched && local.HookState == fleetstatus.HookFailed
 	selected := progress.channel.SelectRelease(server.Member)
 	isCanaryOfLaterRelease := selected != nil && selected.Position.Compare(release.Position) > 0 && local.HasSwitchedTo(selected)
+	isActivating := local.HookState.IsUnfinished()
+	if !isSwitched {
+		activation := fleetstatus.Activation{NodeName: server.Name, Channel: r.Channel, ReleasePosition: release.Position}
+		isActivating = slices.Contains(progress.snapshot.UnfinishedActivations, activation)
+	}
 	// An earlier record may predate the command that ended a halt.
 	isCurrent := server.IsConfirmed && server.Report.RecordPosition.Compare(r.position) >= 0
 
 	switch isAbsent := progress.snapshot.IsAbsent(server); {
 	case hasFailedHook && (isCurrent || isAbsent):
 		return serverFailed
-	case server.IsConfirmed && (isCanaryOfLaterRelease || isHeld && (r.IsStaged || isSwitched && !hasFailedHook && !local.HookState.IsUnfinished())):
+	case server.IsConfirmed && (isCanaryOfLaterRelease || isHeld && (r.IsStaged || isSwitched && !hasFailedHook && !isActivating)):
 		return serverDone
 	case isCurrent && server.IsReachable && replica.IsHalted && !r.IsStaged:
 		return serverHalted
-	case !server.IsReachable && isSwitched && local.HookState.IsUnfinished():
+	case !server.IsReachable && !r.IsStaged && isActivating:
 		return serverLostInActivation
 	case isAbsent:
 		return serverUnavailable

@@ -75,6 +75,19 @@ func TestClassifyServer(t *testing.T) {
 	}
 }
 
+func TestServerThatOnlyItsPeersSawActivateIsNotUnavailable(t *testing.T) {
+	channel := record.Channel{Active: awaited}
+	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("crashed", fixture.WithoutReport), fixture.NewServer("dead", isAbsent))
+	snapshot.UnfinishedActivations = []fleetstatus.Activation{
+		{NodeName: "crashed", Channel: record.DefaultChannel, ReleasePosition: awaited.Position},
+		{NodeName: "dead", Channel: record.DefaultChannel, ReleasePosition: earlier.Position},
+	}
+	progress, err := newAwaitedRollout(channel).measureProgress(snapshot)
+	require.NoError(t, err)
+	result := progress.buildResult()
+	require.Equal(t, [][]string{{"crashed"}, {"dead"}}, [][]string{result.FailedServers, result.UnavailableServers})
+}
+
 func TestRolloutIsSupersededOnlyWhenItCannotComplete(t *testing.T) {
 	canaries := []record.Selector{{Site: "ams"}}
 	restaged := fixture.NewRelease(awaited.Name, 9)
@@ -159,6 +172,10 @@ func TestWaitResult(t *testing.T) {
 		"failed hook": {
 			snapshots: newSequence(done, fixture.NewServer("bad", fixture.WithActive(awaited, fleetstatus.HookFailed))), limit: 1,
 			expectedError: ErrActivationFailed, expectedUnfinished: []string{"bad"},
+		},
+		"halted": {
+			snapshots: newSequence(done, fixture.NewServer("held", fixture.WithHalt(awaited))), limit: 1,
+			expectedError: ErrActivationFailed, expectedUnfinished: []string{"held"},
 		},
 		"tracker lacks the record": {snapshots: staleTracker, expectedError: context.DeadlineExceeded, expectedOutput: "Waiting for a tracker"},
 		"superseded": {

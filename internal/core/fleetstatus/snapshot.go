@@ -24,6 +24,10 @@ type Snapshot struct {
 	Links        []LinkTraffic // of all channels
 	Releases     []ReleaseTraffic
 	Changes      []Change
+	SiteLinks    []topology.SiteLink // as declared to the tracker
+	// UnfinishedActivations are those that unreachable servers began. Their rack
+	// peers may know of one that no report of the server has shown.
+	UnfinishedActivations []Activation
 	// RackBytesPerSecond is the rate at which the slowest rack received in the
 	// last rollout that measured one, or 0.
 	RackBytesPerSecond int64
@@ -51,6 +55,12 @@ type NodeStatus struct {
 	// is set if the name belongs to that node.
 	ConflictingAddress string
 	IsDuplicate        bool
+}
+
+// Activation identifies the activation of one release on one server.
+type Activation struct {
+	NodeName, Channel string
+	ReleasePosition   record.Position
 }
 
 // LinkTraffic counts the piece bytes on one direction of a link.
@@ -107,8 +117,9 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 	snapshot := &Snapshot{
 		State: state, RemovedNames: encoded.GetRemovedNames(), Links: decodeLinks(encoded.GetLinks()),
 		RackBytesPerSecond: encoded.GetRackBytesPerSecond(), Uptime: time.Duration(encoded.GetUptimeMilliseconds()) * time.Millisecond,
-		Nodes: make([]NodeStatus, len(encoded.GetNodes())),
-		Group: decodeGroup(encoded.GetGroup()),
+		SiteLinks: encoded.GetTopology().ToSiteLinks(),
+		Nodes:     make([]NodeStatus, len(encoded.GetNodes())),
+		Group:     decodeGroup(encoded.GetGroup()),
 		Trackers: []Tracker{{
 			Problem: encoded.GetGroup().GetProblem(),
 			Address: trackerAddress, DashboardURL: encoded.GetDashboardUrl(),
@@ -128,6 +139,11 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 		snapshot.Releases = append(snapshot.Releases, ReleaseTraffic{
 			Channel: traffic.GetChannel(), RolloutID: traffic.GetRolloutId(), Links: decodeLinks(traffic.GetLinks()),
 			Servers: TrafficCount{WireBytes: traffic.GetServerWireBytes(), DecodedBytes: traffic.GetServerDecodedBytes()},
+		})
+	}
+	for _, activation := range encoded.GetUnfinishedActivations() {
+		snapshot.UnfinishedActivations = append(snapshot.UnfinishedActivations, Activation{
+			NodeName: activation.GetNodeName(), Channel: activation.GetChannel(), ReleasePosition: record.DecodePosition(activation.GetReleasePosition()),
 		})
 	}
 	for _, change := range encoded.GetChanges() {

@@ -12,6 +12,7 @@ import (
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 var (
@@ -107,8 +108,10 @@ func TestStatusLengthDependsOnRacksNotServers(t *testing.T) {
 func TestStatusPointsOutLabelsThatDifferOnlyInCase(t *testing.T) {
 	snapshot := fixture.NewSnapshot(record.Channel{},
 		fixture.NewServer("AMS/R2/a"), fixture.NewServer("ams/r2/b"), fixture.NewServer("fra/R1/c"), fixture.NewServer("fra/r1/d"), fixture.NewServer("lon/R2/e"))
+	snapshot.SiteLinks = []topology.SiteLink{{A: "fra", B: "Lon"}}
 	require.Equal(t, []string{
 		`"AMS" (a) and "ams" (b) differ only in letter case, but count as different sites`,
+		`"Lon" (--site-link fra:Lon) and "lon" (e) differ only in letter case, but count as different sites`,
 		`"AMS/R2" (a) and "ams/r2" (b) differ only in letter case, but count as different racks`,
 		`"fra/R1" (c) and "fra/r1" (d) differ only in letter case, but count as different racks`,
 	}, snapshot.DescribeFleet("", testTime).Warnings)

@@ -23,27 +23,32 @@ func (s *Snapshot) listLabelWarnings() []string {
 	sites, racks, channels := labelSpellings{}, labelSpellings{}, labelSpellings{}
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
-		sites.addNode(node.Site, node.Name)
+		sites.addUser(node.Site, node.Name)
 		if !node.IsCore() {
-			racks.addNode(node.String(), node.Name)
+			racks.addUser(node.String(), node.Name)
 		}
 		for _, channel := range node.Report.Channels {
-			channels.addNode(channel.Name, node.Name)
+			channels.addUser(channel.Name, node.Name)
 		}
+	}
+	for _, link := range s.SiteLinks {
+		flag := fmt.Sprintf("--site-link %s:%s", link.A, link.B)
+		sites.addUser(link.A, flag)
+		sites.addUser(link.B, flag)
 	}
 	warnings := slices.Concat(sites.listWarnings("sites"), racks.listWarnings("racks"), channels.listWarnings("channels"))
 	return warnings[:min(len(warnings), maxListedCount)]
 }
 
-// labelSpellings maps a label in lower case to each spelling and the nodes that use it.
+// labelSpellings maps a label in lower case to each spelling and the nodes or flags that use it.
 type labelSpellings map[string]map[string][]string
 
-func (l labelSpellings) addNode(label, nodeName string) {
+func (l labelSpellings) addUser(label, userName string) {
 	key := strings.ToLower(label)
 	if l[key] == nil {
 		l[key] = map[string][]string{}
 	}
-	l[key][label] = append(l[key][label], nodeName)
+	l[key][label] = append(l[key][label], userName)
 }
 
 func (l labelSpellings) listWarnings(noun string) []string {

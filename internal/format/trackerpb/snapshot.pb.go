@@ -11,6 +11,7 @@ package trackerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	recordpb "rackswarm/internal/format/record/recordpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -37,13 +38,16 @@ type Snapshot struct {
 	// The rate at which the slowest rack received in the last rollout that measured one.
 	RackBytesPerSecond int64 `protobuf:"varint,7,opt,name=rack_bytes_per_second,json=rackBytesPerSecond,proto3" json:"rack_bytes_per_second,omitempty"`
 	// How long the tracker has run without a pause.
-	UptimeMilliseconds           int64        `protobuf:"varint,8,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
-	DashboardUrl                 string       `protobuf:"bytes,9,opt,name=dashboard_url,json=dashboardUrl,proto3" json:"dashboard_url,omitempty"`
-	CertificateSerial            string       `protobuf:"bytes,10,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
-	CertificateExpiryUnixSeconds int64        `protobuf:"varint,11,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
-	Group                        *GroupStatus `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	UptimeMilliseconds           int64  `protobuf:"varint,8,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
+	DashboardUrl                 string `protobuf:"bytes,9,opt,name=dashboard_url,json=dashboardUrl,proto3" json:"dashboard_url,omitempty"`
+	CertificateSerial            string `protobuf:"bytes,10,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
+	CertificateExpiryUnixSeconds int64  `protobuf:"varint,11,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
+	// The activations of unreachable servers that are known to have begun, and not to have succeeded.
+	UnfinishedActivations []*Activation `protobuf:"bytes,12,rep,name=unfinished_activations,json=unfinishedActivations,proto3" json:"unfinished_activations,omitempty"`
+	Topology              *Topology     `protobuf:"bytes,13,opt,name=topology,proto3" json:"topology,omitempty"`
+	Group                 *GroupStatus  `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -151,6 +155,20 @@ func (x *Snapshot) GetCertificateExpiryUnixSeconds() int64 {
 		return x.CertificateExpiryUnixSeconds
 	}
 	return 0
+}
+
+func (x *Snapshot) GetUnfinishedActivations() []*Activation {
+	if x != nil {
+		return x.UnfinishedActivations
+	}
+	return nil
+}
+
+func (x *Snapshot) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
 }
 
 func (x *Snapshot) GetGroup() *GroupStatus {
@@ -276,6 +294,67 @@ func (x *NodeStatus) GetIsDuplicate() bool {
 	return false
 }
 
+// Activation identifies the activation of one release on one server.
+type Activation struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	NodeName        string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Channel         string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	ReleasePosition *recordpb.Position     `protobuf:"bytes,3,opt,name=release_position,json=releasePosition,proto3" json:"release_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Activation) Reset() {
+	*x = Activation{}
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activation) ProtoMessage() {}
+
+func (x *Activation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activation.ProtoReflect.Descriptor instead.
+func (*Activation) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Activation) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *Activation) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Activation) GetReleasePosition() *recordpb.Position {
+	if x != nil {
+		return x.ReleasePosition
+	}
+	return nil
+}
+
 // Change names the newest record that changed one subject.
 type Change struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +368,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +380,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[2]
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +393,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_format_trackerpb_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Change) GetSubject() string {
@@ -349,7 +428,7 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\xee\x04\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\x83\x06\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +
@@ -362,7 +441,9 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\rdashboard_url\x18\t \x01(\tR\fdashboardUrl\x12-\n" +
 	"\x12certificate_serial\x18\n" +
 	" \x01(\tR\x11certificateSerial\x12E\n" +
-	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\x127\n" +
+	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12W\n" +
+	"\x16unfinished_activations\x18\f \x03(\v2 .rackswarm.tracker.v1.ActivationR\x15unfinishedActivations\x12:\n" +
+	"\btopology\x18\r \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x127\n" +
 	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\"\xb8\x03\n" +
 	"\n" +
 	"NodeStatus\x124\n" +
@@ -374,7 +455,12 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\x13silent_milliseconds\x18\x06 \x01(\x03R\x12silentMilliseconds\x12!\n" +
 	"\fis_confirmed\x18\a \x01(\bR\visConfirmed\x12/\n" +
 	"\x13conflicting_address\x18\b \x01(\tR\x12conflictingAddress\x12!\n" +
-	"\fis_duplicate\x18\t \x01(\bR\visDuplicate\"\x97\x01\n" +
+	"\fis_duplicate\x18\t \x01(\bR\visDuplicate\"\x8d\x01\n" +
+	"\n" +
+	"Activation\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x18\n" +
+	"\achannel\x18\x02 \x01(\tR\achannel\x12H\n" +
+	"\x10release_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\"\x97\x01\n" +
 	"\x06Change\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1a\n" +
@@ -393,32 +479,38 @@ func file_internal_format_trackerpb_snapshot_proto_rawDescGZIP() []byte {
 	return file_internal_format_trackerpb_snapshot_proto_rawDescData
 }
 
-var file_internal_format_trackerpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_format_trackerpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_format_trackerpb_snapshot_proto_goTypes = []any{
-	(*Snapshot)(nil),       // 0: rackswarm.tracker.v1.Snapshot
-	(*NodeStatus)(nil),     // 1: rackswarm.tracker.v1.NodeStatus
-	(*Change)(nil),         // 2: rackswarm.tracker.v1.Change
-	(*LinkCounter)(nil),    // 3: rackswarm.tracker.v1.LinkCounter
-	(*ReleaseTraffic)(nil), // 4: rackswarm.tracker.v1.ReleaseTraffic
-	(*GroupStatus)(nil),    // 5: rackswarm.tracker.v1.GroupStatus
-	(*Member)(nil),         // 6: rackswarm.tracker.v1.Member
-	(*Details)(nil),        // 7: rackswarm.tracker.v1.Details
-	(*Progress)(nil),       // 8: rackswarm.tracker.v1.Progress
+	(*Snapshot)(nil),          // 0: rackswarm.tracker.v1.Snapshot
+	(*NodeStatus)(nil),        // 1: rackswarm.tracker.v1.NodeStatus
+	(*Activation)(nil),        // 2: rackswarm.tracker.v1.Activation
+	(*Change)(nil),            // 3: rackswarm.tracker.v1.Change
+	(*LinkCounter)(nil),       // 4: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),    // 5: rackswarm.tracker.v1.ReleaseTraffic
+	(*Topology)(nil),          // 6: rackswarm.tracker.v1.Topology
+	(*GroupStatus)(nil),       // 7: rackswarm.tracker.v1.GroupStatus
+	(*Member)(nil),            // 8: rackswarm.tracker.v1.Member
+	(*Details)(nil),           // 9: rackswarm.tracker.v1.Details
+	(*Progress)(nil),          // 10: rackswarm.tracker.v1.Progress
+	(*recordpb.Position)(nil), // 11: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_snapshot_proto_depIdxs = []int32{
-	1, // 0: rackswarm.tracker.v1.Snapshot.nodes:type_name -> rackswarm.tracker.v1.NodeStatus
-	3, // 1: rackswarm.tracker.v1.Snapshot.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	4, // 2: rackswarm.tracker.v1.Snapshot.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	2, // 3: rackswarm.tracker.v1.Snapshot.changes:type_name -> rackswarm.tracker.v1.Change
-	5, // 4: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	6, // 5: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
-	7, // 6: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
-	8, // 7: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: rackswarm.tracker.v1.Snapshot.nodes:type_name -> rackswarm.tracker.v1.NodeStatus
+	4,  // 1: rackswarm.tracker.v1.Snapshot.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	5,  // 2: rackswarm.tracker.v1.Snapshot.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	3,  // 3: rackswarm.tracker.v1.Snapshot.changes:type_name -> rackswarm.tracker.v1.Change
+	2,  // 4: rackswarm.tracker.v1.Snapshot.unfinished_activations:type_name -> rackswarm.tracker.v1.Activation
+	6,  // 5: rackswarm.tracker.v1.Snapshot.topology:type_name -> rackswarm.tracker.v1.Topology
+	7,  // 6: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
+	8,  // 7: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
+	9,  // 8: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
+	10, // 9: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
+	11, // 10: rackswarm.tracker.v1.Activation.release_position:type_name -> rackswarm.record.v1.Position
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_snapshot_proto_init() }
@@ -435,7 +527,7 @@ func file_internal_format_trackerpb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_snapshot_proto_rawDesc), len(file_internal_format_trackerpb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package tracker
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -34,10 +35,16 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 		Group:        t.buildGroupStatus(),
 		DashboardUrl: t.dashboardURL, CertificateSerial: identity.Serial, CertificateExpiryUnixSeconds: identity.ExpiresAt.Unix(),
 		RackBytesPerSecond: t.reports.rackBytesPerSecond.Load(),
+		Topology:           t.topology,
 	}
+	activations := t.attempts.ListUnfinished()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
+	snapshot.UnfinishedActivations = slices.DeleteFunc(activations, func(activation *trackerpb.Activation) bool {
+		known := t.nodes[activation.GetNodeName()]
+		return known != nil && known.isReachable(now)
+	})
 	if newest != nil {
 		snapshot.Envelope, snapshot.Changes = newest.Envelope, t.listChanges(newest)
 	}
