@@ -27,8 +27,10 @@ func TestWaitNamesPendingServerUntilTimeoutOrSupersession(t *testing.T) {
 	fleet.Agents[1].Kill()
 	source := WriteRelease(t, 1, smallSize)
 	waiting := fleet.StartCommand("publish", source, "--name", "v1", "--wait")
-	waiting.WaitForStderr("agent-2")
-	fleet.Run("rollback", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "--timeout of 3s expired", "agent-2", "remove-node")
+	waiting.WaitForStderr("remove-node forgets a retired one): agent-2")
+	timedOut := fleet.Run("rollback", "v1", "--wait", "--timeout", "1s", "--json")
+	timedOut.RequireFailure(t, 3, "--timeout of 1s expired")
+	require.Equal(t, "timed_out", decodeWaitDocument(t, timedOut).Outcome)
 
 	fleet.MustRun("limit", "--site-link", "1Gbit") // a newer record that keeps the release
 	fleet.MustRun("publish", source, "--name", "v2")
@@ -48,7 +50,7 @@ func TestTrackerRestartDoesNotEndWaitEarly(t *testing.T) {
 	fleet.Trackers[0].EraseDataDirectory()
 	fleet.Trackers[0].Start()
 	fleet.WaitUntilServers("is listed again", func(server ServerStatus) bool { return server.ActiveRelease == "v2" || server.Name == "agent-2" })
-	fleet.Run("rollback", "v2", "--wait", "--timeout", "3s").RequireFailure(t, 3, "agent-2")
+	fleet.interruptBlockedWait(`all unreachable.*agent-2`, "rollback", "v2")
 	require.True(t, publish.IsRunning())
 
 	fleet.Agents[1].SendSignal(syscall.SIGCONT)
@@ -125,7 +127,7 @@ func TestPauseStopsTransfersUntilResume(t *testing.T) {
 	source := WriteRelease(t, 1, largeSize)
 	fleet.MustRun("pause")
 	fleet.MustRun("publish", source, "--name", "v1", "--copies", "1")
-	fleet.Run("publish", source, "--name", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "paused")
+	fleet.interruptBlockedWait(`Paused\. Waiting for`, "publish", source, "--name", "v1")
 	for _, server := range fleet.GetStatus().Servers {
 		require.Zero(t, server.VerifiedBytes)
 	}

@@ -56,7 +56,7 @@ func TestEmptiedTrackerRecoversRecordsAndServers(t *testing.T) {
 	status := fleet.GetStatus()
 	require.Equal(t, "v2", status.TargetRelease)
 	require.Len(t, status.Servers, 3)
-	fleet.Run("rollback", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "agent-2")
+	fleet.interruptBlockedWait(`all unreachable.*agent-2`, "rollback", "v1")
 
 	var history fleetstatus.History
 	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("releases", "--json").Stdout), &history))
@@ -90,7 +90,7 @@ func TestTrackerServesDashboardAndMetrics(t *testing.T) {
 	var status fleetstatus.Fleet
 	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("status", "--json").Stdout), &status))
 	require.Regexp(t, `^http://127\.0\.0\.1:`, status.Trackers[0].DashboardURL)
-	require.Contains(t, fetchText(t, status.Trackers[0].DashboardURL), "agent-1: idle")
+	require.Contains(t, fetchText(t, status.Trackers[0].DashboardURL+"servers?state=idle"), "agent-1")
 	require.Contains(t, fetchText(t, "http://"+metricsAddress+"/metrics"), `rackswarm_fleet_servers{rack="r1",site="ams",state="idle"} 1`)
 	require.Equal(t, "ready\n", fetchText(t, "http://"+metricsAddress+"/readyz"))
 	tracker.Stop()

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"regexp"
 	"syscall"
 	"testing"
 
@@ -25,6 +26,21 @@ func decodeWaitDocument(t *testing.T, result Result) (document waitDocument) {
 	return document
 }
 
+// interruptBlockedWait runs a command with --wait until its progress matches
+// pattern, and requires that it is still waiting then.
+func (f *Fleet) interruptBlockedWait(pattern string, args ...string) Result {
+	f.tb.Helper()
+	command := f.StartCommand(append(args, "--wait")...)
+	WaitUntil(f.tb, "the wait prints "+pattern, func() bool {
+		require.True(f.tb, command.IsRunning(), "the wait has ended")
+		return regexp.MustCompile(pattern).MatchString(command.ReadStderr())
+	})
+	command.SendSignal(syscall.SIGINT)
+	result := command.Wait()
+	result.RequireFailure(f.tb, 130, "was waiting for")
+	return result
+}
+
 func TestWaitIgnoresReportMadeBeforeTheCommand(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 3)
@@ -34,7 +50,7 @@ func TestWaitIgnoresReportMadeBeforeTheCommand(t *testing.T) {
 	wiped.Kill()
 	wiped.EraseDataDirectory()
 	frozen.SendSignal(syscall.SIGSTOP) // its connection stays open, so it still looks reachable
-	fleet.Run("publish", source, "--name", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, wiped.Name, frozen.Name)
+	fleet.interruptBlockedWait(`2 of 3 servers, all unreachable`, "publish", source, "--name", "v1")
 
 	wiped.Start()
 	frozen.SendSignal(syscall.SIGCONT)
@@ -52,7 +68,7 @@ func TestWaitIgnoresServerThatRunsOtherContent(t *testing.T) {
 	fleet.MustRun("publish", WriteRelease(t, 3, smallSize), "--name", "v3", "--stage", "--wait")
 
 	// No record selects v2 any more, but agent-1 still runs it.
-	fleet.Run("publish", source, "--name", "v1", "--wait", "--timeout", "3s").RequireFailure(t, 3, "agent-1", `release "v2" was activated here`)
+	fleet.interruptBlockedWait(`1 of 2 servers: agent-1 \(staged: release "v2" was activated here`, "publish", source, "--name", "v1")
 	fleet.MustRun("rollback", "v1", "--wait")
 	fleet.RequireActive(source)
 }
@@ -86,10 +102,11 @@ func TestMaxUnavailableNeverExcusesServerThatDiedInItsHook(t *testing.T) {
 	fleet.StartAgent("ams", "r2", "--activation-hook", "kill -KILL $PPID")
 	fleet.WaitUntilRegistered()
 
-	result := fleet.Run("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait", "--max-unavailable", "1", "--timeout", "8s", "--json")
-	result.RequireFailure(t, 3, "agent-2 (unreachable, hook running")
+	// Any other server would be excused after 5 s of silence.
+	result := fleet.interruptBlockedWait(`1 of 2 servers.*agent-2 \(unreachable, hook running: disconnected; last report ([6-9]|\d\d)s ago`,
+		"publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--max-unavailable", "1", "--json")
 	require.Equal(t, waitDocument{
-		Outcome: "timed_out", Release: "v1", ServerCount: 2, DoneCount: 1,
+		Outcome: "unknown", Release: "v1", ServerCount: 2, DoneCount: 1,
 		UnfinishedServers: []string{"agent-2"}, FailedServers: []string{"agent-2"}, UnavailableServers: []string{},
 	}, decodeWaitDocument(t, result))
 }
