@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync/atomic"
 
@@ -33,6 +34,7 @@ type copiesWait struct {
 	printer        *progressPrinter
 
 	requiredCount     int // never falls, since a tracker that restarts may know fewer nodes
+	missingCount      int
 	holders           []string
 	pending           atomic.Pointer[string] // describes what the wait is for
 	hasPrintedPending bool
@@ -64,17 +66,21 @@ func (w *copiesWait) run(ctx context.Context, trackers snapshotWatcher) ([]strin
 func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
 	var others []*fleetstatus.NodeStatus
 	w.holders = []string{}
+	holdingHosts, knownHosts := map[string]bool{}, map[string]bool{}
 	for index := range snapshot.Nodes {
 		switch node := &snapshot.Nodes[index]; {
 		case node.IsDuplicate:
 		case node.IsConfirmed && node.IsReachable && node.Report.HoldsRelease(w.rollout.Release.ManifestDigest):
 			w.holders = append(w.holders, node.Name)
+			holdingHosts[identifyHost(node)], knownHosts[identifyHost(node)] = true, true
 		case node.IsOrigin || node.IsSubscribed(w.rollout.Channel):
-			others = append(others, node)
+			others, knownHosts[identifyHost(node)] = append(others, node), true
 		}
 	}
 	w.requiredCount = cmp.Or(w.requestedCount, max(w.requiredCount, min(len(w.holders)+len(others), defaultCopyCount), 1))
-	if len(w.holders) >= w.requiredCount {
+	// An origin and an agent on one host may share a disk, so they count once if the fleet has other hosts.
+	w.missingCount = max(w.requiredCount-len(w.holders), min(w.requiredCount, len(knownHosts))-len(holdingHosts))
+	if w.missingCount <= 0 {
 		return true, nil
 	}
 	progress, err := w.rollout.measureProgress(snapshot)
@@ -89,9 +95,19 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 	return false, nil
 }
 
+// identifyHost returns the host of the node's address. A fleet on loopback addresses is a
+// trial, in which each node stands for a machine.
+func identifyHost(node *fleetstatus.NodeStatus) string {
+	host, _, _ := net.SplitHostPort(node.Address)
+	if address := net.ParseIP(host); host == "" || address.IsLoopback() {
+		return "node " + node.Name
+	}
+	return host
+}
+
 // describePending returns, for example, "1 of 2 copies (--copies sets the number), nearest from a (downloading, 12%)".
 func (w *copiesWait) describePending(progress *rolloutProgress, others []*fleetstatus.NodeStatus) string {
-	count := fmt.Sprintf("%d of %d copies (--copies sets the number)", w.requiredCount-len(w.holders), w.requiredCount)
+	count := fmt.Sprintf("%d of %d copies (--copies sets the number)", w.missingCount, w.requiredCount)
 	if len(w.holders)+len(others) < w.requiredCount {
 		return fmt.Sprintf("%s: the fleet knows only %s for channel %q", count, fleetstatus.FormatCount(len(w.holders)+len(others), "node"), w.rollout.Channel)
 	}
@@ -103,5 +119,5 @@ func (w *copiesWait) describePending(progress *rolloutProgress, others []*fleets
 		return described.GetFraction()
 	}
 	slices.SortStableFunc(others, func(a, b *fleetstatus.NodeStatus) int { return cmp.Compare(getRank(b), getRank(a)) })
-	return count + ", nearest from " + progress.describeServers(others[:w.requiredCount-len(w.holders)], statusNameCount)
+	return count + ", nearest from " + progress.describeServers(others[:w.missingCount], statusNameCount)
 }

@@ -1,0 +1,68 @@
+package operator
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/record"
+)
+
+func withHost(host string) fleetstatustest.Option {
+	return func(node *fleetstatus.NodeStatus) { node.Address = host + ":7071" }
+}
+
+func newCopiesWait(release *record.Release, requestedCount int) *copiesWait {
+	rollout := &Rollout{Channel: record.DefaultChannel, Release: *release, position: release.Position}
+	return &copiesWait{rollout: rollout, requestedCount: requestedCount, printer: newProgressPrinter(io.Discard)}
+}
+
+func TestCopiesWaitCountsConfirmedHoldersOnDistinctHosts(t *testing.T) {
+	release := fleetstatustest.NewRelease("v1", 1)
+	sealed, downloading := fleetstatustest.WithSealed(release), fleetstatustest.WithDownload(release, 500_000, 0)
+	newServers := func(options ...[]fleetstatustest.Option) (servers []fleetstatus.NodeStatus) {
+		for index, server := range options {
+			servers = append(servers, fleetstatustest.NewServer(string(rune('a'+index)), server...))
+		}
+		return servers
+	}
+	type options = []fleetstatustest.Option
+	originHost, otherHost := withHost("10.0.0.1"), withHost("10.0.0.2")
+	for name, test := range map[string]struct {
+		servers         []fleetstatus.NodeStatus
+		requestedCount  int
+		expectedPending string // empty if the wait is done
+	}{
+		"no second node":       {},
+		"no subscriber":        {servers: newServers(options{otherHost, fleetstatustest.WithChannel("other")})},
+		"second holder":        {servers: newServers(options{otherHost, sealed})},
+		"incomplete":           {servers: newServers(options{otherHost, downloading}), expectedPending: "nearest from a (downloading, 50%)"},
+		"unconfirmed":          {servers: newServers(options{otherHost, sealed, fleetstatustest.WithConfirmation(false)}), expectedPending: "1 of 2 copies"},
+		"silent":               {servers: newServers(options{otherHost, sealed, fleetstatustest.WithSilence(time.Minute)}), expectedPending: "a (unreachable"},
+		"only one host":        {servers: newServers(options{originHost, sealed})},
+		"on the origin's host": {servers: newServers(options{originHost, sealed}, options{otherHost, downloading}), expectedPending: "nearest from b"},
+		"too few nodes":        {servers: newServers(options{otherHost, sealed}), requestedCount: 3, expectedPending: "knows only 2 nodes"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := append([]fleetstatus.NodeStatus{fleetstatustest.NewOrigin("origin", originHost, sealed)}, test.servers...)
+			wait := newCopiesWait(release, test.requestedCount)
+			isDone, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: release}, nodes...))
+			require.NoError(t, err)
+			require.Equal(t, test.expectedPending == "", isDone)
+			if !isDone {
+				require.Contains(t, *wait.pending.Load(), test.expectedPending)
+			}
+		})
+	}
+}
+
+func TestCopiesWaitFailsOnceReleaseIsSuperseded(t *testing.T) {
+	release := fleetstatustest.NewRelease("v1", 1)
+	_, err := newCopiesWait(release, 0).handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: fleetstatustest.NewRelease("v2", 2)},
+		fleetstatustest.NewOrigin("origin", fleetstatustest.WithSealed(release)), fleetstatustest.NewServer("a")))
+	require.ErrorIs(t, err, ErrSuperseded)
+}
