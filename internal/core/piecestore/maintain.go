@@ -24,31 +24,36 @@ const (
 	scrubAge = time.Hour
 )
 
-// Run syncs, checks and trims packs until ctx ends, and syncs once more. It hashes old
-// packs at scrubBytesPerSecond, unless that is zero.
+// Run syncs, checks and trims packs until ctx ends. It hashes old packs
+// at scrubBytesPerSecond, unless that is zero.
 func (s *Store) Run(ctx context.Context, scrubBytesPerSecond int64) {
-	var scrubber sync.WaitGroup
+	var workers sync.WaitGroup
 	if scrubBytesPerSecond > 0 {
-		scrubber.Go(func() { s.scrubPacks(ctx, scrubBytesPerSecond) })
+		workers.Go(func() { s.scrubPacks(ctx, scrubBytesPerSecond) })
 	}
+	// Each task has a goroutine, since trimming a large release takes seconds.
+	for _, task := range []func() error{s.Sync, s.CheckPacks, func() error { return s.trimPacks(ctx) }} {
+		workers.Go(func() { s.repeatTask(ctx, task) })
+	}
+	workers.Wait()
+}
+
+func (s *Store) repeatTask(ctx context.Context, task func() error) {
 	var lastError error
-	for isRunning := true; isRunning; {
-		isRunning = wakeup.Sleep(ctx, maintenanceInterval)
-		_ = s.Sync() // startSync logs a failure
-		err := errors.Join(s.CheckPacks(), s.trimPacks())
+	for wakeup.Sleep(ctx, maintenanceInterval) {
+		err := task()
 		if err != nil && lastError == nil {
 			s.options.Logger.Warn("maintenance of the piece store failed; retrying", "error", err)
 		}
 		lastError = err
 	}
-	scrubber.Wait()
 }
 
 func (s *Store) scrubPacks(ctx context.Context, bytesPerSecond int64) {
 	for wakeup.Sleep(ctx, maintenanceInterval) {
 		for _, scrubbed := range s.listSyncedPacks() {
 			var hashedBytes int64
-			_ = s.maintainPack(scrubbed, func(*pack) error { // The next pass tries again.
+			_ = s.maintainPack(scrubbed, func() error { // The next pass tries again.
 				if time.Since(scrubbed.verifiedTime) < scrubAge {
 					return nil
 				}
@@ -71,39 +76,42 @@ func (s *Store) listSyncedPacks() []*pack {
 	return packs
 }
 
-// maintainPacks calls maintain for every synced pack, and returns the first error.
-func (s *Store) maintainPacks(maintain func(*pack) error) (err error) {
-	for _, listed := range s.listSyncedPacks() {
-		err = cmp.Or(err, s.maintainPack(listed, maintain))
-	}
-	return err
-}
-
-// maintainPack calls maintain under maintenanceMutex, unless the pack has been deleted.
-func (s *Store) maintainPack(target *pack, maintain func(*pack) error) error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	s.mutex.Lock()
-	isPresent := s.packs[target.id] == target
-	s.mutex.Unlock()
-	if !isPresent {
+// maintainPack calls maintain under the pack's maintenanceMutex, unless the pack has been deleted.
+func (s *Store) maintainPack(target *pack, maintain func() error) error {
+	target.maintenanceMutex.Lock()
+	defer target.maintenanceMutex.Unlock()
+	if !s.hasPack(target) {
 		return nil
 	}
-	return maintain(target)
+	return maintain()
 }
 
-// trimPacks frees the space of removed pieces.
-func (s *Store) trimPacks() error {
-	return s.maintainPacks(func(trimmed *pack) error {
-		if !s.swapGarbageFlag(trimmed, false) {
-			return nil
-		}
-		err := s.trimPack(trimmed)
-		if err != nil {
-			s.swapGarbageFlag(trimmed, true)
-		}
-		return err
-	})
+func (s *Store) hasPack(target *pack) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.packs[target.id] == target
+}
+
+// ReclaimSpace returns once the space of every removed piece is free. Run does the same within seconds.
+func (s *Store) ReclaimSpace() error {
+	return errors.Join(s.Sync(), s.trimPacks(context.Background()))
+}
+
+// trimPacks returns the first error. It stops early, without one, if ctx ends.
+func (s *Store) trimPacks(ctx context.Context) (err error) {
+	for _, trimmed := range s.listSyncedPacks() {
+		err = cmp.Or(err, s.maintainPack(trimmed, func() error {
+			if ctx.Err() != nil || !s.swapGarbageFlag(trimmed, false) {
+				return nil
+			}
+			err := s.trimPack(trimmed)
+			if err != nil {
+				s.swapGarbageFlag(trimmed, true)
+			}
+			return err
+		}))
+	}
+	return err
 }
 
 func (s *Store) swapGarbageFlag(target *pack, hasGarbage bool) (hadGarbage bool) {
@@ -115,13 +123,13 @@ func (s *Store) swapGarbageFlag(target *pack, hasGarbage bool) (hadGarbage bool)
 
 // trimPack deletes a pack without pieces, and punches holes between the pieces of any other.
 func (s *Store) trimPack(trimmed *pack) error {
+	// The holes change the pack's version, which would hide another program's write.
+	if err := s.verifyIfChanged(trimmed); err != nil {
+		return err
+	}
 	records := s.listRecords(trimmed)
 	if len(records) == 0 {
 		return s.deletePack(trimmed)
-	}
-	// The holes change the pack's version, which would hide another program's write.
-	if info, err := os.Stat(trimmed.path); err != nil || getFileVersion(info) != trimmed.version {
-		return cmp.Or(err, errors.New(trimmed.path+" has changed, and is verified first"))
 	}
 	// After a power loss, no index may list a piece that has become a hole.
 	if err := errors.Join(removeFile(trimmed.getIndexPath()), s.syncPath(s.directory)); err != nil {

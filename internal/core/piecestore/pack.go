@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"rackswarm/internal/format/manifest"
@@ -40,9 +41,10 @@ type pack struct {
 	synced    chan struct{} // closed once syncError is set
 	syncError error
 
-	// Guarded by Store.maintenanceMutex once synced is closed.
-	version      fileVersion
-	verifiedTime time.Time // zero if this process has neither written nor hashed the pack
+	// maintenanceMutex serializes verification and trimming, and guards the next two fields once synced is closed.
+	maintenanceMutex sync.Mutex
+	version          fileVersion
+	verifiedTime     time.Time // zero if this process has neither written nor hashed the pack
 
 	// Guarded by Store.mutex.
 	entries    map[manifest.Digest]*entry

@@ -109,7 +109,8 @@ func TestPowerLossKeepsConfirmedPiecesAndClaimsNoOthers(t *testing.T) {
 	recorder.confirmStep()
 	storeRelease(t, store, second)
 	recorder.confirmStep()
-	require.NoError(t, firstView.Delete())
+	firstView.Delete()
+	require.NoError(t, store.ReclaimSpace())
 	recorder.confirmStep()
 
 	for index, point := range recorder.points {

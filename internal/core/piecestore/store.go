@@ -15,7 +15,7 @@
 // # Concurrency
 //
 // Store and View are safe for concurrent use. Store.mutex is never held during disk I/O.
-// The lock order is Store.writerSlots, Store.maintenanceMutex, Store.mutex.
+// The lock order is Store.writerSlots, pack.maintenanceMutex, Store.mutex.
 package piecestore
 
 import (
@@ -57,11 +57,9 @@ type Store struct {
 	directory string
 	options   Options
 
-	writerSlots *semaphore.Weighted // bounds the packs that are being appended to
-	syncSlots   *semaphore.Weighted // bounds the packs that are being synced
-	// maintenanceMutex serializes the verification and trimming of synced packs.
-	maintenanceMutex sync.Mutex
-	documentMutex    sync.Mutex // serializes SaveDocument
+	writerSlots   *semaphore.Weighted // bounds the packs that are being appended to
+	syncSlots     *semaphore.Weighted // bounds the packs that are being synced
+	documentMutex sync.Mutex          // serializes SaveDocument
 
 	mutex        sync.Mutex
 	entries      map[manifest.Digest]*entry // the stored pieces, and those that a view refers to

@@ -31,7 +31,8 @@ func TestSpaceFollowsNewPieces(t *testing.T) {
 	require.EqualValues(t, 9*testPieceSize, store.GetUsage().StoredBytes)
 
 	allocatedBytes := measureAllocatedBytes(t, directory)
-	require.NoError(t, firstView.Delete())
+	firstView.Delete()
+	require.NoError(t, store.ReclaimSpace())
 	require.EqualValues(t, 6*testPieceSize, store.GetUsage().StoredBytes)
 	require.Less(t, measureAllocatedBytes(t, directory), allocatedBytes-2*testPieceSize)
 	require.True(t, fixView.GetProgress().IsDurable())
@@ -39,9 +40,8 @@ func TestSpaceFollowsNewPieces(t *testing.T) {
 
 	reopened := openStore(t, directory, Options{})
 	require.Equal(t, []int{1, 2, 3}, reopened.OpenRelease(first.Manifest, nil).ListMissingPieces(0))
-	removedCount, err := reopened.RemoveUnreferenced()
-	require.NoError(t, err)
-	require.Equal(t, 3, removedCount)
+	require.Equal(t, 3, reopened.RemoveUnreferenced())
+	require.NoError(t, reopened.ReclaimSpace())
 	require.Len(t, listFiles(t, directory, packExtension), 1)
 }
 
@@ -74,7 +74,7 @@ func TestConcurrentWritersStoreEachPieceOnce(t *testing.T) {
 			for index := range release.pieces {
 				err = errors.Join(err, release.writePiece(view, index))
 			}
-			return errors.Join(err, store.Sync(), store.trimPacks())
+			return errors.Join(err, store.ReclaimSpace())
 		})
 	}
 	require.NoError(t, writers.Wait())
@@ -157,7 +157,8 @@ func TestLostIndexCostsNoPiece(t *testing.T) {
 	store := openStore(t, directory, Options{})
 	evicted := storeRelease(t, store, newTestRelease(1, 2, 3, 4))
 	storeRelease(t, store, kept)
-	require.NoError(t, evicted.Delete())
+	evicted.Delete()
+	require.NoError(t, store.ReclaimSpace())
 	for _, damage := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 30) }} {
 		require.NoError(t, damage(listFiles(t, directory, indexExtension)[0]))
 		view := openStore(t, directory, Options{}).OpenRelease(kept.Manifest, nil)

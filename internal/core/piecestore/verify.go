@@ -1,6 +1,7 @@
 package piecestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -144,13 +145,22 @@ func readChunks(content []byte, readAt func(chunk []byte, offset int64) error) e
 }
 
 // CheckPacks hashes every pack that another program has changed or deleted. It costs one stat per pack.
-func (s *Store) CheckPacks() error {
+func (s *Store) CheckPacks() (err error) {
 	if _, err := os.Stat(s.directory); errors.Is(err, fs.ErrNotExist) {
 		if err := s.createDirectory(); err != nil {
 			return err
 		}
 	}
-	return s.maintainPacks(s.verifyIfChanged)
+	for _, checked := range s.listSyncedPacks() {
+		// A pack that is being trimmed or scrubbed is checked by that.
+		if checked.maintenanceMutex.TryLock() {
+			if s.hasPack(checked) {
+				err = cmp.Or(err, s.verifyIfChanged(checked))
+			}
+			checked.maintenanceMutex.Unlock()
+		}
+	}
+	return err
 }
 
 func (s *Store) verifyIfChanged(checked *pack) error {

@@ -167,11 +167,8 @@ func (v *View) findPiece(index int) (*entry, location, error) {
 // Close ends the protection of the view's pieces. They stay until Store.RemoveUnreferenced.
 func (v *View) Close() { v.detachEntries(false) }
 
-// Delete closes the view, and frees the space of the pieces that no other view refers to.
-func (v *View) Delete() error {
-	v.detachEntries(true)
-	return v.store.trimPacks()
-}
+// Delete closes the view, and removes the pieces that no other view refers to.
+func (v *View) Delete() { v.detachEntries(true) }
 
 func (v *View) detachEntries(removesPieces bool) {
 	v.store.mutex.Lock()
@@ -191,15 +188,15 @@ func (v *View) detachEntries(removesPieces bool) {
 	v.changed.ClearAll()
 }
 
-// RemoveUnreferenced frees the space of every piece that no view refers to.
-func (s *Store) RemoveUnreferenced() (removedCount int, err error) {
+// RemoveUnreferenced removes every piece that no view refers to.
+func (s *Store) RemoveUnreferenced() (removedCount int) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, candidate := range s.entries {
 		if len(candidate.references) == 0 {
 			s.removePiece(candidate)
 			removedCount++
 		}
 	}
-	s.mutex.Unlock()
-	return removedCount, s.trimPacks()
+	return removedCount
 }

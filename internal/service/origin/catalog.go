@@ -145,8 +145,8 @@ func (c *catalog) applyRetention() error {
 		}
 	}
 	c.swept = retained
-	_, removeErr := c.pieces.RemoveUnreferenced()
-	return errors.Join(err, removeErr)
+	c.pieces.RemoveUnreferenced()
+	return err
 }
 
 // listDeletable omits a release whose content is being published again, since that upload may have saved its manifest.
@@ -161,7 +161,8 @@ func (c *catalog) deleteRelease(digest manifest.Digest, reason string) error {
 	delete(views, digest)
 	c.views.Store(&views)
 	c.config.Logger.Info("deleting release", "release_digest", digest.String(), "reason", reason)
-	return errors.Join(c.pieces.RemoveDocument(digest), deleted.Delete())
+	deleted.Delete()
+	return c.pieces.RemoveDocument(digest)
 }
 
 // saveDocument returns once encoded is durable.
@@ -178,9 +179,14 @@ func (c *catalog) saveDocument(encoded []byte) error {
 func (c *catalog) writeWithEviction(write func() error) error {
 	for {
 		evictionCount := c.evictionCount.Load()
-		if err := write(); !durable.IsOutOfSpace(err) || !c.evictOnce(evictionCount) {
-			return err
+		err := write()
+		// What is removed already may suffice.
+		if durable.IsOutOfSpace(err) && c.pieces.ReclaimSpace() == nil {
+			if err = write(); durable.IsOutOfSpace(err) && c.evictOnce(evictionCount) {
+				continue
+			}
 		}
+		return err
 	}
 }
 
@@ -196,17 +202,15 @@ func (c *catalog) evictOnce(evictionCount int64) bool {
 	if current.isUncertain || !wakeup.IsClosed(c.config.CaughtUp) {
 		return false
 	}
-	removedCount, err := c.pieces.RemoveUnreferenced()
-	if err == nil && removedCount == 0 {
+	if c.pieces.RemoveUnreferenced() == 0 {
 		digest, isFound := current.selectEviction(c.listDeletable())
 		if !isFound {
 			return false
 		}
-		err = c.deleteRelease(digest, "a newer release needs its space")
-	}
-	if err != nil {
-		c.config.Logger.Warn("eviction failed", "error", err)
-		return false
+		if err := c.deleteRelease(digest, "a newer release needs its space"); err != nil {
+			c.config.Logger.Warn("eviction failed", "error", err)
+			return false
+		}
 	}
 	c.evictionCount.Add(1)
 	c.wake.Notify()

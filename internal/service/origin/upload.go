@@ -151,6 +151,9 @@ func (u *draftUpload) checkSpace() error {
 	if progress := u.view.GetProgress(); err != nil || progress.KnownBytes-progress.HeldBytes <= freeBytes {
 		return err
 	}
+	if err := u.origin.pieces.ReclaimSpace(); err != nil {
+		return err
+	}
 	// Pieces that are written between the two measurements count as available twice, never as missing twice.
 	availableBytes := u.origin.catalog.measureAvailableBytes(u.view)
 	if _, missingBytes := u.origin.pieces.MeasureViews(u.view); missingBytes > availableBytes {
