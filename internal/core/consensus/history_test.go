@@ -55,7 +55,9 @@ type history struct {
 
 	commands  []*command
 	isStopped bool
-	backups   map[*simulatedTracker]disk
+	// quietUntil suspends the random faults while a targeted one has its effect.
+	quietUntil time.Duration
+	backups    map[*simulatedTracker]disk
 	// lostDisks holds the trackers that have not caught up since they lost their disks.
 	lostDisks map[*simulatedTracker]bool
 }
@@ -164,8 +166,11 @@ func (h *history) injectFault() {
 		return
 	}
 	h.schedule(h.drawDuration(5*time.Second), h.injectFault)
+	if h.now < h.quietUntil {
+		return
+	}
 	tracker, duration := pickRandom(h.world, h.trackers), h.drawDuration(8*time.Second)
-	switch h.random.IntN(13) {
+	switch h.random.IntN(16) {
 	case 0, 1:
 		h.restartTracker(tracker, duration)
 	case 2:
@@ -185,13 +190,62 @@ func (h *history) injectFault() {
 			server.isDown = true
 			h.schedule(duration, func() { h.startServer(server) })
 		}
-	case 12:
-		tracker.writeTime = 4 * time.Second
-		h.schedule(duration, func() { tracker.writeTime = 50 * time.Millisecond })
 	case 11:
 		tracker.ledger.isFull = true
 		h.schedule(duration, func() { tracker.ledger.isFull = false })
+	case 12:
+		tracker.writeTime = 4 * time.Second
+		h.schedule(duration, func() { tracker.writeTime = 50 * time.Millisecond })
+	default:
+		h.prepareTargetedFault()
 	}
+}
+
+// prepareTargetedFault aims at the moment that random faults rarely hit: a record is committed
+// by a bare majority, and only one tracker knows that. The fault cuts that tracker off, and
+// takes the memory or the disks of the others. The trackers that have missed the record return.
+func (h *history) prepareTargetedFault() {
+	for _, server := range h.servers {
+		server.side = 0
+	}
+	members := h.getNewestCommitted().State.Trackers.Addresses
+	for _, tracker := range h.trackers {
+		tracker.side = 0
+	}
+	for _, index := range h.random.Perm(len(members))[:(len(members)-1)/2] {
+		h.findTracker(members[index]).side = 1
+	}
+	h.partitionBySide()
+	h.quietUntil = h.now + 15*time.Second
+	h.onCommit = func(ledger *memoryLedger) {
+		if h.onCommit = nil; !h.isStopped {
+			h.schedule(0, func() { h.isolateCommitter(ledger) })
+		}
+	}
+}
+
+func (h *history) isolateCommitter(ledger *memoryLedger) {
+	h.partitionBySide()
+	areServersDown := h.random.IntN(3) == 0
+	for _, tracker := range h.trackers {
+		hasMissedRecord := tracker.side == 1
+		switch tracker.side = 0; {
+		case &tracker.ledger == ledger:
+			tracker.side = 1
+		case hasMissedRecord && h.random.IntN(2) == 0:
+		case !hasMissedRecord && h.random.IntN(2) == 0:
+			h.loseDisks(time.Second, tracker)
+		default:
+			h.restartTracker(tracker, time.Second)
+		}
+	}
+	for _, server := range h.servers {
+		if areServersDown {
+			server.side = 2
+		}
+	}
+	h.quietUntil = h.now + 8*time.Second
+	h.schedule(8*time.Second, h.healNetwork)
 }
 
 func (h *history) restartTracker(tracker *simulatedTracker, downtime time.Duration) {

@@ -40,6 +40,8 @@ type world struct {
 	records  map[string]*record.Record // every signed record, by envelope
 	// children holds the committed child of each record.
 	children map[record.Digest]*record.Record
+	// onCommit, if set, is called when a ledger is the first to store a record.
+	onCommit func(*memoryLedger)
 
 	oneWayDelay, maxJitter time.Duration
 	lossRate               float64
@@ -113,7 +115,11 @@ func (l *memoryLedger) Accept(envelope []byte) (bool, error) {
 	if sibling := l.world.children[accepted.State.ParentDigest]; sibling != nil && sibling != accepted {
 		l.world.t.Fatalf("at %s, %s and %s are both committed", l.world.now, sibling.Envelope, accepted.Envelope)
 	}
+	isFirst := l.world.children[accepted.State.ParentDigest] == nil
 	l.world.children[accepted.State.ParentDigest], l.history = accepted, append(slices.Clip(l.history), accepted)
+	if isFirst && l.world.onCommit != nil {
+		l.world.onCommit(l)
+	}
 	return true, nil
 }
 
@@ -201,10 +207,14 @@ func (w *world) repeatOn(target *host, interval time.Duration, run func()) {
 	})
 }
 
-// sendPacket may lose or reorder.
+// sendPacket may lose or reorder. A partition also drops the packets in flight.
 func (w *world) sendPacket(from, to *host, deliver func()) {
 	if !w.isCut(from, to) && w.random.Float64() >= w.lossRate {
-		w.scheduleOn(to, w.oneWayDelay+w.drawDuration(w.maxJitter), deliver)
+		w.scheduleOn(to, w.oneWayDelay+w.drawDuration(w.maxJitter), func() {
+			if !w.isCut(from, to) {
+				deliver()
+			}
+		})
 	}
 }
 
