@@ -62,7 +62,10 @@ func (f operatorFlags) changeLimits(ctx context.Context, environment *environmen
 	if limits.IsPaused {
 		transfers = "paused"
 	}
-	_, err = fmt.Fprintf(environment.stdout, "Transfers:    %s\nRack ingress: %s\nRack egress:  %s\nSite link:    %s\n", transfers,
+	text := fmt.Sprintf("Transfers:    %s\nRack ingress: %s\nRack egress:  %s\nSite link:    %s\n", transfers,
 		bitRate(limits.RackIngressBitsPerSecond), bitRate(limits.RackEgressBitsPerSecond), bitRate(limits.SiteLinkBitsPerSecond))
-	return err
+	return environment.printResult(text, map[string]any{
+		"is_paused": limits.IsPaused, "site_link_bits_per_second": limits.SiteLinkBitsPerSecond,
+		"rack_ingress_bits_per_second": limits.RackIngressBitsPerSecond, "rack_egress_bits_per_second": limits.RackEgressBitsPerSecond,
+	})
 }

@@ -19,6 +19,5 @@ func (c *removeNodeCommand) Run(ctx context.Context, environment *environment) e
 	if err := client.RemoveNode(ctx, c.NodeName); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(environment.stdout, "Removed node %q.\n", c.NodeName)
-	return err
+	return environment.printResult(fmt.Sprintf("Removed node %q.\n", c.NodeName), map[string]any{"node_name": c.NodeName})
 }

@@ -39,6 +39,6 @@ func (c *certificateRevokeCommand) Run(ctx context.Context, environment *environ
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(environment.stdout, "Revoked in record %s. Revoked certificates in total: %d.\n", issued.State.Position, len(issued.RevokedSerials))
-	return nil
+	text := fmt.Sprintf("Revoked in record %s. Revoked certificates in total: %d.\n", issued.State.Position, len(issued.RevokedSerials))
+	return environment.printResult(text, map[string]any{"revoked_serials": issued.RevokedSerials})
 }

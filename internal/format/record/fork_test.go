@@ -55,7 +55,7 @@ func TestAnotherHistoryIsRefusedUntilTheNextEpoch(t *testing.T) {
 	}
 }
 
-func TestAddAncestorFillsGapsOnlyWithParents(t *testing.T) {
+func TestAddAncestorFillsGapsExceptWithACompetitor(t *testing.T) {
 	fleet, directory := credentialstest.NewFleet(t), t.TempDir()
 	chain := []*Record{signAt(t, fleet.Operator, 1), signAt(t, fleet.Operator, 100)}
 	for range 3 {
@@ -70,7 +70,29 @@ func TestAddAncestorFillsGapsOnlyWithParents(t *testing.T) {
 
 	competitor := signChild(t, fleet, chain[2])
 	for _, ancestor := range []*Record{competitor, chain[3], chain[2], chain[1], chain[0]} {
-		require.NoError(t, ledger.AddAncestor(ancestor.Envelope))
+		require.NoError(t, ledger.AddAncestors(t.Context(), [][]byte{ancestor.Envelope}))
 	}
 	require.Equal(t, chain, openLedger(t, directory, fleet.Node).ListHistory())
+}
+
+func TestAcceptHistoryRefusesTheDescendantsOfACompetitor(t *testing.T) {
+	fleet := credentialstest.NewFleet(t)
+	root := signChild(t, fleet, nil)
+	own, tip := signChild(t, fleet, root), root
+	var envelopes [][]byte
+	for range 4 {
+		tip = signChild(t, fleet, tip)
+		envelopes = append(envelopes, tip.Envelope)
+	}
+	forked := openLedger(t, t.TempDir(), fleet.Node)
+	requireAccept(t, forked, own, true)
+	_, err := forked.AcceptHistory(envelopes)
+	require.ErrorIs(t, err, ErrForked)
+	require.Equal(t, []*Record{own, tip}, []*Record{forked.GetNewest(), forked.GetCompetitor()})
+
+	empty := openLedger(t, t.TempDir(), fleet.Node)
+	ancestors, err := empty.AcceptHistory(envelopes)
+	require.NoError(t, err)
+	require.Equal(t, []*Record{tip}, empty.ListHistory())
+	require.Equal(t, [][]byte{envelopes[2], envelopes[1], envelopes[0]}, ancestors)
 }

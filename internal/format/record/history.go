@@ -1,6 +1,8 @@
 package record
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"rackswarm/internal/support/durable"
@@ -31,9 +33,48 @@ func (l *Ledger) FindGap() (position Position, hasGap bool) {
 	return Position{}, false
 }
 
-// AddAncestor adds a record below the newest to the history, if it is the parent of
-// one there. A record from before the fleet had a tracker group needs no child, since none named its parent.
-func (l *Ledger) AddAncestor(envelope []byte) error {
+// AcceptHistory is Accept for the last of envelopes, which are in ascending order, unless
+// any of them is of another history. It returns the others, for AddAncestors, newest first.
+func (l *Ledger) AcceptHistory(envelopes [][]byte) (ancestors [][]byte, err error) {
+	if len(envelopes) == 0 {
+		return nil, nil
+	}
+	var forkError error
+	for _, envelope := range envelopes {
+		candidate, err := Verify(l.trusted, envelope)
+		if err != nil {
+			return nil, err
+		}
+		l.acceptMutex.Lock()
+		forkError = cmp.Or(l.detectFork(candidate), forkError)
+		// A descendant of a refused record is refused, although it may prove nothing by itself.
+		if found := l.getFork(); forkError != nil && found != nil && candidate.State.Position.hasEpochOf(found.competitor.State.Position) {
+			l.fork.Store(&fork{found.stored, SelectNewer(found.competitor, candidate)})
+		} else {
+			forkError = nil // a new epoch
+		}
+		l.acceptMutex.Unlock()
+	}
+	if forkError != nil {
+		return nil, forkError
+	}
+	ancestors = slices.Clone(envelopes[:len(envelopes)-1])
+	slices.Reverse(ancestors)
+	_, err = l.Accept(envelopes[len(envelopes)-1])
+	return ancestors, err
+}
+
+// AddAncestors adds records below the newest to the history, except those that conflict with one there.
+func (l *Ledger) AddAncestors(ctx context.Context, envelopes [][]byte) error {
+	for _, envelope := range envelopes {
+		if err := cmp.Or(l.addAncestor(envelope), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) addAncestor(envelope []byte) error {
 	ancestor, err := Verify(l.trusted, envelope)
 	if err != nil {
 		return err
@@ -42,12 +83,10 @@ func (l *Ledger) AddAncestor(envelope []byte) error {
 	defer l.acceptMutex.Unlock()
 	snapshot := l.snapshot.Load()
 	index, isPresent := slices.BinarySearchFunc(snapshot.history, ancestor, ComparePositions)
-	if isPresent || index == len(snapshot.history) {
+	if isPresent || index == len(snapshot.history) || findFork(snapshot.history, ancestor) != nil {
 		return nil
 	}
-	if isParent := snapshot.history[index].State.ParentDigest == ancestor.Digest; !isParent && (ancestor.State.Trackers.ID != 0 || findFork(snapshot.history, ancestor) != nil) {
-		return nil
-	}
+	l.trusted.Revoke(ancestor.State.Position.Generation, ancestor.RevokedSerials)
 	if err := durable.WriteFile(l.buildPath(ancestor), ancestor.Envelope, recordFileMode); err != nil {
 		return err
 	}

@@ -146,6 +146,9 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 		}
 	}
 	require.NoError(f.t, f.handleMessage(peer.session, response, time.Now()))
+	for len(f.histories) > 0 {
+		require.NoError(f.t, f.ledger.AddAncestors(f.t.Context(), <-f.histories))
+	}
 }
 
 // submit signs and accepts state as the next record.

@@ -165,12 +165,7 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	if err := fleetstatus.ValidateDetails(message.GetDetails()); err != nil {
 		return err
 	}
-	for _, envelope := range message.GetEnvelopes() {
-		if _, err := t.ledger.Accept(envelope); err != nil && !errors.Is(err, record.ErrForked) { // the group reports a fork
-			t.logger.Warn("record from node not accepted", "node_name", current.member.Name, "error", err)
-			break
-		}
-	}
+	t.acceptRecords(current, message.GetEnvelopes())
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -57,6 +57,7 @@ type Tracker struct {
 	reports      *reportStore
 	attempts     *activation.AttemptLog
 
+	histories         chan [][]byte // older records from nodes, newest first
 	reconcileRequests wakeup.Signal
 	caughtUp          chan struct{} // closed by reconcile
 	saveMutex         sync.Mutex    // orders the writes of filePath; taken before mutex
@@ -84,6 +85,7 @@ func New(config Config) (*Tracker, error) {
 		refusalLog:        rate.Sometimes{Interval: refusalLogInterval},
 		reports:           openReportStore(config.StateDirectory, config.Logger),
 		counters:          newCounters(),
+		histories:         make(chan [][]byte, maxQueuedHistoryCount),
 		reconcileRequests: wakeup.NewSignal(),
 		caughtUp:          make(chan struct{}),
 		startedAt:         time.Now(),
@@ -119,6 +121,7 @@ func (t *Tracker) Register(server *transport.Server) {
 func (t *Tracker) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { t.group.Run(ctx) })
+	workers.Go(func() { t.storeHistories(ctx) })
 	workers.Go(func() { t.runReconciler(ctx) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })

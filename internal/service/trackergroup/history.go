@@ -29,11 +29,8 @@ func (g *Group) copyHistory(ctx context.Context, member *link) {
 			continue
 		}
 		askedPosition = position
-		for _, envelope := range history.GetEnvelopes() {
-			if err := ledger.AddAncestor(envelope); err != nil {
-				g.config.Logger.Debug("history not copied", "address", member.address, "error", err)
-				break
-			}
+		if err := ledger.AddAncestors(ctx, history.GetEnvelopes()); err != nil {
+			g.config.Logger.Debug("history not copied", "address", member.address, "error", err)
 		}
 	}
 }
