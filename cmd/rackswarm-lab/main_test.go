@@ -116,6 +116,15 @@ func TestScenarioKeepsPromises(t *testing.T) {
 	}
 }
 
+func TestDeltaReleaseKeepsPromisesUnderFaults(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"faults/combined", "faults/origin-lost", "faults/peer-wrong-bytes"} {
+		t.Run(name, func(t *testing.T) {
+			require.NotEmpty(t, runLab(t, name, "--set", "release.delta=true", "--size", "16MB").Measurements)
+		})
+	}
+}
+
 func TestInterruptRemovesProcessesAndFiles(t *testing.T) {
 	command, dataDirectory := prepareLab(t, "quick", "--uplink-rate", "1Mbit")
 	stderr, err := command.StderrPipe()

@@ -68,6 +68,9 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 		}
 	}
 	loaded.Name, loaded.Profile = name, profile
+	if loaded.Release.IsDelta && len(loaded.Steps) > 0 {
+		loaded.convertToDelta()
+	}
 	for index, next := range loaded.Steps[min(1, len(loaded.Steps)):] {
 		// With two copies, publish returns only at the end of the rollout, which is too late for a fault.
 		if step := &loaded.Steps[index]; step.Action == "publish" && (next.Action != "wait" || next.Release != step.Release) {

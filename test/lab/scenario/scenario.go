@@ -82,6 +82,8 @@ type Release struct {
 	WeightFiles int `toml:"weight_files" json:"weight_files,omitempty"`
 	// IsCold drops the source and the nodes' files from the page cache before each publication.
 	IsCold bool `toml:"cold" json:"cold,omitempty"`
+	// IsDelta runs the steps on fine-tunes of a release that every node already holds.
+	IsDelta bool `toml:"delta" json:"delta,omitempty"`
 }
 
 // Channel describes a channel beside the default one. It has one release, of the same name.
