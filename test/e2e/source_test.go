@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ func TestPublishNeverSendsTheFleetsKeys(t *testing.T) {
 	fleet := StartFleet(t, 1)
 	credentialsDirectory := filepath.Join(fleet.directory, "credentials")
 	fleet.Run("publish", credentialsDirectory, "--name", "keys", "--allow-incomplete").RequireFailure(t, 1, "private key of this fleet", "--exclude")
+	backupDirectory := t.TempDir()
+	require.NoError(t, exec.CommandContext(t.Context(), "tar", "-czf", filepath.Join(backupDirectory, "fleet.tgz"), "-C", credentialsDirectory, ".").Run())
+	fleet.Run("publish", backupDirectory, "--name", "backup").RequireFailure(t, 1, `"fleet.tgz"`, "private key of this fleet")
 
 	var keyLines [][]byte
 	for _, path := range []string{"operator/authority.key", "operator/identity.pem", "node/identity.pem"} {

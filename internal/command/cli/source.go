@@ -29,7 +29,7 @@ func (f sourceFlags) buildListOptions(credentialsDirectory string) (chunking.Lis
 	if err != nil {
 		return chunking.ListOptions{}, err
 	}
-	return chunking.ListOptions{Excludes: f.Exclude, AllowsIncomplete: f.AllowIncomplete, CheckRead: scanner.CheckRead}, nil
+	return chunking.ListOptions{Excludes: f.Exclude, AllowsIncomplete: f.AllowIncomplete, CheckRead: scanner.CheckRead, CheckFile: scanner.CheckEncoded}, nil
 }
 
 // explainSourceError adds the remedy to a refusal of the source.

@@ -1,6 +1,8 @@
 package chunking
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,23 +22,31 @@ var ErrIncomplete = errors.New("the source is incomplete")
 // maxReportedDefectCount limits the length of an error message.
 const maxReportedDefectCount = 10
 
+// minModelSize is the size of a safetensors file without tensors. Every other format needs more.
+const minModelSize = 10
+
 var (
-	// downloadSuffixes are those of huggingface_hub, browsers, aria2, rclone, gsutil and WinSCP.
-	downloadSuffixes = []string{".incomplete", ".part", ".partial", ".crdownload", ".aria2", ".gstmp", ".filepart"}
-	modelExtensions  = []string{".safetensors", ".gguf", ".onnx", ".nemo", ".pt", ".ckpt", ".npz"}
+	// downloadName matches those of huggingface_hub, browsers, aria2, rclone, gsutil, WinSCP, qBittorrent and AzCopy.
+	downloadName = regexp.MustCompile(`(?i)\.(incomplete|part|partial|(cr|op)?download|aria2|gstmp|filepart|!qb)$|\.download/|(^|/)\.azDownload-`)
+	// modelExtensions are those of model formats that start with a header.
+	modelExtensions = []string{".safetensors", ".gguf", ".onnx", ".nemo", ".pt", ".pth", ".ckpt", ".npz", ".npy", ".plan", ".engine", ".h5", ".keras", ".tflite"}
+	// genericModelName matches model files whose extension other files have too.
+	genericModelName = regexp.MustCompile(`(?i)(model|weights|ggml)[^/]*\.(bin|pb|msgpack)$`)
 
 	lfsPointer   = regexp.MustCompile(`^version https://(git-lfs|hawser)\.github\.com/spec/v1\r?\n(ext-.*\n)*oid `)
 	annexPointer = regexp.MustCompile(`^/annex/objects/\S+\s*$`)
 	htmlPage     = regexp.MustCompile(`(?i)^\s*<(!doctype html|html|\?xml)`)
-	ggufShard    = regexp.MustCompile(`(?s)^(.*)-(\d{5})-of-(\d{5})\.gguf$`)
+	// errorResponse matches the body that curl saves without --fail or --location.
+	errorResponse = regexp.MustCompile(`(?i)^[[:print:]\s]*(error|not found|denied|invalid|unauthori[sz]ed|forbidden|restricted|redirect)[[:print:]\s]*$`)
+	shardName     = regexp.MustCompile(`(?s)^(.*)-(\d{5})-of-(\d{5})(\.gguf|\.safetensors|\.bin)$`)
 )
 
-// findDefect judges a file by its name and its first bytes.
+// findDefect judges a file by its name and its first bytes. Unknown content is no defect, since it may be encrypted.
 func findDefect(filePath string, prefix []byte) string {
-	extension := strings.ToLower(path.Ext(filePath))
-	isModel := slices.Contains(modelExtensions, extension)
+	hasHeader := slices.Contains(modelExtensions, strings.ToLower(path.Ext(filePath)))
+	isModel := hasHeader || genericModelName.MatchString(filePath)
 	switch {
-	case slices.Contains(downloadSuffixes, extension):
+	case downloadName.MatchString(filePath):
 		return "is an unfinished download"
 	case lfsPointer.Match(prefix):
 		return "is a Git LFS pointer, not the file itself (run git lfs pull)"
@@ -46,6 +56,14 @@ func findDefect(filePath string, prefix []byte) string {
 		return "is an empty model file"
 	case isModel && htmlPage.Match(prefix):
 		return "is a web page, not a model file"
+	case isModel && len(prefix) < prefixSize && errorResponse.Match(prefix):
+		return fmt.Sprintf("is the response %.60q, not a model file", prefix)
+	case hasHeader && len(bytes.TrimLeft(prefix, "\x00")) == 0:
+		return "has zeros in place of its header, as a preallocated download has"
+	case hasHeader && len(prefix) < minModelSize && bytes.Contains(prefix, []byte{0}):
+		return "is truncated within its header"
+	case strings.Contains(filePath, ".safetensors.index.") && isShardIndex(filePath) && len(prefix) < maxReferrerSize && !json.Valid(prefix):
+		return "is a truncated shard index"
 	}
 	return ""
 }
@@ -66,6 +84,13 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 			modelExtensionsByDirectory[directory][path.Ext(table.Path)] = true
 		}
 	}
+	isIndexed := map[string]bool{}
+	for _, inspected := range inspections {
+		for _, shardPath := range inspected.shardPaths {
+			isIndexed[shardPath] = true
+		}
+	}
+	isReported := map[string]bool{}
 	for index, table := range tables {
 		if defect := inspections[index].defect; defect != "" {
 			defects = append(defects, fmt.Sprintf("%q %s", table.Path, defect))
@@ -76,9 +101,12 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 		if isUnusedIndex(shardPaths, isPresent, modelExtensionsByDirectory[path.Dir(table.Path)]) {
 			shardPaths = nil
 		}
+		if !isIndexed[table.Path] && (table.Format != "" || table.IsSkipped) {
+			shardPaths = append(shardPaths, listAdjacentShards(table.Path, isPresent)...)
+		}
 		for _, required := range slices.Concat(shardPaths, listRequiredPaths(&table)) {
-			if !isPresent[required] {
-				isPresent[required] = true // Report it once.
+			if !isPresent[required] && !isReported[required] {
+				isReported[required] = true
 				defects = append(defects, fmt.Sprintf("%q is missing, but %q requires it", required, table.Path))
 			}
 		}
@@ -106,17 +134,24 @@ func isUnusedIndex(shardPaths []string, isPresent, isModelExtension map[string]b
 		!slices.ContainsFunc(shardPaths, func(shardPath string) bool { return isPresent[shardPath] })
 }
 
-// listRequiredPaths returns the files without which a file cannot be used:
-// ONNX external data, the adjacent shards of a GGUF model, or what DVC tracks.
-func listRequiredPaths(table *layout.Table) []string {
-	if match := ggufShard.FindStringSubmatch(table.Path); match != nil && (table.Format == layout.FormatGGUF || table.IsSkipped) {
-		number, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
-		count, _ := strconv.Atoi(match[3])
-		return []string{
-			fmt.Sprintf("%s-%05d-of-%05d.gguf", match[1], max(number-1, 1), count),
-			fmt.Sprintf("%s-%05d-of-%05d.gguf", match[1], min(number+1, count), count),
-		}
+// listAdjacentShards returns the shards before and after filePath, if its name numbers it. Numbers start at 0 or 1.
+func listAdjacentShards(filePath string, isPresent map[string]bool) []string {
+	match := shardName.FindStringSubmatch(filePath)
+	if match == nil {
+		return nil
 	}
+	number, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
+	count, _ := strconv.Atoi(match[3])
+	formatPath := func(number int) string { return fmt.Sprintf("%s-%05d-of-%s%s", match[1], number, match[3], match[4]) }
+	first := 1
+	if isPresent[formatPath(0)] {
+		first = 0
+	}
+	return []string{formatPath(max(number-1, first)), formatPath(max(number, min(number+1, first+count-1)))}
+}
+
+// listRequiredPaths returns the files without which a file cannot be used: ONNX external data, or what DVC tracks.
+func listRequiredPaths(table *layout.Table) []string {
 	if trackedPath, isPointer := strings.CutSuffix(table.Path, ".dvc"); isPointer && isModelName(trackedPath) {
 		return []string{trackedPath}
 	}

@@ -45,6 +45,16 @@ func TestCutRefusesIncompleteSource(t *testing.T) {
 		`"1.bin" is missing, but "m.bin.index.json" requires`:    {"m.bin.index.json": formatShardIndex("bin")},
 		`"1.safetensors" is missing`:                             {"m.index.json": formatShardIndex("safetensors"), "other.safetensors": smallSafetensors},
 		`"m-00002-of-00003.gguf" is missing`:                     {"m-00001-of-00003.gguf": smallGGUF, "m-00003-of-00003.gguf": smallGGUF},
+		`"m-00002-of-00002.safetensors" is missing`:              {"m-00001-of-00002.safetensors": smallSafetensors},
+		`"m.bin.download/m.bin" is an unfinished download`:       {"m.bin.download/m.bin": "x"},
+		`"model.bin" is an empty model file`:                     {"model.bin": "", "config.json": "{}"},
+		`"1/model.plan" is an empty model file`:                  {"1/model.plan": "", "config.pbtxt": "x"},
+		`"pytorch_model.bin" is a web page`:                      {"pytorch_model.bin": "<html>"},
+		`"m.safetensors" is the response "Entry not found"`:      {"m.safetensors": "Entry not found"},
+		`"m.onnx" is the response`:                               {"m.onnx": `{"error": "expired token"}`},
+		`"m.gguf" has zeros in place of its header`:              {"m.gguf": strings.Repeat("\x00", 2*prefixSize) + "x"},
+		`"m.safetensors" is truncated within its header`:         {"m.safetensors": smallSafetensors[:8]},
+		`"m.safetensors.index.json" is a truncated shard index`:  {"m.safetensors.index.json": formatShardIndex("bin")[:50]},
 	}
 	for _, format := range layouttest.Formats {
 		contents := map[string]string{}
@@ -73,6 +83,9 @@ func TestCutAcceptsCompleteSource(t *testing.T) {
 		"every shard":                          {"m.index.json": formatShardIndex("bin"), "1.bin": "x", "2.bin": "x"},
 		"the index of another format":          {"m.bin.index.json": formatShardIndex("bin"), "model.safetensors": smallSafetensors},
 		"another kind of index":                {"search.index.json": "[1]"},
+		"shards numbered from 0":               {"m-00000-of-00002.safetensors": smallSafetensors, "m-00001-of-00002.safetensors": smallSafetensors},
+		"a gap that the index has too":         {"m.index.json": `{"weight_map": {"a": "m-00002-of-00002.safetensors"}}`, "m-00002-of-00002.safetensors": smallSafetensors},
+		"raw arrays":                           {"empty.bin": "", "weights.bin": "\x00\x00\x00\x00"},
 		"every GGUF shard":                     {"m-00001-of-00002.gguf": smallGGUF, "m-00002-of-00002.gguf": smallGGUF},
 	} {
 		require.NoError(t, cutTree(t, contents, ListOptions{}, CutOptions{}), name)

@@ -2,6 +2,7 @@ package chunking
 
 import (
 	"fmt"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -11,7 +12,15 @@ import (
 
 // skippedNames are never published, at any depth. Version-control metadata can
 // hold credentials and a second copy of every file. A linked worktree's .git is a file.
-var skippedNames = []string{".git", ".hg", ".svn", ".bzr", "_darcs", ".jj", ".pijul", ".dvc", "lost+found"}
+var skippedNames = []string{".git", ".hg", ".svn", ".bzr", "_darcs", ".jj", ".pijul", ".dvc", ".sl", ".repo", "CVS", ".fslckout", "_FOSSIL_", "lost+found"}
+
+// isGitDirectory recognizes a bare repository, or a .git directory under another name, as Git does.
+func isGitDirectory(directory string) bool {
+	return !slices.ContainsFunc([]string{"/HEAD", "/objects/", "/refs/"}, func(entry string) bool {
+		_, err := os.Stat(directory + entry)
+		return err != nil
+	})
+}
 
 // ValidateExclude checks a pattern for ListOptions.Excludes. As in .gitignore, a
 // pattern without a slash matches a name at any depth, and any other a path from

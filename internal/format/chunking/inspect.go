@@ -38,6 +38,11 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 	err := parallel.RunJobs(ctx, getWorkerCount(), len(l.files), func(_, index int) error {
 		return l.readFile(index, func(reader io.ReaderAt) (err error) {
 			source := &l.files[index]
+			if l.options.CheckFile != nil {
+				if err := l.options.CheckFile(io.NewSectionReader(reader, 0, source.version.size)); err != nil {
+					return err
+				}
+			}
 			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
 			return err
 		})

@@ -25,6 +25,8 @@ type ListOptions struct {
 	// CheckRead, if set, is called with the result of every read of a source file,
 	// before the caller sees it. Its error fails the read. Calls overlap.
 	CheckRead func(file io.ReaderAt, offset int64, data []byte) error
+	// CheckFile, if set, is called once for each file before it is cut. Calls overlap.
+	CheckFile func(file *io.SectionReader) error
 }
 
 // Listing is the metadata of a source directory at one time.
@@ -134,7 +136,7 @@ func (l *Listing) addEntry(ctx context.Context, relativePath string, isSymlink b
 		l.ExcludedCounts[index]++
 		return nil
 	}
-	if slices.Contains(skippedNames, path.Base(relativePath)) {
+	if slices.Contains(skippedNames, path.Base(relativePath)) || err == nil && info.IsDir() && isGitDirectory(l.resolvePath(relativePath)) {
 		l.SkippedPaths = append(l.SkippedPaths, relativePath)
 		return nil
 	}

@@ -108,3 +108,12 @@ func TestCheckReadSeesEveryByte(t *testing.T) {
 	require.ErrorIs(t, err, errRefused)
 	require.ErrorContains(t, err, `"large"`)
 }
+
+func TestListDirectorySkipsAGitDirectoryUnderAnyName(t *testing.T) {
+	directory := writeTree(t, map[string]string{
+		"mirror/HEAD": "", "mirror/objects/a": "", "mirror/refs/a": "", "mirror/config": "token", "CVS/Root": "", "cache/refs/main": "",
+	})
+	listing, paths := listPaths(t, directory, ListOptions{})
+	require.Equal(t, []string{"CVS", "mirror"}, listing.SkippedPaths)
+	require.Equal(t, []string{"cache/refs/main"}, paths)
+}
