@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/monitoring"
 )
 
@@ -50,6 +51,9 @@ func (m nodeMetrics) Collect(metrics chan<- prometheus.Metric) {
 
 	report, statistics := m.node.getReport(), m.node.exchange.GetStatistics()
 	desired := m.node.ledger.GetNewest().GetState()
+	if len(report.Channels) == 0 { // an origin before the first publication
+		report.Channels = []fleetstatus.ChannelReport{{Name: record.DefaultChannel}}
+	}
 	for _, subscribed := range report.Channels {
 		newChannelMetric := func(name, help string, labels ...string) *prometheus.Desc {
 			return monitoring.NewChannelMetric(subscribed.Name, metricPrefix+name, help, labels...)

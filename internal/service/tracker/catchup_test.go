@@ -40,7 +40,7 @@ func TestEmptyTrackerRecoversFromOneUpload(t *testing.T) {
 		f.connect(nodes[1:]...)
 		f.advance(minCatchUpTime)
 		require.NoError(t, f.CheckReadiness())
-		fleet := f.GetStatus()
+		fleet := f.getStatus()
 		require.Equal(t, newest.State.Position, fleet.RecordPosition)
 		require.Len(t, f.ListRecords(), 2)
 		require.Len(t, fleet.Servers, 100)
@@ -62,7 +62,7 @@ func TestRestartWithCurrentDiskTransfersNoMembership(t *testing.T) {
 		f.connect(nodes[1:]...)
 		f.advance(minCatchUpTime)
 		require.Zero(t, sumOver(nodes[1:], func(peer *fakeNode) int { return peer.uploadCount + peer.receivedEntryCount }))
-		absent := f.GetStatus().Servers[0]
+		absent := f.getStatus().Servers[0]
 		require.Equal(t, fleetstatus.StateUnreachable, absent.State)
 		require.Equal(t, "v1", absent.ActiveRelease)
 	})
@@ -85,7 +85,7 @@ func TestOldTrackerNeverMovesBackwards(t *testing.T) {
 		f.restart(backup)
 		f.connect(nodes[:2]...)
 		f.advance(minCatchUpTime)
-		require.Equal(t, "v2", f.GetStatus().TargetRelease)
+		require.Equal(t, "v2", f.getStatus().TargetRelease)
 		require.Equal(t, []string{
 			"later@192.0.2.2:1 unreachable", "node-000@192.0.2.1:1000 downloading", "node-001@192.0.2.1:1001 downloading",
 		}, f.listStates())

@@ -180,7 +180,7 @@ func (f *fixture) remove(name string) trackerpb.RemoveNodeResponse_Outcome {
 // listStates returns "NAME@ADDRESS STATE" for each server.
 func (f *fixture) listStates() []string {
 	var states []string
-	for _, server := range f.GetStatus().Servers {
+	for _, server := range f.getStatus().Servers {
 		states = append(states, fmt.Sprintf("%s@%s %s", server.Name, server.Address, server.State))
 	}
 	return states

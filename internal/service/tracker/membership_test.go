@@ -45,7 +45,7 @@ func TestStoppedNodeBecomesUnreachableAndRecovers(t *testing.T) {
 		require.Equal(t, []string{"node-000@192.0.2.1:1000 idle"}, f.listStates())
 		f.advance(reconcileInterval)
 		require.Equal(t, []string{"node-000@192.0.2.1:1000 unreachable"}, f.listStates())
-		require.Equal(t, "connected, but no report for 5s", f.GetStatus().Servers[0].Reason)
+		require.Equal(t, "connected, but no report for 5s", f.getStatus().Servers[0].Reason)
 
 		stopped.isSilent = false
 		f.advance(reconcileInterval)
@@ -71,7 +71,7 @@ func TestDuplicateNameIsReportedAndNotMerged(t *testing.T) {
 		f.connect(duplicate)
 		f.advance(10 * time.Second)
 		require.Equal(t, []string{"node-000@192.0.2.1:1000 idle", "node-000@192.0.2.2:1 failed"}, f.listStates())
-		for _, server := range f.GetStatus().Servers {
+		for _, server := range f.getStatus().Servers {
 			require.Contains(t, server.Reason, "duplicate node name")
 		}
 		require.Equal(t, owner.member.Address, duplicate.settings.GetNameOwnerAddress())

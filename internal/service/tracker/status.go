@@ -20,11 +20,6 @@ func (t *Tracker) GetSnapshot() *fleetstatus.Snapshot {
 	return fleetstatus.DecodeSnapshot(t.buildSnapshot(newest, noProbe), newest.GetState(), "")
 }
 
-// GetStatus returns the status document of every server, relative to the default channel.
-func (t *Tracker) GetStatus() *fleetstatus.Fleet {
-	return t.GetSnapshot().DescribeFleet("", time.Now())
-}
-
 // ListRecords returns the retained records, oldest first.
 func (t *Tracker) ListRecords() []*record.Record { return t.ledger.ListHistory() }
 

@@ -141,7 +141,7 @@ func TestVersion1FileOpensWhole(t *testing.T) {
 		}))
 		for range 2 { // the second time from the file that this version wrote
 			f.restart(f.directory)
-			fleet := f.GetStatus()
+			fleet := f.getStatus()
 			server := fleet.Servers[0]
 			require.Equal(t, []any{"v0", position, fleetstatus.HookFailed, int64(600), int64(700)},
 				[]any{server.ActiveRelease, server.ActivePosition, server.HookState, server.VerifiedBytes, server.DownloadedBytes})
@@ -234,7 +234,7 @@ func FuzzNodeMessages(fuzz *testing.F) {
 		tracker.reconcile(time.Now().Add(maxUploadWaitTime))
 		_, err = tracker.takeMessage(opened)
 		require.NoError(t, err)
-		_, err = json.Marshal(tracker.GetStatus())
+		_, err = json.Marshal(tracker.getStatus())
 		require.NoError(t, err)
 		require.NotContains(t, fleetstatus.FormatStatus(tracker.GetSnapshot(), "", fleetstatus.TextOptions{HasProgressBars: true, ListsAllServers: true}), "\x1b")
 		registry := prometheus.NewRegistry()
@@ -242,4 +242,9 @@ func FuzzNodeMessages(fuzz *testing.F) {
 		_, err = registry.Gather()
 		require.NoError(t, err)
 	})
+}
+
+// getStatus returns the status document of every server, relative to the default channel.
+func (t *Tracker) getStatus() *fleetstatus.Fleet {
+	return t.GetSnapshot().DescribeFleet("", time.Now())
 }
