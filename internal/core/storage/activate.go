@@ -66,6 +66,9 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 // replaceSymlink points the symlink of channel at a release by one atomic rename, without syncing.
 func (s *Store) replaceSymlink(channel string, digest manifest.Digest) error {
 	path := getSymlinkPath(s.directory, channel)
+	if err := s.prepareSymlinkPath(channel); err != nil {
+		return err
+	}
 	if err := s.disk.makeDirectories(filepath.Dir(path), publicDirectoryMode); err != nil {
 		return err
 	}
@@ -74,8 +77,13 @@ func (s *Store) replaceSymlink(channel string, digest manifest.Digest) error {
 	if err == nil {
 		err = s.disk.symlink(getSymlinkTarget(digest, isNested), nextPath)
 	}
-	if durable.IsOutOfSpace(err) && s.disk.rename(s.getSpareSymlinkPath(digest, isNested), path) == nil {
-		return nil
+	if sparePath := s.getSpareSymlinkPath(digest, isNested); durable.IsOutOfSpace(err) {
+		// A hard link keeps the spare for the next switch, but on tmpfs it counts as an inode.
+		if s.disk.link(sparePath, nextPath) == nil {
+			err = nil
+		} else if s.disk.rename(sparePath, path) == nil {
+			return nil
+		}
 	}
 	if err != nil {
 		return err
@@ -107,7 +115,7 @@ func getSymlinkTarget(digest manifest.Digest, isNested bool) string {
 	return filepath.Join(releasesName, digest.String())
 }
 
-// getSpareSymlinkPath returns a symlink that can be renamed into place when no inode is free.
+// getSpareSymlinkPath returns a symlink that can be linked or renamed into place when no inode is free.
 func (d directories) getSpareSymlinkPath(digest manifest.Digest, isNested bool) string {
 	if isNested {
 		return d.getIndexPath(digest) + ".channel"

@@ -125,7 +125,11 @@ func (s *Store) removeTree(ctx context.Context, root string) (freedBytes int64, 
 // permitted to. Files that other releases share through hard links keep their seals.
 func (s *Store) removeFiles(ctx context.Context, root string, kept pathSet) (freedBytes int64, err error) {
 	s.handles.evictDirectory(root)
+	mountPoints := listMountPoints(root)
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if _, isMountPoint := mountPoints[path]; isMountPoint && err == nil && entry.IsDir() {
+			return fs.SkipDir
+		}
 		if _, isKept := kept[path]; err == nil && !isKept && entry.Type().IsRegular() {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {

@@ -226,7 +226,7 @@ func (d disk) vacate(path string) error {
 }
 
 func (d disk) removeAll(path string) error {
-	return d.execute(operationRemove, path, func() error { return os.RemoveAll(path) })
+	return d.execute(operationRemove, path, func() error { return removeUnlessMounted(path) })
 }
 
 // isLocalFileSystem reports whether path is on a file system that is known to raise a

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // acquireWritable returns a writable handle of the file, which it creates or resizes
@@ -137,6 +139,8 @@ func (r *Release) makeParentDirectories(path string) error {
 	switch {
 	case err != nil:
 		err = r.makeParentDirectories(parent)
+	case status.mode.IsDir() && isAccessDenied(parent, unix.W_OK|unix.X_OK):
+		return r.reclaimDirectory(parent)
 	case status.mode.IsDir():
 		return nil
 	default:

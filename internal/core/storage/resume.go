@@ -14,6 +14,7 @@ import (
 
 // resume fills in the state from the disk, before any worker runs.
 func (r *Release) resume(ctx context.Context) error {
+	r.restoreDirectoryAccess()
 	stored, indexed, err := r.store.scanRelease(ctx, r.layout)
 	if err != nil {
 		return err

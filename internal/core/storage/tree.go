@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -17,6 +18,7 @@ type treeDifferences struct {
 	wrongModeDirectories []string
 }
 
+// compareTree returns its result with an error of fs.ErrPermission too.
 func (l *layout) compareTree() (treeDifferences, error) {
 	unseenDirectories, files := map[string]bool{".": true}, make(map[string]bool, len(l.manifest.Files))
 	addDirectory := func(path string) {
@@ -32,8 +34,13 @@ func (l *layout) compareTree() (treeDifferences, error) {
 		addDirectory(filepath.Dir(file.Path))
 	}
 	var differences treeDifferences
+	var permissionErr error
 	err := filepath.WalkDir(l.directory, func(fullPath string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		if errors.Is(err, fs.ErrPermission) {
+			permissionErr = err
 			return nil
 		}
 		if err != nil {
@@ -60,14 +67,14 @@ func (l *layout) compareTree() (treeDifferences, error) {
 		return err
 	})
 	differences.missingDirectories = slices.Sorted(maps.Keys(unseenDirectories))
-	return differences, err
+	return differences, cmp.Or(err, permissionErr)
 }
 
 // repairTree durably removes the entries that the manifest does not list, creates its
 // empty directories, and restores the mode of every directory.
 func (r *Release) repairTree(isInService bool) error {
 	differences, err := r.compareTree()
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrPermission) { // An unreadable directory has a wrong mode.
 		return err
 	}
 	disk, changed := r.store.disk, make(pathSet)
