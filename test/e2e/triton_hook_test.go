@@ -202,6 +202,7 @@ func TestTritonHookRollsBackEveryLoadedModel(t *testing.T) {
 		"step loaded by name": {[]string{"translate"}, []string{"encoder"}, []string{"translate", "encoder"}, ""},
 		"shared step":         {[]string{"translate"}, []string{"transcribe"}, []string{"translate", "transcribe", "encoder", "decoder"}, ""},
 		"other model failed":  {[]string{"translate"}, []string{"vad"}, []string{"translate", "encoder", "vad"}, "vad/1/model"},
+		"named model failed":  {[]string{"translate"}, []string{"vad"}, []string{"translate", "encoder", "vad"}, "encoder/1/model"},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
