@@ -90,7 +90,7 @@ func (p *plan) selectModes(getStatus statusFunc) map[manifest.Digest]replicaMode
 			raiseMode(release, modeDownload, modePaused)
 		}
 		for _, digest := range channel.listRunningDigests() {
-			raiseMode(&record.Release{ManifestDigest: digest}, modeDownload, modePaused)
+			modes[digest] = modeDownload // A pause delays no repair.
 		}
 	}
 	return modes

@@ -98,9 +98,9 @@ func TestSelectModes(t *testing.T) {
 			channels: []channelPlan{newTestChannel(record.Channel{Active: v3}, ""), rollout},
 			expected: map[string]replicaMode{"v1": modeDownload, "v2": modeDownload, "v3": modeDownload},
 		},
-		"pause stops all but a rollback": {
+		"pause stops all but a rollback and repairs": {
 			channels: []channelPlan{rollout, newTestChannel(record.Channel{Active: newRollback("other", 5)}, "")}, isPaused: true,
-			expected: map[string]replicaMode{"v1": modePaused, "v2": modePaused, "v3": modeIdle, "other": modeDownload},
+			expected: map[string]replicaMode{"v1": modeDownload, "v2": modePaused, "v3": modeIdle, "other": modeDownload},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -46,11 +46,14 @@ type switchFacts struct {
 
 func (f switchFacts) selectAction() switchAction {
 	status := f.status
-	isPending := f.target != nil && status.IsPending(f.target) && !isFrozen(f.limits, f.target)
+	isSuperseded := f.target != nil && status.IsPending(f.target)
+	isPending := isSuperseded && !isFrozen(f.limits, f.target)
 	// A symlink to another release may be newer than a history that was restored from a backup.
 	isLatestKnown := status.LinkedDigest == manifest.Digest{} || f.target != nil && f.target.Position == status.Position
 	canRestore := status.IsSymlinkLost() && isLatestKnown && f.isCaughtUp && f.isActiveSealed && (!isPending || f.isTargetHalted)
-	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished()
+	// A hook that crashes the host at each start would keep it from downloading the fix.
+	isHookWithheld := status.HasHookCrashed && (isSuperseded || f.target != nil && isFrozen(f.limits, f.target))
+	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished() && !isHookWithheld
 	// A halt can last for days, so a server first repairs the release that it stays on.
 	isRepairFirst := f.isTargetHalted && (canRestore || isHookUnfinished)
 	switch {

@@ -36,6 +36,7 @@ func TestSelectAction(t *testing.T) {
 	unseal := func(f *switchFacts) { f.isTargetSealed = false }
 	restart := func(f *switchFacts) { f.isCaughtUp = false }
 	timeOut := func(f *switchFacts) { f.hasCatchUpTimedOut = true }
+	crashHook := func(f *switchFacts) { f.status.HookState, f.status.HasHookCrashed = fleetstatus.HookPending, true }
 	interruptHook, removeLink := setHook(fleetstatus.HookPending), setLink(manifest.Digest{})
 
 	// Each case starts from a server that runs v2, has caught up, and has sealed v3, its target.
@@ -63,6 +64,9 @@ func TestSelectAction(t *testing.T) {
 		"interrupted hook before catching up":    {[]change{restart, interruptHook}, actionNone},
 		"interrupted hook on an isolated server": {[]change{restart, timeOut, interruptHook}, actionRepeatHook},
 		"interrupted hook that was rolled back":  {[]change{setTarget(rollback), unseal, interruptHook}, actionNone},
+		"crashed hook":                           {[]change{setTarget(active), crashHook}, actionRepeatHook},
+		"crashed hook during a pause":            {[]change{setTarget(active), pause, crashHook}, actionNone},
+		"crashed hook during a download":         {[]change{unseal, crashHook}, actionNone},
 
 		"lost symlink":                          {[]change{setTarget(active), removeLink}, actionRestore},
 		"lost symlink of a damaged release":     {[]change{setTarget(active), removeLink, func(f *switchFacts) { f.isActiveSealed = false }}, actionNone},

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +29,7 @@ const (
 const (
 	recordFileSuffix = ".record"
 	recordFileMode   = 0o640
+	directoryMode    = 0o750
 	// reserveFileName is the spare file with which a record is stored on a full disk.
 	reserveFileName = "reserve"
 )
@@ -76,7 +78,7 @@ func OpenLedger(directory string, trusted *credentials.Credentials) (*Ledger, er
 func (l *Ledger) AllowUnstored() { l.allowsUnstored = true }
 
 func readHistory(directory string, trusted *credentials.Credentials) ([]*Record, error) {
-	if err := os.MkdirAll(directory, 0o750); err != nil {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
@@ -181,7 +183,9 @@ func (l *Ledger) storeRecord(stored *Record, older []*Record) error {
 		return durable.WriteFileWithReserve(l.buildPath(stored), reservePath, stored.Envelope, recordFileMode)
 	}
 	err := writeRecord()
-	if durable.IsOutOfSpace(err) && l.recycleRecord(older, stored, reservePath) {
+	// Another program may have removed the directory.
+	isRecreated := errors.Is(err, fs.ErrNotExist) && os.Mkdir(l.directory, directoryMode) == nil && durable.SyncDirectory(filepath.Dir(l.directory)) == nil
+	if isRecreated || durable.IsOutOfSpace(err) && l.recycleRecord(older, stored, reservePath) {
 		err = writeRecord()
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -154,12 +155,13 @@ func TestAcceptPublishesNothingOnDiskError(t *testing.T) {
 	ledger := openLedger(t, directory, fleet.Node)
 	candidate := signAt(t, fleet.Operator, 1)
 	require.NoError(t, os.Remove(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
 
 	_, err := ledger.Accept(candidate.Envelope)
-	require.ErrorIs(t, err, os.ErrNotExist)
+	require.ErrorIs(t, err, syscall.ENOTDIR)
 	require.NotErrorIs(t, err, ErrInvalid)
 	require.Nil(t, ledger.GetNewest())
 
-	require.NoError(t, os.Mkdir(directory, 0o750))
+	require.NoError(t, os.Remove(directory))
 	requireAccept(t, ledger, candidate, true)
 }

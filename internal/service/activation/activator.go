@@ -1,8 +1,8 @@
 // Package activation switches a server from one release of a channel to the
 // next, in publication order, and runs the activation hook afterwards.
 //
-// The position of an activation is durable before the symlink changes, and no
-// release at or below that position is activated later. A hook that has not
+// The position of an activation is durable before the symlink changes, unless the disk
+// is full, and no release at or below that position is activated later. A hook that has not
 // succeeded runs again after a restart. Where a hook is configured, the servers
 // of a rack take turns without a coordinator, and failures halt the rollout (see
 // ReloadGroup and AttemptLog).
@@ -23,6 +23,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/durable"
 )
 
 // ErrSuperseded reports that a newer record no longer selects the release, or has paused its rollout.
@@ -54,6 +55,8 @@ type Status struct {
 	LinkedDigest manifest.Digest
 	HookState    fleetstatus.HookState
 	HookError    error // set if HookState is HookFailed
+	// HasHookCrashed is set if an earlier process died during the pending hook, which may have been the cause.
+	HasHookCrashed bool
 	// LastGoodDigest identifies the last release whose hook succeeded, which the service may still run.
 	LastGoodDigest manifest.Digest
 	// RetainedDigests lists up to RetainedCount activated releases, from the most
@@ -87,10 +90,11 @@ type Activator struct {
 	config      Config
 	historyPath string
 
-	mutex        sync.Mutex
-	history      history
-	linkedDigest manifest.Digest
-	hookError    error
+	mutex          sync.Mutex
+	history        history
+	linkedDigest   manifest.Digest
+	hookError      error
+	hasHookCrashed bool
 }
 
 // Open loads the activation history, and kills what an interrupted hook has left
@@ -123,7 +127,7 @@ func Open(config Config) (*Activator, error) {
 	case latest.HookState == fleetstatus.HookSucceeded:
 		config.Group.restoreOutcome(latest.Position, outcomeSucceeded)
 	default:
-		latest.HookState = fleetstatus.HookPending
+		a.hasHookCrashed, latest.HookState = latest.HookState == fleetstatus.HookRunning, fleetstatus.HookPending
 		config.Group.restoreOutcome(latest.Position, outcomeFailed)
 	}
 	a.history = a.history.addEntry(latest)
@@ -137,7 +141,7 @@ func (a *Activator) GetStatus() Status {
 	latest := a.history.getLatest()
 	status := Status{
 		Name: latest.Name, ManifestDigest: latest.ManifestDigest, Position: latest.Position, LinkedDigest: a.linkedDigest,
-		HookState: latest.HookState, HookError: a.hookError, LastGoodDigest: a.history.LastGoodDigest,
+		HookState: latest.HookState, HookError: a.hookError, HasHookCrashed: a.hasHookCrashed, LastGoodDigest: a.history.LastGoodDigest,
 	}
 	addDigest := func(digest manifest.Digest) {
 		if digest != (manifest.Digest{}) && !slices.Contains(status.RetainedDigests, digest) && len(status.RetainedDigests) < a.config.RetainedCount {
@@ -204,7 +208,9 @@ func (a *Activator) RepeatHook(ctx context.Context, path string) {
 	status := a.GetStatus()
 	if status.HookState == fleetstatus.HookPending && a.config.Group.acquireSlot(ctx, status.Position, nil) == nil {
 		defer a.config.Group.releaseSlot(status.Position)
-		a.saveHistory() // so that a crash leaves HookPending, not HookFailed
+		if err := a.prepareHistory(a.getHistory().getLatest()); err != nil {
+			a.config.Logger.Warn("start of the activation hook not saved", "error", err)
+		}
 		a.runHook(ctx, path)
 	}
 }
@@ -213,9 +219,10 @@ func (a *Activator) switchRelease(next entry, candidate Candidate) (string, erro
 	if !candidate.IsSelected() {
 		return "", ErrSuperseded
 	}
-	prepared := a.getHistory()
-	prepared.Next = next
-	if err := prepared.write(a.historyPath); err != nil {
+	if err := a.prepareHistory(next); durable.IsOutOfSpace(err) {
+		// Copy-on-write defeats the reserve. An old history is safe, since a restarted server catches up first.
+		a.config.Logger.Warn("activating without a saved history", "error", err)
+	} else if err != nil {
 		return "", err
 	}
 	// The write waits for the disk, which leaves time for a newer record.
@@ -231,6 +238,15 @@ func (a *Activator) switchRelease(next entry, candidate Candidate) (string, erro
 		a.saveHistory() // otherwise runHook saves it
 	}
 	return path, nil
+}
+
+// prepareHistory stores next before its switch or hook. Only a crash leaves HookRunning on the disk.
+func (a *Activator) prepareHistory(next entry) error {
+	prepared := a.getHistory()
+	if prepared.Next = next; next.HookState == fleetstatus.HookPending {
+		prepared.Next.HookState = fleetstatus.HookRunning
+	}
+	return prepared.write(a.historyPath)
 }
 
 // runHook requires a slot. A cancelled hook stays pending.
@@ -270,6 +286,7 @@ func (a *Activator) computeHookID(activated entry) string {
 func (a *Activator) setLatest(latest entry, hookError error) {
 	a.mutex.Lock()
 	a.history, a.linkedDigest, a.hookError = a.history.addEntry(latest), latest.ManifestDigest, hookError
+	a.hasHookCrashed = false
 	a.history.Activations = a.history.Activations[:min(len(a.history.Activations), a.config.RetainedCount)]
 	a.mutex.Unlock()
 	a.config.OnChange()

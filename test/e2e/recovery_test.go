@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestHookThatCrashedItsHostDoesNotKeepItFromTheFix(t *testing.T) {
+	t.Parallel()
+	log := newHookLog(t)
+	fleet := StartFleet(t, 1, "--activation-hook", log.buildCommand("$1")+`; [ "$1" != bad ] || `+crashCommand)
+	agent, fix := fleet.Agents[0], WriteRelease(t, 2, smallSize)
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "bad", "--copies", "1")
+	agent.Wait()
+	fleet.MustRun("pause")
+	agent.Start()
+	fleet.WaitUntilServers("is paused", func(server ServerStatus) bool { return server.Reason == "paused by an operator" })
+	agent.Stop()
+
+	fleet.MustRun("publish", fix, "--name", "fix", "--copies", "1")
+	fleet.MustRun("resume")
+	agent.Start()
+	agent.WaitForStderr("activation hook succeeded")
+	agent.RequireActive(fix)
+	require.Equal(t, []string{"bad", "fix"}, log.readLines())
+}
+
+func TestRunningReleaseIsRepairedDuringAPause(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	agent, source := fleet.Agents[0], WriteRelease(t, 1, smallSize)
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.MustRun("pause")
+	agent.WaitForStderr("action=pause")
+	damageModel(t, agent)
+	WaitUntil(t, "the release is repaired", func() bool { return runVerify(t, agent, fleet.NodeCredentials).ExitCode == 0 })
+}
+
+func TestAgentFollowsARollbackAfterItsRecordsWereRemoved(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
+	RemoveTree(t, filepath.Join(fleet.Agents[0].DataDirectory, "state", "records"))
+	fleet.MustRun("rollback", "v1", "--wait")
+}
+
+func TestRollbackSucceedsOnAFullCopyOnWriteFileSystem(t *testing.T) {
+	t.Parallel()
+	fleet, imagePath := StartFleet(t, 1), filepath.Join(t.TempDir(), "image")
+	agent, source := fleet.Agents[0], WriteRelease(t, 1, smallSize)
+	require.NoError(t, os.WriteFile(imagePath, nil, 0o600))
+	require.NoError(t, os.Truncate(imagePath, 128<<20))
+	if output, err := exec.CommandContext(t.Context(), "mkfs.btrfs", imagePath).CombinedOutput(); err != nil {
+		t.Skipf("needs mkfs.btrfs: %v: %s", err, output)
+	}
+	agent.Stop()
+	mountAt(t, agent.DataDirectory, "-o", "loop", imagePath)
+	agent.Start()
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
+
+	filler, err := os.Create(filepath.Join(agent.DataDirectory, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	for _, size := range []int{1 << 20, 4 << 10} {
+		require.NoError(t, unix.Syncfs(int(filler.Fd())))
+		for err = nil; err == nil; {
+			_, err = filler.WriteString(strings.Repeat("x", size))
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+	fleet.MustRun("rollback", "v1", "--wait")
+	agent.RequireActive(source)
+}
