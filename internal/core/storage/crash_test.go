@@ -143,7 +143,7 @@ func TestPowerLossWhileCloning(t *testing.T) {
 func TestPowerLossDuringTakeovers(t *testing.T) {
 	first, second := generateBytes(1, 6*testPieceSize), generateBytes(2, 6*testPieceSize)
 	superseded := newFixture(content{"a.bin": first, "b/b.bin": second})
-	fix := newFixture(content{"a.bin": replacePiece(first, 4), "b/b.bin": replacePiece(second, 2)})
+	fix := newFixture(content{"a.bin": replacePiece(first, 4), "b/b.bin": replacePiece(replacePiece(second, 2), 3)})
 	store, recorder := openRecordedStore(t, t.TempDir())
 	store.SetRetention(Retention{})
 	old := openDownload(t, store, superseded)
@@ -154,7 +154,7 @@ func TestPowerLossDuringTakeovers(t *testing.T) {
 
 	draft := openDraftDownload(t, store, fix, 1)
 	recorder.setPromises(draft.download, nil)
-	for _, end := range []int{2, 7, 9} {
+	for _, end := range []int{2, 7, 9, 10} {
 		draft.streamPieces(end)
 		draft.commitNow()
 	}
@@ -164,7 +164,7 @@ func TestPowerLossDuringTakeovers(t *testing.T) {
 	recorder.setPromises(final, nil)
 	final.complete()
 	require.NoError(t, store.Collect(t.Context()))
-	require.Equal(t, 2+2, draft.writtenCount+final.writtenCount)
+	require.Equal(t, 3+2, draft.writtenCount+final.writtenCount)
 
 	forEachCrash(t, recorder.points, func(t *testing.T, point crashPoint, directory string) {
 		t.Helper()

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,7 +140,11 @@ func TestReadsAddNothingToThePageCache(t *testing.T) {
 	for _, fileSystemName := range []string{"ext4", "xfs", "btrfs"} {
 		t.Run(fileSystemName, func(t *testing.T) {
 			d := installRelease(t, openStore(t, mountImage(t, createImage(t, fileSystemName)), Options{}), f)
-			evictFile(t, d.getPath("model.bin"))
+			mapping := mapFile(t, d.getPath("model.bin"))
+			waitUntilTrue(t, func() bool { // The kernel skips a page that it still refers to.
+				evictFile(t, d.getPath("model.bin"))
+				return countResidentBytes(t, mapping) == 0
+			})
 			base, err := d.store.OpenBase(f.digest)
 			require.NoError(t, err)
 			data := make([]byte, 3*unalignedPieceSize)
@@ -152,7 +155,7 @@ func TestReadsAddNothingToThePageCache(t *testing.T) {
 				require.NoError(t, err)
 			}
 			d.scrubContent(t.Context(), &scrubCursor{}, f.manifest.GetSizeBytes(), 0)
-			require.Zero(t, countResidentBytes(t, mapFile(t, filepath.Join(d.directory, "model.bin"))))
+			require.Zero(t, countResidentBytes(t, mapping))
 		})
 	}
 }

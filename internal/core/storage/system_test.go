@@ -35,7 +35,7 @@ func runChildTests(t *testing.T, pattern string, attributes *syscall.SysProcAttr
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.v", "-test.run", pattern)
 	command.Dir, command.SysProcAttr = "/", attributes
-	command.Env = append(append(os.Environ(), childVariable+"=1"), environment...)
+	command.Env = append(append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0"), environment...)
 	output, err := command.CombinedOutput()
 	if command.Process == nil {
 		t.Skipf("cannot start the child process: %v", err)
@@ -79,8 +79,8 @@ func getAvailableBytes(t *testing.T, directory string) int64 {
 // Root ignores file modes, which would hide a repair that needs write permission.
 func TestUnprivilegedUser(t *testing.T) {
 	requireRoot(t)
-	runChildTests(t, "Activate|Damage|Repair|Identical|Collect|Sealing|Resume",
-		&syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobodyID, Gid: nobodyID}}, "TMPDIR=/tmp")
+	runChildTests(t, "Activate|Damage|Repair|Identical|Collect|Sealing|Resume|TakenOver",
+		&syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobodyID, Gid: nobodyID}}, "TMPDIR=/tmp", "RAPID_CHECKS=20")
 }
 
 func TestFullFileSystem(t *testing.T) {

@@ -126,8 +126,10 @@ func (r *Release) takeOverFiles(ctx context.Context, takeovers []takeover) {
 
 // prepareTakeovers makes everything durable that a restart needs to find the moved pieces.
 func (r *Release) prepareTakeovers(takeovers []takeover) error {
-	if err := r.store.saveManifest(r.layout); err != nil {
-		return err
+	if r.draft == nil { // A draft is saved before it knows a hash.
+		if err := r.store.saveManifest(r.layout); err != nil {
+			return err
+		}
 	}
 	paths := make(pathSet)
 	for _, t := range takeovers {

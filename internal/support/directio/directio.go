@@ -24,6 +24,10 @@ const (
 
 var alignedBuffers = sync.Pool{New: func() any {
 	buffer := make([]byte, bufferSize+alignment)
+	// Btrfs falls back to the page cache if the buffer's pages are not mapped yet.
+	for offset := 0; offset < len(buffer); offset += alignment {
+		buffer[offset] = 1
+	}
 	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % alignment)
 	return (*[bufferSize]byte)(buffer[start:])
 }}
