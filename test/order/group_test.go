@@ -3,6 +3,7 @@ package order
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -106,6 +107,15 @@ func TestGroupResumesFromTheServersAfterLosingEveryDisk(t *testing.T) {
 	startNodes(slices.Concat(f.trackers, f.origins)...)
 	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "resume").RequireSuccess(t).Stdout).siteLink)
 	f.runCommand(0, "publish", e2e.WriteRelease(t, 1, 100), "--name", "v1").RequireFailure(t, 1, "different content")
+}
+
+func TestTrackerExitsWhenItsDirectoryIsEmptied(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	require.NoError(t, os.Rename(f.getPath(f.trackers[0].name), f.getPath("moved")))
+	f.trackers[0].Wait().RequireFailure(t, 1, "was removed, replaced or mounted over")
+	startNodes(f.trackers...)
+	f.requireFinal("v1")
 }
 
 func TestTwoTrackersAreBothNeeded(t *testing.T) {

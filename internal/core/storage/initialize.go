@@ -89,23 +89,15 @@ func (s *Store) recordAnchors() (err error) {
 	if path := filepath.Join(s.directory, releasesName); path != s.releasesDirectory {
 		paths = append(paths, path)
 	}
-	s.anchors = make(map[string]fs.FileInfo)
-	for _, path := range paths {
-		if s.anchors[path], err = os.Stat(path); err != nil {
-			return err
-		}
-	}
-	return nil
+	s.anchors, err = durable.NewAnchors(paths...)
+	return err
 }
 
 // checkDirectory returns an error unless the data directory is the one that Open locked. It
 // restores what a running process can: the other subdirectories, and the open manifests.
 func (s *Store) checkDirectory() error {
-	for path, expected := range s.anchors {
-		actual, err := os.Stat(path)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && !os.SameFile(expected, actual) {
-			return fmt.Errorf("%s was removed, replaced or mounted over while in use; restart the process", path)
-		}
+	if err := s.anchors.CheckUnchanged(); err != nil {
+		return err
 	}
 	_ = s.createSubdirectories(s.directory) // The next write reports a failure.
 	for _, r := range s.listOpenReleases() {

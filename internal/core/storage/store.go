@@ -38,6 +38,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/durable"
 )
 
 // Names inside the data directory.
@@ -88,8 +89,8 @@ type Store struct {
 	handles *handleCache
 	seals   *sealTable
 	watcher *watcher
-	// anchors are the entries whose loss checkDirectory detects, by path.
-	anchors map[string]fs.FileInfo
+	// anchors are the entries whose loss checkDirectory detects.
+	anchors durable.Anchors
 
 	activationMutex sync.Mutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.

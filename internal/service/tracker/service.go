@@ -17,6 +17,8 @@ import (
 	"rackswarm/internal/service/dashboard"
 	"rackswarm/internal/service/monitoring"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/durable"
+	"rackswarm/internal/support/wakeup"
 )
 
 // ServiceConfig describes a tracker process.
@@ -37,7 +39,12 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 		return err
 	}
 	defer lock.Close()
-	ledger, err := record.OpenLedger(filepath.Join(config.DataDirectory, "records"), config.Credentials)
+	ledgerDirectory := filepath.Join(config.DataDirectory, "records")
+	ledger, err := record.OpenLedger(ledgerDirectory, config.Credentials)
+	if err != nil {
+		return err
+	}
+	anchors, err := durable.NewAnchors(lock.Path(), ledgerDirectory)
 	if err != nil {
 		return err
 	}
@@ -75,6 +82,7 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return tracker.Run(ctx) })
+	group.Go(func() error { return watchDirectory(ctx, anchors) })
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return monitor.Run(ctx) })
 	if dashboardListener != nil {
@@ -83,6 +91,17 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 	config.Logger.Info("tracker started", "address", listener.Addr().String(), "dashboard_url", dashboardURL)
 	monitoring.NotifyStarted(config.Logger)
 	return group.Wait()
+}
+
+// watchDirectory fails once the data directory is lost. The process has voted on the strength
+// of that directory, so only a new one may continue.
+func watchDirectory(ctx context.Context, anchors durable.Anchors) error {
+	for wakeup.Sleep(ctx, saveInterval) {
+		if err := anchors.CheckUnchanged(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lockDirectory creates directory and takes the lock that agents and origins also take.
