@@ -1,46 +1,64 @@
-# Rolling activation
+# Rolling activation and halts
 
 ## Problem
 
 At most a quarter of a rack may reload its model at once. This must hold with every tracker down, a dead server must not block its
-rack, and a release whose hook keeps failing must stop spreading.
+rack, and a bad release must stop spreading and stay stopped.
 
-## Options
+The first design failed the last condition. Each server kept its own hook result in memory, and a peer that did not answer was skipped.
+A release that crashed each host during its hook took down 12 of 12 servers in 24 s, and stopping the failed agents ended a halt (both measured).
+
+## Who may reload
 
 | Option | Why not, or why |
 |---|---|
 | The tracker grants slots | Not built. It stops without a tracker, and two trackers would grant twice. |
 | A coordinator per rack holds a semaphore | Not built. Its successor must rebuild the grants, and it needs leases and an election. |
 | Time slots from the server's index | Not built. Hook durations are unknown, and clocks may be skewed by hours. |
-| **Lanes, with mutual exclusion inside each** | Chosen. A server asks 3 peers, and the only state is one bit in memory, which a crash clears. |
+| Fixed subgroups by name, with mutual exclusion inside each | The first design; commit 3abcfed holds it. A server asks only 3 peers. But the subgroups need an agreed member list, and with channels 8 subscribers in a rack of 40 could all reload at once. |
+| **Claim a slot, then count the other claims** | Chosen. It needs no agreed list, and a slow hook delays nobody while another slot is free. It costs about 220 calls per server and rollout, on kept connections inside the rack. |
 
-Lanes cost some utilization: a slow hook delays its 3 lane mates although another lane may be free.
+Both need a step that looks redundant: a server checks for lower names *before* it claims. Without it, and with one dead peer per subgroup, 1 of 6 servers
+reloaded within an hour (simulated). Each call waited 2 s for the dead peer, so the higher names held their claims 90% of the time.
 
-## What failed
+A rack of 40 with a hook of 5 s (simulated, virtual time, `go test ./internal/service/activation -run 'Duration|BadRelease' -v`):
 
-The first version raised its bit, asked all lane mates, and lowered the bit if a lower name had claimed. That is safe, but in a test with
-one dead mate per lane only 1 of 6 servers reloaded within an hour (simulated, virtual time). Each query waited 2 s for the dead mate, so
-the higher names had their bits raised 90% of the time, and the lowest name never saw them all clear. Burns and Lamport's algorithm
-has a step that I had dropped as redundant: check the lower names *before* raising the bit. With it all 6 reload.
-
-The first version also halted a server that had already switched and only needed to repeat its hook. With two failed servers in
-the rack, restarting one repaired agent could then achieve nothing. Such a server now ignores failures.
-
-## Halting
-
-The first design asked the whole rack only after a lane mate had failed, to save 40 × 39 handshakes per rack. All lanes started at once,
-so a hook that fails everywhere took down a quarter of every rack before any failure was known.
-
-Slow start makes the rack one lane until a hook has succeeded there. A rack of 40 with 10 lanes and a hook of 5 s (simulated, virtual time,
-`go test ./internal/service/activation -run 'SlowStart|FailingHooks' -v`):
-
-| | Servers that load a bad release | Time for a good release |
+| | Subgroups, polled | Slots, announced |
 |---|---|---|
-| Lanes only | 10, one per lane (by construction) | 20.7 s |
-| With slow start | 2 | 27.1 s |
+| Good release, without slow start | 20.7 s | 20.4 s |
+| Good release | 27.1 s | 25.5 s |
+| With 4 dead servers | not measured; each call waited 2 s | 25.4 s |
+| With a dead tracker | no tracker involved | 27.8 s |
+| Servers that load a release whose hook fails | 2 | 2 |
+| The hook crashes the host | all, by construction | 2 |
+| The host crashes 1 s after a successful hook | all, by construction | 21 |
 
-Rejected: a fixed first server per rack, which needs no rack-wide queries but blocks the rack when that server is slow, is not a canary
-or has a full disk. Also rejected: counting failures across racks, which needs a tracker or traffic between all racks. Canaries cover that case.
+Dead servers cost nothing because each new release starts a round of calls during the download, and a peer that timed out is called but not awaited.
+That is safe for a server, which calls every peer when it returns. I applied it to trackers too, and a test failed 2 of 12 times: a tracker does not announce
+its return, so a replaced server missed the halt that only the tracker knew. A server now waits 0.5 s if it knows of no live tracker.
 
-In the first version of slow start, halted servers kept claiming the one lane in order to check for failures, and so waited for each other.
-They now count failures before they claim.
+The last row is weak: the third wave starts before the second has crashed. A wait after each hook, or a slow start that doubles, would lower it.
+Neither was built, since each adds hook durations to every good release, and no length is right for every service.
+
+## Where a failure is kept
+
+| Option | Why not, or why |
+|---|---|
+| In the signed record | Trackers and servers cannot sign. |
+| Only at the trackers, derived from reports | Not built. Halts would need a tracker, and a replaced disk overwrites the report. |
+| **A mergeable log on every rack peer and tracker** | Chosen. A server announces its switch before it starts the hook, so a crash leaves evidence on other disks. |
+
+Silence is only a guess, so the log must forget it when the server returns, but not when a server with an empty disk takes its name. As in SWIM, any node may
+record a failure, and only the server itself can outrank it, with a higher revision. A server without a history has nothing to assert.
+`clear-halt` signs a position, and failures from before it stop counting. It does not repeat the failed hooks: broken servers would halt the rollout again.
+
+Messages carry only failures, unfinished attempts and corrections. The whole log would grow each rollout's traffic with the cube of the rack's size.
+
+Only a rack peer that still waits counts silence *after* a successful hook. If trackers did, two reboots after a finished rollout would halt every new server.
+
+## Earlier mistakes
+
+- Halted servers kept claiming the one slot in order to check for failures, and so waited for each other. They now leave the queue.
+- A server that only needed to repeat its hook was halted too, so repairing it achieved nothing. It now ignores halts.
+- A report could pair a rollback's record with the halt that this record had ended, until the next poll. The wait is now checked against the ledger when it is read.
+- Rejected: a fixed first server per rack for slow start. It blocks the rack when that server is slow, is not a canary or has a full disk.

@@ -66,6 +66,7 @@ func TestBadReleaseHaltsItsRack(t *testing.T) {
 		runInVirtualTime(t, name, testFleetConfig{rackSizes: []int{40}}, func(t *testing.T, fleet *testFleet) {
 			t.Helper()
 			actual := fleet.runRollout(testRollout{sequence: 1, getBehavior: behaveEverywhere(test.behavior)})
+			t.Logf("%d of 40 servers switched", actual.switchCount)
 			require.LessOrEqual(t, actual.switchCount, test.expectedMaxSwitches)
 			require.Len(t, actual.haltReasons, 40-actual.switchCount)
 			require.Contains(t, actual.haltReasons[0], "halted in this rack")

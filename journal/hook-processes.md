@@ -1,0 +1,25 @@
+# The processes of a hook
+
+## Problem
+
+A hook wrote to a pipe that the agent closed 1 s after the hook's shell had exited. With `server &` as the hook, the server died of SIGPIPE
+at its next line, while the hook counted as succeeded. And `Pdeathsig` ends only the shell, so after SIGKILL of the agent the hook's children ran beside its repetition.
+
+## Options
+
+| For the output | Why not, or why |
+|---|---|
+| The agent drains the pipe for as long as it is open | The server dies when the agent restarts. |
+| An unlinked file | A chatty server fills the disk invisibly, and a full disk fails the hook that a rollback needs. |
+| `/dev/null` | The reason for a failure is lost. |
+| **A shell that relays the pipe, and discards it once the agent stops reading** | Chosen. It lives as long as the last writer. |
+
+| For the children | Why not, or why |
+|---|---|
+| A cgroup per hook | Needs delegation, which an unprivileged agent outside systemd lacks. |
+| Store the process group, and kill it at the next start | The number may belong to another process by then. |
+| A lock that the children inherit | A server that a successful hook started would hold it for good. |
+| **The same shell leads the group, and kills it when its pipe from the agent closes** | Chosen. It misses `setsid` and `timeout`, which leave the group. |
+| **A variable in the environment, found through `/proc`** | Chosen too, after a timeout and at the next start. It misses `env -i`, which the group catches. |
+
+A successful hook that leaves a server running now returns at once; before, it waited 1 s for the pipe to close.
