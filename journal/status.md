@@ -54,6 +54,15 @@ Measured with `BenchmarkTrackerLoad`, 1,000 nodes and one stream, one run each o
 In a profile, a snapshot cost about 11 ms for a stream, mostly in protobuf, and 5 ms for the recorder of rollout reports.
 Sending only the nodes that changed would cut the first, at the price of state on both ends; it is not needed below the target of 0.1 core.
 
+The whole change, with the consensus group, costs CPU. Three runs each, alternating with `3abcfed` on the same loaded machine (measured):
+
+| | Idle cores | Downloading | Details changing | Bytes/s from each node |
+|---|---|---|---|---|
+| `3abcfed` | 0.007, 0.007, 0.007 | 0.035, 0.037, 0.034 | not measured | 50 to 54 |
+| Now | 0.019, 0.017, 0.017 | 0.055, 0.051, 0.054 | 0.083, 0.072, 0.072 | 93 |
+
+The recorder takes a snapshot every second even when nothing happens, which by the profile is about half of the idle increase.
+
 ## Rollout reports
 
 The recorder sees only snapshots, so it is tested without a tracker, and a restart is one long step. Its times are as coarse as the gap above.
