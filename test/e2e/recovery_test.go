@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -79,4 +81,29 @@ func TestRollbackSucceedsOnAFullCopyOnWriteFileSystem(t *testing.T) {
 	}
 	fleet.MustRun("rollback", "v1", "--wait")
 	agent.RequireActive(source)
+}
+
+func TestServersThatTheBadReleaseBrokeDoNotHaltItsRollback(t *testing.T) {
+	t.Parallel()
+	// The hook of the bad release succeeds on the first server, and breaks the next two for good.
+	first := filepath.Join(t.TempDir(), "first")
+	hook := fmt.Sprintf(`[ "$1" != bad ] || mkdir '%s' || touch "$2/../broken"; [ ! -e "$2/../broken" ]`, first)
+	fleet := startRack(t, 4, "--activation-hook", hook)
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "bad")
+	switched, _ := waitForHalt(t, fleet, "bad")
+	require.Len(t, switched, 3)
+
+	healthy := switched[slices.IndexFunc(switched, func(agent *Node) bool {
+		return strings.Contains(agent.ReadStderr(), `msg="activation hook succeeded" release=bad`)
+	})]
+	healthy.Stop()
+	fleet.MustRun("rollback", "v1")
+	for _, agent := range switched {
+		if agent != healthy {
+			agent.WaitForStderr(`msg="activation hook failed" release=v1`)
+		}
+	}
+	healthy.Start()
+	healthy.WaitForStderr(`msg="activation hook succeeded" release=v1`)
 }

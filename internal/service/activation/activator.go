@@ -128,7 +128,9 @@ func Open(config Config) (*Activator, error) {
 		config.Group.restoreOutcome(latest.Position, outcomeSucceeded)
 	default:
 		a.hasHookCrashed, latest.HookState = latest.HookState == fleetstatus.HookRunning, fleetstatus.HookPending
-		config.Group.restoreOutcome(latest.Position, outcomeFailed)
+		if !latest.IsExemptFromHalt {
+			config.Group.restoreOutcome(latest.Position, outcomeFailed)
+		}
 	}
 	a.history = a.history.addEntry(latest)
 	return a, nil
@@ -170,6 +172,7 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 		next.HookState = fleetstatus.HookSucceeded // a rollback to the release that the service already runs
 	default:
 		next.HookState = fleetstatus.HookPending
+		next.IsExemptFromHalt = release.IsRollback && (status.HookState == fleetstatus.HookFailed || status.HookState.IsUnfinished())
 		if err := a.config.Group.acquireSlot(ctx, next.Position, candidate.IsSelected); err != nil {
 			return err
 		}
@@ -256,7 +259,9 @@ func (a *Activator) runHook(ctx context.Context, path string) {
 	a.setLatest(latest, nil)
 	var announcements sync.WaitGroup
 	announcements.Go(func() { a.config.OnHookStart(ctx) })
-	group.announceStart(ctx, latest.Position)
+	if !latest.IsExemptFromHalt {
+		group.announceStart(ctx, latest.Position)
+	}
 	announcements.Wait()
 
 	err := a.config.Hook.run(ctx, hookInput{id: a.computeHookID(latest), channel: a.config.Channel, releaseName: latest.Name, releasePath: path})
@@ -272,7 +277,9 @@ func (a *Activator) runHook(ctx context.Context, path string) {
 		logger.Error("activation hook failed", "release", latest.Name, "error", err)
 		latest.HookState = fleetstatus.HookFailed
 	}
-	group.recordOutcome(latest.Position, outcome)
+	if outcome == outcomeSucceeded || !latest.IsExemptFromHalt {
+		group.recordOutcome(latest.Position, outcome)
+	}
 	a.setLatest(latest, err)
 	a.saveHistory()
 }

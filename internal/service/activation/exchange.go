@@ -146,7 +146,7 @@ func (g *ReloadGroup) mergeAttempts(list *activationpb.AttemptList) {
 	g.config.Attempts.mergeList(list)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.ownKey == decodeRolloutKey(list) && g.ownAttempt != (attempt{}) && g.config.Attempts.assertAttempt(g.ownKey, g.ownAttempt) {
+	if g.ownKey == decodeRolloutKey(list) && g.ownAttempt != (attempt{}) && g.assertOwnAttempt() {
 		g.announcedKeys[g.ownKey] = true
 		g.announcements.Notify()
 	}

@@ -29,6 +29,9 @@ type entry struct {
 	ManifestDigest manifest.Digest       `json:"manifest_digest"`
 	Position       record.Position       `json:"position"`
 	HookState      fleetstatus.HookState `json:"hook_state"`
+	// IsExemptFromHalt marks a rollback on a server whose previous hook did not succeed. That
+	// release may have broken the server, so a failure says nothing about this one.
+	IsExemptFromHalt bool `json:"is_exempt_from_halt,omitzero"`
 }
 
 // history lists the activations of one channel on one server.

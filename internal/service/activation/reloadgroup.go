@@ -72,13 +72,15 @@ type ReloadGroup struct {
 	announcements wakeup.Signal // announcedKeys has grown
 	calls         sync.WaitGroup
 
-	mutex         sync.Mutex
-	phase         activationpb.Phase
-	wait          Wait
-	waitingTurn   turn // the request that wait describes
-	peers         map[peerKey]peerState
-	ownKey        rolloutKey
-	ownAttempt    attempt
+	mutex       sync.Mutex
+	phase       activationpb.Phase
+	wait        Wait
+	waitingTurn turn // the request that wait describes
+	peers       map[peerKey]peerState
+	ownKey      rolloutKey
+	ownAttempt  attempt
+	// probationEnd is when a success that was restored after a restart may replace a failure.
+	probationEnd  time.Time
 	announcedKeys map[rolloutKey]bool
 }
 
@@ -240,22 +242,33 @@ func (g *ReloadGroup) announceStart(ctx context.Context, position record.Positio
 
 // recordOutcome sets this server's attempt. It must precede releaseSlot, so that the next server sees it.
 func (g *ReloadGroup) recordOutcome(position record.Position, outcome activationpb.Outcome) {
-	g.setOwnAttempt(g.getKey(position), outcome, g.config.Attempts.getHaltClearedPosition(g.config.Channel))
+	g.setOwnAttempt(g.getKey(position), outcome, g.config.Attempts.getHaltClearedPosition(g.config.Channel), 0)
 }
 
 // restoreOutcome sets and announces the attempt of the previous process. A
-// failure that an operator has cleared stays cleared.
+// failure that an operator has cleared stays cleared. The release may have crashed
+// the host after its hook, so a success replaces a failure only after probationDuration.
 func (g *ReloadGroup) restoreOutcome(position record.Position, outcome activationpb.Outcome) {
-	g.setOwnAttempt(g.getKey(position), outcome, record.Position{})
+	g.setOwnAttempt(g.getKey(position), outcome, record.Position{}, probationDuration)
 	g.Announce(position)
 }
 
-func (g *ReloadGroup) setOwnAttempt(key rolloutKey, outcome activationpb.Outcome, haltClearedPosition record.Position) {
+func (g *ReloadGroup) setOwnAttempt(key rolloutKey, outcome activationpb.Outcome, haltClearedPosition record.Position, probation time.Duration) {
 	self := g.config.Self
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.ownKey, g.ownAttempt = key, attempt{nodeName: self.Name, location: self.Location, haltClearedPosition: haltClearedPosition, outcome: outcome}
-	g.config.Attempts.assertAttempt(key, g.ownAttempt)
+	g.probationEnd = time.Now().Add(probation)
+	g.assertOwnAttempt()
+}
+
+// assertOwnAttempt reports whether it has changed the log. It requires g.mutex.
+func (g *ReloadGroup) assertOwnAttempt() (isChanged bool) {
+	log := g.config.Attempts
+	if time.Now().Before(g.probationEnd) && log.getAttempt(g.ownKey, g.ownAttempt.nodeName).outcome == outcomeFailed {
+		return false
+	}
+	return log.assertAttempt(g.ownKey, g.ownAttempt)
 }
 
 // releaseSlot leaves the queue or the slot, and announces that with this server's attempt.
