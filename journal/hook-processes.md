@@ -19,7 +19,7 @@ at its next line, while the hook counted as succeeded. And `Pdeathsig` ends only
 | A cgroup per hook | Needs delegation, which an unprivileged agent outside systemd lacks. |
 | Store the process group, and kill it at the next start | The number may belong to another process by then. |
 | A lock that the children inherit | A server that a successful hook started would hold it for good. |
-| **The same shell leads the group, and kills it when its pipe from the agent closes** | Chosen. It misses `setsid` and `timeout`, which leave the group. |
+| **The same shell kills the hook's group when its pipe from the agent closes** | Chosen. It misses `setsid` and `timeout`, which leave the group. At first it led that group, which broke `kill -- -$$` in a hook. |
 | **A variable in the environment, found through `/proc`** | Chosen too, after a timeout and at the next start. It misses `env -i`, which the group catches. |
 
 A successful hook that leaves a server running now returns at once; before, it waited 1 s for the pipe to close.

@@ -31,13 +31,14 @@ A rack of 40 with a hook of 5 s (simulated, virtual time, `go test ./internal/se
 | With a dead tracker | no tracker involved | 27.8 s |
 | Servers that load a release whose hook fails | 2 | 2 |
 | The hook crashes the host | all, by construction | 2 |
-| The host crashes 1 s after a successful hook | all, by construction | 21 |
+| The host crashes 1 s after a successful hook | all, by construction | 11 |
 
 Dead servers cost nothing because each new release starts a round of calls during the download, and a peer that timed out is called but not awaited.
 That is safe for a server, which calls every peer when it returns. I applied it to trackers too, and a test failed 2 of 12 times: a tracker does not announce
 its return, so a replaced server missed the halt that only the tracker knew. A server now waits 0.5 s if it knows of no live tracker.
 
-The last row is weak: the third wave starts before the second has crashed. A wait after each hook, or a slow start that doubles, would lower it.
+The last row was 21 at first, because the third wave started before the second had crashed. Returning to one slot for a minute after a crash made it 11.
+A wait after each hook, or a slow start that doubles, would lower it further.
 Neither was built, since each adds hook durations to every good release, and no length is right for every service.
 
 ## Where a failure is kept

@@ -19,12 +19,16 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/durable"
 )
+
+// maxSwitchDuration is how long a server may hold its slot beyond the hook's timeout.
+const maxSwitchDuration = time.Minute
 
 // ErrSuperseded reports that a newer record no longer selects the release, or has paused its rollout.
 var ErrSuperseded = errors.New("release is superseded")
@@ -176,7 +180,7 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 		if err := a.config.Group.acquireSlot(ctx, next.Position, candidate.IsSelected); err != nil {
 			return err
 		}
-		defer a.config.Group.releaseSlot(next.Position)
+		defer a.holdSlot(next.Position)()
 	}
 	path, err := a.switchRelease(next, candidate)
 	if err != nil {
@@ -210,11 +214,22 @@ func (a *Activator) Restore(switchSymlink SwitchFunc) error {
 func (a *Activator) RepeatHook(ctx context.Context, path string) {
 	status := a.GetStatus()
 	if status.HookState == fleetstatus.HookPending && a.config.Group.acquireSlot(ctx, status.Position, nil) == nil {
-		defer a.config.Group.releaseSlot(status.Position)
+		defer a.holdSlot(status.Position)()
 		if err := a.prepareHistory(a.getHistory().getLatest()); err != nil {
 			a.config.Logger.Warn("start of the activation hook not saved", "error", err)
 		}
 		a.runHook(ctx, path)
+	}
+}
+
+// holdSlot returns the function that releases an acquired slot. A timer
+// releases it too, so that a hung disk cannot block the rack.
+func (a *Activator) holdSlot(position record.Position) func() {
+	release := sync.OnceFunc(func() { a.config.Group.releaseSlot(position) })
+	timer := time.AfterFunc(a.config.Hook.Timeout+maxSwitchDuration, release)
+	return func() {
+		timer.Stop()
+		release()
 	}
 }
 

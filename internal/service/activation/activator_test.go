@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/activation/activationpb"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -192,6 +194,22 @@ func TestHookRunsAgainAfterRestartUnlessItSucceeded(t *testing.T) {
 	activator.RepeatHook(t.Context(), "/releases/v1")
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 2)), "rollback to the running release")
 	require.Equal(t, fleetstatus.HookSucceeded, activator.GetStatus().HookState)
+}
+
+func TestHungSwitchReleasesItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestDisk(t)
+		activator, candidate := server.openActivator("true"), server.newCandidate("v1", 1)
+		getPhase := func() activationpb.Phase { return activator.config.Group.HandleRequest(nil).GetPhase() }
+		candidate.Switch = func() (string, error) {
+			time.Sleep(activator.config.Hook.Timeout)
+			require.Equal(t, phaseReloading, getPhase())
+			time.Sleep(2 * maxSwitchDuration)
+			require.Equal(t, phaseIdle, getPhase())
+			return "", os.ErrDeadlineExceeded
+		}
+		require.ErrorIs(t, activator.Activate(t.Context(), candidate), os.ErrDeadlineExceeded)
+	})
 }
 
 func TestCancelledHookStaysPending(t *testing.T) {

@@ -42,6 +42,8 @@ type peerState struct {
 	reloadedAt time.Time
 }
 
+func (p peerState) isOnProbation() bool { return time.Since(p.reloadedAt) < probationDuration }
+
 // Run makes the exchanges that Announce requests, until ctx ends. The group must then be out of use.
 func (g *ReloadGroup) Run(ctx context.Context) {
 	defer g.calls.Wait()
@@ -120,7 +122,7 @@ func (g *ReloadGroup) findObservedAttempt(request turn, node topology.Member) at
 		return attempt{}
 	}
 	known := g.config.Attempts.getAttempt(request.key, node.Name)
-	if known.outcome == outcomeStarted || known.outcome == outcomeSucceeded && time.Since(g.getPeer(node).reloadedAt) < probationDuration {
+	if known.outcome == outcomeStarted || known.outcome == outcomeSucceeded && g.getPeer(node).isOnProbation() {
 		return known
 	}
 	return attempt{}

@@ -43,8 +43,8 @@ type hookInput struct {
 	channel, releaseName, releasePath string
 }
 
-// run executes the hook. A hook that exits leaves its background processes
-// running. One that times out or is cancelled is killed with all of them.
+// run executes the hook as the leader of a process group. A hook that exits leaves its
+// background processes running. One that times out or is cancelled is killed with all of them.
 func (h Hook) run(ctx context.Context, input hookInput) error {
 	ctx, cancel := context.WithTimeout(ctx, h.Timeout)
 	defer cancel()
@@ -58,14 +58,19 @@ func (h Hook) run(ctx context.Context, input hookInput) error {
 	command.Env = append(os.Environ(), "RACKSWARM_RELEASE_NAME="+input.releaseName, "RACKSWARM_RELEASE_PATH="+input.releasePath,
 		"RACKSWARM_CHANNEL="+input.channel, hookIDVariable+"="+input.id)
 	command.Stdout, command.Stderr = supervisor.hookOutput, supervisor.hookOutput
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: supervisor.groupID}
-	command.Cancel = func() error { return syscall.Kill(-supervisor.groupID, syscall.SIGTERM) }
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
 	command.WaitDelay = hookKillDelay
 
 	// A service that the hook starts must not inherit the agent's timer slack.
-	defer timerslack.LockThread()()
-	err = command.Run()
-	if err != nil && ctx.Err() != nil {
+	unlockThread := timerslack.LockThread()
+	err = command.Start()
+	unlockThread()
+	if err != nil {
+		return err
+	}
+	supervisor.attach(command.Process.Pid)
+	if err = command.Wait(); err != nil && ctx.Err() != nil {
 		err = errors.Join(fmt.Errorf("timed out after %s", h.Timeout), killHookProcesses(input.id))
 	} else {
 		supervisor.detach()

@@ -59,6 +59,11 @@ func TestCancelledHookLeavesNoProcess(t *testing.T) {
 	}
 }
 
+func TestHookMaySignalItsOwnProcessGroup(t *testing.T) {
+	hook := Hook{Command: `trap '' HUP; kill -s HUP -- -$$ && seq 100000`, Timeout: time.Minute}
+	require.NoError(t, hook.run(t.Context(), newHookInput(t)))
+}
+
 func TestHookReceivesNameAndPathAsData(t *testing.T) {
 	const name = `v1 "$(exit 3)"; '`
 	path := filepath.Join(t.TempDir(), "release path")

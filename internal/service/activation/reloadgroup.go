@@ -61,7 +61,7 @@ type Wait struct {
 // every peer, and keeps the slot if fewer peers than the limit claim one. Of any
 // set of claimants, the last to claim sees all others, so the limit holds among
 // servers that reach each other. The limit is one until a hook has succeeded in
-// the rack (slow start).
+// the rack, and again after a crash (slow start).
 //
 // Every exchange also replicates the AttemptLog. A server announces its switch
 // before it starts its hook, so its peers know of it if the hook crashes the host.
@@ -216,18 +216,24 @@ func (g *ReloadGroup) claimSlot(ctx context.Context, request turn) bool {
 // count as members in the same proportion as the peers that answer.
 func (g *ReloadGroup) computeSlotCount(request turn) int {
 	config := g.config
-	if request.isSwitch() && config.MaxHookFailures > 0 && config.MaxReloadPercent < 100 {
-		successes := config.Attempts.listAttempts(request.key, func(a attempt) bool {
-			return a.outcome == outcomeSucceeded && a.location == config.Self.Location
-		})
-		if len(successes) == 0 {
-			return 1
-		}
+	if request.isSwitch() && config.MaxHookFailures > 0 && config.MaxReloadPercent < 100 && g.isInSlowStart(request.key) {
+		return 1
 	}
 	serverCount := 1 + len(g.listRackPeers())
 	memberCount := 1 + len(g.listPeersInPhase(phaseIdle, phaseWaiting, phaseReloading))
 	answerCount := memberCount + len(g.listPeersInPhase(phaseNotMember))
 	return max(1, serverCount*memberCount*config.MaxReloadPercent/(answerCount*100))
+}
+
+// isInSlowStart reports whether no hook has succeeded in the rack, or a peer that
+// reloaded within probationDuration is silent: those that reloaded after it may be about to crash too.
+func (g *ReloadGroup) isInSlowStart(key rolloutKey) bool {
+	log := g.config.Attempts
+	successes := log.listAttempts(key, func(a attempt) bool { return a.outcome == outcomeSucceeded && a.location == g.config.Self.Location })
+	return len(successes) == 0 || slices.ContainsFunc(g.listRackPeers(), func(member topology.Member) bool {
+		peer := g.getPeer(member)
+		return peer.isSilent && peer.isOnProbation() && log.getAttempt(key, member.Name).outcome == outcomeFailed
+	})
 }
 
 // announceStart returns once the reachable peers and trackers know that this

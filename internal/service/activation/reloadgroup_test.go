@@ -61,7 +61,7 @@ func TestBadReleaseHaltsItsRack(t *testing.T) {
 	}{
 		"failed hook":           {hookFails, 2},
 		"crash during the hook": {hookCrashesHost, 2},
-		"crash after the hook":  {hookSucceedsThenCrashesHost, 1 + 10 + 10},
+		"crash after the hook":  {hookSucceedsThenCrashesHost, 1 + 10 + 1},
 	} {
 		runInVirtualTime(t, name, testFleetConfig{rackSizes: []int{40}}, func(t *testing.T, fleet *testFleet) {
 			t.Helper()

@@ -2,6 +2,7 @@ package activation
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -9,20 +10,19 @@ import (
 	"time"
 )
 
-// supervisorScript kills its process group if descriptor 3 closes without a
-// line. It relays stdin to the agent, and discards it once the agent has
-// stopped reading, until the last writer exits.
+// supervisorScript reads a process group from descriptor 3, and kills that group
+// unless a second line follows. It relays stdin to the agent, and discards it once
+// the agent has stopped reading, until the last writer exits.
 const supervisorScript = `trap '' TERM
-{ read -r line <&3 || kill -s KILL 0; } >/dev/null &
+{ read -r group && { read -r line || kill -s KILL -- "-$group"; }; } <&3 >/dev/null &
 command -p cat
 command -p cat >/dev/null
 wait`
 
-// supervisor is a shell that leads the process group of a hook, and outlives
-// the agent. The hook therefore ends if the agent is killed, and a server that
+// supervisor is a shell that accompanies one run of a hook, and outlives the
+// agent. The hook therefore ends if the agent is killed, and a server that
 // the hook left running never writes to a closed pipe.
 type supervisor struct {
-	groupID    int
 	hookOutput *os.File // for the hook's stdout and stderr
 
 	control *os.File // the write end of descriptor 3
@@ -48,7 +48,7 @@ func startSupervisor() (*supervisor, error) {
 		closeFiles(hookWriter, controlWriter, relayReader)
 		return nil, err
 	}
-	s := &supervisor{groupID: command.Process.Pid, hookOutput: hookWriter, control: controlWriter, relay: relayReader, relayed: make(chan struct{})}
+	s := &supervisor{hookOutput: hookWriter, control: controlWriter, relay: relayReader, relayed: make(chan struct{})}
 	go func() {
 		_, _ = io.Copy(&s.output, s.relay) // ends with an error once the agent stops reading
 		close(s.relayed)
@@ -58,9 +58,14 @@ func startSupervisor() (*supervisor, error) {
 	return s, nil
 }
 
+// attach makes the supervisor kill the process group groupID when the agent ends.
+func (s *supervisor) attach(groupID int) {
+	_, _ = fmt.Fprintln(s.control, groupID) // fails only if another program has killed the supervisor
+}
+
 // detach lets the process group outlive the agent. Without it, waitForOutput and close kill the group.
 func (s *supervisor) detach() {
-	_, _ = s.control.WriteString("\n") // fails only if the group is dead
+	_, _ = fmt.Fprintln(s.control) // fails as in attach
 }
 
 // waitForOutput returns the end of the hook's output, once all of its writers have exited or timeout has passed.
