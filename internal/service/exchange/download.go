@@ -71,6 +71,8 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	fetch.request.encoding, fetch.base = e.selectEncoding(fetch.content, action.Piece)
 	if action.IsCrossRack {
 		fetch.request.kind = kindRequestCrossRack
+	} else if fetch.base != nil && now.Before(fetch.base.congestion.inRackPlainUntil) {
+		fetch.request.encoding, fetch.base = encodingPlain, nil
 	}
 
 	d := e.selectStripe(action.Peer)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -49,7 +50,11 @@ type deltaBase struct {
 	// Guarded by Exchange.mutex.
 	failedPieces        bitset.BitSet // their part of the base is damaged or gone
 	consecutiveFailures int
+	congestion          baseCongestion
 }
+
+// isUsable accepts a nil receiver, and requires Exchange.mutex.
+func (b *deltaBase) isUsable() bool { return b != nil && !b.congestion.isSuspended }
 
 // SetDeltaCoder lets this node request and send deltas of id, until it is called with nil.
 // It may precede AddContent.
@@ -65,12 +70,12 @@ func (e *Exchange) SetDeltaCoder(id swarm.ContentID, coder DeltaCoder) {
 
 // setBase requires e.mutex.
 func (e *Exchange) setBase(id swarm.ContentID, base *deltaBase) {
-	hadBase := e.deltaBases[id] != nil
+	hadBase := e.deltaBases[id].isUsable()
 	if e.deltaBases[id] = base; base == nil {
 		delete(e.deltaBases, id)
 	}
-	if hadBase != (base != nil) && e.contents[id] != nil {
-		e.dispatchEvent(swarm.BaseChanged{Content: id, HasBase: base != nil})
+	if hadBase != base.isUsable() && e.contents[id] != nil {
+		e.dispatchEvent(swarm.BaseChanged{Content: id, HasBase: !hadBase})
 	}
 }
 
@@ -80,7 +85,7 @@ func (e *Exchange) selectEncoding(content *sharedContent, index int) (encoding, 
 	switch base := e.deltaBases[content.id]; {
 	case e.config.IsCompressionDisabled:
 		return encodingRaw, nil
-	case base == nil || base.failedPieces.Test(uint(index)) || !base.HasBase(index):
+	case !base.isUsable() || base.failedPieces.Test(uint(index)) || !base.HasBase(index):
 		return encodingPlain, nil
 	default:
 		return base.encoding, base
@@ -161,9 +166,9 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 
 	// The hash of the result also checks the base, so the base is hashed only to
 	// decide whether a wrong result is the peer's fault.
-	outcome, err := applyDelta(fetch, data, payload, false)
+	outcome, err := e.applyDelta(fetch, data, payload, false)
 	if outcome == swarm.OutcomeCorrupt || outcome == swarm.OutcomeCancelled {
-		outcome, err = applyDelta(fetch, data, payload, true)
+		outcome, err = e.applyDelta(fetch, data, payload, true)
 	}
 	if outcome == swarm.OutcomeCancelled {
 		e.recordBaseUse(fetch.content, fetch.base, fetch.Piece, err)
@@ -175,10 +180,12 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 
 // applyDelta decodes into data and writes the piece. If the base is unreadable the outcome
 // is OutcomeCancelled, after which the swarm fetches the piece again and blames nobody.
-func applyDelta(fetch *fetch, data, delta []byte, isBaseVerified bool) (swarm.Outcome, error) {
+func (e *Exchange) applyDelta(fetch *fetch, data, delta []byte, isBaseVerified bool) (swarm.Outcome, error) {
+	startTime := time.Now()
 	if err := fetch.base.ReadBase(fetch.Piece, data, isBaseVerified); err != nil {
 		return swarm.OutcomeCancelled, fmt.Errorf("read the base: %w", err)
 	}
+	e.recordBaseRead(fetch.content.id, fetch.base, time.Since(startTime))
 	if err := deltacodec.Decode(data, delta, data); err != nil {
 		return swarm.OutcomeCorrupt, err
 	}

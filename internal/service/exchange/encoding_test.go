@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,6 +33,7 @@ type memoryCoder struct {
 	id               uint32
 	expected, stored [][]byte
 	encodeCount      atomic.Int64
+	readDelay        time.Duration
 }
 
 func (c *memoryCoder) GetID() uint32  { return c.id }
@@ -48,6 +50,7 @@ func (c *memoryCoder) EncodePiece(index int, dst, piece []byte) ([]byte, bool, e
 }
 
 func (c *memoryCoder) ReadBase(index int, base []byte, isVerified bool) error {
+	time.Sleep(c.readDelay)
 	if c.stored[index] == nil || (isVerified && !bytes.Equal(c.stored[index], c.expected[index])) {
 		return errors.New("base piece is missing or damaged")
 	}
@@ -160,6 +163,42 @@ func TestDeletedBaseEndsDeltaRequests(t *testing.T) {
 	require.False(t, sink.hasBase.Load())
 	sink.requirePlainStored("source", maxConsecutiveBaseFailures)
 	require.Zero(t, sink.GetStatistics().CorruptPieces)
+}
+
+func TestSlowBaseReadsEndDeltasInRackAndThenSuspendBase(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.limits.baseSuspension = time.Hour
+	fleet.startDeltaNode("source", true, 1)
+	sink := fleet.startDeltaNode("sink", false, 1)
+	sink.coder.readDelay = slowBaseReadDuration
+	for range congestedReadCount {
+		require.Less(t, sink.requireStored("source", 0), maxDeltaBytes)
+	}
+	sink.requirePlainStored("source", 0)
+	for range congestedReadCount {
+		require.True(t, sink.hasBase.Load())
+		require.Less(t, sink.fetchPiece("source", 0, true).WireBytes, maxDeltaBytes)
+	}
+	require.False(t, sink.hasBase.Load())
+	require.Greater(t, sink.fetchPiece("source", 0, true).WireBytes, maxDeltaBytes)
+}
+
+func TestSuspendedBaseReturns(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.limits.baseSuspension = time.Millisecond
+	node := fleet.startDeltaNode("node", true, 1)
+	base := node.deltaBases[testContent]
+	base.congestion = baseCongestion{slowReadExcess: congestedReadCount - 1, inRackPlainUntil: time.Now().Add(time.Hour)}
+	node.hasBase.Store(false)
+	node.recordBaseRead(testContent, base, time.Second)
+	waitUntil(t, node.hasBase.Load)
+}
+
+func TestOccasionalSlowBaseReadsAreNoCongestion(t *testing.T) {
+	var congestion baseCongestion
+	for index := range 100 * congestedReadCount {
+		require.False(t, congestion.countRead(time.Duration(index/(congestedReadCount-1)%2)*time.Second))
+	}
 }
 
 func TestWrongDeltaAgainstIntactBaseBlamesPeer(t *testing.T) {
