@@ -77,7 +77,7 @@ func (n *Node) checkElection() {
 }
 
 func (n *Node) becomeLeader() {
-	config := scheduler.Config{Self: n.Self, Fleet: n.fleet, Limits: n.limits, Tuning: n.Tuning, Random: n.Random}
+	config := scheduler.Config{Self: n.Self, Fleet: n.fleet, Limits: n.limits, Tuning: n.Tuning}
 	// Only a standby's claim overrides a scheduler that others still hear. Any
 	// other member may have timed out because it is slow itself.
 	if n.standbyOrder > 0 {
@@ -110,9 +110,6 @@ func (n *Node) handleDirective(sender string, directive *swarmpb.Directive) {
 		n.followScheduler(sender)
 	}
 	n.applyDirective(directive)
-	if directive.GetIsHandover() && n.scheduler == nil {
-		n.becomeLeader()
-	}
 }
 
 // shouldFollow decides between the current scheduler and claimant. Of two

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -47,9 +48,10 @@ func (n *Node) observeNeighborLatency(latency time.Duration) {
 	}
 }
 
-// isCongested reports whether the ports of the rack, and not its uplink, limit the download.
+// isCongested reports whether the ports of the rack, and not its uplink or one neighbor, limit the download.
 func (n *Node) isCongested() bool {
-	return len(n.downloads) > 0 && n.typicalLatency > n.Tuning.CongestedLatency && n.extraRequestCount == 0
+	isSlow := len(n.downloads) > 0 && n.typicalLatency > n.Tuning.CongestedLatency && n.extraRequestCount == 0
+	return isSlow && !slices.ContainsFunc(n.neighbors, func(r *neighbor) bool { return r.failureCount > 0 })
 }
 
 func (n *Node) pickPieces() {

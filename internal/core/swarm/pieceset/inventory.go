@@ -25,6 +25,7 @@ type Holding struct {
 	OfferLimit    int
 	IsDownloading bool
 	HasBase       bool
+	IsOverloaded  bool
 }
 
 // An Inventory is what one peer has announced. The zero value is empty.
@@ -74,7 +75,8 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 	if count > 0 && count <= MaxPieceCount && i.pieceCount+count <= MaxTotalPieceCount && len(i.holdings) < MaxContentCount {
 		i.pieceCount += count
 		i.holdings[id] = &Holding{
-			Pieces: bitset.New(count), SizeBytes: entry.GetSizeBytes(), IsDownloading: entry.GetIsDownloading(), HasBase: entry.GetHasBase(),
+			Pieces: bitset.New(count), SizeBytes: entry.GetSizeBytes(),
+			IsDownloading: entry.GetIsDownloading(), HasBase: entry.GetHasBase(), IsOverloaded: entry.GetIsOverloaded(),
 		}
 	}
 	holding := i.holdings[id]
@@ -99,7 +101,8 @@ func (i *Inventory) removeHolding(id uint64) {
 // EncodeHolding returns the entry that replaces a receiver's holding of content with h.
 func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
 	entry := EncodeDelta(content, h, Encode(h.Pieces.EachSet()))
-	entry.PieceCount, entry.SizeBytes, entry.IsDownloading, entry.HasBase = uint32(h.Pieces.Len()), h.SizeBytes, h.IsDownloading, h.HasBase
+	entry.PieceCount, entry.SizeBytes = uint32(h.Pieces.Len()), h.SizeBytes
+	entry.IsDownloading, entry.HasBase, entry.IsOverloaded = h.IsDownloading, h.HasBase, h.IsOverloaded
 	return entry
 }
 

@@ -11,9 +11,10 @@ import (
 type source struct {
 	holder
 
-	state *rackContent
-	end   uint    // above its highest piece
-	wait  float64 // seconds that a further transfer would take
+	state      *rackContent
+	end        uint    // above its highest piece
+	uplinkWait float64 // seconds that a further transfer would take
+	portCost   float64 // orders the members of one rack
 }
 
 // isPreferred reports whether src's capacity should be used before any other: it
@@ -28,10 +29,20 @@ type pass struct {
 	*content
 
 	isUrgent  bool     // a far larger content is active too
-	mustYield bool     // to a far smaller one
+	mustYield bool     // a far smaller one has at least the bytes of one piece in flight
 	sources   []source // with room, the shortest wait first
 	// encodable has the pieces that some holder can supply as a delta. It is nil until needed.
 	encodable *bitset.BitSet
+}
+
+// newPass prepares the pass of c, one of the active contents.
+func (s *Scheduler) newPass(c *content, active []*content) *pass {
+	isFarSmaller := func(a, b *content) bool { return a.missingBytes*s.Tuning.UrgentRatio < b.missingBytes }
+	urgentBytes := 0.0
+	if len(active) > 1 {
+		urgentBytes = s.sumTransferBytes(func(t *transfer) bool { return t.lateAt.IsZero() && isFarSmaller(t.content, c) })
+	}
+	return &pass{Scheduler: s, content: c, isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes}
 }
 
 // assignTransfers fills the windows of the racks and the offer limits of the remote sites.
@@ -100,10 +111,16 @@ func (p *pass) hasIngressRoom(state *rackContent) bool {
 	return state.rack.ingress.hasRoom(p.now) && (!p.mustYield || !state.rack.ingress.exceedsShare(p.Tuning.YieldShare))
 }
 
+// hasEgressRoom admits one transfer at a time from a suspected member.
+func (p *pass) hasEgressRoom(src *source) bool {
+	hasUplinkRoom := src.rack.egress.hasRoom(p.now) && (!p.mustYield || !src.rack.exceedsEgressShare(p.Tuning.YieldShare))
+	return src.uploads.hasRoom(p.now) && (src.isHealthy() || src.uploads.transferCount == 0) && (hasUplinkRoom || src.IsCore())
+}
+
 // isBehind reports whether state's rack does not keep up with the pieces that its
 // site has. The other racks would wait for any new piece that it brought in.
 func (p *pass) isBehind(state *rackContent) bool {
-	return p.candidates.Collect(p.localSamples[0], state.firstMissing, state.KnownCount, 0, state.Pieces, state.pending)
+	return p.candidates.Collect(p.samples[0], state.firstMissing, state.KnownCount, 0, state.Pieces, state.pending)
 }
 
 func (p *pass) collectSources() {
@@ -118,29 +135,29 @@ func (p *pass) collectSources() {
 }
 
 func (p *pass) sortSources() {
-	p.sources = slices.DeleteFunc(p.sources, func(src source) bool {
-		return !src.uploads.hasRoom(p.now) || (!src.isHealthy() && src.uploads.transferCount > 0) || (!src.IsCore() && !src.rack.egress.hasRoom(p.now))
-	})
+	p.sources = slices.DeleteFunc(p.sources, func(src source) bool { return !p.hasEgressRoom(&src) })
 	for index := range p.sources {
 		src := &p.sources[index]
-		// The port breaks the tie between the members of one rack.
-		portWait, uplinkWait := src.uploads.estimateWait(src.state.expectedSize), src.rack.egress.estimateWait(src.state.expectedSize)
-		src.wait = uplinkWait + portWait*sampleWeight
+		src.uplinkWait, src.portCost = src.rack.egress.estimateWait(src.state.expectedSize), src.uploads.estimateWait(src.state.expectedSize)
 		if p.isCongested(src.rack) {
-			src.wait = uplinkWait + float64(src.uploads.transferCount)*0.01
+			src.portCost = float64(src.uploads.transferCount)
 		}
 	}
 	slices.SortStableFunc(p.sources, func(a, b source) int {
-		return cmp.Or(compareTrueFirst(a.isReliable(), b.isReliable()), compareTrueFirst(a.isPreferred(), b.isPreferred()), cmp.Compare(a.wait, b.wait))
+		return cmp.Or(
+			compareTrueFirst(a.isReliable(), b.isReliable()), compareTrueFirst(a.isPreferred(), b.isPreferred()),
+			cmp.Compare(a.uplinkWait, b.uplinkWait), cmp.Compare(a.portCost, b.portCost),
+		)
 	})
 }
 
 // choosePiece returns the rarest piece that src can send to r. A piece that no other
 // rack or site has comes first, so a slow source spends its capacity on first copies.
 func (p *pass) choosePiece(src *source, r *receiver, isRemote bool) (piece uint, isFound bool) {
-	if (p.mustYield && src.rack.exceedsEgressShare(p.Tuning.YieldShare)) || (!r.HasBase && p.needsDelta() && src.rack.exceedsEgressShare(p.Tuning.PlainShare)) {
+	if !r.HasBase && p.needsDelta() && src.rack.exceedsEgressShare(p.Tuning.PlainShare) {
 		return 0, false
 	}
+	// A source without the base, or a suspected one, sends only what no better source has.
 	excluded := []*bitset.BitSet{r.Pieces, r.pending}
 	if r.HasBase && !src.HasBase && (isRemote || p.advertised.HasBase) {
 		excluded = append(excluded, p.getEncodable())
@@ -162,9 +179,6 @@ func (p *pass) choosePiece(src *source, r *receiver, isRemote bool) (piece uint,
 	}
 	if src.member == src.state.seed {
 		p.candidates.Avoid(src.state.Pieces)
-	}
-	if isRemote { // other sites choose at the same time
-		return p.candidates.ChooseRandom(p.Random), true
 	}
 	return p.candidates.GetFirst(), true
 }
@@ -233,33 +247,35 @@ func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	return true
 }
 
-// sumQueuedBytes returns what a further piece would wait behind on the connection from a source to importer.
-func (s *Scheduler) sumQueuedBytes(importer *member, sourceName string) (byteCount float64) {
+func (s *Scheduler) sumTransferBytes(isIncluded func(*transfer) bool) (byteCount float64) {
 	for _, t := range s.transfers {
-		if t.importer == importer && t.sourceName == sourceName {
+		if isIncluded(t) {
 			byteCount += t.expectedSize
 		}
 	}
 	return byteCount
 }
 
-// chooseImporter keeps each source paired with one of the first importers, so that its
-// pieces share one warm connection. It uses further importers while those have no room.
+// chooseImporter returns the importer with the lowest cost for t, or nil if none has room.
 func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	var best *member
-	bestWait := 0.0
+	lowestCost := 0.0
+	lagTolerance := float64(state.rack.ingress.transferCount) + state.rack.ingress.computeSize()
 	pairedIndex := int(ComputeRank(t.sourceName) >> 32 % uint64(len(state.importers)))
 	for index, h := range state.importers {
-		wait := h.imports.estimateWait(state.expectedSize)
-		if p.isUrgent {
-			wait = p.sumQueuedBytes(h.member, t.sourceName)
-		} else if p.isCongested(state.rack) {
-			wait = float64(h.imports.transferCount) + float64(h.uploads.transferCount)
-		} else if index == pairedIndex {
-			wait /= p.Tuning.PairingBias
+		// A member that lacks much of what its rack has is slow, or busy with catching up.
+		lagCost := max(float64(state.coveredCount)-float64(h.Pieces.Count())-lagTolerance, 0)
+		cost := h.imports.estimateWait(state.expectedSize) + lagCost
+		switch {
+		case p.isUrgent: // a connection delivers in order
+			cost = p.sumTransferBytes(func(other *transfer) bool { return other.importer == h.member && other.sourceName == t.sourceName })
+		case p.isCongested(state.rack): // every port must carry its share
+			cost = float64(h.imports.transferCount + h.uploads.transferCount)
+		case index == pairedIndex: // the pieces of one source share one warm connection
+			cost /= p.Tuning.PairingBias
 		}
-		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || wait < bestWait) {
-			best, bestWait = h.member, wait
+		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || cost < lowestCost) {
+			best, lowestCost = h.member, cost
 		}
 	}
 	return best

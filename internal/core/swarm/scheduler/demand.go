@@ -10,6 +10,9 @@ import (
 	"rackswarm/internal/core/swarm/pieceset"
 )
 
+// maxOwedShare bounds the overdue exports that count as load, relative to the completed ones.
+const maxOwedShare = 0.25
+
 // demand is what a site tells the others about one content.
 type demand struct {
 	// advertised has the pieces that the site does not need. Its OfferLimit is unused.
@@ -19,65 +22,83 @@ type demand struct {
 	covered *bitset.BitSet // held or being imported by a rack that counts as the site's copy
 	unique  *bitset.BitSet // covered by exactly one such rack
 
-	// Samples, OverdueTime apart, of what the site and its nearest sites held. The older is first.
-	localSamples, nearbySamples [2]*bitset.BitSet
-	sampledAt                   time.Time
+	// samples are what the racks held at two times, OverdueTime apart. The older is first.
+	samples   [2]*bitset.BitSet
+	sampledAt time.Time
 
-	sentCount, receivedCount int // transfers out of and into the racks that are not scarce
+	sentCount, receivedCount int // transfers out of the racks without a seed, and into any
 
-	progressAt    time.Time // latest check at which the site was importing or needed nothing
+	expectedAt    time.Time // of the next import, if the site is not stalled
 	fallbackUntil time.Time // until then, every site and source is acceptable
 }
 
 func newDemand(now time.Time, pieceCount uint) demand {
 	newSet := func() *bitset.BitSet { return bitset.New(pieceCount) }
 	return demand{
-		advertised: pieceset.Holding{Pieces: newSet()}, covered: newSet(), unique: newSet(), progressAt: now,
-		localSamples: [2]*bitset.BitSet{newSet(), newSet()}, nearbySamples: [2]*bitset.BitSet{newSet(), newSet()},
+		advertised: pieceset.Holding{Pieces: newSet()}, covered: newSet(), unique: newSet(), expectedAt: now,
+		samples: [2]*bitset.BitSet{newSet(), newSet()},
 	}
 }
 
-// updateDemand recomputes which pieces the site has, and which it needs from other sites.
+// updateDemand recomputes what the site has, and what it needs from other sites.
 func (s *Scheduler) updateDemand(c *content) {
 	c.version++
 	advertised := &c.advertised
-	advertised.KnownCount, advertised.IsDownloading = 0, false
-	needsDelta, hasBase := false, false
+	advertised.KnownCount, advertised.IsDownloading, advertised.HasBase = 0, false, false
+	needsDelta := false
 	for _, state := range c.racks {
-		advertised.IsDownloading = advertised.IsDownloading || state.IsDownloading
 		advertised.KnownCount = max(advertised.KnownCount, state.KnownCount)
-		needsDelta, hasBase = needsDelta || (state.IsDownloading && state.HasBase), hasBase || state.HasBase
+		advertised.IsDownloading, advertised.HasBase = advertised.IsDownloading || state.IsDownloading, advertised.HasBase || state.HasBase
+		needsDelta = needsDelta || (state.IsDownloading && state.HasBase)
 	}
-	advertised.HasBase = hasBase
 	if advertised.IsDownloading {
 		advertised.HasBase = needsDelta && !s.now.Before(c.fallbackUntil)
 	}
+	c.updateCoverage()
 
-	isOverloaded := float64(c.sentCount-c.receivedCount) > s.Tuning.InitialWindow*float64(len(c.racks))
-	isExhausted := !s.candidates.Collect(c.nearbySamples[0], 0, advertised.KnownCount, 0, c.covered)
-	covered, unique, unneeded := c.covered.Words(), c.unique.Words(), advertised.Pieces.Words()
+	// The site needs what a rack lacks, unless another rack will pass it on in time.
+	isExhausted := !slices.ContainsFunc(c.sites, func(state *siteContent) bool { return state.isNearest && !c.covered.IsSuperSet(state.Pieces) })
+	unneeded := c.covered
+	if advertised.IsDownloading {
+		unneeded = c.scratch.SetAll()
+	}
+	unneeded.Copy(advertised.Pieces)
+	for _, state := range c.racks {
+		if state.IsDownloading {
+			acceptsOverdue := (advertised.IsOverloaded || (isExhausted && state.rack.isIdle())) && s.canUseMoreSources(c, state)
+			c.requestMissingPieces(state, acceptsOverdue)
+		}
+	}
+	for _, state := range c.racks {
+		if state.IsDownloading && !state.isScarce {
+			advertised.Pieces.InPlaceUnion(state.pending)
+		}
+	}
+}
+
+func (c *content) updateCoverage() {
+	covered, unique := c.covered.Words(), c.unique.Words()
 	for index := range covered {
-		var once, twice, lacking, overdue, entering uint64
+		var once, twice uint64
 		for _, state := range c.racks {
-			word := state.Pieces.Words()[index] | state.pending.Words()[index]
 			if !state.isScarce && (state.HasBase || !c.needsDelta()) {
+				word := state.Pieces.Words()[index] | state.pending.Words()[index]
 				once, twice = once|word, twice|once&word
-			}
-			if state.IsDownloading {
-				lacking |= ^word
-				entering |= state.pending.Words()[index]
-				if (isOverloaded || (isExhausted && state.rack.isIdle())) && s.canUseMoreSources(c, state) {
-					overdue |= c.localSamples[0].Words()[index] &^ word
-				}
 			}
 		}
 		covered[index], unique[index] = once, once&^twice
-		if unneeded[index] = once &^ (overdue &^ entering); advertised.IsDownloading {
-			unneeded[index] |= ^lacking
-		}
 	}
-	// Removes the bits of the last word that are beyond the piece count.
-	advertised.Pieces.Words()[len(unneeded)-1] &= math.MaxUint64 >> (-c.pieceCount % 64)
+}
+
+// requestMissingPieces withdraws from the advertisement what a rack lacks and the site does not cover.
+func (d *demand) requestMissingPieces(state *rackContent, acceptsOverdue bool) {
+	unneeded := d.advertised.Pieces.Words()
+	for index, expected := range d.covered.Words() {
+		if acceptsOverdue {
+			expected &^= d.samples[0].Words()[index]
+		}
+		unneeded[index] &= expected | state.Pieces.Words()[index] | state.pending.Words()[index]
+	}
 }
 
 func (d *demand) needsDelta() bool { return d.advertised.HasBase && d.advertised.IsDownloading }
@@ -87,42 +108,38 @@ func (s *Scheduler) canUseMoreSources(c *content, state *rackContent) bool {
 	return !s.isCongested(state.rack) && (state.HasBase || !c.needsDelta())
 }
 
-// checkDemand samples what is nearby, and widens the search for sources if the site is idle.
+// checkDemand samples what the racks hold, and widens the search for sources if the site is stalled.
 func (s *Scheduler) checkDemand(c *content) {
-	if !c.advertised.IsDownloading || slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.pending.Any() }) {
-		c.progressAt = s.now
+	if !c.advertised.IsDownloading {
+		c.expectedAt = s.now
 	}
-	if s.now.Sub(c.progressAt) > s.Tuning.StallTimeout || s.isNearbySiteOverloaded(c) {
+	if s.now.Sub(c.expectedAt) > s.Tuning.StallTimeout {
 		c.fallbackUntil = s.now.Add(s.Tuning.FallbackPeriod)
 	}
-	if s.now.Sub(c.sampledAt) < s.Tuning.OverdueTime {
+	if s.now.Sub(c.sampledAt) < max(s.Tuning.OverdueTime, 2*s.timeout) {
 		return
 	}
-	c.sampledAt = s.now
-	slices.Reverse(c.localSamples[:])
-	slices.Reverse(c.nearbySamples[:])
-	local, nearby := c.localSamples[1].ClearAll(), c.nearbySamples[1].ClearAll()
+	c.sampledAt, c.advertised.IsOverloaded = s.now, c.advertised.IsOverloaded || s.isOverloaded(c)
+	slices.Reverse(c.samples[:])
+	local := c.samples[1].ClearAll()
 	for _, state := range c.racks {
 		if !state.isScarce {
 			local.InPlaceUnion(state.Pieces)
 		}
 	}
-	for _, state := range s.listNearestSites(c) {
-		if state.site.link.hasRoom(s.now) {
-			nearby.InPlaceUnion(state.Pieces)
-		}
-	}
 }
 
-// isNearbySiteOverloaded reports whether a rack is idle although a nearest site,
-// whose link has room, has long had pieces that this site needs. Under a cap on
-// site links it is false, because no scheduler paces the links that a route passes through.
-func (s *Scheduler) isNearbySiteOverloaded(c *content) bool {
-	isIdle := slices.ContainsFunc(c.racks, func(state *rackContent) bool {
-		return state.IsDownloading && state.rack.isIdle() && s.canUseMoreSources(c, state)
-	})
-	return isIdle && s.Limits.SiteLinkBitsPerSecond == 0 &&
-		s.candidates.Collect(c.nearbySamples[0], 0, c.advertised.KnownCount, 0, c.advertised.Pieces, c.covered)
+// isOverloaded reports whether the site must send more than it receives, as the hub of a star does.
+// What other sites wait for counts only in part, since their own links may be the cause.
+func (s *Scheduler) isOverloaded(c *content) bool {
+	var owedCount uint
+	for _, state := range c.sites {
+		if state.OfferLimit > 0 {
+			owedCount += c.samples[0].DifferenceCardinality(state.Pieces)
+		}
+	}
+	demandCount := float64(c.sentCount) + min(float64(owedCount), float64(c.sentCount)*maxOwedShare)
+	return demandCount > s.Tuning.OverloadRatio*float64(c.receivedCount)+s.Tuning.InitialWindow*float64(len(c.racks))
 }
 
 // listNearestSites returns the sites that share c and are linked to this one
@@ -164,12 +181,18 @@ func (s *Scheduler) requestOffers(c *content) {
 		}
 	}
 	nearest := s.listNearestSites(c)
+	// No scheduler paces the links that a route passes through, so under a cap only a stall justifies one.
+	needsDistantSites := s.now.Before(c.fallbackUntil) ||
+		(s.Limits.SiteLinkBitsPerSecond == 0 && slices.ContainsFunc(nearest, func(state *siteContent) bool { return state.IsOverloaded }))
 	for _, state := range c.sites {
 		site := state.site
 		state.isNearest, state.requestedCount = slices.Contains(nearest, state), 0
-		if c.advertised.IsDownloading && (state.isNearest || s.now.Before(c.fallbackUntil)) {
+		if c.advertised.IsDownloading && (state.isNearest || needsDistantSites) {
 			leadBytes := site.link.getRate(s.now) * s.computeLeadTime(site).Seconds()
 			state.requestedCount = min(int(math.Round(leadBytes/max(site.link.lastBytes, 1)))+min(freeCount, site.countFreeSlots(s.now)), MaxWindow)
+			if !state.isNearest { // a probe of its latency
+				state.requestedCount = max(state.requestedCount, 1)
+			}
 		}
 	}
 }

@@ -1,9 +1,6 @@
 package scheduler
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // CountFollowers returns the number of members that report to this scheduler.
 func (s *Scheduler) CountFollowers() int {
@@ -40,47 +37,18 @@ func (s *Scheduler) Announce(peer string) {
 	}
 }
 
-// checkLeadership appoints the standbys, and hands over if this node or its
-// uplink is slow, since the control traffic of the whole site passes through both.
-func (s *Scheduler) checkLeadership() {
-	self := s.members[s.Self.Name]
-	if self == nil {
-		return
-	}
-	s.appointStandbys(self)
-	var successor *member
-	for _, standby := range s.standbys {
-		if successor == nil || standby.rack.getPeakRate() > successor.rack.getPeakRate() {
-			successor = standby
-		}
-	}
-	isUplinkSlow := successor != nil && self.rack.ingress.transferCount > 0 && successor.rack.getPeakRate() > s.Tuning.HandoverRatio*self.rack.getPeakRate()
-	if successor == nil || (self.isHealthy() && !isUplinkSlow) {
-		s.suitableAt = s.now
-	} else if s.now.Sub(s.suitableAt) > s.Tuning.HandoverDelay {
-		s.getDirective(successor).IsHandover = true
-		s.suitableAt, s.Predecessor = s.now, ""
-	}
-}
-
-// appointStandbys takes the most preferred agent of the fastest racks, which reports
+// appointStandbys takes the most preferred agent of the first racks, which reports
 // often anyway. The one in this node's own rack is first: no uplink delays its
 // heartbeats, so it can use the shortest timeout.
-func (s *Scheduler) appointStandbys(self *member) {
+func (s *Scheduler) appointStandbys() {
 	var standbys []*member
 	for _, r := range s.racks {
-		if index := slices.IndexFunc(r.members, func(m *member) bool { return m != self && !m.IsOrigin && m.isHealthy() }); index >= 0 {
+		if index := slices.IndexFunc(r.members, func(m *member) bool { return m.Name != s.Self.Name && !m.IsOrigin && m.isHealthy() }); index >= 0 {
 			standbys = append(standbys, r.members[index])
 		}
 	}
-	computeScore := func(m *member) float64 {
-		if m.standbyOrder > 0 { // keeps racks of similar rates from alternating
-			return m.rack.getPeakRate() * (1 + 1/float64(1+m.standbyOrder))
-		}
-		return m.rack.getPeakRate()
-	}
 	slices.SortStableFunc(standbys, func(a, b *member) int {
-		return cmp.Or(compareTrueFirst(a.rack == self.rack, b.rack == self.rack), cmp.Compare(computeScore(b), computeScore(a)))
+		return compareTrueFirst(a.Location == s.Self.Location, b.Location == s.Self.Location)
 	})
 	standbys = standbys[:min(len(standbys), s.Tuning.StandbyCount)]
 	for _, m := range slices.Concat(s.standbys, standbys) {

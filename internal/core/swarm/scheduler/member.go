@@ -60,7 +60,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 		s.invalidateRack(m.rack)
 	}
 	s.updateHealth(m, true, report.GetFailingPeers())
-	if report.GetIsCongested() && m.hasTransfers() {
+	if report.GetIsCongested() && m.hasTransfers() && m.isHealthy() {
 		if !s.isCongested(m.rack) {
 			s.invalidateRack(m.rack)
 		}
@@ -182,6 +182,7 @@ func (s *Scheduler) recordFailure(m *member, p *port, startedAt time.Time) {
 // markActive makes m report often, so that its failure is noticed quickly.
 func (s *Scheduler) markActive(m *member) {
 	m.activeUntil = s.now.Add(s.Tuning.ElectionTimeout)
+	s.activeUntil = m.activeUntil
 	if m.reportInterval != s.chooseReportInterval(m) {
 		s.getDirective(m)
 	}

@@ -66,7 +66,7 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 			isNeeded := offer.piece < state.KnownCount && !p.advertised.Pieces.Test(offer.piece) &&
 				!state.Pieces.Test(offer.piece) && !state.pending.Test(offer.piece)
 			if isNeeded && (best == nil || cmp.Or(
-				compareTrueFirst(remote.isNearest, best.isNearest),
+				p.compareDistances(remote, best),
 				compareTrueFirst(offer.isPreferred, best.offers[bestIndex].isPreferred),
 				cmp.Compare(remote.site.link.estimateWait(state.expectedSize), best.site.link.estimateWait(state.expectedSize)),
 			) < 0) {
@@ -83,6 +83,19 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 		best.offers = slices.Delete(best.offers, bestIndex, bestIndex+1)
 	}
 	return isLeased
+}
+
+// compareDistances prefers a nearest site, unless its transfers take far longer:
+// then its uplinks are the bottleneck, and not the links that both routes share.
+func (s *Scheduler) compareDistances(a, b *siteContent) int {
+	switch {
+	case a.isNearest == b.isNearest:
+		return 0
+	case b.isNearest:
+		return -s.compareDistances(b, a)
+	default:
+		return cmp.Compare(float64(a.site.latency), s.Tuning.DistanceBias*float64(b.site.latency))
+	}
 }
 
 // declineOffers returns the offers that the site no longer needs, or has had no room for.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/swarm/tuning"
 	"rackswarm/internal/format/topology"
 )
 
@@ -49,6 +50,7 @@ func (s *Scheduler) sampleWindows() {
 		r.idleShare += idleSampleWeight * (sample - r.idleShare)
 		r.ingress.decayIngress(s.now)
 		r.egress.decayIfCongested(s.now)
+		// An uplink can receive what it sends, even while slow sources keep it from showing that.
 		r.ingress.peakRate = max(r.ingress.peakRate, r.egress.getRate(s.now))
 		for _, m := range r.members {
 			if m.hasTransfers() {
@@ -59,6 +61,9 @@ func (s *Scheduler) sampleWindows() {
 	}
 	for _, site := range s.remoteSites {
 		site.link.decayIfCongested(s.now)
+		if site.link.transferCount == 0 { // so that it is tried again
+			site.latency -= tuning.ScaleDuration(site.latency, s.Tuning.CheckInterval.Seconds()/s.Tuning.FallbackPeriod.Seconds())
+		}
 	}
 }
 

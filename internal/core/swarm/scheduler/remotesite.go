@@ -17,6 +17,7 @@ type remoteSite struct {
 	name        string
 	link        window        // from it
 	baseLatency time.Duration // lowest of a transfer from it
+	latency     time.Duration // moving average, without the transfers that only pass through it
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
 	firstHop *remoteSite
 
@@ -302,7 +303,7 @@ func (site *remoteSite) advertiseContent(c *content) {
 	}
 	current := c.advertised
 	current.OfferLimit = site.getRequestedCount(c)
-	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.HasBase != current.HasBase {
+	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.HasBase != current.HasBase || sent.IsOverloaded != current.IsOverloaded {
 		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
 	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount {
 		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))

@@ -19,7 +19,6 @@ package scheduler
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -41,7 +40,6 @@ type Config struct {
 	Limits      Limits
 	Predecessor string // the scheduler that this one succeeds, or ""
 	Tuning      *tuning.Parameters
-	Random      *rand.Rand
 }
 
 // An Envelope is a message that the caller must send to Peer.
@@ -60,7 +58,9 @@ type Scheduler struct {
 	checkAt   time.Time
 	needsPass bool
 	timeout   time.Duration // of this node, which grows with its stalls
-	isActive  bool          // some rack or remote site needs pieces
+	isActive  bool          // some rack or remote site needs pieces, or did until recently
+	// activeUntil lets the last importers be watched while their racks fetch from them.
+	activeUntil time.Time
 
 	members      map[string]*member
 	racks        []*rack
@@ -70,7 +70,6 @@ type Scheduler struct {
 	transfers    []*transfer // in order of issue
 
 	standbys   []*member
-	suitableAt time.Time // last check that found no reason for a handover
 	isolatedAt time.Time // last check that found no other site connected
 
 	candidates pieceset.Candidates
@@ -80,7 +79,7 @@ type Scheduler struct {
 
 // New returns a scheduler that announces itself in its first Advance.
 func New(now time.Time, config Config) *Scheduler {
-	s := &Scheduler{Config: config, startedAt: now, suitableAt: now, contentsByID: map[uint64]*content{}}
+	s := &Scheduler{Config: config, startedAt: now, contentsByID: map[uint64]*content{}}
 	s.SetFleet(now, config.Fleet)
 	if predecessor := s.members[config.Predecessor]; predecessor != nil {
 		predecessor.silentAt = now
@@ -164,7 +163,7 @@ func (s *Scheduler) Advance(now time.Time, timeout time.Duration) []Envelope {
 		s.checkRemoteSites()
 		s.checkTransfers()
 		s.checkContents()
-		s.checkLeadership()
+		s.appointStandbys()
 		s.checkAt = now.Add(s.Tuning.RetryInterval)
 	}
 	s.runPass()
@@ -194,21 +193,14 @@ func (s *Scheduler) runPass() {
 			}
 		}
 	}
-	s.isActive = len(active) > 0 || len(s.transfers) > 0
+	s.isActive = len(active) > 0 || len(s.transfers) > 0 || s.now.Before(s.activeUntil)
 	slices.SortStableFunc(active, func(a, b *content) int { return cmp.Compare(a.missingBytes, b.missingBytes) })
 	for _, c := range active {
 		if !s.isAwaitingLeader() {
-			isUrgent := s.isUrgent(c, active[len(active)-1])
-			mustYield := slices.ContainsFunc(active, func(other *content) bool { return s.isUrgent(other, c) })
-			(&pass{Scheduler: s, content: c, isUrgent: isUrgent, mustYield: mustYield}).assignTransfers()
+			s.newPass(c, active).assignTransfers()
 		}
 		s.requestOffers(c)
 	}
-}
-
-// isUrgent reports whether c is far smaller than other, and is not stalled.
-func (s *Scheduler) isUrgent(c, other *content) bool {
-	return c.missingBytes*s.Tuning.UrgentRatio < other.missingBytes && s.now.Sub(c.progressAt) < s.Tuning.StallTimeout
 }
 
 func (s *Scheduler) sendMessage(peer string, message *swarmpb.Message) {

@@ -21,8 +21,8 @@ type transfer struct {
 	importer   *member     // nil for an offer
 	site       *remoteSite // the other site, or nil
 
-	windows      []*window
-	expectedSize float64 // charged to each of windows
+	windows      []*window // for a lease, the ingress of its rack is first
+	expectedSize float64   // charged to each of windows
 	startedAt    time.Time
 	// lateAt is zero until the transfer is late. It then occupies no window, but may still complete.
 	lateAt time.Time
@@ -112,29 +112,18 @@ func (s *Scheduler) handleResult(result *swarmpb.Result, isOwner func(*transfer)
 	t.receiver.pending.Clear(t.piece)
 }
 
-// recordCompletion updates the measurements of t's path. It returns the target latency of the source's windows.
+// recordCompletion updates the measurements of t's path. It returns the latency that the source's windows should allow for.
 func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.Duration {
-	latency, wireBytes := s.now.Sub(t.startedAt), max(float64(result.GetWireBytes()), 1)
 	if t.hasSuspectedEnd() && !t.lateAt.IsZero() { // says nothing about the links in between
 		return 0
 	}
+	latency, wireBytes := s.now.Sub(t.startedAt), max(float64(result.GetWireBytes()), 1)
 	t.receiver.latency = addLatencySample(t.receiver.latency, latency)
 	t.receiver.expectedSize += sampleWeight * (wireBytes - t.receiver.expectedSize)
 
 	targetLatency, windows := DecodeDuration(result.GetTargetLatencyMs(), time.Minute), t.windows
 	if t.importer != nil {
-		t.importer.imports.recordSuccess(t.startedAt)
-		r := t.importer.rack
-		baseLatency := &r.baseLatency
-		if t.site != nil {
-			baseLatency = &t.site.baseLatency
-		}
-		*baseLatency = min(cmp.Or(*baseLatency, latency), latency)
-		targetLatency = *baseLatency + s.computeBatchInterval() + s.computeQueueTime(t.content.findRack(r))
-		r.ingress.addCompletion(s.now, wireBytes, latency, targetLatency)
-		// The other windows must hold what the ingress window holds, its reserve included.
-		targetLatency += tuning.ScaleDuration(time.Second, s.Tuning.WindowReserve*wireBytes/r.ingress.peakRate)
-		windows = windows[1:]
+		targetLatency, windows = s.recordImport(t, wireBytes, latency), windows[1:]
 	}
 	for _, w := range windows {
 		gain := s.Tuning.PathGain
@@ -143,20 +132,30 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 		}
 		w.addCompletion(s.now, wireBytes, latency, tuning.ScaleDuration(targetLatency, gain))
 	}
-	if t.importer != nil {
-		t.content.receivedCount++
-	}
 	if t.source != nil {
+		t.source.uploads.recordSuccess(t.startedAt)
 		if state := t.content.findRack(t.source.rack); state != nil && !state.hasSeed {
 			t.content.sentCount++
 		}
-		t.source.uploads.recordSuccess(t.startedAt)
-		return targetLatency
-	}
-	if t.site != nil { // the exporter also counts the time until an offer is accepted
+	} else if t.site != nil { // the exporter also counts the time until an offer is accepted
 		targetLatency += s.computeLeadTime(t.site) / 2
 	}
 	return targetLatency
+}
+
+// recordImport updates the ingress window of t's rack, and returns the latency that this window allows for.
+func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Duration) time.Duration {
+	c, r := t.content, t.importer.rack
+	t.importer.imports.recordSuccess(t.startedAt)
+	c.receivedCount, c.expectedAt = c.receivedCount+1, s.now.Add(latency)
+	baseLatency := &r.baseLatency
+	if t.site != nil {
+		baseLatency, t.site.latency = &t.site.baseLatency, addLatencySample(t.site.latency, latency)
+	}
+	*baseLatency = min(cmp.Or(*baseLatency, latency), latency)
+	targetLatency := *baseLatency + s.computeBatchInterval() + s.computeQueueTime(c.findRack(r))
+	r.ingress.addCompletion(s.now, wireBytes, latency, targetLatency)
+	return targetLatency + tuning.ScaleDuration(time.Second, s.Tuning.WindowReserve*wireBytes/r.ingress.peakRate)
 }
 
 // releaseTransfer frees t's windows, applies result to the health of its ends, and
@@ -186,9 +185,10 @@ func (s *Scheduler) releaseTransfer(t *transfer, result *swarmpb.Result) {
 	}
 }
 
+// markLate frees t's windows. It may still complete, so it stays charged to the caps.
 func (s *Scheduler) markLate(t *transfer, status swarmpb.Status) {
 	if t.lateAt.IsZero() {
-		s.releaseTransfer(t, &swarmpb.Result{Lease: t.encodeLease(), Status: status})
+		s.releaseTransfer(t, &swarmpb.Result{Lease: t.encodeLease(), Status: status, WireBytes: uint32(t.expectedSize)})
 		t.lateAt = s.now
 	}
 }
@@ -223,6 +223,9 @@ func (s *Scheduler) computeTimeout(t *transfer) time.Duration {
 		latency = max(latency, cmp.Or(t.site.link.latency, s.Tuning.InitialLatency))
 	} else if t.source != nil {
 		latency = max(latency, t.source.rack.egress.latency)
+	}
+	if t.receiver.coveredCount >= t.content.pieceCount && t.receiver.latency > 0 {
+		return tuning.ScaleDuration(latency, s.Tuning.EndgameLateFactor)
 	}
 	return tuning.ScaleDuration(latency, s.Tuning.LateFactor)
 }

@@ -142,6 +142,7 @@ func (w *window) decayIfCongested(now time.Time) {
 	}
 }
 
+// decayIngress ignores the latency, which a slow source raises too.
 func (w *window) decayIngress(now time.Time) {
 	if w.isFull() {
 		w.decayPeak(now, w.tuning.IngressTimeConstant)

@@ -365,7 +365,9 @@ type Holdings struct {
 	// Sites only: pieces that the site needs again.
 	RemovedRuns []uint32 `protobuf:"varint,9,rep,packed,name=removed_runs,json=removedRuns,proto3" json:"removed_runs,omitempty"`
 	// Sites only: how many offers may wait at the sender.
-	OfferLimit    uint32 `protobuf:"varint,10,opt,name=offer_limit,json=offerLimit,proto3" json:"offer_limit,omitempty"`
+	OfferLimit uint32 `protobuf:"varint,10,opt,name=offer_limit,json=offerLimit,proto3" json:"offer_limit,omitempty"`
+	// Sites only, set with piece_count. The site's racks send more than they receive.
+	IsOverloaded  bool `protobuf:"varint,11,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *Holdings) GetOfferLimit() uint32 {
 		return x.OfferLimit
 	}
 	return 0
+}
+
+func (x *Holdings) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 // Report goes from a member to its site's scheduler, and is also its heartbeat.
@@ -712,10 +721,8 @@ type Directive struct {
 	Predecessor string `protobuf:"bytes,6,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// With needs_snapshot: the members that report to the sender.
 	FollowerCount uint32 `protobuf:"varint,7,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
-	// The receiver must take over now.
-	IsHandover bool `protobuf:"varint,8,opt,name=is_handover,json=isHandover,proto3" json:"is_handover,omitempty"`
 	// The least time between two reports of results.
-	BatchIntervalMs uint32 `protobuf:"varint,9,opt,name=batch_interval_ms,json=batchIntervalMs,proto3" json:"batch_interval_ms,omitempty"`
+	BatchIntervalMs uint32 `protobuf:"varint,8,opt,name=batch_interval_ms,json=batchIntervalMs,proto3" json:"batch_interval_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -797,13 +804,6 @@ func (x *Directive) GetFollowerCount() uint32 {
 		return x.FollowerCount
 	}
 	return 0
-}
-
-func (x *Directive) GetIsHandover() bool {
-	if x != nil {
-		return x.IsHandover
-	}
-	return false
 }
 
 func (x *Directive) GetBatchIntervalMs() uint32 {
@@ -1050,7 +1050,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xcd\x02\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xf2\x02\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1066,7 +1066,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\fremoved_runs\x18\t \x03(\rR\vremovedRuns\x12\x1f\n" +
 	"\voffer_limit\x18\n" +
 	" \x01(\rR\n" +
-	"offerLimit\"\xa9\x02\n" +
+	"offerLimit\x12#\n" +
+	"\ris_overloaded\x18\v \x01(\bR\fisOverloaded\"\xa9\x02\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
@@ -1086,7 +1087,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.rackswarm.swarm.v1.StatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\rR\twireBytes\x12*\n" +
-	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\"\x94\x03\n" +
+	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\"\xf3\x02\n" +
 	"\tDirective\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
 	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +
@@ -1094,10 +1095,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\rstandby_order\x18\x04 \x01(\rR\fstandbyOrder\x12%\n" +
 	"\x0eneeds_snapshot\x18\x05 \x01(\bR\rneedsSnapshot\x12 \n" +
 	"\vpredecessor\x18\x06 \x01(\tR\vpredecessor\x12%\n" +
-	"\x0efollower_count\x18\a \x01(\rR\rfollowerCount\x12\x1f\n" +
-	"\vis_handover\x18\b \x01(\bR\n" +
-	"isHandover\x12*\n" +
-	"\x11batch_interval_ms\x18\t \x01(\rR\x0fbatchIntervalMs\"\a\n" +
+	"\x0efollower_count\x18\a \x01(\rR\rfollowerCount\x12*\n" +
+	"\x11batch_interval_ms\x18\b \x01(\rR\x0fbatchIntervalMs\"\a\n" +
 	"\x05Query\"(\n" +
 	"\bRedirect\x12\x1c\n" +
 	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xe9\x01\n" +

@@ -59,8 +59,13 @@ type Parameters struct {
 	OfferLeadTime time.Duration
 	// IdleRateShare is the share of its peak rate below which a rack's ingress is idle.
 	IdleRateShare float64
-	// OverdueTime is how long a rack with idle ingress waits for a piece that is
-	// nearby, before its site requests the piece from farther away.
+	// OverloadRatio is how much more than it receives a site must have to send, for
+	// its racks and its linked sites to use other sources than itself.
+	OverloadRatio float64
+	// DistanceBias is how many times longer the transfers from a linked site must take for a distant site to be preferred.
+	DistanceBias float64
+	// OverdueTime is how long a rack that could receive more waits for a piece that its
+	// site has, before the site imports it again.
 	OverdueTime time.Duration
 	// StallTimeout is how long a site waits without any import before it asks every site.
 	StallTimeout time.Duration
@@ -74,6 +79,8 @@ type Parameters struct {
 
 	// LateFactor times the typical latency is the age at which a transfer is late.
 	LateFactor float64
+	// EndgameLateFactor replaces it once a rack has requested all of its pieces.
+	EndgameLateFactor float64
 	// InitialLatency stands in for the typical latency until a transfer completes.
 	InitialLatency time.Duration
 	// DuplicateDelayShare is the share of a rack's remaining download time for which it
@@ -113,10 +120,6 @@ type Parameters struct {
 	StandbyCount int
 	// ElectionTimeout is how long any other member waits for the scheduler.
 	ElectionTimeout time.Duration
-	// HandoverDelay is how long a scheduler or its uplink must be slow before it hands over.
-	HandoverDelay time.Duration
-	// HandoverRatio is how many times faster another rack must be to get the scheduler.
-	HandoverRatio float64
 
 	// Inside a rack.
 
@@ -161,6 +164,8 @@ func GetDefaults() *Parameters {
 		PairingBias:        4,
 		OfferLeadTime:      250 * time.Millisecond,
 		IdleRateShare:      0.5,
+		DistanceBias:       1.5,
+		OverloadRatio:      1.1,
 		OverdueTime:        time.Second,
 		StallTimeout:       3 * time.Second,
 		FallbackPeriod:     10 * time.Second,
@@ -168,6 +173,7 @@ func GetDefaults() *Parameters {
 		ReadyTimeout:       600 * time.Millisecond,
 
 		LateFactor:          4,
+		EndgameLateFactor:   2,
 		InitialLatency:      2 * time.Second,
 		DuplicateDelayShare: 0.25,
 		MaxDuplicateDelay:   10 * time.Second,
@@ -188,8 +194,6 @@ func GetDefaults() *Parameters {
 
 		StandbyCount:    3,
 		ElectionTimeout: 2 * time.Second,
-		HandoverDelay:   2 * time.Second,
-		HandoverRatio:   2,
 
 		NeighborCount:     4,
 		HaveInterval:      150 * time.Millisecond,

@@ -1,0 +1,131 @@
+//go:build !race
+
+// A simulation uses one goroutine, so the race detector would only slow these tests.
+
+package simulator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/lab/scenario"
+)
+
+// A ruleCase is a scenario that meets limit, and is worse by minGain once a rule of the scheduler is disabled.
+type ruleCase struct {
+	disablingTuning string
+	scenario        string
+	settings        []string
+	getMetric       func([]Measurement) float64
+	limit           float64
+}
+
+func getFirstBounds(measurements []Measurement) float64 { return measurements[0].Bounds }
+func getLastBounds(measurements []Measurement) float64 {
+	return measurements[len(measurements)-1].Bounds
+}
+func getSecondBounds(measurements []Measurement) float64 { return measurements[1].Bounds }
+func getRackCopies(measurements []Measurement) float64   { return measurements[0].RackIngressCopies }
+
+func getSiteCopies(measurements []Measurement) float64 { return measurements[0].SiteIngressCopies }
+func getLastRackCopies(measurements []Measurement) float64 {
+	return measurements[len(measurements)-1].RackIngressCopies
+}
+
+const (
+	minGain = 0.01
+
+	largeRelease = `release.size = "100MB"`
+	twoSites     = "topology.sites = 2"
+	wideRacks    = "topology.servers_per_rack = 12"
+	longLinks    = `topology.site_round_trip = "60ms"`
+)
+
+var (
+	// slowHubLinks is a larger star, in which the origin's link and one other are slow.
+	slowHubLinks = []string{"topology.sites = 6", "topology.rack_counts = [1, 2, 2, 2, 2, 2]", `topology.relative_rates = { "s1:s2" = 0.5, "s1:s3" = 0.5 }`}
+	// slowHub is a star whose hub has one rack, which cannot send a copy to each leaf.
+	slowHub = []string{"topology.rack_counts = [1, 1, 1, 1, 1]", "topology.sites = 5", `topology.relative_rates = { "s*:s*" = 8 }`}
+)
+
+var ruleCases = map[string]ruleCase{
+	"rarest piece first":                     {"LookaheadWordCount=0", "network/origin-one-uplink", nil, getFirstBounds, 1.3},
+	"port and site link windows":             {"PathGain=100", "network/origin-two-uplinks", nil, getFirstBounds, 1.25},
+	"egress windows":                         {"EgressGain=100", "topology/chain", nil, getFirstBounds, 1.35},
+	"ingress keeps its peak":                 {"IngressTimeConstant=500ms", "network/rate-change", []string{largeRelease}, getFirstBounds, 1.15},
+	"queue follows the remaining time":       {"QueueTimeShare=0", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"queue and timeouts follow stalls":       {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
+	"scarce rack is not the site's copy":     {"ScarcePieceCount=1000000", "network/sole-holder", nil, getLastBounds, 1.55},
+	"racks share the new pieces":             {"ImportShare=0", "network/slow-uplinks", []string{`release.size = "25MB"`}, getFirstBounds, 1.3},
+	"offers are requested early":             {"OfferLeadTime=0s", "wide", []string{longLinks}, getFirstBounds, 1.19},
+	"sources are paired with importers":      {"PairingBias=1", "wide", []string{largeRelease}, getFirstBounds, 1.1},
+	"congested racks add importers":          {"MaxImporterCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"slow ports keep requests in flight":     {"MinRequestCount=2", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"overloaded sites are relieved":          {"OverloadRatio=100", "network/star-leaf", nil, getFirstBounds, 1.36},
+	"distant sites compete on latency":       {"DistanceBias=1e9", "network/star-leaf", []string{largeRelease}, getFirstBounds, 1.17},
+	"duplicates wait":                        {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
+	"late transfers are replaced":            {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
+	"the last transfers are replaced sooner": {"EndgameLateFactor=4", "faults/senders-throttled", []string{"topology.servers_per_rack = 6"}, getFirstBounds, 1.35},
+	"standbys take over":                     {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},
+	"large content yields":                   {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease}, getFirstBounds, 0.07},
+	"plain receivers yield":                  {"PlainShare=100", "delta/missing-base", nil, getSecondBounds, 0.385},
+	"last pieces are announced at once":      {"EndgamePieceCount=0", "reuse/fix", []string{twoSites, wideRacks}, getLastBounds, 0.05},
+}
+
+// runSmallScenario simulates the named scenario with 4 servers per rack and about 600 pieces, unless settings differ.
+func runSmallScenario(t *testing.T, name string, options Options, settings ...string) []Measurement {
+	t.Helper()
+	description, err := scenario.Load(name, "", append([]string{"topology.servers_per_rack = 4", `release.size = "40MB"`}, settings...)...)
+	require.NoError(t, err)
+	measurements, err := Run(description, options)
+	require.NoError(t, err)
+	return measurements
+}
+
+// TestScenariosMeetLimits covers the rules that no parameter disables, and streaming.
+func TestScenariosMeetLimits(t *testing.T) {
+	for name, test := range map[string]struct {
+		scenario        string
+		settings        []string
+		hashingDuration time.Duration
+		getMetric       func([]Measurement) float64
+		limit           float64
+	}{
+		"a slow rack brings in no new pieces":  {"faults/uplink-tenth", []string{largeRelease}, 0, getFirstBounds, 1.105},
+		"a distant site shares the first link": {"network/star-leaf", slowHubLinks, 0, getFirstBounds, 1.22},
+		"a slow hub is bypassed":               {"network/star-leaf", slowHub, 0, getFirstBounds, 1.3},
+		"suspected sources are avoided":        {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
+		"mistaken suspicion imports nothing":   {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
+		"a chain imports each piece once":      {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
+		"two channels share the links":         {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
+		"a stream keeps the links full":        {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
+		"a stream imports no reused piece":     {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			actual := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1, HashingDuration: test.hashingDuration}, test.settings...))
+			t.Logf("%s: %.3f", test.scenario, actual)
+			assert.Less(t, actual, test.limit)
+		})
+	}
+}
+
+// TestEachRuleGains logs the figures of journal/site-scheduler.md.
+func TestEachRuleGains(t *testing.T) {
+	for name, test := range ruleCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disabled, err := ParseTuning(strings.Fields(test.disablingTuning)...)
+			require.NoError(t, err)
+			withRule := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1}, test.settings...))
+			withoutRule := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1, Tuning: disabled}, test.settings...))
+			t.Logf("%s: %.3f with the rule, %.3f with %s", test.scenario, withRule, withoutRule, test.disablingTuning)
+			assert.Less(t, withRule, test.limit, "with the rule")
+			assert.Greater(t, withoutRule, withRule+minGain, "without the rule")
+		})
+	}
+}
