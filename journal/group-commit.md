@@ -82,3 +82,6 @@ The block device's counters showed another cause (measured, one run, nine nodes 
 | The rest | 0.51 to 0.60 | 88 to 100% | up to 0.20 |
 
 The disk sustains about half of the 1.13 GB/s that nine nodes need. A real server needs 0.125 GB/s of its own disk.
+
+With one disk for each node the miss is gone: 5 GB took 1.046 floors from an origin to one server on separate machines, with cold caches (measured, one run).
+The server wrote 5,001 MB and read 3 MB. On the shared machine, one writer stores 840 to 990 MB/s for 1.3 to 1.5 CPU s/GB, of which the hash is 0.8 (`BenchmarkDownload/32-files`, three runs).

@@ -42,4 +42,37 @@ One run each, at a load average near 100, so only the large differences count (m
 
 Read-ahead was the wrong suspect: the worker count is what matters. Passes that only hash still use every core, for faster disks.
 
-Not built: cloning the unchanged ranges of a changed file on XFS or Btrfs. It would save the writes and the space, but not the reads.
+## Cloned ranges
+
+A fix of 2% in every file made each server read and write the whole release, on XFS too. The copier now clones the whole blocks of each unchanged run, copies the partial
+blocks at its ends, and inherits the source's seal if that is intact afterwards. Cloning the whole file first would be simpler, but serves neither a range that has moved by whole blocks nor a draft.
+Identical files are now hard links everywhere, which removed the separate code for whole-file reflinks, and lets a reloaded model find its pages cached.
+
+`BenchmarkInstalledRelease/fix-2-percent`: 2 GiB in 32 files, 41 MiB changed, unaligned pieces, not cached. Shared machine, load average 54 to 135. XFS and Btrfs are on loop devices (measured).
+
+| Variant | Time, s | CPU, s | Read, MiB | Written, MiB |
+|---|---|---|---|---|
+| XFS, cloned (one run) | 0.16 | 0.17 | 0.5 | 48 |
+| Btrfs, cloned (one run) | 0.15 | 0.16 | 0.4 | 42 |
+| **ext4, copied** | 1.71, 1.62, 2.10 | 4.3, 4.2, 4.7 | 2,015 | 2,054 to 2,094 |
+| ext4, `dd` with direct I/O both ways | 5.61, 3.52, 3.75 | | | |
+| ext4, copied with direct writes (a throwaway patch) | 3.06, 4.70, 4.03 | 4.2, 5.2, 4.8 | 2,015 | 2,049 |
+| The same in runs of 4 MiB | 3.42, 4.64, 3.76 | 4.5, 5.2, 5.2 | 2,010 | 2,049 |
+| ext4, taking over a spare that differs by 4% | 0.16, 0.15, 0.19 | 0.24, 0.24, 0.27 | 42 | 99 |
+
+Direct writes were expected to save CPU time, and saved none. They are probably slower because the buffered write of each partial block waits for all direct writes to the file (not profiled).
+
+## A spare copy on ext4: not shipped
+
+The third release's space could hold a verified copy of the active release, for the next fix to [take over](takeover.md). The last row shows the gain: the server's stage is ten times shorter.
+It does not win overall:
+
+- It only helps a fix that touches most files, which is published from the full directory. The publisher then reads everything too, and the copy overlaps that read.
+  On separate machines the read ran at 1.9 GB/s and the copy at 1.0 GB/s (measured once), so at 60 GB the spare saves about 28 of 60 s (extrapolated).
+- Every release, fix or not, would be read and written once more on every server, just as the new model loads, and the third release's space would never be free.
+- A replaced shard or config file needs no copy anyway, and XFS and Btrfs get the same gain for nothing.
+
+## Repeated pieces
+
+256 MiB of zeros in 1 KiB pieces took quadratic time, because each extent searched the piece's repetitions for a written one. Each piece now has one location, which is also the set of held pieces.
+That made 262,144 repetitions, written twice, take 13 s. Writing a run of repetitions with one read and one hash made it 0.4 s (measured once each, `TestRepeatedPiecesTakeLinearTime`).

@@ -17,7 +17,13 @@ read with `RWF_DONTCACHE` where the kernel has it, which discards only the pages
 An origin has no model, and drops nothing. With the bound it read each piece up to 2.7 times, once for each rack that was more than
 the cache behind. In one pair of `full-rate` runs with 2 GB, the disk's reads fell by 1.4 GB (measured); the times were within the noise.
 
-## Direct I/O
+### Later: reads bypass the cache
+
+`RWF_DONTCACHE` needs Linux 6.14, and Btrfs refuses it. A read now uses the cache only if `mincore` finds the whole range there, and `O_DIRECT` otherwise. `RWF_NOWAIT` would start
+a readahead, and `cachestat` needs Linux 6.5. No read adds a page any more, so the list of blocks, the notion of a live file and the origin's exception are gone.
+Each download drops only what it wrote, first in, first out.
+
+## Direct writes
 
 A throwaway C program wrote 1.5 GB in shuffled 1 MiB pieces at 1 Gbit/s, with an `fsync` every 32 MiB. All variants ran at once on ext4, twice (measured).
 

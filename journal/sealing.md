@@ -51,6 +51,21 @@ Four alternating runs (measured); `BenchmarkDownload/2GiB-file`. CPU time includ
 - `fs.fanotify.max_user_groups` is 128. With more agents under one user, as in the lab's wide profile, the others read back.
 - Before Linux 6.13 two changes within one clock tick share a ctime. The sealer waits for the next tick before it reads.
 
+## Does the watch earn its code with a few dozen files?
+
+With many files, all but the last read-back overlaps the download, so the watch might be unnecessary. `BenchmarkDownload/32-files` (4 GiB, ext4), three alternating
+runs at a load average of 54 to 135, and `BenchmarkInstalledRelease/fix-2-percent` (2 GiB, XFS), one run (measured):
+
+| Variant | Last piece to activation, ms | CPU, s | Read, MiB | Cloned fix: CPU, s | Read, MiB |
+|---|---|---|---|---|---|
+| Read back | 102, 85, 121 | 12.3, 11.4, 13.1 | 4,096 | 2.90 | 2,056 |
+| **Watched** | 8, 7, 10 | 5.4, 5.7, 6.0 | 0 | 0.17 | 0.5 |
+
+For the finishing time alone it would not. It stays because it halves the CPU time and the disk traffic of a download, and because a clone or a takeover can inherit verification only under a watch.
+
+It was simplified instead. The store now trusts every event of its own process and tells files apart by their handles, so it needs no open descriptor for each,
+no limit of 64 files, no minimum size and no size check before each write. One foreign open costs the read-back of one file, not of all. The tests cause damage from a second process.
+
 ## No staging directory
 
 The usual design renames a staging directory at activation. Files are instead written under their final path with mode 0600,
