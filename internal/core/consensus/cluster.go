@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	stdlog "log"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,12 +17,8 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-const (
-	// maxInflightCount bounds the unacknowledged messages to one follower.
-	maxInflightCount = 32
-	// termBlockMask rounds the term in a ballot up, so that only the first election of a cluster waits for a disk.
-	termBlockMask = 1<<20 - 1
-)
+// maxInflightCount bounds the unacknowledged messages to one follower.
+const maxInflightCount = 32
 
 // cluster is this process's voter in one Raft log.
 type cluster struct {
@@ -30,16 +27,30 @@ type cluster struct {
 	log  *log
 
 	leaderSeenAt time.Time
-	// waitedAt is the last time at which this voter, and not the others, may have delayed an election.
-	waitedAt   time.Time
-	replacedAt time.Time // of the last attempt to replace a voter
+	replacedAt   time.Time // of the last attempt to replace a voter
 	// logCurrentAt is the last time at which the ledger held no record above log.head.
 	logCurrentAt time.Time
+	// awaitedIDs are the founders that have yet to join a cluster which this voter has formed.
+	// Until then it keeps their messages in deferred, and so wins no election.
+	awaitedIDs []uint64
+	deferred   []*raftpb.Message
 	// reads are confirmed by the leader, and finish once their index is applied.
 	reads []raft.ReadState
 }
 
 func (c *cluster) isLeader() bool { return c.node.BasicStatus().RaftState == raft.StateLeader }
+
+// stepMessage applies a message from another voter.
+func (c *cluster) stepMessage(message *raftpb.Message) {
+	c.deferred, c.awaitedIDs = append(c.deferred, message), slices.DeleteFunc(c.awaitedIDs, func(id uint64) bool { return id == message.GetFrom() })
+	if len(c.awaitedIDs) > 0 {
+		return
+	}
+	for _, next := range c.deferred {
+		_ = c.node.Step(next) // refuses the responses of a voter that has been replaced
+	}
+	c.deferred = nil
+}
 
 func (r *Replica) hasLeader() bool {
 	return r.cluster != nil && r.cluster.node.BasicStatus().Lead != raft.None && r.now.Sub(r.cluster.leaderSeenAt) < electionTimeout
@@ -55,8 +66,8 @@ func (r *Replica) joinCluster(id uint64, storage *log) {
 	if err != nil {
 		panic(err) // the configuration is constant
 	}
-	r.cluster = &cluster{id: id, node: node, log: storage, leaderSeenAt: r.now, waitedAt: r.now, logCurrentAt: r.now}
-	r.formableSince = time.Time{}
+	r.cluster = &cluster{id: id, node: node, log: storage, leaderSeenAt: r.now, logCurrentAt: r.now}
+	r.formationAt = time.Time{}
 	r.config.Logger.Debug("joined a cluster", "cluster_id", id, "voter_id", r.voterID)
 }
 
@@ -84,13 +95,10 @@ func (r *Replica) runCluster() {
 
 func (r *Replica) checkCluster() error {
 	current, newest := r.cluster, r.GetNewest()
-	if !r.writes.isEmpty() {
-		current.waitedAt = r.now
-	}
 	if record.ComparePositions(newest, current.log.head) <= 0 {
 		current.logCurrentAt = r.now
 	}
-	leaderAbsence := min(r.now.Sub(current.leaderSeenAt), r.now.Sub(current.waitedAt))
+	leaderAbsence := r.now.Sub(current.leaderSeenAt)
 	switch {
 	case current.log.appliedIndex >= adoptedEntryIndex && !current.log.hasMembersOf(newest):
 		return errors.New("the members have changed")
@@ -98,6 +106,8 @@ func (r *Replica) checkCluster() error {
 		return errors.New("the log lacks a committed record")
 	case leaderAbsence > clusterTimeout, leaderAbsence > electionTimeout && !r.reachesMajorityOfCluster():
 		return errors.New("it has no leader")
+	case leaderAbsence > 2*electionTimeout && current.log.appliedIndex <= firstSnapshotIndex:
+		return errors.New("its formation has failed")
 	default:
 		return r.checkFitness()
 	}
@@ -146,7 +156,8 @@ func (r *Replica) handleReady(ready raft.Ready) error {
 	return r.cluster.log.compactEntries()
 }
 
-// sendResponse holds back the promises on which the next cluster relies until they are durable.
+// sendResponse holds back the acknowledgement of entries until the ballot is durable.
+// A vote needs no disk, since it ends with the process.
 func (r *Replica) sendResponse(response *raftpb.Message) {
 	deliver := func() {
 		if response.GetTo() == r.voterID {
@@ -155,7 +166,7 @@ func (r *Replica) sendResponse(response *raftpb.Message) {
 			r.sendMessage(response)
 		}
 	}
-	if response.GetType() == raftpb.MsgAppResp || response.GetType() == raftpb.MsgVoteResp && response.GetTerm() > r.writes.storedBallot.GetTerm() {
+	if response.GetType() == raftpb.MsgAppResp {
 		r.writes.runWhenStored(deliver)
 	} else {
 		deliver()
@@ -176,27 +187,17 @@ func (r *Replica) appendEntries(message *raftpb.Message) error {
 	if err := storage.Append(message.GetEntries()); err != nil {
 		return err
 	}
-	next := r.cloneBallot()
-	next.Term = max(next.GetTerm(), term|termBlockMask)
-	if hasSnapshot || len(message.GetEntries()) > 0 {
-		pending, lastTerm, err := r.findPendingInLog()
-		if err != nil {
-			return err
-		}
-		// A log that ends in an earlier term may still lack entries of the leader. A sole
-		// voter has no pending record: nobody learns of an entry before the ledger has it.
-		if lastTerm == term && (pending != nil || term != next.GetAcceptedTerm()) && len(storage.voterIDs) > 1 {
-			next.AcceptedTerm, next.PendingEnvelope = term, pending.GetEnvelope()
-		}
+	if !hasSnapshot && len(message.GetEntries()) == 0 {
+		return nil
 	}
-	r.writes.setBallot(next)
-	return nil
-}
-
-func (r *Replica) cloneBallot() *consensuspb.Ballot {
-	clone := &consensuspb.Ballot{}
-	proto.Merge(clone, r.writes.ballot)
-	return clone
+	pending, lastTerm, err := r.findPendingInLog()
+	// A log that ends in an earlier term may still lack entries of the leader. A sole voter
+	// needs no ballot, since nobody learns of an entry before the ledger has it.
+	isChanged := pending.GetDigest() != r.GetPending().GetDigest()
+	if err == nil && lastTerm == term && len(storage.voterIDs) > 1 && isChanged {
+		r.writes.setBallot(&consensuspb.Ballot{PendingEnvelope: pending.GetEnvelope(), IsComplete: r.writes.ballot.GetIsComplete()})
+	}
+	return err
 }
 
 // findPendingInLog returns the record that would be the head if the whole log were
@@ -228,9 +229,8 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) error {
 // updateCurrency sets isCurrent once the log has applied an entry of a leader.
 func (r *Replica) updateCurrency() {
 	if r.cluster.log.appliedIndex > adoptedEntryIndex && !r.isCurrent {
-		complete := r.cloneBallot()
-		r.isCurrent, complete.IsComplete = true, true
-		r.writes.setBallot(complete)
+		r.isCurrent = true
+		r.writes.setBallot(&consensuspb.Ballot{PendingEnvelope: r.writes.ballot.GetPendingEnvelope(), IsComplete: true})
 	}
 }
 

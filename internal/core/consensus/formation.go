@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// formationDelay is how long a member leaves the formation to each member before it.
+	// formationDelay is the least time for which a member leaves the formation to each member before it.
 	formationDelay = 500 * time.Millisecond
 	// WitnessLease saves a command one round trip. An absent leader may still commit with
 	// the acknowledgement of a process that has since lost its disk, so a formation asks
@@ -42,58 +42,76 @@ type founder struct {
 
 // tryFormation starts a new cluster if enough members are in none.
 //
-// A voter ID joins one cluster at most, and an address has one voter ID at a time.
-// So once a majority of the members have joined the new cluster, no earlier one
-// can commit, and their statuses, made while they were in none, include whatever
-// an earlier one has committed. Of two concurrent formations, one at most gets a majority.
+// A voter ID joins one cluster at most, and an address has one voter ID at a time. The
+// new cluster starts only once every founder has joined it. So no earlier one can
+// commit, and the founders' statuses, made while they were in none, include whatever
+// an earlier one has committed. Of two concurrent formations, one at most completes.
 func (r *Replica) tryFormation() {
 	founders, err := r.listFounders()
 	if r.formationError = err; err != nil {
-		r.formableSince = time.Time{}
+		r.formationAt = time.Time{}
 		return
 	}
-	if r.formationError = errElecting; r.formableSince.IsZero() {
-		r.formableSince = r.now
+	if r.formationError = errElecting; r.formationAt.IsZero() {
+		r.formationAt = r.now.Add(r.drawFormationDelay())
 	}
-	rank := slices.IndexFunc(founders, func(other founder) bool { return other.status.GetVoterId() == r.voterID })
-	if r.now.Sub(r.formableSince) >= time.Duration(rank)*formationDelay {
+	if !r.now.Before(r.formationAt) {
 		r.formCluster(founders)
 	}
 }
 
+// drawFormationDelay leaves the formation to the members before this one that answer, even if
+// they are not available yet. Two concurrent formations would each take the other's founders.
+func (r *Replica) drawFormationDelay() (delay time.Duration) {
+	for _, address := range r.ListAddresses() {
+		if r.ownAddresses[address] {
+			break
+		}
+		if r.findPeer(address) != nil {
+			delay += formationDelay + time.Duration(r.config.Random.Int64N(int64(formationDelay)))
+		}
+	}
+	return delay
+}
+
 func (r *Replica) formCluster(founders []founder) {
-	voterIDs, term := map[string]uint64{}, uint64(0)
+	voterIDs := map[string]uint64{}
 	for _, address := range r.ListAddresses() {
 		voterIDs[address] = r.generateID() // an absent member counts towards the size of a majority
 	}
+	var awaitedIDs []uint64
 	for _, member := range founders {
-		voterIDs[member.address], term = member.status.GetVoterId(), max(term, member.status.GetBallot().GetTerm())
+		id := member.status.GetVoterId()
+		if voterIDs[member.address] = id; id != r.voterID {
+			awaitedIDs = append(awaitedIDs, id)
+		}
 	}
-	storage, err := newFirstLog(term+1, voterIDs, r.GetNewest(), r.selectAdopted(founders))
+	// A pending record may have been committed, so it precedes an offer to form the group.
+	// The operator has taken it into account in an offer to recover it.
+	adopted := r.offer
+	if pending := r.listPending(founders); len(pending) > 0 && !r.isRecovering() {
+		adopted = pending[0]
+	}
+	storage, err := newFirstLog(voterIDs, r.GetNewest(), adopted)
 	if err != nil {
 		panic(err) // the indexes are constant
 	}
 	r.joinCluster(r.generateID(), storage)
+	r.cluster.awaitedIDs = awaitedIDs
 	_ = r.cluster.node.Campaign() // fails only for a message that is not local
 	r.runCluster()
 }
 
-// selectAdopted returns the record that the new cluster commits first, or nil. A
-// pending record of the highest accepted term may have been committed, so it precedes
-// an offer to form the group. An offer to recover it is a child of that record.
-func (r *Replica) selectAdopted(founders []founder) *record.Record {
-	var adopted *record.Record
-	var adoptedTerm uint64
+// listPending returns the distinct children of the newest record that founders have accepted.
+func (r *Replica) listPending(founders []founder) []*record.Record {
+	var distinct []*record.Record
 	for _, member := range founders {
-		ballot := member.status.GetBallot()
-		if term := ballot.GetAcceptedTerm(); term > adoptedTerm || term == adoptedTerm && adopted == nil {
-			adopted, adoptedTerm = r.decodePending(ballot), term
+		pending := r.decodePending(member.status.GetBallot())
+		if pending != nil && !slices.ContainsFunc(distinct, func(other *record.Record) bool { return other.Digest == pending.Digest }) {
+			distinct = append(distinct, pending)
 		}
 	}
-	if adopted == nil || r.isRecovering() {
-		return r.offer
-	}
-	return adopted
+	return distinct
 }
 
 // canJoin reports whether the member with status would join a cluster of this process.
@@ -141,9 +159,20 @@ func (r *Replica) listFounders() ([]founder, error) {
 		return nil, errElecting
 	case r.isRecovering():
 		return founders, nil
+	case len(founders) < len(addresses) && len(r.listPending(founders)) > 1:
+		// Raft's terms cannot rank the two: they start anew when enough disks are lost.
+		return nil, explainAbsence("two records are pending, and one may be committed", absentAddresses)
 	default:
 		return founders, r.checkKnowledge(founders, len(addresses), absentAddresses)
 	}
+}
+
+// explainAbsence returns the error of a formation that needs more members because of cause.
+func explainAbsence(cause string, absentAddresses []string) error {
+	if len(absentAddresses) == 0 {
+		return errElecting // the others are about to leave their cluster
+	}
+	return fmt.Errorf("%s, so the group waits for %s; if that is lost for good, run `rackswarm trackers recover`", cause, strings.Join(absentAddresses, ", "))
 }
 
 func hasProcess(founders []founder, status *consensuspb.Status) bool {
@@ -173,11 +202,7 @@ func (r *Replica) checkKnowledge(founders []founder, memberCount int, absentAddr
 	// An absent member may share a record with nothing but a lost disk. If every
 	// founder has lost its disk, the servers are all that is left to ask.
 	if completeCount > 0 && completeCount < overlapCount && len(founders) < memberCount {
-		if len(absentAddresses) == 0 {
-			return errElecting
-		}
-		return fmt.Errorf("a tracker has lost its disk, and needs %s to catch up; if that is lost too, run `rackswarm trackers recover`",
-			strings.Join(absentAddresses, ", "))
+		return explainAbsence("a tracker has lost its disk", absentAddresses)
 	}
 	if len(founders) < memberCount {
 		lastStart = lastStart.Add(WitnessLease)

@@ -34,8 +34,8 @@ type log struct {
 func newLog() *log { return &log{MemoryStorage: raft.NewMemoryStorage()} }
 
 // newFirstLog returns the log of the member that forms a cluster. head and adopted may be nil.
-func newFirstLog(term uint64, voterIDs map[string]uint64, head, adopted *record.Record) (*log, error) {
-	first := newLog()
+func newFirstLog(voterIDs map[string]uint64, head, adopted *record.Record) (*log, error) {
+	first, term := newLog(), uint64(1)
 	first.appliedIndex, first.head, first.voterIDs = firstSnapshotIndex, head, voterIDs
 	first.confState = &raftpb.ConfState{Voters: slices.Sorted(maps.Values(voterIDs))}
 	metadata := &raftpb.SnapshotMetadata{ConfState: first.confState, Index: new(first.appliedIndex), Term: &term}

@@ -143,7 +143,7 @@ func (r *Replica) HandleMessage(now time.Time, message *consensuspb.Message) {
 	if r.cluster == nil || r.cluster.id != message.GetClusterId() {
 		return
 	}
-	_ = r.cluster.node.Step(step) // refuses the responses of a voter that has been replaced
+	r.cluster.stepMessage(step)
 	if lead := r.cluster.node.BasicStatus().Lead; lead == step.GetFrom() {
 		r.cluster.leaderSeenAt = now
 	}

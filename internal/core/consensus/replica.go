@@ -88,8 +88,8 @@ type Replica struct {
 
 	peers        map[string]*peer // by address
 	ownAddresses map[string]bool
-	// formableSince is when a formation became possible, or zero while formationError is set.
-	formableSince  time.Time
+	// formationAt is when this member forms a cluster, or zero while formationError is set.
+	formationAt    time.Time
 	formationError error
 
 	startedReadID, finishedReadID uint64

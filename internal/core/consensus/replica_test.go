@@ -85,6 +85,46 @@ func TestFormationAdoptsARecordThatOnlyABallotHolds(t *testing.T) {
 	require.Equal(t, committed, survivors[0].ledger.GetNewest())
 }
 
+// Two members have accepted a record that is committed, and the third another one.
+func TestFormationDoesNotChooseBetweenTwoPendingRecords(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	committer, parent := w.trackers[0], w.getNewestCommitted()
+	committed := w.signNext()
+	w.stopServers()
+	for index, pending := range []*record.Record{committed, committed, w.signNext()} {
+		w.trackers[index].ballot = &consensuspb.Ballot{PendingEnvelope: pending.Envelope, IsComplete: true}
+		w.startTracker(w.trackers[index])
+	}
+	_, err := committer.ledger.Accept(committed.Envelope)
+	require.NoError(t, err)
+	committer.isDown = true
+	for _, server := range w.servers {
+		w.startServer(server)
+	}
+	w.runFor(time.Minute)
+	require.ErrorContains(t, w.trackers[2].replica.CheckWritable(), "two records are pending")
+	require.Equal(t, parent, w.trackers[2].ledger.GetNewest())
+
+	w.startTracker(committer)
+	w.requireWritable(w.trackers...)
+	require.Equal(t, committed, w.trackers[2].ledger.GetNewest())
+}
+
+// The knowledge of a founder that does not join may be out of date.
+func TestClusterStartsOnlyOnceEveryFounderHasJoined(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	for _, tracker := range w.trackers {
+		w.startTracker(tracker)
+	}
+	coordinator := w.trackers[0]
+	require.True(t, w.runUntil(time.Minute, func() bool { return coordinator.replica.cluster != nil }))
+	w.trackers[2].isDown = true
+	first := coordinator.replica.cluster
+	require.True(t, w.runUntil(time.Minute, func() bool { return first.isLeader() || coordinator.replica.cluster != first }))
+	require.False(t, first.isLeader())
+	w.requireWritable(w.trackers[:2]...)
+}
+
 func TestRestartedGroupNeedsServersOrARecovery(t *testing.T) {
 	for _, memberCount := range []int{1, 2, 3, 5} {
 		t.Run(fmt.Sprint("members=", memberCount), func(t *testing.T) {

@@ -28,11 +28,7 @@ const (
 // Ballot is the part of a member's Raft state that outlasts a cluster.
 type Ballot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The member has voted in no higher term.
-	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// The term of the last log entry that the member has accepted from a leader of that term.
-	AcceptedTerm uint64 `protobuf:"varint,2,opt,name=accepted_term,json=acceptedTerm,proto3" json:"accepted_term,omitempty"`
-	// The record in that log which was not known to be committed; empty if there was none.
+	// The last record in its log that was not known to be committed; empty if there was none.
 	PendingEnvelope []byte `protobuf:"bytes,3,opt,name=pending_envelope,json=pendingEnvelope,proto3" json:"pending_envelope,omitempty"`
 	// The member has caught up since its disk was created or restored.
 	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
@@ -68,20 +64,6 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
 	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Ballot) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Ballot) GetAcceptedTerm() uint64 {
-	if x != nil {
-		return x.AcceptedTerm
-	}
-	return 0
 }
 
 func (x *Ballot) GetPendingEnvelope() []byte {
@@ -533,10 +515,8 @@ var File_internal_core_consensus_consensuspb_consensus_proto protoreflect.FileDe
 
 const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a,internal/format/record/recordpb/record.proto\"\x8d\x01\n" +
-	"\x06Ballot\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12#\n" +
-	"\raccepted_term\x18\x02 \x01(\x04R\facceptedTerm\x12)\n" +
+	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a,internal/format/record/recordpb/record.proto\"T\n" +
+	"\x06Ballot\x12)\n" +
 	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelope\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\"\x8e\x01\n" +
