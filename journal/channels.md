@@ -35,6 +35,9 @@ The agent gives the store three ranks instead of one list: kept, evictable and g
 and the previous release is the quickest way back. With room for 3.5 releases, a 2% fix to a staged release cost a whole download at 3abcfed;
 `TestFixTakesOverTheReleaseThatItSupersedes` now bounds it at 15%.
 
+That test still failed now and then. A fix that had not fitted as an upload counted as having tried to open, so the collector deleted the superseded release 3 ms before
+the next attempt. Collection now waits for an attempt under the current ranks, and a change of ranks cancels a collection in progress.
+
 The releases that the service may be running stay open, so the scrub covers them without a second mechanism.
 
 **Wrong guess:** restoring a lost `current` whenever the last release was intact. That briefly activated a superseded release on a server with an old disk.

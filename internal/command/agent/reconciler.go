@@ -84,7 +84,6 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		r.exchange.SetLimits(state.Limits)
 	}
 	// A superseded release closes and becomes garbage before its successor opens, and takes it over.
-	r.collector.isDeferred.Store(true)
 	r.updateReplicas(ctx, next)
 	mayDelete := isCaughtUp && newest != nil && len(r.replicas) > 0
 	if mayDelete {
@@ -101,7 +100,11 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		channel := &next.channels[index]
 		r.switchers[channel.name].reconcile(ctx, next, channel, isCaughtUp)
 	}
-	r.collector.setDeferred(!mayDelete || r.isAnyReplicaOpening())
+	if mayDelete && !r.isAnyReplicaOpening() {
+		r.collector.resume(ctx)
+	} else {
+		r.collector.suspend()
+	}
 	r.onPass()
 }
 
@@ -168,15 +171,16 @@ func (r *reconciler) setRetention(next *plan) {
 		return
 	}
 	r.retention = &retention
+	r.collector.suspend()
 	r.store.SetRetention(retention)
 	for _, running := range r.replicas {
-		running.openRetries.Notify()
+		running.requestOpenRetry()
 	}
 }
 
 func (r *reconciler) isAnyReplicaOpening() bool {
 	for _, running := range r.replicas {
-		if !running.getStatus().mode.isDeferred() && !wakeup.IsClosed(running.openAttempted) {
+		if running.getStatus().isOpening() {
 			return true
 		}
 	}

@@ -60,6 +60,15 @@ type replicaStatus struct {
 	openError     error            // of the last attempt, which is repeated
 	release       *storage.Release // nil until the release is open and shared
 	wasSealed     bool             // at least once; damage does not reset it
+	// retryCount counts the calls of requestOpenRetry, and failedRetryCount is its value when the attempt of openError began.
+	retryCount, failedRetryCount int
+}
+
+// isOpening reports whether the release has yet to try to open under the current
+// retention. It may then take over garbage, which must not be collected first.
+func (s replicaStatus) isOpening() bool {
+	hasFailed := s.manifestError != nil || s.openError != nil && s.failedRetryCount == s.retryCount
+	return !s.mode.isDeferred() && s.release == nil && !hasFailed
 }
 
 func (s replicaStatus) isSealed() bool { return s.release != nil && s.release.IsSealed() }
@@ -73,9 +82,7 @@ type replica struct {
 	document    *content.Document
 	wake        wakeup.Signal
 	openRetries wakeup.Signal // ends the delay after a failed attempt to open
-	// openAttempted is closed once release, openError or manifestError is set.
-	openAttempted chan struct{}
-	task          *task
+	task        *task
 
 	mutex  sync.Mutex
 	status replicaStatus
@@ -89,7 +96,6 @@ func startReplica(ctx context.Context, config replicaConfig, release *record.Rel
 		openRetries:   wakeup.NewSignal(),
 		status:        replicaStatus{recordRelease: release},
 		wake:          wakeup.NewSignal(),
-		openAttempted: make(chan struct{}),
 	}
 	r.logger = config.logger.With("release_digest", digest.String())
 	stored, _ := r.store.LoadManifest(digest) // A manifest that cannot be loaded is fetched again.
@@ -171,6 +177,7 @@ func (r *replica) openRelease(ctx context.Context, open func() (*storage.Release
 				return nil
 			}
 		}
+		retryCount := r.getStatus().retryCount
 		release, err := open()
 		if err == nil || ctx.Err() != nil {
 			return release
@@ -178,7 +185,7 @@ func (r *replica) openRelease(ctx context.Context, open func() (*storage.Release
 		if r.getStatus().openError == nil {
 			r.logger.Warn("cannot open release; retrying", "error", err)
 		}
-		r.updateStatus(func(status *replicaStatus) { status.openError = err })
+		r.updateStatus(func(status *replicaStatus) { status.openError, status.failedRetryCount = err, retryCount })
 		select {
 		case <-time.After(delay):
 		case <-r.openRetries:
@@ -232,6 +239,13 @@ func (r *replica) addReusablePieces(ctx context.Context, release *storage.Releas
 	}
 }
 
+func (r *replica) requestOpenRetry() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.status.retryCount++
+	r.openRetries.Notify()
+}
+
 func (r *replica) setMode(mode replicaMode) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -260,10 +274,6 @@ func (r *replica) getStatus() replicaStatus {
 func (r *replica) updateStatus(update func(*replicaStatus)) {
 	r.mutex.Lock()
 	update(&r.status)
-	isAttempted := r.status.release != nil || r.status.openError != nil || r.status.manifestError != nil
 	r.mutex.Unlock()
-	if isAttempted && !wakeup.IsClosed(r.openAttempted) {
-		close(r.openAttempted)
-	}
 	r.onChange()
 }

@@ -45,33 +45,45 @@ func (p *plan) computeRetention() storage.Retention {
 }
 
 // collector deletes garbage. Deleting takes long, so it has its own goroutine.
+// Only the reconciler calls suspend and resume.
 type collector struct {
 	store  *storage.Store
 	logger *slog.Logger
 
 	wake wakeup.Signal
-	// isDeferred is set while a release is about to open, and may reuse garbage.
-	isDeferred atomic.Bool
+	// permit is the context of collections, which suspend cancels.
+	permit atomic.Pointer[context.Context]
+	cancel context.CancelFunc // nil while suspended
 }
 
-// setDeferred requests a collection unless isDeferred.
-func (c *collector) setDeferred(isDeferred bool) {
-	c.isDeferred.Store(isDeferred)
-	if !isDeferred {
-		c.wake.Notify()
+// suspend does not wait. A collection in progress deletes no release that becomes garbage later.
+func (c *collector) suspend() {
+	if c.cancel != nil {
+		c.cancel()
+		c.cancel = nil
 	}
 }
 
+// resume requests a collection, which ends with ctx.
+func (c *collector) resume(ctx context.Context) {
+	if c.cancel == nil {
+		ctx, c.cancel = context.WithCancel(ctx)
+		c.permit.Store(&ctx)
+	}
+	c.wake.Notify()
+}
+
 func (c *collector) run(ctx context.Context) {
-	var lastError error
+	hasFailed := false
 	for c.wake.Wait(ctx) {
-		if c.isDeferred.Load() {
+		permit := *c.permit.Load()
+		err := c.store.Collect(permit)
+		if permit.Err() != nil {
 			continue
 		}
-		err := c.store.Collect(ctx)
-		if err != nil && lastError == nil && ctx.Err() == nil {
+		if err != nil && !hasFailed {
 			c.logger.Warn("collection of old releases failed", "error", err)
 		}
-		lastError = err
+		hasFailed = err != nil
 	}
 }

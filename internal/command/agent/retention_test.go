@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -113,5 +115,22 @@ func TestSelectModes(t *testing.T) {
 				return replicaStatus{wasSealed: slices.Contains(computeDigests(test.sealedNames...), digest)}
 			}))
 		})
+	}
+}
+
+func TestCollectionWaitsForEveryAttemptThatMayTakeOverGarbage(t *testing.T) {
+	for name, test := range map[string]struct {
+		status   replicaStatus
+		expected bool
+	}{
+		"before the first attempt":  {replicaStatus{mode: modeDownload}, true},
+		"paused before the attempt": {replicaStatus{mode: modePaused}, true},
+		"deferred":                  {replicaStatus{mode: modeDeferred}, false},
+		"open":                      {replicaStatus{mode: modeDownload, release: new(storage.Release), retryCount: 1}, false},
+		"invalid manifest":          {replicaStatus{mode: modeDownload, manifestError: os.ErrInvalid, retryCount: 1}, false},
+		"did not fit":               {replicaStatus{mode: modeDownload, openError: storage.ErrDiskFull, retryCount: 1, failedRetryCount: 1}, false},
+		"did not fit before the retention changed": {replicaStatus{mode: modeDownload, openError: storage.ErrDiskFull, retryCount: 2, failedRetryCount: 1}, true},
+	} {
+		require.Equal(t, test.expected, test.status.isOpening(), name)
 	}
 }
