@@ -42,7 +42,12 @@ func (r *Release) LearnHashes(ctx context.Context) (reusable []int, knownCount i
 			source.stored.ClearAll() // It was deleted after the draft was opened.
 		}
 	}
-	files := listRange(r.getExtentFile(learned.first), r.getExtentFile(learned.end-1)+1)
+	// A file is planned once, however many segments it has.
+	r.mutex.Lock()
+	files := slices.DeleteFunc(listRange(r.getExtentFile(learned.first), r.getExtentFile(learned.end-1)+1), func(file int) bool {
+		return r.files[file].method != fillUndecided
+	})
+	r.mutex.Unlock()
 	r.planFiles(ctx, learned.first, files)
 	if r.GetFault() == nil {
 		if err := r.reserveSpace(ctx, files, Space{}); err != nil {
