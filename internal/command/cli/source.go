@@ -29,7 +29,10 @@ func (f sourceFlags) buildListOptions(credentialsDirectory string) (chunking.Lis
 	if err != nil {
 		return chunking.ListOptions{}, err
 	}
-	return chunking.ListOptions{Excludes: f.Exclude, AllowsIncomplete: f.AllowIncomplete, CheckRead: scanner.CheckRead, CheckFile: scanner.CheckEncoded}, nil
+	return chunking.ListOptions{
+		Excludes: f.Exclude, AllowsIncomplete: f.AllowIncomplete,
+		CheckRead: scanner.CheckRead, CheckFile: scanner.CheckEncoded, CheckBaseHash: scanner.CheckHash,
+	}, nil
 }
 
 // explainSourceError adds the remedy to a refusal of the source.

@@ -52,12 +52,12 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 		return err
 	}
 	p.start = start.GetState()
-	p.operator.reportListing(listing, p.request.Listing)
 	history := p.listHistory(base)
 	if err := p.fetchInventory(ctx, start, history); err != nil {
 		return err
 	}
-	if err := p.openSource(ctx, listing, history, base); err != nil {
+	err := p.openSource(ctx, listing, history, base)
+	if p.operator.reportListing(listing, p.request.Listing); err != nil {
 		return err
 	}
 	p.startDeltaPlan(ctx)

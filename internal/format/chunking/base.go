@@ -29,6 +29,15 @@ func (b *Base) mergeListing(listing *Listing) (kept []cutFileEntry, emptyDirecto
 	if err != nil {
 		return nil, nil, err
 	}
+	// An earlier version published these.
+	for _, entryPath := range slices.Sorted(maps.Keys(remaining)) {
+		if parts := strings.Split(entryPath, "/"); slices.ContainsFunc(parts, isSkippedName) {
+			delete(remaining, entryPath)
+			if slices.IndexFunc(parts, isSkippedName) == len(parts)-1 {
+				listing.SkippedPaths = append(listing.SkippedPaths, entryPath)
+			}
+		}
+	}
 	merged := pathSet{}
 	for _, listed := range listing.files {
 		merged.addPath(listed.path, false)
@@ -44,6 +53,11 @@ func (b *Base) mergeListing(listing *Listing) (kept []cutFileEntry, emptyDirecto
 	for _, file := range b.Manifest.Files {
 		_, isRemaining := remaining[file.Path]
 		if _, isReplaced := merged[file.Path]; isRemaining && !isReplaced {
+			if check := listing.options.CheckBaseHash; check != nil && len(file.Pieces) == 1 {
+				if err := check(b.Manifest.Pieces[file.Pieces[0]].Hash); err != nil {
+					return nil, nil, fmt.Errorf("%q of the base release needs --delete: %w", file.Path, err)
+				}
+			}
 			kept = append(kept, b.newEntry(file))
 		}
 	}

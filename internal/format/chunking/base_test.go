@@ -1,6 +1,8 @@
 package chunking
 
 import (
+	"crypto/sha256"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -85,4 +87,27 @@ func TestBaseRejectsInvalidChange(t *testing.T) {
 		_, err := ScanDirectory(t.Context(), changes, Options{Base: base})
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestBaseSuppliesNeitherVersionControlNorKeys(t *testing.T) {
+	published := scanDirectory(t, writeTree(t, map[string]string{"git/config": "token", "model": "x", "secret": "key"}), Options{}).Manifest
+	published.Files[0].Path = "sub/.git/config" // as an earlier version published it
+	errKey := errors.New("key")
+	listing, _ := listPaths(t, t.TempDir(), ListOptions{CheckBaseHash: func(hash [sha256.Size]byte) error {
+		if hash == sha256.Sum256([]byte("key")) {
+			return errKey
+		}
+		return nil
+	}})
+	base := &Base{Manifest: published, OpenFile: func(int) io.ReaderAt { return nil }, DeletedPaths: []string{"secret"}}
+	source, err := listing.OpenSource(t.Context(), CutOptions{}, base)
+	require.NoError(t, err)
+	require.Len(t, source.Layout.Files, 1)
+	require.Equal(t, []string{"sub"}, source.Layout.EmptyDirectories)
+	require.Equal(t, []string{"sub/.git"}, listing.SkippedPaths)
+
+	base.DeletedPaths = nil
+	_, err = listing.OpenSource(t.Context(), CutOptions{}, base)
+	require.ErrorIs(t, err, errKey)
+	require.ErrorContains(t, err, `"secret" of the base release`)
 }

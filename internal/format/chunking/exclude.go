@@ -14,6 +14,8 @@ import (
 // hold credentials and a second copy of every file. A linked worktree's .git is a file.
 var skippedNames = []string{".git", ".hg", ".svn", ".bzr", "_darcs", ".jj", ".pijul", ".dvc", ".sl", ".repo", "CVS", ".fslckout", "_FOSSIL_", "lost+found"}
 
+func isSkippedName(name string) bool { return slices.Contains(skippedNames, name) }
+
 // isGitDirectory recognizes a bare repository, or a .git directory under another name, as Git does.
 func isGitDirectory(directory string) bool {
 	return !slices.ContainsFunc([]string{"/HEAD", "/objects/", "/refs/"}, func(entry string) bool {

@@ -3,6 +3,7 @@ package chunking
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -27,13 +28,15 @@ type ListOptions struct {
 	CheckRead func(file io.ReaderAt, offset int64, data []byte) error
 	// CheckFile, if set, is called once for each file before it is cut. Calls overlap.
 	CheckFile func(file *io.SectionReader) error
+	// CheckBaseHash, if set, is called with the SHA-256 of each single-piece file that a Base supplies.
+	CheckBaseHash func(hash [sha256.Size]byte) error
 }
 
 // Listing is the metadata of a source directory at one time.
 type Listing struct {
 	// FollowedSymlinks lists the files and directories that are symbolic links.
 	FollowedSymlinks []string
-	// SkippedPaths lists the version-control directories and lost+found.
+	// SkippedPaths lists the version-control directories and lost+found, and after OpenSource those of the base too.
 	SkippedPaths []string
 	// ExcludedCounts has the number of files and directories that each of ListOptions.Excludes matched.
 	ExcludedCounts []int
@@ -136,7 +139,7 @@ func (l *Listing) addEntry(ctx context.Context, relativePath string, isSymlink b
 		l.ExcludedCounts[index]++
 		return nil
 	}
-	if slices.Contains(skippedNames, path.Base(relativePath)) || err == nil && info.IsDir() && isGitDirectory(l.resolvePath(relativePath)) {
+	if isSkippedName(path.Base(relativePath)) || err == nil && info.IsDir() && isGitDirectory(l.resolvePath(relativePath)) {
 		l.SkippedPaths = append(l.SkippedPaths, relativePath)
 		return nil
 	}

@@ -3,12 +3,14 @@ package credentials
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -39,6 +41,7 @@ var (
 type KeyScanner struct {
 	authority  *x509.Certificate
 	publicKeys []any
+	fileHashes [][sha256.Size]byte // of the key files that NewKeyScanner could read
 }
 
 // NewKeyScanner knows the keys of the authority, of the identity in directory,
@@ -53,8 +56,21 @@ func NewKeyScanner(directory string) (*KeyScanner, error) {
 		if encoded, err := readPEMFile(filepath.Join(identityDirectory, IdentityFile), pemCertificate); err == nil {
 			scanner.publicKeys = append(scanner.publicKeys, scanner.getCertifiedKey(encoded))
 		}
+		for _, name := range []string{IdentityFile, AuthorityKeyFile} {
+			if content, err := os.ReadFile(filepath.Join(identityDirectory, name)); err == nil {
+				scanner.fileHashes = append(scanner.fileHashes, sha256.Sum256(content))
+			}
+		}
 	}
 	return scanner, nil
+}
+
+// CheckHash returns ErrPrivateKey if hash is that of a key file. It serves content that is on another machine.
+func (s *KeyScanner) CheckHash(hash [sha256.Size]byte) error {
+	if slices.Contains(s.fileHashes, hash) {
+		return fmt.Errorf("it %w", ErrPrivateKey)
+	}
+	return nil
 }
 
 // CheckRead returns ErrPrivateKey if data, which was read from file at offset,

@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"encoding/pem"
 	"math/rand/v2"
@@ -62,6 +63,9 @@ func TestKeyScannerRecognizesOnlyTheFleetsKeys(t *testing.T) {
 		}
 	}
 	require.NoError(t, checkContent(own["operator/authority.crt"], pem.EncodeToMemory(certificate), foreign["operator/authority.key"], foreign["node/identity.pem"]))
+	require.ErrorIs(t, scanner.CheckHash(sha256.Sum256(own["operator/authority.key"])), ErrPrivateKey)
+	require.ErrorIs(t, scanner.CheckHash(sha256.Sum256(own["node/identity.pem"])), ErrPrivateKey)
+	require.NoError(t, scanner.CheckHash(sha256.Sum256(own["operator/authority.crt"])))
 	require.NoError(t, checkContent([]byte(pemKeyPrefix), []byte(derKeyPrefix)))
 }
 
