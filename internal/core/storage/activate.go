@@ -73,11 +73,19 @@ func (s *Store) replaceSymlink(channel string, digest manifest.Digest) error {
 		return err
 	}
 	nextPath, isNested := path+".next", channel != record.DefaultChannel
-	err := s.disk.vacate(nextPath)
-	if err == nil {
-		err = s.disk.symlink(getSymlinkTarget(digest, isNested), nextPath)
+	target := getSymlinkTarget(digest, isNested)
+	// In a directory that is linked to another disk, ".." does not lead to the data directory.
+	parent, err := filepath.EvalSymlinks(filepath.Dir(path))
+	if parent != filepath.Dir(path) {
+		target = s.GetReleasePath(digest)
 	}
-	if sparePath := s.getSpareSymlinkPath(digest, isNested); durable.IsOutOfSpace(err) {
+	if err == nil {
+		err = s.disk.vacate(nextPath)
+	}
+	if err == nil {
+		err = s.disk.symlink(target, nextPath)
+	}
+	if sparePath := s.getSpareSymlinkPath(digest, isNested); durable.IsOutOfSpace(err) && !filepath.IsAbs(target) {
 		// A hard link keeps the spare for the next switch, but on tmpfs it counts as an inode.
 		if s.disk.link(sparePath, nextPath) == nil {
 			err = nil

@@ -18,7 +18,14 @@ func getSymlinkPath(dataDirectory, channel string) string {
 
 // GetActive returns the digest of the release that the symlink of channel points at, if there is one.
 func (s *Store) GetActive(channel string) (digest manifest.Digest, isActive bool) {
-	return readActiveDigest(s.directory, channel)
+	digest, isActive = readActiveDigest(s.directory, channel)
+	// The target may have the name of a release, but be another directory.
+	if expected, err := os.Stat(s.GetReleasePath(digest)); isActive && err == nil {
+		if actual, _ := os.Stat(getSymlinkPath(s.directory, channel)); !os.SameFile(expected, actual) {
+			return manifest.Digest{}, false
+		}
+	}
+	return digest, isActive
 }
 
 // ListActive returns the active release of every channel that has a symlink.

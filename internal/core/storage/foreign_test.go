@@ -2,6 +2,7 @@ package storage
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -117,4 +118,22 @@ func TestRepeatedRollbacksNeedNoInode(t *testing.T) {
 		require.NoError(t, err)
 		requireCurrent(t, store.directory, releases[round%2].fixture)
 	}
+}
+
+func TestSymlinkToAnotherDirectoryWithTheReleasesNameIsRestored(t *testing.T) {
+	store := openTemporaryStore(t)
+	d, path := installRelease(t, store, newMixedFixture()), filepath.Join(store.directory, currentName)
+	copyPath := filepath.Join(t.TempDir(), d.digest.String())
+	require.NoError(t, errors.Join(os.Mkdir(copyPath, 0o700), os.Remove(path), os.Symlink(copyPath, path)))
+	store.restoreSymlinks()
+	requireCurrent(t, store.directory, d.fixture)
+}
+
+func TestChannelsDirectoryMayLinkToAnotherDisk(t *testing.T) {
+	store := openTemporaryStore(t)
+	d, path, movedPath := installRelease(t, store, newMixedFixture()), filepath.Join(store.directory, channelsName), filepath.Join(t.TempDir(), "moved")
+	_, err := store.Activate("speech", d.Release)
+	require.NoError(t, errors.Join(err, os.Rename(path, movedPath), os.Symlink(movedPath, path)))
+	store.restoreSymlinks()
+	requireCurrent(t, filepath.Join(path, "speech"), d.fixture)
 }
