@@ -58,9 +58,8 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	activeDigest, _ := n.store.GetActive(channel)
 	var err error
 	s.activator, err = activation.Open(activation.Config{
-		StateDirectory: n.store.GetStateDirectory(), Channel: channel, ActiveDigest: activeDigest, Hook: hook, Group: s.group,
-		RetainedCount: config.RetainedReleaseCount,
-		OnChange:      a.onChange, OnHookStart: n.session.FlushStatus, Logger: s.logger,
+		StateDirectory: n.store.GetStateDirectory(), Channel: channel, ActiveDigest: activeDigest, RetainedCount: config.RetainedReleaseCount,
+		Hook: hook, Group: s.group, OnChange: a.onChange, OnHookStart: n.session.FlushStatus, Logger: s.logger,
 	})
 	return s, err
 }

@@ -17,8 +17,8 @@
 // # Concurrency
 //
 // The reconciler's goroutine owns the set of replicas and the switchers' tasks.
-// Other goroutines wake it through a signal, and read its
-// decisions from an immutable plan. Run returns after every goroutine has exited.
+// Other goroutines wake it through a signal, and read its decisions from an
+// immutable plan. Run returns after every goroutine has exited.
 package agent
 
 import (
