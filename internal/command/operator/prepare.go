@@ -128,6 +128,10 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 		return err
 	}
 	p.transfer.MaxBitsPerSecond = p.request.MaxUploadBitsPerSecond
+	// A release that may turn out not to fit must evict no other until that is known.
+	if p.source.ListedBytes > p.inventory.AvailableBytes {
+		p.transfer.MaxEarlyBytes = p.inventory.FreeBytes * 9 / 10 // leaves room for headers and manifests
+	}
 	return nil
 }
 

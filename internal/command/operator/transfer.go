@@ -43,7 +43,9 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	defer stopRunning()
 	group.Go(func() error { return p.reservation.watchSupersession(running) })
 
-	hashed, announced, needsHashesFirst := make(chan struct{}), make(chan struct{}), p.needsHashesFirst()
+	hashed, announced := make(chan struct{}), make(chan struct{})
+	// A known name may be refused, so nothing is announced or sent before the content is known.
+	needsHashesFirst := p.isNameKnown()
 	defer p.operator.progress.showStatus(func() string { return p.describeProgress(startTime, needsHashesFirst && !wakeup.IsClosed(hashed)) })()
 	group.Go(func() error {
 		err := p.readSource(ctx, announced, needsHashesFirst)
@@ -94,12 +96,6 @@ func (p *publisher) readSource(ctx context.Context, announced <-chan struct{}, n
 		}
 	}
 	return p.transfer.Reader.Run(ctx)
-}
-
-// needsHashesFirst reports whether the release may be refused for its name or its size. It is
-// then hashed before anything is sent or evicted, at the cost of reading its new pieces twice.
-func (p *publisher) needsHashesFirst() bool {
-	return p.isNameKnown() || p.source.ListedBytes > p.inventory.AvailableBytes
 }
 
 // waitForAnnouncement returns the release or draft to announce, unless ctx ends first.

@@ -80,8 +80,11 @@ func (o *Origin) OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, e
 	return view.OpenFile(fileIndex), nil
 }
 
-// GetAvailableBytes implements upload.Backend.
-func (o *Origin) GetAvailableBytes() int64 { return o.catalog.measureAvailableBytes() }
+// MeasureSpace implements upload.Backend.
+func (o *Origin) MeasureSpace() upload.Space {
+	freeBytes, _ := o.pieces.GetFreeBytes() // OpenUpload reports the error.
+	return upload.Space{FreeBytes: freeBytes, AvailableBytes: o.catalog.measureAvailableBytes()}
+}
 
 // OpenUpload implements upload.Backend.
 func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
@@ -147,8 +150,13 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 // checkSpace fails if the pieces that are known to be missing would not fit even after
 // every eviction, so that no release is evicted in vain.
 func (u *draftUpload) checkSpace() error {
-	freeBytes, err := u.origin.pieces.GetFreeBytes()
-	if progress := u.view.GetProgress(); err != nil || progress.KnownBytes-progress.HeldBytes <= freeBytes {
+	roomBytes, err := u.origin.pieces.GetFreeBytes()
+	progress := u.view.GetProgress()
+	// The exact check visits every piece, so the last measurement spares it until the last segment.
+	if progress.KnownBytes < progress.TotalBytes {
+		roomBytes = max(roomBytes, u.origin.catalog.availableBytes.Load())
+	}
+	if err != nil || progress.KnownBytes-progress.HeldBytes <= roomBytes {
 		return err
 	}
 	if err := u.origin.pieces.ReclaimSpace(); err != nil {

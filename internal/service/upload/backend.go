@@ -22,12 +22,18 @@ type Backend interface {
 	LoadManifest(digest manifest.Digest) []byte
 	// OpenFile returns a reader of a file of a retained release.
 	OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, error)
-	// GetAvailableBytes returns the space for new pieces, counting the releases that would be evicted.
-	GetAvailableBytes() int64
+	MeasureSpace() Space
 
 	// OpenUpload starts the upload of draft, to which the Server adds the segments. Several
 	// uploads, also of one draft, may be open at once, and no record need name them.
 	OpenUpload(request OpenRequest) (Upload, error)
+}
+
+// Space is an origin's room for new pieces.
+type Space struct {
+	FreeBytes int64
+	// AvailableBytes also counts the releases that would be evicted.
+	AvailableBytes int64
 }
 
 // OpenRequest describes a new upload.

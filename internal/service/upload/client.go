@@ -60,10 +60,10 @@ func (c *Client) Close() {
 
 // Inventory is what an origin has, as far as a publication has asked.
 type Inventory struct {
+	Space
+
 	// Manifests has the requested ones that the origin retains.
 	Manifests map[manifest.Digest]*manifest.Manifest
-	// AvailableBytes is the space for new pieces, counting the releases that would be evicted.
-	AvailableBytes int64
 	// NamedRelease is the release that had the requested name before records bound names, or nil.
 	NamedRelease *record.Release
 }
@@ -78,7 +78,9 @@ func (c *Client) GetInventory(ctx context.Context, digests []manifest.Digest, re
 	if err != nil {
 		return nil, err
 	}
-	inventory := &Inventory{Manifests: map[manifest.Digest]*manifest.Manifest{}, AvailableBytes: response.GetAvailableBytes()}
+	inventory := &Inventory{
+		Space: Space{FreeBytes: response.GetFreeBytes(), AvailableBytes: response.GetAvailableBytes()}, Manifests: map[manifest.Digest]*manifest.Manifest{},
+	}
 	for _, encoded := range response.GetManifests() {
 		// The origin is not trusted with the content of a base release.
 		if digest := manifest.ComputeDigest(encoded); slices.Contains(digests, digest) {

@@ -44,7 +44,7 @@ type memoryUpload struct {
 }
 
 func (*memoryBackend) WaitReady(context.Context) error       { return nil }
-func (*memoryBackend) GetAvailableBytes() int64              { return 1 << 40 }
+func (*memoryBackend) MeasureSpace() Space                   { return Space{} }
 func (b *memoryBackend) LoadManifest(manifest.Digest) []byte { return b.manifest }
 
 func (b *memoryBackend) OpenFile(manifest.Digest, int) (io.ReaderAt, error) {

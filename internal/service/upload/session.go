@@ -141,7 +141,8 @@ func (s *session) handleRequest(request *uploadpb.Request) error {
 
 func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 	backend := s.server.config.Backend
-	response := &uploadpb.Response{AvailableBytes: backend.GetAvailableBytes(), NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
+	space := backend.MeasureSpace()
+	response := &uploadpb.Response{FreeBytes: space.FreeBytes, AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
 	totalSize := 0
 	for _, encodedDigest := range request.GetDigests() {
 		digest, err := decodeDigest(encodedDigest)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,9 @@ type Transfer struct {
 	EncodedDraft []byte
 	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
 	MaxBitsPerSecond int64
+	// MaxEarlyBytes limits what is sent before the origin has accepted every hash, and with
+	// them the release's size. The other pieces are then read again. It is unlimited at first.
+	MaxEarlyBytes int64
 	// Progress describes the current attempt.
 	Progress Progress
 
@@ -42,7 +46,7 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 	if err != nil {
 		return nil, err
 	}
-	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey}
+	transfer := &Transfer{Reader: source.NewReader(), MaxEarlyBytes: math.MaxInt64, privateKey: privateKey}
 	transfer.EncodedDraft = manifest.MarshalDraft(source.Layout, transfer.Reader.ListSegmentPieceCounts(), publicKey)
 	transfer.Draft, err = manifest.ParseDraft(transfer.EncodedDraft)
 	return transfer, err
@@ -72,12 +76,18 @@ type stream struct {
 	control *connection
 	// queue has room for every piece, so that hashes run ahead of a slow link. It is closed after the last.
 	queue    chan queuedPiece
+	deferred []queuedPiece // beyond MaxEarlyBytes
 	isQueued map[manifest.Digest]bool
 	// pendingCounts has each segment's number of queued pieces, plus one while it is being offered.
 	pendingCounts []atomic.Int64
 }
 
-type queuedPiece struct{ index, segmentIndex int }
+type queuedPiece struct {
+	index        int
+	segmentIndex int // of the segment that waits for the piece, or noSegment
+}
+
+const noSegment = -1
 
 func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, error) {
 	request := &uploadpb.Open{DraftSize: uint32(len(transfer.EncodedDraft))}
@@ -119,6 +129,9 @@ func (s *stream) offerSegments(ctx context.Context) error {
 			return fmt.Errorf("the origin asks for piece %d, which is out of order or was not offered", missing[0])
 		}
 	}
+	for _, piece := range s.deferred {
+		s.queue <- piece
+	}
 	close(s.queue)
 	return nil
 }
@@ -139,24 +152,30 @@ func (s *stream) queuePieces(segmentIndex int, missing []uint32) []uint32 {
 	start, _ := s.Draft.GetSegmentRange(segmentIndex)
 	for offset, hash := range s.Reader.GetHashes(segmentIndex) {
 		index := start + offset
-		size := int64(s.Draft.Layout.Pieces[index].Size)
 		if len(missing) > 0 && int(missing[0]) == index {
 			missing = missing[1:]
 			if !s.isQueued[hash] {
 				s.isQueued[hash] = true
-				s.Progress.NewBytes.Add(size)
-				s.pendingCounts[segmentIndex].Add(1)
-				s.queue <- queuedPiece{index, segmentIndex}
+				s.queuePiece(index, segmentIndex)
 			}
 		}
-		s.Progress.OfferedBytes.Add(size)
+		s.Progress.OfferedBytes.Add(int64(s.Draft.Layout.Pieces[index].Size))
 	}
 	return missing
 }
 
+func (s *stream) queuePiece(index, segmentIndex int) {
+	if s.Progress.NewBytes.Add(int64(s.Draft.Layout.Pieces[index].Size)) > s.MaxEarlyBytes {
+		s.deferred = append(s.deferred, queuedPiece{index, noSegment})
+		return
+	}
+	s.pendingCounts[segmentIndex].Add(1)
+	s.queue <- queuedPiece{index, segmentIndex}
+}
+
 // completeWork releases a segment's memory after its last piece.
 func (s *stream) completeWork(segmentIndex int) {
-	if s.pendingCounts[segmentIndex].Add(-1) == 0 {
+	if segmentIndex != noSegment && s.pendingCounts[segmentIndex].Add(-1) == 0 {
 		s.Reader.ReleaseSegment(segmentIndex)
 	}
 }

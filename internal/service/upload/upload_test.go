@@ -87,6 +87,30 @@ func TestRepeatedTransferSendsOnlyWhatIsMissing(t *testing.T) {
 	require.EqualValues(t, 400*testPieceSize, transfer.Progress.SentBytes.Load(), "released pieces are read again")
 }
 
+func TestPiecesBeyondEarlyLimitWaitForEveryHash(t *testing.T) {
+	const pieceCount, earlyCount = 400, 3
+	var writtenCount atomic.Int64
+	earlyWritten := make(chan struct{})
+	origin := startOrigin(t, &memoryBackend{onWrite: func(int) error {
+		if writtenCount.Add(1) == earlyCount {
+			close(earlyWritten)
+		}
+		return nil
+	}}, t.TempDir())
+	var countBeforeLastRead int64
+	transfer := startTransfer(t, writeSource(t, testPieceSize, listSeeds(pieceCount), chunking.ListOptions{CheckRead: func(_ io.ReaderAt, offset int64, data []byte) error {
+		if offset+int64(len(data)) == pieceCount*testPieceSize && len(data) > testPieceSize {
+			<-earlyWritten
+			countBeforeLastRead = writtenCount.Load()
+		}
+		return nil
+	}}))
+	transfer.MaxEarlyBytes = earlyCount * testPieceSize
+	require.NoError(t, uploadRelease(t.Context(), origin.dialClient(t), transfer))
+	require.EqualValues(t, earlyCount, countBeforeLastRead)
+	require.EqualValues(t, pieceCount, writtenCount.Load())
+}
+
 // openSender returns a sender that has joined an upload of one piece, and that piece.
 func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
 	t.Helper()

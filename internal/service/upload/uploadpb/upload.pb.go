@@ -664,6 +664,8 @@ type Response struct {
 	Manifests [][]byte `protobuf:"bytes,3,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// For GetManifests: the space for new pieces, counting the releases that would be evicted.
 	AvailableBytes int64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	// For GetManifests: the part of available_bytes that needs no eviction.
+	FreeBytes int64 `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// For GetManifests; absent if NameIndex lacks the name.
 	NamedRelease *recordpb.Release `protobuf:"bytes,5,opt,name=named_release,json=namedRelease,proto3" json:"named_release,omitempty"`
 	// For ReadFile.
@@ -730,6 +732,13 @@ func (x *Response) GetManifests() [][]byte {
 func (x *Response) GetAvailableBytes() int64 {
 	if x != nil {
 		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *Response) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
 	}
 	return 0
 }
@@ -909,12 +918,14 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xc7\x02\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xe6\x02\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x126\n" +
 	"\afailure\x18\x02 \x01(\v2\x1c.rackswarm.upload.v2.FailureR\afailure\x12\x1c\n" +
 	"\tmanifests\x18\x03 \x03(\fR\tmanifests\x12'\n" +
-	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12A\n" +
+	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\t \x01(\x03R\tfreeBytes\x12A\n" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1b\n" +
 	"\tupload_id\x18\a \x01(\x04R\buploadId\x12%\n" +
