@@ -1,5 +1,7 @@
 # Publication: overlap, order and the upload path
 
+[Streaming publication](streaming-publication.md) has replaced the upload path below, and the trackers' log the ordering.
+
 ## Problem
 
 The headline time starts with the `publish` process. Hashing, then uploading, then distributing would add the whole upload to it.
