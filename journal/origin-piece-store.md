@@ -43,3 +43,5 @@ since each piece is read again for up to nine receivers.
 - **An index must not outlive a hole.** It is removed, and the directory synced, before the first hole is punched. The power-loss test restores the directory
   at every sync, with each unsynced sector, size and entry kept or lost at random.
 - **A failed sync cannot be retried**, since Linux marks the pages clean. The pack is deleted, and a pack without an index is hashed with direct reads.
+- **Migrating one release at a time** freed nothing of a file that another release linked, so four releases in 955 MB did not migrate with 196 MB free.
+  Identical files of all releases are now consumed together.

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -128,22 +127,13 @@ func measureNewFiles(release *manifest.Manifest, held []*manifest.Manifest) (siz
 	isHeld := map[manifest.Digest]bool{}
 	for _, other := range held {
 		for _, file := range other.Files {
-			isHeld[computeFileKey(other, file)] = true
+			isHeld[other.ComputeFileDigest(file)] = true
 		}
 	}
 	for _, file := range release.Files {
-		if !isHeld[computeFileKey(release, file)] {
+		if !isHeld[release.ComputeFileDigest(file)] {
 			sizeBytes += file.Size
 		}
 	}
 	return sizeBytes
-}
-
-func computeFileKey(release *manifest.Manifest, file manifest.File) manifest.Digest {
-	hasher := sha256.New()
-	fmt.Fprint(hasher, file.IsExecutable)
-	for _, index := range file.Pieces {
-		hasher.Write(release.Pieces[index].Hash[:])
-	}
-	return manifest.Digest(hasher.Sum(nil))
 }

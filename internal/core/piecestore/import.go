@@ -1,7 +1,9 @@
 package piecestore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,116 +11,156 @@ import (
 	"syscall"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/durable"
 )
 
-// ImportTree moves the pieces of release from the file tree at directory into the store, and
-// saves its manifest. It skips absent and damaged pieces. A file is consumed from its end as
-// its pieces become durable, so the import needs little free space, and may be repeated after a crash.
-func (s *Store) ImportTree(ctx context.Context, directory string, release *manifest.Manifest) error {
-	view := s.OpenRelease(release, nil)
-	defer view.Close()
-	if err := s.SaveDocument(release.Marshal()); err != nil {
-		return err
+// Tree is a release that is stored as files.
+type Tree struct {
+	Directory string
+	Manifest  *manifest.Manifest
+}
+
+// fileGroup is the identical files of all trees. They may share their blocks, as hard
+// links or clones, so space returns only when all of them shrink.
+type fileGroup struct {
+	view  *View
+	file  manifest.File // in the view's layout
+	paths []string
+}
+
+// ImportTrees moves the pieces of trees into the store, and saves their manifests. It skips
+// absent and damaged pieces. Files are consumed from their ends as their pieces become durable,
+// so the import needs little free space, and may be repeated after a crash.
+func (s *Store) ImportTrees(ctx context.Context, trees []Tree) error {
+	var groups []*fileGroup
+	groupsByContent := map[manifest.Digest]*fileGroup{}
+	for _, tree := range trees {
+		if err := s.SaveDocument(tree.Manifest.Marshal()); err != nil {
+			return err
+		}
+		view := s.OpenRelease(tree.Manifest, nil)
+		defer view.Close()
+		for _, file := range tree.Manifest.Files {
+			key := tree.Manifest.ComputeFileDigest(file)
+			if groupsByContent[key] == nil {
+				groupsByContent[key] = &fileGroup{view: view, file: file}
+				groups = append(groups, groupsByContent[key])
+			}
+			groupsByContent[key].paths = append(groupsByContent[key].paths, filepath.Join(tree.Directory, file.Path))
+		}
 	}
-	importer := &treeImporter{view: view, consumedSizes: map[string]int64{}, heldBytes: view.GetProgress().HeldBytes}
-	for _, file := range release.Files {
-		if err := importer.importFile(ctx, filepath.Join(directory, file.Path), file); err != nil {
-			return fmt.Errorf("import %q: %w", file.Path, err)
+	importer := &treeImporter{store: s, consumedSizes: map[*fileGroup]int64{}}
+	for _, group := range groups {
+		if err := importer.importGroup(ctx, group); err != nil {
+			return fmt.Errorf("import %q: %w", group.paths[0], err)
 		}
 	}
 	return importer.consumeFiles()
 }
 
 type treeImporter struct {
-	view   *View
+	store  *Store
 	buffer []byte
-	// consumedSizes holds the size to which each file shrinks after the next sync.
-	consumedSizes map[string]int64
-	unsyncedBytes int64
-	// heldBytes is what the view holds, unless a sync has failed meanwhile.
-	heldBytes int64
+	// consumedSizes holds the size to which each group shrinks once the pieces in imported are durable.
+	consumedSizes map[*fileGroup]int64
+	imported      []*entry
+	importedBytes int64
 }
 
-func (i *treeImporter) importFile(ctx context.Context, path string, file manifest.File) error {
-	source, err := os.Open(path)
-	if isDamage(err) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	offset := file.Size
-	for _, index := range slices.Backward(file.Pieces) {
-		offset -= int64(i.view.layout.Pieces[index].Size)
-		if err := i.importPiece(source, int(index), offset); err != nil {
-			return err
-		}
-		i.consumedSizes[path] = offset
-		if i.unsyncedBytes >= i.view.store.options.packSize {
-			if err := i.consumeFiles(); err != nil {
-				return err
+func (i *treeImporter) importGroup(ctx context.Context, group *fileGroup) error {
+	offset := group.file.Size
+	for _, index := range slices.Backward(group.file.Pieces) {
+		offset -= int64(group.view.layout.Pieces[index].Size)
+		err := i.importPiece(group, int(index), offset)
+		if durable.IsOutOfSpace(err) {
+			if err = i.consumeFiles(); err == nil {
+				err = i.importPiece(group, int(index), offset)
 			}
 		}
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if err == nil {
+			if i.consumedSizes[group] = offset; i.importedBytes >= i.store.options.packSize {
+				err = i.consumeFiles()
+			}
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (i *treeImporter) importPiece(source *os.File, index int, offset int64) error {
-	if _, where, err := i.view.findPiece(index); err != nil || where.pack != nil {
+// importPiece stores the first intact copy of a piece, unless the store has one.
+func (i *treeImporter) importPiece(group *fileGroup, index int, offset int64) error {
+	stored, where, err := group.view.findPiece(index)
+	if err != nil {
 		return err
 	}
-	size := i.view.layout.Pieces[index].Size
-	i.buffer = slices.Grow(i.buffer[:0], size)[:size]
-	_, err := source.ReadAt(i.buffer, offset)
-	var piece manifest.VerifiedPiece
-	if err == nil {
-		piece, err = i.view.layout.VerifyPiece(index, i.buffer)
+	size := group.view.layout.Pieces[index].Size
+	if where.pack == nil {
+		i.buffer = slices.Grow(i.buffer[:0], size)[:size]
+		piece, isFound, err := group.readPiece(index, offset, i.buffer)
+		if !isFound {
+			return err
+		}
+		if err := group.view.WritePiece(piece); err != nil {
+			return err
+		}
 	}
-	switch {
-	case isDamage(err):
-		return nil
-	case err != nil:
-		return err
+	i.imported, i.importedBytes = append(i.imported, stored), i.importedBytes+int64(size)
+	return nil
+}
+
+func (g *fileGroup) readPiece(index int, offset int64, buffer []byte) (piece manifest.VerifiedPiece, isFound bool, err error) {
+	for _, path := range g.paths {
+		if err = readFileAt(path, buffer, offset); err == nil {
+			piece, err = g.view.layout.VerifyPiece(index, buffer)
+		}
+		if !isDamage(err) {
+			return piece, err == nil, err
+		}
 	}
-	i.unsyncedBytes += int64(size)
-	i.heldBytes += i.view.weights[index]
-	return i.view.WritePiece(piece)
+	return piece, false, nil
 }
 
 // consumeFiles syncs the store, and then frees what it has taken from the files.
 func (i *treeImporter) consumeFiles() error {
-	if err := i.view.store.Sync(); err != nil {
+	if err := i.store.Sync(); err != nil {
 		return err
 	}
-	if durableBytes := i.view.GetProgress().DurableBytes; durableBytes < i.heldBytes {
-		return fmt.Errorf("%d of %d imported bytes are durable", durableBytes, i.heldBytes)
+	// Sync does not report a pack that failed before the call.
+	i.store.mutex.Lock()
+	isLost := slices.ContainsFunc(i.imported, func(imported *entry) bool { return imported.state != stateDurable })
+	i.store.mutex.Unlock()
+	if isLost {
+		return errors.New("imported pieces were lost before they became durable")
 	}
-	for path, size := range i.consumedSizes {
-		if err := shrinkFile(path, size); err != nil {
+	for group, size := range i.consumedSizes {
+		if err := group.shrinkFiles(size); err != nil {
 			return err
 		}
 	}
 	clear(i.consumedSizes)
-	i.unsyncedBytes = 0
+	i.imported, i.importedBytes = i.imported[:0], 0
 	return nil
 }
 
-// shrinkFile deletes path if size is zero. Otherwise it truncates the file, unless another
-// release shares it through a hard link and may cut it into other pieces.
-func shrinkFile(path string, size int64) error {
-	if size == 0 {
-		return removeFile(path)
+// shrinkFiles deletes the files if size is zero. Otherwise it truncates those that have no hard link outside the group.
+func (g *fileGroup) shrinkFiles(size int64) (err error) {
+	linkCounts := map[uint64]uint64{}
+	for _, path := range g.paths {
+		info, statErr := os.Lstat(path)
+		switch {
+		case isDamage(statErr), statErr == nil && !info.Mode().IsRegular():
+		case statErr != nil:
+			return statErr
+		case size == 0:
+			err = errors.Join(err, os.Remove(path))
+		case info.Size() > size:
+			status := info.Sys().(*syscall.Stat_t)
+			if linkCounts[status.Ino]++; linkCounts[status.Ino] == uint64(status.Nlink) { //nolint:unconvert // Nlink has 32 bits on arm64.
+				err = errors.Join(err, os.Chmod(path, fileMode), os.Truncate(path, size))
+			}
+		}
 	}
-	info, err := os.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() || info.Size() <= size || info.Sys().(*syscall.Stat_t).Nlink > 1 {
-		return err
-	}
-	if err := os.Chmod(path, fileMode); err != nil {
-		return err
-	}
-	return os.Truncate(path, size)
+	return err
 }

@@ -27,7 +27,7 @@ func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 		return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
 	}
 	data := slices.Grow(buffer[:0], where.size)[:where.size]
-	err = where.readPiece(data)
+	err = readFileAt(where.pack.path, data, where.offset+int64(recordHeaderSize))
 	if err == nil && manifest.ComputeDigest(data) != stored.hash {
 		err = manifest.ErrHashMismatch
 	}
@@ -41,15 +41,15 @@ func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
 }
 
-// readPiece opens the pack for each read, which costs 1% of hashing a piece of 1 MiB
+// readFileAt opens the file for each read, which costs little beside hashing a piece,
 // and needs no cache of descriptors.
-func (l location) readPiece(data []byte) error {
-	file, err := os.Open(l.pack.path)
+func readFileAt(path string, data []byte, offset int64) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = file.ReadAt(data, l.offset+int64(recordHeaderSize))
+	_, err = file.ReadAt(data, offset)
 	return err
 }
 

@@ -212,11 +212,11 @@ func writeTree(t *testing.T, release testRelease) string {
 	return tree
 }
 
-func TestImportTreeSkipsDamageAndKeepsLinkedFile(t *testing.T) {
+func TestImportTreesSkipsDamageAndKeepsLinkedFile(t *testing.T) {
 	store, release := openStore(t, t.TempDir(), Options{packSize: 2 * testPieceSize}), newTestRelease(1, 2, 3, 4, 5)
 	tree, linkPath := writeTree(t, newTestRelease(1, 2, 99, 4, 5)), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Link(filepath.Join(tree, "weights"), linkPath))
-	require.NoError(t, store.ImportTree(t.Context(), tree, release.Manifest))
+	require.NoError(t, store.ImportTrees(t.Context(), []Tree{{tree, release.Manifest}}))
 
 	view := store.OpenRelease(release.Manifest, nil)
 	require.Equal(t, []int{2}, view.ListMissingPieces(0))
@@ -227,14 +227,34 @@ func TestImportTreeSkipsDamageAndKeepsLinkedFile(t *testing.T) {
 	require.Equal(t, release.GetSizeBytes(), info.Size())
 }
 
-func TestImportTreeKeepsFileAfterFailedSync(t *testing.T) {
+func TestImportTreesFreesLinkedFilesAsItGoes(t *testing.T) {
+	release := newTestRelease([]byte("abcdefghijkl")...)
+	renamed := &manifest.Manifest{Files: slices.Clone(release.Files), Pieces: release.Pieces}
+	renamed.Files[0].Path = "renamed"
+	directory, first, second := t.TempDir(), writeTree(t, release), t.TempDir()
+	require.NoError(t, os.Link(filepath.Join(first, "weights"), filepath.Join(second, "renamed")))
+	var peakBytes atomic.Int64
+	var store *Store
+	store = openStore(t, directory, Options{packSize: 2 * testPieceSize, syncFile: func(*os.File) error {
+		if info, err := os.Stat(filepath.Join(second, "renamed")); err == nil && store != nil {
+			peakBytes.Store(max(peakBytes.Load(), info.Size()+store.GetUsage().StoredBytes))
+		}
+		return nil
+	}})
+	require.NoError(t, store.ImportTrees(t.Context(), []Tree{{first, release.Manifest}, {second, renamed}}))
+	require.Equal(t, release.GetSizeBytes()+2*testPieceSize, peakBytes.Load())
+	require.True(t, store.OpenRelease(renamed, nil).GetProgress().IsDurable())
+	require.Empty(t, slices.Concat(listFiles(t, first, ""), listFiles(t, second, "")))
+}
+
+func TestImportTreesKeepsFileAfterFailedSync(t *testing.T) {
 	var isFailing atomic.Bool
 	store, release := openStore(t, t.TempDir(), newFailingSync(&isFailing)), newTestRelease(1, 2, 3, 4, 5)
 	tree := writeTree(t, release)
 	isFailing.Store(true)
-	require.Error(t, store.ImportTree(t.Context(), tree, release.Manifest))
+	require.Error(t, store.ImportTrees(t.Context(), []Tree{{tree, release.Manifest}}))
 	isFailing.Store(false)
-	require.NoError(t, store.ImportTree(t.Context(), tree, release.Manifest))
+	require.NoError(t, store.ImportTrees(t.Context(), []Tree{{tree, release.Manifest}}))
 	require.True(t, store.OpenRelease(release.Manifest, nil).GetProgress().IsDurable())
 }
 

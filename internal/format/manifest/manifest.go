@@ -11,6 +11,7 @@ package manifest
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"strconv"
 )
 
 // Limits of the format. Validate and Parse refuse a manifest that exceeds one.
@@ -75,4 +76,14 @@ func (m *Manifest) GetSizeBytes() int64 {
 		total += file.Size
 	}
 	return total
+}
+
+// ComputeFileDigest returns a hash that is equal for files, of any manifest, with the same pieces and mode.
+func (m *Manifest) ComputeFileDigest(file File) Digest {
+	hasher := sha256.New()
+	hasher.Write(strconv.AppendBool(nil, file.IsExecutable))
+	for _, index := range file.Pieces {
+		hasher.Write(m.Pieces[index].Hash[:])
+	}
+	return Digest(hasher.Sum(nil))
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"time"
 
+	"rackswarm/internal/core/piecestore"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/wakeup"
@@ -39,23 +40,24 @@ func (o *Origin) importTrees(ctx context.Context) error {
 	if err != nil || len(digests) == 0 {
 		return err
 	}
-	for index, digest := range digests {
-		o.setOpenReason(fmt.Sprintf("migrating release %d of %d to the piece store", index+1, len(digests)))
+	var imported []piecestore.Tree
+	for _, digest := range digests {
 		encoded, err := trees.LoadManifest(digest)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // Without its manifest, no piece of the tree can be verified.
 		}
-		var release *manifest.Manifest
-		if err == nil {
-			release, err = manifest.Parse(encoded)
-		}
-		if err == nil {
-			err = o.pieces.ImportTree(ctx, trees.GetReleasePath(digest), release)
-		}
 		if err != nil {
-			return fmt.Errorf("release %.12s: %w", digest, err)
+			return err
 		}
-		o.config.Logger.Info("release migrated to the piece store", "release_digest", digest.String())
+		// A document that is no manifest is a draft, which only an agent stores.
+		if release, err := manifest.Parse(encoded); err == nil {
+			imported = append(imported, piecestore.Tree{Directory: trees.GetReleasePath(digest), Manifest: release})
+		}
+	}
+	o.config.Logger.Info("migrating release trees to the piece store", "release_count", len(imported))
+	o.setOpenReason(fmt.Sprintf("migrating %d release trees to the piece store", len(imported)))
+	if err := o.pieces.ImportTrees(ctx, imported); err != nil {
+		return err
 	}
 	trees.SetRetention(storage.Retention{})
 	return trees.Collect(ctx)

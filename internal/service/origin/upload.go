@@ -165,7 +165,7 @@ func (u *draftUpload) checkSpace() error {
 	// Pieces that are written between the two measurements count as available twice, never as missing twice.
 	availableBytes := u.origin.catalog.measureAvailableBytes(u.view)
 	if _, missingBytes := u.origin.pieces.MeasureViews(u.view); missingBytes > availableBytes {
-		return fmt.Errorf("disk is full: the release needs %s (%d bytes) more, and %s is available after evicting every older release: %w",
+		return fmt.Errorf("disk is full: the release needs at least %s (%d bytes) more, and %s is available after evicting every older release: %w",
 			fleetstatus.FormatSize(missingBytes), missingBytes, fleetstatus.FormatSize(availableBytes), syscall.ENOSPC)
 	}
 	return nil
