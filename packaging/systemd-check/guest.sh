@@ -35,7 +35,7 @@ rackswarm init fleet
 cp -r fleet/node /etc/rackswarm/ && chown -R rackswarm: /etc/rackswarm/node && chmod 700 /etc/rackswarm/node
 sed --in-place --regexp-extended \
 	-e "s,^#tracker = .*,tracker = \"$RACKSWARM_TRACKER\"," -e 's,^#(site|rack|node-name|dscp) = ,\1 = ,' \
-	-e "s,^#activation-hook = .*,activation-hook = \"/usr/share/rackswarm/hooks/restart-service transcriber.service $health_url\"," $config
+	-e "s,^#activation-hook = .*,activation-hook = \"sleep 86400 \& /usr/share/rackswarm/hooks/restart-service transcriber.service $health_url\"," $config
 
 useradd --system --groups rackswarm transcriber
 cat >/etc/systemd/system/transcriber.service <<-UNIT
@@ -53,7 +53,7 @@ require_loaded_model v1
 require_failure runuser -u transcriber -- cat /etc/rackswarm/node/identity.pem
 require_failure runuser -u transcriber -- touch /var/lib/rackswarm-agent/current/model.bin
 require_failure runuser -u nobody -- cat /var/lib/rackswarm-agent/current/model.bin
-curl --silent --fail http://127.0.0.1:7090/ | grep 'ams-r1-07: active'
+curl --silent --fail 'http://127.0.0.1:7090/servers?state=active' | grep ams-r1-07
 
 : A service that cannot load the release fails the rollout.
 require_failure publish_release broken
@@ -74,6 +74,7 @@ dpkg --install rackswarm_1.0.1_*.deb
 [[ $(rackswarm --version) == "rackswarm 1.0.1" && $(get_agent_property MainPID) != "$agent_pid" ]]
 rackswarm publish v2 --name v2 --wait --timeout 1m
 [[ $(systemctl show --value --property MainPID transcriber) == "$transcriber_pid" ]]
+grep --quiet --null-data --line-regexp '8640[0]' /proc/[0-9]*/cmdline # The hook's background process has survived too.
 
 : An invalid configuration fails the restart, but not the upgrade.
 echo 'unknown-key = 1' >>$config
