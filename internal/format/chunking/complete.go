@@ -101,7 +101,7 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 		if isUnusedIndex(shardPaths, isPresent, modelExtensionsByDirectory[path.Dir(table.Path)]) {
 			shardPaths = nil
 		}
-		if !isIndexed[table.Path] && (table.Format != "" || table.IsSkipped) {
+		if !isIndexed[table.Path] && (table.Format != "" || table.IsSkipped && path.Ext(table.Path) != ".bin") {
 			shardPaths = append(shardPaths, listAdjacentShards(table.Path, isPresent)...)
 		}
 		for _, required := range slices.Concat(shardPaths, listRequiredPaths(&table)) {

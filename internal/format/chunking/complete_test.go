@@ -96,6 +96,10 @@ func TestCutChecksTheMergedRelease(t *testing.T) {
 	base := layouttest.OpenFiles(map[string][]byte{"m.index.json": []byte(formatShardIndex("bin")), "1.bin": {1}})
 	require.NoError(t, cutTree(t, map[string]string{"2.bin": ""}, ListOptions{}, CutOptions{BaseFiles: base}))
 	require.ErrorContains(t, cutTree(t, nil, ListOptions{}, CutOptions{BaseFiles: base}), `"2.bin" is missing`)
+
+	base = layouttest.OpenFiles(map[string][]byte{"data-00001-of-00002.bin": {1}, "m-00001-of-00002.safetensors": []byte(smallSafetensors)})
+	require.ErrorContains(t, cutTree(t, nil, ListOptions{}, CutOptions{BaseFiles: base}), `"m-00002-of-00002.safetensors" is missing`)
+	require.NoError(t, cutTree(t, map[string]string{"m-00002-of-00002.safetensors": smallSafetensors}, ListOptions{}, CutOptions{BaseFiles: base}))
 }
 
 func TestCutReadsAGraphOfTheBaseOnlyIfItsDataMayHaveChanged(t *testing.T) {
