@@ -24,7 +24,7 @@ Measured per core on a busy machine, where SHA-256 ran at 1.2 GB/s:
 | One table lookup per 8 bytes | 5.2 | 5.0 |
 | The same, unrolled four times | 7.9 | 8.2 |
 
-Keys inside compressed or encrypted files are not found. Decompressing every archive would cost more than the publication.
+Decompressing every archive would cost more than the publication, so [only its start is searched](fault-search.md#choices).
 
 ## Incomplete files
 
