@@ -84,12 +84,7 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 			modelExtensionsByDirectory[directory][path.Ext(table.Path)] = true
 		}
 	}
-	isIndexed := map[string]bool{}
-	for _, inspected := range inspections {
-		for _, shardPath := range inspected.shardPaths {
-			isIndexed[shardPath] = true
-		}
-	}
+	isIndexed := listIndexedShards(inspections)
 	isReported := map[string]bool{}
 	for index, table := range tables {
 		if defect := inspections[index].defect; defect != "" {
@@ -121,6 +116,16 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 		defects = append(defects[:maxReportedDefectCount], fmt.Sprintf("and %d more", excess))
 	}
 	return fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(defects, "; "))
+}
+
+func listIndexedShards(inspections []inspection) map[string]bool {
+	isIndexed := map[string]bool{}
+	for _, inspected := range inspections {
+		for _, shardPath := range inspected.shardPaths {
+			isIndexed[shardPath] = true
+		}
+	}
+	return isIndexed
 }
 
 func isModelName(filePath string) bool {
