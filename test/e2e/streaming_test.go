@@ -29,8 +29,11 @@ func TestServersDownloadWhileSourceIsRead(t *testing.T) {
 	fleet.Agents[0].Start()
 	fleet.Agents[0].WaitForStderr("draft opened")
 	killed.Kill()
+	fleet.Origins[0].Kill()
+	fleet.Origins[0].Start()
 	openGate()
-	fleet.MustRun("publish", source, "--name", "v1", "--upload-rate", "1Gbit", "--wait")
+	resumed := mustPublish(t, fleet, source, "--name", "v1", "--upload-rate", "1Gbit", "--wait")
+	require.Less(t, resumed.UploadBytes, int64(streamedSize), "the origin keeps the draft's pieces across a restart")
 	fleet.RequireActive(source)
 	for _, server := range fleet.GetStatus().Servers {
 		require.Less(t, server.DownloadedBytes, int64(streamedSize*11/10), "%s keeps the draft's pieces", server.Name)
