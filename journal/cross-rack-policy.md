@@ -18,6 +18,8 @@ trees and random, behind `--policy`. They ignored bandwidth caps, so they left t
   A download that idles for 1.5 s tries random sources.
 - **random**: four neighbours anywhere in the fleet.
 
+The leases below are those of [the first scheduler](site-scheduler.md).
+
 ## Simulated
 
 Commit 71098c8 (random: 2b1a8d7), `rackswarm-lab simulate SCENARIO --policy POLICY --servers-per-rack 8 --site-round-trip 60ms`. The rows on `long`

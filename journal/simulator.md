@@ -20,4 +20,6 @@ The first guess was useful: it showed that windows of 200 ms left no room for a 
 
 With the same code, the simulator gave 1.09, 1.17, 1.20 and 1.13 for the mesh, the origin in a rack, the chain and a cut link.
 The lab gave 1.09, 1.13, 1.17 to 1.18 and 1.14 (4 servers per rack). It missed one real fault: its connections share a link more evenly than TCP's do,
-so it never showed the false timeouts in [site-scheduler.md](site-scheduler.md).
+so it never showed that an age limit alone cancels healthy leases (1.077 copies in the lab).
+
+It sends no acknowledgement bytes and spends no time on publishing. With the second scheduler it gives 1.09 for `wide`, where the lab gives 1.10.

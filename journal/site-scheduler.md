@@ -1,88 +1,103 @@
 # Assigning imports within a site
 
-Figures are floors. *Simulated* means 4 × 3 × 8 servers at the `wide` rates unless stated. *Measured* means the lab at those rates with 4 servers per rack,
-one run each, beside other labs.
+Figures are floors, or multiples of the network's bound where that is larger. *Simulated* means 4 × 3 racks at the `wide` rates. Commit `3abcfed` holds the first design.
 
 ## Problem
 
-Every uplink must be full in one direction and nearly full in the other, with no configured rate. The baseline leased the oldest piece that a site mate held,
-and took new pieces from other sites (*entries*) only when there was none. A gate was to stop a rack whose egress window was full.
+The first design put windows on uplinks and site links only, and assumed that a core origin feeds nine receivers. With an origin port of one uplink it sent
+every piece six times, and took 6.1 floors. Slow server ports took 3.2 to 4.0, and a sole holder with a slow port did not finish in 10 minutes (simulated).
+Fixed timeouts cancelled healthy transfers on busy servers, and a mistaken penalty lasted 20 s.
 
-It was unstable. One rack got ahead, took every entry, and had to send each piece twice. The lab showed it rarely on a mesh (1.68 in one run of nine on `long`),
-and plainly on a chain (2.72). The simulator showed it in its first run (2.00, with 1.78 copies out of one rack).
-The gate never closed: I had made the egress window larger than the two ingress windows that it fed, so it could not fill.
+Two findings of that design still hold. Latency cannot tell which end of a transfer is the bottleneck. And a rack that takes more than its share of the site's new pieces must send each twice.
 
-## What replaced the gate
+## Options
 
-Latency cannot tell which end of a transfer is the bottleneck, so the rules count pieces instead. Each row removes one rule from the scheduler
-as it stood during tuning (simulated, one seed; each cell is 1,526 pieces, then 7,630 pieces on 3 servers per rack).
-
-| Without | Origin at the core | Origin in a rack | Chain | 2 sites of 8 racks |
-|---|---|---|---|---|
-| Nothing | 1.09, 1.07 | 1.17, 1.13 | 1.19, 1.16 | 1.12, 1.10 |
-| A first share of entries for each rack | 1.09, 1.07 | 1.19, 1.15 | 1.22, 1.19 | 1.14, 1.10 |
-| A busy rack sends a piece once | 1.09, 1.07 | 1.19, 1.14 | 1.22, 1.18 | 1.12, 1.10 |
-| The same between sites | 1.09, 1.07 | 1.20, 1.13 | 1.19, 1.16 | 1.12, 1.10 |
-| Ingress window held at the recent peak | 1.09, 1.07 | 1.18, 1.15 | 1.21, 1.18 | 1.14, 1.11 |
-| Each source paired with one importer | 1.09, 1.07 | 1.17, 1.13 | 1.22, 1.25 | 1.13, 1.10 |
-| Windows of 350 ms instead of 200 ms | 1.10, 1.08 | 1.21, 1.14 | 1.25, 1.27 | 1.16, 1.10 |
-
-No single rule carries the gain, because choosing the source rack first, by load, and the piece second had already ended the collapse.
-Counting a rack's own leases from a source as load changed nothing in simulation, but did in the lab, where TCP shares a link unevenly:
-1.087 and 1.095 against 1.098 and 1.114 on a mesh, and 1.167 against 1.211 on a chain (measured, simultaneous runs).
-
-## Tried and removed
-
-| Idea | Result (simulated) |
+| Option | Why not |
 |---|---|
-| Stop asking other sites for offers while a core supplies enough | Within 0.01 everywhere |
-| Prefer a scarce rack's offers at the importer | Its slow transfers filled the ingress window: 1.72 on 6 sites of one rack, against 1.14 |
-| Take from a scarce rack only with spare egress | 0.01 worse |
-| Repeat any piece that was exported a second ago | Helped nothing that the simpler test for a site that is behind does not |
-| No exception for a site that is behind | One site got no offers for 8 s: 1.34 |
-| Egress windows of 600 ms with unlimited repeats | 1.32 to 1.52 with the origin in a rack |
+| One scheduler for the fleet | No offers are needed, but all control traffic crosses one uplink, and a cut site link splits its view. Not built. |
+| One leader per rack | Importing a piece once per site then needs static stripes, which [lost](cross-rack-policy.md). Not built. |
+| Estimate whether a source has spare capacity | A fast origin looks full whenever its receivers queue. Rarest-first needs no estimate: a first copy is lacked by everyone, so it always wins. |
 
-A star whose origin is at a leaf remains poor, at 1.5 to 1.75. Its hub must send 1.33 copies from each rack.
+## What each rule gains
 
-## Deep queues
+`go test ./test/simulator -run TestEachRuleGains -v` prints these (simulated, one seed, mostly 4 servers per rack and 40 MB, so fixed costs weigh more than on `wide`).
 
-With 400 ms queues the whole window waits in the link, control messages wait behind it, and the link idles between bursts: 1.21 to 1.23 (measured).
-Pacing the grants, and larger or smaller windows, did not help (simulated). Holding leases in the importer while its connection queues gave 1.15 to 1.17,
-and halved the median latency of a competing flow. But with the only copy in a rack it gave 1.17 to 1.19 against 1.15, where the limit is 1.20.
-It is not shipped; commit `a119976` holds it. Switches of 1 Gbit links rarely buffer more than 50 ms.
+| Rule | Scenario | With | Without |
+|---|---|---|---|
+| Rarest piece first | `origin-one-uplink` | 1.213 | 3.689 |
+| Port and site link windows | `origin-two-uplinks` | 1.163 | 2.103 |
+| Egress windows | `chain` | 1.245 | 1.395 |
+| Ingress keeps its peak | `rate-change` | 1.134 | 1.172 |
+| Queue follows the remaining time | `slow-ports` | 1.321 | 1.482 |
+| Queue and timeouts follow stalls | `stalled-agents` | 1.527 | 1.686 |
+| Scarce rack is not the site's copy | `sole-holder` | 1.387 | 1.883 |
+| Racks share the new pieces | `slow-uplinks` | 1.231 | 1.267 |
+| Offers are requested early | `wide` | 1.168 | 1.195 |
+| Sources are paired with importers | `wide` | 1.079 | 1.092 |
+| Congested racks add importers | `slow-ports` | 1.321 | 1.355 |
+| Slow ports keep requests in flight | `slow-ports` | 1.321 | 1.466 |
+| Overloaded sites are relieved | `star-leaf` | 1.197 | 1.482 |
+| Distant sites compete on latency | `star-leaf` | 1.143 | 1.164 |
+| Duplicates wait | `stalled-agents`, copies | 1.056 | 1.146 |
+| Late transfers are replaced | `senders-throttled` | 1.317 | 2.461 |
+| The last transfers are replaced sooner | `senders-throttled` | 1.278 | 1.335 |
+| Standbys take over | `scheduler-killed` | 1.136 | 1.669 |
+| Large content yields | `urgent` | 0.052 | 0.102 |
+| Plain receivers yield | `missing-base` | 0.366 | 0.419 |
+| Last pieces are announced at once | `fix` | 0.034 | 0.068 |
 
-## The core is not unlimited
+These have no parameter, and were removed from a copy of the code. `TestScenariosMeetLimits` and the cases above cover them.
 
-The origin fed every rack of its site and every linked site. With 25 racks, its port limited the rollout to 2.87 (simulated). Beyond nine receivers
-it now counts as a scarce rack: 1.20. The nine is an assumption, since latency does not show which end of a transfer is the limit.
+| Rule | Scenario | With | Without |
+|---|---|---|---|
+| Subscribers of a sole holder choose at random | `sole-holder` | 1.39 | 2.15 |
+| Pieces that a sole seed exports return to its rack | `sole-holder` | 1.39 | 1.78 |
+| An ingress window is at least the uplink's egress rate | `sole-holder` | 1.39 | 1.64 |
+| A distant site shares the window of the first link | A star with two slow links | 1.13 | 1.25 |
+| A rack that is behind takes no share of new pieces | `uplink-tenth`, the other racks | 1.092 | 1.124 |
+| Offers of a core or scarce source go first | `uplink-tenth`; `wide` | 1.092; 1.075 | 1.116; 1.091 |
+| A suspected source sends only what no other has | `senders-throttled` | 1.13 | 1.18 |
+| Neighbors at fixed distances, instead of a de Bruijn graph whose collisions gave some servers 5 subscribers | `slow-ports`, 40 per rack | 1.22 | 1.29 |
 
-## Timeouts
+The rules for liveness have traces instead: a stalled site asks every site, an idle rack imports an overdue piece again, and a rack waits for its members' reuse.
+The wait of an isolated leader under a cap is kept from the first design, and has no test of its own.
 
-| Mistake | Symptom | Fix |
+## Wrong guesses
+
+| Guess | Result (simulated) | Now |
 |---|---|---|
-| A lease was late by age alone | With eight connections on an uplink, one often gets a tenth of it. Cancelled bytes raised copies to 1.077 (measured). | Discount the time spent behind pieces that the same connection delivered: 1.012 |
-| The typical latency followed every sample | A throttled importer raised it faster than its leases aged, so they were never late | Limit each sample to 1.5 times the estimate |
-| A late lease penalized both ends for 4 s | A stalling peer came back every few seconds: 1.24 | Blame the end with no later success, for 20 s, and let rack mates report it: 1.11 |
-| The rate of a slow uplink was smoothed over 200 ms | Bursts passed for speed; a rack at a tenth of the rate kept taking entries: up to 1.32 for the others | Lengthen the smoothing with the latency, and bar slow racks from entries: 1.10 |
-| Only slow ingress barred a rack | With egress at 15%, a rack collected pieces that it could not send: 2.72 | Also bar a slow sender with a backlog: 1.38 |
-| Silence always blamed the source | Importers behind a slow uplink got healthy sources penalized: 1.137 for the other racks (measured, 2 × 3 × 30) | Blame a silent source only if it has served nobody since: 1.112 |
-| Any two complaints caused a penalty | With every CPU busy copying a fix, dozens of servers were penalized in two seconds | Only for suppliers, and three per rack at a time. Copies did not fall in a saturated run (0.048 against 0.045), where heartbeats were late too. |
-| Requests to rack mates ignored congestion | With a shared rack pool, everything timed out and pieces were imported twice: 5.76 (measured, `wide`) | Shrink the requests while they take over 120 ms: 4.35 (measured, 2 sites) |
+| A receiver whose source is slow has room in its window | The window fills with slow transfers and shrinks. When the origin's port fell to a tenth, its own site never turned elsewhere: 1.55. | Ingress forgets its peak four times more slowly than a source does, and an origin never counts as its site's copy: 1.13 |
+| An idle rack shows that a neighboring site is overloaded | A rack that never had a fast source does not know that it is idle: 3.2 behind a hub of one rack | The hub counts what it sends and receives, and says so: 1.13 |
+| Any rack with room may import an overdue piece again | A chain took 1.15 instead of 1.19, but with 1.3 copies into a site | Only in an overloaded site, or with nothing new to import |
+| The overload flag may clear | The hub alternated: 1.57 | It lasts for the content: 1.12 |
+| A lease is late by its rack's mean latency | Behind a slow site link every import was late, and was cancelled: 1.6 to 2.0 | By the slowest shared link of its path: under 1.3 |
+| Heartbeat margins should grow with a member's stalls | Stalled importers held their windows: 1.70 against 1.57 | Suspicion stays fast, and only duplicates wait |
+| A short queue ends sooner | 250 ms throughout: chain 1.21, origin in a rack 1.23 | Longer until the last seconds: 1.17, 1.20 |
+| A throttled server delays only itself | Its adopted leases filled and collapsed its rack's window: 1.47 | Transfers of a suspect leave the windows: 1.13 |
 
-## What random faults found
+## Removed
 
-Of the first 1,000 random schedules, 11 failed. Two were faults of the simulator. The others had a peer that claimed every piece and delivered none.
-Its pieces counted as present when no other site advertised them, and a site whose only copy is in a scarce rack advertises nothing, so the site never asked.
-A member that fails again as a last resort now counts as absent until the site has been idle for 2 s.
+Commit `eca6908` holds both.
 
-Of the next 10,000, 7 failed, for three reasons. A server that kept asking such a peer always had a request in flight when it reported, so it never
-counted as starved. A stalling source escaped blame when its offer had expired. And time owed under a cap of 1% outlived the cap.
-After those fixes, 12,000 of 12,000 passed.
+| Rule | With | Without |
+|---|---|---|
+| A scheduler behind a slow uplink hands over. In severe cases a standby's timeout does that anyway. | 1.16 | 1.14 |
+| Offered pieces are chosen at random, so that two exporters differ | Chain 1.198, `wide` 1.075 | 1.182, 1.081 |
 
-An independent review found five faults that no schedule had, since the simulated peers lie only about pieces: among them, one report with a false
-piece count blocked a site, and a result in flight could end the lease that had replaced it.
+## Costs
 
-## Left open
+- A fast core origin first sends distinct pieces, up to 2,048 ahead. Servers write less sequentially, and the racks of its site relay instead of all fetching from it.
+- A star with the origin at a leaf reaches 1.15 only with about 2 copies into the hub. Its racks would otherwise each send 1.33 copies.
+- A rack without the delta base yields, and finishes at 0.8 to 0.9 instead of 0.75, so that the others finish at 0.35 instead of 0.39.
+- The code did not shrink much: 4,300 lines against 4,400, of which 350 were the trees. It gained streaming, deltas and channels.
 
-A healthy server that is penalized by mistake stays so for 20 s, since deliveries inside a rack do not lift a penalty. If it is then its rack's only
-complete copy, the rack imports again what it has: 0.15 copies in one run of `faults/senders-throttled` on `long`.
+## Random networks
+
+`sweep --count 200 --first-seed 5001` gave a median of 1.070, a 95th percentile of 1.100 and a maximum of 1.206 bounds. Tuning used seeds below 1,000.
+One slow uplink bounds most of them, so they found little. The faults above came from the same networks with their rates moved closer together.
+6,000 further random fault schedules passed.
+
+## Kept from the first design
+
+- With queues of 400 ms, holding leases in the importer gave 1.16 instead of 1.22 (measured), but slowed a sole holder. Commit `a119976` holds it.
+- Random faults found peers that claim every piece and deliver none, and time owed under a cap that had been lifted. Their seeds are regression tests.
