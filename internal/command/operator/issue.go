@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// commandTimeout bounds one attempt to commit a record. Only a record of another
-	// command, which proves that the group has a majority, leads to a further attempt.
+	// commandTimeout bounds one attempt to commit a record. After a conflict it counts from the
+	// start of that submission: the competing record does not prove that the group still has a majority.
 	commandTimeout = 12 * time.Second
 	// optionalCallTimeout bounds a call to a party that the command can do without.
 	optionalCallTimeout = 2 * time.Second
@@ -65,9 +65,10 @@ func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record
 			options.IsConfirmed = true
 			continue
 		}
+		submittedAt := time.Now()
 		switch newest, err := o.commitRecord(ctx, o.trackers, parent, child, deadline); {
 		case errors.Is(err, errConflict):
-			parent, deadline, options.IsConfirmed = record.SelectNewer(parent, newest), time.Now().Add(commandTimeout), false
+			parent, deadline, options.IsConfirmed = record.SelectNewer(parent, newest), submittedAt.Add(commandTimeout), false
 		case err != nil:
 			return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		default:
