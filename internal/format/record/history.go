@@ -26,7 +26,7 @@ func (l *Ledger) FindGap() (position Position, hasGap bool) {
 	history := l.snapshot.Load().history
 	for index, stored := range slices.Backward(history) {
 		parent := stored.State.ParentDigest
-		if index > 0 && parent != (Digest{}) && parent != history[index-1].Digest || index == 0 && len(history) < MaxHistoryCount {
+		if parent != (Digest{}) && (index > 0 && parent != history[index-1].Digest || index == 0 && len(history) < MaxHistoryCount) {
 			return stored.State.Position, true
 		}
 	}

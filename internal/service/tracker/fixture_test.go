@@ -41,6 +41,7 @@ type fakeNode struct {
 	envelope           []byte
 	receivedEntryCount int
 	uploadCount        int
+	recordUploadCount  int
 }
 
 func newFixture(tb testing.TB) *fixture {
@@ -141,6 +142,7 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 		peer.uploadCount++
 	}
 	if message.GetRecordsRequest() != nil {
+		peer.recordUploadCount++
 		for _, held := range peer.records {
 			response.Envelopes = append(response.Envelopes, held.Envelope)
 		}

@@ -3,12 +3,17 @@ package tracker
 import (
 	"context"
 	"errors"
+	"time"
 
 	"rackswarm/internal/format/record"
 )
 
-// maxQueuedHistoryCount bounds the uploads whose older records wait for the disk.
-const maxQueuedHistoryCount = 4
+const (
+	// maxQueuedHistoryCount bounds the uploads whose older records wait for the disk.
+	maxQueuedHistoryCount = 4
+	// maxHistorySourceCount bounds the nodes that one process asks to fill gaps, since a gap may be permanent.
+	maxHistorySourceCount = 8
+)
 
 // acceptRecords stores the newest of a node's records at once. The others
 // only complete the history, so a slow disk must not delay catch-up by them.
@@ -21,6 +26,32 @@ func (t *Tracker) acceptRecords(current *session, envelopes [][]byte) {
 		select {
 		case t.histories <- ancestors:
 		default:
+		}
+	}
+}
+
+// historySources are the nodes that requestHistory has asked.
+type historySources struct {
+	names       map[string]bool
+	requestedAt time.Time
+}
+
+// requestHistory asks one more node for its records while the ledger has a gap. The node that
+// supplied the newest record lacks those from before its own disk, or its outages. It requires t.mutex.
+func (t *Tracker) requestHistory(now time.Time) {
+	asked := &t.historySources
+	if len(asked.names) >= maxHistorySourceCount || now.Sub(asked.requestedAt) < requestTimeout {
+		return
+	}
+	if _, hasGap := t.ledger.FindGap(); !hasGap {
+		return
+	}
+	for name, known := range t.nodes {
+		if source := known.owner; source != nil && source.isLive(now) && !asked.names[name] && source.outbox.GetRecordsRequest() == nil {
+			asked.names[name], asked.requestedAt = true, now
+			source.outbox.RecordsRequest = record.EncodePosition(record.Position{})
+			source.wake.Notify()
+			return
 		}
 	}
 }

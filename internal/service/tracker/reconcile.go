@@ -78,6 +78,9 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 		close(t.caughtUp)
 		t.logger.Info("caught up", "connected_count", t.sessionCount, "known_count", len(t.replica.ListMembers()))
 	}
+	if t.isCaughtUp() {
+		t.requestHistory(now)
+	}
 	// A node activates on the strength of this setting, so the timeouts of hasCaughtUp do not suffice for it.
 	isConfirmed := t.settings.GetIsCaughtUp() || t.isCaughtUp() && (t.group.GetView().WriteError == nil || t.checkAnswers(t.startedAt, now) == nil)
 	t.updateSettings(isConfirmed)

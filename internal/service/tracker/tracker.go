@@ -62,15 +62,16 @@ type Tracker struct {
 	caughtUp          chan struct{} // closed by reconcile
 	saveMutex         sync.Mutex    // orders the writes of filePath; taken before mutex
 
-	mutex        sync.Mutex
-	startedAt    time.Time
-	replica      replica
-	nodes        map[string]*node
-	sessionCount int
-	settings     *trackerpb.Settings // immutable; replaced on change
-	observation  observation
-	compression  envelopeCache
-	isDirty      bool // the saved file is out of date
+	mutex          sync.Mutex
+	startedAt      time.Time
+	replica        replica
+	nodes          map[string]*node
+	sessionCount   int
+	settings       *trackerpb.Settings // immutable; replaced on change
+	observation    observation
+	compression    envelopeCache
+	historySources historySources
+	isDirty        bool // the saved file is out of date
 }
 
 // New loads the state of a tracker. Call Register, then Run.
@@ -90,6 +91,7 @@ func New(config Config) (*Tracker, error) {
 		caughtUp:          make(chan struct{}),
 		startedAt:         time.Now(),
 		nodes:             map[string]*node{},
+		historySources:    historySources{names: map[string]bool{}},
 	}
 	var err error
 	getState := func() record.State { return config.Ledger.GetNewest().GetState() }
