@@ -66,7 +66,9 @@ func TestRecordIsRetriedAfterDiskFault(t *testing.T) {
 	t.Parallel()
 	f, address, directory := newFixture(t), e2e.ReserveAddress(t), t.TempDir()
 	node := f.startNode("node", directory, address)
+	// The ledger recreates a missing directory, but cannot replace a file.
 	require.NoError(t, os.Remove(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
 	f.startTracker(address)
 	client := f.newClient(address)
 	require.NoError(t, f.relayRecord(client, f.signRecord(1, "v1")))
@@ -74,7 +76,7 @@ func TestRecordIsRetriedAfterDiskFault(t *testing.T) {
 		return len(fleet.Servers) == 1 && strings.Contains(fleet.Servers[0].Reason, "cannot accept the newest record: store record")
 	})
 
-	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.Remove(directory))
 	e2e.WaitUntil(t, "the record is stored", func() bool { return node.config.Ledger.GetNewest() != nil })
 	f.waitForCatchUp(node)
 }
