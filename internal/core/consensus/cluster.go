@@ -106,11 +106,26 @@ func (r *Replica) checkCluster() error {
 		return errors.New("the log lacks a committed record")
 	case leaderAbsence > clusterTimeout, leaderAbsence > electionTimeout && !r.reachesMajorityOfCluster():
 		return errors.New("it has no leader")
+	case current.isLeader() && r.hasLostMajority():
+		return errors.New("too many voters have left")
 	case leaderAbsence > 2*electionTimeout && current.log.appliedIndex <= firstSnapshotIndex:
 		return errors.New("its formation has failed")
 	default:
 		return r.checkFitness()
 	}
+}
+
+// hasLostMajority reports whether a voter has left, and the others that answer are too few to replace it.
+func (r *Replica) hasLostMajority() bool {
+	leftCount, remainingCount := 0, 1
+	for _, address := range r.ListAddresses() {
+		if known := r.findPeer(address); known != nil && known.voterID == r.cluster.log.voterIDs[address] {
+			remainingCount++
+		} else if known != nil {
+			leftCount++
+		}
+	}
+	return leftCount > 0 && 2*remainingCount <= len(r.ListAddresses())
 }
 
 func (r *Replica) reachesMajorityOfCluster() bool {

@@ -185,11 +185,11 @@ func (h *history) injectFault() {
 		h.loseDisks(duration, tracker)
 	case 9:
 		h.loseDisks(duration, h.trackers[h.random.IntN(len(h.trackers)):]...)
-	case 10:
-		for _, server := range h.servers[h.random.IntN(len(h.servers)):] {
-			server.isDown = true
-			h.schedule(duration, func() { h.startServer(server) })
+		if h.random.IntN(2) == 0 {
+			h.stopServersFor(2 * duration)
 		}
+	case 10:
+		h.stopServersFor(duration)
 	case 11:
 		tracker.ledger.isFull = true
 		h.schedule(duration, func() { tracker.ledger.isFull = false })
@@ -246,6 +246,14 @@ func (h *history) isolateCommitter(ledger *memoryLedger) {
 	}
 	h.quietUntil = h.now + 8*time.Second
 	h.schedule(8*time.Second, h.healNetwork)
+}
+
+// stopServersFor stops all servers, or a random number of them.
+func (h *history) stopServersFor(downtime time.Duration) {
+	for _, server := range h.servers[h.random.IntN(2)*h.random.IntN(len(h.servers)):] {
+		server.isDown = true
+		h.schedule(downtime, func() { h.startServer(server) })
+	}
 }
 
 func (h *history) restartTracker(tracker *simulatedTracker, downtime time.Duration) {
@@ -340,6 +348,7 @@ func runHistory(t *testing.T, seed uint64) (succeededCount int) {
 	h.commands = []*command{{signed: h.getNewestCommitted(), endedAt: h.now, isSucceeded: true}}
 	h.oneWayDelay, h.maxJitter = h.drawDuration(60*time.Millisecond), 1+h.drawDuration(150*time.Millisecond)
 	for _, tracker := range h.trackers {
+		h.backups[tracker] = tracker.disk
 		tracker.writeTime = pickRandom(h.world, []time.Duration{time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond})
 	}
 	h.lossRate = pickRandom(h.world, []float64{0, 0, 0.02, 0.1})

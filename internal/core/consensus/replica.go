@@ -31,7 +31,7 @@ const (
 	// electionTimeout is the least time without a leader before an election.
 	electionTimeout = 8 * TickInterval
 	// clusterTimeout is the time without a leader after which a voter leaves its cluster.
-	clusterTimeout = 3500 * time.Millisecond
+	clusterTimeout = 2500 * time.Millisecond
 	// statusTimeout is the age after which the status of a member is disregarded.
 	statusTimeout = 1500 * time.Millisecond
 	// retryInterval separates attempts to replace a voter, and to store after a disk error.
