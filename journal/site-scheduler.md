@@ -8,7 +8,8 @@ The first design put windows on uplinks and site links only, and assumed that a 
 every piece six times, and took 6.1 floors. Slow server ports took 3.2 to 4.0, and a sole holder with a slow port did not finish in 10 minutes (simulated).
 Fixed timeouts cancelled healthy transfers on busy servers, and a mistaken penalty lasted 20 s.
 
-Two findings of that design still hold. Latency cannot tell which end of a transfer is the bottleneck. And a rack that takes more than its share of the site's new pieces must send each twice.
+Two findings of that design still hold. Latency cannot tell which end of a transfer is the bottleneck. And a rack that takes more than its share of the site's new pieces must send each twice:
+the baseline was unstable in that way, and took 2.72 floors on a chain (measured).
 
 ## Options
 
@@ -99,5 +100,5 @@ One slow uplink bounds most of them, so they found little. The faults above came
 
 ## Kept from the first design
 
-- With queues of 400 ms, holding leases in the importer gave 1.16 instead of 1.22 (measured), but slowed a sole holder. Commit `a119976` holds it.
+- With queues of 400 ms, holding leases in the importer gave 1.15 to 1.17 instead of 1.21 to 1.23 (measured), but slowed a sole holder. Commit `a119976` holds it.
 - Random faults found peers that claim every piece and deliver none, and time owed under a cap that had been lifted. Their seeds are regression tests.

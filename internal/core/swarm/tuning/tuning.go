@@ -1,6 +1,6 @@
 // Package tuning holds every parameter that decides the speed and traffic of
 // the swarm. The product always uses the defaults; the simulator varies them.
-// journal/site-scheduler.md has the measured effect of each.
+// journal/site-scheduler.md has the gain of the rules that they control.
 package tuning
 
 import "time"
