@@ -25,26 +25,26 @@ the baseline was unstable in that way, and took 2.72 floors on a chain (measured
 
 | Rule | Scenario | With | Without |
 |---|---|---|---|
-| Rarest piece first | `origin-one-uplink` | 1.213 | 3.689 |
-| Port and site link windows | `origin-two-uplinks` | 1.163 | 2.103 |
+| Rarest piece first | `origin-one-uplink` | 1.218 | 4.294 |
+| Port and site link windows | `origin-two-uplinks` | 1.157 | 2.100 |
 | Egress windows | `chain` | 1.245 | 1.395 |
 | Ingress keeps its peak | `rate-change` | 1.134 | 1.172 |
 | Queue follows the remaining time | `slow-ports` | 1.321 | 1.482 |
 | Queue and timeouts follow stalls | `stalled-agents` | 1.527 | 1.686 |
 | Scarce rack is not the site's copy | `sole-holder` | 1.387 | 1.883 |
 | Racks share the new pieces | `slow-uplinks` | 1.231 | 1.267 |
-| Offers are requested early | `wide` | 1.168 | 1.195 |
+| Offers are requested early | `wide` | 1.169 | 1.192 |
 | Sources are paired with importers | `wide` | 1.079 | 1.092 |
 | Congested racks add importers | `slow-ports` | 1.321 | 1.355 |
 | Slow ports keep requests in flight | `slow-ports` | 1.321 | 1.466 |
 | Overloaded sites are relieved | `star-leaf` | 1.197 | 1.482 |
-| Distant sites compete on latency | `star-leaf` | 1.143 | 1.164 |
+| Distant sites compete on latency | `star-leaf` | 1.151 | 1.163 |
 | Duplicates wait | `stalled-agents`, copies | 1.056 | 1.146 |
 | Late transfers are replaced | `senders-throttled` | 1.317 | 2.461 |
 | The last transfers are replaced sooner | `senders-throttled` | 1.278 | 1.335 |
 | Standbys take over | `scheduler-killed` | 1.136 | 1.669 |
 | Large content yields | `urgent` | 0.052 | 0.102 |
-| Plain receivers yield | `missing-base` | 0.366 | 0.419 |
+| Plain receivers yield | `missing-base` | 0.370 | 0.430 |
 | Last pieces are announced at once | `fix` | 0.034 | 0.068 |
 
 These have no parameter, and were removed from a copy of the code. `TestScenariosMeetLimits` and the cases above cover them.
@@ -74,6 +74,7 @@ The wait of an isolated leader under a cap is kept from the first design, and ha
 | A lease is late by its rack's mean latency | Behind a slow site link every import was late, and was cancelled: 1.6 to 2.0 | By the slowest shared link of its path: under 1.3 |
 | Heartbeat margins should grow with a member's stalls | Stalled importers held their windows: 1.70 against 1.57 | Suspicion stays fast, and only duplicates wait |
 | A short queue ends sooner | 250 ms throughout: chain 1.21, origin in a rack 1.23 | Longer until the last seconds: 1.17, 1.20 |
+| Only an active content has offers to decline | An offer of a finished manifest stayed in flight, and made the next manifest yield for 10 s (measured too) | Every content declines its offers |
 | A throttled server delays only itself | Its adopted leases filled and collapsed its rack's window: 1.47 | Transfers of a suspect leave the windows: 1.13 |
 
 ## Removed

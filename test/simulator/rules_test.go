@@ -39,10 +39,15 @@ func getLastRackCopies(measurements []Measurement) float64 {
 const (
 	minGain = 0.01
 
-	largeRelease = `release.size = "100MB"`
-	twoSites     = "topology.sites = 2"
-	wideRacks    = "topology.servers_per_rack = 12"
-	longLinks    = `topology.site_round_trip = "60ms"`
+	largeRelease     = `release.size = "100MB"`
+	earlyUrgentSteps = `steps = [
+		{ action = "publish", release = "v1" },
+		{ action = "publish-channel", release = "urgent", at_progress = 0.15 },
+		{ action = "wait-channel", release = "urgent" },
+	]`
+	twoSites  = "topology.sites = 2"
+	wideRacks = "topology.servers_per_rack = 12"
+	longLinks = `topology.site_round_trip = "60ms"`
 )
 
 var (
@@ -101,6 +106,7 @@ func TestScenariosMeetLimits(t *testing.T) {
 		"suspected sources are avoided":        {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
 		"mistaken suspicion imports nothing":   {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
 		"a chain imports each piece once":      {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
+		"a finished content delays no other":   {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
 		"two channels share the links":         {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
 		"a stream keeps the links full":        {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
 		"a stream imports no reused piece":     {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},

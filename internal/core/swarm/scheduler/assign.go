@@ -37,7 +37,9 @@ type pass struct {
 
 // newPass prepares the pass of c, one of the active contents.
 func (s *Scheduler) newPass(c *content, active []*content) *pass {
-	isFarSmaller := func(a, b *content) bool { return a.missingBytes*s.Tuning.UrgentRatio < b.missingBytes }
+	isFarSmaller := func(a, b *content) bool {
+		return a.missingBytes > 0 && a.missingBytes*s.Tuning.UrgentRatio < b.missingBytes
+	}
 	urgentBytes := 0.0
 	if len(active) > 1 {
 		urgentBytes = s.sumTransferBytes(func(t *transfer) bool { return t.lateAt.IsZero() && isFarSmaller(t.content, c) })
@@ -82,7 +84,6 @@ func (p *pass) assignTransfers() {
 		return cmp.Or(compareTrueFirst(a.HasBase, b.HasBase), cmp.Compare(a.coveredCount, b.coveredCount))
 	}, func(d destination) bool { return d.serve() })
 	serveInTurn(racks, compareBacklogs, p.leaseNewPiece)
-	s.declineOffers(c)
 }
 
 // A destination is a receiver, and the function that starts one transfer to it if possible.

@@ -190,6 +190,8 @@ func (s *Scheduler) runPass() {
 		if c.isActive || c.isChanged {
 			if s.refreshContent(c); c.isActive {
 				active = append(active, c)
+			} else {
+				s.declineOffers(c)
 			}
 		}
 	}
@@ -199,6 +201,7 @@ func (s *Scheduler) runPass() {
 		if !s.isAwaitingLeader() {
 			s.newPass(c, active).assignTransfers()
 		}
+		s.declineOffers(c)
 		s.requestOffers(c)
 	}
 }
