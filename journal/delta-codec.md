@@ -1,0 +1,54 @@
+# The delta codec
+
+## Problem
+
+A light bf16 fine-tune can be coded in 0.30 of its size against its base. A scalar prototype with four tANS states reached that size, but decoded
+about 350 MB/s and encoded 200. A server at 1 Gbit/s must produce 400 MB/s on two cores, and also hash and write it.
+
+## Design
+
+The prototype's model is kept: bins of a quarter of the mean change, Student-t tables, raw low bits. The coder around it is new.
+
+| Choice | Reason |
+|---|---|
+| rANS with 32-bit lanes, not tANS | One look-up per value in each direction, and no bit reader. The encoder divides with `VDIVPS` and one correction. |
+| Bins by arithmetic, not by 64K-entry tables | No cache that a peer can inflate to 120 MB. A conversion to float32 replaces the missing vector `LZCNT`. |
+| Raw bits, scales and exceptions in the same stream | One bounds check per group, and no lengths. The stream is a stack, so a block that does not pay is undone by restoring 32 states. |
+| One sign-and-magnitude form for all types | int8 is a float without exponent bits, so seven types share ten kernels |
+| Ten short passes over 256 values | Each has a portable twin of a few lines, which the fuzzer compares with it. Assembler macros sufficed; no generator. |
+| Exceptions in Go | They are 0.4% of the values in a light fine-tune and about 4% in a heavy one (estimated), and need no second implementation |
+
+## Sizes
+
+Measured on a trained transformer of 3.3M parameters, with `go test ./internal/format/deltacodec -bench Delta -base FILE -successor FILE`.
+
+| Step, 64 KiB pieces | Light | Heavy | LoRA | int8 light |
+|---|---|---|---|---|
+| Prototype | 0.2997 | 0.4867 | 0.4237 | 0.2481 |
+| rANS, 32 states, quarter-octave scales, 8 shapes | 0.2997 | 0.4871 | 0.4241 | 0.2432 |
+| 4 shapes, with higher thresholds | 0.2999 | 0.4871 | 0.4241 | 0.2419 |
+| 16 states instead (dropped: decodes 10 to 18% slower) | 0.2991 | 0.4864 | 0.4234 | 0.2412 |
+| **32 states that start with 64 bytes of the piece, and end packed** | 0.2993 | 0.4864 | 0.4235 | 0.2414 |
+| The same with 1 MiB pieces | 0.2983 | 0.4854 | 0.4223 | 0.2394 |
+
+A second model, 1,024 wide and trained after the format was frozen, gave 0.3765 where the prototype gives 0.3771. Its fine-tune used the same rate and steps as
+"light", but changed the weights by 4.7% instead of 2%. A label such as "light" therefore does not fix the size.
+
+Wrong guesses: biasing the scale by 3% either way, keeping the previous scale when it is close, and other tables for the scales each moved the size by at most 0.0002.
+Two weak cases of the prototype became filters in front of the kernels: pruned weights cost half of dense ones, and bf16 stored as fp32 half of bf16's ratio.
+"Never larger than plain" would cost a second encoding, so the plain codec runs only if the delta exceeds a lower bound from its 1 KiB sample.
+
+## Speed
+
+SPEED
+
+**Roofline.** Decoding takes about 125 instructions per 8 values, 80 of them vector arithmetic. Four vector pipes at about 3.5 GHz allow 2.8 GB/s of bf16 (computed).
+The symbol pass is 45% of the time and bound by latency: a chain of about 25 dependent steps with an L2 load, of which only four run at once.
+Fusing the passes would fill those gaps, but AVX2 has too few registers for it. At this rate decoding costs a server about as much as twice its SHA-256.
+
+`VPGATHERDD` and eight scalar loads were equally fast on AMD Zen 5 (1,002 and 1,005 MB/s). The loads stay, because Intel's microcode against gather data sampling
+slows the instruction down; that was not measured here. The arm64 build gives the same bytes under `qemu-aarch64`, at the portable speed: there are no NEON kernels.
+
+## Not shipped: a low-rank predictor
+
+LOWRANK
