@@ -51,4 +51,14 @@ slows the instruction down; that was not measured here. The arm64 build gives th
 
 ## Not shipped: a low-rank predictor
 
-LOWRANK
+Subtracting a low-rank term from the change, before coding, was tried on the 1,024-wide model (2 layers, 25M parameters). Factors are bf16, from a randomized SVD;
+the predicted weights were then given to the codec as its base. Sizes are measured.
+
+| Successor | Codec alone | Rank 16: residual + factors | Rank 64 |
+|---|---|---|---|
+| Full fine-tune | 0.377 | 0.345 + 0.023 | 0.281 + 0.094 |
+| Merged LoRA, rank 16 | 0.440 | **0.094 + 0.023** | 0.094 + 0.094 |
+
+The 256-wide model had promised 15% for a full fine-tune; at this width the gain is 2%. For a merged LoRA it is real. A server would then be bound by its two cores at
+about 500 MB/s, which is 0.25 floors instead of about 0.48 (extrapolated). It was not built, so no end-to-end figure exists. It needs shapes in the map, the factors as a further
+content, an integer matrix product, and an SVD of each tensor before its first piece moves, which ran at 20 to 75 MB/s on three busy threads against the 500 that it must reach.

@@ -99,7 +99,7 @@ func (f *deltaFleet) requireCleanRollout(name, source string) {
 // startSlowRollout publishes the successor as v2 under a cap, and returns once it is partly distributed.
 func (f *deltaFleet) startSlowRollout() {
 	f.t.Helper()
-	f.MustRun("limit", "--rack-ingress", "2Mbit")
+	f.MustRun("limit", "--rack-ingress", "1Mbit")
 	f.MustRun("publish", f.successor, "--name", "v2", "--copies", "1")
 	WaitUntil(f.t, "the rollout has begun", func() bool { return f.measureWireShare(f.Agents[0]) > 0.03 })
 }
