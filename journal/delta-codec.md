@@ -40,7 +40,18 @@ Two weak cases of the prototype became filters in front of the kernels: pruned w
 
 ## Speed
 
-SPEED
+One core of an AMD EPYC (Zen 5), 1 MiB pieces of the trained weights. The machine was shared, so each piece counts with its shortest time; a busy sibling thread halves the rates.
+
+| MB/s | Encode | Decode |
+|---|---|---|
+| Prototype, bf16 light | 131 to 235 | 222 to 279 |
+| Portable kernels, bf16 light | 99 | 162 |
+| AVX2, bf16 light, with one load and store loop for all types | 704 | 1,005 |
+| **AVX2 with a path for 16-bit elements: bf16 light** | 793 | 1,084 |
+| The same: bf16 heavy | 697 | 983 |
+| The same: int8 light | 402 | 650 |
+
+The portable kernels are slower than the prototype, which had large look-up tables. Without AVX2, two cores therefore cannot keep a 1 Gbit uplink full with a light fine-tune.
 
 **Roofline.** Decoding takes about 125 instructions per 8 values, 80 of them vector arithmetic. Four vector pipes at about 3.5 GHz allow 2.8 GB/s of bf16 (computed).
 The symbol pass is 45% of the time and bound by latency: a chain of about 25 dependent steps with an L2 load, of which only four run at once.
