@@ -29,6 +29,10 @@ Measured in the lab on a busy shared machine, with 48 servers in 12 racks and a 
 The urgent release first took 0.10 floors, although the scheduler already served it first: at every hop it waited for transfers of the large release to end.
 Making the large release yield part of each window halved that. Of the remaining 1.7 s, the three records take 0.15 s, the manifest 0.4 s and the pieces 1.1 s.
 
+Larger racks miss the target on that machine. With four racks of 40, one or two sites first waited 9.5 s for the manifest, which yielded to stale offers of
+a finished content. With that fixed, three runs took 0.057, 0.089 and 0.075 floors. With 480 servers one run took 0.23, but the machine's cores were
+saturated and the three records alone took 2.4 s, so that run says little about the scheduler.
+
 ## Retention in three ranks
 
 The agent gives the store three ranks instead of one list: kept, evictable and garbage. An upload or a paused release may not evict, since it may never be activated,
