@@ -28,20 +28,20 @@ the baseline was unstable in that way, and took 2.72 floors on a chain (measured
 | Rarest piece first | `origin-one-uplink` | 1.218 | 4.294 |
 | Port and site link windows | `origin-two-uplinks` | 1.157 | 2.100 |
 | Egress windows | `chain` | 1.245 | 1.395 |
-| Ingress keeps its peak | `rate-change` | 1.134 | 1.172 |
+| Ingress keeps its peak | `rate-change` | 1.134 | 1.170 |
 | Queue follows the remaining time | `slow-ports` | 1.321 | 1.482 |
-| Queue and timeouts follow stalls | `stalled-agents` | 1.527 | 1.686 |
+| Queue and timeouts follow stalls | `stalled-agents` | 1.527 | 1.664 |
 | Scarce rack is not the site's copy | `sole-holder` | 1.387 | 1.883 |
 | Racks share the new pieces | `slow-uplinks` | 1.231 | 1.267 |
 | Offers are requested early | `wide` | 1.169 | 1.192 |
 | Sources are paired with importers | `wide` | 1.079 | 1.092 |
 | Congested racks add importers | `slow-ports` | 1.321 | 1.355 |
 | Slow ports keep requests in flight | `slow-ports` | 1.321 | 1.466 |
-| Overloaded sites are relieved | `star-leaf` | 1.197 | 1.482 |
-| Distant sites compete on latency | `star-leaf` | 1.151 | 1.163 |
-| Duplicates wait | `stalled-agents`, copies | 1.056 | 1.146 |
+| Overloaded sites are bypassed | `star-leaf` | 1.211 | 1.482 |
+| Distant sites compete on latency | `star-leaf` | 1.176 | 1.216 |
+| Duplicates wait | `stalled-agents`, copies | 1.053 | 1.146 |
 | Late transfers are replaced | `senders-throttled` | 1.317 | 2.461 |
-| The last transfers are replaced sooner | `senders-throttled` | 1.278 | 1.335 |
+| The last transfers are replaced sooner | `senders-throttled` | 1.319 | 1.353 |
 | Standbys take over | `scheduler-killed` | 1.136 | 1.669 |
 | Large content yields | `urgent` | 0.052 | 0.102 |
 | Plain receivers yield | `missing-base` | 0.370 | 0.430 |
@@ -69,7 +69,8 @@ The wait of an isolated leader under a cap is kept from the first design, and ha
 |---|---|---|
 | A receiver whose source is slow has room in its window | The window fills with slow transfers and shrinks. When the origin's port fell to a tenth, its own site never turned elsewhere: 1.55. | Ingress forgets its peak four times more slowly than a source does, and an origin never counts as its site's copy: 1.13 |
 | An idle rack shows that a neighboring site is overloaded | A rack that never had a fast source does not know that it is idle: 3.2 behind a hub of one rack | The hub counts what it sends and receives, and says so: 1.13 |
-| Any rack with room may import an overdue piece again | A chain took 1.15 instead of 1.19, but with 1.3 copies into a site | Only in an overloaded site, or with nothing new to import |
+| Any rack with room may import an overdue piece again | A chain took 1.15 instead of 1.19, but with 1.3 copies into a site | Only an idle rack, with nothing new to import |
+| An overloaded site should import overdue pieces again | With 25 sites of 10 racks, each site's duplicates overloaded the next: 1.52, and 9 copies into a site | Its linked sites bypass it, which is enough for a star |
 | The overload flag may clear | The hub alternated: 1.57 | It lasts for the content: 1.12 |
 | A lease is late by its rack's mean latency | Behind a slow site link every import was late, and was cancelled: 1.6 to 2.0 | By the slowest shared link of its path: under 1.3 |
 | Heartbeat margins should grow with a member's stalls | Stalled importers held their windows: 1.70 against 1.57 | Suspicion stays fast, and only duplicates wait |
@@ -89,7 +90,7 @@ Commit `eca6908` holds both.
 ## Costs
 
 - A fast core origin first sends distinct pieces, up to 2,048 ahead. Servers write less sequentially, and the racks of its site relay instead of all fetching from it.
-- A star with the origin at a leaf reaches 1.15 only with about 2 copies into the hub. Its racks would otherwise each send 1.33 copies.
+- A star with the origin at a leaf reaches 1.18 only with about 2 copies into the hub. Its racks would otherwise each send 1.33 copies.
 - A rack without the delta base yields, and finishes at 0.8 to 0.9 instead of 0.75, so that the others finish at 0.35 instead of 0.39.
 - The code did not shrink much: 4,300 lines against 4,400, of which 350 were the trees. It gained streaming, deltas and channels.
 

@@ -70,8 +70,8 @@ var ruleCases = map[string]ruleCase{
 	"sources are paired with importers":      {"PairingBias=1", "wide", []string{largeRelease}, getFirstBounds, 1.1},
 	"congested racks add importers":          {"MaxImporterCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
 	"slow ports keep requests in flight":     {"MinRequestCount=2", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"overloaded sites are relieved":          {"OverloadRatio=100", "network/star-leaf", nil, getFirstBounds, 1.36},
-	"distant sites compete on latency":       {"DistanceBias=1e9", "network/star-leaf", []string{largeRelease}, getFirstBounds, 1.17},
+	"overloaded sites are bypassed":          {"OverloadRatio=100", "network/star-leaf", nil, getFirstBounds, 1.36},
+	"distant sites compete on latency":       {"DistanceBias=1e9", "network/star-leaf", []string{largeRelease}, getFirstBounds, 1.25},
 	"duplicates wait":                        {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
 	"late transfers are replaced":            {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
 	"the last transfers are replaced sooner": {"EndgameLateFactor=4", "faults/senders-throttled", []string{"topology.servers_per_rack = 6"}, getFirstBounds, 1.35},
@@ -100,16 +100,17 @@ func TestScenariosMeetLimits(t *testing.T) {
 		getMetric       func([]Measurement) float64
 		limit           float64
 	}{
-		"a slow rack brings in no new pieces":  {"faults/uplink-tenth", []string{largeRelease}, 0, getFirstBounds, 1.105},
-		"a distant site shares the first link": {"network/star-leaf", slowHubLinks, 0, getFirstBounds, 1.22},
-		"a slow hub is bypassed":               {"network/star-leaf", slowHub, 0, getFirstBounds, 1.3},
-		"suspected sources are avoided":        {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
-		"mistaken suspicion imports nothing":   {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
-		"a chain imports each piece once":      {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
-		"a finished content delays no other":   {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
-		"two channels share the links":         {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
-		"a stream keeps the links full":        {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
-		"a stream imports no reused piece":     {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
+		"a slow rack brings in no new pieces":   {"faults/uplink-tenth", []string{largeRelease}, 0, getFirstBounds, 1.105},
+		"a distant site shares the first link":  {"network/star-leaf", slowHubLinks, 0, getFirstBounds, 1.22},
+		"a slow hub is bypassed":                {"network/star-leaf", slowHub, 0, getFirstBounds, 1.3},
+		"suspected sources are avoided":         {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
+		"mistaken suspicion imports nothing":    {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
+		"a chain imports each piece once":       {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
+		"a finished content delays no other":    {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
+		"busy sites do not overload each other": {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
+		"two channels share the links":          {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
+		"a stream keeps the links full":         {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
+		"a stream imports no reused piece":      {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -65,7 +65,7 @@ func (s *Scheduler) updateDemand(c *content) {
 	unneeded.Copy(advertised.Pieces)
 	for _, state := range c.racks {
 		if state.IsDownloading {
-			acceptsOverdue := (advertised.IsOverloaded || (isExhausted && state.rack.isIdle())) && s.canUseMoreSources(c, state)
+			acceptsOverdue := isExhausted && state.rack.isIdle() && s.canUseMoreSources(c, state)
 			c.requestMissingPieces(state, acceptsOverdue)
 		}
 	}

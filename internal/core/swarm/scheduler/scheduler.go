@@ -8,7 +8,7 @@
 //   - Every port and link has a window that follows its measured rate (window.go).
 //   - The receiver that is furthest behind is served first, by the source with the shortest wait (assign.go).
 //   - A source sends its rarest piece, so it repeats one only when it has no first copy to send (assign.go).
-//   - A site imports what it has nearby only if its racks would otherwise be idle (demand.go).
+//   - A site imports each piece once, from a linked site unless that one is overloaded (demand.go).
 //   - A piece that may still arrive is imported again as late as the remaining time allows (rackcontent.go).
 //
 // All state is soft: a new scheduler rebuilds it from one report per member,

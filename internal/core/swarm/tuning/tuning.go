@@ -60,11 +60,11 @@ type Parameters struct {
 	// IdleRateShare is the share of its peak rate below which a rack's ingress is idle.
 	IdleRateShare float64
 	// OverloadRatio is how much more than it receives a site must have to send, for
-	// its racks and its linked sites to use other sources than itself.
+	// its linked sites to ask distant ones too.
 	OverloadRatio float64
 	// DistanceBias is how many times longer the transfers from a linked site must take for a distant site to be preferred.
 	DistanceBias float64
-	// OverdueTime is how long a rack that could receive more waits for a piece that its
+	// OverdueTime is how long an idle rack waits for a piece that its
 	// site has, before the site imports it again.
 	OverdueTime time.Duration
 	// StallTimeout is how long a site waits without any import before it asks every site.
