@@ -220,6 +220,28 @@ func TestRecoveryContinuesWithTheTrackersThatAnswer(t *testing.T) {
 }
 
 // A tracker with an empty disk that no node reaches cannot tell its fleet from a new one.
+// emptyTrackersAndOrigins stops every node, and starts the trackers and origins with empty disks.
+func (f *fleet) emptyTrackersAndOrigins() {
+	killNodes(f.listNodes()...)
+	for _, erased := range slices.Concat(f.trackers, f.origins) {
+		erased.eraseDisk()
+		startNodes(erased)
+	}
+}
+
+func TestEmptiedTrackersAreNotTakenForANewFleet(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	f.emptyTrackersAndOrigins()
+	requireRefused(t, f.runCommand(0, "pause"), "no server has registered", f.getPath("credentials", "operator", "fleet-started"))
+	requireRefused(t, f.publish(0, "v2"), "no server has registered")
+
+	startNodes(f.agents...)
+	f.waitUntilRegistered()
+	require.NotContains(t, f.publish(0, "v2", "--wait").RequireSuccess(t).Stderr, "Formed the tracker group")
+	f.waitUntilActive("v2", f.agents...)
+}
+
 func TestTwoHistoriesStopCommandsUntilRecovery(t *testing.T) {
 	t.Parallel()
 	for name, commandCount := range map[string]int{"shorter": 0, "longer": 8} {
@@ -227,11 +249,8 @@ func TestTwoHistoriesStopCommandsUntilRecovery(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, oneSite)
 			f.publish(0, "v2", "--wait").RequireSuccess(t)
-			killNodes(f.listNodes()...)
-			for _, erased := range slices.Concat(f.trackers, f.origins) {
-				erased.eraseDisk()
-				startNodes(erased)
-			}
+			f.emptyTrackersAndOrigins()
+			require.NoError(t, os.RemoveAll(f.getPath("credentials", "operator", "fleet-started")))
 			require.Contains(t, f.runCommand(0, "pause").RequireSuccess(t).Stderr, "Formed the tracker group")
 			for index := range commandCount {
 				f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+index, "Mbit")).RequireSuccess(t)

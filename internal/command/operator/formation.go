@@ -85,6 +85,8 @@ func (o *Operator) formGroup(ctx context.Context, deadline time.Time) error {
 	requiredCount := len(addresses)
 	if slices.ContainsFunc(found.answered, func(tracker *trackerclient.SurveyedTracker) bool { return tracker.Head.ServerCount > 0 }) {
 		requiredCount = len(addresses)/2 + 1
+	} else if err := o.checkFleetIsNew(); err != nil {
+		return err
 	}
 	if len(found.answered) < requiredCount {
 		return fmt.Errorf("the --tracker flags of this command and of the nodes name %d trackers, of which %d must answer; "+

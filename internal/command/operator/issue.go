@@ -98,6 +98,7 @@ func (o *Operator) commitRecord(ctx context.Context, trackers *trackerclient.Cli
 	if !receipt.IsCommitted {
 		return receipt.Newest, errConflict
 	}
+	o.writeMarker()
 	isWitnessed := consensus.IsWitnessed(receipt.WitnessCount, receipt.ServerCount)
 	if isWitnessed && time.Since(submittedAt) < consensus.WitnessLease {
 		return child, nil
