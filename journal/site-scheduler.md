@@ -61,7 +61,7 @@ These have no parameter, and were removed from a copy of the code. `TestScenario
 | Neighbors at fixed distances, instead of a de Bruijn graph whose collisions gave some servers 5 subscribers | `slow-ports`, 40 per rack | 1.22 | 1.29 |
 
 The rules for liveness have traces instead: a stalled site asks every site, an idle rack imports an overdue piece again, and a rack waits for its members' reuse.
-The wait of an isolated leader under a cap is kept from the first design, and has no test of its own.
+So has the wait of a leader without followers under a cap, which keeps two leaders from doubling it.
 
 ## Wrong guesses
 

@@ -121,6 +121,17 @@ func TestScenariosMeetLimits(t *testing.T) {
 	}
 }
 
+func TestRackCapIsUsedButNotExceeded(t *testing.T) {
+	t.Parallel()
+	measurements := runSmallScenario(t, "operations/bandwidth-cap", Options{Seed: 1}, largeRelease)
+	// The holds are at the first cap, during a failover of every scheduler, and at the second cap.
+	for index, expectedShare := range map[int]float64{1: 0.5, 2: 0.5, 4: 0.25} {
+		actual := measurements[index]
+		assert.InEpsilon(t, expectedShare, actual.RackIngressCopies*wireOverhead/actual.Floors, 0.05, "ingress of hold %d", index)
+		assert.Less(t, actual.RackEgressCopies*wireOverhead/actual.Floors, 1.05*expectedShare, "egress of hold %d", index)
+	}
+}
+
 // TestEachRuleGains logs the figures of journal/site-scheduler.md.
 func TestEachRuleGains(t *testing.T) {
 	for name, test := range ruleCases {

@@ -44,6 +44,7 @@ type tracedEvent struct {
 //	fleet nodes=(NAME, ...) [links=(A:B, ...)]   starts nodes, named as for buildFleet, and lets them elect
 //	add nodes=(...) pieces=N [held=(...)] [unknown=N] [base] [suspended] [content=ID]
 //	learn nodes=(...) count=N [held=(...)]       reveals hashes, after reusing held
+//	cap nodes=(...) bits_per_second=N            caps the ingress of racks
 //	stop|resume|corrupt nodes=(...)
 //	run duration=D [verbose]                     prints fetches and schedulers; verbose adds messages
 func TestTraces(t *testing.T) {
@@ -114,6 +115,8 @@ func (f *tracedFleet) executeNodeCommand(t *testing.T, command *datadriven.TestD
 		f.nodes[name].deliverEvent(HashesLearned{Content: id, KnownPieceCount: getInteger("count", 0)})
 	case "stop", "resume":
 		f.isStopped[name] = command.Cmd == "stop"
+	case "cap":
+		f.nodes[name].deliverEvent(LimitsChanged{Limits: Limits{RackIngressBitsPerSecond: int64(getInteger("bits_per_second", 0))}})
 	case "corrupt":
 		f.isCorrupt[name] = true
 	default:
