@@ -1,5 +1,5 @@
 // Package piecestore keeps an origin's pieces by hash, without file trees, so that a
-// release costs the time and space of its new pieces. docs/formats/storage.md
+// release costs the time and space of its new pieces. docs/formats/origin-store.md
 // describes the directory.
 //
 // Pieces are appended to pack files. A View presents them as the pieces of one release,
