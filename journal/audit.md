@@ -121,6 +121,6 @@ Every test changed from 6e4a8ee to 579e3b2 was compared with its earlier form. N
 |---|---|
 | `FuzzParse` lost its check that pieces cover the files, and the progress test its literal control sequences | Less strict; both restored in 05625ea |
 | `TestPartitionIsDetectedAndHeals` skips where the kernel refuses a socket filter | Less strict without privileges; it runs as root |
-| `TestIsolatedTrackerCannotUndoAPublication` expects `pause` to warn instead of fail | Follows a documented change, and still checks a refusal with `certificate revoke` |
+| The test of an isolated tracker, since replaced, expects `pause` to warn instead of fail | Follows a documented change, and still checks a refusal with `certificate revoke` |
 | The end-to-end harness polls less often as it waits | Its hang timeout of 90 s can run up to 10% longer |
 | All others | Renamed, moved, equivalent or stricter |

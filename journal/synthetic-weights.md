@@ -11,7 +11,7 @@ A matrix is normal noise with log-normal scales per matrix, row and column. Each
 The spreads were measured on the trained transformer, and the noise was adjusted to match its coded size in bf16, so the first row below is a fit and
 the others are the check. A row depends only on its seed and number, so any part can be written on any core, and stages can be chained.
 
-Encoded size over raw size with the prototype delta codec, on 50 MB in 64 KiB pieces (measured), generated / trained:
+Encoded size over raw size with the [scalar prototype](delta-codec.md) of the delta codec, on 50 MB in 64 KiB pieces (measured), generated / trained:
 
 | | Light | Heavy | Continued | Retrained |
 |---|---|---|---|---|
@@ -21,7 +21,7 @@ Encoded size over raw size with the prototype delta codec, on 50 MB in 64 KiB pi
 | int8, scaled per row | 0.222 / 0.248 | 0.563 / 0.596 | 0.689 / 0.715 | 0.904 |
 | int8, scaled per 256 values | 0.245 / 0.248 | 0.595 / 0.596 | 0.720 / 0.715 | 0.930 |
 
-The trained figures for bf16 light and heavy and for int8 light were measured again here; the others come from the study that fitted the model.
+The trained figures for bf16 light and heavy and for int8 light were measured again with the generated ones; the others were measured once, when the model was fitted.
 Scaling int8 per row made it too easy, because a longer row has a larger maximum and so a coarser step. The generator scales per 256 values,
 the trained model's row length.
 
