@@ -83,5 +83,15 @@ The block device's counters showed another cause (measured, one run, nine nodes 
 
 The disk sustains about half of the 1.13 GB/s that nine nodes need. A real server needs 0.125 GB/s of its own disk.
 
+Repeated on an idle machine with streaming publication, three alternating runs (measured), the miss remains, and is mostly the disk's:
+
+| Nine writers of 5 GB on one disk | Floors |
+|---|---|
+| `dd oflag=direct conv=fsync`, with no network | 1.40, 1.13, 1.30 |
+| `full-rate` | 1.35, 1.55, 1.48 |
+| `full-rate` at `3abcfed` | 1.55, 1.49, 1.82 |
+
+Each node writes 1.000 copies, so the store has no write left to save. The remaining gap to `dd` was not traced.
+
 With one disk for each node the miss is gone: 5 GB took 1.046 floors from an origin to one server on separate machines, with cold caches (measured, one run).
 The server wrote 5,001 MB and read 3 MB. On the shared machine, one writer stores 840 to 990 MB/s for 1.3 to 1.5 CPU s/GB, of which the hash is 0.8 (`BenchmarkDownload/32-files`, three runs).
