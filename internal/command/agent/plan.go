@@ -68,16 +68,11 @@ func (c *channelPlan) listDownloads(getStatus statusFunc) []*record.Release {
 	return c.releases
 }
 
-// isFrozen reports whether a pause stops the download and the activation of release.
-func isFrozen(limits record.Limits, release *record.Release) bool {
-	return limits.IsPaused && !release.IsRollback
-}
-
 // selectModes returns the mode of each replica. A replica that several channels share takes the highest.
 func (p *plan) selectModes(getStatus statusFunc) map[manifest.Digest]replicaMode {
 	modes := map[manifest.Digest]replicaMode{}
 	raiseMode := func(release *record.Release, mode, pausedMode replicaMode) {
-		if isFrozen(p.state.Limits, release) {
+		if p.state.Limits.IsReleasePaused(release) {
 			mode = pausedMode
 		}
 		modes[release.ManifestDigest] = max(modes[release.ManifestDigest], mode)

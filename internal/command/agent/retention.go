@@ -24,7 +24,7 @@ func (p *plan) computeRetention() storage.Retention {
 		retention.Keep = append(retention.Keep, channel.listRunningDigests()...)
 		for _, release := range channel.releases {
 			retention.Keep = append(retention.Keep, release.ManifestDigest)
-			if release == channel.uploading || isFrozen(p.state.Limits, release) {
+			if release == channel.uploading || p.state.Limits.IsReleasePaused(release) {
 				retention.Provisional = append(retention.Provisional, release.ManifestDigest)
 			} else {
 				committed = append(committed, release.ManifestDigest)

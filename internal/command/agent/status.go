@@ -146,7 +146,7 @@ func explainActivation(status activation.Status, wait activation.Wait, target *r
 		return "activation hook is running"
 	case status.HookState == fleetstatus.HookFailed:
 		return fmt.Sprintf("activation hook failed for release %q: %v", status.Name, status.HookError)
-	case target != nil && (status.IsPending(target) || status.HasHookCrashed) && isFrozen(limits, target):
+	case target != nil && (status.IsPending(target) || status.HasHookCrashed) && limits.IsReleasePaused(target):
 		return reasonPaused
 	case status.HookState == fleetstatus.HookPending:
 		return "activation hook has not run yet"

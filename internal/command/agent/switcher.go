@@ -47,12 +47,12 @@ type switchFacts struct {
 func (f switchFacts) selectAction() switchAction {
 	status := f.status
 	isSuperseded := f.target != nil && status.IsPending(f.target)
-	isPending := isSuperseded && !isFrozen(f.limits, f.target)
+	isPending := isSuperseded && !f.limits.IsReleasePaused(f.target)
 	// A symlink to another release may be newer than a history that was restored from a backup.
 	isLatestKnown := status.LinkedDigest == manifest.Digest{} || f.target != nil && f.target.Position == status.Position
 	canRestore := status.IsSymlinkLost() && isLatestKnown && f.isCaughtUp && f.isActiveSealed && (!isPending || f.isTargetHalted)
 	// A hook that crashes the host at each start would keep it from downloading the fix.
-	isHookWithheld := status.HasHookCrashed && (isSuperseded || f.target != nil && isFrozen(f.limits, f.target))
+	isHookWithheld := status.HasHookCrashed && (isSuperseded || f.target != nil && f.limits.IsReleasePaused(f.target))
 	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished() && !isHookWithheld
 	// A halt can last for days, so a server first repairs the release that it stays on.
 	isRepairFirst := f.isTargetHalted && (canRestore || isHookUnfinished)
@@ -154,7 +154,7 @@ func (s *switcher) isHalted(release *record.Release) bool {
 func (s *switcher) isSelected(target *record.Release) bool {
 	state := s.ledger.GetNewest().GetState()
 	selected := state.GetChannel(s.channel).SelectRelease(s.self)
-	return selected != nil && selected.Position == target.Position && !isFrozen(state.Limits, selected)
+	return selected != nil && selected.Position == target.Position && !state.Limits.IsReleasePaused(selected)
 }
 
 // retrySwitch calls attempt until release is active, superseded or closed.

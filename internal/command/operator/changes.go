@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -205,12 +206,7 @@ func isSameRelease(a, b *record.Release) bool {
 }
 
 // getTarget returns the staged release, or else the active release, or nil.
-func getTarget(channel record.Channel) *record.Release {
-	if channel.Staged != nil {
-		return channel.Staged
-	}
-	return channel.Active
-}
+func getTarget(channel record.Channel) *record.Release { return cmp.Or(channel.Staged, channel.Active) }
 
 func describeTarget(channel record.Channel) string {
 	switch target := getTarget(channel); {

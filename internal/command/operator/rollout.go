@@ -32,7 +32,7 @@ func newRollout(state record.State, channel, name string, selectors []record.Sel
 	} else {
 		rollout.Release, rollout.IsStaged = *releases.Staged, len(selectors) == 0
 	}
-	rollout.IsPaused = state.Limits.IsPaused && !rollout.Release.IsRollback
+	rollout.IsPaused = state.Limits.IsReleasePaused(&rollout.Release)
 	return rollout
 }
 
@@ -114,13 +114,10 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 
 // findRelease returns the rollout's release in channel, or nil if the rollout can no longer complete.
 func (r *Rollout) findRelease(channel *fleetstatus.Channel) *record.Release {
-	isSame := func(release *record.Release) bool {
-		return release != nil && release.Name == r.Release.Name && release.ManifestDigest == r.Release.ManifestDigest
-	}
 	switch {
-	case isSame(channel.Active):
+	case isSameRelease(channel.Active, &r.Release):
 		return channel.Active
-	case isSame(channel.Staged) && (r.IsStaged || channel.Staged.Position == r.Release.Position):
+	case isSameRelease(channel.Staged, &r.Release) && (r.IsStaged || channel.Staged.Position == r.Release.Position):
 		return channel.Staged
 	default:
 		return nil

@@ -117,7 +117,7 @@ func (w *rolloutWait) describeStatus() string {
 	}
 	prefix := ""
 	switch summary := progress.snapshot.DescribeRelease(progress.channel, progress.release).Summary; {
-	case progress.snapshot.State.Limits.IsPaused && !progress.release.IsRollback:
+	case progress.snapshot.State.Limits.IsReleasePaused(progress.release):
 		prefix = "Paused. "
 	case summary.TimeRemaining > 0:
 		prefix = fmt.Sprintf("%s verified, %s per server, about %s left. ",

@@ -29,11 +29,6 @@ func (c *Channel) GetTarget() *record.Release { return cmp.Or(c.Staged, c.Active
 // GetNewestRelease returns the release that entered the channel last, or nil.
 func (c *Channel) GetNewestRelease() *record.Release { return cmp.Or(c.Uploading, c.Staged, c.Active) }
 
-// ListReleases returns the active, staged and uploading release, where they exist.
-func (c *Channel) ListReleases() []*record.Release {
-	return slices.DeleteFunc([]*record.Release{c.Active, c.Staged, c.Uploading}, func(release *record.Release) bool { return release == nil })
-}
-
 // GetRolloutID identifies a rollout among those of its channel. It stays the same
 // from the upload of a release to its activation, and is new for each rollback.
 func GetRolloutID(release *record.Release) string {

@@ -47,6 +47,11 @@ func (c Channel) SelectRelease(member topology.Member) *Release {
 	return c.Active
 }
 
+// ListReleases returns the active, staged and uploading release, where they exist.
+func (c Channel) ListReleases() []*Release {
+	return slices.DeleteFunc([]*Release{c.Active, c.Staged, c.Uploading}, func(release *Release) bool { return release == nil })
+}
+
 func (c Channel) clone() Channel {
 	c.Active, c.Staged, c.Uploading = clonePointer(c.Active), clonePointer(c.Staged), clonePointer(c.Uploading)
 	c.Canaries, c.Recent, c.Reservation = slices.Clone(c.Canaries), slices.Clone(c.Recent), clonePointer(c.Reservation)

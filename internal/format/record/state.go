@@ -92,6 +92,9 @@ type Limits struct {
 	SiteLinkBitsPerSecond    int64
 }
 
+// IsReleasePaused reports whether a pause stops the download and the activation of release.
+func (l Limits) IsReleasePaused(release *Release) bool { return l.IsPaused && !release.IsRollback }
+
 // TrackerGroup is the set of trackers that orders records. It is zero in a version 1 record.
 type TrackerGroup struct {
 	// ID is random, and changes only when the group is formed or recovered.

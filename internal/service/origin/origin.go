@@ -134,7 +134,7 @@ func (o *Origin) reconcile(ctx context.Context, state record.State) {
 			if next[digest] = cmp.Or(next[digest], previous[digest]); next[digest] == nil {
 				next[digest] = o.startReplica(ctx, *release)
 			}
-			mayDownload[digest] = mayDownload[digest] || !state.Limits.IsPaused || release.IsRollback
+			mayDownload[digest] = mayDownload[digest] || !state.Limits.IsReleasePaused(release)
 			deltas[digest] = delta.Release{Delta: release.Delta, IsDownloading: mayDownload[digest] && !next[digest].getStatus().wasComplete}
 		}
 	}
@@ -161,7 +161,7 @@ func (o *Origin) listSharedReleases(channel record.Channel) []*record.Release {
 		channel.Reservation.Position != uploading.Position && findUpload(o.listUploads(), uploading.ManifestDigest) == nil {
 		channel.Uploading = nil
 	}
-	return listReleases(channel)
+	return channel.ListReleases()
 }
 
 // CheckReadiness returns why the origin cannot use its store yet, or nil.

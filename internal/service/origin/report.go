@@ -20,7 +20,7 @@ func (o *Origin) FillReport(report *fleetstatus.Report) {
 	report.RecordPosition, report.HeldDigests, report.FreeBytes = state.Position, o.catalog.listHeldDigests(), o.catalog.availableBytes.Load()
 	for _, name := range state.ListChannelNames() {
 		channel := fleetstatus.ChannelReport{Name: name}
-		for _, release := range listReleases(state.GetChannel(name)) {
+		for _, release := range state.GetChannel(name).ListReleases() {
 			if shared := replicas[release.ManifestDigest]; shared != nil && channel.FindRelease(release.ManifestDigest) == nil {
 				channel.Releases = append(channel.Releases, shared.describeRelease())
 			}

@@ -57,17 +57,13 @@ func listNewestReleases(history []*record.Record, channelName string, releaseCou
 
 func compareNewestFirst(a, b record.Release) int { return b.Position.Compare(a.Position) }
 
-func listReleases(channel record.Channel) []*record.Release {
-	return slices.DeleteFunc([]*record.Release{channel.Active, channel.Staged, channel.Uploading}, func(release *record.Release) bool { return release == nil })
-}
-
 // listNamedDigests returns the manifests of the committed releases in state. The replica
 // of an uploading release protects that one.
 func listNamedDigests(state record.State) (digests []manifest.Digest) {
 	for _, name := range state.ListChannelNames() {
 		channel := state.GetChannel(name)
 		channel.Uploading = nil
-		for _, release := range listReleases(channel) {
+		for _, release := range channel.ListReleases() {
 			digests = append(digests, release.ManifestDigest)
 		}
 	}

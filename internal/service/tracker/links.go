@@ -50,7 +50,7 @@ func (l *linkCounters) followRecord(newest *record.Record) {
 	previous := l.releases
 	l.followed, l.releases = newest, nil
 	for _, channel := range newest.State.ListChannelNames() {
-		for _, release := range fleetstatus.NewChannel(&newest.State, channel).ListReleases() {
+		for _, release := range newest.State.GetChannel(channel).ListReleases() {
 			counters := &releaseCounters{channel: channel, rolloutID: fleetstatus.GetRolloutID(release), links: linkTable{}}
 			isSame := func(other *releaseCounters) bool {
 				return other.channel == channel && other.rolloutID == counters.rolloutID
