@@ -78,7 +78,6 @@ type Exchange struct {
 	pendingEvents          []swarm.Event
 	nodeDeadline           time.Time // what nodeTimer is armed for; zero if stopped
 	isMaintenanceScheduled bool
-	maintenanceCount       int
 	fleet                  *topology.Fleet
 	contents               map[swarm.ContentID]*sharedContent
 	deltaBases             map[swarm.ContentID]*deltaBase
@@ -255,8 +254,8 @@ func (e *Exchange) runMaintenance() {
 		downloader.closeIfStalledOrIdle(now)
 	}
 	isCacheReleased := e.cache.evictAllIfIdle()
-	e.maintenanceCount++
-	isCollectionDue := e.maintenanceCount%checksPerCollection == 0 && e.cache.sizeBytes > maxCachedBytes/2
+	// While the cache is large, the runtime would let garbage grow to the size of the buffers.
+	isCollectionDue := e.cache.sizeBytes > maxCachedBytes/2
 	e.isMaintenanceScheduled = false
 	if len(e.downloaders) > 0 || e.cache.checksUntilIdle > 0 {
 		e.scheduleMaintenance()

@@ -50,10 +50,6 @@ const (
 	// for receivers that are up to 1.5 s apart at 1 Gbit/s.
 	originCacheScale = 4
 
-	// checksPerCollection is the number of maintenance runs between garbage collections
-	// while the cache is large. The runtime would let garbage grow to the size of the buffers.
-	checksPerCollection = 1
-
 	// maxInlineBytes is the largest piece that a connection's own goroutine
 	// hashes, codes, reads or writes. The socket buffers keep the wire busy for
 	// that long; a larger piece gets a goroutine.
@@ -77,7 +73,7 @@ type connectionLimits struct {
 	maxUploadConnections int
 
 	// stallTimeout bounds a dial, a hello, unacknowledged TCP data and the
-	// silence of a peer that owes a piece.
+	// silence of a peer that has an unanswered request.
 	stallTimeout time.Duration
 	// redialDelay is the least time from a lost control connection to the next dial.
 	redialDelay time.Duration
