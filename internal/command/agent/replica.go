@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -171,7 +173,8 @@ func (r *replica) fetchDocument(ctx context.Context, document *content.Document)
 
 // openRelease retries until the release is open. It returns nil if ctx ends first.
 func (r *replica) openRelease(ctx context.Context, open func() (*storage.Release, error)) *storage.Release {
-	for delay := minOpenRetryDelay; ; delay = min(2*delay, maxOpenRetryDelay) {
+	delays := backoff.ExponentialBackOff{InitialInterval: minOpenRetryDelay, Multiplier: 2, MaxInterval: maxOpenRetryDelay}
+	for {
 		for r.getStatus().mode.isDeferred() {
 			if !r.wake.Wait(ctx) {
 				return nil
@@ -187,7 +190,7 @@ func (r *replica) openRelease(ctx context.Context, open func() (*storage.Release
 		}
 		r.updateStatus(func(status *replicaStatus) { status.openError, status.failedRetryCount = err, retryCount })
 		select {
-		case <-time.After(delay):
+		case <-time.After(delays.NextBackOff()):
 		case <-r.openRetries:
 		case <-ctx.Done():
 			return nil
