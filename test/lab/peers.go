@@ -121,15 +121,15 @@ func arrangeGateways(bed *testbed.Testbed, random *rand.Rand) map[*testbed.Node]
 	var gateways []*testbed.Node
 	for _, rack := range bed.Network.Racks {
 		servers := slices.DeleteFunc(slices.Clone(bed.Servers), func(server *testbed.Node) bool { return server.Switch != rack })
-		gateway, mates := servers[0], servers[1:]
+		gateway, rackPeers := servers[0], servers[1:]
 		neighbors[gateway] = slices.Clone(gateways)
 		gateways = append(gateways, gateway)
 		// An origin inside a rack is one of its servers, and reaches other racks through the gateway.
 		if bed.Origin.GetRack() == "" || bed.Origin.Switch == rack {
 			neighbors[gateway] = append(neighbors[gateway], bed.Origin)
 		}
-		for _, mate := range mates {
-			neighbors[mate] = append(sampleOtherNodes(mates, mate, rackNeighborCount, random), gateway)
+		for _, rackPeer := range rackPeers {
+			neighbors[rackPeer] = append(sampleOtherNodes(rackPeers, rackPeer, rackNeighborCount, random), gateway)
 		}
 	}
 	return neighbors

@@ -115,7 +115,7 @@ func (g *gossip) catchUp(ctx context.Context) {
 
 // countMergedServers counts this node too, if it is a server.
 func (g *gossip) countMergedServers() (mergedCount, serverCount int) {
-	for _, member := range g.peers.getFleet().Members() {
+	for _, member := range g.peers.getFleet().ListMembers() {
 		if member.IsOrigin {
 			continue
 		}

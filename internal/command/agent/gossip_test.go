@@ -220,7 +220,7 @@ func TestColdStartOfOneRackNeedsNoOrigin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, 2, 3, fakeSession{})
 		network.isCut = func(a, b topology.Location) bool { return a != b }
-		members := slices.Clone(network.nodes["r0:0"].peers.getFleet().Members())
+		members := slices.Clone(network.nodes["r0:0"].peers.getFleet().ListMembers())
 		for index := range members {
 			members[index].IsOrigin = members[index].Rack == "r1"
 		}

@@ -46,9 +46,9 @@ func newPeerDirectory(self topology.Member, onFleet func(*topology.Fleet)) *peer
 func (d *peerDirectory) setFleet(fleet *topology.Fleet) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isAdopted = d.isAdopted && len(fleet.Members()) == 1; d.isAdopted { // Only this node's address has changed.
+	if d.isAdopted = d.isAdopted && len(fleet.ListMembers()) == 1; d.isAdopted { // Only this node's address has changed.
 		adopted := d.getFleet()
-		fleet = topology.NewFleet(append(slices.DeleteFunc(slices.Clone(adopted.Members()), d.isSelf), fleet.Members()...), adopted.SiteLinks())
+		fleet = topology.NewFleet(append(slices.DeleteFunc(slices.Clone(adopted.ListMembers()), d.isSelf), fleet.ListMembers()...), adopted.ListSiteLinks())
 	}
 	d.fleet.Store(fleet)
 	// A node that has yet to hear of its peers would elect itself scheduler, and
@@ -69,14 +69,14 @@ func (d *peerDirectory) getSelf() topology.Member {
 }
 
 // isAlone reports whether the node knows no peer, as with an empty disk and no tracker.
-func (d *peerDirectory) isAlone() bool { return len(d.getFleet().Members()) == 1 }
+func (d *peerDirectory) isAlone() bool { return len(d.getFleet().ListMembers()) == 1 }
 
 func (d *peerDirectory) encodeMembers(response *agentpb.GossipResponse) {
 	fleet := d.getFleet()
-	for _, member := range fleet.Members() {
+	for _, member := range fleet.ListMembers() {
 		response.Members = append(response.Members, trackerpb.NewMember(member))
 	}
-	response.Topology = trackerpb.NewTopology(fleet.SiteLinks())
+	response.Topology = trackerpb.NewTopology(fleet.ListSiteLinks())
 }
 
 // adoptMembers uses a peer's member list, in memory, until a tracker supplies one.
@@ -132,7 +132,7 @@ func (d *peerDirectory) selectCatchUpSample() (rackPeers, remotePeers []topology
 // listPeers returns the other members of this rack, ordered by name, and the members of other racks.
 func (d *peerDirectory) listPeers() (rackPeers, remotePeers []topology.Member) {
 	location := d.getSelf().Location
-	for _, member := range d.getFleet().Members() {
+	for _, member := range d.getFleet().ListMembers() {
 		if member.Location != location {
 			remotePeers = append(remotePeers, member)
 		} else if !d.isSelf(member) {

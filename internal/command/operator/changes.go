@@ -64,16 +64,16 @@ func (c *channelEdit) commitRelease(reservation record.Position, release record.
 	if err := c.checkName(release, isStaged); err != nil {
 		return err
 	}
-	hasEffect := isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged) && isStaged
+	isInEffect := isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged) && isStaged
 	if err := c.checkReservation(reservation, release.Name); err != nil {
-		if hasEffect {
+		if isInEffect {
 			return nil // a later command has published the same release
 		}
 		return err
 	}
 	c.supersedeReservations(reservation)
 	switch {
-	case hasEffect:
+	case isInEffect:
 		c.next.Action = record.ActionWithdraw
 	case isSameRelease(&release, c.Staged):
 		c.promoteStaged()

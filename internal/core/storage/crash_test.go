@@ -201,7 +201,7 @@ func checkRecovery(t *testing.T, point crashPoint, directory string) {
 	if point.download == nil {
 		return
 	}
-	// A donor's copy must not hide the loss of a piece that this release reported.
+	// A source release's copy must not hide the loss of a piece that this release reported.
 	written, _, err := store.scanRelease(t.Context(), newLayout(store.GetReleasePath(point.download.digest), point.download.digest, point.download.manifest))
 	require.NoError(t, err)
 	d := openDownload(t, store, point.download)

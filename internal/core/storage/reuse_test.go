@@ -34,8 +34,8 @@ func TestOnlyChangedPiecesAreDownloaded(t *testing.T) {
 	parent := newFixture(content{"model.bin": weights})
 	fix := newFixture(content{"renamed/model.bin": replacePiece(weights, 7)})
 	for name, prepareStore := range map[string]func(t *testing.T, store *Store) *Store{
-		"open donor": func(_ *testing.T, store *Store) *Store { return store },
-		"donor without index after a restart": func(t *testing.T, store *Store) *Store {
+		"open source release": func(_ *testing.T, store *Store) *Store { return store },
+		"source release without index after a restart": func(t *testing.T, store *Store) *Store {
 			t.Helper()
 			require.NoError(t, store.Close())
 			require.NoError(t, os.Remove(store.getIndexPath(parent.digest)))
@@ -155,20 +155,20 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 		closed = append(closed, installRelease(t, store, newFixture(content{"model.bin": generateBytes(seed, 3*testPieceSize)})))
 		require.NoError(t, closed[seed].Close())
 	}
-	unused, kept, donor, active := closed[0], closed[1], closed[2], closed[3]
+	unused, kept, sourceRelease, active := closed[0], closed[1], closed[2], closed[3]
 	isCopyBlocked.Store(true)
-	open := openDownload(t, store, newFixture(content{"model.bin": replacePiece(donor.fixture.content["model.bin"], 2)}))
+	open := openDownload(t, store, newFixture(content{"model.bin": replacePiece(sourceRelease.fixture.content["model.bin"], 2)}))
 
 	collectErr := collectAllBut(store, kept.digest)
 	piece, readErr := open.ReadPiece(0, nil)
 	close(copyGate)
 	require.NoError(t, collectErr)
 	require.NoError(t, readErr)
-	require.Equal(t, donor.fixture.pieces[0], piece.GetBytes(), "a piece is served from its donor before it is copied")
+	require.Equal(t, sourceRelease.fixture.pieces[0], piece.GetBytes(), "a piece is served from its source release before it is copied")
 	require.NoDirExists(t, unused.directory)
 	require.NoFileExists(t, store.getManifestPath(unused.digest))
 	require.NoFileExists(t, store.getIndexPath(unused.digest))
-	for _, d := range []*download{kept, donor, active} {
+	for _, d := range []*download{kept, sourceRelease, active} {
 		requireTree(t, d.directory, d.fixture)
 	}
 

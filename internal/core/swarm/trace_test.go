@@ -132,7 +132,7 @@ func (f *tracedFleet) startNodes(t *testing.T, names, linkTexts []string) {
 		require.NoError(t, err)
 		links = append(links, link)
 	}
-	f.names, f.fleet = names, topology.NewFleet(buildFleet(names...).Members(), links)
+	f.names, f.fleet = names, topology.NewFleet(buildFleet(names...).ListMembers(), links)
 	for _, name := range names {
 		f.nodes[name] = startNode(name, f.fleet, f.now)
 	}

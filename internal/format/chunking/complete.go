@@ -41,7 +41,7 @@ var (
 	shardName     = regexp.MustCompile(`(?s)^(.*)-(\d{5})-of-(\d{5})(\.gguf|\.safetensors|\.bin)$`)
 )
 
-// findDefect judges a file by its name and its first bytes. Unknown content is no defect, since it may be encrypted.
+// findDefect checks a file by its name and its first bytes. Unknown content is no defect, since it may be encrypted.
 func findDefect(filePath string, prefix []byte) string {
 	hasHeader := slices.Contains(modelExtensions, strings.ToLower(path.Ext(filePath)))
 	isModel := hasHeader || genericModelName.MatchString(filePath)

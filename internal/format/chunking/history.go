@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// sampleCount is the number of pieces by which a candidate is judged.
+	// sampleCount is the number of pieces by which a candidate is scored.
 	sampleCount = 8
 	// maxPieceSizeRatio bounds how far a file's earlier piece size may be from the
 	// default one and still be kept when no sample is held.

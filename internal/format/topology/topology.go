@@ -102,14 +102,14 @@ func NewFleet(members []Member, links []SiteLink) *Fleet {
 	return fleet
 }
 
-// Members returns every member, ordered by location, then name.
-func (f *Fleet) Members() []Member { return f.members }
+// ListMembers returns every member, ordered by location, then name.
+func (f *Fleet) ListMembers() []Member { return f.members }
 
-// SiteLinks returns the declared links. It is empty for a full mesh.
-func (f *Fleet) SiteLinks() []SiteLink { return f.links }
+// ListSiteLinks returns the declared links. It is empty for a full mesh.
+func (f *Fleet) ListSiteLinks() []SiteLink { return f.links }
 
-// Sites returns the sorted names of the sites that have members.
-func (f *Fleet) Sites() []string { return f.sites }
+// ListSites returns the sorted names of the sites that have members.
+func (f *Fleet) ListSites() []string { return f.sites }
 
 // FindMember returns the member called name.
 func (f *Fleet) FindMember(name string) (Member, bool) {

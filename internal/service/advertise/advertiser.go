@@ -51,7 +51,7 @@ type Advertiser struct {
 	// confirmedHost is the host that a peer could dial after it had failed to dial rejectedHosts.
 	confirmedHost netip.Addr
 	rejectedHosts []netip.Addr
-	verdicts      map[scope]verdict // about address
+	checkResults  map[scope]checkResult // about address
 	// failedCalls holds the error of each peer that was asked, until any peer has answered.
 	failedCalls     map[string]error
 	hasPeerAnswered bool
@@ -61,7 +61,7 @@ type Advertiser struct {
 func New(config Config) *Advertiser {
 	return &Advertiser{
 		config: config, fleetChanged: wakeup.NewSignal(), changed: wakeup.NewSignal(),
-		address: config.Self.Address, verdicts: map[scope]verdict{}, failedCalls: map[string]error{},
+		address: config.Self.Address, checkResults: map[scope]checkResult{}, failedCalls: map[string]error{},
 	}
 }
 
@@ -113,9 +113,9 @@ func (a *Advertiser) updateAddress(trackerHost netip.Addr) {
 	defer a.mutex.Unlock()
 	if !slices.Equal(localHosts, a.localHosts) {
 		a.localHosts, a.rejectedHosts = localHosts, nil
-		for key, known := range a.verdicts {
+		for key, known := range a.checkResults {
 			known.dueAt = time.Time{}
-			a.verdicts[key] = known
+			a.checkResults[key] = known
 		}
 	}
 	// Trackers on different networks must not make the address alternate.
@@ -124,7 +124,7 @@ func (a *Advertiser) updateAddress(trackerHost netip.Addr) {
 	}
 	if candidates := a.listCandidates(fleet); len(candidates) > 0 && a.joinPort(candidates[0]) != a.address {
 		a.address = a.joinPort(candidates[0])
-		clear(a.verdicts)
+		clear(a.checkResults)
 		a.config.Logger.Info("advertising address", "address", a.address)
 		a.changed.Notify()
 	}

@@ -27,7 +27,7 @@ type scope string
 // rackScope is the node's own rack. No site has an empty name.
 const rackScope scope = ""
 
-type verdict struct {
+type checkResult struct {
 	isConfirmed bool
 	failure     string // why a peer cannot dial the address
 	dueAt       time.Time
@@ -39,9 +39,9 @@ func (a *Advertiser) GetProblem() (problem string, isUnreachable bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	isConfirmed := false
-	for _, key := range slices.Sorted(maps.Keys(a.verdicts)) {
-		if isConfirmed = isConfirmed || a.verdicts[key].isConfirmed; problem == "" {
-			problem = a.verdicts[key].failure
+	for _, key := range slices.Sorted(maps.Keys(a.checkResults)) {
+		if isConfirmed = isConfirmed || a.checkResults[key].isConfirmed; problem == "" {
+			problem = a.checkResults[key].failure
 		}
 	}
 	if problem == "" && len(a.failedCalls) >= minFailedCallCount {
@@ -51,7 +51,7 @@ func (a *Advertiser) GetProblem() (problem string, isUnreachable bool) {
 	return problem, problem != "" && !isConfirmed
 }
 
-// runChecks asks one random peer of each scope whose verdict is due. The
+// runChecks asks one random peer of each scope whose check is due. The
 // servers of a rack together make one check across their uplink per tick.
 func (a *Advertiser) runChecks(ctx context.Context) {
 	var previousBytes int64
@@ -70,12 +70,12 @@ func (a *Advertiser) runChecks(ctx context.Context) {
 	}
 }
 
-// selectDuePeers also forgets the verdicts of sites that have no member left.
+// selectDuePeers also forgets the check results of sites that have no member left.
 func (a *Advertiser) selectDuePeers(fleet *topology.Fleet, includesOtherRacks bool) map[scope]topology.Member {
 	self, now := a.config.Self, time.Now()
 	members := fleet.ListRackMembers(self.Location)
 	if includesOtherRacks {
-		members = fleet.Members()
+		members = fleet.ListMembers()
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -88,17 +88,17 @@ func (a *Advertiser) selectDuePeers(fleet *topology.Fleet, includesOtherRacks bo
 		if member.Name == self.Name {
 			continue
 		}
-		if counts[key]++; !now.Before(a.verdicts[key].dueAt) && rand.N(counts[key]) == 0 {
+		if counts[key]++; !now.Before(a.checkResults[key].dueAt) && rand.N(counts[key]) == 0 {
 			peers[key] = member
 		}
 	}
 	if includesOtherRacks {
-		maps.DeleteFunc(a.verdicts, func(key scope, _ verdict) bool { return counts[key] == 0 })
+		maps.DeleteFunc(a.checkResults, func(key scope, _ checkResult) bool { return counts[key] == 0 })
 	}
 	return peers
 }
 
-// checkAddress updates the verdict of key, or switches to a candidate that peer can dial.
+// checkAddress updates the check result of key, or switches to a candidate that peer can dial.
 func (a *Advertiser) checkAddress(ctx context.Context, key scope, peer topology.Member) {
 	address := a.GetAddress()
 	if !(topology.Member{Address: address}).HasHost() {
@@ -117,13 +117,13 @@ func (a *Advertiser) checkAddress(ctx context.Context, key scope, peer topology.
 	if a.address != address || ctx.Err() != nil {
 		return
 	}
-	previous, failedCallCount := a.verdicts[key], len(a.failedCalls)
-	next := verdict{dueAt: time.Now().Add(retryInterval)}
+	previous, failedCallCount := a.checkResults[key], len(a.failedCalls)
+	next := checkResult{dueAt: time.Now().Add(retryInterval)}
 	switch {
 	case err != nil:
 		next.isConfirmed, next.failure = previous.isConfirmed, previous.failure
 	case failure == "":
-		next = verdict{isConfirmed: true, dueAt: time.Now().Add(recheckInterval)}
+		next = checkResult{isConfirmed: true, dueAt: time.Now().Add(recheckInterval)}
 	default:
 		next.failure = fmt.Sprintf("peer %q cannot reach the advertised address %s: %s; check --advertise and the firewall", peer.Name, address, failure)
 	}
@@ -132,7 +132,7 @@ func (a *Advertiser) checkAddress(ctx context.Context, key scope, peer topology.
 	} else if failedCallCount < minFailedCallCount {
 		a.failedCalls[peer.Name] = err
 	}
-	if a.verdicts[key] = next; next.failure != "" && previous.failure == "" {
+	if a.checkResults[key] = next; next.failure != "" && previous.failure == "" {
 		a.config.Logger.Warn("peer cannot reach the advertised address", "address", address, "peer", peer.Name, "error", failure)
 	}
 	if next.failure != previous.failure || len(a.failedCalls) != failedCallCount {

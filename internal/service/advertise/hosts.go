@@ -42,7 +42,7 @@ func findSourceHost(destination netip.Addr) netip.Addr {
 
 // findFarthestPeer returns a peer whose address is not a loopback one, or else any peer.
 func findFarthestPeer(fleet *topology.Fleet, selfName string) (peer topology.Member, isRemote bool) {
-	for _, member := range fleet.Members() {
+	for _, member := range fleet.ListMembers() {
 		if member.Name == selfName || !member.HasHost() {
 			continue
 		}

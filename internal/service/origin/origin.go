@@ -37,7 +37,7 @@ import (
 
 const (
 	piecesDirectoryName = "pieces"
-	// openTimeout is how long an upload waits for the store before it is told the reason, such as a migration.
+	// openTimeout is how long an upload waits for the store before it fails with the reason, such as a migration.
 	openTimeout = 2 * time.Second
 )
 

@@ -87,7 +87,7 @@ func (f *fixture) startNode(name, directory string, addresses ...string) *testNo
 }
 
 func (f *fixture) waitForMemberCount(node *testNode, expected int) {
-	e2e.WaitUntil(f.t, "the node has the expected peers", func() bool { return len(node.fleet.Load().Members()) == expected })
+	e2e.WaitUntil(f.t, "the node has the expected peers", func() bool { return len(node.fleet.Load().ListMembers()) == expected })
 }
 
 func (f *fixture) waitForCatchUp(node *testNode) {

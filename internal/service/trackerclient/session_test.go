@@ -30,7 +30,7 @@ func TestNodeHasRecordAndPeersWhenCaughtUp(t *testing.T) {
 	require.Equal(t, signed.Envelope, second.config.Ledger.GetNewest().Envelope)
 	peer, _ := second.fleet.Load().FindMember("first")
 	require.Equal(t, "127.0.0.1:7071", peer.Address)
-	require.Equal(t, []topology.SiteLink{link}, second.fleet.Load().SiteLinks())
+	require.Equal(t, []topology.SiteLink{link}, second.fleet.Load().ListSiteLinks())
 }
 
 func TestPeerListSurvivesRestartAndEmptiedTracker(t *testing.T) {
@@ -50,7 +50,7 @@ func TestPeerListSurvivesRestartAndEmptiedTracker(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, fleet.Servers, 2)
 	require.Equal(t, fleetstatus.StateUnreachable, fleet.Servers[0].State)
-	require.Len(t, node.fleet.Load().Members(), 2)
+	require.Len(t, node.fleet.Load().ListMembers(), 2)
 }
 
 func TestCorruptPeerListIsRestored(t *testing.T) {

@@ -43,7 +43,7 @@ func (p *peer) replayRecords(ctx context.Context) error {
 		case <-time.After(replayInterval):
 		}
 		for _, old := range p.listSupersededRecords() {
-			for _, member := range p.fleet.Load().Members() {
+			for _, member := range p.fleet.Load().ListMembers() {
 				if member.Name == p.Self.Name || !member.IsOrigin && member.Location != p.Self.Location {
 					continue
 				}

@@ -145,7 +145,7 @@ func (s *Scheduler) isOverloaded(c *content) bool {
 // listNearestSites returns the sites that share c and are linked to this one
 // directly, or through sites that cannot relay it.
 func (s *Scheduler) listNearestSites(c *content) []*siteContent {
-	if len(s.Fleet.SiteLinks()) == 0 {
+	if len(s.Fleet.ListSiteLinks()) == 0 {
 		return c.sites
 	}
 	reached := s.searchSites(func(name string) bool {
@@ -157,11 +157,11 @@ func (s *Scheduler) listNearestSites(c *content) []*siteContent {
 
 // listLinkedSites includes the sites without members.
 func (s *Scheduler) listLinkedSites(name string) []string {
-	if len(s.Fleet.SiteLinks()) == 0 {
-		return s.Fleet.Sites()
+	if len(s.Fleet.ListSiteLinks()) == 0 {
+		return s.Fleet.ListSites()
 	}
 	var names []string
-	for _, link := range s.Fleet.SiteLinks() {
+	for _, link := range s.Fleet.ListSiteLinks() {
 		if link.A == name {
 			names = append(names, link.B)
 		} else if link.B == name {

@@ -81,7 +81,7 @@ func (s *Scheduler) linkSiteContent(site *remoteSite, c *content) {
 func (s *Scheduler) rebuildRemoteSites() {
 	previous := s.remoteSites
 	s.remoteSites = nil
-	for _, name := range s.Fleet.Sites() {
+	for _, name := range s.Fleet.ListSites() {
 		if index := slices.IndexFunc(previous, func(site *remoteSite) bool { return site.name == name }); index >= 0 {
 			s.remoteSites, previous = append(s.remoteSites, previous[index]), slices.Delete(previous, index, index+1)
 		} else if name != s.Self.Site {

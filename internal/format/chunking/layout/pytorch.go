@@ -58,7 +58,7 @@ func readPyTorchStorages(archive *zip.Reader) map[string]pyTorchStorage {
 		return nil
 	}
 	defer reader.Close()
-	// The checksum is optional in a checkpoint, so only the content is judged.
+	// The checksum is optional in a checkpoint, so only the content is checked.
 	pickle, _ := io.ReadAll(reader)
 	root, err := parsePickle(pickle)
 	if err != nil {
