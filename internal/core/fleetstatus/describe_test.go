@@ -51,6 +51,10 @@ func TestConditionOfChannel(t *testing.T) {
 	canary := record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Server: "a"}}}
 	stalled, failed := fixture.WithStall(v2, 5, "no peer"), fixture.WithActive(v2, fleetstatus.HookFailed)
 	downloading, silent := fixture.WithDownload(v2, 5, 1), fixture.WithSilence(time.Minute)
+	replacingFailed := func(node *fleetstatus.NodeStatus) {
+		failed(node)
+		fixture.WithSealed(v3)(node)
+	}
 	for _, testCase := range []struct {
 		channel  record.Channel
 		a, b     fixture.Option
@@ -67,6 +71,7 @@ func TestConditionOfChannel(t *testing.T) {
 		{active, failed, runsV2, "failed: 1 of 2 servers: activation hook failed: exit status 1"},
 		{active, failed, fixture.WithHalt(v2), "halted: 1 of 2 servers: rolling activation halted"},
 		{record.Channel{Active: v3}, failed, fixture.WithDownload(v3, 1, 1), "downloading: complete on 0 of 2 servers"},
+		{record.Channel{Active: v3}, replacingFailed, fixture.WithActive(v3, fleetstatus.HookRunning), "activating: running on 0 of 2 servers"},
 		{staged, fixture.WithSealed(v2), fixture.WithSealed(v2), "staged: complete on 2 of 2 servers"},
 		{canary, runsV2, fixture.WithSealed(v2), "canary: running on 1 of 2 servers (a)"},
 		{active, runsV2, silent, "active: running on 1 of 2 servers; 1 unreachable"},

@@ -99,7 +99,10 @@ func (r *Rollout) DescribeTarget() string {
 // findFault returns the zero Condition unless the rollout needs an operator.
 func (r *Rollout) findFault() Condition {
 	halted := r.listReachable(func(server *Node) bool { return server.IsHalted })
-	failed := r.listReachable(func(server *Node) bool { return server.State == StateFailed || server.HookState == HookFailed })
+	// The failed hook of a server that is about to switch belongs to the release that it leaves.
+	failed := r.listReachable(func(server *Node) bool {
+		return server.State == StateFailed || server.HookState == HookFailed && !server.isActivating
+	})
 	downloading := r.listReachable(func(server *Node) bool { return server.State == StateDownloading })
 	unfinished := r.listReachable(func(server *Node) bool { return server.State == StateDownloading || server.isActivating })
 	blocked := r.listReachable(func(server *Node) bool { return server.isBlocked })
