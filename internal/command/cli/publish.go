@@ -81,7 +81,7 @@ func (c *publishCommand) Run(ctx context.Context, environment *environment) erro
 			if err != nil {
 				return explainSourceError(err)
 			}
-			return printPlan(environment, plan)
+			return c.printPlan(environment, plan)
 		}
 		return c.publishRelease(ctx, environment, commander, request)
 	})
@@ -133,13 +133,15 @@ func buildPublishResult(release record.Release, summary operator.Summary) publis
 	return result
 }
 
-func printPlan(environment *environment, plan *operator.Plan) error {
+func (c *publishCommand) printPlan(environment *environment, plan *operator.Plan) error {
 	fields := struct {
 		publishResult
 
+		Channel           string                   `json:"channel"`
+		IsStaged          bool                     `json:"is_staged"`
 		ExpectedSeconds   *float64                 `json:"expected_seconds"`
 		NodesLackingSpace []operator.SpaceShortage `json:"nodes_lacking_space"`
-	}{publishResult: buildPublishResult(plan.Release, plan.Summary), NodesLackingSpace: plan.Shortages}
+	}{publishResult: buildPublishResult(plan.Release, plan.Summary), Channel: string(c.Channel), IsStaged: c.Stage, NodesLackingSpace: plan.Shortages}
 	fields.IsDryRun = true
 
 	var text strings.Builder

@@ -73,7 +73,8 @@ func (f rolloutFlags) followRollout(ctx context.Context, environment *environmen
 	}
 	if err == nil {
 		err = environment.printResult("", rolloutResult{
-			Channel: rollout.Channel, Release: rollout.Release.Name, ManifestDigest: rollout.Release.ManifestDigest.String(), IsStaged: rollout.IsStaged,
+			Channel: rollout.Channel, Release: rollout.Release.Name, ManifestDigest: rollout.Release.ManifestDigest.String(),
+			IsStaged: rollout.IsStaged || rollout.IsCanary,
 		})
 	}
 	if err == nil && rollout.IsPaused {

@@ -48,10 +48,13 @@ func (o *Operator) checkSelectors(ctx context.Context, selectors []record.Select
 	if err != nil {
 		return err
 	}
+	if mismatch := describeChannelMismatch(snapshot, o.channel); mismatch != "" {
+		return errors.New(mismatch)
+	}
 	var problems []error
 	for _, selector := range selectors {
 		if !slices.ContainsFunc(snapshot.ListServers(o.channel), func(server *fleetstatus.NodeStatus) bool { return selector.Matches(server.Member) }) {
-			problems = append(problems, fmt.Errorf("no known server matches %s", describeSelector(selector)))
+			problems = append(problems, fmt.Errorf("no known server matches %s in channel %q", describeSelector(selector), o.channel))
 		}
 	}
 	return errors.Join(problems...)

@@ -81,6 +81,7 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 	// An origin and an agent on one host may share a disk, so they count once if the fleet has other hosts.
 	w.missingCount = max(w.requiredCount-len(w.holders), min(w.requiredCount, len(knownHosts))-len(holdingHosts))
 	if w.missingCount <= 0 {
+		warnOfChannelMismatch(w.printer, snapshot, w.rollout.Channel)
 		return true, nil
 	}
 	progress, err := w.rollout.measureProgress(snapshot)

@@ -63,6 +63,7 @@ func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) 
 	if err != nil {
 		return nil, err
 	}
+	warnOfChannelMismatch(o.progress, snapshot, o.channel)
 	return p.buildPlan(ctx, snapshot, hashTime), nil
 }
 

@@ -17,6 +17,8 @@ type Rollout struct {
 	Release record.Release
 	// IsStaged is set if the servers need only hold the release, not activate it.
 	IsStaged bool
+	// IsCanary is set if selected servers activate the release, which stays staged for the others.
+	IsCanary bool
 	// IsPaused is set if a pause of the fleet holds the release back.
 	IsPaused bool
 
@@ -30,7 +32,7 @@ func newRollout(state record.State, channel, name string, selectors []record.Sel
 	if releases := state.GetChannel(channel); releases.Active != nil && releases.Active.Name == name {
 		rollout.Release = *releases.Active
 	} else {
-		rollout.Release, rollout.IsStaged = *releases.Staged, len(selectors) == 0
+		rollout.Release, rollout.IsStaged, rollout.IsCanary = *releases.Staged, len(selectors) == 0, len(selectors) > 0
 	}
 	rollout.IsPaused = state.Limits.IsReleasePaused(&rollout.Release)
 	return rollout

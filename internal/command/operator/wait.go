@@ -155,6 +155,9 @@ func (p *rolloutProgress) buildResult() *WaitResult {
 // describePending returns, for example, "2 of 40 servers: a (downloading, 12%), b (unreachable)".
 func (p *rolloutProgress) describePending(maxNameCount int) string {
 	if p.serverCount == 0 {
+		if mismatch := describeChannelMismatch(p.snapshot, p.channel.Name); mismatch != "" {
+			return "a server: " + mismatch
+		}
 		return fmt.Sprintf("the first server of channel %q to register", p.channel.Name)
 	}
 	unfinished := p.listUnfinished()
