@@ -117,22 +117,20 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 }
 
 // refreshOrigins waits for originRetryDelay, then asks the trackers again. It
-// keeps the known origins if no tracker answers.
+// keeps the known origins if no tracker answers, and fails only if ctx ends.
 func (c *originConnector) refreshOrigins(ctx context.Context) error {
 	if len(c.failures) > 0 && !wakeup.Sleep(ctx, originRetryDelay) {
 		return context.Cause(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
-	if head, err := c.operator.trackers.GetHead(ctx); err == nil {
-		if len(head.Origins) > 0 {
-			c.origins = head.Origins
-		}
+	if head, err := c.operator.trackers.GetHead(callCtx); err == nil && len(head.Origins) > 0 {
+		c.origins = head.Origins
 	}
 	if len(c.origins) == 0 {
 		wakeup.Sleep(ctx, originRetryDelay)
 	}
-	return nil
+	return context.Cause(ctx)
 }
 
 func (c *originConnector) disconnect() {

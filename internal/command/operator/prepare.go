@@ -57,7 +57,8 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 		return err
 	}
 	err := p.openSource(ctx, listing, history, base)
-	if p.operator.reportListing(listing, p.request.Listing); err != nil {
+	p.operator.reportListing(listing, p.request.Listing)
+	if err != nil {
 		return err
 	}
 	p.startDeltaPlan(ctx)
