@@ -64,6 +64,8 @@ first record at an agent (measured, alternating, on an overloaded machine):
 
 ## Order of concurrent publications
 
+[Consensus](consensus.md) has replaced the rules of this section and the next.
+
 Compare-and-swap at the origin orders records, but "last commit wins" is wrong: a slow 60 GB upload would replace an urgent fix that was
 published after it. "A new announcement cancels the earlier publication" is wrong too, since the new one may be abandoned.
 
