@@ -104,7 +104,8 @@ func (l *AttemptLog) HandleTrackerRequest(request *activationpb.ReloadMessage, h
 	key := decodeRolloutKey(request.GetAttemptList())
 	l.mergeList(request.GetAttemptList())
 	for _, started := range l.listAttempts(key, func(a attempt) bool { return a.outcome == outcomeStarted }) {
-		if hasFailed(started.nodeName, key.channel, key.position) {
+		// The caller is alive, even if its session has yet to reconnect.
+		if started.nodeName != request.GetNodeName() && hasFailed(started.nodeName, key.channel, key.position) {
 			l.markFailed(key, started)
 		}
 	}

@@ -81,3 +81,13 @@ func TestLogIgnoresInvalidInput(t *testing.T) {
 	}))
 	require.Empty(t, log.rollouts)
 }
+
+// A server contradicts such a failure at once, with another request, so the two would loop.
+func TestTrackerNeverTakesItsCallerForSilent(t *testing.T) {
+	log := openTestLog(t, t.TempDir(), &record.State{})
+	started := encodeAttempts(testKey, []attempt{newAttempt("caller", outcomeStarted), newAttempt("other", outcomeStarted)})
+	hasNoSession := func(string, string, record.Position) bool { return true }
+	log.HandleTrackerRequest(&activationpb.ReloadMessage{NodeName: "caller", AttemptList: started}, hasNoSession)
+	require.Equal(t, outcomeStarted, log.getAttempt(testKey, "caller").outcome)
+	require.Equal(t, outcomeFailed, log.getAttempt(testKey, "other").outcome)
+}
