@@ -205,7 +205,8 @@ func (r *Release) copyRun(job copyJob, buffer *[]byte) error {
 }
 
 // cloneRun shares the whole blocks of job with its source, and copies the partial blocks at
-// its ends. The extents inherit the source's seal if that is intact afterwards.
+// its ends. The extents inherit the source's seal if that is the same before and afterwards:
+// a seal from a repair in between says nothing about the cloned blocks.
 func (r *Release) cloneRun(job copyJob) error {
 	start, blockSize := r.getRunOffset(job.extents), job.source.release.cloneBlockSize
 	end, shift := start+r.getRunSize(job.extents), job.source.getOffset()-start
@@ -218,7 +219,9 @@ func (r *Release) cloneRun(job copyJob) error {
 		return err
 	}
 	defer source.release()
+	sourceContent := job.source.release.contentKeys[job.source.getFile()]
 	return r.executeWrite(runWrite{extents: job.extents, store: func(h *handle) (int64, error) {
+		verifiedAt := r.store.seals.findInheritable(source, sourceContent)
 		err := r.store.disk.cloneRange(source.file, alignedStart+shift, h.file, alignedStart, alignedEnd-alignedStart)
 		for _, edge := range [][2]int64{{start, alignedStart}, {alignedEnd, end}} {
 			if data := make([]byte, edge[1]-edge[0]); err == nil && len(data) > 0 {
@@ -227,6 +230,9 @@ func (r *Release) cloneRun(job copyJob) error {
 				}
 			}
 		}
-		return r.store.seals.findInheritable(source, job.source.release.contentKeys[job.source.getFile()]), err
+		if r.store.seals.findInheritable(source, sourceContent) != verifiedAt {
+			return 0, err
+		}
+		return verifiedAt, err
 	}})
 }

@@ -37,11 +37,15 @@ type fileState struct {
 	// generation changes whenever the stored file is found to differ from this state,
 	// which voids the result of any write or verification in flight.
 	generation uint32
-	method     fillMethod
-	isSparse   bool // not preallocated, since it shares blocks with another file
-	isSealed   bool
-	isQueued   bool       // in Release.sealQueue
-	content    contentKey // set while isSealed
+	// unverifiedWriteCount counts the writes that failed or stored unverified bytes. A write
+	// during which it changes may have been overwritten by one of them.
+	unverifiedWriteCount uint32
+
+	method   fillMethod
+	isSparse bool // not preallocated, since it shares blocks with another file
+	isSealed bool
+	isQueued bool       // in Release.sealQueue
+	content  contentKey // set while isSealed
 
 	watch            *watch
 	isWatchAttempted bool

@@ -103,7 +103,7 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 		r.mutex.Unlock()
 		return true, nil
 	}
-	generation := state.generation
+	generation, unverifiedWriteCount := state.generation, state.unverifiedWriteCount
 	state.writeCount++
 	r.mutex.Unlock()
 
@@ -119,10 +119,17 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 	defer r.mutex.Unlock()
 	state.writeCount--
 	defer r.queueSealLocked(file)
+	if err != nil || verifiedAt == 0 {
+		// Even a failed clone may have replaced an extent that was downloaded after the clone was planned.
+		state.unverifiedWriteCount++
+		for index := range write.extents.listExtents() {
+			r.checked.Clear(uint(index))
+		}
+	}
 	if err != nil || state.generation != generation {
 		return false, err
 	}
-	if state.watch == nil || state.watch.inode != h.opened.inode {
+	if state.watch == nil || state.watch.inode != h.opened.inode || state.unverifiedWriteCount != unverifiedWriteCount {
 		verifiedAt = 0
 	}
 	r.markFileDirtyLocked(file, h)
