@@ -60,7 +60,7 @@ func TestReadTablesDetectsTruncation(t *testing.T) {
 			require.False(t, readTable(t, files, format.FileName).IsTruncated)
 			firstSize, lastSize := 32, len(content)-1
 			if format.Name == "nemo" { // The magic number comes late, and the last bytes are padding.
-				firstSize, lastSize = 262, len(content)-1024
+				firstSize, lastSize = 263, len(content)-1024
 			}
 			for size := lastSize; size >= firstSize; size -= 7 {
 				files[format.FileName] = content[:size]
@@ -78,6 +78,27 @@ func TestReadTablesDoesNotRecognizeRandomBytes(t *testing.T) {
 	for range 2000 {
 		_, _ = random.Read(content)
 		require.Empty(t, parseFile(t, "model.onnx", content).Format)
+	}
+}
+
+func TestReadTablesDoesNotRecognizeTextAsTar(t *testing.T) {
+	for _, word := range []string{"ajustar el volumen", "ajustar  el volumen"} {
+		const wordOffset = 257 - len("aj")
+		table := parseFile(t, "transcript.txt", append(bytes.Repeat([]byte{' '}, wordOffset), word...))
+		require.Equal(t, layout.Table{Path: "transcript.txt", Size: table.Size}, table)
+	}
+}
+
+func TestReadTablesIgnoresExternalDataOfEmbeddedONNXTensor(t *testing.T) {
+	encodeField := func(number protowire.Number, parts ...[]byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), slices.Concat(parts...))
+	}
+	rawData := encodeField(9, exampleTensors[0].Data)
+	externalData := encodeField(13, encodeField(1, []byte("location")), encodeField(2, []byte("deleted.data")))
+	for _, dataLocation := range [][]byte{nil, {14 << 3, 0}} { // Absent, and DEFAULT.
+		table := parseFile(t, "model.onnx", append([]byte{8, 8}, encodeField(7, encodeField(5, rawData, externalData, dataLocation))...))
+		require.Empty(t, table.ExternalTensors)
+		require.Len(t, table.Tensors, 1)
 	}
 }
 

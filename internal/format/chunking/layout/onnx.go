@@ -47,7 +47,11 @@ const (
 	onnxRawData      = 9
 	onnxDoubleData   = 10
 	onnxExternalData = 13
+	onnxDataLocation = 14
 )
+
+// onnxExternalLocation is the data_location without which loaders ignore external_data.
+const onnxExternalLocation = 1
 
 var onnxTypes = map[uint64]ElementType{1: FP32, 2: Uint8, 3: Int8, 10: FP16, 11: FP64, 16: BF16, 17: FP8E4M3, 19: FP8E5M2}
 
@@ -101,7 +105,7 @@ func (p *onnxParser) parseMessage(message string, end int64, depth int) {
 
 func (p *onnxParser) parseTensor(end int64) {
 	var tensor Tensor
-	var isFixedWidth bool
+	var isFixedWidth, isExternal bool
 	external := map[string]string{}
 	for p.offset < end && p.checkCondition(len(tensor.Shape) <= maxRank) {
 		number, value, size := p.readField()
@@ -115,6 +119,8 @@ func (p *onnxParser) parseTensor(end int64) {
 			}
 		case number == onnxDataType:
 			tensor.Type = onnxTypes[value]
+		case number == onnxDataLocation:
+			isExternal = value == onnxExternalLocation
 		case number == onnxName:
 			tensor.Name = p.readString(size)
 		case number == onnxExternalData:
@@ -131,7 +137,7 @@ func (p *onnxParser) parseTensor(end int64) {
 	p.tensorCount++
 	p.checkCondition(p.offset == end && p.tensorCount <= maxTensorCount)
 	tensor.Name = cmp.Or(tensor.Name, p.nodeOutput)
-	if external["location"] != "" {
+	if isExternal && external["location"] != "" {
 		p.addExternalTensor(tensor, external)
 	} else if tensor.Size > 0 {
 		if !isFixedWidth {

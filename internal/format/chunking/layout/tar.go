@@ -15,8 +15,10 @@ const (
 	maxTarMemberCount = 1 << 12
 )
 
+// hasTarSignature matches the POSIX and the GNU magic number up to its NUL, since "ustar" occurs in text too.
 func hasTarSignature(signature string) bool {
-	return len(signature) > tarMagicOffset && strings.HasPrefix(signature[tarMagicOffset:], "ustar")
+	magic := signature[min(tarMagicOffset, len(signature)):]
+	return strings.HasPrefix(magic, "ustar\x00") || strings.HasPrefix(magic, "ustar  \x00")
 }
 
 // parseTar returns the tensors of each member that is a model file, and every

@@ -115,6 +115,7 @@ func encodeONNX(metadata string, tensors []Tensor, isExternal bool) []byte {
 			for _, entry := range [][2]string{{"location", externalDataFileName}, {"offset", strconv.Itoa(offset)}} {
 				message = appendBytes(message, 13, appendBytes(appendBytes(nil, 1, []byte(entry[0])), 2, []byte(entry[1])))
 			}
+			message = appendVarint(message, 14, 1) // data_location: EXTERNAL
 			offset += len(tensor.Data)
 		} else {
 			message = appendBytes(message, 9, tensor.Data) // raw_data
