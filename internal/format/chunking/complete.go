@@ -32,6 +32,9 @@ var (
 	modelExtensions = []string{".safetensors", ".gguf", ".onnx", ".nemo", ".pt", ".pth", ".ckpt", ".npz", ".npy", ".plan", ".engine", ".h5", ".keras", ".tflite"}
 	// genericModelName matches model files whose extension other files have too.
 	genericModelName = regexp.MustCompile(`(?i)(model|weights|ggml)[^/]*\.(bin|pb|msgpack)$`)
+	// auxiliaryPath matches files that only have the name of a model file: the empty markers of absent
+	// files in a huggingface_hub cache, AppleDouble metadata, and Python's path configuration files.
+	auxiliaryPath = regexp.MustCompile(`(^|/)(\.no_exist/|\._[^/]*$|(site|dist)-packages/[^/]*\.pth$)`)
 
 	lfsPointer   = regexp.MustCompile(`^version https://(git-lfs|hawser)\.github\.com/spec/v1\r?\n(ext-.*\n)*oid `)
 	annexPointer = regexp.MustCompile(`^/annex/objects/\S+\s*$`)
@@ -52,6 +55,7 @@ func findDefect(filePath string, prefix []byte) string {
 		return "is a Git LFS pointer, not the file itself (run git lfs pull)"
 	case annexPointer.Match(prefix):
 		return "is a git-annex pointer, not the file itself"
+	case auxiliaryPath.MatchString(filePath):
 	case isModel && len(prefix) == 0:
 		return "is an empty model file"
 	case isModel && htmlPage.Match(prefix):

@@ -85,6 +85,10 @@ func TestCutAcceptsCompleteSource(t *testing.T) {
 		"another kind of index":                {"search.index.json": "[1]"},
 		"shards numbered from 0":               {"m-00000-of-00002.safetensors": smallSafetensors, "m-00001-of-00002.safetensors": smallSafetensors},
 		"a gap that the index has too":         {"m.index.json": `{"weight_map": {"a": "m-00002-of-00002.safetensors"}}`, "m-00002-of-00002.safetensors": smallSafetensors},
+		"a Hugging Face cache":                 {"m/.no_exist/4d7a/model.safetensors": "", "m/.no_exist/4d7a/model.safetensors.index.json": "", "m/blobs/4d7a": "x"},
+		"the root of a Hugging Face cache":     {".no_exist/4d7a/pytorch_model.bin": "", "blobs/4d7a": "x"},
+		"AppleDouble metadata of an index":     {"m/._model.safetensors.index.json": "\x00\x05\x16\x07\x00\x02\x00\x00Mac OS X"},
+		"path files of a Python environment":   {"lib/site-packages/easy-install.pth": "", "lib/dist-packages/a.pth": "import error_hook\n"},
 		"raw arrays":                           {"empty.bin": "", "weights.bin": "\x00\x00\x00\x00"},
 		"every GGUF shard":                     {"m-00001-of-00002.gguf": smallGGUF, "m-00002-of-00002.gguf": smallGGUF},
 	} {
