@@ -25,6 +25,7 @@ type catalog struct {
 	config      Config
 	pieces      *piecestore.Store
 	listUploads func() []*draftUpload
+	onRemoval   func() // called after a manifest is removed
 	wake        wakeup.Signal
 
 	// changeMutex is held while views or documents are added or removed.
@@ -35,10 +36,11 @@ type catalog struct {
 	views          atomic.Pointer[map[manifest.Digest]*piecestore.View] // replaced, never modified
 	availableBytes atomic.Int64
 	evictionCount  atomic.Int64
+	removalCount   atomic.Int64 // of manifests
 }
 
-func newCatalog(config Config, pieces *piecestore.Store, listUploads func() []*draftUpload) *catalog {
-	c := &catalog{config: config, pieces: pieces, listUploads: listUploads, wake: wakeup.NewSignal()}
+func newCatalog(config Config, pieces *piecestore.Store, listUploads func() []*draftUpload, onRemoval func()) *catalog {
+	c := &catalog{config: config, pieces: pieces, listUploads: listUploads, onRemoval: onRemoval, wake: wakeup.NewSignal()}
 	c.views.Store(&map[manifest.Digest]*piecestore.View{})
 	return c
 }
@@ -141,7 +143,7 @@ func (c *catalog) applyRetention() error {
 	}
 	for _, digest := range documents {
 		if !slices.Contains(retained, digest) {
-			err = errors.Join(err, c.pieces.RemoveDocument(digest))
+			err = errors.Join(err, c.removeDocument(digest))
 		}
 	}
 	c.swept = retained
@@ -162,7 +164,16 @@ func (c *catalog) deleteRelease(digest manifest.Digest, reason string) error {
 	c.views.Store(&views)
 	c.config.Logger.Info("deleting release", "release_digest", digest.String(), "reason", reason)
 	deleted.Delete()
-	return c.pieces.RemoveDocument(digest)
+	return c.removeDocument(digest)
+}
+
+// removeDocument requires changeMutex. A release that is being published again may
+// have a replica, which must save the manifest again.
+func (c *catalog) removeDocument(digest manifest.Digest) error {
+	err := c.pieces.RemoveDocument(digest)
+	c.removalCount.Add(1)
+	c.onRemoval()
+	return err
 }
 
 // saveDocument returns once encoded is durable.

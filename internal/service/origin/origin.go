@@ -94,7 +94,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	o.pieces, o.catalog = pieces, newCatalog(o.config, pieces, o.listUploads)
+	o.pieces, o.catalog = pieces, newCatalog(o.config, pieces, o.listUploads, o.wake.Notify)
 	if !o.migrateTrees(ctx) {
 		return pieces.Sync()
 	}

@@ -33,6 +33,8 @@ type replica struct {
 	done     chan struct{}
 	// mayDownload is false during a pause.
 	mayDownload atomic.Bool
+	// removalCount is the catalog's at the last check of isSaved. Only run's goroutine uses it.
+	removalCount int64
 
 	mutex  sync.Mutex
 	status replicaStatus
@@ -160,6 +162,7 @@ func (r *replica) followChanges(ctx context.Context, view *piecestore.View, lear
 	var reported piecestore.Progress
 	for ctx.Err() == nil {
 		learnHashes()
+		r.detectManifestRemoval()
 		r.offerChanges(view)
 		source := r.findUpload()
 		isUploading := source != nil && !source.isFinished.Load()
@@ -189,6 +192,18 @@ func (r *replica) offerChanges(view *piecestore.View) {
 	}
 	if len(acquired) > 0 {
 		r.origin.config.Exchange.AddPieces(r.id, acquired)
+	}
+}
+
+// detectManifestRemoval resets isSaved if the catalog has removed the manifest.
+func (r *replica) detectManifestRemoval() {
+	removalCount := r.origin.catalog.removalCount.Load()
+	if r.release.IsDraft || removalCount == r.removalCount {
+		return
+	}
+	r.removalCount = removalCount
+	if r.origin.LoadManifest(r.release.ManifestDigest) == nil {
+		r.updateStatus(func(status *replicaStatus) { status.isSaved = false })
 	}
 }
 
