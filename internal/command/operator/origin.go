@@ -25,7 +25,7 @@ const (
 func isRetryable(err error) bool {
 	_, isRefused := errors.AsType[*upload.RefusedError](err)
 	_, isSourceError := errors.AsType[*upload.SourceError](err)
-	return !isRefused && !isSourceError && !transport.IsAuthenticationError(err)
+	return !isRefused && !isSourceError
 }
 
 func (o *Operator) dialOrigin(ctx context.Context, address string) (*upload.Client, error) {
@@ -97,11 +97,13 @@ func (c *originConnector) connect(ctx context.Context) error {
 }
 
 // dialFirstOrigin sets client if an origin answers, and returns only errors that end the retries.
+// An authentication error does so only if every origin has one.
 func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 	origins := c.origins
 	if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.address }); index >= 0 {
 		origins = slices.Concat(origins[index+1:], origins[:index+1]) // the one that failed last is tried last
 	}
+	var authenticationErrors []error
 	for _, origin := range origins {
 		client, err := c.operator.dialOrigin(ctx, origin.Address)
 		if err == nil {
@@ -112,6 +114,12 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 		if ctx.Err() != nil || !isRetryable(err) {
 			return c.failures[origin.Address]
 		}
+		if transport.IsAuthenticationError(err) {
+			authenticationErrors = append(authenticationErrors, c.failures[origin.Address])
+		}
+	}
+	if len(authenticationErrors) == len(origins) {
+		return errors.Join(authenticationErrors...)
 	}
 	return nil
 }
