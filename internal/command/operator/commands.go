@@ -30,7 +30,7 @@ func (o *Operator) ClearHalt(ctx context.Context) (*Rollout, error) {
 // is no selector, to the staged release called name.
 func (o *Operator) Activate(ctx context.Context, name string, selectors []record.Selector) (*Rollout, error) {
 	checkSelectors := sync.OnceValue(func() error { return o.checkSelectors(ctx, selectors) })
-	newest, err := o.changeChannel(ctx, func(channel *channelEdit) error {
+	newest, err := o.changeRollout(ctx, func(channel *channelEdit) error {
 		return cmp.Or(checkSelectors(), channel.activateStaged(name, selectors))
 	})
 	if err != nil {

@@ -142,7 +142,7 @@ func (p *Publication) Close() {
 // After any other failure the download stays, so that a repeated command continues it.
 func (p *publisher) withdrawIfFinal(ctx context.Context, cause error) {
 	_, isRefused := errors.AsType[*upload.RefusedError](cause)
-	isFinal := isRefused || errors.Is(cause, chunking.ErrSourceChanged) || errors.Is(cause, credentials.ErrPrivateKey)
+	isFinal := isRefused || errors.Is(cause, chunking.ErrSourceChanged) || errors.Is(cause, credentials.ErrPrivateKey) || errors.Is(cause, ErrActivationFailed)
 	// Another command to the trackers would only delay the report of their failure.
 	isTrackerFailure := errors.Is(cause, ErrOutcomeUnknown) || errors.Is(cause, trackerclient.ErrUnreachable)
 	if p.reservation == nil || isTrackerFailure || !isFinal && p.isAnnounced {

@@ -51,7 +51,7 @@ func (r *reservation) withdrawUpload(ctx context.Context) error {
 // commitRelease returns a committed record in which release is active or staged,
 // and the staged release that it has discarded, if any.
 func (r *reservation) commitRelease(ctx context.Context, release record.Release, isStaged bool) (committed *record.Record, discarded *record.Release, err error) {
-	committed, err = r.operator.changeChannel(ctx, func(channel *channelEdit) error {
+	committed, err = r.operator.changeRollout(ctx, func(channel *channelEdit) error {
 		discarded = channel.Staged
 		err := channel.commitRelease(r.committed.State.Position, release, isStaged)
 		if isSameRelease(discarded, channel.Staged) || isSameRelease(discarded, channel.Active) {

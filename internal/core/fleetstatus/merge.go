@@ -21,13 +21,14 @@ type AgedSnapshot struct {
 // the record never goes back, and a node disappears only by its removal.
 func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
 	merged := *slices.MaxFunc(current, func(a, b AgedSnapshot) int { return a.State.Position.Compare(b.State.Position) }).Snapshot
-	merged.Nodes, merged.Trackers, merged.RemovedNames, merged.UnfinishedActivations = nil, nil, nil, nil
+	merged.Nodes, merged.Trackers, merged.RemovedNames, merged.UnfinishedActivations, merged.FailedActivations = nil, nil, nil, nil, nil
 	merged.Group = selectGroup(current, merged.Group)
 	selection := nodeSelection{}
 	for _, source := range current {
 		merged.Trackers = append(merged.Trackers, source.Trackers...)
 		merged.RemovedNames = append(merged.RemovedNames, source.RemovedNames...)
 		merged.UnfinishedActivations = append(merged.UnfinishedActivations, source.UnfinishedActivations...)
+		merged.FailedActivations = append(merged.FailedActivations, source.FailedActivations...)
 		merged.Uptime = max(merged.Uptime, source.Uptime)
 		merged.RackBytesPerSecond = cmp.Or(merged.RackBytesPerSecond, source.RackBytesPerSecond)
 		selection.addNodes(source.Nodes, source.Age)

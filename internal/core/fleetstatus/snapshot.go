@@ -28,6 +28,8 @@ type Snapshot struct {
 	// UnfinishedActivations are those that unreachable servers began. Their rack
 	// peers may know of one that no report of the server has shown.
 	UnfinishedActivations []Activation
+	// FailedActivations includes those that clear-halt has cleared; see ListFailedServers.
+	FailedActivations []FailedActivation
 	// RackBytesPerSecond is the rate at which the slowest rack received in the
 	// last rollout that measured one, or 0.
 	RackBytesPerSecond int64
@@ -142,8 +144,11 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 		})
 	}
 	for _, activation := range encoded.GetUnfinishedActivations() {
-		snapshot.UnfinishedActivations = append(snapshot.UnfinishedActivations, Activation{
-			NodeName: activation.GetNodeName(), Channel: activation.GetChannel(), ReleasePosition: record.DecodePosition(activation.GetReleasePosition()),
+		snapshot.UnfinishedActivations = append(snapshot.UnfinishedActivations, decodeActivation(activation))
+	}
+	for _, failure := range encoded.GetFailedActivations() {
+		snapshot.FailedActivations = append(snapshot.FailedActivations, FailedActivation{
+			Activation: decodeActivation(failure.GetActivation()), HaltClearedPosition: record.DecodePosition(failure.GetHaltClearedPosition()),
 		})
 	}
 	for _, change := range encoded.GetChanges() {
@@ -153,6 +158,10 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 		})
 	}
 	return snapshot
+}
+
+func decodeActivation(encoded *trackerpb.Activation) Activation {
+	return Activation{NodeName: encoded.GetNodeName(), Channel: encoded.GetChannel(), ReleasePosition: record.DecodePosition(encoded.GetReleasePosition())}
 }
 
 // DecodeLinkID returns the link that counter describes.

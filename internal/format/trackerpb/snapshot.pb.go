@@ -45,9 +45,11 @@ type Snapshot struct {
 	// The activations of unreachable servers that are known to have begun, and not to have succeeded.
 	UnfinishedActivations []*Activation `protobuf:"bytes,12,rep,name=unfinished_activations,json=unfinishedActivations,proto3" json:"unfinished_activations,omitempty"`
 	Topology              *Topology     `protobuf:"bytes,13,opt,name=topology,proto3" json:"topology,omitempty"`
-	Group                 *GroupStatus  `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The activations that have failed, including those that clear-halt has cleared.
+	FailedActivations []*FailedActivation `protobuf:"bytes,21,rep,name=failed_activations,json=failedActivations,proto3" json:"failed_activations,omitempty"`
+	Group             *GroupStatus        `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -167,6 +169,13 @@ func (x *Snapshot) GetUnfinishedActivations() []*Activation {
 func (x *Snapshot) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
+	}
+	return nil
+}
+
+func (x *Snapshot) GetFailedActivations() []*FailedActivation {
+	if x != nil {
+		return x.FailedActivations
 	}
 	return nil
 }
@@ -355,6 +364,60 @@ func (x *Activation) GetReleasePosition() *recordpb.Position {
 	return nil
 }
 
+// FailedActivation is an activation whose hook failed, or whose server went silent.
+type FailedActivation struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Activation *Activation            `protobuf:"bytes,1,opt,name=activation,proto3" json:"activation,omitempty"`
+	// The channel's last clear-halt record that the server knew.
+	HaltClearedPosition *recordpb.Position `protobuf:"bytes,2,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *FailedActivation) Reset() {
+	*x = FailedActivation{}
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedActivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedActivation) ProtoMessage() {}
+
+func (x *FailedActivation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedActivation.ProtoReflect.Descriptor instead.
+func (*FailedActivation) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FailedActivation) GetActivation() *Activation {
+	if x != nil {
+		return x.Activation
+	}
+	return nil
+}
+
+func (x *FailedActivation) GetHaltClearedPosition() *recordpb.Position {
+	if x != nil {
+		return x.HaltClearedPosition
+	}
+	return nil
+}
+
 // Change names the newest record that changed one subject.
 type Change struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +431,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +443,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[3]
+	mi := &file_internal_format_trackerpb_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +456,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_format_trackerpb_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Change) GetSubject() string {
@@ -428,7 +491,7 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\x83\x06\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\xda\x06\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +
@@ -443,7 +506,8 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	" \x01(\tR\x11certificateSerial\x12E\n" +
 	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12W\n" +
 	"\x16unfinished_activations\x18\f \x03(\v2 .rackswarm.tracker.v1.ActivationR\x15unfinishedActivations\x12:\n" +
-	"\btopology\x18\r \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x127\n" +
+	"\btopology\x18\r \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12U\n" +
+	"\x12failed_activations\x18\x15 \x03(\v2&.rackswarm.tracker.v1.FailedActivationR\x11failedActivations\x127\n" +
 	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\"\xb8\x03\n" +
 	"\n" +
 	"NodeStatus\x124\n" +
@@ -460,7 +524,12 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"Activation\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12H\n" +
-	"\x10release_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\"\x97\x01\n" +
+	"\x10release_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\"\xa7\x01\n" +
+	"\x10FailedActivation\x12@\n" +
+	"\n" +
+	"activation\x18\x01 \x01(\v2 .rackswarm.tracker.v1.ActivationR\n" +
+	"activation\x12Q\n" +
+	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\"\x97\x01\n" +
 	"\x06Change\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1a\n" +
@@ -479,38 +548,42 @@ func file_internal_format_trackerpb_snapshot_proto_rawDescGZIP() []byte {
 	return file_internal_format_trackerpb_snapshot_proto_rawDescData
 }
 
-var file_internal_format_trackerpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_format_trackerpb_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_format_trackerpb_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),          // 0: rackswarm.tracker.v1.Snapshot
 	(*NodeStatus)(nil),        // 1: rackswarm.tracker.v1.NodeStatus
 	(*Activation)(nil),        // 2: rackswarm.tracker.v1.Activation
-	(*Change)(nil),            // 3: rackswarm.tracker.v1.Change
-	(*LinkCounter)(nil),       // 4: rackswarm.tracker.v1.LinkCounter
-	(*ReleaseTraffic)(nil),    // 5: rackswarm.tracker.v1.ReleaseTraffic
-	(*Topology)(nil),          // 6: rackswarm.tracker.v1.Topology
-	(*GroupStatus)(nil),       // 7: rackswarm.tracker.v1.GroupStatus
-	(*Member)(nil),            // 8: rackswarm.tracker.v1.Member
-	(*Details)(nil),           // 9: rackswarm.tracker.v1.Details
-	(*Progress)(nil),          // 10: rackswarm.tracker.v1.Progress
-	(*recordpb.Position)(nil), // 11: rackswarm.record.v1.Position
+	(*FailedActivation)(nil),  // 3: rackswarm.tracker.v1.FailedActivation
+	(*Change)(nil),            // 4: rackswarm.tracker.v1.Change
+	(*LinkCounter)(nil),       // 5: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),    // 6: rackswarm.tracker.v1.ReleaseTraffic
+	(*Topology)(nil),          // 7: rackswarm.tracker.v1.Topology
+	(*GroupStatus)(nil),       // 8: rackswarm.tracker.v1.GroupStatus
+	(*Member)(nil),            // 9: rackswarm.tracker.v1.Member
+	(*Details)(nil),           // 10: rackswarm.tracker.v1.Details
+	(*Progress)(nil),          // 11: rackswarm.tracker.v1.Progress
+	(*recordpb.Position)(nil), // 12: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_snapshot_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.tracker.v1.Snapshot.nodes:type_name -> rackswarm.tracker.v1.NodeStatus
-	4,  // 1: rackswarm.tracker.v1.Snapshot.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	5,  // 2: rackswarm.tracker.v1.Snapshot.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	3,  // 3: rackswarm.tracker.v1.Snapshot.changes:type_name -> rackswarm.tracker.v1.Change
+	5,  // 1: rackswarm.tracker.v1.Snapshot.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	6,  // 2: rackswarm.tracker.v1.Snapshot.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	4,  // 3: rackswarm.tracker.v1.Snapshot.changes:type_name -> rackswarm.tracker.v1.Change
 	2,  // 4: rackswarm.tracker.v1.Snapshot.unfinished_activations:type_name -> rackswarm.tracker.v1.Activation
-	6,  // 5: rackswarm.tracker.v1.Snapshot.topology:type_name -> rackswarm.tracker.v1.Topology
-	7,  // 6: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	8,  // 7: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
-	9,  // 8: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
-	10, // 9: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
-	11, // 10: rackswarm.tracker.v1.Activation.release_position:type_name -> rackswarm.record.v1.Position
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 5: rackswarm.tracker.v1.Snapshot.topology:type_name -> rackswarm.tracker.v1.Topology
+	3,  // 6: rackswarm.tracker.v1.Snapshot.failed_activations:type_name -> rackswarm.tracker.v1.FailedActivation
+	8,  // 7: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
+	9,  // 8: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
+	10, // 9: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
+	11, // 10: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
+	12, // 11: rackswarm.tracker.v1.Activation.release_position:type_name -> rackswarm.record.v1.Position
+	2,  // 12: rackswarm.tracker.v1.FailedActivation.activation:type_name -> rackswarm.tracker.v1.Activation
+	12, // 13: rackswarm.tracker.v1.FailedActivation.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_snapshot_proto_init() }
@@ -527,7 +600,7 @@ func file_internal_format_trackerpb_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_snapshot_proto_rawDesc), len(file_internal_format_trackerpb_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

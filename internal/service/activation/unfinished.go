@@ -19,3 +19,17 @@ func (l *AttemptLog) ListUnfinished() []*trackerpb.Activation {
 	}
 	return unfinished
 }
+
+// ListFailed returns the attempts that have failed, and the started ones for which
+// hasFailed is true, in no defined order. It calls hasFailed without holding a lock.
+func (l *AttemptLog) ListFailed(hasFailed ServerCheck) []*trackerpb.FailedActivation {
+	var failed []*trackerpb.FailedActivation
+	for _, activation := range l.ListUnfinished() {
+		key := rolloutKey{channel: activation.GetChannel(), position: record.DecodePosition(activation.GetReleasePosition())}
+		a := l.getAttempt(key, activation.GetNodeName())
+		if a.outcome == outcomeFailed || a.outcome == outcomeStarted && hasFailed(a.nodeName, key.channel, key.position) {
+			failed = append(failed, &trackerpb.FailedActivation{Activation: activation, HaltClearedPosition: record.EncodePosition(a.haltClearedPosition)})
+		}
+	}
+	return failed
+}

@@ -31,6 +31,7 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 		DashboardUrl: t.dashboardURL, CertificateSerial: identity.Serial, CertificateExpiryUnixSeconds: identity.ExpiresAt.Unix(),
 		RackBytesPerSecond: t.reports.rackBytesPerSecond.Load(),
 		Topology:           t.topology,
+		FailedActivations:  t.attempts.ListFailed(t.hasGoneSilent),
 	}
 	activations := t.attempts.ListUnfinished()
 	t.mutex.Lock()

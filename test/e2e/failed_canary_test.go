@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFailedCanaryBlocksWiderActivation(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		failureCommand, expectedState string
+		isRetried                     bool
+	}{
+		"failed hook, then clear-halt": {"false", "failed", false},
+		"failed hook, then retry":      {"false", "failed", true},
+		"crash, then clear-halt":       {crashCommand, "unreachable", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			repaired := newGateFile(t)
+			fleet := startRack(t, 3, "--activation-hook", repaired.buildTest()+" || "+test.failureCommand)
+			canary, others, source := fleet.Agents[0], fleet.Agents[1:], WriteRelease(t, 1, smallSize)
+			waitForCanaryState := func(state string) {
+				fleet.WaitUntilServers("that is the canary is "+state, func(server ServerStatus) bool {
+					return server.Name != canary.Name || server.State == state && (state != "active" || server.Reason == "")
+				})
+			}
+			fleet.MustRun("publish", source, "--name", "v1", "--stage", "--wait")
+			fleet.MustRun("activate", "v1", "--server", canary.Name)
+			waitForCanaryState(test.expectedState)
+
+			expected := "on more servers: activation failed on " + canary.Name + ","
+			fleet.Run("activate", "v1").RequireFailure(t, 1, expected)
+			fleet.Run("activate", "v1", "--server", others[0].Name).RequireFailure(t, 1, expected)
+			fleet.Run("publish", source, "--name", "v1").RequireFailure(t, 1, expected)
+			fleet.MustRun("activate", "v1", "--server", canary.Name)
+			fleet.MustRun("publish", source, "--name", "v1", "--stage")
+			for _, agent := range others {
+				require.NotContains(t, agent.ReadStderr(), "release activated")
+			}
+
+			repaired.create(t)
+			if test.isRetried {
+				restartAgents(fleet, []*Node{canary})
+				waitForCanaryState("active")
+				fleet.MustRun("activate", "v1", "--server", canary.Name, "--wait")
+			} else {
+				fleet.MustRun("clear-halt")
+			}
+			fleet.MustRun("activate", "v1")
+			waitForRelease("v1", source, others...)
+		})
+	}
+}
