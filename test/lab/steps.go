@@ -102,6 +102,10 @@ func (r *run) executeStep(ctx context.Context, step scenario.Step) error {
 		return err
 	}
 	description := describeStep(step, nodes)
+	if len(nodes) == 0 {
+		r.options.Logger.Info("skipping a step: the rollout is complete and every scheduler is in except", "step", description)
+		return nil
+	}
 	r.result.Events = append(r.result.Events, Event{Seconds: time.Since(r.sampler.start).Seconds(), Description: description})
 	r.options.Logger.Info("starting a step", "step", description, "clock", time.Since(r.clock.time).Round(time.Millisecond))
 	return actions[step.Action].execute(r, ctx, step, nodes)

@@ -36,6 +36,7 @@ type process struct {
 	command  *exec.Cmd
 	exited   chan struct{}
 	isKilled atomic.Bool
+	isPaused atomic.Bool
 	// The last readings.
 	peakRSSBytes, writtenBytes int64
 }
@@ -110,6 +111,9 @@ func (n *Node) IsRunning() bool {
 	}
 }
 
+// IsPaused reports whether SendSignal has sent the node's process SIGSTOP and no later SIGCONT.
+func (n *Node) IsPaused() bool { return n.IsRunning() && n.process.isPaused.Load() }
+
 // SendSignal signals the node's process group. It does nothing if the process has exited.
 func (n *Node) SendSignal(signal syscall.Signal) error {
 	if !n.IsRunning() {
@@ -117,6 +121,9 @@ func (n *Node) SendSignal(signal syscall.Signal) error {
 	}
 	if err := syscall.Kill(-n.process.command.Process.Pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
 		return fmt.Errorf("send %s to %s: %w", signal, n.Name, err)
+	}
+	if signal == syscall.SIGSTOP || signal == syscall.SIGCONT {
+		n.process.isPaused.Store(signal == syscall.SIGSTOP)
 	}
 	return nil
 }
