@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -183,6 +184,10 @@ func (d *download) activate() {
 	d.t.Helper()
 	d.complete()
 	path, err := d.store.Activate(record.DefaultChannel, d.Release)
+	if errors.Is(err, ErrNotSealed) { // Background work can follow WaitSealed, so Activate has its caller wait again.
+		d.complete()
+		path, err = d.store.Activate(record.DefaultChannel, d.Release)
+	}
 	require.NoError(d.t, err)
 	require.Equal(d.t, d.store.GetReleasePath(d.digest), path)
 	requireCurrent(d.t, d.store.directory, d.fixture)
