@@ -75,16 +75,18 @@ type mockSystemd struct {
 	startCount, restartCount int
 }
 
-// startSystemd returns the mock, a PATH whose systemctl calls it, and the service's health URL.
-func startSystemd(t *testing.T) (systemd *mockSystemd, searchPath []string, healthURL string) {
+// startSystemd starts the mock that configure has set up. It returns a PATH whose
+// systemctl calls the mock, and the service's health URL.
+func startSystemd(t *testing.T, configure func(*mockSystemd)) (searchPath []string, healthURL string) {
 	t.Helper()
 	rules, err := os.ReadFile(findHook(t, "restart-service.rules"))
 	require.NoError(t, err)
-	systemd = &mockSystemd{allowedVerbs: strings.Split(string(rules), `"`)}
+	systemd := &mockSystemd{allowedVerbs: strings.Split(string(rules), `"`)}
+	configure(systemd)
 	server := httptest.NewServer(systemd)
 	t.Cleanup(server.Close)
 	script := fmt.Sprintf(`eval "$(curl --silent --noproxy '*' --data "$*" %s/systemctl)"`, server.URL)
-	return systemd, buildSearchPath(t, map[string]string{"systemctl": script}), server.URL + "/healthz"
+	return buildSearchPath(t, map[string]string{"systemctl": script}), server.URL + "/healthz"
 }
 
 func (m *mockSystemd) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -123,16 +125,14 @@ func (m *mockSystemd) runSystemctl(arguments []string) string {
 
 func TestRestartHookRollsBackAfterStartLimit(t *testing.T) {
 	t.Parallel()
-	systemd, searchPath, healthURL := startSystemd(t)
-	systemd.startCount = startLimitBurst
+	searchPath, healthURL := startSystemd(t, func(systemd *mockSystemd) { systemd.startCount = startLimitBurst })
 	output, err := runHook(t, "restart-service", searchPath, "transcriber.service", healthURL)
 	require.NoError(t, err, output)
 }
 
 func TestRestartHookReportsCrashLoop(t *testing.T) {
 	t.Parallel()
-	systemd, searchPath, healthURL := startSystemd(t)
-	systemd.isBroken = true
+	searchPath, healthURL := startSystemd(t, func(systemd *mockSystemd) { systemd.isBroken = true })
 	output, err := runHook(t, "restart-service", searchPath, "transcriber.service", healthURL)
 	require.Error(t, err)
 	require.Contains(t, output, "transcriber.service exited")
@@ -140,13 +140,11 @@ func TestRestartHookReportsCrashLoop(t *testing.T) {
 
 func TestRestartHookWithInsufficientPolkitRule(t *testing.T) {
 	t.Parallel()
-	systemd, searchPath, healthURL := startSystemd(t)
-	systemd.allowedVerbs = []string{"restart"}
+	searchPath, healthURL := startSystemd(t, func(systemd *mockSystemd) { systemd.allowedVerbs = []string{"restart"} })
 	output, err := runHook(t, "restart-service", searchPath, "transcriber.service", healthURL)
 	require.NoError(t, err, "a rule without reset-failed suffices below the start limit: %s", output)
 
-	systemd, searchPath, healthURL = startSystemd(t)
-	systemd.allowedVerbs = nil
+	searchPath, healthURL = startSystemd(t, func(systemd *mockSystemd) { systemd.allowedVerbs = nil })
 	output, err = runHook(t, "restart-service", searchPath, "transcriber.service", healthURL)
 	require.Error(t, err)
 	require.Contains(t, output, "polkit 0.105")
