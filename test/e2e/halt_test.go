@@ -144,7 +144,7 @@ func TestFailuresInTwoRacksHaltTheFleet(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fleet := StartFleet(t, 2, "--activation-hook", hook)
-			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1")
+			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--copies", "1") // Every server may crash before it counts as a copy.
 			fleet.WaitUntilServers("has failed", func(server ServerStatus) bool { return server.State == "failed" || server.State == "unreachable" })
 
 			late := fleet.StartAgent("fra", "r1", "--activation-hook", hook)
