@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"rackswarm/internal/command/agent"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
+	"rackswarm/internal/service/agent"
 )
 
 type agentCommand struct {

@@ -3,9 +3,9 @@ package cli
 import (
 	"context"
 
-	"rackswarm/internal/command/agent"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/agent"
 )
 
 type originCommand struct {

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 
-	"rackswarm/internal/command/agent"
 	"rackswarm/internal/core/membership"
+	"rackswarm/internal/service/agent"
 	"rackswarm/internal/service/transport"
 )
 

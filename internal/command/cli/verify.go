@@ -6,10 +6,10 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"rackswarm/internal/command/agent"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/agent"
 )
 
 type verifyCommand struct {

@@ -1,88 +1,28 @@
 package record
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
-
-	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/format/topology"
 )
 
 // Action names the command that produced a record. It is informational: nodes
 // act on the rest of the state.
 type Action string
 
-// The actions of operator commands.
+// The actions that concern the whole fleet.
 const (
-	ActionReserve   Action = "reserve"
-	ActionWithdraw  Action = "withdraw"
-	ActionUpload    Action = "upload"
-	ActionStage     Action = "stage"
-	ActionPublish   Action = "publish"
-	ActionActivate  Action = "activate"
-	ActionRollback  Action = "rollback"
 	ActionLimit     Action = "limit"
 	ActionPause     Action = "pause"
 	ActionResume    Action = "resume"
 	ActionRotateKey Action = "rotate-key"
 	ActionRevoke    Action = "revoke"
-	ActionClearHalt Action = "clear-halt"
 
 	ActionFormGroup     Action = "form-group"
 	ActionRecoverGroup  Action = "recover-group"
 	ActionAddTracker    Action = "add-tracker"
 	ActionRemoveTracker Action = "remove-tracker"
 )
-
-// Release names the content of a manifest.
-type Release struct {
-	Name           string
-	ManifestDigest manifest.Digest
-	ManifestSize   int64
-	SizeBytes      int64
-	PieceSize      int
-	// Position is that of the record that committed the release; a rollback
-	// assigns a new one. A server switches only to a release whose Position is
-	// above that of its last activation.
-	Position Position
-	// IsRollback is set if the record at Position is a rollback.
-	IsRollback bool
-	// IsDraft is set if ManifestDigest and ManifestSize name a draft, which only Channel.Uploading may do.
-	IsDraft bool
-	Delta   Delta
-}
-
-// Delta names the map from the ranges of a release to those of a base release. It is zero if there is none.
-type Delta struct {
-	BaseDigest manifest.Digest // of the base's manifest
-	MapDigest  manifest.Digest
-	MapSize    int64
-}
-
-// Selector matches the servers that satisfy every field that is not zero.
-type Selector struct {
-	Site    string
-	Rack    string
-	Server  string
-	Percent int // 1 to 100, by a hash of the server's name, so a larger share includes a smaller one
-}
-
-// Matches reports whether the selector includes member.
-func (s Selector) Matches(member topology.Member) bool {
-	return (s.Site == "" || s.Site == member.Site) &&
-		(s.Rack == "" || s.Rack == member.Rack) &&
-		(s.Server == "" || s.Server == member.Name) &&
-		(s.Percent == 0 || computePercentile(member.Name) < s.Percent)
-}
-
-// computePercentile maps serverName uniformly to 0..99.
-func computePercentile(serverName string) int {
-	digest := sha256.Sum256([]byte(serverName))
-	return int(binary.BigEndian.Uint64(digest[:]) % 100)
-}
 
 // Limits are fleet-wide bandwidth caps. A zero rate is unlimited.
 type Limits struct {

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"rackswarm/internal/format/manifest"
 )
 
 // Limits of a record.
@@ -90,54 +88,4 @@ func (g TrackerGroup) validate() error {
 		}
 	}
 	return nil
-}
-
-func (c Channel) validate(recordPosition Position) error {
-	switch {
-	case len(c.Recent) > MaxRecentCount:
-		return fmt.Errorf("%d recent releases exceed the limit of %d", len(c.Recent), MaxRecentCount)
-	case len(c.Canaries) > MaxCanaryCount:
-		return fmt.Errorf("%d canary selectors exceed the limit of %d", len(c.Canaries), MaxCanaryCount)
-	case c.Active != nil && c.Active.IsDraft, c.Staged != nil && c.Staged.IsDraft:
-		return errors.New("the active or the staged release is a draft")
-	case c.MinReservation.Compare(recordPosition) > 0 || c.HaltClearedPosition.Compare(recordPosition) > 0:
-		return fmt.Errorf("minimum reservation %s or cleared halt %s is above its record's position %s", c.MinReservation, c.HaltClearedPosition, recordPosition)
-	}
-	problems := []error{c.Active.validate(recordPosition), c.Staged.validate(recordPosition), c.Uploading.validate(recordPosition)}
-	for _, release := range c.Recent {
-		problems = append(problems, release.validate(recordPosition))
-	}
-	for _, canary := range c.Canaries {
-		problems = append(problems, canary.validate())
-	}
-	if c.Reservation != nil {
-		problems = append(problems, ValidateReleaseName(c.Reservation.ReleaseName))
-	}
-	return errors.Join(problems...)
-}
-
-// validate accepts a nil release.
-func (r *Release) validate(recordPosition Position) error {
-	switch {
-	case r == nil:
-		return nil
-	case r.ManifestSize <= 0 || r.ManifestSize > manifest.MaxEncodedSize:
-		return fmt.Errorf("release %q has a manifest of %d bytes, expected 1 to %d", r.Name, r.ManifestSize, manifest.MaxEncodedSize)
-	case r.SizeBytes < 0 || r.PieceSize < 0 || r.PieceSize > manifest.MaxPieceSize:
-		return fmt.Errorf("release %q has invalid size %d or piece size %d", r.Name, r.SizeBytes, r.PieceSize)
-	case r.Delta != Delta{} && (r.Delta.MapSize <= 0 || r.Delta.MapSize > MaxDeltaMapSize):
-		return fmt.Errorf("release %q has a delta map of %d bytes, expected 1 to %d", r.Name, r.Delta.MapSize, MaxDeltaMapSize)
-	case r.Position.Compare(recordPosition) > 0:
-		// Otherwise a stolen key could activate a release that no later one can follow.
-		return fmt.Errorf("release %q has position %s, above its record's position %s", r.Name, r.Position, recordPosition)
-	default:
-		return ValidateReleaseName(r.Name)
-	}
-}
-
-func (s Selector) validate() error {
-	if s.Percent < 0 || s.Percent > 100 {
-		return fmt.Errorf("canary percentage %d is outside 1 to 100", s.Percent)
-	}
-	return errors.Join(validateText("canary site", s.Site), validateText("canary rack", s.Rack), validateText("canary server", s.Server))
 }

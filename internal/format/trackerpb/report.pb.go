@@ -663,7 +663,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\"\xe6\x04\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xe6\x04\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +

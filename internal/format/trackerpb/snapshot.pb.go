@@ -491,7 +491,7 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\xda\x06\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\xda\x06\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +

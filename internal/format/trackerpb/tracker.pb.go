@@ -1106,7 +1106,7 @@ var File_internal_format_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a,internal/format/record/recordpb/record.proto\x1a&internal/format/trackerpb/report.proto\"\xba\x01\n" +
+	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\"\xba\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/command/agent"
-	"rackswarm/internal/command/agent/agentpb"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/agent"
+	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/service/transport"
 )
 

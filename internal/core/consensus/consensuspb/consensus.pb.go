@@ -515,7 +515,7 @@ var File_internal_core_consensus_consensuspb_consensus_proto protoreflect.FileDe
 
 const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a,internal/format/record/recordpb/record.proto\"T\n" +
+	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a.internal/format/record/recordpb/position.proto\"T\n" +
 	"\x06Ballot\x12)\n" +
 	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelope\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +

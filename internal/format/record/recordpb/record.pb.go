@@ -23,324 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Position orders records: by generation, then epoch, then sequence, then nonce.
-type Position struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Generation of the signing key.
-	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Counts the records of one epoch, from 1.
-	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Random; distinguishes records that were signed for one sequence number.
-	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Counts the recoveries of the tracker group in one generation.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Position) Reset() {
-	*x = Position{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Position) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Position) ProtoMessage() {}
-
-func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Position.ProtoReflect.Descriptor instead.
-func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Position) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *Position) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Position) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *Position) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-// Release names the content of a manifest.
-type Release struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// SHA-256 of the encoded manifest.
-	ManifestDigest []byte `protobuf:"bytes,2,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	ManifestSize   int64  `protobuf:"varint,3,opt,name=manifest_size,json=manifestSize,proto3" json:"manifest_size,omitempty"`
-	SizeBytes      int64  `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	PieceSize      int32  `protobuf:"varint,5,opt,name=piece_size,json=pieceSize,proto3" json:"piece_size,omitempty"`
-	// Position of the record that committed the release.
-	Position *Position `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
-	// That record is a rollback.
-	IsRollback bool `protobuf:"varint,7,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
-	// The manifest fields name a draft. Only in Channel.uploading.
-	IsDraft       bool   `protobuf:"varint,8,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
-	Delta         *Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Release) Reset() {
-	*x = Release{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Release) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Release) ProtoMessage() {}
-
-func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Release.ProtoReflect.Descriptor instead.
-func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Release) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Release) GetManifestDigest() []byte {
-	if x != nil {
-		return x.ManifestDigest
-	}
-	return nil
-}
-
-func (x *Release) GetManifestSize() int64 {
-	if x != nil {
-		return x.ManifestSize
-	}
-	return 0
-}
-
-func (x *Release) GetSizeBytes() int64 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
-}
-
-func (x *Release) GetPieceSize() int32 {
-	if x != nil {
-		return x.PieceSize
-	}
-	return 0
-}
-
-func (x *Release) GetPosition() *Position {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *Release) GetIsRollback() bool {
-	if x != nil {
-		return x.IsRollback
-	}
-	return false
-}
-
-func (x *Release) GetIsDraft() bool {
-	if x != nil {
-		return x.IsDraft
-	}
-	return false
-}
-
-func (x *Release) GetDelta() *Delta {
-	if x != nil {
-		return x.Delta
-	}
-	return nil
-}
-
-// Delta names the map from the ranges of a release to those of a base release.
-type Delta struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// SHA-256 of the base's encoded manifest.
-	BaseDigest []byte `protobuf:"bytes,1,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
-	// SHA-256 of the encoded map.
-	MapDigest     []byte `protobuf:"bytes,2,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
-	MapSize       int64  `protobuf:"varint,3,opt,name=map_size,json=mapSize,proto3" json:"map_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Delta) Reset() {
-	*x = Delta{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Delta) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Delta) ProtoMessage() {}
-
-func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Delta.ProtoReflect.Descriptor instead.
-func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Delta) GetBaseDigest() []byte {
-	if x != nil {
-		return x.BaseDigest
-	}
-	return nil
-}
-
-func (x *Delta) GetMapDigest() []byte {
-	if x != nil {
-		return x.MapDigest
-	}
-	return nil
-}
-
-func (x *Delta) GetMapSize() int64 {
-	if x != nil {
-		return x.MapSize
-	}
-	return 0
-}
-
-// Selector matches the servers that satisfy every field that is set.
-type Selector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Rack          string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
-	Percent       int32                  `protobuf:"varint,4,opt,name=percent,proto3" json:"percent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Selector) Reset() {
-	*x = Selector{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Selector) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Selector) ProtoMessage() {}
-
-func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Selector.ProtoReflect.Descriptor instead.
-func (*Selector) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Selector) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *Selector) GetRack() string {
-	if x != nil {
-		return x.Rack
-	}
-	return ""
-}
-
-func (x *Selector) GetServer() string {
-	if x != nil {
-		return x.Server
-	}
-	return ""
-}
-
-func (x *Selector) GetPercent() int32 {
-	if x != nil {
-		return x.Percent
-	}
-	return 0
-}
-
 // Limits are fleet-wide bandwidth caps. Zero is unlimited.
 type Limits struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +36,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[4]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +48,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[4]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +61,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Limits) GetIsPaused() bool {
@@ -410,168 +92,6 @@ func (x *Limits) GetSiteLinkBitsPerSecond() int64 {
 	return 0
 }
 
-// Reservation is the rank of a publication in the order of its channel.
-type Reservation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReleaseName   string                 `protobuf:"bytes,1,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
-	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Reservation) Reset() {
-	*x = Reservation{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Reservation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Reservation) ProtoMessage() {}
-
-func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
-func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Reservation) GetReleaseName() string {
-	if x != nil {
-		return x.ReleaseName
-	}
-	return ""
-}
-
-func (x *Reservation) GetPosition() *Position {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-// Channel is the state of one sequence of releases.
-type Channel struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Active              *Release               `protobuf:"bytes,2,opt,name=active,proto3" json:"active,omitempty"`
-	Staged              *Release               `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
-	Canaries            []*Selector            `protobuf:"bytes,4,rep,name=canaries,proto3" json:"canaries,omitempty"`
-	Uploading           *Release               `protobuf:"bytes,5,opt,name=uploading,proto3" json:"uploading,omitempty"`
-	Recent              []*Release             `protobuf:"bytes,6,rep,name=recent,proto3" json:"recent,omitempty"`
-	Reservation         *Reservation           `protobuf:"bytes,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
-	MinReservation      *Position              `protobuf:"bytes,8,opt,name=min_reservation,json=minReservation,proto3" json:"min_reservation,omitempty"`
-	HaltClearedPosition *Position              `protobuf:"bytes,9,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
-}
-
-func (x *Channel) Reset() {
-	*x = Channel{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Channel) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Channel) ProtoMessage() {}
-
-func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Channel.ProtoReflect.Descriptor instead.
-func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Channel) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Channel) GetActive() *Release {
-	if x != nil {
-		return x.Active
-	}
-	return nil
-}
-
-func (x *Channel) GetStaged() *Release {
-	if x != nil {
-		return x.Staged
-	}
-	return nil
-}
-
-func (x *Channel) GetCanaries() []*Selector {
-	if x != nil {
-		return x.Canaries
-	}
-	return nil
-}
-
-func (x *Channel) GetUploading() *Release {
-	if x != nil {
-		return x.Uploading
-	}
-	return nil
-}
-
-func (x *Channel) GetRecent() []*Release {
-	if x != nil {
-		return x.Recent
-	}
-	return nil
-}
-
-func (x *Channel) GetReservation() *Reservation {
-	if x != nil {
-		return x.Reservation
-	}
-	return nil
-}
-
-func (x *Channel) GetMinReservation() *Position {
-	if x != nil {
-		return x.MinReservation
-	}
-	return nil
-}
-
-func (x *Channel) GetHaltClearedPosition() *Position {
-	if x != nil {
-		return x.HaltClearedPosition
-	}
-	return nil
-}
-
 // TrackerGroup is the set of trackers that orders records.
 type TrackerGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -583,7 +103,7 @@ type TrackerGroup struct {
 
 func (x *TrackerGroup) Reset() {
 	*x = TrackerGroup{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[7]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +115,7 @@ func (x *TrackerGroup) String() string {
 func (*TrackerGroup) ProtoMessage() {}
 
 func (x *TrackerGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[7]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +128,7 @@ func (x *TrackerGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerGroup.ProtoReflect.Descriptor instead.
 func (*TrackerGroup) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *TrackerGroup) GetId() uint64 {
@@ -660,7 +180,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +192,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +205,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *State) GetFleetId() string {
@@ -818,56 +338,12 @@ var File_internal_format_record_recordpb_record_proto protoreflect.FileDescripto
 
 const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/format/record/recordpb/record.proto\x12\x13rackswarm.record.v1\"r\n" +
-	"\bPosition\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd2\x02\n" +
-	"\aRelease\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12#\n" +
-	"\rmanifest_size\x18\x03 \x01(\x03R\fmanifestSize\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x1d\n" +
-	"\n" +
-	"piece_size\x18\x05 \x01(\x05R\tpieceSize\x129\n" +
-	"\bposition\x18\x06 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1f\n" +
-	"\vis_rollback\x18\a \x01(\bR\n" +
-	"isRollback\x12\x19\n" +
-	"\bis_draft\x18\b \x01(\bR\aisDraft\x120\n" +
-	"\x05delta\x18\t \x01(\v2\x1a.rackswarm.record.v1.DeltaR\x05delta\"b\n" +
-	"\x05Delta\x12\x1f\n" +
-	"\vbase_digest\x18\x01 \x01(\fR\n" +
-	"baseDigest\x12\x1d\n" +
-	"\n" +
-	"map_digest\x18\x02 \x01(\fR\tmapDigest\x12\x19\n" +
-	"\bmap_size\x18\x03 \x01(\x03R\amapSize\"d\n" +
-	"\bSelector\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
-	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\apercent\x18\x04 \x01(\x05R\apercent\"\xdd\x01\n" +
+	",internal/format/record/recordpb/record.proto\x12\x13rackswarm.record.v1\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xdd\x01\n" +
 	"\x06Limits\x12\x1b\n" +
 	"\tis_paused\x18\x01 \x01(\bR\bisPaused\x12>\n" +
 	"\x1crack_ingress_bits_per_second\x18\x02 \x01(\x03R\x18rackIngressBitsPerSecond\x12<\n" +
 	"\x1brack_egress_bits_per_second\x18\x03 \x01(\x03R\x17rackEgressBitsPerSecond\x128\n" +
-	"\x19site_link_bits_per_second\x18\x04 \x01(\x03R\x15siteLinkBitsPerSecond\"k\n" +
-	"\vReservation\x12!\n" +
-	"\frelease_name\x18\x01 \x01(\tR\vreleaseName\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\x95\x04\n" +
-	"\aChannel\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
-	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
-	"\x06staged\x18\x03 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06staged\x129\n" +
-	"\bcanaries\x18\x04 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\bcanaries\x12:\n" +
-	"\tuploading\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\tuploading\x124\n" +
-	"\x06recent\x18\x06 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\x06recent\x12B\n" +
-	"\vreservation\x18\a \x01(\v2 .rackswarm.record.v1.ReservationR\vreservation\x12F\n" +
-	"\x0fmin_reservation\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eminReservation\x12Q\n" +
-	"\x15halt_cleared_position\x18\t \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\"<\n" +
+	"\x19site_link_bits_per_second\x18\x04 \x01(\x03R\x15siteLinkBitsPerSecond\"<\n" +
 	"\fTrackerGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xd3\x06\n" +
@@ -904,44 +380,31 @@ func file_internal_format_record_recordpb_record_proto_rawDescGZIP() []byte {
 	return file_internal_format_record_recordpb_record_proto_rawDescData
 }
 
-var file_internal_format_record_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_format_record_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_format_record_recordpb_record_proto_goTypes = []any{
-	(*Position)(nil),     // 0: rackswarm.record.v1.Position
-	(*Release)(nil),      // 1: rackswarm.record.v1.Release
-	(*Delta)(nil),        // 2: rackswarm.record.v1.Delta
-	(*Selector)(nil),     // 3: rackswarm.record.v1.Selector
-	(*Limits)(nil),       // 4: rackswarm.record.v1.Limits
-	(*Reservation)(nil),  // 5: rackswarm.record.v1.Reservation
+	(*Limits)(nil),       // 0: rackswarm.record.v1.Limits
+	(*TrackerGroup)(nil), // 1: rackswarm.record.v1.TrackerGroup
+	(*State)(nil),        // 2: rackswarm.record.v1.State
+	(*Position)(nil),     // 3: rackswarm.record.v1.Position
+	(*Release)(nil),      // 4: rackswarm.record.v1.Release
+	(*Selector)(nil),     // 5: rackswarm.record.v1.Selector
 	(*Channel)(nil),      // 6: rackswarm.record.v1.Channel
-	(*TrackerGroup)(nil), // 7: rackswarm.record.v1.TrackerGroup
-	(*State)(nil),        // 8: rackswarm.record.v1.State
 }
 var file_internal_format_record_recordpb_record_proto_depIdxs = []int32{
-	0,  // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
-	2,  // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
-	0,  // 2: rackswarm.record.v1.Reservation.position:type_name -> rackswarm.record.v1.Position
-	1,  // 3: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
-	1,  // 4: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
-	3,  // 5: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
-	1,  // 6: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
-	1,  // 7: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
-	5,  // 8: rackswarm.record.v1.Channel.reservation:type_name -> rackswarm.record.v1.Reservation
-	0,  // 9: rackswarm.record.v1.Channel.min_reservation:type_name -> rackswarm.record.v1.Position
-	0,  // 10: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	0,  // 11: rackswarm.record.v1.State.position:type_name -> rackswarm.record.v1.Position
-	4,  // 12: rackswarm.record.v1.State.limits:type_name -> rackswarm.record.v1.Limits
-	1,  // 13: rackswarm.record.v1.State.active:type_name -> rackswarm.record.v1.Release
-	1,  // 14: rackswarm.record.v1.State.staged:type_name -> rackswarm.record.v1.Release
-	3,  // 15: rackswarm.record.v1.State.canaries:type_name -> rackswarm.record.v1.Selector
-	1,  // 16: rackswarm.record.v1.State.uploading:type_name -> rackswarm.record.v1.Release
-	1,  // 17: rackswarm.record.v1.State.recent:type_name -> rackswarm.record.v1.Release
-	6,  // 18: rackswarm.record.v1.State.channels:type_name -> rackswarm.record.v1.Channel
-	7,  // 19: rackswarm.record.v1.State.trackers:type_name -> rackswarm.record.v1.TrackerGroup
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3, // 0: rackswarm.record.v1.State.position:type_name -> rackswarm.record.v1.Position
+	0, // 1: rackswarm.record.v1.State.limits:type_name -> rackswarm.record.v1.Limits
+	4, // 2: rackswarm.record.v1.State.active:type_name -> rackswarm.record.v1.Release
+	4, // 3: rackswarm.record.v1.State.staged:type_name -> rackswarm.record.v1.Release
+	5, // 4: rackswarm.record.v1.State.canaries:type_name -> rackswarm.record.v1.Selector
+	4, // 5: rackswarm.record.v1.State.uploading:type_name -> rackswarm.record.v1.Release
+	4, // 6: rackswarm.record.v1.State.recent:type_name -> rackswarm.record.v1.Release
+	6, // 7: rackswarm.record.v1.State.channels:type_name -> rackswarm.record.v1.Channel
+	1, // 8: rackswarm.record.v1.State.trackers:type_name -> rackswarm.record.v1.TrackerGroup
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_record_proto_init() }
@@ -949,13 +412,15 @@ func file_internal_format_record_recordpb_record_proto_init() {
 	if File_internal_format_record_recordpb_record_proto != nil {
 		return
 	}
+	file_internal_format_record_recordpb_channel_proto_init()
+	file_internal_format_record_recordpb_position_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_record_recordpb_record_proto_rawDesc), len(file_internal_format_record_recordpb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -402,7 +402,7 @@ var File_internal_service_activation_activationpb_activation_proto protoreflect.
 
 const file_internal_service_activation_activationpb_activation_proto_rawDesc = "" +
 	"\n" +
-	"9internal/service/activation/activationpb/activation.proto\x12\x17rackswarm.activation.v2\x1a,internal/format/record/recordpb/record.proto\"\xf9\x01\n" +
+	"9internal/service/activation/activationpb/activation.proto\x12\x17rackswarm.activation.v2\x1a.internal/format/record/recordpb/position.proto\"\xf9\x01\n" +
 	"\aAttempt\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

@@ -882,7 +882,7 @@ var File_internal_service_upload_uploadpb_upload_proto protoreflect.FileDescript
 
 const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
-	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a,internal/format/record/recordpb/record.proto\"\x9c\x04\n" +
+	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\"\x9c\x04\n" +
 	"\aRequest\x12H\n" +
 	"\rget_manifests\x18\x01 \x01(\v2!.rackswarm.upload.v2.GetManifestsH\x00R\fgetManifests\x12<\n" +
 	"\tread_file\x18\x02 \x01(\v2\x1d.rackswarm.upload.v2.ReadFileH\x00R\breadFile\x12/\n" +

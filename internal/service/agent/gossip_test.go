@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"rackswarm/internal/command/agent/agentpb"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/agent/agentpb"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

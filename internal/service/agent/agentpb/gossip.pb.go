@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/command/agent/agentpb/gossip.proto
+// source: internal/service/agent/agentpb/gossip.proto
 
 package agentpb
 
@@ -37,7 +37,7 @@ type GossipRequest struct {
 
 func (x *GossipRequest) Reset() {
 	*x = GossipRequest{}
-	mi := &file_internal_command_agent_agentpb_gossip_proto_msgTypes[0]
+	mi := &file_internal_service_agent_agentpb_gossip_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +49,7 @@ func (x *GossipRequest) String() string {
 func (*GossipRequest) ProtoMessage() {}
 
 func (x *GossipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_agent_agentpb_gossip_proto_msgTypes[0]
+	mi := &file_internal_service_agent_agentpb_gossip_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +62,7 @@ func (x *GossipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipRequest.ProtoReflect.Descriptor instead.
 func (*GossipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_command_agent_agentpb_gossip_proto_rawDescGZIP(), []int{0}
+	return file_internal_service_agent_agentpb_gossip_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *GossipRequest) GetEnvelope() []byte {
@@ -106,7 +106,7 @@ type GossipResponse struct {
 
 func (x *GossipResponse) Reset() {
 	*x = GossipResponse{}
-	mi := &file_internal_command_agent_agentpb_gossip_proto_msgTypes[1]
+	mi := &file_internal_service_agent_agentpb_gossip_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +118,7 @@ func (x *GossipResponse) String() string {
 func (*GossipResponse) ProtoMessage() {}
 
 func (x *GossipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_command_agent_agentpb_gossip_proto_msgTypes[1]
+	mi := &file_internal_service_agent_agentpb_gossip_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +131,7 @@ func (x *GossipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipResponse.ProtoReflect.Descriptor instead.
 func (*GossipResponse) Descriptor() ([]byte, []int) {
-	return file_internal_command_agent_agentpb_gossip_proto_rawDescGZIP(), []int{1}
+	return file_internal_service_agent_agentpb_gossip_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GossipResponse) GetEnvelope() []byte {
@@ -176,11 +176,11 @@ func (x *GossipResponse) GetMergedNames() []uint64 {
 	return nil
 }
 
-var File_internal_command_agent_agentpb_gossip_proto protoreflect.FileDescriptor
+var File_internal_service_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
-const file_internal_command_agent_agentpb_gossip_proto_rawDesc = "" +
+const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"+internal/command/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"j\n" +
+	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"j\n" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
@@ -195,25 +195,25 @@ const file_internal_command_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\fmerged_names\x18\x06 \x03(\x06R\vmergedNamesB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
 
 var (
-	file_internal_command_agent_agentpb_gossip_proto_rawDescOnce sync.Once
-	file_internal_command_agent_agentpb_gossip_proto_rawDescData []byte
+	file_internal_service_agent_agentpb_gossip_proto_rawDescOnce sync.Once
+	file_internal_service_agent_agentpb_gossip_proto_rawDescData []byte
 )
 
-func file_internal_command_agent_agentpb_gossip_proto_rawDescGZIP() []byte {
-	file_internal_command_agent_agentpb_gossip_proto_rawDescOnce.Do(func() {
-		file_internal_command_agent_agentpb_gossip_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_command_agent_agentpb_gossip_proto_rawDesc), len(file_internal_command_agent_agentpb_gossip_proto_rawDesc)))
+func file_internal_service_agent_agentpb_gossip_proto_rawDescGZIP() []byte {
+	file_internal_service_agent_agentpb_gossip_proto_rawDescOnce.Do(func() {
+		file_internal_service_agent_agentpb_gossip_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_service_agent_agentpb_gossip_proto_rawDesc), len(file_internal_service_agent_agentpb_gossip_proto_rawDesc)))
 	})
-	return file_internal_command_agent_agentpb_gossip_proto_rawDescData
+	return file_internal_service_agent_agentpb_gossip_proto_rawDescData
 }
 
-var file_internal_command_agent_agentpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_internal_command_agent_agentpb_gossip_proto_goTypes = []any{
+var file_internal_service_agent_agentpb_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_service_agent_agentpb_gossip_proto_goTypes = []any{
 	(*GossipRequest)(nil),      // 0: rackswarm.gossip.v1.GossipRequest
 	(*GossipResponse)(nil),     // 1: rackswarm.gossip.v1.GossipResponse
 	(*trackerpb.Member)(nil),   // 2: rackswarm.tracker.v1.Member
 	(*trackerpb.Topology)(nil), // 3: rackswarm.tracker.v1.Topology
 }
-var file_internal_command_agent_agentpb_gossip_proto_depIdxs = []int32{
+var file_internal_service_agent_agentpb_gossip_proto_depIdxs = []int32{
 	2, // 0: rackswarm.gossip.v1.GossipResponse.members:type_name -> rackswarm.tracker.v1.Member
 	3, // 1: rackswarm.gossip.v1.GossipResponse.topology:type_name -> rackswarm.tracker.v1.Topology
 	2, // [2:2] is the sub-list for method output_type
@@ -223,26 +223,26 @@ var file_internal_command_agent_agentpb_gossip_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_internal_command_agent_agentpb_gossip_proto_init() }
-func file_internal_command_agent_agentpb_gossip_proto_init() {
-	if File_internal_command_agent_agentpb_gossip_proto != nil {
+func init() { file_internal_service_agent_agentpb_gossip_proto_init() }
+func file_internal_service_agent_agentpb_gossip_proto_init() {
+	if File_internal_service_agent_agentpb_gossip_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_command_agent_agentpb_gossip_proto_rawDesc), len(file_internal_command_agent_agentpb_gossip_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_agent_agentpb_gossip_proto_rawDesc), len(file_internal_service_agent_agentpb_gossip_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_command_agent_agentpb_gossip_proto_goTypes,
-		DependencyIndexes: file_internal_command_agent_agentpb_gossip_proto_depIdxs,
-		MessageInfos:      file_internal_command_agent_agentpb_gossip_proto_msgTypes,
+		GoTypes:           file_internal_service_agent_agentpb_gossip_proto_goTypes,
+		DependencyIndexes: file_internal_service_agent_agentpb_gossip_proto_depIdxs,
+		MessageInfos:      file_internal_service_agent_agentpb_gossip_proto_msgTypes,
 	}.Build()
-	File_internal_command_agent_agentpb_gossip_proto = out.File
-	file_internal_command_agent_agentpb_gossip_proto_goTypes = nil
-	file_internal_command_agent_agentpb_gossip_proto_depIdxs = nil
+	File_internal_service_agent_agentpb_gossip_proto = out.File
+	file_internal_service_agent_agentpb_gossip_proto_goTypes = nil
+	file_internal_service_agent_agentpb_gossip_proto_depIdxs = nil
 }

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"rackswarm/internal/command/agent/agentpb"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/support/wakeup"
 )
 

@@ -33,7 +33,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"rackswarm/internal/command/agent/agentpb"
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/storage"
@@ -42,6 +41,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/advertise"
+	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/monitoring"

@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rackswarm/internal/command/agent/agentpb"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/service/transport"
 )
 

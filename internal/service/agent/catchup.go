@@ -10,9 +10,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"rackswarm/internal/command/agent/agentpb"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/support/wakeup"
 )
 
