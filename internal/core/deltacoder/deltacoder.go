@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/deltamap"
 	"rackswarm/internal/format/manifest"
@@ -24,6 +26,8 @@ const maxBasePieceReads = 64
 // Base is a local release that deltas refer to.
 type Base struct {
 	Manifest *manifest.Manifest
+	// HeldPieces has the pieces that the node held when it opened the base. Nil means all.
+	HeldPieces *bitset.BitSet
 	// ReadPiece returns a verified piece, in buffer if its capacity suffices.
 	ReadPiece func(index int, buffer []byte) ([]byte, error)
 	// ReadRange fills data with unverified bytes of a file. If it is nil, whole pieces are read.

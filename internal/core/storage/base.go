@@ -11,24 +11,24 @@ import (
 // Base reads a local release, open or not, as the base of a delta. It holds no
 // resource and does not protect the release: after a deletion, its reads fail.
 type Base struct {
-	store  *Store
-	layout *layout
+	store   *Store
+	layout  *layout
+	durable *bitset.BitSet
 }
 
-// OpenBase returns an error unless at least half of the release is durable. A read of the
-// rest fails or returns arbitrary bytes.
+// OpenBase returns an error unless a piece of the release is durable. A read outside
+// GetHeldPieces fails or returns arbitrary bytes.
 func (s *Store) OpenBase(digest manifest.Digest) (*Base, error) {
 	base := &Base{store: s}
-	var durable *bitset.BitSet
 	var err error
 	if r := s.getOpenRelease(digest); r != nil {
 		r.mutex.Lock()
-		base.layout, durable = r.layout, r.durable.Clone()
+		base.layout, base.durable = r.layout, r.durable.Clone()
 		r.mutex.Unlock()
 	} else if base.layout, err = s.loadLayout(digest); err == nil {
-		durable, err = s.loadIndex(base.layout)
+		base.durable, err = s.loadIndex(base.layout)
 	}
-	if err == nil && (base.layout.draft != nil || 2*durable.Count() < durable.Len()) {
+	if err == nil && (base.layout.draft != nil || base.durable.None()) {
 		err = ErrPieceNotHeld
 	}
 	if err != nil {
@@ -39,6 +39,9 @@ func (s *Store) OpenBase(digest manifest.Digest) (*Base, error) {
 
 // GetManifest returns the manifest of the release.
 func (b *Base) GetManifest() *manifest.Manifest { return b.layout.manifest }
+
+// GetHeldPieces returns the pieces that were durable at OpenBase.
+func (b *Base) GetHeldPieces() *bitset.BitSet { return b.durable }
 
 // ReadRange fills data with unverified bytes of the file with the given index. It adds
 // nothing to the page cache, and so has no readahead.

@@ -2,32 +2,99 @@ package record
 
 import (
 	"fmt"
+	"slices"
 
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record/recordpb"
 )
 
-// Delta names the map from the ranges of a release to those of a base release. It is zero if there is none.
-type Delta struct {
+// MaxDeltaBaseCount limits the bases of one release.
+const MaxDeltaBaseCount = 4
+
+// DeltaBase names the map from the ranges of a release to those of a base release.
+type DeltaBase struct {
 	BaseDigest manifest.Digest // of the base's manifest
 	MapDigest  manifest.Digest
 	MapSize    int64
 }
 
-func encodeDelta(delta Delta) *recordpb.Delta {
-	if delta == (Delta{}) {
-		return nil
-	}
-	return &recordpb.Delta{BaseDigest: delta.BaseDigest[:], MapDigest: delta.MapDigest[:], MapSize: delta.MapSize}
+// Delta holds the bases against which a release can be encoded. It is zero if there are none.
+type Delta struct {
+	BaseDigest manifest.Digest
+	MapDigest  manifest.Digest
+	MapSize    int64
+
+	// fallbacks is an array so that a Release is comparable. Unused elements are zero.
+	fallbacks [MaxDeltaBaseCount - 1]DeltaBase
 }
 
-func decodeDelta(message *recordpb.Delta) (Delta, error) {
-	if message == nil {
+// NewDelta returns the Delta of the first MaxDeltaBaseCount bases, which are ordered closest first.
+func NewDelta(bases ...DeltaBase) Delta {
+	if len(bases) == 0 {
+		return Delta{}
+	}
+	delta := Delta{BaseDigest: bases[0].BaseDigest, MapDigest: bases[0].MapDigest, MapSize: bases[0].MapSize}
+	copy(delta.fallbacks[:], bases[1:])
+	return delta
+}
+
+// ListBases returns the bases, closest first.
+func (d Delta) ListBases() []DeltaBase {
+	bases := append([]DeltaBase{{d.BaseDigest, d.MapDigest, d.MapSize}}, d.fallbacks[:]...)
+	return slices.DeleteFunc(bases, func(base DeltaBase) bool { return base == DeltaBase{} })
+}
+
+// ListDeltaBases returns the bases that release has in any channel: those of the newest
+// Position first, and of each the closest first. All nodes thus rank the bases alike.
+func (s State) ListDeltaBases(release *Release) (bases []DeltaBase) {
+	releases := []*Release{release}
+	for _, name := range s.ListChannelNames() {
+		for _, other := range s.GetChannel(name).ListReleases() {
+			if other.ManifestDigest == release.ManifestDigest {
+				releases = append(releases, other)
+			}
+		}
+	}
+	slices.SortStableFunc(releases, func(a, b *Release) int { return b.Position.Compare(a.Position) })
+	for _, other := range releases {
+		for _, base := range other.Delta.ListBases() {
+			if !slices.Contains(bases, base) {
+				bases = append(bases, base)
+			}
+		}
+	}
+	return bases
+}
+
+func encodeDelta(delta Delta) *recordpb.Delta {
+	var messages []*recordpb.Delta
+	for _, base := range delta.ListBases() {
+		messages = append(messages, &recordpb.Delta{BaseDigest: base.BaseDigest[:], MapDigest: base.MapDigest[:], MapSize: base.MapSize})
+	}
+	if len(messages) == 0 {
+		return nil
+	}
+	messages[0].Fallbacks = messages[1:]
+	return messages[0]
+}
+
+func decodeDelta(closest *recordpb.Delta) (Delta, error) {
+	if closest == nil {
 		return Delta{}, nil
 	}
-	baseDigest, mapDigest := message.GetBaseDigest(), message.GetMapDigest()
-	if len(baseDigest) != len(manifest.Digest{}) || len(mapDigest) != len(manifest.Digest{}) {
-		return Delta{}, fmt.Errorf("delta has digests of %d and %d bytes, expected %d", len(baseDigest), len(mapDigest), len(manifest.Digest{}))
+	if count := 1 + len(closest.GetFallbacks()); count > MaxDeltaBaseCount {
+		return Delta{}, fmt.Errorf("%d delta bases exceed the limit of %d", count, MaxDeltaBaseCount)
 	}
-	return Delta{BaseDigest: manifest.Digest(baseDigest), MapDigest: manifest.Digest(mapDigest), MapSize: message.GetMapSize()}, nil
+	var bases []DeltaBase
+	for _, message := range append([]*recordpb.Delta{closest}, closest.GetFallbacks()...) {
+		baseDigest, mapDigest, mapSize := message.GetBaseDigest(), message.GetMapDigest(), message.GetMapSize()
+		if len(baseDigest) != len(manifest.Digest{}) || len(mapDigest) != len(manifest.Digest{}) {
+			return Delta{}, fmt.Errorf("delta has digests of %d and %d bytes, expected %d", len(baseDigest), len(mapDigest), len(manifest.Digest{}))
+		}
+		if mapSize <= 0 || mapSize > MaxDeltaMapSize {
+			return Delta{}, fmt.Errorf("delta map of %d bytes, expected 1 to %d", mapSize, MaxDeltaMapSize)
+		}
+		bases = append(bases, DeltaBase{BaseDigest: manifest.Digest(baseDigest), MapDigest: manifest.Digest(mapDigest), MapSize: mapSize})
+	}
+	return NewDelta(bases...), nil
 }

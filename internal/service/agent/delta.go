@@ -12,7 +12,7 @@ func (a *agentRole) openDeltaBase(digest manifest.Digest) (deltacoder.Base, erro
 		return deltacoder.Base{}, err
 	}
 	return deltacoder.Base{
-		Manifest: base.GetManifest(), ReadRange: base.ReadRange,
+		Manifest: base.GetManifest(), HeldPieces: base.GetHeldPieces(), ReadRange: base.ReadRange,
 		ReadPiece: func(index int, buffer []byte) ([]byte, error) {
 			piece, err := base.ReadPiece(index, buffer)
 			return piece.GetBytes(), err

@@ -41,6 +41,8 @@ type Config struct {
 // Release is what a node's plan says about a manifest or draft.
 type Release struct {
 	Delta record.Delta
+	// Bases is the result of record.State.ListDeltaBases.
+	Bases []record.DeltaBase
 	// IsDownloading is set while the node fetches pieces of the release, and so needs its map.
 	IsDownloading bool
 }
@@ -93,10 +95,14 @@ func New(config Config) *Service {
 func (s *Service) SetReleases(releases map[manifest.Digest]Release) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !maps.Equal(s.releases, releases) {
-		s.releases = releases
-		s.wake.Notify()
+	for digest, release := range releases {
+		if len(release.Bases) > 0 {
+			release.Delta = record.NewDelta(release.Bases...)
+			releases[digest] = release
+		}
 	}
+	s.releases = releases
+	s.wake.Notify()
 }
 
 // AttachLayout gives the pieces of a release a coder whenever one can be made, until

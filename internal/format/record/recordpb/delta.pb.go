@@ -27,8 +27,10 @@ type Delta struct {
 	// SHA-256 of the base's encoded manifest.
 	BaseDigest []byte `protobuf:"bytes,1,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
 	// SHA-256 of the encoded map.
-	MapDigest     []byte `protobuf:"bytes,2,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
-	MapSize       int64  `protobuf:"varint,3,opt,name=map_size,json=mapSize,proto3" json:"map_size,omitempty"`
+	MapDigest []byte `protobuf:"bytes,2,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
+	MapSize   int64  `protobuf:"varint,3,opt,name=map_size,json=mapSize,proto3" json:"map_size,omitempty"`
+	// Up to three farther bases, closest first, for servers that lack this one. They have no fallbacks.
+	Fallbacks     []*Delta `protobuf:"bytes,4,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,17 +86,25 @@ func (x *Delta) GetMapSize() int64 {
 	return 0
 }
 
+func (x *Delta) GetFallbacks() []*Delta {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_delta_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_delta_proto_rawDesc = "" +
 	"\n" +
-	"+internal/format/record/recordpb/delta.proto\x12\x13rackswarm.record.v1\"b\n" +
+	"+internal/format/record/recordpb/delta.proto\x12\x13rackswarm.record.v1\"\x9c\x01\n" +
 	"\x05Delta\x12\x1f\n" +
 	"\vbase_digest\x18\x01 \x01(\fR\n" +
 	"baseDigest\x12\x1d\n" +
 	"\n" +
 	"map_digest\x18\x02 \x01(\fR\tmapDigest\x12\x19\n" +
-	"\bmap_size\x18\x03 \x01(\x03R\amapSizeB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\bmap_size\x18\x03 \x01(\x03R\amapSize\x128\n" +
+	"\tfallbacks\x18\x04 \x03(\v2\x1a.rackswarm.record.v1.DeltaR\tfallbacksB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_delta_proto_rawDescOnce sync.Once
@@ -113,11 +123,12 @@ var file_internal_format_record_recordpb_delta_proto_goTypes = []any{
 	(*Delta)(nil), // 0: rackswarm.record.v1.Delta
 }
 var file_internal_format_record_recordpb_delta_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: rackswarm.record.v1.Delta.fallbacks:type_name -> rackswarm.record.v1.Delta
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_delta_proto_init() }
