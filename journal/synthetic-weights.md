@@ -26,3 +26,9 @@ Scaling int8 per row made it too easy, because a longer row has a larger maximum
 the trained model's row length.
 
 The values are independent given their scales, so a predictor that uses low rank gains nothing on them.
+
+## Checkpoints and merged LoRA
+
+Two later stages were fitted to a speech model of width 1,024, in which a heavy fine-tune's final weights cost 0.085 against its checkpoint at 95%, and a merged LoRA of rank 16 cost 0.437 without a low-rank term.
+`checkpoint` is independent noise of 0.1% on the unrounded weights, and costs 0.088. `lora` adds a product of two normal factors to the weights as stored, and costs 0.444 (both measured, 8 MiB of bf16).
+Its 16 singular values are nearly equal, where a trained adapter has a few large ones, so its factors are the more expensive case.

@@ -28,10 +28,18 @@ const (
 	ChangeHeavy     Change = "heavy"
 	ChangeContinued Change = "continued"
 	ChangeRetrained Change = "retrained"
+
+	// ChangeCheckpoint is the last 5% of a heavy fine-tune whose learning rate decays to zero.
+	ChangeCheckpoint Change = "checkpoint"
+	// ChangeLoRA adds a product of rank 16 to each matrix, as stored. The relative L2 change is 0.1.
+	ChangeLoRA Change = "lora"
 )
 
 // Changes lists the supported changes.
-var Changes = []Change{ChangeFix, ChangeShard, ChangeRename, ChangeConfig, ChangeLight, ChangeHeavy, ChangeContinued, ChangeRetrained}
+var Changes = []Change{
+	ChangeFix, ChangeShard, ChangeRename, ChangeConfig,
+	ChangeLight, ChangeHeavy, ChangeContinued, ChangeRetrained, ChangeCheckpoint, ChangeLoRA,
+}
 
 const fixPercent = 2
 

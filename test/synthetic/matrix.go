@@ -18,6 +18,9 @@ type recipe struct {
 	slope, noise float64
 	// The spreads are standard deviations of the scales' natural logarithms.
 	matrixSpread, rowSpread, columnSpread float64
+	// rank, unless 0, makes the normal values a product of two factors, which is
+	// added to the weights as they are stored, not to those of the training job.
+	rank int
 }
 
 const baseRMS = 0.04
@@ -25,10 +28,12 @@ const baseRMS = 0.04
 var (
 	initialRecipe = recipe{slope: 0, noise: 1, matrixSpread: 0.28, rowSpread: 0.12, columnSpread: 0.12}
 	recipes       = map[Change]recipe{
-		ChangeLight:     {slope: 1, noise: 0.0196, matrixSpread: 0.25, rowSpread: 0.26, columnSpread: 0.14},
-		ChangeHeavy:     {slope: 0.995, noise: 0.16, matrixSpread: 0.31, rowSpread: 0.19, columnSpread: 0.13},
-		ChangeContinued: {slope: 0.97, noise: 0.317, matrixSpread: 0.31, rowSpread: 0.14, columnSpread: 0.14},
-		ChangeRetrained: initialRecipe,
+		ChangeLight:      {slope: 1, noise: 0.0196, matrixSpread: 0.25, rowSpread: 0.26, columnSpread: 0.14},
+		ChangeHeavy:      {slope: 0.995, noise: 0.16, matrixSpread: 0.31, rowSpread: 0.19, columnSpread: 0.13},
+		ChangeContinued:  {slope: 0.97, noise: 0.317, matrixSpread: 0.31, rowSpread: 0.14, columnSpread: 0.14},
+		ChangeRetrained:  initialRecipe,
+		ChangeCheckpoint: {slope: 1, noise: 0.00105, matrixSpread: 0.25, rowSpread: 0.26, columnSpread: 0.14},
+		ChangeLoRA:       {slope: 1, noise: 0.1, matrixSpread: 0.25, rowSpread: 0.26, columnSpread: 0.14, rank: 16},
 	}
 )
 
@@ -52,19 +57,29 @@ var getNormalTable = sync.OnceValue(func() *[1 << 16]float32 {
 // fillRows fills data with the rows from firstRow on. Each row is a function of
 // the matrix and its number alone, so rows can be generated in any order.
 func (m *matrix) fillRows(data []byte, kind Kind, firstRow int64) {
-	columnScales := make([][]float32, len(m.stages))
+	columnScales, rightFactors := make([][]float32, len(m.stages)), make([][]float32, len(m.stages))
 	for stageIndex, stage := range m.stages {
 		random := m.newRandom(stageIndex, -1)
 		for range m.columnCount {
 			columnScales[stageIndex] = append(columnScales[stageIndex], float32(drawScale(random, stage.columnSpread)))
 		}
+		rightFactors[stageIndex] = make([]float32, int64(stage.rank)*m.columnCount)
+		fillNormals(rightFactors[stageIndex], random)
 	}
-	values := make([]float32, m.columnCount)
+	values, normals := make([]float32, m.columnCount), make([]float32, m.columnCount)
 	elementSize := dataTypes[kind].elementSize
 	row := firstRow
 	for rowData := range slices.Chunk(data, int(m.columnCount*elementSize)) {
-		for stageIndex := range m.stages {
-			m.applyStage(values, stageIndex, row, columnScales[stageIndex])
+		for stageIndex, stage := range m.stages {
+			random := m.newRandom(stageIndex, row)
+			rowScale := drawScale(random, stage.rowSpread)
+			if stage.rank == 0 {
+				fillNormals(normals, random)
+			} else {
+				fillCombination(normals, rightFactors[stageIndex], random)
+				roundValues(values, kind)
+			}
+			m.applyStage(values, stage, rowScale, columnScales[stageIndex], normals)
 		}
 		encodeRow(rowData, values[:int64(len(rowData))/elementSize], kind)
 		row++
@@ -81,18 +96,43 @@ func drawScale(random *rand.PCG, spread float64) float64 {
 	return math.Exp(spread*float64(getNormalTable()[uint16(random.Uint64())]) - spread*spread)
 }
 
-func (m *matrix) applyStage(values []float32, stageIndex int, row int64, columnScales []float32) {
-	stage, random, normals := m.stages[stageIndex], m.newRandom(stageIndex, row), getNormalTable()
-	// A low-discrepancy sequence gives the matrices their spread even in a small release.
-	_, position := math.Modf(0.5 + float64(m.index)/math.Phi)
-	matrixScale := math.Exp(stage.matrixSpread*math.Sqrt(12)*(position-0.5) - stage.matrixSpread*stage.matrixSpread)
-	slope, rowScale := float32(stage.slope), float32(stage.noise*baseRMS*matrixScale*drawScale(random, stage.rowSpread))
-	var bits uint64
-	for index, columnScale := range columnScales {
+func fillNormals(normals []float32, random *rand.PCG) {
+	table, bits := getNormalTable(), uint64(0)
+	for index := range normals {
 		if bits >>= 16; index%4 == 0 {
 			bits = random.Uint64()
 		}
-		values[index] = slope*values[index] + rowScale*columnScale*normals[uint16(bits)]
+		normals[index] = table[uint16(bits)]
+	}
+}
+
+// fillCombination sets normals to a random combination, of unit variance, of the rows of rightFactor.
+func fillCombination(normals, rightFactor []float32, random *rand.PCG) {
+	clear(normals)
+	scale := float32(math.Sqrt(float64(len(normals)) / float64(len(rightFactor))))
+	for factorRow := range slices.Chunk(rightFactor, len(normals)) {
+		coefficient := scale * getNormalTable()[uint16(random.Uint64())]
+		for index, value := range factorRow {
+			normals[index] += coefficient * value
+		}
+	}
+}
+
+// roundValues rounds values to the precision of a 16-bit kind.
+func roundValues(values []float32, kind Kind) {
+	droppedBits, isRounded := map[Kind]uint32{KindBF16: 16, KindFP16: 13}[kind]
+	for index := 0; isRounded && index < len(values); index++ {
+		values[index] = math.Float32frombits((math.Float32bits(values[index]) + 1<<(droppedBits-1)) >> droppedBits << droppedBits)
+	}
+}
+
+func (m *matrix) applyStage(values []float32, stage recipe, rowScale float64, columnScales, normals []float32) {
+	// A low-discrepancy sequence gives the matrices their spread even in a small release.
+	_, position := math.Modf(0.5 + float64(m.index)/math.Phi)
+	matrixScale := math.Exp(stage.matrixSpread*math.Sqrt(12)*(position-0.5) - stage.matrixSpread*stage.matrixSpread)
+	slope, scale := float32(stage.slope), float32(stage.noise*baseRMS*matrixScale*rowScale)
+	for index, columnScale := range columnScales {
+		values[index] = slope*values[index] + scale*columnScale*normals[index]
 	}
 }
 

@@ -65,8 +65,12 @@ func planSafetensors(path string, fileSize int64, dataType dataType) *plannedFil
 	tensors = append(tensors, embedding)
 	for _, tensor := range tensors {
 		end := offset + tensor.elementCount*dataType.elementSize
-		entries = append(entries, fmt.Sprintf(`%q:{"dtype":%q,"shape":[%d],"data_offsets":[%d,%d]}`,
-			tensor.name, dataType.safetensorsName, tensor.elementCount, offset, end))
+		shape := fmt.Sprint(tensor.elementCount)
+		if tensor.elementCount > tensor.columnCount && tensor.elementCount%tensor.columnCount == 0 {
+			shape = fmt.Sprintf("%d,%d", tensor.elementCount/tensor.columnCount, tensor.columnCount)
+		}
+		entries = append(entries, fmt.Sprintf(`%q:{"dtype":%q,"shape":[%s],"data_offsets":[%d,%d]}`,
+			tensor.name, dataType.safetensorsName, shape, offset, end))
 		offset = end
 	}
 	// The format allows trailing spaces in the header.

@@ -43,14 +43,18 @@ func checkSafetensors(t *testing.T, file []byte, elementSize int64) {
 	t.Helper()
 	headerEnd := 8 + binary.LittleEndian.Uint64(file)
 	var header map[string]struct {
-		Shape [1]int64 `json:"shape"`
+		Shape []int64  `json:"shape"`
 		Range [2]int64 `json:"data_offsets"`
 	}
 	require.NoError(t, json.Unmarshal(file[8:headerEnd], &header))
 	starts, ends := []int64{int64(len(file[headerEnd:]))}, []int64{0}
 	for name, entry := range header {
-		require.Positive(t, entry.Shape[0], name)
-		require.Equal(t, entry.Shape[0]*elementSize, entry.Range[1]-entry.Range[0], name)
+		size := elementSize
+		for _, dimension := range entry.Shape {
+			size *= dimension
+		}
+		require.Positive(t, size, name)
+		require.Equal(t, size, entry.Range[1]-entry.Range[0], name)
 		starts, ends = append(starts, entry.Range[0]), append(ends, entry.Range[1])
 	}
 	require.ElementsMatch(t, starts, ends)
@@ -137,7 +141,7 @@ func TestTrainingGivesExpectedRelativeChange(t *testing.T) {
 		return values
 	}
 	base := generateValues()
-	for change, expected := range map[Change]float64{ChangeLight: 0.02, ChangeHeavy: 0.16, ChangeContinued: 0.32, ChangeRetrained: math.Sqrt2} {
+	for change, expected := range map[Change]float64{ChangeLight: 0.02, ChangeHeavy: 0.16, ChangeContinued: 0.32, ChangeRetrained: math.Sqrt2, ChangeLoRA: 0.1} {
 		var baseSquares, differenceSquares float64
 		for index, value := range generateValues(change) {
 			baseSquares += float64(base[index] * base[index])

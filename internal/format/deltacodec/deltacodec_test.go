@@ -29,6 +29,8 @@ var generatedPairs = []struct {
 	{synthetic.KindBF16, synthetic.ChangeHeavy, 0.50},
 	{synthetic.KindBF16, synthetic.ChangeContinued, 0.56},
 	{synthetic.KindBF16, synthetic.ChangeRetrained, 0.69},
+	{synthetic.KindBF16, synthetic.ChangeCheckpoint, 0.09},
+	{synthetic.KindBF16, synthetic.ChangeLoRA, 0.46},
 	{synthetic.KindFP16, synthetic.ChangeLight, 0.50},
 	{synthetic.KindFP32, synthetic.ChangeLight, 0.66},
 	{synthetic.KindInt8, synthetic.ChangeLight, 0.26},
