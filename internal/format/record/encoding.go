@@ -33,6 +33,7 @@ func encodeState(state State, signerCertificate []byte) *recordpb.State {
 			SiteLinkBitsPerSecond:    state.Limits.SiteLinkBitsPerSecond,
 		},
 		Trackers:          &recordpb.TrackerGroup{Id: state.Trackers.ID, Addresses: state.Trackers.Addresses},
+		CordonedNames:     state.CordonedNames,
 		RevocationList:    state.RevocationList,
 		SignerCertificate: signerCertificate,
 	}
@@ -72,6 +73,7 @@ func decodeState(message *recordpb.State) (State, error) {
 			SiteLinkBitsPerSecond:    limits.GetSiteLinkBitsPerSecond(),
 		},
 		Trackers:       TrackerGroup{ID: message.GetTrackers().GetId(), Addresses: message.GetTrackers().GetAddresses()},
+		CordonedNames:  message.GetCordonedNames(),
 		RevocationList: message.GetRevocationList(),
 	}
 	parentDigest := message.GetParentDigest()

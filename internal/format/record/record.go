@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
@@ -22,9 +23,11 @@ import (
 
 const (
 	// Version is that of the records that Sign writes.
-	Version = 2
+	Version = 3
 	// PayloadType identifies the format and version of the payload that Sign writes.
-	PayloadType = "application/vnd.rackswarm.record.v2+protobuf"
+	PayloadType = "application/vnd.rackswarm.record.v3+protobuf"
+	// version2PayloadType is that of records without a lineage or cordons.
+	version2PayloadType = "application/vnd.rackswarm.record.v2+protobuf"
 	// version1PayloadType is that of records without channels, a parent or a tracker group.
 	version1PayloadType = "application/vnd.rackswarm.record.v1+protobuf"
 )
@@ -177,7 +180,7 @@ func parseEnvelope(encoded []byte) (*recordpb.Envelope, *recordpb.State, error) 
 	if err := proto.Unmarshal(encoded, &envelope); err != nil {
 		return nil, nil, fmt.Errorf("parse envelope: %w", err)
 	}
-	if envelope.GetPayloadType() != PayloadType && envelope.GetPayloadType() != version1PayloadType {
+	if !slices.Contains([]string{PayloadType, version2PayloadType, version1PayloadType}, envelope.GetPayloadType()) {
 		return nil, nil, fmt.Errorf("unsupported payload type %.100q, expected %q", envelope.GetPayloadType(), PayloadType)
 	}
 	if len(envelope.GetSignatures()) != 1 {

@@ -17,6 +17,8 @@ const (
 	ActionResume    Action = "resume"
 	ActionRotateKey Action = "rotate-key"
 	ActionRevoke    Action = "revoke"
+	ActionCordon    Action = "cordon"
+	ActionUncordon  Action = "uncordon"
 
 	ActionFormGroup     Action = "form-group"
 	ActionRecoverGroup  Action = "recover-group"
@@ -57,6 +59,8 @@ type State struct {
 	Names    NameTable
 	Limits   Limits
 	Trackers TrackerGroup
+	// CordonedNames are the servers that activate only rollbacks, distinct and in ascending order.
+	CordonedNames []string
 	// RevocationList is a DER X.509 list that the fleet authority signed. Each
 	// record carries its predecessor's list forward.
 	RevocationList []byte
@@ -76,6 +80,6 @@ func (s State) Clone() State {
 		channels[name] = channel.clone()
 	}
 	s.Channels, s.Names, s.RevocationList = channels, slices.Clone(s.Names), slices.Clone(s.RevocationList)
-	s.Trackers.Addresses = slices.Clone(s.Trackers.Addresses)
+	s.Trackers.Addresses, s.CordonedNames = slices.Clone(s.Trackers.Addresses), slices.Clone(s.CordonedNames)
 	return s
 }

@@ -67,6 +67,7 @@ func (s State) validate() error {
 		validateText("operator", s.Operator),
 		s.Names.validate(),
 		s.Trackers.validate(),
+		validateCordons(s.CordonedNames),
 	}
 	for _, name := range s.ListChannelNames() {
 		problems = append(problems, ValidateChannelName(name), s.Channels[name].validate(s.Position))

@@ -165,7 +165,7 @@ type State struct {
 	Canaries  []*Selector `protobuf:"bytes,8,rep,name=canaries,proto3" json:"canaries,omitempty"`
 	Uploading *Release    `protobuf:"bytes,9,opt,name=uploading,proto3" json:"uploading,omitempty"`
 	Recent    []*Release  `protobuf:"bytes,10,rep,name=recent,proto3" json:"recent,omitempty"`
-	// Only in version 2.
+	// Since version 2.
 	// SHA-256 of the parent's payload; empty in the first record of a fleet.
 	ParentDigest  []byte `protobuf:"bytes,14,opt,name=parent_digest,json=parentDigest,proto3" json:"parent_digest,omitempty"`
 	ActionChannel string `protobuf:"bytes,15,opt,name=action_channel,json=actionChannel,proto3" json:"action_channel,omitempty"`
@@ -173,7 +173,10 @@ type State struct {
 	Channels []*Channel    `protobuf:"bytes,16,rep,name=channels,proto3" json:"channels,omitempty"`
 	Trackers *TrackerGroup `protobuf:"bytes,17,opt,name=trackers,proto3" json:"trackers,omitempty"`
 	// 20 bytes for each release ever committed.
-	Names         []byte `protobuf:"bytes,18,opt,name=names,proto3" json:"names,omitempty"`
+	Names []byte `protobuf:"bytes,18,opt,name=names,proto3" json:"names,omitempty"`
+	// Since version 3.
+	// In ascending order.
+	CordonedNames []string `protobuf:"bytes,19,rep,name=cordoned_names,json=cordonedNames,proto3" json:"cordoned_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +337,13 @@ func (x *State) GetNames() []byte {
 	return nil
 }
 
+func (x *State) GetCordonedNames() []string {
+	if x != nil {
+		return x.CordonedNames
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_record_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
@@ -346,7 +356,7 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x19site_link_bits_per_second\x18\x04 \x01(\x03R\x15siteLinkBitsPerSecond\"<\n" +
 	"\fTrackerGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xd3\x06\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xfa\x06\n" +
 	"\x05State\x12\x19\n" +
 	"\bfleet_id\x18\x01 \x01(\tR\afleetId\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
@@ -366,7 +376,8 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x0eaction_channel\x18\x0f \x01(\tR\ractionChannel\x128\n" +
 	"\bchannels\x18\x10 \x03(\v2\x1c.rackswarm.record.v1.ChannelR\bchannels\x12=\n" +
 	"\btrackers\x18\x11 \x01(\v2!.rackswarm.record.v1.TrackerGroupR\btrackers\x12\x14\n" +
-	"\x05names\x18\x12 \x01(\fR\x05namesB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\x05names\x18\x12 \x01(\fR\x05names\x12%\n" +
+	"\x0ecordoned_names\x18\x13 \x03(\tR\rcordonedNamesB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_record_proto_rawDescOnce sync.Once
