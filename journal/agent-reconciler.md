@@ -58,3 +58,11 @@ All stay. The runs were simultaneous pairs on an overloaded machine, so only the
 | The same, 12 agents at `long`'s rates | 3.48, 2.57, 3.19, 3.15 | 3.63, 2.76, 3.23, 3.41 |
 
 **No gain:** calling `debug.FreeOSMemory` 10 and 20 s after sealing left the same 23 to 24 MiB, so it was dropped.
+
+## An abandoned upload on a full origin
+
+This applied while the origin shared the agent's reconciler.
+
+A provisional release stayed open until a newer record replaced it, but that record needs an upload, which did not fit beside it. The origin
+was stuck until someone freed space. The reconciler now drops a provisional release while other content is being uploaded, and a release that does
+not fit collects and tries again before it reports an error. Collecting first would be simpler, but would lose the pieces that a retry shares with the abandoned upload.
