@@ -1,6 +1,8 @@
 package swarm
 
 import (
+	"time"
+
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/swarm/scheduler"
@@ -31,6 +33,9 @@ type LimitsChanged struct{ Limits Limits }
 // Limits are the operator's fleet-wide limits. A node applies the caps; its
 // caller applies a pause, with DownloadingChanged.
 type Limits = scheduler.Limits
+
+// YieldingLink is a link on which transfers yield to other traffic.
+type YieldingLink = scheduler.YieldingLink
 
 // ContentAdded starts sharing a content. The node takes ownership of Held.
 type ContentAdded struct {
@@ -106,6 +111,9 @@ type FetchFinished struct {
 	Transfer
 	Outcome   Outcome
 	WireBytes int // payload size as transferred, after compression
+	// QueueDelay is by how much the connection's round trip exceeded its minimum
+	// while the piece arrived. It is zero if unknown.
+	QueueDelay time.Duration
 }
 
 // Outcome is the result of a fetch.
@@ -155,7 +163,10 @@ type SendMessage struct {
 // connection and answered in order.
 type FetchPiece struct {
 	Transfer
-	IsCrossRack bool // the transfer crosses an uplink, so compression pays
+	IsCrossRack bool // the transfer crosses an uplink
+	// QueueBudgetBytes is how much this fetch may keep queued on its path. It is zero
+	// inside a rack, and for a lease that states no budget.
+	QueueBudgetBytes int
 }
 
 // CancelFetch abandons a FetchPiece whose result is no longer needed.

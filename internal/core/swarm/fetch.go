@@ -29,14 +29,14 @@ func (n *Node) findFetch(transfer Transfer) int {
 }
 
 // startFetch fetches from the neighbor r, or under a lease if r is nil.
-func (n *Node) startFetch(c *content, piece int, source string, r *neighbor) {
+func (n *Node) startFetch(c *content, piece int, source string, r *neighbor, queueBudgetBytes int) {
 	f := &fetch{Transfer: Transfer{Peer: source, Content: c.id, Piece: piece}, content: c, neighbor: r, startedAt: n.now, progressAt: n.now, needsResult: r == nil}
 	if r != nil {
 		r.fetchCount++
 	}
 	c.unneeded.Set(uint(piece))
 	n.fetches = append(n.fetches, f)
-	n.actions = append(n.actions, FetchPiece{Transfer: f.Transfer, IsCrossRack: r == nil})
+	n.actions = append(n.actions, FetchPiece{Transfer: f.Transfer, IsCrossRack: r == nil, QueueBudgetBytes: queueBudgetBytes})
 }
 
 // releasePiece lets another fetch take f's piece.
@@ -53,7 +53,7 @@ func (n *Node) cancelFetches(shouldCancel func(*fetch) bool) {
 		if !f.isCancelled && shouldCancel(f) {
 			f.isCancelled = true
 			n.releasePiece(f)
-			n.reportResult(f, swarmpb.Status_STATUS_DECLINED, 0)
+			n.reportResult(f, &swarmpb.Result{Status: swarmpb.Status_STATUS_DECLINED})
 			n.actions = append(n.actions, CancelFetch{Transfer: f.Transfer})
 		}
 	}
@@ -81,7 +81,9 @@ func (n *Node) finishFetch(event FetchFinished) {
 	} else if event.Outcome == OutcomeStored {
 		n.silenceCount = 0
 	}
-	n.reportResult(f, statusesByOutcome[event.Outcome], event.WireBytes)
+	n.reportResult(f, &swarmpb.Result{
+		Status: statusesByOutcome[event.Outcome], WireBytes: uint32(event.WireBytes), QueueDelayUs: uint32(max(event.QueueDelay.Microseconds(), 0)),
+	})
 	if event.Outcome == OutcomeLocalError {
 		n.suspendedUntil = n.now.Add(n.Tuning.RetryInterval)
 	}
@@ -148,7 +150,7 @@ func (n *Node) checkFetches() {
 		isSilent := f.needsResult && n.now.Sub(f.progressAt) > silenceTimeout
 		if isSilent {
 			n.silenceCount = silenceCount + 1
-			n.reportResult(f, swarmpb.Status_STATUS_INTERRUPTED, 0)
+			n.reportResult(f, &swarmpb.Result{Status: swarmpb.Status_STATUS_INTERRUPTED})
 		}
 		return isSilent
 	})

@@ -93,6 +93,15 @@ func (n *Node) NextDeadline() time.Time { return n.deadline }
 // IsScheduler reports whether this node runs its site's scheduler.
 func (n *Node) IsScheduler() bool { return n.scheduler != nil }
 
+// ListYieldingLinks returns the links into this node's site and its racks on which
+// transfers yield to other traffic. It returns none unless the node is the scheduler.
+func (n *Node) ListYieldingLinks() []YieldingLink {
+	if n.scheduler == nil {
+		return nil
+	}
+	return n.scheduler.ListYieldingLinks()
+}
+
 // HasPiece reports whether the node holds piece of the content id.
 func (n *Node) HasPiece(id ContentID, piece int) bool {
 	c := n.contentsByID[id]

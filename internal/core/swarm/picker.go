@@ -96,7 +96,7 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 			break
 		}
 		if piece, isFound := n.choosePiece(c, next, suppliers); isFound {
-			n.startFetch(c, piece, next.name, next.neighbor)
+			n.startFetch(c, piece, next.name, next.neighbor, 0)
 			freeCount--
 		} else {
 			next.isExhausted = true

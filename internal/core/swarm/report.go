@@ -36,15 +36,16 @@ func (n *Node) requestReport() {
 }
 
 // reportResult ends f's lease. Later calls for the same fetch do nothing.
-func (n *Node) reportResult(f *fetch, status swarmpb.Status, wireBytes int) {
+func (n *Node) reportResult(f *fetch, result *swarmpb.Result) {
 	if f.needsResult {
 		f.needsResult = false
-		n.addResult(f.Transfer, status, wireBytes)
+		n.addResult(f.Transfer, result)
 	}
 }
 
-func (n *Node) addResult(transfer Transfer, status swarmpb.Status, wireBytes int) {
-	n.results = append(n.results, &swarmpb.Result{Lease: encodeLease(transfer), Status: status, WireBytes: uint32(wireBytes)})
+func (n *Node) addResult(transfer Transfer, result *swarmpb.Result) {
+	result.Lease = encodeLease(transfer)
+	n.results = append(n.results, result)
 	n.requestReport()
 }
 
@@ -111,7 +112,7 @@ func (n *Node) applyDirective(directive *swarmpb.Directive) {
 		}
 	}
 	for _, lease := range directive.GetLeases() {
-		n.executeLease(decodeLease(lease))
+		n.executeLease(decodeLease(lease), int(lease.GetQueueBudgetBytes()))
 	}
 }
 
@@ -123,17 +124,17 @@ func decodeLease(lease *swarmpb.Lease) Transfer {
 	return Transfer{Peer: lease.GetSource(), Content: ContentID(lease.GetContent()), Piece: int(lease.GetPiece())}
 }
 
-func (n *Node) executeLease(transfer Transfer) {
+func (n *Node) executeLease(transfer Transfer, queueBudgetBytes int) {
 	c := n.contentsByID[transfer.Content]
 	_, isKnown := n.fleet.FindMember(transfer.Peer)
 	switch {
 	case c == nil || !c.IsDownloading || uint(transfer.Piece) >= c.KnownCount || c.Pieces.Test(uint(transfer.Piece)):
-		n.addResult(transfer, swarmpb.Status_STATUS_DECLINED, 0)
+		n.addResult(transfer, &swarmpb.Result{Status: swarmpb.Status_STATUS_DECLINED})
 	case !isKnown || transfer.Peer == n.Self.Name || n.now.Before(n.suspendedUntil):
-		n.addResult(transfer, swarmpb.Status_STATUS_INTERRUPTED, 0)
+		n.addResult(transfer, &swarmpb.Result{Status: swarmpb.Status_STATUS_INTERRUPTED})
 	case n.findFetch(transfer) >= 0 || len(n.fetches) >= 2*scheduler.MaxWindow:
-		n.addResult(transfer, swarmpb.Status_STATUS_BUSY, 0)
+		n.addResult(transfer, &swarmpb.Result{Status: swarmpb.Status_STATUS_BUSY})
 	default:
-		n.startFetch(c, transfer.Piece, transfer.Peer, nil)
+		n.startFetch(c, transfer.Piece, transfer.Peer, nil, queueBudgetBytes)
 	}
 }

@@ -237,7 +237,9 @@ func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	t.content, t.receiver = p.content, &state.receiver
 	p.startTransfer(t)
 	directive := p.getDirective(t.importer)
-	directive.Leases = append(directive.Leases, t.encodeLease())
+	lease := t.encodeLease()
+	lease.QueueBudgetBytes = state.rack.ingress.computeQueueBudget()
+	directive.Leases = append(directive.Leases, lease)
 	if !state.isScarce {
 		p.covered.Set(t.piece)
 	}

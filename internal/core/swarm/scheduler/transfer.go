@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"rackswarm/internal/core/swarm/swarmpb"
 	"rackswarm/internal/core/swarm/tuning"
 )
@@ -30,6 +28,10 @@ type transfer struct {
 
 func (t *transfer) encodeLease() *swarmpb.Lease {
 	return &swarmpb.Lease{Content: t.content.id, Piece: uint32(t.piece), Source: t.sourceName}
+}
+
+func (t *transfer) matchesLease(lease *swarmpb.Lease) bool {
+	return t.piece == uint(lease.GetPiece()) && t.content.id == lease.GetContent() && t.sourceName == lease.GetSource()
 }
 
 func (t *transfer) hasSuspectedEnd() bool {
@@ -90,9 +92,7 @@ func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
 // handleResult ends the transfer that result names, if its sender owns it.
 func (s *Scheduler) handleResult(result *swarmpb.Result, isOwner func(*transfer) bool) {
 	lease := result.GetLease()
-	index := slices.IndexFunc(s.transfers, func(t *transfer) bool {
-		return t.piece == uint(lease.GetPiece()) && t.content.id == lease.GetContent() && t.sourceName == lease.GetSource() && isOwner(t)
-	})
+	index := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.matchesLease(lease) && isOwner(t) })
 	if index < 0 {
 		return
 	}
@@ -124,6 +124,9 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	targetLatency, windows := DecodeDuration(result.GetTargetLatencyMs(), time.Minute), t.windows
 	if t.importer != nil {
 		targetLatency, windows = s.recordImport(t, wireBytes, latency), windows[1:]
+	}
+	for _, w := range t.windows {
+		w.addQueueSample(s.now, wireBytes, time.Duration(result.GetQueueDelayUs())*time.Microsecond)
 	}
 	for _, w := range windows {
 		gain := s.Tuning.PathGain
@@ -205,7 +208,7 @@ func (s *Scheduler) cancelTransfers(shouldCancel func(*transfer) bool) {
 		if t.importer != nil {
 			directive := s.getDirective(t.importer)
 			// A member applies cancellations first, so it must not get a lease with its own.
-			directive.Leases = slices.DeleteFunc(directive.Leases, func(pending *swarmpb.Lease) bool { return proto.Equal(pending, lease) })
+			directive.Leases = slices.DeleteFunc(directive.Leases, t.matchesLease)
 			directive.CancelledLeases = append(directive.CancelledLeases, lease)
 		}
 		return true

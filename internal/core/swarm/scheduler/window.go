@@ -26,6 +26,7 @@ const (
 // that latency, and stops once they queue. They queue in their senders, not on the link.
 type window struct {
 	tuning *tuning.Parameters
+	queueMeter
 
 	transferCount int
 	byteCount     float64 // expected wire bytes of those transfers

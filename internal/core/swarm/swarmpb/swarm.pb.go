@@ -578,12 +578,14 @@ func (x *Report) GetIsCongested() bool {
 
 // Lease permits one fetch of one piece from one source.
 type Lease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
-	Piece         uint32                 `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
-	Source        string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Content uint64                 `protobuf:"fixed64,1,opt,name=content,proto3" json:"content,omitempty"`
+	Piece   uint32                 `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	Source  string                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// In a Directive: the bytes that the fetch may keep queued on its path.
+	QueueBudgetBytes uint32 `protobuf:"varint,4,opt,name=queue_budget_bytes,json=queueBudgetBytes,proto3" json:"queue_budget_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -637,6 +639,13 @@ func (x *Lease) GetSource() string {
 	return ""
 }
 
+func (x *Lease) GetQueueBudgetBytes() uint32 {
+	if x != nil {
+		return x.QueueBudgetBytes
+	}
+	return 0
+}
+
 // Result ends a lease or an offer.
 type Result struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -645,8 +654,10 @@ type Result struct {
 	WireBytes uint32                 `protobuf:"varint,3,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	// Offers only: the latency that the importing site's windows allow for.
 	TargetLatencyMs uint32 `protobuf:"varint,4,opt,name=target_latency_ms,json=targetLatencyMs,proto3" json:"target_latency_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By how much the connection's round trip exceeded its minimum. 0 if unknown.
+	QueueDelayUs  uint32 `protobuf:"varint,5,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -703,6 +714,13 @@ func (x *Result) GetWireBytes() uint32 {
 func (x *Result) GetTargetLatencyMs() uint32 {
 	if x != nil {
 		return x.TargetLatencyMs
+	}
+	return 0
+}
+
+func (x *Result) GetQueueDelayUs() uint32 {
+	if x != nil {
+		return x.QueueDelayUs
 	}
 	return 0
 }
@@ -1077,17 +1095,19 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\vneeds_reply\x18\x05 \x01(\bR\n" +
 	"needsReply\x12#\n" +
 	"\rfailing_peers\x18\x06 \x03(\tR\ffailingPeers\x12!\n" +
-	"\fis_congested\x18\a \x01(\bR\visCongested\"O\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"}\n" +
 	"\x05Lease\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\rR\x05piece\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\tR\x06source\"\xb8\x01\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12,\n" +
+	"\x12queue_budget_bytes\x18\x04 \x01(\rR\x10queueBudgetBytes\"\xde\x01\n" +
 	"\x06Result\x12/\n" +
 	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x122\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.rackswarm.swarm.v1.StatusR\x06status\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\rR\twireBytes\x12*\n" +
-	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\"\xf3\x02\n" +
+	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\x12$\n" +
+	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\"\xf3\x02\n" +
 	"\tDirective\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
 	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +

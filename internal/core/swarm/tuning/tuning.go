@@ -9,6 +9,8 @@ import "time"
 type Parameters struct {
 	// Windows, which admit transfers to ports and links.
 
+	// QueueDelayTarget is the queueing delay that the transfers into one rack may add to a link.
+	QueueDelayTarget time.Duration
 	// QueueTimeShare is the share of its remaining download time that a rack keeps
 	// requested, beyond the base latency of the path.
 	QueueTimeShare float64
@@ -141,6 +143,7 @@ type Parameters struct {
 // GetDefaults returns the parameters of the product.
 func GetDefaults() *Parameters {
 	return &Parameters{
+		QueueDelayTarget:    2 * time.Millisecond,
 		QueueTimeShare:      0.1,
 		MaxQueueTime:        500 * time.Millisecond,
 		MinQueueTime:        250 * time.Millisecond,

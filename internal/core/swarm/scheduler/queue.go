@@ -1,0 +1,56 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+)
+
+// capacityTimeConstant is the period over which a rate must last to count as a link's capacity.
+const capacityTimeConstant = time.Second
+
+// A YieldingLink is a link on which transfers yield to other traffic: the uplink
+// into Rack of Site, or, if Rack is empty, the link from FromSite to Site.
+type YieldingLink struct {
+	Site, Rack, FromSite string
+	// BitsPerSecond is the current rate of the transfers, and CapacityBitsPerSecond the highest.
+	BitsPerSecond, CapacityBitsPerSecond int64
+	QueueDelay                           time.Duration
+}
+
+// A queueMeter measures the capacity of a link and the delay in its queue.
+type queueMeter struct {
+	sustainedRate   float64 // bytes per second over capacityTimeConstant, as of sustainedRateAt
+	sustainedRateAt time.Time
+	capacity        float64       // maximum of sustainedRate
+	queueDelay      time.Duration // moving average
+}
+
+func (m *queueMeter) addQueueSample(now time.Time, wireBytes float64, queueDelay time.Duration) {
+	decay := math.Exp(-now.Sub(m.sustainedRateAt).Seconds() / capacityTimeConstant.Seconds())
+	m.sustainedRate, m.sustainedRateAt = m.sustainedRate*decay+wireBytes/capacityTimeConstant.Seconds(), now
+	m.capacity, m.queueDelay = max(m.capacity, m.sustainedRate), addLatencySample(m.queueDelay, queueDelay)
+}
+
+// computeQueueBudget returns one transfer's share of the bytes that w's link carries in QueueDelayTarget.
+func (w *window) computeQueueBudget() uint32 {
+	return uint32(max(w.tuning.QueueDelayTarget.Seconds()*w.capacity/max(float64(w.transferCount), w.tuning.InitialWindow), 1))
+}
+
+// ListYieldingLinks returns the links into this site and its racks whose queues exceed the budget.
+func (s *Scheduler) ListYieldingLinks() []YieldingLink {
+	var links []YieldingLink
+	addIfYielding := func(w *window, link YieldingLink) {
+		if w.transferCount > 0 && w.queueDelay > 2*s.Tuning.QueueDelayTarget {
+			link.Site, link.QueueDelay = s.Self.Site, w.queueDelay
+			link.BitsPerSecond, link.CapacityBitsPerSecond = int64(8*w.sustainedRate), int64(8*w.capacity)
+			links = append(links, link)
+		}
+	}
+	for _, r := range s.racks {
+		addIfYielding(&r.ingress, YieldingLink{Rack: r.Rack})
+	}
+	for _, site := range s.remoteSites {
+		addIfYielding(&site.link, YieldingLink{FromSite: site.name})
+	}
+	return links
+}
