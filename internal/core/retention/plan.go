@@ -1,0 +1,156 @@
+package retention
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Release is something that an engine can delete as a whole.
+type Release struct {
+	Priority
+
+	// IsOpen pins a release of any class but ClassUpload.
+	IsOpen bool
+	// IsSource is set while an open release copies from this one, which raises it to ClassBase.
+	IsSource bool
+	// WriteTime orders the cache, and is compared with the cache deadline.
+	WriteTime time.Time
+}
+
+// Allocation is space that a set of releases shares.
+type Allocation struct {
+	// Owners are indexes into State.Releases.
+	Owners []int
+	// Stored becomes free once every owner is deleted.
+	Stored Space
+	// Reserved has yet to be allocated. A request of lower priority than an owner cannot use it.
+	Reserved Space
+	// Unknown is the most that pieces whose hashes are unknown can add to Reserved.
+	Unknown Space
+}
+
+// State describes a store and its file system.
+type State struct {
+	Releases    []Release
+	Allocations []Allocation
+	// Free is the file system's free space, of which Reserve is left to other programs.
+	Free, Reserve Space
+}
+
+// PlanCollection returns the indexes of the releases that are deleted without a need for space.
+func PlanCollection(releases []Release, cacheDeadline time.Time) (deleted []int) {
+	for index, release := range releases {
+		isExpired := release.Class == ClassExpired || release.Class == ClassCache && release.WriteTime.Before(cacheDeadline)
+		if isExpired && !release.IsOpen && !release.IsSource {
+			deleted = append(deleted, index)
+		}
+	}
+	return deleted
+}
+
+// PlanEviction returns the indexes of the releases to delete, the least valuable first, so that
+// the space that requester has reserved is available. It fails with a *SpaceError or ErrUndecided.
+func PlanEviction(state State, requester int) ([]int, error) {
+	priority := state.Releases[requester].Priority
+	needed, unknown := state.SumReservations(requester)
+	candidates := slices.DeleteFunc(state.listCandidates(priority), func(index int) bool { return index == requester })
+	available := state.computeAvailable(candidates)
+	if !needed.IsWithin(available) {
+		return nil, &SpaceError{Needed: needed, Available: available, Reserve: state.Reserve}
+	}
+	// Sparing the most valuable first deletes a release only if all lower ones together do not suffice.
+	deleted := candidates
+	for position := len(deleted) - 1; position >= 0; position-- {
+		if remaining := slices.Delete(slices.Clone(deleted), position, position+1); needed.IsWithin(state.computeAvailable(remaining)) {
+			deleted = remaining
+		}
+	}
+	isRetained := func(index int) bool { return state.Releases[index].Class > ClassCache }
+	if slices.ContainsFunc(deleted, isRetained) && !needed.Add(unknown).IsWithin(available) {
+		return nil, ErrUndecided
+	}
+	return deleted, nil
+}
+
+// SumReservations returns the space that must be available before requester allocates any: its
+// own, and that of higher priorities. It is zero for a requester that has nothing to allocate.
+func (s State) SumReservations(requester int) (reserved, unknown Space) {
+	var own Space
+	hasPrecedence := func(owner int) bool { return s.Releases[owner].Compare(s.Releases[requester].Priority) >= 0 }
+	for _, allocation := range s.Allocations {
+		if slices.ContainsFunc(allocation.Owners, hasPrecedence) {
+			reserved, unknown = reserved.Add(allocation.Reserved), unknown.Add(allocation.Unknown)
+		}
+		if slices.Contains(allocation.Owners, requester) {
+			own = own.Add(allocation.Reserved)
+		}
+	}
+	if own == (Space{}) {
+		return Space{}, Space{}
+	}
+	return reserved, unknown
+}
+
+// ComputeReclaimable returns the space that deletions could free for a new release of the given class.
+func (s State) ComputeReclaimable(class Class) Space {
+	return s.ComputeFreed(s.listCandidates(Priority{Class: class, Rank: -1}))
+}
+
+// ComputeFreed returns the space that only the releases with the given indexes occupy.
+func (s State) ComputeFreed(deleted []int) (freed Space) {
+	isDeleted := make([]bool, len(s.Releases))
+	for _, index := range deleted {
+		isDeleted[index] = true
+	}
+	for _, allocation := range s.Allocations {
+		if !slices.ContainsFunc(allocation.Owners, func(owner int) bool { return !isDeleted[owner] }) {
+			freed = freed.Add(allocation.Stored)
+		}
+	}
+	return freed
+}
+
+func (s State) computeAvailable(deleted []int) Space {
+	return s.Free.Add(s.ComputeFreed(deleted)).Subtract(s.Reserve)
+}
+
+// listCandidates returns the releases that a request may delete, the least valuable first.
+func (s State) listCandidates(requester Priority) (candidates []int) {
+	for index, release := range s.Releases {
+		if release.canYieldTo(requester) {
+			candidates = append(candidates, index)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b int) int {
+		first, second := s.Releases[a], s.Releases[b]
+		return cmp.Or(cmp.Compare(first.getEffectiveClass(), second.getEffectiveClass()), first.Compare(second.Priority), first.WriteTime.Compare(second.WriteTime))
+	})
+	return candidates
+}
+
+func (r Release) getEffectiveClass() Class {
+	switch {
+	case r.Class == ClassUpload:
+		return ClassUpload
+	case r.IsOpen:
+		return ClassPinned
+	case r.IsSource:
+		return max(r.Class, ClassBase)
+	}
+	return r.Class
+}
+
+// canYieldTo lets an upload evict committed releases unless it is provisional: an origin has
+// to store a release before the commit.
+func (r Release) canYieldTo(requester Priority) bool {
+	switch class := r.getEffectiveClass(); {
+	case class <= ClassCache:
+		return true
+	case class == ClassPinned || requester.IsProvisional || requester.Class <= ClassCache:
+		return false
+	case class > ClassUpload && requester.Class == ClassUpload:
+		return true
+	}
+	return r.Compare(requester) < 0
+}

@@ -1,0 +1,120 @@
+// Package retention decides which stored releases a node deletes. It is the only place that
+// does, for both storage engines, and it performs no I/O: an engine describes its State, and
+// executes the result of PlanCollection or PlanEviction.
+//
+// # Invariants
+//
+//   - A deletion has a Reason. A release that the Policy does not list is cache, not garbage.
+//   - A request deletes the lowest Priority first, nothing pinned, and nothing that it can spare.
+//   - A request that is refused, or that may still be refused, deletes no retained release.
+//   - A granted request leaves the reserve free, and the space that higher priorities need.
+package retention
+
+import (
+	"cmp"
+	"time"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// Class is the use of a stored release. A higher class is kept longer.
+type Class uint8
+
+const (
+	// ClassExpired has left the retention, and is deleted without a need for space.
+	ClassExpired Class = iota + 1
+	// ClassCache may save a transfer, such as the pieces of an interrupted upload.
+	ClassCache
+	// ClassUpload is being published, and is not committed.
+	ClassUpload
+	// ClassRollback is retained for a rollback.
+	ClassRollback
+	// ClassBase supplies pieces or deltas to an unfinished transfer.
+	ClassBase
+	// ClassPinned is never deleted.
+	ClassPinned
+)
+
+// Entry assigns a class to a release.
+type Entry struct {
+	ID             manifest.Digest
+	ManifestDigest manifest.Digest // zero for a draft
+	Class          Class
+	// IsProvisional restricts the release's own requests to deleting expired releases and cache.
+	IsProvisional bool
+}
+
+// Policy is what a node's record and its list of retained releases ask it to keep.
+type Policy struct {
+	// Entries of one class are ordered by falling value. Of several for one release, the highest counts.
+	Entries []Entry
+	// CacheDeadline expires the cache that was last written before it.
+	CacheDeadline time.Time
+}
+
+// Priority orders releases by how long they are kept.
+type Priority struct {
+	Class Class
+	// Rank orders the releases of one class. The lowest is kept longest.
+	Rank          int
+	IsProvisional bool
+}
+
+// Compare returns a negative number if p is deleted before other.
+func (p Priority) Compare(other Priority) int {
+	return cmp.Or(cmp.Compare(p.Class, other.Class), cmp.Compare(other.Rank, p.Rank))
+}
+
+// GetPriority returns the priority of the release with the given ID. A nil Policy, as a node
+// has until it has caught up, pins every release.
+func (p *Policy) GetPriority(id manifest.Digest) Priority {
+	return p.findPriority(func(entry Entry) bool { return entry.ID == id })
+}
+
+// GetManifestPriority is GetPriority for an engine that stores equal content once, whatever its ID.
+func (p *Policy) GetManifestPriority(digest manifest.Digest) Priority {
+	return p.findPriority(func(entry Entry) bool { return entry.ID == digest || entry.ManifestDigest == digest })
+}
+
+func (p *Policy) findPriority(isMatch func(Entry) bool) Priority {
+	if p == nil {
+		return Priority{Class: ClassPinned}
+	}
+	best := Priority{Rank: len(p.Entries), IsProvisional: true}
+	for rank, entry := range p.Entries {
+		if !isMatch(entry) {
+			continue
+		}
+		if entry.Class > best.Class {
+			best = Priority{entry.Class, rank, entry.IsProvisional}
+		} else if entry.Class == best.Class && !entry.IsProvisional {
+			best.IsProvisional = false
+		}
+	}
+	best.Class = cmp.Or(best.Class, ClassCache)
+	return best
+}
+
+// GetCacheDeadline returns the zero time for a nil Policy.
+func (p *Policy) GetCacheDeadline() time.Time {
+	if p == nil {
+		return time.Time{}
+	}
+	return p.CacheDeadline
+}
+
+// Reason says why a release is deleted.
+type Reason string
+
+// The reasons for a deletion.
+const (
+	ReasonExpired Reason = "it is no longer retained"
+	ReasonSpace   Reason = "another release needs its space"
+)
+
+// Deletion describes a release that an engine has deleted.
+type Deletion struct {
+	ID         manifest.Digest // zero for pieces that belong to no release
+	Reason     Reason
+	FreedBytes int64
+}
