@@ -70,7 +70,7 @@ func (s *server) shareContent(c *content) {
 	s.knownCounts[c.id] = c.knownCount
 	s.handleEvent(swarm.ContentAdded{
 		Content: c.id, PieceCount: c.pieceCount, SizeBytes: int64(c.pieceCount) * int64(c.pieceBytes),
-		Held: s.held[c.id].Clone(), IsDownloading: s.canDownload(), UnknownPieceCount: c.pieceCount - c.knownCount, HasBase: s.hasBase(c),
+		Held: s.held[c.id].Clone(), IsDownloading: s.canDownload(), UnknownPieceCount: c.pieceCount - c.knownCount, BaseRank: s.getBaseRank(c),
 	})
 }
 
@@ -169,4 +169,11 @@ func (s *server) damagePieces() {
 		delete(s.completedAt, c)
 		s.handleEvent(lost)
 	})
+}
+
+func (s *server) getBaseRank(c *content) int {
+	if s.hasBase(c) {
+		return 1
+	}
+	return 0
 }

@@ -49,7 +49,7 @@ func (n *Node) addContent(event ContentAdded) {
 	c := &content{
 		Holding: pieceset.Holding{
 			Pieces: held, SizeBytes: uint64(event.SizeBytes), KnownCount: uint(max(event.PieceCount-event.UnknownPieceCount, 0)),
-			IsDownloading: event.IsDownloading, HasBase: event.HasBase,
+			IsDownloading: event.IsDownloading, BaseRank: convertBaseRank(event.BaseRank, event.HasBase),
 		},
 		id: event.Content, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
 	}
@@ -73,9 +73,16 @@ func (n *Node) setDownloading(id ContentID, isDownloading bool) {
 	}
 }
 
-func (n *Node) setBase(id ContentID, hasBase bool) {
-	if c := n.contentsByID[id]; c != nil && c.HasBase != hasBase {
-		c.HasBase = hasBase
+func convertBaseRank(baseRank int, hasBase bool) int {
+	if hasBase {
+		return max(baseRank, 1)
+	}
+	return baseRank
+}
+
+func (n *Node) setBaseRank(id ContentID, baseRank int) {
+	if c := n.contentsByID[id]; c != nil && c.BaseRank != baseRank {
+		c.BaseRank = baseRank
 		n.announceContent(c)
 	}
 }

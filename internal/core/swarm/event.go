@@ -47,7 +47,10 @@ type ContentAdded struct {
 	// UnknownPieceCount is the number of trailing pieces whose hashes the node
 	// does not know yet. It fetches none of them until HashesLearned.
 	UnknownPieceCount int
-	// HasBase is set if the node can decode and supply the delta form of the pieces.
+	// BaseRank identifies the closest delta base that the node holds: 0 for none, and
+	// higher for a base that gives smaller deltas. Every node ranks the bases alike.
+	BaseRank int
+	// HasBase is a BaseRank of 1.
 	HasBase bool
 }
 
@@ -59,10 +62,11 @@ type HashesLearned struct {
 	KnownPieceCount int
 }
 
-// BaseChanged replaces ContentAdded.HasBase.
+// BaseChanged replaces ContentAdded.BaseRank.
 type BaseChanged struct {
-	Content ContentID
-	HasBase bool
+	Content  ContentID
+	BaseRank int
+	HasBase  bool
 }
 
 // ContentRemoved stops sharing a content and cancels its fetches.

@@ -42,7 +42,7 @@ type tracedEvent struct {
 // Run it with -rewrite to regenerate the expected output, and review the difference.
 //
 //	fleet nodes=(NAME, ...) [links=(A:B, ...)]   starts nodes, named as for buildFleet, and lets them elect
-//	add nodes=(...) pieces=N [held=(...)] [unknown=N] [base] [suspended] [content=ID]
+//	add nodes=(...) pieces=N [held=(...)] [unknown=N] [base=RANK] [suspended] [content=ID]
 //	learn nodes=(...) count=N [held=(...)]       reveals hashes, after reusing held
 //	cap nodes=(...) bits_per_second=N            caps the ingress of racks
 //	stop|resume|corrupt nodes=(...)
@@ -104,7 +104,7 @@ func (f *tracedFleet) executeNodeCommand(t *testing.T, command *datadriven.TestD
 		pieceCount := getInteger("pieces", 1)
 		added := ContentAdded{
 			Content: id, PieceCount: pieceCount, SizeBytes: int64(pieceCount) * testPieceBytes, Held: bitset.New(uint(pieceCount)),
-			IsDownloading: !command.HasArg("suspended"), UnknownPieceCount: getInteger("unknown", 0), HasBase: command.HasArg("base"),
+			IsDownloading: !command.HasArg("suspended"), UnknownPieceCount: getInteger("unknown", 0), BaseRank: getInteger("base", 0),
 		}
 		for _, piece := range held {
 			added.Held.Set(uint(piece))

@@ -24,7 +24,7 @@ type Holding struct {
 	KnownCount    uint // length of the prefix whose hashes are known
 	OfferLimit    int
 	IsDownloading bool
-	HasBase       bool
+	BaseRank      int // of the closest delta base; 0 for none
 	IsOverloaded  bool
 }
 
@@ -76,7 +76,7 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 		i.pieceCount += count
 		i.holdings[id] = &Holding{
 			Pieces: bitset.New(count), SizeBytes: entry.GetSizeBytes(),
-			IsDownloading: entry.GetIsDownloading(), HasBase: entry.GetHasBase(), IsOverloaded: entry.GetIsOverloaded(),
+			IsDownloading: entry.GetIsDownloading(), BaseRank: int(entry.GetBaseRank()), IsOverloaded: entry.GetIsOverloaded(),
 		}
 	}
 	holding := i.holdings[id]
@@ -102,7 +102,7 @@ func (i *Inventory) removeHolding(id uint64) {
 func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
 	entry := EncodeDelta(content, h, Encode(h.Pieces.EachSet()))
 	entry.PieceCount, entry.SizeBytes = uint32(h.Pieces.Len()), h.SizeBytes
-	entry.IsDownloading, entry.HasBase, entry.IsOverloaded = h.IsDownloading, h.HasBase, h.IsOverloaded
+	entry.IsDownloading, entry.BaseRank, entry.IsOverloaded = h.IsDownloading, uint32(h.BaseRank), h.IsOverloaded
 	return entry
 }
 

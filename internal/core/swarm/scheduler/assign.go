@@ -31,8 +31,8 @@ type pass struct {
 	isUrgent  bool     // a far larger content is active too
 	mustYield bool     // a far smaller one has at least the bytes of one piece in flight
 	sources   []source // with room, the shortest wait first
-	// encodable has the pieces that some holder can supply as a delta. It is nil until needed.
-	encodable *bitset.BitSet
+	// piecesAboveRank caches getPiecesAboveRank.
+	piecesAboveRank map[int]*bitset.BitSet
 }
 
 // newPass prepares the pass of c, one of the active contents.
@@ -44,7 +44,7 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 	if len(active) > 1 {
 		urgentBytes = s.sumTransferBytes(func(t *transfer) bool { return t.lateAt.IsZero() && isFarSmaller(t.content, c) })
 	}
-	return &pass{Scheduler: s, content: c, isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes}
+	return &pass{Scheduler: s, content: c, piecesAboveRank: map[int]*bitset.BitSet{}, isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes}
 }
 
 // assignTransfers fills the windows of the racks and the offer limits of the remote sites.
@@ -81,7 +81,7 @@ func (p *pass) assignTransfers() {
 		return computeBacklogShare(state) < s.Tuning.ImportShare/downloadingCount && !p.isBehind(state) && p.leaseNewPiece(state)
 	})
 	serveInTurn(receivers, func(a, b destination) int {
-		return cmp.Or(compareTrueFirst(a.HasBase, b.HasBase), cmp.Compare(a.coveredCount, b.coveredCount))
+		return cmp.Or(cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount, b.coveredCount))
 	}, func(d destination) bool { return d.serve() })
 	serveInTurn(racks, compareBacklogs, p.leaseNewPiece)
 }
@@ -155,13 +155,13 @@ func (p *pass) sortSources() {
 // choosePiece returns the rarest piece that src can send to r. A piece that no other
 // rack or site has comes first, so a slow source spends its capacity on first copies.
 func (p *pass) choosePiece(src *source, r *receiver, isRemote bool) (piece uint, isFound bool) {
-	if !r.HasBase && p.needsDelta() && src.rack.exceedsEgressShare(p.Tuning.PlainShare) {
+	if !p.hasBestBase(r) && src.rack.exceedsEgressShare(p.Tuning.PlainShare) {
 		return 0, false
 	}
 	// A source without the base, or a suspected one, sends only what no better source has.
 	excluded := []*bitset.BitSet{r.Pieces, r.pending}
-	if r.HasBase && !src.HasBase && (isRemote || p.advertised.HasBase) {
-		excluded = append(excluded, p.getEncodable())
+	if r.BaseRank > src.BaseRank && (isRemote || p.advertised.BaseRank > 0) {
+		excluded = append(excluded, p.getPiecesAboveRank(src.BaseRank))
 	}
 	if !src.isHealthy() && !p.now.Before(p.fallbackUntil) {
 		for _, other := range p.listOtherReceivers(r, &src.state.receiver) {
@@ -184,29 +184,32 @@ func (p *pass) choosePiece(src *source, r *receiver, isRemote bool) (piece uint,
 	return p.candidates.GetFirst(), true
 }
 
-func (p *pass) getEncodable() *bitset.BitSet {
-	if p.encodable == nil {
-		p.encodable = bitset.New(p.pieceCount)
-		for _, state := range p.content.racks {
-			for _, h := range state.sources {
-				if h.HasBase {
-					p.encodable.InPlaceUnion(h.Pieces)
-				}
-			}
-		}
-		for _, state := range p.sites {
-			if state.HasBase {
-				p.encodable.InPlaceUnion(state.Pieces)
+// getPiecesAboveRank returns the pieces that some holder with a closer base than baseRank can supply.
+func (p *pass) getPiecesAboveRank(baseRank int) *bitset.BitSet {
+	pieces := p.piecesAboveRank[baseRank]
+	if pieces != nil {
+		return pieces
+	}
+	pieces = bitset.New(p.pieceCount)
+	for _, state := range p.content.racks {
+		for _, h := range state.sources {
+			if h.BaseRank > baseRank {
+				pieces.InPlaceUnion(h.Pieces)
 			}
 		}
 	}
-	return p.encodable
+	for _, state := range p.sites {
+		if state.BaseRank > baseRank {
+			pieces.InPlaceUnion(state.Pieces)
+		}
+	}
+	p.piecesAboveRank[baseRank] = pieces
+	return pieces
 }
 
 // leaseNewPiece leases to a rack a piece from a scarce rack or from another site.
 func (p *pass) leaseNewPiece(state *rackContent) bool {
-	isEligible := state.HasBase || !p.needsDelta()
-	isLeased := isEligible && (p.leaseFromRack(state, true) || p.acceptOffer(state))
+	isLeased := p.hasBestBase(&state.receiver) && (p.leaseFromRack(state, true) || p.acceptOffer(state))
 	if isLeased {
 		state.backlog++
 	}

@@ -44,15 +44,18 @@ func newDemand(now time.Time, pieceCount uint) demand {
 func (s *Scheduler) updateDemand(c *content) {
 	c.version++
 	advertised := &c.advertised
-	advertised.KnownCount, advertised.IsDownloading, advertised.HasBase = 0, false, false
-	needsDelta := false
+	advertised.KnownCount, advertised.IsDownloading, advertised.BaseRank = 0, false, 0
+	downloadingRank := 0
 	for _, state := range c.racks {
-		advertised.KnownCount = max(advertised.KnownCount, state.KnownCount)
-		advertised.IsDownloading, advertised.HasBase = advertised.IsDownloading || state.IsDownloading, advertised.HasBase || state.HasBase
-		needsDelta = needsDelta || (state.IsDownloading && state.HasBase)
+		advertised.KnownCount, advertised.BaseRank = max(advertised.KnownCount, state.KnownCount), max(advertised.BaseRank, state.BaseRank)
+		if state.IsDownloading {
+			advertised.IsDownloading, downloadingRank = true, max(downloadingRank, state.BaseRank)
+		}
 	}
 	if advertised.IsDownloading {
-		advertised.HasBase = needsDelta && !s.now.Before(c.fallbackUntil)
+		if advertised.BaseRank = downloadingRank; s.now.Before(c.fallbackUntil) {
+			advertised.BaseRank = 0
+		}
 	}
 	c.updateCoverage()
 
@@ -81,7 +84,7 @@ func (c *content) updateCoverage() {
 	for index := range covered {
 		var once, twice uint64
 		for _, state := range c.racks {
-			if !state.isScarce && (state.HasBase || !c.needsDelta()) {
+			if !state.isScarce && c.hasBestBase(&state.receiver) {
 				word := state.Pieces.Words()[index] | state.pending.Words()[index]
 				once, twice = once|word, twice|once&word
 			}
@@ -101,11 +104,14 @@ func (d *demand) requestMissingPieces(state *rackContent, acceptsOverdue bool) {
 	}
 }
 
-func (d *demand) needsDelta() bool { return d.advertised.HasBase && d.advertised.IsDownloading }
+// hasBestBase reports whether no downloading rack of the site has a closer delta base than r.
+func (d *demand) hasBestBase(r *receiver) bool {
+	return !d.advertised.IsDownloading || r.BaseRank >= d.advertised.BaseRank
+}
 
 // canUseMoreSources is false for a rack that its own ports limit, or that yields to the racks with the delta base.
 func (s *Scheduler) canUseMoreSources(c *content, state *rackContent) bool {
-	return !s.isCongested(state.rack) && (state.HasBase || !c.needsDelta())
+	return !s.isCongested(state.rack) && c.hasBestBase(&state.receiver)
 }
 
 // checkDemand samples what the racks hold, and widens the search for sources if the site is stalled.

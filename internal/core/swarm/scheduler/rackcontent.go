@@ -81,7 +81,7 @@ func (s *Scheduler) refreshRack(c *content, state *rackContent) {
 		}
 	}
 	slices.SortStableFunc(holders, func(a, b holder) int {
-		return cmp.Or(compareTrueFirst(a.isHealthy(), b.isHealthy()), compareTrueFirst(a.HasBase, b.HasBase))
+		return cmp.Or(compareTrueFirst(a.isHealthy(), b.isHealthy()), cmp.Compare(b.BaseRank, a.BaseRank))
 	})
 	state.hasOrigin = slices.ContainsFunc(seeds, func(h holder) bool { return h.IsOrigin })
 	state.isStale, state.memberCount, state.hasSeed, state.seed = false, len(holders), len(seeds) > 0, nil
@@ -105,14 +105,17 @@ func (s *Scheduler) countImporters(r *rack) int {
 // chooseImporters takes the downloading members that are like the most preferred one.
 // A suspected member imports alone, since it may be unable to share with another.
 func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
-	state.importers, state.HasBase = state.importers[:0], len(holders) > 0 && holders[0].HasBase
+	state.importers, state.BaseRank = state.importers[:0], 0
+	if len(holders) > 0 {
+		state.BaseRank = holders[0].BaseRank
+	}
 	for _, h := range holders {
 		if !h.isResponsive || !h.IsDownloading || h.Pieces.All() || h.member == state.seed {
 			continue
 		}
 		if len(state.importers) == 0 {
-			state.HasBase = h.HasBase
-		} else if !h.isHealthy() || h.HasBase != state.HasBase || len(state.importers) == s.countImporters(state.rack) {
+			state.BaseRank = h.BaseRank
+		} else if !h.isHealthy() || h.BaseRank != state.BaseRank || len(state.importers) == s.countImporters(state.rack) {
 			return
 		}
 		state.importers = append(state.importers, h)
@@ -124,7 +127,7 @@ func (s *Scheduler) chooseSources(c *content, state *rackContent, holders []hold
 	state.sources = state.sources[:0]
 	supplied := c.scratch.ClearAll()
 	for _, h := range holders {
-		isPreferred := h.isHealthy() && h.HasBase == holders[0].HasBase && (len(state.sources) < s.countImporters(state.rack))
+		isPreferred := h.isHealthy() && h.BaseRank == holders[0].BaseRank && (len(state.sources) < s.countImporters(state.rack))
 		if h.isResponsive && (isPreferred || h.member == state.seed || !supplied.IsSuperSet(h.Pieces)) {
 			state.sources = append(state.sources, h)
 			supplied.InPlaceUnion(h.Pieces)

@@ -303,7 +303,7 @@ func (site *remoteSite) advertiseContent(c *content) {
 	}
 	current := c.advertised
 	current.OfferLimit = site.getRequestedCount(c)
-	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.HasBase != current.HasBase || sent.IsOverloaded != current.IsOverloaded {
+	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.IsOverloaded != current.IsOverloaded {
 		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
 	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount {
 		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))

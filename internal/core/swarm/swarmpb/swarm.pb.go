@@ -358,8 +358,8 @@ type Holdings struct {
 	IsDownloading bool `protobuf:"varint,5,opt,name=is_downloading,json=isDownloading,proto3" json:"is_downloading,omitempty"`
 	// Trailing pieces whose hashes the sender does not know yet.
 	UnknownPieceCount uint32 `protobuf:"varint,6,opt,name=unknown_piece_count,json=unknownPieceCount,proto3" json:"unknown_piece_count,omitempty"`
-	// Set with piece_count. The sender can decode and supply the delta form of the pieces.
-	HasBase bool `protobuf:"varint,7,opt,name=has_base,json=hasBase,proto3" json:"has_base,omitempty"`
+	// Set with piece_count. The sender's closest delta base: 0 for none, higher for a closer one.
+	BaseRank uint32 `protobuf:"varint,7,opt,name=base_rank,json=baseRank,proto3" json:"base_rank,omitempty"`
 	// The sender no longer shares the content.
 	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	// Sites only: pieces that the site needs again.
@@ -444,11 +444,11 @@ func (x *Holdings) GetUnknownPieceCount() uint32 {
 	return 0
 }
 
-func (x *Holdings) GetHasBase() bool {
+func (x *Holdings) GetBaseRank() uint32 {
 	if x != nil {
-		return x.HasBase
+		return x.BaseRank
 	}
-	return false
+	return 0
 }
 
 func (x *Holdings) GetIsRemoved() bool {
@@ -1068,7 +1068,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xf2\x02\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xf4\x02\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1077,8 +1077,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12%\n" +
 	"\x0eis_downloading\x18\x05 \x01(\bR\risDownloading\x12.\n" +
-	"\x13unknown_piece_count\x18\x06 \x01(\rR\x11unknownPieceCount\x12\x19\n" +
-	"\bhas_base\x18\a \x01(\bR\ahasBase\x12\x1d\n" +
+	"\x13unknown_piece_count\x18\x06 \x01(\rR\x11unknownPieceCount\x12\x1b\n" +
+	"\tbase_rank\x18\a \x01(\rR\bbaseRank\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\b \x01(\bR\tisRemoved\x12!\n" +
 	"\fremoved_runs\x18\t \x03(\rR\vremovedRuns\x12\x1f\n" +
