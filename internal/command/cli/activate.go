@@ -20,7 +20,13 @@ type activateCommand struct {
 	Server  []string    `env:"RACKSWARM_ACTIVATE_SERVER" help:"Activate only on this server. Repeatable." placeholder:"NAME" scoped:"" sep:"none"`
 	Percent *int        `env:"RACKSWARM_ACTIVATE_PERCENT" help:"Activate only on about this share of the selected servers, 1 to 100." placeholder:"N" scoped:"" single:""`
 
+	rehashFlags
 	rolloutFlags
+}
+
+// rehashFlags are embedded by the commands that select a release.
+type rehashFlags struct {
+	SkipRehash bool `help:"Let servers trust their last verification of the bytes that they already hold, instead of reading them again."`
 }
 
 // Validate is called by kong after it has applied the flags.
@@ -42,7 +48,7 @@ func (c *activateCommand) Validate() error {
 func (c *activateCommand) Run(ctx context.Context, environment *environment) error {
 	selectors := c.listSelectors()
 	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
-		rollout, err := commander.Activate(ctx, string(c.Name), selectors)
+		rollout, err := commander.Activate(ctx, string(c.Name), selectors, c.SkipRehash)
 		if err != nil {
 			return nil, err
 		}

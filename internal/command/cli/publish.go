@@ -29,6 +29,7 @@ type publishCommand struct {
 	UploadRate bitRate     `help:"Cap on the upload to the origin, such as 500Mbit. The caps of the limit command do not cover it." placeholder:"RATE"`
 
 	sourceFlags
+	rehashFlags
 	rolloutFlags
 }
 
@@ -61,7 +62,7 @@ func (c *publishCommand) Validate() error {
 func (c *publishCommand) buildRequest() (request operator.PublishRequest, err error) {
 	request = operator.PublishRequest{
 		Directory: c.Directory, Name: string(c.Name), BaseName: string(c.Base), DeletedPaths: c.Delete,
-		PieceSize: int(c.PieceSize), IsStaged: c.Stage, MaxUploadBitsPerSecond: int64(c.UploadRate),
+		PieceSize: int(c.PieceSize), IsStaged: c.Stage, SkipsRehash: c.SkipRehash, MaxUploadBitsPerSecond: int64(c.UploadRate),
 	}
 	if c.Copies != nil {
 		request.CopyCount = *c.Copies

@@ -10,12 +10,13 @@ import (
 type rollbackCommand struct {
 	Name releaseName `arg:"" help:"Name of an earlier release."`
 
+	rehashFlags
 	rolloutFlags
 }
 
 func (c *rollbackCommand) Run(ctx context.Context, environment *environment) error {
 	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
-		rollout, err := commander.RollBack(ctx, string(c.Name))
+		rollout, err := commander.RollBack(ctx, string(c.Name), c.SkipRehash)
 		if err == nil {
 			fmt.Fprintf(environment.stdout, "Rolled back to release %s.\n", c.Name)
 		}

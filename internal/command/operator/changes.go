@@ -14,6 +14,8 @@ type channelEdit struct {
 	record.Channel
 
 	next *record.State // at the position of the new record
+	// isLapsed reports whether the trackers consider the lease of a publication lapsed. It may be nil.
+	isLapsed func(record.Publication) bool
 }
 
 // editChannel returns the change that applies edit to the channel called name.
@@ -22,60 +24,93 @@ func editChannel(name string, edit func(*channelEdit) error) stateChange {
 		next.ActionChannel = name
 		channel := &channelEdit{Channel: next.GetChannel(name), next: next}
 		err := edit(channel)
-		next.Channels[name] = channel.Channel
+		channel.Uploading, channel.Reservation = nil, nil
+		for _, publication := range channel.Publications {
+			channel.Uploading, channel.Reservation = channel.GetNewestUpload(), &record.Reservation{ReleaseName: publication.ReleaseName, Position: publication.Position}
+		}
+		if next.Channels[name] = channel.Channel; channel.IsEmpty() {
+			delete(next.Channels, name)
+		}
 		return err
 	}
 }
 
-// addReservation ranks a publication after every earlier record.
-func (c *channelEdit) addReservation(releaseName string) {
-	c.next.Action, c.Reservation = record.ActionReserve, &record.Reservation{ReleaseName: releaseName, Position: c.next.Position}
+// addPublication ranks a publication after every earlier record. At the limit, it displaces
+// the one that was renewed least recently.
+func (c *channelEdit) addPublication(releaseName string) {
+	if len(c.Publications) == record.MaxPublicationCount {
+		c.withdrawPublication(slices.MinFunc(c.Publications, func(a, b record.Publication) int { return a.RenewedPosition.Compare(b.RenewedPosition) }).Position)
+	}
+	c.next.Action = record.ActionReserve
+	c.Publications = append(c.Publications, record.Publication{ReleaseName: releaseName, Position: c.next.Position, RenewedPosition: c.next.Position})
 }
 
-// announceUpload lets servers download release before it is committed, unless a
-// publication with a later reservation has announced its own.
-func (c *channelEdit) announceUpload(reservation record.Position, release record.Release) error {
-	if isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged) {
-		return nil
-	}
-	if err := c.checkReservation(reservation, release.Name); err != nil {
-		return err
-	}
-	if c.Uploading == nil || c.Uploading.Position.Compare(reservation) <= 0 {
-		release.Position = reservation
-		c.next.Action, c.Uploading = record.ActionUpload, &release
+// findPublication returns the publication at position, or nil if it has ended.
+func (c *channelEdit) findPublication(position record.Position) *record.Publication {
+	if index := slices.IndexFunc(c.Publications, func(publication record.Publication) bool { return publication.Position == position }); index >= 0 {
+		return &c.Publications[index]
 	}
 	return nil
 }
 
-// withdrawUpload removes what the publication with reservation has left in the channel.
-func (c *channelEdit) withdrawUpload(reservation record.Position) {
-	c.next.Action = record.ActionWithdraw
-	if c.Uploading != nil && c.Uploading.Position == reservation {
-		c.Uploading = nil
-	}
-	if c.Reservation != nil && c.Reservation.Position == reservation {
-		c.Reservation = nil
+// removePublications keeps an empty list nil, as a decoded record has it.
+func (c *channelEdit) removePublications(isRemoved func(record.Publication) bool) {
+	if c.Publications = slices.DeleteFunc(c.Publications, isRemoved); len(c.Publications) == 0 {
+		c.Publications = nil
 	}
 }
 
-// commitRelease makes release active or staged, and supersedes every lower reservation.
-func (c *channelEdit) commitRelease(reservation record.Position, release record.Release, isStaged bool) error {
+// renewPublication restarts the lease of the publication at position.
+func (c *channelEdit) renewPublication(position record.Position, releaseName string) error {
+	publication := c.findPublication(position)
+	if publication == nil {
+		return c.newSupersededError(releaseName)
+	}
+	c.next.Action, publication.RenewedPosition = record.ActionRenew, c.next.Position
+	return nil
+}
+
+// announceUpload lets servers download release before the publication at position commits it.
+func (c *channelEdit) announceUpload(position record.Position, release record.Release) error {
+	c.next.Action = record.ActionUpload
+	switch publication := c.findPublication(position); {
+	case c.isTargetName(release.Name): // commitRelease compares the content.
+	case publication == nil:
+		return c.newSupersededError(release.Name)
+	default:
+		release.Position, release.SelectedPosition = position, position
+		publication.Upload = &release
+	}
+	return nil
+}
+
+// withdrawPublication removes the publication at position, and no other.
+func (c *channelEdit) withdrawPublication(position record.Position) {
+	c.next.Action = record.ActionWithdraw
+	c.removePublications(func(publication record.Publication) bool { return publication.Position == position })
+}
+
+// commitRelease ends the publication at position by making release active or staged.
+func (c *channelEdit) commitRelease(position record.Position, release record.Release, isStaged bool) error {
+	isActive, isPromoted := isNamed(c.Active, release.Name), isNamed(c.Staged, release.Name) && !isStaged
+	isInEffect := isActive || isNamed(c.Staged, release.Name) && isStaged
+	if !isInEffect && c.findPublication(position) == nil {
+		return c.newSupersededError(release.Name)
+	}
 	if err := c.checkName(release, isStaged); err != nil {
 		return err
 	}
-	isInEffect := isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged) && isStaged
-	if err := c.checkReservation(reservation, release.Name); err != nil {
-		if isInEffect {
-			return nil // a later command has published the same release
-		}
-		return err
+	// A repeated command ends no other publication.
+	if isInEffect || isStaged && c.isNameUsed(release.Name) {
+		c.withdrawPublication(position)
+	} else {
+		c.supersedeEarlier(release.Name, position)
 	}
-	c.supersedeReservations(reservation)
+	release.SelectedPosition = position
 	switch {
 	case isInEffect:
-		c.next.Action = record.ActionWithdraw
-	case isSameRelease(&release, c.Staged):
+	case isPromoted:
+		c.selectStaged(position, release.SkipsRehash)
 		c.promoteStaged()
 	case isStaged:
 		release.Position = c.next.Position
@@ -88,75 +123,114 @@ func (c *channelEdit) commitRelease(reservation record.Position, release record.
 	return nil
 }
 
-// checkReservation returns ErrSuperseded if a rollback, or a publication that
-// reserved later, has been committed.
-func (c *channelEdit) checkReservation(reservation record.Position, releaseName string) error {
-	if reservation.Compare(c.MinReservation) >= 0 {
-		return nil
+// supersedeEarlier ends the publication of releaseName at position, and those that rank before it.
+// A command that is repeated while its first attempt is still listed has the rank of that attempt.
+func (c *channelEdit) supersedeEarlier(releaseName string, position record.Position) {
+	c.supersedePublications(slices.IndexFunc(c.Publications, func(publication record.Publication) bool { return publication.ReleaseName == releaseName }))
+	c.removePublications(func(publication record.Publication) bool {
+		return publication.ReleaseName == releaseName && publication.Position.Compare(position) <= 0
+	})
+}
+
+// supersedePublications ends the first count publications. It marks the names of those
+// that were live, so that they stay superseded when their commands are repeated.
+func (c *channelEdit) supersedePublications(count int) {
+	for _, superseded := range slices.Clone(c.Publications[:count]) {
+		isLive := c.isLapsed == nil || !c.isLapsed(superseded)
+		if isLive {
+			c.next.Names = c.next.Names.MarkSuperseded(c.next.ActionChannel, superseded.ReleaseName)
+		}
+		c.removePublications(func(publication record.Publication) bool {
+			return publication.Position == superseded.Position || isLive && publication.ReleaseName == superseded.ReleaseName
+		})
 	}
+}
+
+func (c *channelEdit) newSupersededError(releaseName string) error {
 	return fmt.Errorf("release %q was %w by %s during publication, and is not published", releaseName, ErrSuperseded, describeTarget(c.Channel))
+}
+
+// isTargetName reports whether the active or the staged release is called name.
+func (c *channelEdit) isTargetName(name string) bool {
+	return isNamed(c.Active, name) || isNamed(c.Staged, name)
+}
+
+// isNameUsed reports whether a release called name was ever committed or superseded.
+func (c *channelEdit) isNameUsed(name string) bool {
+	_, isBound := c.next.Names.FindBinding(c.next.ActionChannel, name)
+	return isBound || findRecent(c.Channel, name) != nil
 }
 
 // checkName refuses other content under a known name. It also refuses to activate
 // a superseded release, so that a repeated publish never moves the fleet backwards.
 func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
 	binding, isBound := c.next.Names.FindBinding(c.next.ActionChannel, release.Name)
+	isDifferent := isBound && binding.HasContent() && !binding.Matches(release)
+	if recent := findRecent(c.Channel, release.Name); recent != nil {
+		isDifferent = !isSameRelease(recent, &release)
+	}
 	switch {
-	case !isBound:
+	case isDifferent:
+		return newNameConflictError(release.Name)
+	case isStaged || c.isTargetName(release.Name) || !c.isNameUsed(release.Name) || getTarget(c.Channel) == nil:
 		return nil
-	case !binding.HasDigest(release.ManifestDigest):
-		return fmt.Errorf("release name %q already exists with different content; choose another --name", release.Name)
-	case isStaged || isSameRelease(&release, c.Active) || isSameRelease(&release, c.Staged):
-		return nil
+	case !binding.HasContent():
+		return fmt.Errorf("release %q was %w by %s before it was published; use another --name, or publish --stage and activate",
+			release.Name, ErrSuperseded, describeTarget(c.Channel))
 	default:
 		return fmt.Errorf("release %q is already published and was %w by %s; use rollback to return to it, or publish --stage to distribute it again",
 			release.Name, ErrSuperseded, describeTarget(c.Channel))
 	}
 }
 
-// supersedeReservations ends the publications whose reservations are at or below position.
-func (c *channelEdit) supersedeReservations(position record.Position) {
-	c.MinReservation = position
-	if c.Uploading != nil && c.Uploading.Position.Compare(position) <= 0 {
-		c.Uploading = nil
-	}
-	if c.Reservation != nil && c.Reservation.Position.Compare(position) <= 0 {
-		c.Reservation = nil
-	}
+func newNameConflictError(name string) error {
+	return fmt.Errorf("release name %q already exists with different content; choose another --name", name)
 }
 
 // rollBackTo activates release at a new position, even if it is active: that
 // recalls the canaries, and ends every running publication.
-func (c *channelEdit) rollBackTo(release record.Release) error {
+func (c *channelEdit) rollBackTo(release record.Release, skipsRehash bool) error {
 	if isSameRelease(&release, c.Staged) {
 		return fmt.Errorf("release %q is staged; use activate to switch to it", release.Name)
 	}
 	c.next.Action, release.IsRollback = record.ActionRollback, true
-	c.supersedeReservations(c.next.Position)
+	release.SelectedPosition, release.SkipsRehash = c.next.Position, skipsRehash
+	c.supersedePublications(len(c.Publications))
 	c.replaceActive(release)
 	return nil
 }
 
 // activateStaged activates the staged release where selectors match, or
 // everywhere if there are none.
-func (c *channelEdit) activateStaged(name string, selectors []record.Selector) error {
+func (c *channelEdit) activateStaged(name string, selectors []record.Selector, skipsRehash bool) error {
 	c.next.Action = record.ActionActivate
 	switch {
-	case c.Active != nil && c.Active.Name == name:
+	case isNamed(c.Active, name):
 	case c.Staged == nil:
 		return fmt.Errorf("cannot activate release %q: no release is staged; use publish --stage, or rollback for an earlier release", name)
 	case c.Staged.Name != name:
 		return fmt.Errorf("cannot activate release %q: the staged release is %q", name, c.Staged.Name)
 	case len(selectors) == 0:
+		c.selectStaged(c.next.Position, skipsRehash)
 		c.promoteStaged()
 	default:
 		for _, selector := range selectors {
 			if !slices.Contains(c.Canaries, selector) {
 				c.Canaries = append(c.Canaries, selector)
+				c.selectStaged(c.next.Position, skipsRehash)
 			}
 		}
 	}
 	return nil
+}
+
+// selectStaged records that the command which began at position selects the staged release.
+func (c *channelEdit) selectStaged(position record.Position, skipsRehash bool) {
+	for _, release := range []*record.Release{c.Staged, findRecent(c.Channel, c.Staged.Name)} {
+		if release != nil {
+			release.SelectedPosition, release.SkipsRehash = position, skipsRehash
+		}
+	}
 }
 
 // clearHalt makes the servers disregard the activations that have failed so far.
@@ -201,8 +275,13 @@ func findRecent(channel record.Channel, name string) *record.Release {
 	return nil
 }
 
+func isNamed(release *record.Release, name string) bool {
+	return release != nil && release.Name == name
+}
+
+// isSameRelease reports whether a and b have the same name and files, however those are cut.
 func isSameRelease(a, b *record.Release) bool {
-	return a != nil && b != nil && a.Name == b.Name && a.ManifestDigest == b.ManifestDigest
+	return a != nil && isNamed(b, a.Name) && (a.ManifestDigest == b.ManifestDigest || a.Fingerprint != 0 && a.Fingerprint == b.Fingerprint)
 }
 
 // getTarget returns the staged release, or else the active release, or nil.

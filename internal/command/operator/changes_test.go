@@ -47,7 +47,7 @@ func (p modelPublication) commitRelease(channel *channelEdit) error {
 
 func (m *fleetModel) startPublication(name string, isStaged bool) modelPublication {
 	_ = m.applyChange(func(channel *channelEdit) error {
-		channel.addReservation(name)
+		channel.addPublication(name)
 		return nil
 	})
 	return modelPublication{reservation: m.state.Position, release: newRelease(name), isStaged: isStaged}
@@ -66,11 +66,11 @@ func (m *fleetModel) announceRelease(t *testing.T, name string) modelPublication
 }
 
 func (m *fleetModel) rollBackTo(name string) error {
-	return m.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(newRelease(name)) })
+	return m.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(newRelease(name), false) })
 }
 
 func (m *fleetModel) activateRelease(name string, selectors ...record.Selector) error {
-	return m.applyChange(func(channel *channelEdit) error { return channel.activateStaged(name, selectors) })
+	return m.applyChange(func(channel *channelEdit) error { return channel.activateStaged(name, selectors, false) })
 }
 
 func TestSlowPublicationYieldsToUrgentFix(t *testing.T) {
@@ -92,10 +92,10 @@ func TestPublicationsMayFinishInStartingOrder(t *testing.T) {
 	var model fleetModel
 	first, second := model.announceRelease(t, "first"), model.announceRelease(t, "second")
 	require.NoError(t, model.applyChange(first.commitRelease), "the second upload may be abandoned, so it must not block the first")
-	require.Equal(t, "second", model.getChannel().Uploading.Name)
+	require.Equal(t, "second", model.getChannel().GetNewestUpload().Name)
 	require.NoError(t, model.applyChange(second.commitRelease))
 	require.Equal(t, "second", model.getChannel().Active.Name)
-	require.Nil(t, model.getChannel().Uploading)
+	require.Nil(t, model.getChannel().GetNewestUpload())
 }
 
 func TestRollbackSupersedesRunningPublication(t *testing.T) {
@@ -174,12 +174,12 @@ func TestInterleavedCommandsAreIdempotentAndOrdered(t *testing.T) {
 			"commit":   func(t *rapid.T) { applyTwice(t, rapid.SampledFrom(publications).Draw(t, "publication").commitRelease) },
 			"rollback": func(t *rapid.T) {
 				release := newRelease(names.Draw(t, "name"))
-				_ = model.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(release) })
+				_ = model.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(release, false) })
 			},
 			"activate": func(t *rapid.T) {
 				name := names.Draw(t, "name")
 				selectors := rapid.SampledFrom([][]record.Selector{nil, {{Percent: 10}}}).Draw(t, "selectors")
-				applyTwice(t, func(channel *channelEdit) error { return channel.activateStaged(name, selectors) })
+				applyTwice(t, func(channel *channelEdit) error { return channel.activateStaged(name, selectors, false) })
 			},
 			"": func(t *rapid.T) {
 				state := model.getChannel()

@@ -28,10 +28,10 @@ func (o *Operator) ClearHalt(ctx context.Context) (*Rollout, error) {
 
 // Activate switches the servers that match a selector, or every server if there
 // is no selector, to the staged release called name.
-func (o *Operator) Activate(ctx context.Context, name string, selectors []record.Selector) (*Rollout, error) {
+func (o *Operator) Activate(ctx context.Context, name string, selectors []record.Selector, skipsRehash bool) (*Rollout, error) {
 	checkSelectors := sync.OnceValue(func() error { return o.checkSelectors(ctx, selectors) })
 	newest, err := o.changeRollout(ctx, func(channel *channelEdit) error {
-		return cmp.Or(checkSelectors(), channel.activateStaged(name, selectors))
+		return cmp.Or(checkSelectors(), channel.activateStaged(name, selectors, skipsRehash))
 	})
 	if err != nil {
 		return nil, err
@@ -90,7 +90,7 @@ func (o *Operator) GetLimits(ctx context.Context) (record.Limits, error) {
 		return record.Limits{}, err
 	}
 	if head.GroupProblem != "" {
-		o.progress.printLinef("Warning: the limits may be stale: %s.", fleetstatus.EscapeText(head.GroupProblem))
+		o.progress.warnf("the limits may be stale: %s", head.GroupProblem)
 	}
 	return head.Newest.GetState().Limits, nil
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -51,7 +52,7 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 	if err := connection.Wait(); err != nil {
 		return err
 	}
-	p.start = start.GetState()
+	p.start, p.baseRelease = start.GetState(), base
 	history := p.listHistory(base)
 	if err := p.fetchInventory(ctx, start, history); err != nil {
 		return err
@@ -146,7 +147,7 @@ func (p *publisher) selectPieceSize() int {
 		return 0 // The cuts are copied from the manifest.
 	}
 	if binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name); isBound {
-		return binding.PieceSize
+		return cmp.Or(binding.GetPieceSize(), p.request.PieceSize)
 	}
 	if p.inventory.NamedRelease != nil {
 		return p.inventory.NamedRelease.PieceSize

@@ -3,6 +3,7 @@ package operator
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type progressPrinter struct {
 	mutex      sync.Mutex
 	writer     io.Writer
 	isTerminal bool
+	warnings   []string
 }
 
 func newProgressPrinter(writer io.Writer) *progressPrinter {
@@ -32,6 +34,27 @@ func newProgressPrinter(writer io.Writer) *progressPrinter {
 func (p *progressPrinter) printLinef(format string, args ...any) {
 	p.eraseStatus()
 	p.writeText(fleetstatus.EscapeText(fmt.Sprintf(format, args...)) + "\n")
+}
+
+// warnf writes a warning as a permanent line, and keeps it for ListWarnings.
+func (p *progressPrinter) warnf(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	p.mutex.Lock()
+	isRepeated := slices.Contains(p.warnings, text)
+	if !isRepeated {
+		p.warnings = append(p.warnings, text)
+	}
+	p.mutex.Unlock()
+	if !isRepeated {
+		p.printLinef("Warning: %s.", text)
+	}
+}
+
+// ListWarnings returns the distinct warnings that the Operator has printed.
+func (o *Operator) ListWarnings() []string {
+	o.progress.mutex.Lock()
+	defer o.progress.mutex.Unlock()
+	return slices.Clone(o.progress.warnings)
 }
 
 // showStatus shows the result of describe, unless it is empty, until stop is called.

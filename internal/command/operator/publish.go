@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -26,6 +25,7 @@ type PublishRequest struct {
 	DeletedPaths []string
 	PieceSize    int  // in bytes; 0 selects one
 	IsStaged     bool // distribute the release without activating it
+	SkipsRehash  bool // see record.Release.SkipsRehash
 	// CopyCount is the number of machines that Publication.WaitForCopies waits for. Zero
 	// selects 2, or 1 while the fleet knows no second node for the channel.
 	CopyCount int
@@ -63,8 +63,9 @@ type publisher struct {
 	connector *originConnector
 
 	// Set by prepareSource.
-	reservation *reservation // nil in a dry run
-	start       record.State // the newest state at the reservation
+	reservation *reservation    // nil in a dry run
+	start       record.State    // the newest state at the reservation
+	baseRelease *record.Release // nil without PublishRequest.BaseName
 	inventory   *upload.Inventory
 	source      *chunking.Source
 	transfer    *upload.Transfer
@@ -162,7 +163,7 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
 		fleetstatus.FormatCount(len(p.manifest.Files), "file"), fleetstatus.FormatSize(p.source.ListedBytes), hashTime.Round(time.Millisecond))
 	if named := p.inventory.NamedRelease; named != nil && named.ManifestDigest != p.release.ManifestDigest {
-		return fmt.Errorf("release name %q already exists with different content; choose another --name", named.Name)
+		return newNameConflictError(named.Name)
 	}
 	return p.operator.readChannel(p.start).checkName(p.release, p.request.IsStaged)
 }
@@ -171,7 +172,7 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 func (p *publisher) describeRelease(document []byte) record.Release {
 	release := record.Release{
 		Name: p.request.Name, ManifestDigest: manifest.ComputeDigest(document), ManifestSize: int64(len(document)),
-		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize,
+		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize, SkipsRehash: p.request.SkipsRehash,
 	}
 	// Content that is published again is not its own base.
 	if plan := p.getDeltaPlan(); plan.BaseDigest != release.ManifestDigest {

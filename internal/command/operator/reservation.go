@@ -24,7 +24,7 @@ type reservation struct {
 // reserveOrder commits a reservation. A publication calls it before it reads its source.
 func (o *Operator) reserveOrder(ctx context.Context, releaseName string) (*reservation, error) {
 	committed, err := o.changeChannel(ctx, func(channel *channelEdit) error {
-		channel.addReservation(releaseName)
+		channel.addPublication(releaseName)
 		return nil
 	})
 	if err != nil {
@@ -42,7 +42,7 @@ func (r *reservation) announceUpload(ctx context.Context, release record.Release
 // withdrawUpload stops the download of a publication that has failed.
 func (r *reservation) withdrawUpload(ctx context.Context) error {
 	_, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error {
-		channel.withdrawUpload(r.committed.State.Position)
+		channel.withdrawPublication(r.committed.State.Position)
 		return nil
 	})
 	return err
@@ -65,6 +65,7 @@ func (r *reservation) commitRelease(ctx context.Context, release record.Release,
 // watchSupersession returns ErrSuperseded once commitRelease is certain to, or nil
 // when ctx ends. It outlasts an outage of the trackers.
 func (r *reservation) watchSupersession(ctx context.Context) error {
+	renewedAt := time.Now()
 	for wakeup.Sleep(ctx, supersessionCheckInterval) {
 		head, err := r.operator.trackers.GetHead(ctx)
 		if err != nil {
@@ -74,8 +75,16 @@ func (r *reservation) watchSupersession(ctx context.Context) error {
 		if target := getTarget(channel.Channel); target != nil && target.Name == r.releaseName {
 			continue // commitRelease compares the content
 		}
-		if err := channel.checkReservation(r.committed.State.Position, r.releaseName); err != nil {
-			return err
+		if channel.findPublication(r.committed.State.Position) == nil && record.ComparePositions(head.Newest, r.committed) > 0 {
+			return channel.newSupersededError(r.releaseName)
+		}
+		if time.Since(renewedAt) > record.LeaseDuration/3 {
+			startTime := time.Now()
+			if _, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error {
+				return channel.renewPublication(r.committed.State.Position, r.releaseName)
+			}); err == nil {
+				renewedAt = startTime
+			}
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ func TestReservationThatNeverCommitsBlocksNothing(t *testing.T) {
 	running := model.startPublication("v1", false)
 	model.announceRelease(t, "abandoned")
 	require.NoError(t, model.applyChange(running.announceUpload))
-	require.Equal(t, "abandoned", model.getChannel().Uploading.Name, "the later reservation keeps the links")
+	require.Len(t, model.getChannel().ListUploads(), 2)
 	require.NoError(t, model.applyChange(running.commitRelease))
 	require.Equal(t, "v1", model.getChannel().Active.Name)
 }
@@ -26,7 +26,10 @@ func TestReservationIsSupersededOnlyInItsChannel(t *testing.T) {
 	other.Position.Sequence++
 	altered := newRelease("v1")
 	altered.ManifestDigest[0]++
-	require.NoError(t, editChannel("diarization", func(channel *channelEdit) error { return channel.commitRelease(other.Position, altered, false) })(&other))
+	require.NoError(t, editChannel("diarization", func(channel *channelEdit) error {
+		channel.addPublication("v1")
+		return channel.commitRelease(other.Position, altered, false)
+	})(&other))
 	model.state = other
 	require.NoError(t, model.applyChange(running.commitRelease))
 	require.Equal(t, []string{record.DefaultChannel, "diarization"}, model.state.ListChannelNames())

@@ -21,7 +21,7 @@ const (
 
 // RollBack makes the earlier release called name active again, and supersedes every
 // running publication. It needs no origin, but some node that holds the release.
-func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) {
+func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) (*Rollout, error) {
 	// The first snapshot is read while the trackers are asked for the newest record.
 	var prefetch sync.WaitGroup
 	defer prefetch.Wait()
@@ -42,7 +42,7 @@ func (o *Operator) RollBack(ctx context.Context, name string) (*Rollout, error) 
 			}
 			heldRelease = release
 		}
-		return channel.rollBackTo(*release)
+		return channel.rollBackTo(*release, skipsRehash)
 	})
 	if err != nil {
 		return nil, err

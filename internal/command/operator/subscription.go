@@ -23,6 +23,6 @@ func describeChannelMismatch(snapshot *fleetstatus.Snapshot, channel string) str
 // warnOfChannelMismatch does not fail, since a release may be published before its servers subscribe.
 func warnOfChannelMismatch(printer *progressPrinter, snapshot *fleetstatus.Snapshot, channel string) {
 	if mismatch := describeChannelMismatch(snapshot, channel); mismatch != "" {
-		printer.printLinef("Warning: %s.", mismatch)
+		printer.warnf("%s", mismatch)
 	}
 }

@@ -14,14 +14,17 @@ const DefaultChannel = "default"
 
 // The actions that concern one channel.
 const (
-	ActionReserve   Action = "reserve"
-	ActionWithdraw  Action = "withdraw"
-	ActionUpload    Action = "upload"
-	ActionStage     Action = "stage"
-	ActionPublish   Action = "publish"
-	ActionActivate  Action = "activate"
-	ActionRollback  Action = "rollback"
-	ActionClearHalt Action = "clear-halt"
+	ActionReserve       Action = "reserve"
+	ActionRenew         Action = "renew"
+	ActionWithdraw      Action = "withdraw"
+	ActionUpload        Action = "upload"
+	ActionStage         Action = "stage"
+	ActionPublish       Action = "publish"
+	ActionActivate      Action = "activate"
+	ActionRollback      Action = "rollback"
+	ActionClearHalt     Action = "clear-halt"
+	ActionRetryHook     Action = "retry-hook"
+	ActionRemoveChannel Action = "remove-channel"
 )
 
 // Reservation is the rank of a publication in the order of its channel.
@@ -38,8 +41,9 @@ type Channel struct {
 	// Staged is durable at the origin, and activated only where Canaries match.
 	Staged   *Release
 	Canaries []Selector
-	// Uploading is provisional: servers may download it but never activate it.
-	// Its Position is that of its publication's reservation.
+	// Publications are those that may still commit, in ascending order of Position.
+	Publications []Publication
+	// Uploading mirrors GetNewestUpload, until every caller uses that.
 	Uploading *Release
 	// Recent holds the last MaxRecentCount releases, newest first.
 	Recent []Release
@@ -52,6 +56,10 @@ type Channel struct {
 	// HaltClearedPosition is the position of the last record of ActionClearHalt. A failed
 	// activation that began under a lower record no longer counts towards a halt.
 	HaltClearedPosition Position
+	// HookRetryPosition is the position of the last record of ActionRetryHook. A server whose hook failed
+	// under a lower record runs it again if one of HookRetrySelectors matches, or if there are none.
+	HookRetryPosition  Position
+	HookRetrySelectors []Selector
 }
 
 // SelectRelease returns the release that member should have active, or nil.
@@ -62,14 +70,18 @@ func (c Channel) SelectRelease(member topology.Member) *Release {
 	return c.Active
 }
 
-// ListReleases returns the active, staged and uploading release, where they exist.
+// ListReleases returns the active and the staged release, where they exist, and then the uploads.
 func (c Channel) ListReleases() []*Release {
-	return slices.DeleteFunc([]*Release{c.Active, c.Staged, c.Uploading}, func(release *Release) bool { return release == nil })
+	return slices.DeleteFunc(append([]*Release{c.Active, c.Staged}, c.ListUploads()...), func(release *Release) bool { return release == nil })
 }
 
 func (c Channel) clone() Channel {
 	c.Active, c.Staged, c.Uploading = clonePointer(c.Active), clonePointer(c.Staged), clonePointer(c.Uploading)
 	c.Canaries, c.Recent, c.Reservation = slices.Clone(c.Canaries), slices.Clone(c.Recent), clonePointer(c.Reservation)
+	c.Publications, c.HookRetrySelectors = slices.Clone(c.Publications), slices.Clone(c.HookRetrySelectors)
+	for index := range c.Publications {
+		c.Publications[index].Upload = clonePointer(c.Publications[index].Upload)
+	}
 	return c
 }
 
@@ -88,16 +100,21 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 		Uploading:           EncodeRelease(channel.Uploading),
 		MinReservation:      EncodePosition(channel.MinReservation),
 		HaltClearedPosition: EncodePosition(channel.HaltClearedPosition),
+		Canaries:            encodeSelectors(channel.Canaries),
+		HookRetryPosition:   EncodePosition(channel.HookRetryPosition),
+		HookRetrySelectors:  encodeSelectors(channel.HookRetrySelectors),
 	}
-	for _, canary := range channel.Canaries {
-		message.Canaries = append(message.Canaries,
-			&recordpb.Selector{Site: canary.Site, Rack: canary.Rack, Server: canary.Server, Percent: int32(canary.Percent)})
+	for _, publication := range channel.Publications {
+		message.Publications = append(message.Publications, &recordpb.Publication{
+			ReleaseName: publication.ReleaseName, Upload: EncodeRelease(publication.Upload),
+			Position: EncodePosition(publication.Position), RenewedPosition: EncodePosition(publication.RenewedPosition),
+		})
 	}
 	for _, release := range channel.Recent {
 		message.Recent = append(message.Recent, EncodeRelease(&release))
 	}
 	if reservation := channel.Reservation; reservation != nil {
-		message.Reservation = &recordpb.Reservation{ReleaseName: reservation.ReleaseName, Position: EncodePosition(reservation.Position)}
+		message.Reservation = &recordpb.Publication{ReleaseName: reservation.ReleaseName, Position: EncodePosition(reservation.Position)}
 	}
 	return message
 }
@@ -115,10 +132,15 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 		Uploading:           decodeRelease(message.GetUploading()),
 		MinReservation:      DecodePosition(message.GetMinReservation()),
 		HaltClearedPosition: DecodePosition(message.GetHaltClearedPosition()),
+		Canaries:            decodeSelectors(message.GetCanaries()),
+		HookRetryPosition:   DecodePosition(message.GetHookRetryPosition()),
+		HookRetrySelectors:  decodeSelectors(message.GetHookRetrySelectors()),
 	}
-	for _, canary := range message.GetCanaries() {
-		channel.Canaries = append(channel.Canaries,
-			Selector{Site: canary.GetSite(), Rack: canary.GetRack(), Server: canary.GetServer(), Percent: int(canary.GetPercent())})
+	for _, publication := range message.GetPublications() {
+		channel.Publications = append(channel.Publications, Publication{
+			ReleaseName: publication.GetReleaseName(), Upload: decodeRelease(publication.GetUpload()),
+			Position: DecodePosition(publication.GetPosition()), RenewedPosition: DecodePosition(publication.GetRenewedPosition()),
+		})
 	}
 	for _, encoded := range message.GetRecent() {
 		if release := decodeRelease(encoded); release != nil {
@@ -137,6 +159,12 @@ func (c Channel) validate(recordPosition Position) error {
 		return fmt.Errorf("%d recent releases exceed the limit of %d", len(c.Recent), MaxRecentCount)
 	case len(c.Canaries) > MaxCanaryCount:
 		return fmt.Errorf("%d canary selectors exceed the limit of %d", len(c.Canaries), MaxCanaryCount)
+	case len(c.HookRetrySelectors) > MaxCanaryCount:
+		return fmt.Errorf("%d selectors of a hook retry exceed the limit of %d", len(c.HookRetrySelectors), MaxCanaryCount)
+	case len(c.Publications) > MaxPublicationCount:
+		return fmt.Errorf("%d publications exceed the limit of %d", len(c.Publications), MaxPublicationCount)
+	case c.HookRetryPosition.Compare(recordPosition) > 0:
+		return fmt.Errorf("hook retry %s is above its record's position %s", c.HookRetryPosition, recordPosition)
 	case c.Active != nil && c.Active.IsDraft, c.Staged != nil && c.Staged.IsDraft:
 		return errors.New("the active or the staged release is a draft")
 	case c.MinReservation.Compare(recordPosition) > 0 || c.HaltClearedPosition.Compare(recordPosition) > 0:
@@ -146,8 +174,11 @@ func (c Channel) validate(recordPosition Position) error {
 	for _, release := range c.Recent {
 		problems = append(problems, release.validate(recordPosition))
 	}
-	for _, canary := range c.Canaries {
-		problems = append(problems, canary.validate())
+	for _, selector := range slices.Concat(c.Canaries, c.HookRetrySelectors) {
+		problems = append(problems, selector.validate())
+	}
+	for _, publication := range c.Publications {
+		problems = append(problems, publication.validate(recordPosition))
 	}
 	if c.Reservation != nil {
 		problems = append(problems, ValidateReleaseName(c.Reservation.ReleaseName))

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 
 	"rackswarm/internal/format/manifest"
@@ -22,25 +23,46 @@ type Release struct {
 	IsRollback bool
 	// IsDraft is set if ManifestDigest and ManifestSize name a draft, which only Channel.Uploading may do.
 	IsDraft bool
-	Delta   Delta
+	// DraftDigest is that of the draft under which a committed release's content was
+	// announced, or zero if there was none.
+	DraftDigest manifest.Digest
+	// SelectedPosition is that of the first record of the last command that selected the release.
+	// Before it switches, a server rereads the pieces that it last verified before it
+	// stored that record, unless SkipsRehash is set.
+	SelectedPosition Position
+	SkipsRehash      bool
+	// Fingerprint is a checksum of the files that does not depend on their cuts, or zero if it is unknown.
+	Fingerprint uint64
+	Delta       Delta
 }
+
+// GetID returns the digest of the first document that a record named for the content: its draft, or else
+// its manifest. It names the release's directory and swarm content, and the commit does not change it.
+func (r *Release) GetID() manifest.Digest { return cmp.Or(r.DraftDigest, r.ManifestDigest) }
 
 // EncodeRelease converts release, which may be nil, for use in a protobuf message.
 func EncodeRelease(release *Release) *recordpb.Release {
 	if release == nil {
 		return nil
 	}
-	return &recordpb.Release{
-		Name:           release.Name,
-		ManifestDigest: release.ManifestDigest[:],
-		ManifestSize:   release.ManifestSize,
-		SizeBytes:      release.SizeBytes,
-		PieceSize:      int32(release.PieceSize),
-		Position:       EncodePosition(release.Position),
-		IsRollback:     release.IsRollback,
-		IsDraft:        release.IsDraft,
-		Delta:          encodeDelta(release.Delta),
+	message := &recordpb.Release{
+		Name:             release.Name,
+		ManifestDigest:   release.ManifestDigest[:],
+		ManifestSize:     release.ManifestSize,
+		SizeBytes:        release.SizeBytes,
+		PieceSize:        int32(release.PieceSize),
+		Position:         EncodePosition(release.Position),
+		IsRollback:       release.IsRollback,
+		IsDraft:          release.IsDraft,
+		SelectedPosition: EncodePosition(release.SelectedPosition),
+		SkipsRehash:      release.SkipsRehash,
+		Fingerprint:      release.Fingerprint,
+		Delta:            encodeDelta(release.Delta),
 	}
+	if release.DraftDigest != (manifest.Digest{}) {
+		message.DraftDigest = release.DraftDigest[:]
+	}
+	return message
 }
 
 // DecodeRelease is the inverse of EncodeRelease.
@@ -48,25 +70,36 @@ func DecodeRelease(message *recordpb.Release) (*Release, error) {
 	if message == nil {
 		return nil, nil
 	}
-	digest := message.GetManifestDigest()
-	if len(digest) != len(manifest.Digest{}) {
-		return nil, fmt.Errorf("release %q has a manifest digest of %d bytes, expected %d", message.GetName(), len(digest), len(manifest.Digest{}))
-	}
-	delta, err := decodeDelta(message.GetDelta())
-	if err != nil {
+	manifestDigest, manifestErr := decodeOptionalDigest("manifest", message.GetManifestDigest())
+	draftDigest, draftErr := decodeOptionalDigest("draft", message.GetDraftDigest())
+	delta, deltaErr := decodeDelta(message.GetDelta())
+	if err := cmp.Or(manifestErr, draftErr, deltaErr); err != nil {
 		return nil, fmt.Errorf("release %q: %w", message.GetName(), err)
 	}
 	return &Release{
-		Name:           message.GetName(),
-		ManifestDigest: manifest.Digest(digest),
-		ManifestSize:   message.GetManifestSize(),
-		SizeBytes:      message.GetSizeBytes(),
-		PieceSize:      int(message.GetPieceSize()),
-		Position:       DecodePosition(message.GetPosition()),
-		IsRollback:     message.GetIsRollback(),
-		IsDraft:        message.GetIsDraft(),
-		Delta:          delta,
+		Name:             message.GetName(),
+		ManifestDigest:   manifestDigest,
+		ManifestSize:     message.GetManifestSize(),
+		SizeBytes:        message.GetSizeBytes(),
+		PieceSize:        int(message.GetPieceSize()),
+		Position:         DecodePosition(message.GetPosition()),
+		IsRollback:       message.GetIsRollback(),
+		IsDraft:          message.GetIsDraft(),
+		DraftDigest:      draftDigest,
+		SelectedPosition: DecodePosition(message.GetSelectedPosition()),
+		SkipsRehash:      message.GetSkipsRehash(),
+		Fingerprint:      message.GetFingerprint(),
+		Delta:            delta,
 	}, nil
+}
+
+// decodeOptionalDigest returns the zero digest if encoded is empty.
+func decodeOptionalDigest(field string, encoded []byte) (digest manifest.Digest, err error) {
+	if len(encoded) != 0 && len(encoded) != len(digest) {
+		return digest, fmt.Errorf("%s digest of %d bytes, expected %d", field, len(encoded), len(digest))
+	}
+	copy(digest[:], encoded)
+	return digest, nil
 }
 
 // validate accepts a nil release.
@@ -78,8 +111,8 @@ func (r *Release) validate(recordPosition Position) error {
 		return fmt.Errorf("release %q has a manifest of %d bytes, expected 1 to %d", r.Name, r.ManifestSize, manifest.MaxEncodedSize)
 	case r.SizeBytes < 0 || r.PieceSize < 0 || r.PieceSize > manifest.MaxPieceSize:
 		return fmt.Errorf("release %q has invalid size %d or piece size %d", r.Name, r.SizeBytes, r.PieceSize)
-	case r.Delta != Delta{} && (r.Delta.MapSize <= 0 || r.Delta.MapSize > MaxDeltaMapSize):
-		return fmt.Errorf("release %q has a delta map of %d bytes, expected 1 to %d", r.Name, r.Delta.MapSize, MaxDeltaMapSize)
+	case r.SelectedPosition.Compare(recordPosition) > 0:
+		return fmt.Errorf("release %q was selected at position %s, above its record's position %s", r.Name, r.SelectedPosition, recordPosition)
 	case r.Position.Compare(recordPosition) > 0:
 		// Otherwise a stolen key could activate a release that no later one can follow.
 		return fmt.Errorf("release %q has position %s, above its record's position %s", r.Name, r.Position, recordPosition)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"rackswarm/internal/format/record/recordpb"
 	"rackswarm/internal/format/topology"
 )
 
@@ -29,6 +30,20 @@ func (s Selector) Matches(member topology.Member) bool {
 func computePercentile(serverName string) int {
 	digest := sha256.Sum256([]byte(serverName))
 	return int(binary.BigEndian.Uint64(digest[:]) % 100)
+}
+
+func encodeSelectors(selectors []Selector) (messages []*recordpb.Selector) {
+	for _, selector := range selectors {
+		messages = append(messages, &recordpb.Selector{Site: selector.Site, Rack: selector.Rack, Server: selector.Server, Percent: int32(selector.Percent)})
+	}
+	return messages
+}
+
+func decodeSelectors(messages []*recordpb.Selector) (selectors []Selector) {
+	for _, message := range messages {
+		selectors = append(selectors, Selector{Site: message.GetSite(), Rack: message.GetRack(), Server: message.GetServer(), Percent: int(message.GetPercent())})
+	}
+	return selectors
 }
 
 func (s Selector) validate() error {

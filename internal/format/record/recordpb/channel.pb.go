@@ -35,8 +35,16 @@ type Release struct {
 	// That record is a rollback.
 	IsRollback bool `protobuf:"varint,7,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	// The manifest fields name a draft. Only in Channel.uploading.
-	IsDraft       bool   `protobuf:"varint,8,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
-	Delta         *Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
+	IsDraft bool   `protobuf:"varint,8,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
+	Delta   *Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
+	// SHA-256 of the encoded draft under which the release was announced, if it was.
+	DraftDigest []byte `protobuf:"bytes,10,opt,name=draft_digest,json=draftDigest,proto3" json:"draft_digest,omitempty"`
+	// Position of the first record of the last command that selected the release.
+	SelectedPosition *Position `protobuf:"bytes,11,opt,name=selected_position,json=selectedPosition,proto3" json:"selected_position,omitempty"`
+	// That command had --skip-rehash.
+	SkipsRehash bool `protobuf:"varint,12,opt,name=skips_rehash,json=skipsRehash,proto3" json:"skips_rehash,omitempty"`
+	// Checksum of the files that does not depend on their cuts, or zero.
+	Fingerprint   uint64 `protobuf:"fixed64,13,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +142,34 @@ func (x *Release) GetDelta() *Delta {
 	return nil
 }
 
+func (x *Release) GetDraftDigest() []byte {
+	if x != nil {
+		return x.DraftDigest
+	}
+	return nil
+}
+
+func (x *Release) GetSelectedPosition() *Position {
+	if x != nil {
+		return x.SelectedPosition
+	}
+	return nil
+}
+
+func (x *Release) GetSkipsRehash() bool {
+	if x != nil {
+		return x.SkipsRehash
+	}
+	return false
+}
+
+func (x *Release) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 // Selector matches the servers that satisfy every field that is set.
 type Selector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -203,29 +239,34 @@ func (x *Selector) GetPercent() int32 {
 	return 0
 }
 
-// Reservation is the rank of a publication in the order of its channel.
-type Reservation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReleaseName   string                 `protobuf:"bytes,1,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
-	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+// Publication is the lease of a running publish command.
+type Publication struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReleaseName string                 `protobuf:"bytes,1,opt,name=release_name,json=releaseName,proto3" json:"release_name,omitempty"`
+	// Position of the record that the command wrote before it read its source.
+	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Position of the last record that renewed the lease.
+	RenewedPosition *Position `protobuf:"bytes,3,opt,name=renewed_position,json=renewedPosition,proto3" json:"renewed_position,omitempty"`
+	// Absent until the command announces its upload.
+	Upload        *Release `protobuf:"bytes,4,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reservation) Reset() {
-	*x = Reservation{}
+func (x *Publication) Reset() {
+	*x = Publication{}
 	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reservation) String() string {
+func (x *Publication) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reservation) ProtoMessage() {}
+func (*Publication) ProtoMessage() {}
 
-func (x *Reservation) ProtoReflect() protoreflect.Message {
+func (x *Publication) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_format_record_recordpb_channel_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -237,21 +278,35 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
-func (*Reservation) Descriptor() ([]byte, []int) {
+// Deprecated: Use Publication.ProtoReflect.Descriptor instead.
+func (*Publication) Descriptor() ([]byte, []int) {
 	return file_internal_format_record_recordpb_channel_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Reservation) GetReleaseName() string {
+func (x *Publication) GetReleaseName() string {
 	if x != nil {
 		return x.ReleaseName
 	}
 	return ""
 }
 
-func (x *Reservation) GetPosition() *Position {
+func (x *Publication) GetPosition() *Position {
 	if x != nil {
 		return x.Position
+	}
+	return nil
+}
+
+func (x *Publication) GetRenewedPosition() *Position {
+	if x != nil {
+		return x.RenewedPosition
+	}
+	return nil
+}
+
+func (x *Publication) GetUpload() *Release {
+	if x != nil {
+		return x.Upload
 	}
 	return nil
 }
@@ -265,11 +320,15 @@ type Channel struct {
 	Canaries            []*Selector            `protobuf:"bytes,4,rep,name=canaries,proto3" json:"canaries,omitempty"`
 	Uploading           *Release               `protobuf:"bytes,5,opt,name=uploading,proto3" json:"uploading,omitempty"`
 	Recent              []*Release             `protobuf:"bytes,6,rep,name=recent,proto3" json:"recent,omitempty"`
-	Reservation         *Reservation           `protobuf:"bytes,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Reservation         *Publication           `protobuf:"bytes,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	MinReservation      *Position              `protobuf:"bytes,8,opt,name=min_reservation,json=minReservation,proto3" json:"min_reservation,omitempty"`
 	HaltClearedPosition *Position              `protobuf:"bytes,9,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In ascending order of position.
+	Publications       []*Publication `protobuf:"bytes,10,rep,name=publications,proto3" json:"publications,omitempty"`
+	HookRetryPosition  *Position      `protobuf:"bytes,11,opt,name=hook_retry_position,json=hookRetryPosition,proto3" json:"hook_retry_position,omitempty"`
+	HookRetrySelectors []*Selector    `protobuf:"bytes,12,rep,name=hook_retry_selectors,json=hookRetrySelectors,proto3" json:"hook_retry_selectors,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -344,7 +403,7 @@ func (x *Channel) GetRecent() []*Release {
 	return nil
 }
 
-func (x *Channel) GetReservation() *Reservation {
+func (x *Channel) GetReservation() *Publication {
 	if x != nil {
 		return x.Reservation
 	}
@@ -365,11 +424,32 @@ func (x *Channel) GetHaltClearedPosition() *Position {
 	return nil
 }
 
+func (x *Channel) GetPublications() []*Publication {
+	if x != nil {
+		return x.Publications
+	}
+	return nil
+}
+
+func (x *Channel) GetHookRetryPosition() *Position {
+	if x != nil {
+		return x.HookRetryPosition
+	}
+	return nil
+}
+
+func (x *Channel) GetHookRetrySelectors() []*Selector {
+	if x != nil {
+		return x.HookRetrySelectors
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\n" +
-	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\xd2\x02\n" +
+	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\x86\x04\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12#\n" +
@@ -382,15 +462,22 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\vis_rollback\x18\a \x01(\bR\n" +
 	"isRollback\x12\x19\n" +
 	"\bis_draft\x18\b \x01(\bR\aisDraft\x120\n" +
-	"\x05delta\x18\t \x01(\v2\x1a.rackswarm.record.v1.DeltaR\x05delta\"d\n" +
+	"\x05delta\x18\t \x01(\v2\x1a.rackswarm.record.v1.DeltaR\x05delta\x12!\n" +
+	"\fdraft_digest\x18\n" +
+	" \x01(\fR\vdraftDigest\x12J\n" +
+	"\x11selected_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10selectedPosition\x12!\n" +
+	"\fskips_rehash\x18\f \x01(\bR\vskipsRehash\x12 \n" +
+	"\vfingerprint\x18\r \x01(\x06R\vfingerprint\"d\n" +
 	"\bSelector\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\apercent\x18\x04 \x01(\x05R\apercent\"k\n" +
-	"\vReservation\x12!\n" +
+	"\apercent\x18\x04 \x01(\x05R\apercent\"\xeb\x01\n" +
+	"\vPublication\x12!\n" +
 	"\frelease_name\x18\x01 \x01(\tR\vreleaseName\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\"\x95\x04\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12H\n" +
+	"\x10renewed_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0frenewedPosition\x124\n" +
+	"\x06upload\x18\x04 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06upload\"\xfb\x05\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
@@ -398,9 +485,13 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\bcanaries\x18\x04 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\bcanaries\x12:\n" +
 	"\tuploading\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\tuploading\x124\n" +
 	"\x06recent\x18\x06 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\x06recent\x12B\n" +
-	"\vreservation\x18\a \x01(\v2 .rackswarm.record.v1.ReservationR\vreservation\x12F\n" +
+	"\vreservation\x18\a \x01(\v2 .rackswarm.record.v1.PublicationR\vreservation\x12F\n" +
 	"\x0fmin_reservation\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eminReservation\x12Q\n" +
-	"\x15halt_cleared_position\x18\t \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPositionB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\x15halt_cleared_position\x18\t \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12D\n" +
+	"\fpublications\x18\n" +
+	" \x03(\v2 .rackswarm.record.v1.PublicationR\fpublications\x12M\n" +
+	"\x13hook_retry_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11hookRetryPosition\x12O\n" +
+	"\x14hook_retry_selectors\x18\f \x03(\v2\x1d.rackswarm.record.v1.SelectorR\x12hookRetrySelectorsB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_channel_proto_rawDescOnce sync.Once
@@ -418,7 +509,7 @@ var file_internal_format_record_recordpb_channel_proto_msgTypes = make([]protoim
 var file_internal_format_record_recordpb_channel_proto_goTypes = []any{
 	(*Release)(nil),     // 0: rackswarm.record.v1.Release
 	(*Selector)(nil),    // 1: rackswarm.record.v1.Selector
-	(*Reservation)(nil), // 2: rackswarm.record.v1.Reservation
+	(*Publication)(nil), // 2: rackswarm.record.v1.Publication
 	(*Channel)(nil),     // 3: rackswarm.record.v1.Channel
 	(*Position)(nil),    // 4: rackswarm.record.v1.Position
 	(*Delta)(nil),       // 5: rackswarm.record.v1.Delta
@@ -426,20 +517,26 @@ var file_internal_format_record_recordpb_channel_proto_goTypes = []any{
 var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	4,  // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
 	5,  // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
-	4,  // 2: rackswarm.record.v1.Reservation.position:type_name -> rackswarm.record.v1.Position
-	0,  // 3: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
-	0,  // 4: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
-	1,  // 5: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
-	0,  // 6: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
-	0,  // 7: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
-	2,  // 8: rackswarm.record.v1.Channel.reservation:type_name -> rackswarm.record.v1.Reservation
-	4,  // 9: rackswarm.record.v1.Channel.min_reservation:type_name -> rackswarm.record.v1.Position
-	4,  // 10: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 2: rackswarm.record.v1.Release.selected_position:type_name -> rackswarm.record.v1.Position
+	4,  // 3: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
+	4,  // 4: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
+	0,  // 5: rackswarm.record.v1.Publication.upload:type_name -> rackswarm.record.v1.Release
+	0,  // 6: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
+	0,  // 7: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
+	1,  // 8: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
+	0,  // 9: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
+	0,  // 10: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
+	2,  // 11: rackswarm.record.v1.Channel.reservation:type_name -> rackswarm.record.v1.Publication
+	4,  // 12: rackswarm.record.v1.Channel.min_reservation:type_name -> rackswarm.record.v1.Position
+	4,  // 13: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	2,  // 14: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
+	4,  // 15: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
+	1,  // 16: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }

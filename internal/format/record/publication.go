@@ -1,0 +1,78 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// MaxPublicationCount limits Channel.Publications.
+const MaxPublicationCount = 32
+
+// Publication is the lease of a running publish command, and its rank in the order of its channel.
+// The command is superseded once a record no longer lists it.
+type Publication struct {
+	ReleaseName string
+	// Position identifies the publication. It is that of the reservation: the record
+	// that the command wrote before it read its source.
+	Position Position
+	// RenewedPosition is that of the last record that renewed the lease.
+	RenewedPosition Position
+	// Upload is nil until it is announced. Servers may download it but never activate it.
+	// It has the Position of the publication.
+	Upload *Release
+}
+
+// ListUploads returns the announced uploads, oldest first. Of those with one name, which
+// repeat one command, it returns only the newest.
+func (c Channel) ListUploads() (uploads []*Release) {
+	if len(c.Publications) == 0 && c.Uploading != nil {
+		return []*Release{c.Uploading}
+	}
+	for _, publication := range c.Publications {
+		if publication.Upload != nil {
+			uploads = slices.DeleteFunc(uploads, func(earlier *Release) bool { return earlier.Name == publication.Upload.Name })
+			uploads = append(uploads, publication.Upload)
+		}
+	}
+	return uploads
+}
+
+// GetNewestUpload returns the last of ListUploads, or nil.
+func (c Channel) GetNewestUpload() *Release {
+	if uploads := c.ListUploads(); len(uploads) > 0 {
+		return uploads[len(uploads)-1]
+	}
+	return nil
+}
+
+// IsEmpty reports whether the channel has neither a release nor a publication. A state does not list such a channel.
+func (c Channel) IsEmpty() bool {
+	return c.Active == nil && c.Staged == nil && len(c.Publications) == 0
+}
+
+// OmitPublications returns s without the publications at positions, and without the channels that this empties.
+func (s State) OmitPublications(positions []Position) State {
+	if len(positions) == 0 {
+		return s
+	}
+	s = s.Clone()
+	for name, channel := range s.Channels {
+		channel.Publications = slices.DeleteFunc(channel.Publications, func(publication Publication) bool {
+			return slices.Contains(positions, publication.Position)
+		})
+		channel.Uploading, channel.Reservation = nil, nil
+		channel.Uploading = channel.GetNewestUpload()
+		if s.Channels[name] = channel; channel.IsEmpty() {
+			delete(s.Channels, name)
+		}
+	}
+	return s
+}
+
+func (p Publication) validate(recordPosition Position) error {
+	if p.Position.Compare(recordPosition) > 0 || p.RenewedPosition.Compare(recordPosition) > 0 {
+		return fmt.Errorf("publication %s or its renewal %s is above its record's position %s", p.Position, p.RenewedPosition, recordPosition)
+	}
+	return errors.Join(ValidateReleaseName(p.ReleaseName), p.Upload.validate(recordPosition))
+}
