@@ -17,6 +17,7 @@ import (
 var (
 	basePath      = flag.String("base", "", "model file that BenchmarkDelta uses as the base, instead of generated weights")
 	successorPath = flag.String("successor", "", "model file with the layout of -base, which BenchmarkDelta encodes")
+	coreCount     = flag.Int("cores", 4, "core count from which BenchmarkDelta selects ranks")
 )
 
 // pieceJob is one piece of a file, with its base and encoding.
@@ -25,7 +26,7 @@ type pieceJob struct {
 	spans                []Span
 }
 
-// cutJobs cuts a model file into pieces, with a span for each run of tensors of one type.
+// cutJobs cuts a model file into pieces, with a span for each tensor.
 func cutJobs(tb testing.TB, name string, successor, base []byte, pieceSize int) (jobs []pieceJob) {
 	tb.Helper()
 	table, err := layout.ReadTable(tb.Context(), layout.File{Path: name, Size: int64(len(base)), Reader: bytes.NewReader(base)})
@@ -38,10 +39,13 @@ func cutJobs(tb testing.TB, name string, successor, base []byte, pieceSize int) 
 		for _, tensor := range tensors {
 			offset := max(start, int(tensor.Offset))
 			size := min(end, int(tensor.Offset+tensor.Size)) - offset
-			if last := len(job.spans) - 1; size > 0 && last >= 0 && job.spans[last].Type == tensor.Type {
-				job.spans[last].Size += size
-			} else if size > 0 {
-				job.spans = append(job.spans, Span{Offset: offset - start, Size: size, Type: tensor.Type})
+			span := Span{Offset: offset - start, Size: size, Type: tensor.Type}
+			if size > 0 && len(tensor.Shape) > 1 {
+				span.RowLength = int(tensor.Size/tensor.Shape[0]) / tensor.Type.GetSize()
+				span.FirstColumn = (offset - int(tensor.Offset)) / tensor.Type.GetSize() % span.RowLength
+			}
+			if size > 0 {
+				job.spans = append(job.spans, span)
 			}
 		}
 		jobs = append(jobs, job)
@@ -73,8 +77,8 @@ func measurePair(b *testing.B, name string, successor, base []byte) {
 	for _, pieceSize := range []int{64 << 10, 1 << 20} {
 		jobs, buffer, encodedSize := cutJobs(b, name, successor, base, pieceSize), make([]byte, pieceSize), 0
 		for index, job := range jobs {
-			jobs[index].encoded, _ = Encode(nil, job.piece, job.base, job.spans)
-			encodedSize += checkRoundTrip(b, job.piece, job.base, job.spans...)
+			jobs[index].encoded, _ = NewEncoder(*coreCount).Encode(nil, job.piece, job.base, job.spans)
+			encodedSize += checkDecoding(b, jobs[index].encoded, job.piece, job.base)
 		}
 		measureRate := func(operation string, processJob func(job *pieceJob)) {
 			b.Run(fmt.Sprintf("%dKiB/%s", pieceSize>>10, operation), func(b *testing.B) {
@@ -97,7 +101,7 @@ func measurePair(b *testing.B, name string, successor, base []byte) {
 				b.ReportMetric(float64(encodedSize)/float64(len(base)), "ratio")
 			})
 		}
-		measureRate("encode", func(job *pieceJob) { Encode(buffer, job.piece, job.base, job.spans) })
+		measureRate("encode", func(job *pieceJob) { NewEncoder(*coreCount).Encode(buffer, job.piece, job.base, job.spans) })
 		measureRate("decode", func(job *pieceJob) { _ = decodeAnyEncoding(buffer[:len(job.piece)], job.encoded, job.base) })
 	}
 }

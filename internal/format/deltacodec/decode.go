@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"rackswarm/internal/format/codec"
@@ -16,8 +17,9 @@ type decoder struct {
 	input  codec.Cursor
 
 	// tail holds the end of the input, so that the kernels may read past it.
-	tail     [maxGroupStreamBytes]byte
-	nonzeros []byte
+	tail       [maxGroupStreamBytes]byte
+	nonzeros   []byte
+	prediction prediction
 }
 
 var decoderPool = sync.Pool{New: func() any { return &decoder{group: group{kernels: fastestKernels}} }}
@@ -49,9 +51,26 @@ func (d *decoder) decodePiece(dst, encoded, base []byte) error {
 	if err := d.closeStream(); err != nil {
 		return err
 	}
+	if err := d.decodeBlocks(dst, base, bodySize, true); err != nil {
+		return err
+	}
+	if len(d.input) > 0 {
+		return fmt.Errorf("%d bytes follow the last block", len(d.input))
+	}
+	return d.stream.recoverSeed(dst[bodySize:])
+}
+
+// decodeBlocks decodes dst[:bodySize]. Only the matrix of a prediction may extend beyond that, into the seed.
+func (d *decoder) decodeBlocks(dst, base []byte, bodySize int, allowsPrediction bool) error {
 	for offset, previousTag := 0, byte(blockCopy); offset < bodySize; {
-		tag, size, err := d.readBlockHeader(bodySize-offset, previousTag)
-		if err == nil {
+		tag, size, err := d.readBlockHeader(len(dst)-offset, previousTag)
+		switch {
+		case err != nil:
+		case tag == blockPrediction && allowsPrediction:
+			err = d.decodePrediction(dst[offset:offset+size], base[offset:offset+size], min(size, bodySize-offset))
+		case offset+size > bodySize:
+			err = fmt.Errorf("%d bytes overlap the seed", size)
+		default:
 			err = d.decodeBlock(tag, dst[offset:offset+size], base[offset:offset+size])
 		}
 		if err != nil {
@@ -59,10 +78,21 @@ func (d *decoder) decodePiece(dst, encoded, base []byte) error {
 		}
 		offset, previousTag = offset+size, tag
 	}
-	if len(d.input) > 0 {
-		return fmt.Errorf("%d bytes follow the last block", len(d.input))
+	return nil
+}
+
+// decodePrediction reads a term, and then the blocks of matrix[:bodySize], whose base includes that term.
+func (d *decoder) decodePrediction(matrix, base []byte, bodySize int) error {
+	if err := d.prediction.readParameters(&d.input, len(matrix)); err != nil {
+		return err
 	}
-	return d.stream.recoverSeed(dst[bodySize:])
+	for codes := range slices.Chunk(d.prediction.codes, maxBlockSize) {
+		if err := d.decodeDifferenceBlock(codes, factorBase[:len(codes)]); err != nil {
+			return err
+		}
+	}
+	d.prediction.predictMatrix(&d.group, matrix, base)
+	return d.decodeBlocks(matrix, matrix, bodySize, false)
 }
 
 // openStream lets the stream read up to maxGroupStreamBytes of input.
@@ -89,7 +119,7 @@ func (d *decoder) readBlockHeader(maxSize int, previousTag byte) (tag byte, _ in
 	switch {
 	case err != nil:
 		return 0, 0, err
-	case size > uint64(maxSize), tag != blockPlain && (size < minBlockSize || size > maxBlockSize):
+	case size > uint64(maxSize), (tag == blockCopy || tag == blockDifference) && (size < minBlockSize || size > maxBlockSize):
 		return 0, 0, fmt.Errorf("invalid size %d for tag %d, with %d bytes left", size, tag, maxSize)
 	case tag == blockPlain && previousTag == blockPlain:
 		return 0, 0, errors.New("plain block follows a plain block")

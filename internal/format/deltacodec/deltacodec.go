@@ -33,6 +33,7 @@ const (
 	blockPlain      = 0 // The block does not use the base.
 	blockCopy       = 1 // The block equals the base.
 	blockDifference = 2 // A differenceHeader and rANS words follow.
+	blockPrediction = 3 // A low-rank term changes the base of the blocks that follow.
 )
 
 // Span is a range of a piece for which the base holds the previous values.
@@ -41,6 +42,10 @@ type Span struct {
 	Offset, Size int
 	// Type is detected from a sample if it is layout.Opaque.
 	Type layout.ElementType
+	// RowLength is the number of elements in a row of the matrix that the span is a part of, or 0 if unknown.
+	RowLength int
+	// FirstColumn is the column of the element at Offset, and less than RowLength.
+	FirstColumn int
 }
 
 // IsDelta reports whether encoded needs a base to be decoded.

@@ -50,11 +50,20 @@ func decodePortably(dst, encoded, base []byte) error {
 // checkRoundTrip returns the size of piece on the wire. It requires the same
 // results from both kernel sets, and from decoding in place.
 func checkRoundTrip(t require.TestingT, piece, base []byte, spans ...Span) int {
-	encoded, isSmaller := Encode(nil, piece, base, spans)
-	portable, _ := newEncoder(&portableKernels).encodePiece(nil, piece, base, spans)
+	encoded, isSmaller := encodeWithoutTerm(piece, base, spans)
+	require.Equal(t, isSmaller, len(encoded) > 0)
+	portable, _ := newPieceEncoder(&portableKernels).encodePiece(nil, piece, base, spans)
 	require.True(t, bytes.Equal(portable, encoded), "portable encoding differs")
-	if !isSmaller {
-		require.Empty(t, encoded)
+	return checkDecoding(t, encoded, piece, base)
+}
+
+func encodeWithoutTerm(piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
+	return NewEncoder(0).Encode(nil, piece, base, spans)
+}
+
+// checkDecoding returns the size of piece on the wire.
+func checkDecoding(t require.TestingT, encoded, piece, base []byte) int {
+	if len(encoded) == 0 {
 		return len(piece)
 	}
 	require.Less(t, len(encoded), len(piece))
@@ -211,7 +220,7 @@ func TestEncodingIsFrozen(t *testing.T) {
 	for _, format := range elementFormats {
 		for _, change := range []float64{0.0005, 0.02, 0.3} {
 			piece, base := generatePair(format.elementType, 5000, change)
-			encoded, _ := Encode(nil, piece, base, []Span{{Size: len(piece), Type: format.elementType}})
+			encoded, _ := encodeWithoutTerm(piece, base, []Span{{Size: len(piece), Type: format.elementType}})
 			require.True(t, IsDelta(encoded))
 			hash.Write(encoded)
 		}
@@ -268,8 +277,14 @@ func TestRoundTripOfArbitraryValuesAndSpans(t *testing.T) {
 
 func TestEncodeAndDecodeDoNotAllocate(t *testing.T) {
 	piece, base := generatePair(layout.BF16, 1<<16, 0.02)
-	spans, buffer, decoded := []Span{{Offset: 100, Size: len(piece) - 100}}, make([]byte, len(piece)), make([]byte, len(piece))
-	e, d := newEncoder(fastestKernels), &decoder{group: group{kernels: fastestKernels}}
+	checkNoAllocation(t, piece, base, Span{Offset: 100, Size: len(piece) - 100})
+}
+
+func checkNoAllocation(t *testing.T, piece, base []byte, spans ...Span) {
+	t.Helper()
+	buffer, decoded := make([]byte, len(piece)), make([]byte, len(piece))
+	e, d := newPieceEncoder(fastestKernels), &decoder{group: group{kernels: fastestKernels}}
+	e.budget = unlimitedBudget
 	require.Zero(t, testing.AllocsPerRun(5, func() {
 		encoded, _ := e.encodePiece(buffer, piece, base, spans)
 		if err := d.decodePiece(decoded, encoded, base); err != nil {
@@ -280,7 +295,7 @@ func TestEncodeAndDecodeDoNotAllocate(t *testing.T) {
 
 func TestDecodeRejectsTruncatedAndExtendedInput(t *testing.T) {
 	piece, base := generatePair(layout.BF16, 600, 0.02)
-	encoded, _ := Encode(nil, piece, base, []Span{{Offset: 10, Size: 1000, Type: layout.BF16}})
+	encoded, _ := encodeWithoutTerm(piece, base, []Span{{Offset: 10, Size: 1000, Type: layout.BF16}})
 	require.True(t, IsDelta(encoded))
 	for size := range encoded {
 		require.Error(t, Decode(piece, encoded[:size], base), "size %d", size)
@@ -299,17 +314,22 @@ func FuzzDecode(f *testing.F) {
 			clear(piece[:400])
 		}
 		copy(piece[1000:], base[1000:])
-		encoded, _ := Encode(nil, piece, base, []Span{{Offset: 8, Size: 992, Type: format.elementType}, {Offset: 1000, Size: 200}})
+		encoded, _ := encodeWithoutTerm(piece, base, []Span{{Offset: 8, Size: 992, Type: format.elementType}, {Offset: 1000, Size: 200}})
 		f.Add(encoded, uint8(index))
 		bases = append(bases, base)
 	}
 	bases = append(bases, generateRandomBytes(size, 1))
 	f.Fuzz(func(t *testing.T, encoded []byte, baseIndex uint8) {
-		base := bases[int(baseIndex)%len(bases)]
-		expected, actual := make([]byte, size+1), make([]byte, size+1)
-		expectedErr, actualErr := decodePortably(expected[:size], encoded, base), Decode(actual[:size], encoded, base)
-		require.Equal(t, expectedErr == nil, actualErr == nil)
-		require.Zero(t, actual[size])
-		require.Equal(t, expected, actual)
+		checkKernelsAgree(t, encoded, bases[int(baseIndex)%len(bases)])
 	})
+}
+
+func checkKernelsAgree(t *testing.T, encoded, base []byte) {
+	t.Helper()
+	size := len(base)
+	expected, actual := make([]byte, size+1), make([]byte, size+1)
+	expectedErr, actualErr := decodePortably(expected[:size], encoded, base), Decode(actual[:size], encoded, base)
+	require.Equal(t, expectedErr == nil, actualErr == nil)
+	require.Zero(t, actual[size])
+	require.Equal(t, expected, actual)
 }

@@ -3,6 +3,7 @@ package deltacodec
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -57,6 +58,25 @@ func (f *elementFormat) getUnitExponent() int {
 // getMaxFloorExponent returns the floor exponent that gives the widest useful bins.
 func (f *elementFormat) getMaxFloorExponent() int {
 	return max(1<<f.exponentBits-1, int(f.mantissaBits)+1)
+}
+
+// floatConversion relates the magnitudes of a format to float32.
+type floatConversion struct {
+	// A normal magnitude M is the float32 with the bits M<<shift + bias. As a float32,
+	// bias is half of the smallest normal value, or 0 if the format has float32's exponents.
+	shift, bias uint32
+	// halfUnit is half of the last place, before the shift.
+	halfUnit uint32
+	// maxMagnitude is the largest one that is finite as a float32.
+	maxMagnitude uint32
+}
+
+func (f *elementFormat) getConversion() floatConversion {
+	shift := 23 - f.mantissaBits
+	return floatConversion{
+		shift: shift, bias: (127 + f.mantissaBits - uint32(f.getUnitExponent())) << 23, halfUnit: 1 << shift >> 1,
+		maxMagnitude: min(1<<f.getMagnitudeBits()-1, math.Float32bits(math.MaxFloat32)>>shift),
+	}
 }
 
 // countDroppedBits returns how many low bits are zero in every fp32 element of

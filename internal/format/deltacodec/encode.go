@@ -6,19 +6,36 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/codec"
+	"rackswarm/internal/format/deltacodec/lowrank"
 )
 
-// encoder is the reusable memory of one Encode call. It codes a piece from its
+// Encoder encodes pieces. It adds a low-rank term to a matrix only while that takes
+// less time than the bytes that it saves, so a process shares one Encoder.
+type Encoder struct {
+	coreCount int
+	output    rateMeter
+}
+
+// NewEncoder returns the Encoder of a process that has coreCount cores.
+func NewEncoder(coreCount int) *Encoder { return &Encoder{coreCount: coreCount} }
+
+// Encode is Encoder.Encode without low-rank terms.
+func Encode(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
+	return NewEncoder(0).Encode(dst, piece, base, spans)
+}
+
+// pieceEncoder is the reusable memory of one Encode call. It codes a piece from its
 // end to its start, because a rANS stream is a stack.
-type encoder struct {
+type pieceEncoder struct {
 	group  group
 	stream stream // holds the words of one block, at the end of words
 	scales []int
 
-	piece, base []byte
+	piece []byte
 	// output[position:] encodes the blocks from piece[encodedStart]. A negative position is an overflow.
 	output                 []byte
 	position, encodedStart int
@@ -27,12 +44,17 @@ type encoder struct {
 	plain                  []byte
 	sample, baseSample     []byte
 	nonzeros, baseNonzeros []byte
+
+	budget     budget
+	factorizer lowrank.Factorizer
+	prediction prediction
+	predicted  []byte
 }
 
-var encoderPool = sync.Pool{New: func() any { return newEncoder(fastestKernels) }}
+var encoderPool = sync.Pool{New: func() any { return newPieceEncoder(fastestKernels) }}
 
-func newEncoder(kernels *kernelSet) *encoder {
-	e := &encoder{group: group{kernels: kernels}}
+func newPieceEncoder(kernels *kernelSet) *pieceEncoder {
+	e := &pieceEncoder{group: group{kernels: kernels}}
 	e.stream.data = e.words[:]
 	return e
 }
@@ -42,29 +64,30 @@ func newEncoder(kernels *kernelSet) *encoder {
 //
 // The result is that of codec.Encode wherever a delta would not be smaller. In
 // particular, the caller sends the piece raw if isSmaller is false.
-func Encode(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
-	e := encoderPool.Get().(*encoder)
-	defer encoderPool.Put(e)
-	return e.encodePiece(dst, piece, base, spans)
+func (e *Encoder) Encode(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
+	memory := encoderPool.Get().(*pieceEncoder)
+	defer encoderPool.Put(memory)
+	memory.budget = computeBudget(e.coreCount, e.output.estimateLinkRate(time.Now()))
+	if encoded, isSmaller = memory.encodePiece(dst, piece, base, spans); isSmaller {
+		e.output.addBytes(len(encoded))
+	}
+	return encoded, isSmaller
 }
 
-func (e *encoder) encodePiece(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
+func (e *pieceEncoder) encodePiece(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
 	bodySize := len(piece) - seedSize
 	if bodySize < minBlockSize {
 		return codec.Encode(dst, piece)
 	}
 	dst = slices.Grow(dst[:0], len(piece))
-	e.piece, e.base, e.encodedStart = piece, base, bodySize
+	e.piece, e.encodedStart = piece, bodySize
 	e.position = codec.GetMaxEncodedSize(len(piece))
 	e.output = dst[:e.position]
-	defer func() { e.piece, e.base, e.output = nil, nil, nil }()
+	defer func() { e.piece, e.output = nil, nil }()
 
 	e.stream.seedStates(piece[bodySize:])
 	for _, span := range slices.Backward(spans) {
-		size := min(span.Size, bodySize-span.Offset)
-		for offset := (size - 1) / maxBlockSize * maxBlockSize; offset >= 0 && size > 0; offset -= maxBlockSize {
-			e.encodeBlock(span.Offset+offset, span.Offset+min(offset+maxBlockSize, size), span.Type)
-		}
+		e.encodeSpan(span, base)
 	}
 	if e.encodedStart == bodySize {
 		return codec.Encode(dst, piece)
@@ -81,7 +104,7 @@ func (e *encoder) encodePiece(dst, piece, base []byte, spans []Span) (encoded []
 }
 
 // isPlainSmaller reports whether package codec needs at most size bytes for data.
-func (e *encoder) isPlainSmaller(data []byte, size int) (isSmaller bool) {
+func (e *pieceEncoder) isPlainSmaller(data []byte, size int) (isSmaller bool) {
 	if size >= len(data) || size < codec.EstimateMinSize(data) {
 		return size >= len(data)
 	}
@@ -89,14 +112,14 @@ func (e *encoder) isPlainSmaller(data []byte, size int) (isSmaller bool) {
 	return isSmaller && len(e.plain) <= size
 }
 
-func (e *encoder) prependBytes(data []byte) {
+func (e *pieceEncoder) prependBytes(data []byte) {
 	if e.position -= len(data); e.position >= 0 {
 		copy(e.output[e.position:], data)
 	}
 }
 
 // prependBlock prepends the block that ends at encodedStart.
-func (e *encoder) prependBlock(tag byte, start int, parameters, payload []byte) {
+func (e *pieceEncoder) prependBlock(tag byte, start int, parameters, payload []byte) {
 	e.prependBytes(payload)
 	e.prependBytes(parameters)
 	e.prependBytes(binary.AppendUvarint(append(make([]byte, 0, 16), tag), uint64(e.encodedStart-start)))
@@ -104,7 +127,7 @@ func (e *encoder) prependBlock(tag byte, start int, parameters, payload []byte) 
 }
 
 // prependPlainBlock encodes the bytes from start to encodedStart, if any, without the base.
-func (e *encoder) prependPlainBlock(start int) {
+func (e *pieceEncoder) prependPlainBlock(start int) {
 	if start == e.encodedStart {
 		return
 	}
@@ -116,13 +139,55 @@ func (e *encoder) prependPlainBlock(start int) {
 	e.prependBlock(blockPlain, start, binary.AppendUvarint(make([]byte, 0, 16), uint64(len(payload))), payload)
 }
 
-// encodeBlock prepends piece[start:end] as a copy or a difference block if that
-// pays. Otherwise its bytes join the next plain block.
-func (e *encoder) encodeBlock(start, end int, elementType layout.ElementType) {
+// encodeSpan prepends the blocks of span, with a prediction for its whole rows if that is smaller.
+func (e *pieceEncoder) encodeSpan(span Span, base []byte) {
+	end := span.Offset + span.Size
+	if header, start, isFound := e.findMatrix(span); isFound {
+		matrixEnd := start + header.getMatrixSize()
+		if e.fitPrediction(header, e.piece[start:matrixEnd], base[start:matrixEnd]) {
+			e.encodeBlocks(matrixEnd, base[matrixEnd:end], span.Type)
+			e.encodeBlocks(start, e.predicted, span.Type)
+			e.prependPlainBlock(start)
+			e.prependPrediction()
+			end = start
+		}
+	}
+	e.encodeBlocks(span.Offset, base[span.Offset:end], span.Type)
+}
+
+// prependPrediction prepends e.prediction, whose matrix starts at encodedStart.
+func (e *pieceEncoder) prependPrediction() {
+	p := &e.prediction
+	for codes := p.codes; len(codes) > 0; {
+		start := (len(codes) - 1) / maxBlockSize * maxBlockSize
+		// It never gives up, because each code is near factorZero.
+		header, _ := e.encodeDifferences(findFormatIndex(layout.FP32), codes[start:], factorBase[:len(codes)-start])
+		parameters := header.marshal()
+		e.prependBytes(e.words[e.stream.position:])
+		e.prependBytes(parameters[:])
+		codes = codes[:start]
+	}
+	e.plain = p.appendParameters(binary.AppendUvarint(append(e.plain[:0], blockPrediction), uint64(p.getMatrixSize())))
+	e.prependBytes(e.plain)
+}
+
+// encodeBlocks encodes the bytes from start that correspond to base, except those of the seed.
+func (e *pieceEncoder) encodeBlocks(start int, base []byte, elementType layout.ElementType) {
+	for size := min(len(base), len(e.piece)-seedSize-start); size > 0; {
+		offset := (size - 1) / maxBlockSize * maxBlockSize
+		e.encodeBlock(start+offset, base[offset:size], elementType)
+		size = offset
+	}
+}
+
+// encodeBlock prepends the bytes from start that correspond to base as a copy or a
+// difference block, if that is their smallest form. Otherwise they join the next plain block.
+func (e *pieceEncoder) encodeBlock(start int, base []byte, elementType layout.ElementType) {
+	end := start + len(base)
 	if end-start < minBlockSize {
 		return
 	}
-	if bytes.Equal(e.piece[start:end], e.base[start:end]) {
+	if bytes.Equal(e.piece[start:end], base) {
 		e.prependPlainBlock(end)
 		e.prependBlock(blockCopy, start, nil, nil)
 		return
@@ -130,15 +195,15 @@ func (e *encoder) encodeBlock(start, end int, elementType layout.ElementType) {
 	formatIndex := findFormatIndex(elementType)
 	if formatIndex < 0 {
 		var leadingBytes int
-		formatIndex, leadingBytes = e.detectFormat(e.piece[start:end], e.base[start:end])
-		start += leadingBytes
+		formatIndex, leadingBytes = e.detectFormat(e.piece[start:end], base)
+		start, base = start+leadingBytes, base[leadingBytes:]
 	}
 	end -= (end - start) % elementFormats[formatIndex].size
 	if end-start < minBlockSize {
 		return
 	}
 	block, states := e.piece[start:end], e.stream.states
-	header, size := e.encodeDifferences(formatIndex, block, e.base[start:end])
+	header, size := e.encodeDifferences(formatIndex, block, base[:len(block)])
 	if e.isPlainSmaller(block, size) {
 		e.stream.states = states
 		return
@@ -150,7 +215,7 @@ func (e *encoder) encodeBlock(start, end int, elementType layout.ElementType) {
 
 // encodeDifferences replaces the words of the stream with those of block. It returns
 // the size of the difference block, or len(block) if it has given up.
-func (e *encoder) encodeDifferences(formatIndex int, block, base []byte) (_ differenceHeader, size int) {
+func (e *pieceEncoder) encodeDifferences(formatIndex int, block, base []byte) (_ differenceHeader, size int) {
 	header, blockSize, g, s := differenceHeader{formatIndex: formatIndex}, len(block), &e.group, &e.stream
 	format := &elementFormats[formatIndex]
 	if format.exponentBits > 0 && hasManyZeros(base, format.size) {
@@ -189,7 +254,7 @@ func (e *encoder) encodeDifferences(formatIndex int, block, base []byte) (_ diff
 }
 
 // countStateBytes returns the information that the states hold.
-func (e *encoder) countStateBytes() int {
+func (e *pieceEncoder) countStateBytes() int {
 	bitCount := 0
 	for _, state := range e.stream.states {
 		bitCount += bits.Len32(state)
@@ -199,7 +264,7 @@ func (e *encoder) countStateBytes() int {
 
 // detectFormat encodes a sample of block in every format and alignment, and returns
 // the best. leadingBytes is the offset of the first whole element.
-func (e *encoder) detectFormat(block, base []byte) (formatIndex, leadingBytes int) {
+func (e *pieceEncoder) detectFormat(block, base []byte) (formatIndex, leadingBytes int) {
 	const runCount, runSize, maxElementSize = 4, 256, 4
 	sample, baseSample := e.sample[:0], e.baseSample[:0]
 	for run := range runCount {

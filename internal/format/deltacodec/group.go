@@ -42,6 +42,9 @@ type group struct {
 	// exceptions has a bit for each escape, and each value of a zero bin that spans exponents.
 	exceptions [groupSize / 8]byte
 	sums       differenceSums
+	// differences are values less base, as numbers.
+	differences [groupSize]float32
+	conversion  floatConversion // of format; only addDifferences needs it
 
 	format elementFormat
 	count  int // a multiple of laneCount
@@ -97,6 +100,13 @@ func (g *group) storeElements(elements []byte) {
 		return
 	}
 	g.kernels.storeValues(g, elements)
+}
+
+// subtractElements sets differences and sums.
+func (g *group) subtractElements(elements, base []byte) {
+	g.loadElements(&g.values, elements)
+	g.loadElements(&g.base, base)
+	g.kernels.sumDifferences(g, int32(127-g.format.getUnitExponent()))
 }
 
 // encodeElements pushes elements, which setScale has described.

@@ -12,6 +12,7 @@ type kernelSet struct {
 	loadValues     func(g *group, dst *vector, elements []byte)
 	storeValues    func(g *group, elements []byte)
 	sumDifferences func(g *group, exponentOffset int32)
+	addDifferences func(g *group)
 	predictBins    func(g *group)
 	computeCodes   func(g *group, tables *encodeTables)
 	invertBins     func(g *group)
@@ -22,7 +23,7 @@ type kernelSet struct {
 }
 
 var portableKernels = kernelSet{
-	loadValues, storeValues, sumDifferences, predictBins, computeCodes,
+	loadValues, storeValues, sumDifferences, addDifferences, predictBins, computeCodes,
 	invertBins, pushSymbols, popSymbols, pushRawBits, popRawBits,
 }
 
@@ -89,16 +90,31 @@ func convertToFloat(value, mantissaBits uint32, exponentOffset int32) float32 {
 	return float32(float32(int32(magnitude-(exponent-1)<<mantissaBits)) * factor)
 }
 
-// sumDifferences sets sums. The float32 conversions prevent fused multiply-adds.
+// sumDifferences sets differences and sums. The float32 conversions prevent fused multiply-adds.
 func sumDifferences(g *group, exponentOffset int32) {
 	g.sums = differenceSums{}
 	mantissaBits := g.format.mantissaBits & 31
 	for index, value := range g.values[:g.count] {
 		base := convertToFloat(g.base[index], mantissaBits, exponentOffset)
 		difference := convertToFloat(value, mantissaBits, exponentOffset) - base
+		g.differences[index] = difference
 		g.sums.absolute[index%8] += math.Float32frombits(math.Float32bits(difference) &^ signBit)
 		g.sums.square[index%8] += float32(difference * difference)
 		g.sums.baseAbsolute[index%8] += math.Float32frombits(math.Float32bits(base) &^ signBit)
+	}
+}
+
+// addDifferences sets values to the nearest ones to base plus differences, which are finite.
+// The minimum and the maximum select the second operand for a subnormal magnitude.
+func addDifferences(g *group) {
+	c := g.conversion
+	bias := math.Float32frombits(c.bias)
+	for index, base := range g.base[:g.count] {
+		normal := min(base&^signBit, c.maxMagnitude)<<(c.shift&31) + c.bias
+		fraction := math.Float32frombits(normal) - bias
+		sum := math.Float32bits(math.Float32frombits(base&signBit|min(normal, math.Float32bits(fraction+fraction))) + g.differences[index])
+		normal = max(sum&^signBit, math.Float32bits(float32(math.Float32frombits(sum&^signBit)/2)+bias))
+		g.values[index] = sum&signBit | min((normal-c.bias+c.halfUnit)>>(c.shift&31), c.maxMagnitude)
 	}
 }
 

@@ -12,7 +12,7 @@ func selectKernels() *kernelSet {
 	}
 	fillShuffles()
 	return &kernelSet{
-		loadValuesAVX2, storeValuesAVX2, sumDifferencesAVX2, predictBinsAVX2, computeCodesAVX2,
+		loadValuesAVX2, storeValuesAVX2, sumDifferencesAVX2, addDifferencesAVX2, predictBinsAVX2, computeCodesAVX2,
 		invertBinsAVX2, pushSymbolsAVX2, popSymbolsAVX2, pushRawBitsAVX2, popRawBitsAVX2,
 	}
 }
@@ -46,6 +46,7 @@ func fillShuffles() {
 func loadValuesAVX2(current *group, dst *vector, elements []byte)
 func storeValuesAVX2(current *group, elements []byte)
 func sumDifferencesAVX2(current *group, exponentOffset int32)
+func addDifferencesAVX2(current *group)
 func predictBinsAVX2(current *group)
 func computeCodesAVX2(current *group, tables *encodeTables)
 func invertBinsAVX2(current *group)

@@ -177,6 +177,7 @@ loop:
 	CONVERT_TO_FLOAT(group_base, Y5)
 	CONVERT_TO_FLOAT(group_values, Y4)
 	VSUBPS Y5, Y4, Y4
+	VMOVUPS Y4, FIELD(group_differences)
 	VANDPS Y14, Y4, Y4
 	VADDPS Y4, Y9, Y9
 	VMULPS Y4, Y4, Y4
@@ -192,6 +193,40 @@ loop:
 	VMOVUPS Y7, (group_sums+differenceSums_baseAbsolute)(AX)
 	VZEROUPPER
 	RET
+
+// func addDifferencesAVX2(current *group)
+TEXT ·addDifferencesAVX2(SB), NOSPLIT, $0-8
+	START
+	VPBROADCASTD (group_conversion+floatConversion_shift)(AX), Y13
+	VPBROADCASTD (group_conversion+floatConversion_bias)(AX), Y12
+	VPBROADCASTD (group_conversion+floatConversion_maxMagnitude)(AX), Y11
+	VPBROADCASTD (group_conversion+floatConversion_halfUnit)(AX), Y10
+	VPSUBD       Y12, Y10, Y10
+	BROADCAST($0x3f000000, X9, Y9) // 0.5
+
+loop:
+	VMOVDQU FIELD(group_base), Y0
+	VPAND   Y14, Y0, Y1
+	VPMINUD Y11, Y1, Y1
+	VPSLLVD Y13, Y1, Y1
+	VPADDD  Y12, Y1, Y1
+	VSUBPS  Y12, Y1, Y2
+	VADDPS  Y2, Y2, Y2
+	VPMINUD Y2, Y1, Y1
+	VPANDN  Y0, Y14, Y0
+	VPOR    Y1, Y0, Y0
+	VADDPS  FIELD(group_differences), Y0, Y0
+	VPAND   Y14, Y0, Y1
+	VMULPS  Y9, Y1, Y2
+	VADDPS  Y12, Y2, Y2
+	VPMAXUD Y2, Y1, Y1
+	VPADDD  Y10, Y1, Y1
+	VPSRLVD Y13, Y1, Y1
+	VPMINUD Y11, Y1, Y1
+	VPANDN  Y0, Y14, Y0
+	VPOR    Y1, Y0, Y0
+	VMOVDQU Y0, FIELD(group_values)
+	REPEAT(8, loop)
 
 // Y13 is mantissaBits, Y12 is floorExponent, and Y11 is exceptionBin.
 #define START_BINS \

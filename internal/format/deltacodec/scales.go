@@ -26,7 +26,7 @@ func addLanes(sums *[8]float32) float64 {
 
 // selectScales sets e.scales, and the shape and scaleTable of header. It reports
 // whether enough groups are close to the base to try a difference block.
-func (e *encoder) selectScales(header *differenceHeader, block, base []byte) bool {
+func (e *pieceEncoder) selectScales(header *differenceHeader, block, base []byte) bool {
 	g := &e.group
 	unitExponent, groupBytes := g.format.getUnitExponent(), groupSize*g.format.size
 	e.scales = e.scales[:0]
@@ -39,9 +39,7 @@ func (e *encoder) selectScales(header *differenceHeader, block, base []byte) boo
 			closeCount++
 			continue
 		}
-		g.loadElements(&g.values, block[start:end])
-		g.loadElements(&g.base, base[start:end])
-		g.kernels.sumDifferences(g, int32(127-unitExponent))
+		g.subtractElements(block[start:end], base[start:end])
 		absolute, count := addLanes(&g.sums.absolute), float64((end-start)/g.format.size)
 		if absolute <= addLanes(&g.sums.baseAbsolute) {
 			closeCount++
