@@ -1,0 +1,124 @@
+package secretscan
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+const (
+	// maxDepth is the number of nested archives and compressions that are searched.
+	maxDepth = 16
+	// A file may decompress to minDecodedSizeLimit plus maxExpansion times its size, which deflate never exceeds.
+	minDecodedSizeLimit = 1 << 30
+	maxExpansion        = 1100
+	// signatureSize covers the magic number of every format.
+	signatureSize = 512
+)
+
+// location is the path of a source file, and then the name of a member for each level of nesting.
+// The name is empty for the content of a compressed stream.
+type location []string
+
+func (l location) enterMember(name string) location { return append(slices.Clip(l), name) }
+
+// archiveSearch is one call of CheckFile. The cause of ctx is its first finding or read error.
+// A malformed archive is searched up to the damage, which is what anyone could extract from it.
+type archiveSearch struct {
+	scanner        *Scanner
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	remainingBytes int64
+}
+
+// reportError ends the search, unless err is nil or allowed.
+func (a *archiveSearch) reportError(where location, err error) {
+	if err == nil || a.scanner.allowsSecrets && errors.Is(err, ErrSecret) {
+		return
+	}
+	for _, name := range slices.Backward(where[1:]) {
+		if name != "" {
+			err = fmt.Errorf("member %q: %w", name, err)
+		}
+	}
+	a.cancel(err)
+}
+
+// checkLocation reports whether the search continues at where.
+func (a *archiveSearch) checkLocation(where location) bool {
+	a.reportError(where, a.scanner.CheckName(where[len(where)-1]))
+	if len(where) > maxDepth {
+		a.reportError(where[:1], newSecretError("it nests more than %d archives", maxDepth))
+	}
+	return len(where) <= maxDepth && a.ctx.Err() == nil
+}
+
+// sourceReader tells a read error from a malformed archive.
+type sourceReader struct {
+	file   io.ReaderAt
+	search *archiveSearch
+}
+
+func (r sourceReader) ReadAt(data []byte, offset int64) (int, error) {
+	if err := r.search.ctx.Err(); err != nil {
+		return 0, err
+	}
+	readBytes, err := r.file.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.search.cancel(err)
+	}
+	return readBytes, err
+}
+
+func hasTarSignature(signature []byte) bool {
+	const magicOffset = 257
+	return bytes.HasPrefix(signature[min(magicOffset, len(signature)):], []byte("ustar"))
+}
+
+// searchFile skips the large uncompressed parts of file, which CheckRead sees.
+func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
+	if file.Size() <= maxConfigurationSize {
+		a.searchStream(where, file)
+		return
+	}
+	signature := make([]byte, signatureSize)
+	_, _ = file.ReadAt(signature, 0) // sourceReader reports errors.
+	switch {
+	case !a.checkLocation(where):
+	case hasTarSignature(signature):
+		visitTarMembers(file, func(header *tar.Header, _ io.Reader) {
+			offset, _ := file.Seek(0, io.SeekCurrent) // This cannot fail on a SectionReader.
+			a.searchFile(where.enterMember(header.Name), io.NewSectionReader(file, offset, header.Size))
+		})
+	case bytes.HasPrefix(signature, []byte(zipMagic)):
+		// With ErrInsecurePath, NewReader returns the archive too.
+		if archive, _ := zip.NewReader(file, file.Size()); archive != nil {
+			a.searchZipFile(where, file, archive)
+		} else if isCheckpoint := bytes.Contains(signature, []byte("/data.pkl")); !isCheckpoint {
+			a.searchStream(where, file)
+		}
+	case findCompression(signature) != nil:
+		a.searchStream(where, file)
+	}
+}
+
+func visitTarMembers(file io.Reader, visitMember func(*tar.Header, io.Reader)) {
+	archive := tar.NewReader(file)
+	// With ErrInsecurePath, Next returns the header too.
+	for header, _ := archive.Next(); header != nil; header, _ = archive.Next() {
+		if header.Size > 0 {
+			visitMember(header, archive)
+		}
+	}
+}
+
+func (a *archiveSearch) countDecodedBytes(size int64) {
+	if a.remainingBytes -= size; a.remainingBytes < 0 {
+		a.cancel(newSecretError("it decompresses to more than %d times its size", maxExpansion))
+	}
+}

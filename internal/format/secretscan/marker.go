@@ -1,0 +1,60 @@
+package secretscan
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// markers are the constant parts of a key. Each has at least 2×wordSize-1
+// bytes, so one of its words lies at a multiple of wordSize in any data.
+var markers = [][]byte{
+	[]byte(derKeyPrefix), []byte(pemKeyPrefix), []byte(base64PEMPrefix), []byte("PRIVATE KEY-----"), []byte("PRIVATE KEY BLOCK"),
+}
+
+const wordSize = 8
+
+// isMarkerWord has the hash of the first wordSize words of every marker. Unlike a
+// search for each marker, one lookup per word takes the same time on any content.
+var isMarkerWord = func() (table [1 << 15]bool) {
+	for _, marker := range markers {
+		for start := range wordSize {
+			table[hashWord(marker[start:])] = true
+		}
+	}
+	return table
+}()
+
+func hashWord(data []byte) uint64 {
+	return binary.LittleEndian.Uint64(data) * 0x9e3779b97f4a7c15 >> (64 - 15)
+}
+
+// findMarker returns the offset of the first marker from start on, or -1.
+func findMarker(data []byte, start int) int {
+	for index := findMarkerWord(data, min(start, len(data))); index >= 0; index = findMarkerWord(data, index+wordSize) {
+		for offset := max(index-wordSize+1, start); offset <= index; offset++ {
+			for _, marker := range markers {
+				if data[offset] == marker[0] && bytes.HasPrefix(data[offset:], marker) {
+					return offset
+				}
+			}
+		}
+	}
+	return -1
+}
+
+// findMarkerWord returns the offset of the first word from start on that may be part of a marker, or -1.
+func findMarkerWord(data []byte, start int) int {
+	isCandidate := func(word []byte) bool { return isMarkerWord[hashWord(word)] }
+	remaining := data[start:]
+	// Unrolling nearly doubles the rate.
+	for len(remaining) >= 4*wordSize && !isCandidate(remaining) && !isCandidate(remaining[wordSize:]) &&
+		!isCandidate(remaining[2*wordSize:]) && !isCandidate(remaining[3*wordSize:]) {
+		remaining = remaining[4*wordSize:]
+	}
+	for ; len(remaining) >= wordSize; remaining = remaining[wordSize:] {
+		if isCandidate(remaining) {
+			return len(data) - len(remaining)
+		}
+	}
+	return -1
+}

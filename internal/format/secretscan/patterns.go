@@ -1,0 +1,83 @@
+package secretscan
+
+import (
+	"encoding/base64"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	// maxKeySize covers an RSA key of 4,096 bits in PEM, and the distance from a key to its certificate.
+	maxKeySize = 4 << 10
+	// maxConfigurationSize is the size of the largest file that is searched for tokens.
+	// Vocabularies and corpora, which hold arbitrary words, are larger.
+	maxConfigurationSize = 64 << 10
+	// base64PEMPrefix is the base64 of "-----BEGIN " and the first bits of a capital letter.
+	base64PEMPrefix = "LS0tLS1CRUdJTiB"
+)
+
+var (
+	lineSeparator = regexp.MustCompile(`\s|\\[nr]|=`)
+	base64PEM     = regexp.MustCompile(base64PEMPrefix + `[A-Za-z0-9+/\s]*`)
+	// privateKeyText requires a line of base64 after any headers, since programs that parse keys contain the label alone.
+	privateKeyText = regexp.MustCompile(`-----BEGIN [A-Z0-9 ]*PRIVATE KEY( BLOCK)?-----[[:print:]\s]{0,200}?[A-Za-z0-9+/]{60}`)
+)
+
+// tokenPatterns each start with a literal, which makes the search fast.
+var tokenPatterns = []struct {
+	description string
+	pattern     *regexp.Regexp
+}{
+	{"an AWS secret key", regexp.MustCompile(`secret_access_key["' ]*[=:]["' ]*[A-Za-z0-9+/]{40}`)},
+	{"an AWS secret key", regexp.MustCompile(`SECRET_ACCESS_KEY["' ]*[=:]["' ]*[A-Za-z0-9+/]{40}`)},
+	{"a Hugging Face token", regexp.MustCompile(`hf_[A-Za-z0-9]{34}\b`)},
+	{"a GitHub token", regexp.MustCompile(`gh[pousr]_[A-Za-z0-9]{36}\b`)},
+	{"a GitHub token", regexp.MustCompile(`github_pat_\w{82}`)},
+	{"a GitLab token", regexp.MustCompile(`glpat-[\w-]{20}`)},
+}
+
+// credentialPaths are the last elements of the paths at which common tools store credentials.
+var credentialPaths = []string{
+	".env", ".envrc", ".netrc", "_netrc", ".git-credentials", ".pypirc", ".pgpass", ".s3cfg", ".boto", ".vault-token", "rclone.conf",
+	"id_rsa", "id_dsa", "id_ecdsa", "id_ed25519", "kubeconfig", ".kube/config", ".aws/credentials", ".docker/config.json", ".dvc/config.local",
+	"huggingface/token", ".huggingface/token", "huggingface/stored_tokens", "application_default_credentials.json", "kaggle.json",
+}
+
+func isCredentialPath(filePath string) bool {
+	filePath = "/" + strings.ToLower(filePath)
+	extension := path.Ext(filePath)
+	if strings.HasPrefix(path.Base(filePath), ".env.") {
+		return !slices.Contains([]string{".example", ".sample", ".template", ".dist"}, extension)
+	}
+	return extension == ".p12" || extension == ".pfx" || slices.ContainsFunc(credentialPaths, func(suffix string) bool {
+		parent, hasSuffix := strings.CutSuffix(filePath, suffix)
+		return hasSuffix && strings.HasSuffix(parent, "/")
+	})
+}
+
+// describeToken returns the kind of the first access token in content, or an empty string.
+func describeToken(content []byte) string {
+	for _, token := range tokenPatterns {
+		for _, match := range token.pattern.FindAll(content, -1) {
+			if isPlaceholder := strings.Contains(strings.ToLower(string(match)), "xxxxxxxx"); !isPlaceholder {
+				return token.description
+			}
+		}
+	}
+	return ""
+}
+
+// decodeBase64 ignores line breaks, escaped ones too, and returns the bytes before any error.
+func decodeBase64(text []byte) []byte {
+	decoded, _ := base64.RawStdEncoding.AppendDecode(nil, lineSeparator.ReplaceAll(text, nil))
+	return decoded
+}
+
+func decodeBase64PEM(text []byte) (files [][]byte) {
+	for _, encoded := range base64PEM.FindAll(text, -1) {
+		files = append(files, decodeBase64(encoded))
+	}
+	return files
+}

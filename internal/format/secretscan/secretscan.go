@@ -1,0 +1,134 @@
+// Package secretscan keeps private keys and credential files out of a release.
+//
+// CheckRead searches bytes as a publication reads them, at several GB/s per core.
+// CheckFile covers what those bytes do not show: names, and compressed content at any
+// depth. Of an uncompressed file it reads only headers, so it does not delay model weights.
+//
+// The fleet's own keys are always refused, and other secrets unless their path is allowed.
+// A Scanner is safe for concurrent use.
+package secretscan
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+var (
+	// ErrFleetKey reports content that holds one of the fleet's private keys.
+	ErrFleetKey = errors.New("contains a private key of this fleet")
+	// ErrSecret reports any other secret, or an archive that cannot be searched.
+	ErrSecret = errors.New("may disclose a secret")
+)
+
+func newSecretError(format string, arguments ...any) error {
+	return fmt.Errorf("it %w: %s", ErrSecret, fmt.Sprintf(format, arguments...))
+}
+
+// Scanner finds secrets in the files of a source.
+type Scanner struct {
+	fleet         *fleetKeys
+	allowsSecrets bool
+}
+
+// New returns a Scanner for the fleet whose credentials are in directory.
+func New(directory string) (*Scanner, error) {
+	fleet, err := loadFleetKeys(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Scanner{fleet: fleet}, nil
+}
+
+// AllowSecrets returns a Scanner that refuses only the fleet's keys.
+func (s *Scanner) AllowSecrets() *Scanner { return &Scanner{fleet: s.fleet, allowsSecrets: true} }
+
+// CheckHash returns ErrFleetKey if hash is that of a key file. It serves content that is on another machine.
+func (s *Scanner) CheckHash(hash [sha256.Size]byte) error {
+	if slices.Contains(s.fleet.fileHashes, hash) {
+		return fmt.Errorf("it %w", ErrFleetKey)
+	}
+	return nil
+}
+
+// CheckName returns ErrSecret if path, of a file or of a symlink's target, is that of a credential file.
+func (s *Scanner) CheckName(path string) error {
+	if !s.allowsSecrets && isCredentialPath(path) {
+		return newSecretError("%q is the name of a credential file", path)
+	}
+	return nil
+}
+
+// CheckRead fails if data, which was read from file at offset, holds any part of a
+// private key. It reads up to maxKeySize bytes on either side.
+func (s *Scanner) CheckRead(file io.ReaderAt, offset int64, data []byte) error {
+	if err := s.checkData(file, offset, data); err != nil {
+		return err
+	}
+	for _, boundary := range []int64{offset, offset + int64(len(data))} {
+		if boundary == 0 {
+			continue
+		}
+		start, window, err := readAround(file, boundary, maxKeySize)
+		if err == nil {
+			err = s.checkData(file, start, window)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckFile fails if the file at path is a credential file, or an archive that holds a secret.
+func (s *Scanner) CheckFile(ctx context.Context, path string, file *io.SectionReader) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	search := &archiveSearch{scanner: s, ctx: ctx, cancel: cancel, remainingBytes: minDecodedSizeLimit + maxExpansion*file.Size()}
+	search.searchFile(location{path}, io.NewSectionReader(sourceReader{file, search}, 0, file.Size()))
+	if err := context.Cause(ctx); !s.allowsSecrets || !errors.Is(err, ErrSecret) {
+		return err
+	}
+	return nil
+}
+
+// checkData examines the surroundings of each marker in data, which was read from file at offset.
+func (s *Scanner) checkData(file io.ReaderAt, offset int64, data []byte) error {
+	for index := findMarker(data, 0); index >= 0; index = findMarker(data, index+maxKeySize) {
+		// This covers the markers that the loop skips, with their keys and certificates.
+		_, text, err := readAround(file, offset+int64(index), 3*maxKeySize)
+		if err == nil {
+			err = s.checkText(text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkText examines text, and the PEM files that it holds in base64, as a Kubernetes secret does.
+func (s *Scanner) checkText(text []byte) error {
+	texts := append(decodeBase64PEM(text), text)
+	switch {
+	case slices.ContainsFunc(texts, s.fleet.isKeyIn):
+		return fmt.Errorf("it %w", ErrFleetKey)
+	case !s.allowsSecrets && slices.ContainsFunc(texts, privateKeyText.Match):
+		return newSecretError("it has a private key")
+	}
+	return nil
+}
+
+// readAround returns the bytes of file within distance of offset, and the offset of the first.
+func readAround(file io.ReaderAt, offset int64, distance int) (int64, []byte, error) {
+	start := max(offset-int64(distance), 0)
+	data := make([]byte, offset-start+int64(distance))
+	readBytes, err := file.ReadAt(data, start)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return start, data[:readBytes], err
+}

@@ -1,0 +1,119 @@
+package secretscan
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+	"math"
+	"regexp"
+	"strings"
+
+	"github.com/klauspost/compress/flate"
+)
+
+const (
+	zipMagic = "PK\x03\x04"
+	// A data descriptor follows a member whose header has descriptorFlag in place of sizes.
+	descriptorMagic = "PK\x07\x08"
+	descriptorFlag  = 8
+	// These methods store a stream with its own magic number.
+	methodBzip2, methodZstd, methodXZ = 12, 93, 95
+)
+
+// tensorMember matches the members in which PyTorch and NumPy store tensors.
+var tensorMember = regexp.MustCompile(`/data/\d+$|\.npy$`)
+
+func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, archive *zip.Reader) {
+	for _, member := range archive.File {
+		if member.Method == zip.Store && tensorMember.MatchString(member.Name) || strings.HasSuffix(member.Name, "/") {
+			continue
+		}
+		offset, err := member.DataOffset()
+		if err != nil {
+			continue
+		}
+		if content := io.NewSectionReader(file, offset, int64(member.CompressedSize64)); member.Method == zip.Store {
+			a.countDecodedBytes(signatureSize) // Members may overlap, and so repeat without bound.
+			a.searchFile(where.enterMember(member.Name), content)
+		} else {
+			a.searchZipMember(where.enterMember(member.Name), member.Method, content)
+		}
+	}
+}
+
+func (a *archiveSearch) searchZipMember(where location, method uint16, content io.Reader) {
+	switch method {
+	case zip.Deflate:
+		a.searchStream(where, flate.NewReader(content))
+	case zip.Store, methodBzip2, methodZstd, methodXZ:
+		a.searchStream(where, content)
+	default:
+		a.reportError(where, newSecretError("ZIP compression method %d cannot be searched", method))
+	}
+}
+
+// localHeader precedes each member.
+type localHeader struct {
+	Magic                              [4]byte
+	Version, Flags, Method, Time, Date uint16
+	Checksum, CompressedSize, Size     uint32
+	NameLength, ExtraLength            uint16
+}
+
+// searchZipStream follows the local headers of an archive inside a compressed stream.
+// Package zip needs the central directory, which may come after many gigabytes.
+func (a *archiveSearch) searchZipStream(where location, stream *bufio.Reader) {
+	// The zero bytes of Version and Method tell a header from tensor data that has the magic number.
+	isHeader := func(data []byte, _ uint32) bool { return data[5] == 0 && data[9] == 0 && data[4] < 64 }
+	for a.ctx.Err() == nil {
+		_, _ = io.Copy(io.Discard, &delimitedReader{stream: stream, magic: zipMagic, isDelimiter: isHeader})
+		var header localHeader
+		if binary.Read(stream, binary.LittleEndian, &header) != nil {
+			return
+		}
+		name, _ := stream.Peek(int(header.NameLength))
+		member := where.enterMember(string(name))
+		_, _ = stream.Discard(len(name) + int(header.ExtraLength))
+		var content io.Reader
+		switch {
+		case header.Method == zip.Deflate:
+			content = stream // Deflate marks its own end.
+		case header.Flags&descriptorFlag != 0:
+			content = &delimitedReader{stream: stream, magic: descriptorMagic, isDelimiter: func(data []byte, offset uint32) bool {
+				return binary.LittleEndian.Uint32(data[8:]) == offset
+			}}
+		case header.CompressedSize == math.MaxUint32: // ZIP64
+			content = &delimitedReader{stream: stream, magic: zipMagic, isDelimiter: isHeader}
+		default:
+			content = io.LimitReader(stream, int64(header.CompressedSize))
+		}
+		a.searchZipMember(member, header.Method, content)
+	}
+}
+
+// delimitedReader reads stream up to the first magic that isDelimiter accepts.
+type delimitedReader struct {
+	stream *bufio.Reader
+	magic  string
+	// isDelimiter gets delimiterSize bytes, and the low bits of their offset.
+	isDelimiter func(data []byte, offset uint32) bool
+	offset      uint32
+}
+
+const delimiterSize = 12
+
+func (r *delimitedReader) Read(data []byte) (int, error) {
+	buffered, _ := r.stream.Peek(min(len(data)+delimiterSize, r.stream.Size()/4))
+	if len(buffered) < delimiterSize || bytes.HasPrefix(buffered, []byte(r.magic)) && r.isDelimiter(buffered, r.offset) {
+		return 0, io.EOF
+	}
+	size := 1 + bytes.Index(buffered[1:], []byte(r.magic))
+	if size == 0 {
+		size = len(buffered) - len(r.magic) + 1
+	}
+	size, err := r.stream.Read(data[:min(size, len(data))])
+	r.offset += uint32(size)
+	return size, err
+}
