@@ -10,9 +10,9 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// GetFilesID identifies the pieces of the release whose manifest or draft has digest.
-func GetFilesID(digest manifest.Digest) swarm.ContentID {
-	return swarm.ContentID(digest.GetContentID())
+// GetFilesID identifies the pieces of the release with the given ID.
+func GetFilesID(id manifest.Digest) swarm.ContentID {
+	return swarm.ContentID(id.GetContentID())
 }
 
 // GetDocumentID identifies the manifest, draft or other document that has digest.
@@ -20,3 +20,12 @@ func GetDocumentID(digest manifest.Digest) swarm.ContentID { return GetFilesID(d
 
 // GetHashesID identifies the hash segments of the draft that has digest.
 func GetHashesID(digest manifest.Digest) swarm.ContentID { return GetFilesID(digest) | 2 }
+
+// GetReleaseDocumentID identifies the draft or manifest with digest, of the release with the given ID.
+// Two releases with one manifest share no content, so their replicas start and stop independently.
+func GetReleaseDocumentID(id, digest manifest.Digest) swarm.ContentID {
+	if id == digest {
+		return GetDocumentID(digest)
+	}
+	return GetFilesID(id) | 3
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/exchange"
 )
@@ -15,6 +16,7 @@ import (
 // Document is a content of one piece, whose digest and size are in a signed record.
 type Document struct {
 	exchange *exchange.Exchange
+	id       swarm.ContentID
 	digest   manifest.Digest
 	size     int
 	encoded  atomic.Pointer[[]byte]
@@ -24,25 +26,33 @@ type Document struct {
 }
 
 // ShareDocument serves a document until Close. It holds it at once if stored is an intact copy.
-func ShareDocument(swarm *exchange.Exchange, digest manifest.Digest, size int, stored []byte) *Document {
-	d := &Document{exchange: swarm, digest: digest, size: size, received: make(chan struct{})}
+func ShareDocument(peers *exchange.Exchange, digest manifest.Digest, size int, stored []byte) *Document {
+	return ShareReleaseDocument(peers, digest, digest, size, stored)
+}
+
+// ShareReleaseDocument is ShareDocument for the draft or manifest of the release with the given ID.
+func ShareReleaseDocument(peers *exchange.Exchange, id, digest manifest.Digest, size int, stored []byte) *Document {
+	d := &Document{exchange: peers, id: GetReleaseDocumentID(id, digest), digest: digest, size: size, received: make(chan struct{})}
 	isHeld := d.WritePiece(0, stored) == nil
-	swarm.AddContent(GetDocumentID(digest), d, bitset.New(1).SetTo(0, isHeld), false)
+	peers.AddContent(d.id, d, bitset.New(1).SetTo(0, isHeld), false)
 	return d
 }
 
 // Close stops sharing the document.
-func (d *Document) Close() { d.exchange.RemoveContent(GetDocumentID(d.digest)) }
+func (d *Document) Close() { d.exchange.RemoveContent(d.id) }
 
 // SetDownloading starts or suspends the download, which is suspended at first.
 func (d *Document) SetDownloading(isDownloading bool) {
 	if d.isDownloading.Swap(isDownloading) != isDownloading {
-		d.exchange.SetDownloading(GetDocumentID(d.digest), isDownloading)
+		d.exchange.SetDownloading(d.id, isDownloading)
 	}
 }
 
 // WatchReceipt returns a channel that is closed once GetBytes has a result.
 func (d *Document) WatchReceipt() <-chan struct{} { return d.received }
+
+// GetDigest returns the hash that the document has.
+func (d *Document) GetDigest() manifest.Digest { return d.digest }
 
 // GetBytes returns the verified document, or nil.
 func (d *Document) GetBytes() []byte {
@@ -55,7 +65,7 @@ func (d *Document) GetBytes() []byte {
 // Supply offers a copy that arrived outside the swarm, and ignores any other bytes.
 func (d *Document) Supply(encoded []byte) {
 	if d.GetBytes() == nil && d.WritePiece(0, encoded) == nil {
-		d.exchange.AddPieces(GetDocumentID(d.digest), []int{0})
+		d.exchange.AddPieces(d.id, []int{0})
 	}
 }
 
