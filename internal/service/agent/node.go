@@ -59,7 +59,7 @@ type role interface {
 	// fillReport adds the record position and the releases. It must not wait for the disk.
 	fillReport(report *fleetstatus.Report)
 	countDamagedPieces() int64
-	openDeltaBase(digest manifest.Digest) (deltacoder.Base, error)
+	openBase(digest manifest.Digest) (deltacoder.Base, error)
 }
 
 // node holds the components of one agent or origin.
@@ -127,7 +127,7 @@ func (n *node) createComponents() (err error) {
 	n.exchange.Register(n.server)
 	n.deltas = delta.New(delta.Config{
 		StateDirectory: n.store.GetStateDirectory(), Exchange: n.exchange, Logger: config.Logger,
-		OpenBase: func(digest manifest.Digest) (deltacoder.Base, error) { return n.role.openDeltaBase(digest) },
+		OpenBase: func(digest manifest.Digest) (deltacoder.Base, error) { return n.role.openBase(digest) },
 	})
 	n.peers = newPeerDirectory(config.Self, func(fleet *topology.Fleet) {
 		n.exchange.SetFleet(fleet)

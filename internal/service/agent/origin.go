@@ -29,6 +29,6 @@ func (o originRole) fillReport(report *fleetstatus.Report) { o.origin.FillReport
 
 func (o originRole) countDamagedPieces() int64 { return o.origin.GetDamagedPieceCount() }
 
-func (o originRole) openDeltaBase(digest manifest.Digest) (deltacoder.Base, error) {
+func (o originRole) openBase(digest manifest.Digest) (deltacoder.Base, error) {
 	return o.origin.OpenDeltaBase(digest)
 }

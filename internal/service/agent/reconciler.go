@@ -90,7 +90,7 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		r.setRetention(next)
 	}
 	modes := next.selectModes(next.getStatus)
-	r.deltas.SetReleases(r.listDeltaReleases(modes))
+	r.deltas.SetReleases(r.describeDeltas(modes))
 	for digest, running := range r.replicas {
 		running.setMode(modes[digest])
 	}
