@@ -35,6 +35,7 @@ type compareCommand struct {
 	Distributors []string `help:"The distributors to compare." default:"rackswarm,libtorrent-gateway,libtorrent-random,http"`
 	Baseline     string   `help:"Another rackswarm binary, which gets a row of its own." type:"existingfile"`
 	Repeat       int      `help:"Number of rounds. Each round runs every distributor once." default:"1"`
+	Metrics      []string `help:"The metrics to print for each run." default:"floors"`
 	FullSize     bool     `help:"Give libtorrent-random and http the whole release on large racks, not a quarter and a sixteenth of it."`
 	Charts       string   `help:"Write comparison.svg and a chart of each run to this directory." type:"path" placeholder:"DIR"`
 }
@@ -64,7 +65,7 @@ func (c *compareCommand) Run(ctx context.Context) error {
 			}
 		}
 	}
-	if err := writeComparisonTable(os.Stdout, rows); err != nil {
+	if err := writeComparisonTable(os.Stdout, rows, c.Metrics); err != nil {
 		return err
 	}
 
@@ -146,9 +147,19 @@ func (r *comparisonRow) computeMedian(metric string) float64 {
 	return values[len(values)/2]
 }
 
-func writeComparisonTable(output io.Writer, rows []*comparisonRow) error {
+// formatRuns returns the value of metric in each run.
+func (r *comparisonRow) formatRuns(metric string) string {
+	var runs []string
+	for _, measurement := range r.measurements {
+		runs = append(runs, fmt.Sprintf("%.3f", measurement.Metrics[metric]))
+	}
+	return strings.Join(append(runs, slices.Repeat([]string{"failed"}, len(r.failures))...), " ")
+}
+
+func writeComparisonTable(output io.Writer, rows []*comparisonRow, runMetrics []string) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "distributor\trelease\tfloors\tseconds\tcopies into rack\tout of rack\tinto site\tout of origin\tfleet cores\tfloors of each run")
+	fmt.Fprint(table, "distributor\trelease\tfloors\tseconds\tcopies into rack\tout of rack\tinto site\tout of origin\tfleet cores\t")
+	fmt.Fprintln(table, strings.Join(runMetrics, " of each run\t")+" of each run")
 	for _, row := range rows {
 		fmt.Fprintf(table, "%s\t%s\t", row.name, humanize.Bytes(uint64(row.description.Release.Size)))
 		for _, metric := range []string{"floors", "seconds", "rack_ingress_copies", "rack_egress_copies", "site_ingress_copies", "origin_egress_copies", "fleet_cores"} {
@@ -158,11 +169,11 @@ func writeComparisonTable(output io.Writer, rows []*comparisonRow) error {
 				fmt.Fprintf(table, "%.3f\t", row.computeMedian(metric))
 			}
 		}
-		var runs []string
-		for _, measurement := range row.measurements {
-			runs = append(runs, fmt.Sprintf("%.3f", measurement.Metrics["floors"]))
+		var columns []string
+		for _, metric := range runMetrics {
+			columns = append(columns, row.formatRuns(metric))
 		}
-		fmt.Fprintln(table, strings.Join(append(runs, slices.Repeat([]string{"failed"}, len(row.failures))...), " "))
+		fmt.Fprintln(table, strings.Join(columns, "\t"))
 	}
 	return table.Flush()
 }

@@ -38,6 +38,7 @@ type newDistributor func(ctx context.Context, bed *testbed.Testbed, options Opti
 var distributors = map[string]newDistributor{
 	"rackswarm":          newRackswarm,
 	"libtorrent-gateway": buildTorrentConstructor(arrangeGateways),
+	"libtorrent-utp":     buildTorrentConstructor(arrangeGateways, "--utp"),
 	"libtorrent-random":  buildTorrentConstructor(arrangeRandomly),
 	"http":               newHTTPFleet,
 }

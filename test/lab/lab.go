@@ -1,8 +1,8 @@
 // Package lab runs a scenario: it builds a shaped testbed, starts real
 // processes, executes the steps, measures, checks the history and cleans up.
 //
-// One goroutine executes the steps and owns the run's state. Others only sample
-// counters, probe latency, record the history and wait for background commands.
+// One goroutine executes the steps and owns the run's state. Others only sample counters,
+// probe latency, send the service's traffic, record the history and wait for background commands.
 package lab
 
 import (
@@ -51,6 +51,7 @@ type run struct {
 	trees       map[string]history.Tree
 	recorder    *history.Recorder
 	sampler     *sampler
+	service     serviceTraffic
 	result      *Result
 	control     *Result // of the run without the compared steps; may be nil
 
@@ -171,6 +172,12 @@ func (r *run) execute(ctx context.Context) (err error) {
 	if r.clock, err = r.takeSnapshot(); err != nil {
 		return err
 	}
+	stopService, err := r.startService(ctx, r.clock.time)
+	if err != nil {
+		return err
+	}
+	defer stopService()
+	r.startLoads()
 	defer startStalls(ctx, r.bed).stop()
 	r.sampler = startSampler(ctx, r.bed, r.clock, r.getFloor())
 	defer func() {

@@ -36,7 +36,7 @@ type machineRun struct {
 	options  MachineOptions
 	timeline *timeline
 	machine  *network.Machine
-	node     *testbed.Node // nil on a router
+	node     *testbed.Node // nil on a router or a host of the service
 	record   *MachineRecord
 }
 
@@ -90,6 +90,7 @@ func RunMachine(ctx context.Context, description *scenario.Scenario, options Mac
 		// The other machines continue after a failure, so this one keeps recording.
 		abort: func(cause error) { recorder.AddViolation("%v", cause) },
 	}
+	m.service.ignoreErrorsAfter = options.Start.Add(m.timeline.getDuration() - settleDuration)
 	for _, stage := range []func(context.Context) error{m.startLocalNode, m.followTimeline, m.completeRecord} {
 		if err := stage(ctx); err != nil {
 			return nil, err
@@ -151,6 +152,15 @@ func (m *machineRun) followTimeline(ctx context.Context) error {
 	}
 	defer m.commands.kill()
 	m.options.Logger.Info("the machine is ready", "name", m.machine.Name, "time_until_start", time.Until(m.options.Start).Round(time.Second))
+	stopService, err := m.startService(ctx, m.options.Start)
+	if err != nil {
+		return err
+	}
+	defer stopService()
+	if err := sleep(ctx, time.Until(m.options.Start)); err != nil {
+		return err
+	}
+	m.startLoads()
 	steps := m.timeline.steps
 	for len(m.record.Samples) < m.timeline.countSamples() {
 		offset, execute := m.timeline.getSampleOffset(len(m.record.Samples)), m.appendSample
@@ -215,6 +225,7 @@ func (m *machineRun) completeRecord(context.Context) error {
 		}
 		m.record.Trees = map[string]history.Tree{active: tree}
 	}
+	m.record.ServiceSamples = m.service.recorder.GetSamples()
 	m.record.History, m.record.Violations = m.recorder.GetHistory(), m.recorder.ListObservedViolations()
 	return nil
 }

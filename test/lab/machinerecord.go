@@ -10,6 +10,7 @@ import (
 	"rackswarm/test/lab/network"
 	"rackswarm/test/lab/scenario"
 	"rackswarm/test/lab/testbed"
+	"rackswarm/test/lab/workload"
 )
 
 // MachineRecord is what one machine observed. MergeMachines turns the records of all machines into a Result.
@@ -20,9 +21,10 @@ type MachineRecord struct {
 	WaitFloors     float64   `json:"wait_floors"`
 	CoreCount      int       `json:"core_count"`
 
-	Samples    []machineSample `json:"samples"`
-	History    history.History `json:"history"`
-	Violations []string        `json:"violations,omitempty"`
+	Samples        []machineSample  `json:"samples"`
+	History        history.History  `json:"history"`
+	ServiceSamples workload.Samples `json:"service_samples"`
+	Violations     []string         `json:"violations,omitempty"`
 	// Trees holds the sources on the operator's machine, and the active release on a server's.
 	Trees map[string]history.Tree `json:"trees,omitempty"`
 
@@ -37,7 +39,7 @@ type machineSample struct {
 }
 
 func computeScenarioDigest(description *scenario.Scenario) (string, error) {
-	encoded, err := json.Marshal([]any{description.Topology, description.Fleet, description.Release, description.Derived, description.Steps})
+	encoded, err := json.Marshal([]any{description.Topology, description.Service, description.Fleet, description.Release, description.Derived, description.Steps})
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
 }
 

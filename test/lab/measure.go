@@ -29,6 +29,10 @@ var metricNames = []string{
 	"rack_ingress_share", "rack_egress_share", "site_link_share", "drops",
 	// The round trip of a competing TCP flow across the last rack's uplink.
 	"latency_p50_ms", "latency_p99_ms",
+	// The mean share of an uplink that the service used, headers included, and floors of the capacity that it left.
+	"service_share", "spare_floors",
+	// The latency of the service's requests, and how it compares with the first measurement, usually a hold.
+	"stream_p99_ms", "stream_added_p99_ms", "upload_p50_ms", "upload_p90_ms", "upload_slowdown",
 	// Mean CPU use. That of a node includes the packet forwarding that the kernel does on its behalf.
 	"machine_cores", "fleet_cores", "agent_mean_cores", "agent_max_cores", "origin_cores", "tracker_cores", "lab_cores",
 	"agent_peak_mib", "origin_peak_mib", "tracker_peak_mib", "tracker_bytes_per_server",
@@ -112,6 +116,8 @@ func (r *run) measureBetween(start, end *snapshot, nodes []*testbed.Node) *Measu
 		},
 	}
 	traffic := end.counters.Subtract(start.counters)
+	r.addServiceMetrics(measurement, start, end, traffic)
+	r.subtractServiceTraffic(traffic)
 	r.addLinkMetrics(measurement, traffic, nodes)
 	r.addProcessMetrics(measurement, start, end, nodes)
 
@@ -193,6 +199,9 @@ func (r *run) addActivationMetrics(measurement *Measurement, servers []*testbed.
 	measurement.setActivationTimes(times)
 	last, metrics := slices.Max(times), measurement.Metrics
 	metrics["bounds"] = last / r.scenario.Topology.ComputeBound(measurement.ReleaseBytes).Seconds()
+	if share, hasService := metrics["service_share"]; hasService {
+		metrics["spare_floors"] = metrics["floors"] * (1 - share)
+	}
 	if last > 0 {
 		metrics["fill_gbit_per_second"] = 8 * float64(measurement.ReleaseBytes) / last / 1e9
 	}

@@ -83,6 +83,9 @@ func (m *merger) loadRecords(records []*MachineRecord, machineNames []string) (e
 			return fmt.Errorf("%s took %d samples, expected %d", name, len(record.Samples), sampleCount)
 		}
 	}
+	for _, record := range m.records {
+		m.service.recorder.AddSamples(record.ServiceSamples)
+	}
 	for _, publication := range operator.History.Publications {
 		m.recorder.AddPublication(publication)
 	}

@@ -100,6 +100,7 @@ type torrentFleet struct {
 	peerFleet
 
 	neighbors map[*testbed.Node][]*testbed.Node
+	peerArgs  []string
 }
 
 // arrangement returns the nodes that each server connects to.
@@ -141,12 +142,12 @@ func sampleOtherNodes(nodes []*testbed.Node, self *testbed.Node, count int, rand
 	return others[:min(count, len(others))]
 }
 
-func buildTorrentConstructor(arrange arrangement) newDistributor {
+func buildTorrentConstructor(arrange arrangement, peerArgs ...string) newDistributor {
 	return func(ctx context.Context, bed *testbed.Testbed, _ Options) (Distributor, error) {
 		if err := CheckLibtorrent(ctx); err != nil {
 			return nil, err
 		}
-		fleet := torrentFleet{peerFleet{bed}, arrange(bed, rand.New(rand.NewPCG(1, 1)))}
+		fleet := torrentFleet{peerFleet{bed}, arrange(bed, rand.New(rand.NewPCG(1, 1))), peerArgs}
 		return fleet, os.WriteFile(fleet.getScriptPath(), peers.LibtorrentScript, 0o600)
 	}
 }
@@ -176,7 +177,7 @@ func (f torrentFleet) BuildCommand(node *testbed.Node, _ []string) *exec.Cmd {
 	for _, neighbor := range f.neighbors[node] {
 		args = append(args, "--neighbor", neighbor.Address.String()+"="+neighbor.BackingDirectory)
 	}
-	return exec.Command(pythonPath, args...)
+	return exec.Command(pythonPath, append(args, f.peerArgs...)...)
 }
 
 func (f torrentFleet) Publish(ctx context.Context, release *Release, _ scenario.Step) error {

@@ -127,6 +127,15 @@ func (m *Measurement) writeReport(report *strings.Builder) {
 	if median, isMeasured := metrics["latency_p50_ms"]; isMeasured {
 		fmt.Fprintf(report, "  latency  competing flow's round trip p50 %.1f ms, p99 %.1f ms\n", median, metrics["latency_p99_ms"])
 	}
+	if floors, hasService := metrics["spare_floors"]; hasService {
+		fmt.Fprintf(report, "  service  used %.3f of an uplink; the rollout took %.3f floors of the rest\n", metrics["service_share"], floors)
+	}
+	if latency, isMeasured := metrics["stream_p99_ms"]; isMeasured {
+		fmt.Fprintf(report, "  streams  frame p99 %.1f ms, %+.1f ms against the baseline\n", latency, metrics["stream_added_p99_ms"])
+	}
+	if slowdown, isMeasured := metrics["upload_slowdown"]; isMeasured {
+		fmt.Fprintf(report, "  uploads  p50 %.0f ms, %.2f times the baseline; p90 %.0f ms\n", metrics["upload_p50_ms"], slowdown, metrics["upload_p90_ms"])
+	}
 	if m.BusiestMachine != "" {
 		fmt.Fprintf(report, "  busiest  machine %s used %.2f of its cores\n", m.BusiestMachine, metrics["busiest_machine_share"])
 	}

@@ -43,7 +43,9 @@ var actions = map[string]action{
 	"resume":          {execute: buildSignalAction(syscall.SIGCONT)},
 	"start-mock-peer": {execute: (*run).startMockPeers, modes: []string{"wrong-bytes", "stall", "false-holdings", "replay"}},
 	// Sets links, or else the ports of nodes, to share of their rate. A share of 0 drops every packet silently.
-	"set-rate":     {execute: (*run).setRate},
+	"set-rate": {execute: (*run).setRate},
+	// Starts the traffic of the [service] section once more, which doubles it the first time.
+	"add-load":     {execute: (*run).addLoad},
 	"set-disk":     {execute: (*run).setDiskFault, modes: []string{"healthy", "full", "read-only", "slow"}},
 	"damage":       {execute: (*run).damageFiles, modes: []string{"flip", "truncate", "delete"}},
 	"back-up-disk": {execute: (*run).backUpDisks},

@@ -9,7 +9,7 @@ import (
 )
 
 // timelineActions are the actions that need no communication between machines.
-var timelineActions = []string{"publish", "rollback", "command", "start", "kill", "pause", "resume", "set-rate", "wait", "hold"}
+var timelineActions = []string{"publish", "rollback", "command", "start", "kill", "pause", "resume", "set-rate", "add-load", "wait", "hold"}
 
 // timeline is a scenario whose triggers are replaced by fixed times, so that
 // separate machines can execute it with nothing in common but their clocks.

@@ -13,6 +13,8 @@ const (
 	headerBytes = 14 + 20 + 32
 	// frameBytes is the size of a full Ethernet frame.
 	frameBytes = 1514
+	// WireOverhead is the ratio of a full frame to its payload.
+	WireOverhead = float64(frameBytes) / (frameBytes - headerBytes)
 	// burstDuration sizes the token bucket. It hides timer latency on a busy machine.
 	burstDuration = 10 * time.Millisecond
 	// minQueueFrames keeps TCP working on links so slow that their queue would hold less.

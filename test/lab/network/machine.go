@@ -21,7 +21,8 @@ type Machine struct {
 	Name string
 
 	index     int
-	host      *Host // nil for a router
+	host      *Host   // nil for a router
+	rack      *Switch // set for the gateway of a rack
 	config    Config
 	endpoints []*endpoint
 	routes    []route
@@ -57,7 +58,7 @@ func (m *Machine) configureDevices(addresses []netip.Addr) error {
 			return err
 		}
 	}
-	return nil
+	return m.installImpairments()
 }
 
 // listRackRoutes returns a route to each rack whose gateway shares a segment with the machine.

@@ -37,6 +37,7 @@ type Config struct {
 	RackPoolRate      int64 // shared by everything that the hosts of a rack send; 0 for none
 	Queue             time.Duration
 	CongestionControl string
+	Impairments       Impairments
 }
 
 // Network is a set of sites.
@@ -75,8 +76,9 @@ type SiteLink struct {
 type Host struct {
 	*Namespace
 
+	Name    string
 	Address netip.Addr
-	Port    *Link // named after the host
+	Port    *Link
 	Switch  *Switch
 }
 
@@ -107,6 +109,10 @@ func (n *Network) addNamespace(isRouter bool) (*Namespace, error) {
 
 func (s *Switch) getPrefix(hostOctet byte) netip.Prefix {
 	return netip.PrefixFrom(netip.AddrFrom4([4]byte{10, s.subnet[0], s.subnet[1], hostOctet}), 24)
+}
+
+func (s *Switch) getSitePrefix() netip.Prefix {
+	return netip.PrefixFrom(s.Site.getPrefix(0).Addr(), 16)
 }
 
 func (n *Network) createSwitch(name string, subnet [2]byte) (*Switch, error) {
@@ -221,7 +227,7 @@ func (n *Network) AddHost(parent *Switch, name string, portRate int64, isPortSha
 	}
 	prefix := parent.getPrefix(byte(len(parent.Hosts) + 1))
 	host := &Host{
-		Namespace: namespace, Address: prefix.Addr(), Switch: parent,
+		Namespace: namespace, Name: name, Address: prefix.Addr(), Switch: parent,
 		Port: &Link{Name: name, BitsPerSecond: portRate, a: port, b: hostEnd, queue: n.config.Queue},
 	}
 	err = errors.Join(
@@ -285,7 +291,7 @@ func (n *Network) UpdateRoutes() error {
 // visitSiteRoutes calls visit with the first link of the path from each site to each other site that it can reach.
 func (n *Network) visitSiteRoutes(visit func(destination netip.Prefix, link *SiteLink, from *Switch) error) error {
 	for _, destination := range n.Sites {
-		prefix := netip.PrefixFrom(destination.getPrefix(0).Addr(), 16)
+		prefix := destination.getSitePrefix()
 		isRouted := map[*Switch]bool{destination: true}
 		for queue := []*Switch{destination}; len(queue) > 0; queue = queue[1:] {
 			for _, link := range n.SiteLinks {

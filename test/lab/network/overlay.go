@@ -115,7 +115,7 @@ func (o *Overlay) AddRack(site *Switch, name string, uplinkRate int64) (*Switch,
 	rack := o.addSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
 	rack.Site, rack.Uplink = site, &Link{Name: name, BitsPerSecond: uplinkRate}
 	rackEnd := o.getGateway(rack)
-	rackEnd.link, rackEnd.isForward = rack.Uplink, true
+	rackEnd.machine.rack, rackEnd.link, rackEnd.isForward = rack, rack.Uplink, true
 	// On the core's bridge, gateways take the addresses below the router's, and hosts those from 1.
 	coreEnd := o.segments[site.Name].attachMachine(rackEnd.machine, site.getPrefix(gatewayOctet-byte(site.rackCount)))
 	coreEnd.link, coreEnd.rackPrefix = rack.Uplink, rack.getPrefix(0)
@@ -152,7 +152,7 @@ func (o *Overlay) UpdateRoutes() error {
 // A shaped port limits only what the host sends.
 func (o *Overlay) AddHost(parent *Switch, name string, portRate int64, isPortShaped bool) (*Host, error) {
 	prefix, gateway := parent.getPrefix(byte(len(parent.Hosts)+1)), o.getGateway(parent)
-	host := &Host{Address: prefix.Addr(), Switch: parent}
+	host := &Host{Name: name, Address: prefix.Addr(), Switch: parent}
 	port := gateway.segment.attachMachine(o.addMachine(name, host), prefix)
 	port.addRoute(defaultRoute, gateway)
 	if isPortShaped {

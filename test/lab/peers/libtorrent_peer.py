@@ -39,6 +39,12 @@ SESSION_SETTINGS = {
     "aio_threads": 2,
     "hashing_threads": 2,
 }
+UTP_SETTINGS = {
+    "enable_incoming_utp": True,
+    "enable_outgoing_utp": True,
+    "enable_incoming_tcp": False,
+    "enable_outgoing_tcp": False,
+}
 
 
 def create_torrent(source_directory: Path, output_path: Path, piece_size: int) -> None:
@@ -80,7 +86,7 @@ class Peer:
         data_directory: Path,
         seed_directory: Path | None,
         neighbors: list[Neighbor],
-        max_requests: int,
+        settings: dict[str, object],
     ) -> None:
         self.data_directory = data_directory
         self.seed_directory = seed_directory
@@ -90,9 +96,7 @@ class Peer:
         self.release_name = ""
         self.handle: libtorrent.torrent_handle | None = None
         # Flags of 0 load no plugins, so there is no peer exchange.
-        self.session = libtorrent.session(
-            SESSION_SETTINGS | {"max_out_request_queue": max_requests}, 0
-        )
+        self.session = libtorrent.session(settings, 0)
 
     def follow_announcements(self, announcement_path: Path) -> None:
         """Run until the process is killed."""
@@ -187,15 +191,17 @@ def run_command() -> None:
     serve.add_argument("--seed-directory", type=Path, help="the parent of the releases")
     serve.add_argument("--neighbor", type=Neighbor.parse_argument, action="append", default=[])
     serve.add_argument("--max-requests", type=int, required=True, help="blocks per neighbor")
+    serve.add_argument("--utp", action="store_true", help="use uTP instead of TCP")
     arguments = parser.parse_args()
     if arguments.command == "create":
         create_torrent(arguments.source_directory, arguments.announcement, arguments.piece_size)
     else:
+        settings = SESSION_SETTINGS | {"max_out_request_queue": arguments.max_requests}
         peer = Peer(
             arguments.data_directory,
             arguments.seed_directory,
             arguments.neighbor,
-            arguments.max_requests,
+            settings | (UTP_SETTINGS if arguments.utp else {}),
         )
         peer.follow_announcements(arguments.announcement)
 

@@ -50,6 +50,7 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 		Timeout:  Duration{10 * time.Minute},
 		Topology: Topology{SiteGraph: "mesh", Origin: "s1", Queue: Duration{50 * time.Millisecond}, CongestionControl: "cubic"},
 		Fleet:    Fleet{Distributor: "rackswarm", Trackers: 1, AgentThreads: 2, Storage: "tmpfs", MaxStall: Duration{2 * time.Second}},
+		Service:  Service{Racks: []string{"*"}, Direction: DirectionIn},
 		Release:  Release{Kind: "random"},
 	}
 	layers := []string{name}
@@ -130,6 +131,10 @@ func (s *Scenario) validate() error {
 		checkRange("topology.site_link_rate", topology.SiteLinkRate, 100e3, 200e9),
 		checkRange("topology.queue", topology.Queue.Duration, time.Millisecond, 10*time.Second),
 		CheckChoice("topology.site_graph", topology.SiteGraph, "mesh", "ring", "chain", "star"),
+		checkRange("topology.site_loss", topology.SiteLoss, 0, 0.5),
+		checkRange("topology.connection_share", topology.ConnectionShare, 0, 10),
+		checkRange("topology.host_pair_share", topology.HostPairShare, 0, 10),
+		s.Service.validate(topology),
 		checkRange("fleet.trackers", s.Fleet.Trackers, 1, 9),
 		checkRange("fleet.agent_threads", s.Fleet.AgentThreads, 1, 1024),
 		CheckChoice("fleet.storage", s.Fleet.Storage, "tmpfs", "disk"),

@@ -19,6 +19,7 @@ type Scenario struct {
 	Timeout     Duration `toml:"timeout"     json:"timeout"` // of each step
 
 	Topology Topology           `toml:"topology" json:"topology"`
+	Service  Service            `toml:"service"  json:"service"`
 	Fleet    Fleet              `toml:"fleet"    json:"fleet"`
 	Release  Release            `toml:"release"  json:"release"`
 	Derived  map[string]Derived `toml:"derived"  json:"derived,omitempty"`
@@ -48,6 +49,12 @@ type Topology struct {
 
 	SiteRoundTrip Duration            `toml:"site_round_trip" json:"site_round_trip"`
 	RoundTrips    map[string]Duration `toml:"round_trips"     json:"round_trips,omitempty"` // by pattern of a site link
+
+	// SiteLoss is the probability that a packet from another site is dropped before it reaches a rack.
+	SiteLoss float64 `toml:"site_loss" json:"site_loss,omitempty"`
+	// Policers drop what one connection, or one pair of hosts, sends into a rack beyond these shares of UplinkRate.
+	ConnectionShare float64 `toml:"connection_share" json:"connection_share,omitempty"`
+	HostPairShare   float64 `toml:"host_pair_share"  json:"host_pair_share,omitempty"`
 
 	Queue             Duration `toml:"queue"              json:"queue"`
 	CongestionControl string   `toml:"congestion_control" json:"congestion_control"`

@@ -24,7 +24,7 @@ func NewOnOverlay(description *scenario.Scenario, parentDirectory, logDirectory 
 		return nil, nil, err
 	}
 	bed := &Testbed{Scenario: description, Network: overlay.Network, Directory: directory, builder: overlay, logDirectory: logDirectory}
-	for _, stage := range []func() error{bed.addSwitches, bed.addNodes} {
+	for _, stage := range []func() error{bed.addSwitches, bed.addNodes, bed.addServiceHosts} {
 		if err := stage(); err != nil {
 			return nil, nil, errors.Join(err, bed.Close())
 		}

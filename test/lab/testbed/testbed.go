@@ -43,6 +43,8 @@ type Testbed struct {
 	Trackers []*Node
 	Origin   *Node
 	Operator *Node
+	// ServicePaths has one element per rack with service traffic.
+	ServicePaths []ServicePath
 
 	builder      networkBuilder
 	logDirectory string
@@ -67,7 +69,7 @@ func New(description *scenario.Scenario, parentDirectory, logDirectory string) (
 	}
 	local := network.New(buildNetworkConfig(description.Topology))
 	bed := &Testbed{Scenario: description, Network: local, Directory: directory, builder: local, logDirectory: logDirectory}
-	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.Network.InstallNeighbors} {
+	for _, stage := range []func() error{bed.mountStorage, bed.addSwitches, bed.addNodes, bed.addServiceHosts, local.InstallNeighbors, local.InstallImpairments} {
 		if err := stage(); err != nil {
 			return nil, errors.Join(err, bed.Close())
 		}
@@ -76,7 +78,14 @@ func New(description *scenario.Scenario, parentDirectory, logDirectory string) (
 }
 
 func buildNetworkConfig(topology scenario.Topology) network.Config {
-	return network.Config{RackPoolRate: int64(topology.GetRackPoolRate()), Queue: topology.Queue.Duration, CongestionControl: topology.CongestionControl}
+	return network.Config{
+		RackPoolRate: int64(topology.GetRackPoolRate()), Queue: topology.Queue.Duration, CongestionControl: topology.CongestionControl,
+		Impairments: network.Impairments{
+			SiteLoss:       topology.SiteLoss,
+			ConnectionRate: int64(topology.ConnectionShare * float64(topology.UplinkRate)),
+			HostPairRate:   int64(topology.HostPairShare * float64(topology.UplinkRate)),
+		},
+	}
 }
 
 func (t *Testbed) mountStorage() error {
@@ -142,9 +151,13 @@ func (t *Testbed) addNodes() (err error) {
 	return err
 }
 
-func (t *Testbed) addNode(parent *network.Switch, role Role, name string) (*Node, error) {
+func (t *Testbed) addHost(parent *network.Switch, name string) (*network.Host, error) {
 	portRate, isPortShaped := t.Scenario.Topology.GetPortRate(name)
-	host, err := t.builder.AddHost(parent, name, int64(portRate), isPortShaped)
+	return t.builder.AddHost(parent, name, int64(portRate), isPortShaped)
+}
+
+func (t *Testbed) addNode(parent *network.Switch, role Role, name string) (*Node, error) {
+	host, err := t.addHost(parent, name)
 	if err != nil {
 		return nil, err
 	}
