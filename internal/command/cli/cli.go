@@ -17,6 +17,9 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"rackswarm/internal/command/operator"
+	"rackswarm/internal/service/monitoring"
 )
 
 const programName = "rackswarm"
@@ -37,6 +40,9 @@ type environment struct {
 	logger *slog.Logger
 	// document is nil without --json.
 	document *resultDocument
+	// The warnings of the result document are these, and those of the operators.
+	warnings  []string
+	operators []*operator.Operator
 }
 
 // exitError is an error with an exit code other than exitFailure.
@@ -73,7 +79,10 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 	if isAnswered {
 		return exitSuccess
 	}
-	process := &environment{stdout: stdout, stderr: stderr, logger: root.newLogger(stderr)}
+	process := &environment{stdout: stdout, stderr: stderr, logger: slog.New(root.newLogHandler(stderr))}
+	if err == nil && command.Selected().Tag.Has(nodeTag) {
+		defer process.queueLog(root.logFlags)()
+	}
 	if err != nil && slices.Contains(args, "--json") || err == nil && isJSONRequested(command) {
 		process.enableJSON()
 	}
@@ -84,9 +93,18 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		err = command.Run(process)
 	}
 	if err = cmp.Or(err, process.writeDocument(ctx, err)); err != nil {
-		fmt.Fprintf(stderr, "%s: %v\n", programName, err)
+		fmt.Fprintf(process.stderr, "%s: %v\n", programName, err)
 	}
 	return selectExitCode(ctx, err)
+}
+
+// queueLog makes the process independent of the reader of stderr, and returns the function that flushes the log.
+func (e *environment) queueLog(flags logFlags) (flush func()) {
+	// A write to a closed stderr then fails with EPIPE. Hooks would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	queue := monitoring.NewLogQueue(e.stderr)
+	e.stderr, e.logger = queue, queue.NewLogger(flags.newLogHandler(queue))
+	return queue.Close
 }
 
 func isJSONRequested(command *kong.Context) bool {

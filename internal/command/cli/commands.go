@@ -2,6 +2,9 @@ package cli
 
 import "github.com/alecthomas/kong"
 
+// nodeTag marks a command that runs a node.
+const nodeTag = "node"
+
 // rootCommand is the grammar of the command line. Each command is a struct in
 // its own file, with the method
 //
@@ -13,9 +16,9 @@ type rootCommand struct {
 	Version kong.VersionFlag `env:"-" help:"Print the version and exit."`
 
 	// Commands that run a node.
-	Tracker trackerCommand `cmd:"" group:"Nodes:" help:"Run a tracker: membership, the order of commands, status and the dashboard."`
-	Origin  originCommand  `cmd:"" group:"Nodes:" help:"Run an origin: accept publications, seed them and retain releases."`
-	Agent   agentCommand   `cmd:"" group:"Nodes:" help:"Run an agent: download, verify, serve and activate releases."`
+	Tracker trackerCommand `cmd:"" group:"Nodes:" node:"" help:"Run a tracker: membership, the order of commands, status and the dashboard."`
+	Origin  originCommand  `cmd:"" group:"Nodes:" node:"" help:"Run an origin: accept publications, seed them and retain releases."`
+	Agent   agentCommand   `cmd:"" group:"Nodes:" node:"" help:"Run an agent: download, verify, serve and activate releases."`
 
 	// Commands that change the desired state of the fleet.
 	Publish   publishCommand   `cmd:"" group:"Releases:" help:"Sign a directory as a release, upload it and roll it out."`

@@ -17,12 +17,12 @@ type logFlags struct {
 	LogFormat string     `default:"text" enum:"text,json" help:"Log format: text or json."`
 }
 
-func (f logFlags) newLogger(stderr io.Writer) *slog.Logger {
+func (f logFlags) newLogHandler(stderr io.Writer) slog.Handler {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(stderr, options))
+		return slog.NewJSONHandler(stderr, options)
 	}
-	return slog.New(slog.NewTextHandler(stderr, options))
+	return slog.NewTextHandler(stderr, options)
 }
 
 // credentialsFlags are embedded by commands that read a credentials directory.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rackswarm/internal/command/operator"
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
@@ -25,7 +26,7 @@ func (f operatorFlags) loadOperatorCredentials(environment *environment) (*crede
 
 func warnIfNearExpiry(environment *environment, identity credentials.Identity) {
 	if credentials.IsNearExpiry(identity.ExpiresAt, time.Now()) {
-		environment.logger.Warn("certificate is due for renewal", "role", identity.Role, "expires_at", identity.ExpiresAt)
+		environment.warnf("the %s certificate is due for renewal: it expires %s", identity.Role, fleetstatus.FormatTime(identity.ExpiresAt))
 	}
 }
 
@@ -53,7 +54,11 @@ func (f operatorFlags) newChannelOperator(environment *environment, channel chan
 	if err != nil {
 		return nil, err
 	}
-	return operator.New(operator.Config{Credentials: loaded, Trackers: f.Tracker, Channel: string(channel), Progress: environment.stderr})
+	client, err := operator.New(operator.Config{Credentials: loaded, Trackers: f.Tracker, Channel: string(channel), Progress: environment.stderr})
+	if err == nil {
+		environment.operators = append(environment.operators, client)
+	}
+	return client, err
 }
 
 func (f operatorFlags) newTrackerClient(environment *environment) (*trackerclient.Client, error) {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"rackswarm/internal/core/fleetstatus"
 )
@@ -26,7 +25,7 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 		return err
 	}
 	if problem := snapshot.Group.Problem; problem != "" {
-		fmt.Fprintf(environment.stderr, "Warning: the history may be stale: %s.\n", fleetstatus.EscapeText(problem))
+		environment.warnf("the history may be stale: %s", problem)
 	}
 	history := snapshot.DescribeHistory(records, string(c.Channel))
 	return environment.printResult(fleetstatus.FormatHistory(history), history)

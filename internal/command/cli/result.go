@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"rackswarm/internal/command/operator"
+	"rackswarm/internal/core/fleetstatus"
 )
 
 // outcome is the field of a JSON result on which a script branches.
@@ -62,6 +63,13 @@ func (e *environment) printResult(text string, fields any) error {
 	return nil
 }
 
+// warnf prints a warning on stderr, and adds it to the result document.
+func (e *environment) warnf(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	fmt.Fprintf(e.stderr, "Warning: %s.\n", fleetstatus.EscapeText(text))
+	e.warnings = append(e.warnings, text)
+}
+
 // takeJSONOutput cancels the result document and returns stdout, for a command
 // that prints a stream of documents. It requires --json.
 func (e *environment) takeJSONOutput() io.Writer {
@@ -75,7 +83,11 @@ func (e *environment) writeDocument(ctx context.Context, commandError error) err
 	if e.document == nil {
 		return nil
 	}
-	e.document.fields["outcome"] = selectOutcome(ctx, commandError)
+	warnings := append([]string{}, e.warnings...)
+	for _, client := range e.operators {
+		warnings = append(warnings, client.ListWarnings()...)
+	}
+	e.document.fields["outcome"], e.document.fields["warnings"] = selectOutcome(ctx, commandError), warnings
 	if commandError != nil {
 		e.document.fields["error"] = commandError.Error()
 	}

@@ -47,12 +47,13 @@ func TestResultsMergeIntoOneDocument(t *testing.T) {
 	output.enableJSON()
 	require.NoError(t, output.printResult("text", map[string]any{"release": "v1", "count": 1}))
 	require.NoError(t, output.printResult("text", map[string]any{"count": uint64(1<<63 + 1)}))
+	output.warnf("%d copies", 1)
 	fmt.Fprint(output.stdout, "note")
 	require.NoError(t, output.writeDocument(t.Context(), errors.New("disk is full")))
 
-	require.JSONEq(t, `{"release": "v1", "count": 9223372036854775809, "outcome": "failed", "error": "disk is full"}`, stdout.String())
+	require.JSONEq(t, `{"release": "v1", "count": 9223372036854775809, "outcome": "failed", "error": "disk is full", "warnings": ["1 copies"]}`, stdout.String())
 	require.Contains(t, stdout.String(), "9223372036854775809", "integers keep their precision")
-	require.Equal(t, "note", stderr.String())
+	require.Equal(t, "Warning: 1 copies.\nnote", stderr.String())
 }
 
 func TestEveryOperatorCommandPrintsJSONOnFailure(t *testing.T) {

@@ -40,6 +40,7 @@ func (c *statusCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
+	environment.warnings = append(environment.warnings, snapshot.ListWarnings(time.Now())...)
 	text := fleetstatus.FormatStatus(snapshot, string(c.Channel), c.buildTextOptions(terminal.IsTerminal(environment.stdout)))
 	return environment.printResult(text, snapshot.DescribeFleet(string(c.Channel), time.Now()))
 }

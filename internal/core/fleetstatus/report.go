@@ -15,6 +15,9 @@ type Report struct {
 	Reason      string // a fault of the whole node, such as a record that it cannot store
 	IsReady     bool   // the node has caught up; an origin accepts publications
 	IsScheduler bool
+	Warnings    []Warning
+	// YieldingLinks are the links on which the transfers that the node schedules give way to other traffic.
+	YieldingLinks []LinkID
 	// RecordPosition is the position of the record from which Channels was derived.
 	RecordPosition record.Position
 	// Channels has one entry for each subscribed channel, with or without a

@@ -22,18 +22,19 @@ const (
 	minReasonSize = 128
 	// maxReleaseCount limits the releases of a report, over all its channels.
 	maxReleaseCount = 4 * record.MaxChannelCount
+	// maxWarningCount and maxYieldingLinkCount keep a report within MaxDetailsSize.
+	maxWarningCount      = 8
+	maxYieldingLinkCount = 64
 	// maxExpiryUnixSeconds is the year 10000, which JSON timestamps cannot express.
 	maxExpiryUnixSeconds = 253_402_300_800
 )
-
-// reasonOldVersion is reported for a node that sends version 1 reports.
-const reasonOldVersion = "runs an older version of rackswarm, which cannot follow new records; upgrade it"
 
 // EncodeReport returns the wire form of report, without its traffic.
 func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 	details := &trackerpb.Details{
 		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler,
 		RecordPosition:    record.EncodePosition(report.RecordPosition),
+		Warnings:          EncodeWarnings(report.Warnings),
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(),
 	}
 	progress := &trackerpb.Progress{DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes}
@@ -41,6 +42,9 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 		details.HeldDigests = append(details.HeldDigests, digest[:])
 	}
 	slices.SortFunc(details.HeldDigests, slices.Compare) // another order is not a change
+	for _, link := range report.YieldingLinks[:min(len(report.YieldingLinks), maxYieldingLinkCount)] {
+		details.YieldingLinks = append(details.YieldingLinks, &trackerpb.LinkCounter{Kind: string(link.Kind), From: link.From, To: link.To})
+	}
 	for _, channel := range report.Channels {
 		reasonSize := max(MaxReasonSize/len(report.Channels), minReasonSize)
 		encoded := &trackerpb.ChannelDetails{
@@ -58,6 +62,21 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 		details.Channels = append(details.Channels, encoded)
 	}
 	return details, progress
+}
+
+// EncodeWarnings returns the wire form of the first maxWarningCount of warnings.
+func EncodeWarnings(warnings []Warning) (encoded []*trackerpb.Warning) {
+	for _, warning := range warnings[:min(len(warnings), maxWarningCount)] {
+		encoded = append(encoded, &trackerpb.Warning{Kind: string(warning.Kind), Text: truncateReason(warning.Text, MaxReasonSize)})
+	}
+	return encoded
+}
+
+func decodeWarnings(encoded []*trackerpb.Warning) (warnings []Warning) {
+	for _, warning := range encoded {
+		warnings = append(warnings, Warning{Kind: WarningKind(warning.GetKind()), Text: warning.GetText()})
+	}
+	return warnings
 }
 
 // truncateReason returns valid UTF-8, which protobuf requires and which hook output or a cut rune is not.
@@ -91,17 +110,21 @@ func ListReleaseDetails(details *trackerpb.Details) []*trackerpb.ReleaseDetails 
 	return releases
 }
 
-// decodeReport is the inverse of EncodeReport. state resolves the release names of a version 1 report.
-func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
+// decodeReport is the inverse of EncodeReport.
+func decodeReport(status *trackerpb.NodeStatus) Report {
 	details, progress := status.GetDetails(), status.GetProgress()
 	report := Report{
 		Reason: details.GetReason(), IsReady: details.GetIsReady(), IsScheduler: details.GetIsScheduler(),
 		RecordPosition: record.DecodePosition(details.GetRecordPosition()),
 		FreeBytes:      progress.GetFreeBytes(), DownloadedBytes: progress.GetDownloadedBytes(),
+		Warnings:          decodeWarnings(details.GetWarnings()),
 		CertificateSerial: details.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(details.GetCertificateExpiryUnixSeconds()),
 	}
 	for _, digest := range details.GetHeldDigests() {
 		report.HeldDigests = append(report.HeldDigests, decodeDigest(digest))
+	}
+	for _, link := range details.GetYieldingLinks() {
+		report.YieldingLinks = append(report.YieldingLinks, DecodeLinkID(link))
 	}
 	releaseIndex := 0
 	for _, channel := range details.GetChannels() {
@@ -121,37 +144,7 @@ func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 		}
 		report.Channels = append(report.Channels, decoded)
 	}
-	if details.GetV1State() != "" {
-		report.Reason, report.Channels = joinReasons(reasonOldVersion, report.Reason), []ChannelReport{convertV1Report(details, progress, state)}
-	}
 	return report
-}
-
-// convertV1Report expresses a version 1 report, which names one release, as the default channel.
-func convertV1Report(details *trackerpb.Details, progress *trackerpb.Progress, state *record.State) ChannelReport {
-	findDigest := func(name string) manifest.Digest {
-		channel := NewChannel(state, record.DefaultChannel)
-		for _, release := range append(channel.ListReleases(), listPointers(channel.Recent)...) {
-			if release.Name == name {
-				return release.ManifestDigest
-			}
-		}
-		return manifest.Digest{}
-	}
-	target := ReleaseReport{ManifestDigest: findDigest(details.GetV1TargetRelease()), VerifiedBytes: max(progress.GetV1VerifiedBytes(), 0)}
-	switch reported := State(details.GetV1State()); reported {
-	case StateActive, StateStaged:
-		target.State = StateStaged
-	case StateVerifying, StateFailed:
-		target.State = reported
-	default:
-		target.State = StateDownloading
-	}
-	return ChannelReport{
-		Name: record.DefaultChannel, ActiveRelease: details.GetV1ActiveRelease(), ActiveDigest: findDigest(details.GetV1ActiveRelease()),
-		ActivePosition: record.DecodePosition(details.GetV1ActivePosition()), HookState: HookState(details.GetV1HookState()),
-		Releases: []ReleaseReport{target},
-	}
 }
 
 // decodeDigest returns the zero digest, which matches no release, unless encoded has the size of a digest.

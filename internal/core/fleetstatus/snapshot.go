@@ -84,7 +84,7 @@ type ReleaseTraffic struct {
 // IsSubscribed reports whether the node subscribes to channel. A node without a
 // report may subscribe to any, so that no wait overlooks it.
 func (n *NodeStatus) IsSubscribed(channel string) bool {
-	return !n.HasReport || n.Report.FindChannel(channel) != nil
+	return len(n.Report.Channels) == 0 || n.Report.FindChannel(channel) != nil
 }
 
 // IsAbsent reports whether node is unreachable for longer than a reconnection
@@ -130,7 +130,7 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 	}
 	for index, node := range encoded.GetNodes() {
 		snapshot.Nodes[index] = NodeStatus{
-			Member: node.GetMember().ToTopologyMember(), Report: decodeReport(node, &state), HasReport: node.GetDetails() != nil,
+			Member: node.GetMember().ToTopologyMember(), Report: decodeReport(node), HasReport: node.GetDetails() != nil,
 			IsReachable: node.GetUnreachableReason() == "", UnreachableReason: node.GetUnreachableReason(),
 			SilentTime: time.Duration(node.GetSilentMilliseconds()) * time.Millisecond, IsConfirmed: node.GetIsConfirmed(),
 			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(),

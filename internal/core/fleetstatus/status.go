@@ -156,6 +156,14 @@ type LinkID struct {
 	To   string   `json:"to"`
 }
 
+// NewIngressLinkID returns the uplink into rack of site or, if rack is empty, the link from fromSite to site.
+func NewIngressLinkID(fromSite, site, rack string) LinkID {
+	if rack == "" {
+		return LinkID{Kind: LinkSite, From: fromSite, To: site}
+	}
+	return LinkID{Kind: LinkRackIngress, From: site, To: topology.Location{Site: site, Rack: rack}.String()}
+}
+
 // String returns "FROM → TO".
 func (l LinkID) String() string { return l.From + " → " + l.To }
 

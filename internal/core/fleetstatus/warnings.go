@@ -12,6 +12,29 @@ import (
 	"rackswarm/internal/format/credentials"
 )
 
+// WarningKind classifies a Warning. It is a label of the metrics.
+type WarningKind string
+
+// The kinds of Warning.
+const (
+	WarningFork        WarningKind = "fork"
+	WarningTracker     WarningKind = "tracker"
+	WarningDiskHung    WarningKind = "disk_hung"
+	WarningStrayNode   WarningKind = "stray_node"
+	WarningLogDropped  WarningKind = "log_dropped"
+	WarningLabelCase   WarningKind = "label_case"
+	WarningCertificate WarningKind = "certificate"
+)
+
+// WarningKinds lists every WarningKind, from the most urgent to the least.
+var WarningKinds = []WarningKind{WarningFork, WarningTracker, WarningDiskHung, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate}
+
+// Warning is a fault that needs an operator, although it may stop no rollout.
+type Warning struct {
+	Kind WarningKind
+	Text string
+}
+
 // ListWarnings describes what an operator should fix although no node has failed.
 func (s *Snapshot) ListWarnings(now time.Time) []string {
 	return slices.Concat([]string{}, s.listTrackerWarnings(), s.listLabelWarnings(), s.listCertificateWarnings(now))

@@ -35,15 +35,12 @@ type Details struct {
 	CertificateSerial            string                 `protobuf:"bytes,11,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	Channels                     []*ChannelDetails      `protobuf:"bytes,12,rep,name=channels,proto3" json:"channels,omitempty"`
 	// The manifest digests of the releases that are complete and durable on the node.
-	HeldDigests [][]byte `protobuf:"bytes,13,rep,name=held_digests,json=heldDigests,proto3" json:"held_digests,omitempty"`
-	// A version 1 report has these fields instead of channels. v1_state is never empty in one.
-	V1State          string             `protobuf:"bytes,1,opt,name=v1_state,json=v1State,proto3" json:"v1_state,omitempty"`
-	V1TargetRelease  string             `protobuf:"bytes,6,opt,name=v1_target_release,json=v1TargetRelease,proto3" json:"v1_target_release,omitempty"`
-	V1ActiveRelease  string             `protobuf:"bytes,7,opt,name=v1_active_release,json=v1ActiveRelease,proto3" json:"v1_active_release,omitempty"`
-	V1ActivePosition *recordpb.Position `protobuf:"bytes,8,opt,name=v1_active_position,json=v1ActivePosition,proto3" json:"v1_active_position,omitempty"`
-	V1HookState      string             `protobuf:"bytes,9,opt,name=v1_hook_state,json=v1HookState,proto3" json:"v1_hook_state,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	HeldDigests [][]byte   `protobuf:"bytes,13,rep,name=held_digests,json=heldDigests,proto3" json:"held_digests,omitempty"`
+	Warnings    []*Warning `protobuf:"bytes,14,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The links on which the transfers that the node schedules give way to other traffic. Only kind, from and to are set.
+	YieldingLinks []*LinkCounter `protobuf:"bytes,15,rep,name=yielding_links,json=yieldingLinks,proto3" json:"yielding_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
@@ -132,37 +129,69 @@ func (x *Details) GetHeldDigests() [][]byte {
 	return nil
 }
 
-func (x *Details) GetV1State() string {
+func (x *Details) GetWarnings() []*Warning {
 	if x != nil {
-		return x.V1State
-	}
-	return ""
-}
-
-func (x *Details) GetV1TargetRelease() string {
-	if x != nil {
-		return x.V1TargetRelease
-	}
-	return ""
-}
-
-func (x *Details) GetV1ActiveRelease() string {
-	if x != nil {
-		return x.V1ActiveRelease
-	}
-	return ""
-}
-
-func (x *Details) GetV1ActivePosition() *recordpb.Position {
-	if x != nil {
-		return x.V1ActivePosition
+		return x.Warnings
 	}
 	return nil
 }
 
-func (x *Details) GetV1HookState() string {
+func (x *Details) GetYieldingLinks() []*LinkCounter {
 	if x != nil {
-		return x.V1HookState
+		return x.YieldingLinks
+	}
+	return nil
+}
+
+// Warning is a fault that needs an operator, although it may stop no rollout.
+type Warning struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warning) Reset() {
+	*x = Warning{}
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warning) ProtoMessage() {}
+
+func (x *Warning) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warning.ProtoReflect.Descriptor instead.
+func (*Warning) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Warning) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Warning) GetText() string {
+	if x != nil {
+		return x.Text
 	}
 	return ""
 }
@@ -183,7 +212,7 @@ type ChannelDetails struct {
 
 func (x *ChannelDetails) Reset() {
 	*x = ChannelDetails{}
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[1]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +224,7 @@ func (x *ChannelDetails) String() string {
 func (*ChannelDetails) ProtoMessage() {}
 
 func (x *ChannelDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[1]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +237,7 @@ func (x *ChannelDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelDetails.ProtoReflect.Descriptor instead.
 func (*ChannelDetails) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{1}
+	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChannelDetails) GetName() string {
@@ -273,7 +302,7 @@ type ReleaseDetails struct {
 
 func (x *ReleaseDetails) Reset() {
 	*x = ReleaseDetails{}
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[2]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +314,7 @@ func (x *ReleaseDetails) String() string {
 func (*ReleaseDetails) ProtoMessage() {}
 
 func (x *ReleaseDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[2]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +327,7 @@ func (x *ReleaseDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseDetails.ProtoReflect.Descriptor instead.
 func (*ReleaseDetails) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{2}
+	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReleaseDetails) GetManifestDigest() []byte {
@@ -334,16 +363,15 @@ type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DownloadedBytes int64                  `protobuf:"varint,2,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
 	// One value for each ReleaseDetails of the report, in order.
-	VerifiedBytes   []int64 `protobuf:"varint,3,rep,packed,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
-	FreeBytes       int64   `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	V1VerifiedBytes int64   `protobuf:"varint,1,opt,name=v1_verified_bytes,json=v1VerifiedBytes,proto3" json:"v1_verified_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	VerifiedBytes []int64 `protobuf:"varint,3,rep,packed,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
+	FreeBytes     int64   `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[3]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +383,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[3]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +396,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Progress) GetDownloadedBytes() int64 {
@@ -392,13 +420,6 @@ func (x *Progress) GetFreeBytes() int64 {
 	return 0
 }
 
-func (x *Progress) GetV1VerifiedBytes() int64 {
-	if x != nil {
-		return x.V1VerifiedBytes
-	}
-	return 0
-}
-
 // Traffic counts the piece bytes of one content that the node has received from
 // one location since the last message.
 type Traffic struct {
@@ -414,7 +435,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[4]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +447,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[4]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +460,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Traffic) GetSite() string {
@@ -486,15 +507,13 @@ type LinkCounter struct {
 	WireBytes      int64                  `protobuf:"varint,4,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	DecodedBytes   int64                  `protobuf:"varint,6,opt,name=decoded_bytes,json=decodedBytes,proto3" json:"decoded_bytes,omitempty"`
 	BytesPerSecond int64                  `protobuf:"varint,7,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	// The share of TrackerFile.v1_counted_release.
-	V1ReleaseBytes int64 `protobuf:"varint,5,opt,name=v1_release_bytes,json=v1ReleaseBytes,proto3" json:"v1_release_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkCounter) Reset() {
 	*x = LinkCounter{}
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +525,7 @@ func (x *LinkCounter) String() string {
 func (*LinkCounter) ProtoMessage() {}
 
 func (x *LinkCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +538,7 @@ func (x *LinkCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkCounter.ProtoReflect.Descriptor instead.
 func (*LinkCounter) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkCounter) GetKind() string {
@@ -564,13 +583,6 @@ func (x *LinkCounter) GetBytesPerSecond() int64 {
 	return 0
 }
 
-func (x *LinkCounter) GetV1ReleaseBytes() int64 {
-	if x != nil {
-		return x.V1ReleaseBytes
-	}
-	return 0
-}
-
 // ReleaseTraffic is the traffic of a release since it entered the record.
 type ReleaseTraffic struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -589,7 +601,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[6]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +613,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_report_proto_msgTypes[6]
+	mi := &file_internal_format_trackerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +626,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_internal_format_trackerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseTraffic) GetChannel() string {
@@ -663,7 +675,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xe6\x04\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\x93\x04\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -673,12 +685,13 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	" \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12-\n" +
 	"\x12certificate_serial\x18\v \x01(\tR\x11certificateSerial\x12@\n" +
 	"\bchannels\x18\f \x03(\v2$.rackswarm.tracker.v1.ChannelDetailsR\bchannels\x12!\n" +
-	"\fheld_digests\x18\r \x03(\fR\vheldDigests\x12\x19\n" +
-	"\bv1_state\x18\x01 \x01(\tR\av1State\x12*\n" +
-	"\x11v1_target_release\x18\x06 \x01(\tR\x0fv1TargetRelease\x12*\n" +
-	"\x11v1_active_release\x18\a \x01(\tR\x0fv1ActiveRelease\x12K\n" +
-	"\x12v1_active_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10v1ActivePosition\x12\"\n" +
-	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"\xb1\x02\n" +
+	"\fheld_digests\x18\r \x03(\fR\vheldDigests\x129\n" +
+	"\bwarnings\x18\x0e \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12H\n" +
+	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinksJ\x04\b\x01\x10\x02J\x04\b\x06\x10\n" +
+	"\"1\n" +
+	"\aWarning\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xb1\x02\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -692,13 +705,12 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
-	"\tis_halted\x18\x04 \x01(\bR\bisHalted\"\xa7\x01\n" +
+	"\tis_halted\x18\x04 \x01(\bR\bisHalted\"\x81\x01\n" +
 	"\bProgress\x12)\n" +
 	"\x10downloaded_bytes\x18\x02 \x01(\x03R\x0fdownloadedBytes\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x03(\x03R\rverifiedBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12*\n" +
-	"\x11v1_verified_bytes\x18\x01 \x01(\x03R\x0fv1VerifiedBytes\"\x94\x01\n" +
+	"free_bytes\x18\x04 \x01(\x03R\tfreeBytesJ\x04\b\x01\x10\x02\"\x94\x01\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x1d\n" +
@@ -706,7 +718,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x12#\n" +
 	"\rdecoded_bytes\x18\x04 \x01(\x03R\fdecodedBytes\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x05 \x01(\x06R\tcontentId\"\xdd\x01\n" +
+	"content_id\x18\x05 \x01(\x06R\tcontentId\"\xb9\x01\n" +
 	"\vLinkCounter\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -714,8 +726,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
 	"wire_bytes\x18\x04 \x01(\x03R\twireBytes\x12#\n" +
 	"\rdecoded_bytes\x18\x06 \x01(\x03R\fdecodedBytes\x12(\n" +
-	"\x10bytes_per_second\x18\a \x01(\x03R\x0ebytesPerSecond\x12(\n" +
-	"\x10v1_release_bytes\x18\x05 \x01(\x03R\x0ev1ReleaseBytes\"\x81\x02\n" +
+	"\x10bytes_per_second\x18\a \x01(\x03R\x0ebytesPerSecondJ\x04\b\x05\x10\x06\"\x81\x02\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1d\n" +
 	"\n" +
@@ -738,29 +749,31 @@ func file_internal_format_trackerpb_report_proto_rawDescGZIP() []byte {
 	return file_internal_format_trackerpb_report_proto_rawDescData
 }
 
-var file_internal_format_trackerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_format_trackerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_format_trackerpb_report_proto_goTypes = []any{
 	(*Details)(nil),           // 0: rackswarm.tracker.v1.Details
-	(*ChannelDetails)(nil),    // 1: rackswarm.tracker.v1.ChannelDetails
-	(*ReleaseDetails)(nil),    // 2: rackswarm.tracker.v1.ReleaseDetails
-	(*Progress)(nil),          // 3: rackswarm.tracker.v1.Progress
-	(*Traffic)(nil),           // 4: rackswarm.tracker.v1.Traffic
-	(*LinkCounter)(nil),       // 5: rackswarm.tracker.v1.LinkCounter
-	(*ReleaseTraffic)(nil),    // 6: rackswarm.tracker.v1.ReleaseTraffic
-	(*recordpb.Position)(nil), // 7: rackswarm.record.v1.Position
+	(*Warning)(nil),           // 1: rackswarm.tracker.v1.Warning
+	(*ChannelDetails)(nil),    // 2: rackswarm.tracker.v1.ChannelDetails
+	(*ReleaseDetails)(nil),    // 3: rackswarm.tracker.v1.ReleaseDetails
+	(*Progress)(nil),          // 4: rackswarm.tracker.v1.Progress
+	(*Traffic)(nil),           // 5: rackswarm.tracker.v1.Traffic
+	(*LinkCounter)(nil),       // 6: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),    // 7: rackswarm.tracker.v1.ReleaseTraffic
+	(*recordpb.Position)(nil), // 8: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_report_proto_depIdxs = []int32{
-	7, // 0: rackswarm.tracker.v1.Details.record_position:type_name -> rackswarm.record.v1.Position
-	1, // 1: rackswarm.tracker.v1.Details.channels:type_name -> rackswarm.tracker.v1.ChannelDetails
-	7, // 2: rackswarm.tracker.v1.Details.v1_active_position:type_name -> rackswarm.record.v1.Position
-	7, // 3: rackswarm.tracker.v1.ChannelDetails.active_position:type_name -> rackswarm.record.v1.Position
-	2, // 4: rackswarm.tracker.v1.ChannelDetails.releases:type_name -> rackswarm.tracker.v1.ReleaseDetails
-	5, // 5: rackswarm.tracker.v1.ReleaseTraffic.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 0: rackswarm.tracker.v1.Details.record_position:type_name -> rackswarm.record.v1.Position
+	2, // 1: rackswarm.tracker.v1.Details.channels:type_name -> rackswarm.tracker.v1.ChannelDetails
+	1, // 2: rackswarm.tracker.v1.Details.warnings:type_name -> rackswarm.tracker.v1.Warning
+	6, // 3: rackswarm.tracker.v1.Details.yielding_links:type_name -> rackswarm.tracker.v1.LinkCounter
+	8, // 4: rackswarm.tracker.v1.ChannelDetails.active_position:type_name -> rackswarm.record.v1.Position
+	3, // 5: rackswarm.tracker.v1.ChannelDetails.releases:type_name -> rackswarm.tracker.v1.ReleaseDetails
+	6, // 6: rackswarm.tracker.v1.ReleaseTraffic.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_report_proto_init() }
@@ -774,7 +787,7 @@ func file_internal_format_trackerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_report_proto_rawDesc), len(file_internal_format_trackerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

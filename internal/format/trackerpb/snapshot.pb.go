@@ -48,8 +48,10 @@ type Snapshot struct {
 	// The activations that have failed, including those that clear-halt has cleared.
 	FailedActivations []*FailedActivation `protobuf:"bytes,21,rep,name=failed_activations,json=failedActivations,proto3" json:"failed_activations,omitempty"`
 	Group             *GroupStatus        `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The faults of the tracker itself.
+	Warnings      []*Warning `protobuf:"bytes,22,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -183,6 +185,13 @@ func (x *Snapshot) GetFailedActivations() []*FailedActivation {
 func (x *Snapshot) GetGroup() *GroupStatus {
 	if x != nil {
 		return x.Group
+	}
+	return nil
+}
+
+func (x *Snapshot) GetWarnings() []*Warning {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -491,7 +500,7 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\xda\x06\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\x95\a\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +
@@ -508,7 +517,8 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\x16unfinished_activations\x18\f \x03(\v2 .rackswarm.tracker.v1.ActivationR\x15unfinishedActivations\x12:\n" +
 	"\btopology\x18\r \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12U\n" +
 	"\x12failed_activations\x18\x15 \x03(\v2&.rackswarm.tracker.v1.FailedActivationR\x11failedActivations\x127\n" +
-	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\"\xb8\x03\n" +
+	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\x129\n" +
+	"\bwarnings\x18\x16 \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\"\xb8\x03\n" +
 	"\n" +
 	"NodeStatus\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x127\n" +
@@ -559,10 +569,11 @@ var file_internal_format_trackerpb_snapshot_proto_goTypes = []any{
 	(*ReleaseTraffic)(nil),    // 6: rackswarm.tracker.v1.ReleaseTraffic
 	(*Topology)(nil),          // 7: rackswarm.tracker.v1.Topology
 	(*GroupStatus)(nil),       // 8: rackswarm.tracker.v1.GroupStatus
-	(*Member)(nil),            // 9: rackswarm.tracker.v1.Member
-	(*Details)(nil),           // 10: rackswarm.tracker.v1.Details
-	(*Progress)(nil),          // 11: rackswarm.tracker.v1.Progress
-	(*recordpb.Position)(nil), // 12: rackswarm.record.v1.Position
+	(*Warning)(nil),           // 9: rackswarm.tracker.v1.Warning
+	(*Member)(nil),            // 10: rackswarm.tracker.v1.Member
+	(*Details)(nil),           // 11: rackswarm.tracker.v1.Details
+	(*Progress)(nil),          // 12: rackswarm.tracker.v1.Progress
+	(*recordpb.Position)(nil), // 13: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_snapshot_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.tracker.v1.Snapshot.nodes:type_name -> rackswarm.tracker.v1.NodeStatus
@@ -573,17 +584,18 @@ var file_internal_format_trackerpb_snapshot_proto_depIdxs = []int32{
 	7,  // 5: rackswarm.tracker.v1.Snapshot.topology:type_name -> rackswarm.tracker.v1.Topology
 	3,  // 6: rackswarm.tracker.v1.Snapshot.failed_activations:type_name -> rackswarm.tracker.v1.FailedActivation
 	8,  // 7: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	9,  // 8: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
-	10, // 9: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
-	11, // 10: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
-	12, // 11: rackswarm.tracker.v1.Activation.release_position:type_name -> rackswarm.record.v1.Position
-	2,  // 12: rackswarm.tracker.v1.FailedActivation.activation:type_name -> rackswarm.tracker.v1.Activation
-	12, // 13: rackswarm.tracker.v1.FailedActivation.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 8: rackswarm.tracker.v1.Snapshot.warnings:type_name -> rackswarm.tracker.v1.Warning
+	10, // 9: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
+	11, // 10: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
+	12, // 11: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
+	13, // 12: rackswarm.tracker.v1.Activation.release_position:type_name -> rackswarm.record.v1.Position
+	2,  // 13: rackswarm.tracker.v1.FailedActivation.activation:type_name -> rackswarm.tracker.v1.Activation
+	13, // 14: rackswarm.tracker.v1.FailedActivation.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_snapshot_proto_init() }

@@ -84,6 +84,9 @@ func newHandler(config Config) http.Handler {
 	registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "rackswarm_certificate_expiry_timestamp_seconds", Help: "Expiry of this process's certificate."},
 		func() float64 { return float64(config.Credentials.GetIdentity().ExpiresAt.Unix()) }))
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "rackswarm_log_dropped_lines_total", Help: "Log lines dropped because stderr was closed or full."},
+		findLogQueue(config.Logger).getDroppedCount))
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
