@@ -2,81 +2,47 @@ package operator
 
 import (
 	"context"
-	"slices"
+	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/delta"
 )
 
 const (
-	// A source below minDeltaSourceBytes crosses an uplink faster than a delta is planned.
-	minDeltaSourceBytes = 1 << 20
-	// Smaller files are not matched, so that a release of many files has a small map.
-	minDeltaFileBytes = 16 << 10
+	// A release below minDeltaReleaseBytes crosses an uplink faster than a delta is planned.
+	minDeltaReleaseBytes = 1 << 20
 
-	// The trial that decides on deltas delays the announcement, so its samples are few and short.
-	trialSampleCount = 24
-	trialSampleSize  = 4 << 10
-
-	// matchTimeout bounds a request to the origin, without which the release is sent plain.
-	matchTimeout = 10 * time.Second
+	// deltaCallTimeout bounds the calls to the origin for a plan or an estimate, besides the search by content.
+	deltaCallTimeout = 20 * time.Second
 )
 
-// deltaPlan is the outcome of planDelta. Its zero value sends a release plain.
+// deltaPlan is the outcome of planDelta.
 type deltaPlan struct {
+	// Delta is zero if the release is sent plain, and reason then says why.
 	record.Delta
 
-	baseName string
-	// originAddress is that of the origin which holds the base.
-	originAddress string
-}
-
-// selectDeltaBase returns the release that most reachable servers of the channel run, or else
-// its active release. While a tenth of them still lack that release but hold its own base,
-// that base is returned, so that a fix does not slow an unfinished rollout.
-func selectDeltaBase(channelName string, channel record.Channel, servers []*fleetstatus.NodeStatus) *record.Release {
-	countServers := func(isMatch func(*fleetstatus.Report) bool) (count int) {
-		for _, server := range servers {
-			if server.IsReachable && isMatch(&server.Report) {
-				count++
-			}
-		}
-		return count
-	}
-	selected, maxCount := channel.Active, 0
-	for index, release := range channel.Recent {
-		count := countServers(func(report *fleetstatus.Report) bool {
-			running := report.FindChannel(channelName)
-			return running != nil && running.ActiveDigest == release.ManifestDigest
-		})
-		if count > maxCount {
-			selected, maxCount = &channel.Recent[index], count
-		}
-	}
-	if selected == nil {
-		return nil
-	}
-	countHolders := func(release *record.Release) int {
-		return countServers(func(report *fleetstatus.Report) bool { return report.HoldsRelease(release.ManifestDigest) })
-	}
-	index := slices.IndexFunc(channel.Recent, func(release record.Release) bool { return release.ManifestDigest == selected.Delta.BaseDigest })
-	if index >= 0 && 10*countHolders(selected) < 9*countHolders(&channel.Recent[index]) {
-		return &channel.Recent[index]
-	}
-	return selected
+	reason   string
+	bases    []*delta.Candidate
+	selector baseSelector
+	planner  *delta.Planner
 }
 
 // startDeltaPlan sets getDeltaPlan and stopDeltaPlan.
 func (p *publisher) startDeltaPlan(ctx context.Context) {
+	source := delta.Source{Layout: p.source.Layout, Tables: p.source.Tables, ReadPiecePart: func(_ context.Context, index, offset int, data []byte) error {
+		return p.source.ReadPiecePart(index, offset, data)
+	}}
+	if p.baseRelease != nil {
+		source.ParentDigest, source.Parent = p.baseRelease.ManifestDigest, p.inventory.Manifests[p.baseRelease.ManifestDigest]
+	}
+	plan := deltaPlan{planner: delta.NewPlanner(delta.Origin{Dialer: p.operator.dialer, Address: p.connector.address}, source)}
 	ctx, cancel := context.WithCancel(ctx)
-	var plan deltaPlan
 	var planning sync.WaitGroup
-	originAddress := p.connector.address
-	planning.Go(func() { plan = p.planDelta(ctx, originAddress) })
+	planning.Go(func() { p.planDelta(ctx, &plan) })
 	p.getDeltaPlan = func() deltaPlan {
 		planning.Wait()
 		return plan
@@ -87,49 +53,88 @@ func (p *publisher) startDeltaPlan(ctx context.Context) {
 	}
 }
 
-// planDelta selects a base, and has the origin at originAddress build the map. It returns no
-// delta unless samples show a gain, so a retrained model costs the fleet no reads of its base.
-func (p *publisher) planDelta(ctx context.Context, originAddress string) deltaPlan {
-	channel := p.start.GetChannel(p.operator.channel)
-	if channel.Active == nil || p.source.ListedBytes < minDeltaSourceBytes {
-		return deltaPlan{}
+// planDelta selects the bases by samples, and stores their maps at the origin. It selects none
+// unless the samples show a gain, so a retrained model costs the fleet no reads of a base.
+func (p *publisher) planDelta(ctx context.Context, plan *deltaPlan) {
+	plan.selector = newBaseSelector(p.start, p.operator.channel, p.baseRelease, nil)
+	if p.source.Layout.GetSizeBytes() < minDeltaReleaseBytes {
+		return
 	}
-	var servers []*fleetstatus.NodeStatus
-	snapshotCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	if len(plan.selector.listRecordedReleases()) > 0 {
+		plan.selector.servers = p.fetchServers(ctx)
+	}
+	candidates := plan.selector.listCandidates()
+	if len(candidates) == 0 {
+		plan.reason = "the servers hold no earlier release; " + stagingAdvice
+		return
+	}
+	planCtx, cancel := context.WithTimeout(ctx, deltaCallTimeout+plan.planner.GetSearchTimeout())
 	defer cancel()
-	if snapshot, err := p.operator.trackers.GetSnapshot(snapshotCtx); err == nil {
-		servers = snapshot.ListServers(p.operator.channel)
+	compared := plan.planner.CompareCandidates(planCtx, candidates)
+	bases := plan.selector.selectBases(compared)
+	if len(bases) > 0 && p.reservation != nil {
+		if err := plan.planner.StoreMaps(planCtx, bases); err != nil {
+			bases[0].Err, bases = fmt.Errorf("store the delta maps: %w", err), nil
+		}
 	}
-	base := selectDeltaBase(p.operator.channel, channel, servers)
-	plan := deltaPlan{Delta: record.Delta{BaseDigest: base.ManifestDigest}, baseName: base.Name, originAddress: originAddress}
-	samples := p.readSamples(ctx, p.listSourcePieces(), trialSampleCount, trialSampleSize)
-	match, err := p.requestMatch(ctx, plan, samples, p.reservation != nil)
-	if err != nil && ctx.Err() == nil {
-		p.operator.progress.printLinef("Sending no deltas, since the origin at %s cannot use %q as the base: %v", originAddress, base.Name, err)
+	plan.setBases(bases)
+	if ctx.Err() == nil {
+		p.explainCandidates(plan, compared)
 	}
-	if !slices.ContainsFunc(match.DeltaSizes, func(size int) bool { return size > 0 }) {
-		return deltaPlan{}
-	}
-	plan.Delta = match.Delta
-	return plan
 }
 
-func (p *publisher) requestMatch(ctx context.Context, plan deltaPlan, samples []delta.Sample, isMapStored bool) (delta.Match, error) {
-	tables := slices.Clone(p.source.Tables)
-	for index, table := range tables {
-		if table.Size < minDeltaFileBytes {
-			tables[index] = layout.Table{}
-		}
-	}
-	samples = slices.Clone(samples)
-	for index, sample := range samples {
-		if tables[sample.FileIndex].Size == 0 {
-			samples[index] = delta.Sample{}
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, matchTimeout)
+// fetchServers returns the servers of the channel, or nil if no tracker answers soon.
+func (p *publisher) fetchServers(ctx context.Context) []*fleetstatus.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
-	return delta.RequestMatch(ctx, p.operator.dialer, plan.originAddress, delta.MatchRequest{
-		BaseDigest: plan.BaseDigest, Tables: tables, Samples: samples, IsMapStored: isMapStored,
-	})
+	snapshot, err := p.operator.trackers.GetSnapshot(ctx)
+	if err != nil {
+		return nil
+	}
+	return snapshot.ListServers(p.operator.channel)
+}
+
+func (d *deltaPlan) setBases(bases []*delta.Candidate) {
+	var named []record.DeltaBase
+	for _, base := range bases {
+		named = append(named, base.DeltaBase)
+	}
+	d.bases, d.Delta = bases, record.NewDelta(named...)
+}
+
+const stagingAdvice = "to get a delta, publish a late checkpoint of the same training run with --stage first"
+
+// explainCandidates reports each candidate that has failed, and sets the reason of a plan without bases.
+func (p *publisher) explainCandidates(plan *deltaPlan, compared []*delta.Candidate) {
+	var names, failures []string
+	for _, candidate := range compared {
+		name := plan.selector.formatName(candidate.BaseDigest)
+		names = append(names, name)
+		if candidate.Err != nil && (len(plan.bases) == 0 || plan.selector.isExpected(candidate.BaseDigest)) {
+			failures = append(failures, name)
+			p.operator.progress.printLinef("Sending no deltas against %s, since the origin at %s cannot use it as a base: %v", name, plan.planner.Origin.Address, candidate.Err)
+		}
+	}
+	switch {
+	case len(plan.bases) > 0:
+	case len(failures) > 0:
+		plan.reason = fmt.Sprintf("the origin at %s cannot use %s as a base; it must hold that release and have free space",
+			plan.planner.Origin.Address, strings.Join(failures, " or "))
+	default:
+		plan.reason = fmt.Sprintf("no sample is close to the weights of %s in the same number format; %s", strings.Join(names, " or "), stagingAdvice)
+	}
+}
+
+// restoreDeltaMaps gives the maps to the origin of the current connection, if that has replaced the
+// one which stored them. Without them the release travels plain, so a failure is only reported.
+func (p *publisher) restoreDeltaMaps(ctx context.Context) {
+	plan := p.getDeltaPlan()
+	if plan.planner.Origin.Address = p.connector.address; len(plan.bases) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	if err := plan.planner.StoreMaps(ctx, plan.bases); err != nil {
+		p.operator.progress.printLinef("The origin at %s may send no deltas, since it cannot store their maps: %v", p.connector.address, err)
+	}
 }

@@ -1,46 +1,73 @@
 package operator
 
 import (
+	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/delta"
 )
 
-func TestSelectDeltaBase(t *testing.T) {
-	v1, v2 := fleetstatustest.NewRelease("v1", 1), fleetstatustest.NewRelease("v2", 2)
-	v2.Delta.BaseDigest = v1.ManifestDigest
-	channel := record.Channel{Active: v2, Recent: []record.Release{*v2, *v1}}
-	runningV1 := []fleetstatustest.Option{fleetstatustest.WithActive(v1, fleetstatus.HookSucceeded), fleetstatustest.WithSealed(v1)}
-	runningV2 := []fleetstatustest.Option{fleetstatustest.WithSealed(v1), fleetstatustest.WithActive(v2, fleetstatus.HookSucceeded), fleetstatustest.WithSealed(v2)}
+func TestSelectBases(t *testing.T) {
+	// The releases are ordered closest first. "unrelated" gives no gain.
+	names := []string{"other-channel", "staged", "checkpoint", "active", "previous", "oldest", "unrelated"}
+	releases := map[string]*record.Release{}
+	var recent []record.Release
+	for index, name := range names {
+		releases[name] = fleetstatustest.NewRelease(name, uint64(len(names)-index))
+		recent = append(recent, *releases[name])
+	}
+	releases["active"].Delta = record.NewDelta(record.DeltaBase{BaseDigest: releases["previous"].ManifestDigest, MapSize: 1})
 	for name, test := range map[string]struct {
-		v1Count, v2Count, unreachableV1Count, emptyCount int
-		expected                                         string
+		// serverCounts maps the releases that a server holds to the number of such servers.
+		serverCounts           map[string]int
+		stagedName, parentName string
+		expected               string
 	}{
-		"no servers":                {expected: "v2"},
-		"finished rollout":          {v2Count: 20, expected: "v2"},
-		"one server lags":           {v2Count: 19, v1Count: 1, expected: "v2"},
-		"one rack lags":             {v2Count: 15, v1Count: 5, expected: "v1"},
-		"rollout has begun":         {v1Count: 20, expected: "v1"},
-		"lagging rack is down":      {v2Count: 15, unreachableV1Count: 25, expected: "v2"},
-		"most servers have nothing": {v2Count: 5, emptyCount: 15, expected: "v2"},
+		"no reports":                   {expected: "active"},
+		"finished rollout":             {serverCounts: map[string]int{"active previous unrelated": 20}, expected: "active"},
+		"one server lags":              {serverCounts: map[string]int{"active previous": 19, "previous oldest": 1}, expected: "active previous"},
+		"rollout has begun":            {serverCounts: map[string]int{"previous": 20}, expected: "active previous"},
+		"most servers have nothing":    {serverCounts: map[string]int{"active": 5, "": 15}, expected: "active"},
+		"staged, with fallback":        {serverCounts: map[string]int{"staged checkpoint active": 20}, stagedName: "staged", expected: "staged active"},
+		"unfinished chain":             {serverCounts: map[string]int{"checkpoint active": 20}, stagedName: "staged", expected: "staged checkpoint active"},
+		"other channel":                {serverCounts: map[string]int{"other-channel active": 10, "active": 10}, expected: "other-channel active"},
+		"other channel on few servers": {serverCounts: map[string]int{"other-channel active": 1, "active": 19}, expected: "active"},
+		"fix without reports":          {parentName: "active", expected: "active previous"},
+		"too many": {
+			serverCounts: map[string]int{"staged": 9, "checkpoint": 1, "active": 4, "previous": 3, "oldest": 2},
+			stagedName:   "staged", expected: "staged active previous oldest",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var servers []*fleetstatus.NodeStatus
-			addServers := func(count int, options ...fleetstatustest.Option) {
-				for range count {
-					servers = append(servers, new(fleetstatustest.NewServer("ams/r1/server", options...)))
+			for heldNames, count := range test.serverCounts {
+				server := new(fleetstatus.NodeStatus)
+				for heldName := range strings.FieldsSeq(heldNames) {
+					server.Report.HeldDigests = append(server.Report.HeldDigests, releases[heldName].ManifestDigest)
+				}
+				servers = append(servers, slices.Repeat([]*fleetstatus.NodeStatus{server}, count)...)
+			}
+			selector := newBaseSelector(record.State{Channels: map[string]record.Channel{
+				"other":               {Active: &recent[0], Recent: recent[:1]},
+				record.DefaultChannel: {Active: releases["active"], Staged: releases[test.stagedName], Recent: recent[1:]},
+			}}, record.DefaultChannel, releases[test.parentName], servers)
+			var compared []*delta.Candidate
+			for _, release := range recent {
+				if slices.Contains(selector.listCandidates(), release.ManifestDigest) {
+					compared = append(compared, &delta.Candidate{DeltaBase: record.DeltaBase{BaseDigest: release.ManifestDigest}, HasGain: release.Name != "unrelated"})
 				}
 			}
-			addServers(test.v1Count, runningV1...)
-			addServers(test.v2Count, runningV2...)
-			addServers(test.unreachableV1Count, runningV1[0], runningV1[1], fleetstatustest.WithSilence(time.Hour))
-			addServers(test.emptyCount)
-			require.Equal(t, test.expected, selectDeltaBase(record.DefaultChannel, channel, servers).Name)
+			var actual []string
+			for _, base := range selector.selectBases(compared) {
+				actual = append(actual, selector.formatName(base.BaseDigest))
+			}
+			require.Equal(t, strings.Fields(test.expected), actual)
 		})
 	}
 }

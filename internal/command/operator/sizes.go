@@ -1,23 +1,17 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/delta"
 )
 
-// Samples cover one byte in sampleSpacing of the new pieces, within limits.
-const (
-	sampleSpacing  = 200
-	minSampleCount = 8
-)
-
-// SizeReport divides a release by how it reaches a server that holds the channel's active and staged releases.
+// SizeReport divides a release by how it reaches a server that holds what most servers of the channel hold.
 type SizeReport struct {
 	// SizeBytes is the sum of the next three.
 	SizeBytes int64 `json:"size_bytes"`
@@ -30,49 +24,79 @@ type SizeReport struct {
 	WireBytes int64 `json:"wire_bytes"`
 	// DeltaBase names the release that the deltas refer to.
 	DeltaBase string `json:"delta_base,omitempty"`
+	// NoDeltaReason says why PlainBytes get no delta, and what would give them one. It is empty if they are few.
+	NoDeltaReason string `json:"no_delta_reason,omitempty"`
 }
 
 // String returns, for example, "60 GB: 0 B reused, 59 GB as deltas against v41, 1.2 GB plain; about 18 GB crosses each uplink".
 func (r SizeReport) String() string {
-	var base string
+	var base, reason string
+	if r.NoDeltaReason != "" {
+		reason = fmt.Sprintf(".\nNo delta for %s: %s", fleetstatus.FormatSize(r.PlainBytes), r.NoDeltaReason)
+	}
 	if r.DeltaBase != "" {
 		base = " against " + r.DeltaBase
 	}
-	return fmt.Sprintf("%s: %s reused, %s as deltas%s, %s plain; about %s crosses each uplink", fleetstatus.FormatSize(r.SizeBytes),
-		fleetstatus.FormatSize(r.ReusedBytes), fleetstatus.FormatSize(r.DeltaBytes), base, fleetstatus.FormatSize(r.PlainBytes), fleetstatus.FormatSize(r.WireBytes))
+	return fmt.Sprintf("%s: %s reused, %s as deltas%s, %s plain; about %s crosses each uplink%s", fleetstatus.FormatSize(r.SizeBytes),
+		fleetstatus.FormatSize(r.ReusedBytes), fleetstatus.FormatSize(r.DeltaBytes), base, fleetstatus.FormatSize(r.PlainBytes), fleetstatus.FormatSize(r.WireBytes), reason)
 }
 
 // measureSizes encodes samples of the new pieces, as deltas at the origin and otherwise here.
 func (p *publisher) measureSizes(ctx context.Context) SizeReport {
-	held := p.listServerManifests()
-	newBytes := measureNewPieces(p.manifest, held)
+	plan, held := p.getDeltaPlan(), p.listServerManifests()
+	newBytes, pieces := measureNewPieces(p.manifest, held), p.listNewPieces(held)
 	report := SizeReport{SizeBytes: p.release.SizeBytes, ReusedBytes: p.release.SizeBytes - newBytes, PlainBytes: newBytes, WireBytes: newBytes}
-	sampleCount := min(max(int(newBytes/(sampleSpacing*delta.MaxSampleSize)), minSampleCount), delta.MaxSampleCount)
-	samples := p.readSamples(ctx, p.listNewPieces(held), sampleCount, delta.MaxSampleSize)
-	if len(samples) == 0 {
+	if newBytes == 0 {
 		return report
 	}
-	deltaSizes := make([]int, len(samples))
-	if plan := p.getDeltaPlan(); p.release.Delta != (record.Delta{}) {
-		if match, err := p.requestMatch(ctx, plan, samples, false); err == nil {
-			deltaSizes, report.DeltaBase = match.DeltaSizes, plan.baseName
+	ctx, cancel := context.WithTimeout(ctx, deltaCallTimeout)
+	defer cancel()
+	var estimate delta.Estimate
+	var err error
+	if base := plan.findCommonBase(); base != nil {
+		if plan.planner.Origin.Address = p.connector.address; p.reservation != nil {
+			plan.planner.SetUploaded(p.release.ManifestDigest)
 		}
+		estimate, err = plan.planner.EstimateDelta(ctx, pieces, base)
+		report.DeltaBase = plan.selector.formatName(base.BaseDigest)
+	} else {
+		estimate, err = plan.planner.EstimatePlain(ctx, pieces)
 	}
-	// Each sample stands for an equal share of the new bytes.
-	deltaCount, ratioSum := 0, 0.0
-	for index, sample := range samples {
-		size := len(sample.Data)
-		if deltaSizes[index] > 0 {
-			size = deltaSizes[index]
-			deltaCount++
-		} else if encoded, isSmaller := codec.Encode(nil, sample.Data); isSmaller {
-			size = len(encoded)
-		}
-		ratioSum += float64(size) / float64(len(sample.Data))
+	if err != nil {
+		p.operator.progress.printLinef("Reporting sizes before encoding, since sampling failed: %v", err)
+		return report
 	}
-	report.DeltaBytes = newBytes * int64(deltaCount) / int64(len(samples))
-	report.PlainBytes, report.WireBytes = newBytes-report.DeltaBytes, int64(float64(newBytes)*ratioSum/float64(len(samples)))
+	report.DeltaBytes, report.WireBytes = int64(estimate.DeltaShare*float64(newBytes)), int64(estimate.WireShare*float64(newBytes))
+	report.PlainBytes -= report.DeltaBytes
+	if report.PlainBytes >= max(minDeltaReleaseBytes, newBytes/10) {
+		report.NoDeltaReason = cmp.Or(p.explainCompression(pieces), plan.reason,
+			fmt.Sprintf("those bytes are close to no weights of %s in the same number format; %s", report.DeltaBase, stagingAdvice))
+	}
 	return report
+}
+
+// findCommonBase returns the closest base that most servers hold, or else the closest, or nil.
+func (d *deltaPlan) findCommonBase() *delta.Candidate {
+	if len(d.bases) == 0 {
+		return nil
+	}
+	return d.bases[max(slices.IndexFunc(d.bases, func(base *delta.Candidate) bool { return d.selector.isHeldByMost(base.BaseDigest) }), 0)]
+}
+
+// explainCompression describes the largest compressed file with one of newPieces, which are
+// ascending. It returns an empty string if there is none of a size that matters.
+func (p *publisher) explainCompression(newPieces []int) string {
+	isNew := func(index int32) bool {
+		_, isFound := slices.BinarySearch(newPieces, int(index))
+		return isFound
+	}
+	for fileIndex, table := range p.source.Tables {
+		if table.Compression != "" && table.Size >= minDeltaReleaseBytes && slices.ContainsFunc(p.source.Layout.Files[fileIndex].Pieces, isNew) {
+			return fmt.Sprintf("%q is compressed with %s, which hides its weights; publish it uncompressed, in this release and the next, and a fine-tune takes half of the bytes or fewer",
+				table.Path, table.Compression)
+		}
+	}
+	return ""
 }
 
 // listNewPieces returns the first extent of each piece that none of held has, as indexes into the layout.
@@ -89,13 +113,20 @@ func (p *publisher) listNewPieces(held []*manifest.Manifest) (pieces []int) {
 	return pieces
 }
 
-// listServerManifests returns the releases that the channel's servers hold.
+// listServerManifests returns the releases that most servers of the channel hold. Without any
+// server's report, it returns those that they are expected to hold.
 func (p *publisher) listServerManifests() (held []*manifest.Manifest) {
-	channel := p.start.GetChannel(p.operator.channel)
-	for _, release := range []*record.Release{channel.Active, channel.Staged} {
-		if release != nil && p.inventory.Manifests[release.ManifestDigest] != nil {
-			held = append(held, p.inventory.Manifests[release.ManifestDigest])
+	selector := p.getDeltaPlan().selector
+	var expected []*manifest.Manifest
+	for digest, release := range p.inventory.Manifests {
+		if selector.isHeldByMost(digest) {
+			held = append(held, release)
+		} else if selector.isExpected(digest) {
+			expected = append(expected, release)
 		}
+	}
+	if len(selector.servers) == 0 {
+		return expected
 	}
 	return held
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -30,9 +31,20 @@ type Base struct {
 	HeldPieces *bitset.BitSet
 	// ReadPiece returns a verified piece, in buffer if its capacity suffices.
 	ReadPiece func(index int, buffer []byte) ([]byte, error)
-	// ReadRange fills data with unverified bytes of a file. If it is nil, whole pieces are read.
+	// ReadRange fills data with unverified bytes of a file.
 	ReadRange func(fileIndex int, offset int64, data []byte) error
 }
+
+// CountHeldPieces returns the size of HeldPieces.
+func (b Base) CountHeldPieces() int {
+	if b.HeldPieces == nil {
+		return len(b.Manifest.Pieces)
+	}
+	return int(b.HeldPieces.Count())
+}
+
+// IsComplete reports whether every piece is held.
+func (b Base) IsComplete() bool { return b.CountHeldPieces() == len(b.Manifest.Pieces) }
 
 // Extent is a position in a release.
 type Extent struct {
@@ -53,8 +65,11 @@ type Coder struct {
 	*RangeCoder
 
 	id      uint32
+	rank    int
 	layout  *manifest.Manifest
 	extents []Extent // by piece index
+	// codablePieces have a counterpart in the base, all of which is held.
+	codablePieces bitset.BitSet
 }
 
 // workspace is the reusable memory of one call.
@@ -67,6 +82,9 @@ type workspace struct {
 	readCount  int
 }
 
+// getEncoder returns the one encoder of the process, which budgets all of its cores.
+var getEncoder = sync.OnceValue(func() *deltacodec.Encoder { return deltacodec.NewEncoder(runtime.GOMAXPROCS(0)) })
+
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
 func getWorkspace() *workspace {
@@ -76,13 +94,36 @@ func getWorkspace() *workspace {
 }
 
 // New returns the coder of layout, which is a manifest or the layout of a draft.
-// deltaMap and base are those that delta names.
-func New(delta record.Delta, deltaMap *deltamap.Map, base Base, layout *manifest.Manifest) (*Coder, error) {
+// deltaMap and base are those that named refers to. rank is higher for a closer base.
+func New(named record.DeltaBase, rank int, deltaMap *deltamap.Map, base Base, layout *manifest.Manifest) (*Coder, error) {
 	if err := deltaMap.Validate(base.Manifest, layout); err != nil {
 		return nil, err
 	}
-	id := binary.BigEndian.Uint32(delta.BaseDigest[:]) ^ binary.BigEndian.Uint32(delta.MapDigest[:])
-	return &Coder{RangeCoder: NewRangeCoder(deltaMap, base), id: id, layout: layout, extents: ListFirstExtents(layout)}, nil
+	c := &Coder{
+		RangeCoder: NewRangeCoder(deltaMap, base), layout: layout, extents: ListFirstExtents(layout),
+		id: binary.BigEndian.Uint32(named.BaseDigest[:]) ^ binary.BigEndian.Uint32(named.MapDigest[:]),
+	}
+	if base.IsComplete() {
+		c.rank = rank
+	}
+	for index, piece := range layout.Pieces {
+		ranges := c.findRanges(c.extents[index], piece.Size)
+		c.codablePieces.SetTo(uint(index), len(ranges) > 0 && !slices.ContainsFunc(ranges, c.isRangeMissing))
+	}
+	return c, nil
+}
+
+// isRangeMissing reports whether a base piece that overlaps matched is not held.
+func (c *RangeCoder) isRangeMissing(matched deltamap.Range) bool {
+	first, last := c.findBasePiece(matched.BaseFileIndex, matched.BaseOffset), c.findBasePiece(matched.BaseFileIndex, matched.BaseOffset+matched.Size-1)
+	return c.base.HeldPieces != nil && slices.ContainsFunc(c.base.Manifest.Files[matched.BaseFileIndex].Pieces[first:last+1],
+		func(index int32) bool { return !c.base.HeldPieces.Test(uint(index)) })
+}
+
+// findBasePiece returns the position, among the pieces of a base file, of the one that contains offset.
+func (c *RangeCoder) findBasePiece(fileIndex int, offset int64) int {
+	next, _ := slices.BinarySearch(c.basePieceStarts[fileIndex], offset+1)
+	return next - 1
 }
 
 // NewRangeCoder requires that the ranges of deltaMap lie within base.
@@ -115,10 +156,11 @@ func ListFirstExtents(layout *manifest.Manifest) []Extent {
 // GetID identifies the base and the map.
 func (c *Coder) GetID() uint32 { return c.id }
 
-// HasBase reports whether the map covers a part of the piece.
-func (c *Coder) HasBase(index int) bool {
-	return len(c.findRanges(c.extents[index], c.layout.Pieces[index].Size)) > 0
-}
+// GetRank returns the rank of a complete base, and otherwise 0.
+func (c *Coder) GetRank() int { return c.rank }
+
+// HasBase reports whether the map covers a part of the piece, and the node holds all of that part.
+func (c *Coder) HasBase(index int) bool { return c.codablePieces.Test(uint(index)) }
 
 func (c *RangeCoder) findRanges(start Extent, size int) []deltamap.Range {
 	return c.deltaMap.FindRanges(start.FileIndex, start.Offset, int64(size))
@@ -129,7 +171,7 @@ func (c *Coder) EncodePiece(index int, dst, piece []byte) (encoded []byte, isSma
 	return c.EncodeRange(c.extents[index], dst, piece)
 }
 
-// EncodeRange is deltacodec.Encode for the data at start. It verifies the base,
+// EncodeRange is deltacodec.Encoder.Encode for the data at start. It verifies the base,
 // since receivers blame the sender of a delta that yields other bytes.
 func (c *RangeCoder) EncodeRange(start Extent, dst, data []byte) (encoded []byte, isSmaller bool, err error) {
 	w := getWorkspace()
@@ -142,10 +184,13 @@ func (c *RangeCoder) EncodeRange(start Extent, dst, data []byte) (encoded []byte
 			return nil, false, err
 		}
 		if size > matched.LeadingBytes {
-			w.spans = append(w.spans, deltacodec.Span{Offset: offset + matched.LeadingBytes, Size: size - matched.LeadingBytes, Type: matched.Type})
+			w.spans = append(w.spans, deltacodec.Span{
+				Offset: offset + matched.LeadingBytes, Size: size - matched.LeadingBytes,
+				Type: matched.Type, RowLength: matched.RowLength, FirstColumn: matched.FirstColumn,
+			})
 		}
 	}
-	encoded, isSmaller = deltacodec.Encode(dst, data, w.base, w.spans)
+	encoded, isSmaller = getEncoder().Encode(dst, data, w.base, w.spans)
 	return encoded, isSmaller, nil
 }
 
@@ -159,7 +204,7 @@ func (c *Coder) ReadBase(index int, base []byte, isVerified bool) (err error) {
 		offset := matched.Offset - start.Offset
 		clear(base[filledSize:offset])
 		filledSize = offset + matched.Size
-		if isVerified || c.base.ReadRange == nil {
+		if isVerified {
 			_, err = c.readVerifiedRange(w, matched, base[offset:filledSize], math.MaxInt)
 		} else {
 			err = c.base.ReadRange(matched.BaseFileIndex, matched.BaseOffset, base[offset:filledSize])
@@ -175,8 +220,7 @@ func (c *Coder) ReadBase(index int, base []byte, isVerified bool) (err error) {
 // readVerifiedRange fills data from whole pieces of the base, until w has read maxReadCount of them.
 func (c *RangeCoder) readVerifiedRange(w *workspace, matched deltamap.Range, data []byte, maxReadCount int) (size int, err error) {
 	pieces, starts := c.base.Manifest.Files[matched.BaseFileIndex].Pieces, c.basePieceStarts[matched.BaseFileIndex]
-	next, _ := slices.BinarySearch(starts, matched.BaseOffset+1)
-	for position := next - 1; size < len(data); position++ {
+	for position := c.findBasePiece(matched.BaseFileIndex, matched.BaseOffset); size < len(data); position++ {
 		if index := int(pieces[position]); index != w.pieceIndex {
 			if w.readCount++; w.readCount > maxReadCount {
 				break

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/chunking/layout"
@@ -20,10 +21,11 @@ import (
 
 // testRelease is a release in memory, whose pieces and files share their bytes.
 type testRelease struct {
-	manifest *manifest.Manifest
-	tables   []layout.Table
-	files    [][]byte
-	pieces   [][]byte
+	manifest   *manifest.Manifest
+	tables     []layout.Table
+	files      [][]byte
+	pieces     [][]byte
+	heldPieces *bitset.BitSet
 }
 
 func newTestRelease(t *testing.T, contents map[string][]byte, pieceSize int) *testRelease {
@@ -45,8 +47,8 @@ func newTestRelease(t *testing.T, contents map[string][]byte, pieceSize int) *te
 
 func (r *testRelease) buildCoder(t *testing.T, base *testRelease) *Coder {
 	t.Helper()
-	coder, err := New(record.Delta{}, deltamap.Build(base.tables, r.tables), Base{
-		Manifest: base.manifest,
+	coder, err := New(record.DeltaBase{}, 1, deltamap.Build(t.Context(), &deltamap.Index{Tables: base.tables}, r.tables, nil), Base{
+		Manifest: base.manifest, HeldPieces: base.heldPieces,
 		ReadPiece: func(index int, buffer []byte) ([]byte, error) {
 			piece, err := base.manifest.VerifyPiece(index, append(buffer[:0], base.pieces[index]...))
 			return piece.GetBytes(), err
@@ -134,6 +136,19 @@ func TestDamagedBaseFailsEncodingAndVerifiedReads(t *testing.T) {
 	require.ErrorIs(t, coder.ReadBase(3, buffer, true), manifest.ErrHashMismatch)
 	require.NoError(t, coder.ReadBase(3, buffer, false))
 	require.NoError(t, coder.ReadBase(4, buffer, true))
+}
+
+func TestPartialBaseCodesOnlyPiecesWhoseCounterpartIsHeld(t *testing.T) {
+	const pieceSize = 16 << 10
+	base := newTestRelease(t, map[string][]byte{"model.safetensors": layouttest.EncodeSafetensors("", generateTensors())}, pieceSize)
+	release := newTestRelease(t, map[string][]byte{"model.safetensors": layouttest.EncodeSafetensors("a longer header", generateTensors(synthetic.ChangeLight))}, pieceSize)
+	require.Equal(t, 1, release.buildCoder(t, base).GetRank())
+	base.heldPieces = new(bitset.BitSet).Set(2).Set(3).Set(5)
+	coder := release.buildCoder(t, base)
+	require.Zero(t, coder.GetRank())
+	for index := range release.pieces {
+		require.Equal(t, index == 3, coder.HasBase(index), "piece %d", index)
+	}
 }
 
 func TestReadBaseClearsUnmappedBytes(t *testing.T) {

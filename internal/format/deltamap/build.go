@@ -2,6 +2,7 @@ package deltamap
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path"
 	"slices"
@@ -12,11 +13,18 @@ import (
 const (
 	// minRangeSize drops ranges that would save less than a read of the base costs.
 	minRangeSize = 256
+	// A gap of minGapSize bytes between tensors may hold weights that the parser does not know.
+	minGapSize = 64 << 10
 	// maxComparedCount bounds the base files that are compared for one tensor or file.
 	maxComparedCount = 64
+
+	// A matrix of at least minMatrixSize bytes has its own range, with its row length.
+	minMatrixSize = 32 << 10
+	minRowLength  = 64
+	maxRowLength  = 1 << 24
 )
 
-// item is a tensor, or a whole file without tensors.
+// item is a tensor, a large gap between tensors, or a whole file without tensors.
 type item struct {
 	layout.Tensor
 	fileIndex int
@@ -24,6 +32,10 @@ type item struct {
 	isFile    bool
 	match     *item // the base item of a new one
 	isUsed    bool  // of a base item
+
+	// A new item is mapped by its segments, which the search by content finds, or else by named.
+	named    Range
+	segments []segment
 }
 
 // matchRule gives equal keys to items that correspond.
@@ -51,32 +63,85 @@ func (i *item) formatIdentity() string {
 	return fmt.Sprintf("%q %d %d %d", i.Name, i.Type, i.Shape[1:], i.Size/i.Shape[0])
 }
 
-// Build maps the tensors of target to those of base. Both list every file of
-// their release, in the order of its manifest.
-func Build(base, target []layout.Table) *Map {
-	baseItems, targetItems := listItems(base), listItems(target)
+// Build maps the tensors of target, which lists every file in the order of its manifest, to
+// those of base. It reads a small share of target. Once ctx ends, it matches by name alone.
+func Build(ctx context.Context, base *Index, target []layout.Table, readTarget ReadFunc) *Map {
+	items := listItems(target)
+	matchByName(base.Tables, items)
+	newSearcher(base, readTarget).matchItems(ctx, items)
+	var ranges []fileRange
+	for _, item := range items {
+		for _, matched := range item.listRanges(base.Tables) {
+			matched.Type, matched.RowLength = item.Type, item.getRowLength()
+			ranges = append(ranges, fileRange{item.fileIndex, matched})
+		}
+	}
+	return &Map{ranges: compactRanges(ranges)}
+}
+
+// matchByName sets item.named.
+func matchByName(base []layout.Table, items []*item) {
+	baseItems := listItems(base)
 	for _, rule := range matchRules {
-		rule.matchItems(baseItems, targetItems)
+		rule.matchItems(baseItems, items)
 	}
 	baseIndexByPath := make(map[string]int, len(base))
 	for index, table := range base {
 		baseIndexByPath[table.Path] = index
 	}
-
-	var ranges []fileRange
-	for _, item := range targetItems {
+	for _, item := range items {
 		if match := item.match; match != nil {
-			ranges = append(ranges, fileRange{item.fileIndex, Range{
-				Offset: item.Offset, Size: min(item.Size, match.Size), BaseFileIndex: match.fileIndex, BaseOffset: match.Offset, Type: item.Type,
-			}})
+			item.named = Range{Offset: item.Offset, Size: min(item.Size, match.Size), BaseFileIndex: match.fileIndex, BaseOffset: match.Offset}
 		} else if baseIndex, exists := baseIndexByPath[item.path]; exists && (item.isFile || len(base[baseIndex].Tensors) == 0) {
 			// Only one version was parsed, as when the graph of an ONNX data file is not at hand.
-			ranges = append(ranges, fileRange{item.fileIndex, Range{
-				Offset: item.Offset, Size: min(item.Size, base[baseIndex].Size-item.Offset), BaseFileIndex: baseIndex, BaseOffset: item.Offset, Type: item.Type,
-			}})
+			item.named = Range{Offset: item.Offset, Size: min(item.Size, base[baseIndex].Size-item.Offset), BaseFileIndex: baseIndex, BaseOffset: item.Offset}
 		}
 	}
-	return &Map{ranges: compactRanges(ranges)}
+}
+
+func (i *item) getEnd() int64 { return i.Offset + i.Size }
+
+// getRowLength returns 0 unless i is a matrix that is large enough for a low-rank term.
+func (i *item) getRowLength() int {
+	if len(i.Shape) < 2 || i.Type == layout.Opaque || i.Size < minMatrixSize {
+		return 0
+	}
+	// A short last dimension is a convolution's kernel, and joins the one before it.
+	// Leading dimensions, as of stacked layers or experts, only add rows.
+	rowLength := int64(1)
+	for axis := len(i.Shape) - 1; axis > 0 && rowLength < minRowLength; axis-- {
+		rowLength *= min(max(i.Shape[axis], 0), maxRowLength+1)
+	}
+	if rowLength > maxRowLength {
+		return 0
+	}
+	return int(rowLength)
+}
+
+// listRanges divides i among its segments, halfway between each two. Every range starts with a row.
+func (i *item) listRanges(base []layout.Table) (ranges []Range) {
+	if len(i.segments) == 0 && i.named.Size > 0 {
+		return []Range{i.named}
+	}
+	rowSize := int64(max(i.getRowLength(), 1) * i.Type.GetSize())
+	roundUpToRow := func(offset int64) int64 { return i.Offset + (offset-i.Offset+rowSize-1)/rowSize*rowSize }
+	start := i.Offset
+	for index, current := range i.segments {
+		end := i.getEnd()
+		if index+1 < len(i.segments) {
+			next := i.segments[index+1]
+			if next.alignment == current.alignment {
+				continue
+			}
+			end = min(end, roundUpToRow((current.end+next.start)/2))
+		}
+		offset := roundUpToRow(max(start, -current.shift))
+		if size := min(end, base[current.baseFileIndex].Size-current.shift) - offset; size > 0 {
+			ranges = append(ranges, Range{Offset: offset, Size: size, BaseFileIndex: current.baseFileIndex, BaseOffset: offset + current.shift})
+		}
+		start = end
+	}
+	return ranges
 }
 
 // listItems orders the files by path, since shards are numbered while manifests are ordered by size.
@@ -87,9 +152,17 @@ func listItems(tables []layout.Table) []*item {
 			tensor := layout.Tensor{Name: path.Base(table.Path), Size: table.Size}
 			items = append(items, &item{Tensor: tensor, fileIndex: fileIndex, path: table.Path, isFile: true})
 		}
-		for _, tensor := range table.Tensors {
-			items = append(items, &item{Tensor: tensor, fileIndex: fileIndex, path: table.Path})
+		var previousEnd int64
+		addGap := func(end int64) {
+			if end-previousEnd >= minGapSize && len(table.Tensors) > 0 {
+				items = append(items, &item{Tensor: layout.Tensor{Offset: previousEnd, Size: end - previousEnd}, fileIndex: fileIndex, path: table.Path})
+			}
 		}
+		for _, tensor := range table.Tensors {
+			addGap(tensor.Offset)
+			items, previousEnd = append(items, &item{Tensor: tensor, fileIndex: fileIndex, path: table.Path}), tensor.Offset+tensor.Size
+		}
+		addGap(table.Size)
 	}
 	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(a.path, b.path) })
 	return items
@@ -175,6 +248,6 @@ func compactRanges(ranges []fileRange) []fileRange {
 }
 
 func (r fileRange) isContinuedBy(next fileRange) bool {
-	return r.fileIndex == next.fileIndex && r.BaseFileIndex == next.BaseFileIndex && r.Type == next.Type && next.Size > 0 &&
+	return r.fileIndex == next.fileIndex && r.BaseFileIndex == next.BaseFileIndex && r.Type == next.Type && r.RowLength == 0 && next.RowLength == 0 &&
 		r.Offset+r.Size == next.Offset && r.BaseOffset+r.Size == next.BaseOffset && r.Size%int64(r.Type.GetSize()) == 0
 }

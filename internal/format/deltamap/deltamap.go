@@ -1,5 +1,6 @@
 // Package deltamap relates the bytes of a release to those of an earlier one,
-// its base, so that a piece can be sent as a difference.
+// its base, so that a piece can be sent as a difference. It matches tensors by name, checks
+// a sample of them against the base's Index, and searches by content where names fail.
 //
 // A map is only a hint. Hashes cover decoded bytes, so a wrong match costs
 // bandwidth and nothing else. Files are identified by their index in the
@@ -27,7 +28,13 @@ type Range struct {
 	Type layout.ElementType
 	// LeadingBytes precede the first whole element, if the query began inside one.
 	LeadingBytes int
+	// RowLength is the number of elements per row of a matrix, and 0 for any other range.
+	RowLength int
+	// FirstColumn is the column of the first whole element, if the query began inside a row.
+	FirstColumn int
 }
+
+func (r Range) getAlignment() alignment { return alignment{r.BaseFileIndex, r.BaseOffset - r.Offset} }
 
 // fileRange is a Range of the new file at fileIndex.
 type fileRange struct {
@@ -56,6 +63,7 @@ func (m *Map) FindRanges(fileIndex int, offset, size int64) []Range {
 		found = append(found, Range{
 			Offset: start, Size: end - start, BaseFileIndex: stored.BaseFileIndex, BaseOffset: stored.BaseOffset + skipped,
 			Type: stored.Type, LeadingBytes: int(min((elementSize-skipped%elementSize)%elementSize, end-start)),
+			RowLength: stored.RowLength, FirstColumn: int((skipped + elementSize - 1) / elementSize % int64(max(stored.RowLength, 1))),
 		})
 	}
 	return found
@@ -71,13 +79,13 @@ func (m *Map) GetMappedBytes() int64 {
 }
 
 // Validate checks that every range lies within the files of base and target.
-// It uses no hashes, so target may be a draft.
+// It uses no hashes, so target may be a draft. A nil target is not checked.
 func (m *Map) Validate(base, target *manifest.Manifest) error {
 	isWithin := func(release *manifest.Manifest, fileIndex int, end int64) bool {
 		return fileIndex < len(release.Files) && end <= release.Files[fileIndex].Size
 	}
 	for _, r := range m.ranges {
-		if !isWithin(target, r.fileIndex, r.Offset+r.Size) {
+		if target != nil && !isWithin(target, r.fileIndex, r.Offset+r.Size) {
 			return fmt.Errorf("invalid delta map: %d bytes at offset %d are outside file %d of the release", r.Size, r.Offset, r.fileIndex)
 		}
 		if !isWithin(base, r.BaseFileIndex, r.BaseOffset+r.Size) {

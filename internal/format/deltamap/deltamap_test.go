@@ -2,6 +2,7 @@ package deltamap
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -36,6 +37,10 @@ func readTables(tb testing.TB, contents release) []layout.Table {
 	return tables
 }
 
+func buildByName(base, target []layout.Table) *Map {
+	return Build(context.Background(), &Index{Tables: base}, target, nil)
+}
+
 func describeFiles(tables []layout.Table) *manifest.Manifest {
 	result := &manifest.Manifest{}
 	for _, table := range tables {
@@ -48,10 +53,10 @@ func describeFiles(tables []layout.Table) *manifest.Manifest {
 // its ranges of elementType, which must hold equal bytes in both releases.
 func countEqualBytes(t *testing.T, base, target release, elementType layout.ElementType) int {
 	t.Helper()
-	baseTables, err := ParseTables(MarshalTables(readTables(t, base)))
+	index, err := ParseIndex((&Index{Tables: readTables(t, base)}).Marshal())
 	require.NoError(t, err)
-	targetTables := readTables(t, target)
-	parsed, err := Parse(Build(baseTables, targetTables).Marshal())
+	baseTables, targetTables := index.Tables, readTables(t, target)
+	parsed, err := Parse(buildByName(baseTables, targetTables).Marshal())
 	require.NoError(t, err)
 	require.NoError(t, parsed.Validate(describeFiles(baseTables), describeFiles(targetTables)))
 
@@ -136,7 +141,7 @@ func TestBuildMatchesDataFileWithoutItsGraph(t *testing.T) {
 
 func TestBuildJoinsAdjacentTensorsAndOmitsSkippedFiles(t *testing.T) {
 	base := readTables(t, release{"model": layouttest.EncodeSafetensors("", generateTensors(1, 100)), "other": make([]byte, 1000)})
-	built := Build(base, []layout.Table{base[0], {Path: "other", Size: 1000, IsSkipped: true}})
+	built := buildByName(base, []layout.Table{base[0], {Path: "other", Size: 1000, IsSkipped: true}})
 	require.EqualValues(t, 100*2048, built.GetMappedBytes())
 	require.Less(t, len(built.Marshal()), 32)
 }
@@ -181,7 +186,7 @@ func TestParseAndValidateRejectInvalidMap(t *testing.T) {
 	files := &manifest.Manifest{Files: []manifest.File{{Size: 100}}}
 	tests := map[string]func(*deltamappb.Map){
 		"":                            func(*deltamappb.Map) {},
-		"format version 2":            func(m *deltamappb.Map) { m.Version = 2 },
+		"format version 3":            func(m *deltamappb.Map) { m.Version = 3 },
 		"columns differ":              func(m *deltamappb.Map) { m.Gaps = nil },
 		"element type out of range":   func(m *deltamappb.Map) { m.ElementTypes[0] = 200 },
 		"range 0 has an index, off":   func(m *deltamappb.Map) { m.BaseShifts[0] = -11 },
@@ -209,7 +214,7 @@ func TestParseAndValidateRejectInvalidMap(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	tables := readTables(f, layouttest.Formats[4].EncodeFiles("", generateTensors(1, 3)))
-	f.Add(Build(tables, tables).Marshal())
+	f.Add(buildByName(tables, tables).Marshal())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		parsed, err := Parse(encoded)
 		if err != nil {
@@ -225,17 +230,24 @@ func FuzzParse(f *testing.F) {
 }
 
 func FuzzBuild(f *testing.F) {
-	seed := MarshalTables(readTables(f, layouttest.Formats[2].EncodeFiles("", generateTensors(1, 6))))
+	seed := buildIndex(f, layouttest.Formats[2].EncodeFiles("", generateTensors(1, 6))).Marshal()
+	weights := generateTensors(1, 6)[3].Data
+	readWeights := func(_ context.Context, _ int, offset int64, data []byte) error {
+		for index := range data {
+			data[index] = weights[(int(offset)+index)%len(weights)]
+		}
+		return nil
+	}
 	f.Add(seed, seed)
 	f.Fuzz(func(t *testing.T, encodedBase, encodedTarget []byte) {
-		base, baseErr := ParseTables(encodedBase)
-		target, targetErr := ParseTables(encodedTarget)
-		if baseErr != nil || targetErr != nil {
+		base, baseErr := ParseIndex(encodedBase)
+		target, targetErr := ParseIndex(encodedTarget)
+		if baseErr != nil || targetErr != nil || describeFiles(target.Tables).GetSizeBytes() > 1<<24 {
 			return
 		}
-		parsed, err := Parse(Build(base, target).Marshal())
+		parsed, err := Parse(Build(t.Context(), base, target.Tables, readWeights).Marshal())
 		require.NoError(t, err)
-		require.NoError(t, parsed.Validate(describeFiles(base), describeFiles(target)))
+		require.NoError(t, parsed.Validate(describeFiles(base.Tables), describeFiles(target.Tables)))
 	})
 }
 
@@ -250,7 +262,7 @@ func BenchmarkBuild(b *testing.B) {
 				target = append(target, layout.Table{Path: fmt.Sprintf("%d/2/model", index), Size: tensors.Size, Tensors: tensors.Tensors})
 			}
 			for b.Loop() {
-				Build(base, target)
+				buildByName(base, target)
 			}
 		})
 	}

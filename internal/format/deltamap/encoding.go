@@ -15,12 +15,13 @@ const (
 	// MaxEncodedSize is the size of the largest encoded map, in bytes.
 	MaxEncodedSize = 16 << 20
 
-	formatVersion = 1
+	// formatVersion 2 added the row lengths.
+	formatVersion = 2
 	// maxFileSize keeps the sums of offsets and sizes from overflowing.
 	maxFileSize = manifest.MaxPieceCount * manifest.MaxPieceSize
 )
 
-// Marshal returns the encoded map, which takes about 10 bytes per range.
+// Marshal returns the encoded map, which takes about 12 bytes per range.
 func (m *Map) Marshal() []byte {
 	message := &deltamappb.Map{Version: formatVersion}
 	var previous fileRange
@@ -31,6 +32,7 @@ func (m *Map) Marshal() []byte {
 		message.BaseFileIndexes = append(message.BaseFileIndexes, uint32(r.BaseFileIndex))
 		message.BaseShifts = append(message.BaseShifts, r.BaseOffset-r.Offset)
 		message.ElementTypes = append(message.ElementTypes, byte(r.Type))
+		message.RowLengths = append(message.RowLengths, uint32(r.RowLength))
 		previous = r
 	}
 	return marshalMessage(message)
@@ -75,13 +77,16 @@ func decodeRanges(encoded []byte) ([]fileRange, error) {
 		return nil, err
 	}
 	count := len(message.Sizes)
+	if message.Version == 1 && count <= MaxRangeCount {
+		message.RowLengths = make([]uint32, count)
+	}
 	switch {
-	case message.Version != formatVersion:
-		return nil, fmt.Errorf("unsupported format version %d, expected %d", message.Version, formatVersion)
+	case message.Version < 1 || message.Version > formatVersion:
+		return nil, fmt.Errorf("unsupported format version %d, expected 1 to %d", message.Version, formatVersion)
 	case count > MaxRangeCount:
 		return nil, fmt.Errorf("%d ranges are above the limit of %d", count, MaxRangeCount)
 	case len(message.FileIndexDeltas) != count || len(message.Gaps) != count || len(message.BaseFileIndexes) != count ||
-		len(message.BaseShifts) != count || len(message.ElementTypes) != count:
+		len(message.BaseShifts) != count || len(message.ElementTypes) != count || len(message.RowLengths) != count:
 		return nil, errors.New("columns differ in length")
 	}
 
@@ -91,10 +96,10 @@ func decodeRanges(encoded []byte) ([]fileRange, error) {
 		r := fileRange{fileIndex: previous.fileIndex + int(message.FileIndexDeltas[index])}
 		r.Offset, r.Size = previous.getEndIn(r.fileIndex)+int64(message.Gaps[index]), int64(size)
 		r.BaseFileIndex, r.BaseOffset = int(message.BaseFileIndexes[index]), r.Offset+message.BaseShifts[index]
-		r.Type = layout.ElementType(message.ElementTypes[index])
-		if max(r.fileIndex, r.BaseFileIndex) >= manifest.MaxFileCount || !r.Type.IsValid() || size == 0 ||
+		r.Type, r.RowLength = layout.ElementType(message.ElementTypes[index]), int(message.RowLengths[index])
+		if max(r.fileIndex, r.BaseFileIndex) >= manifest.MaxFileCount || !r.Type.IsValid() || size == 0 || r.RowLength > maxRowLength ||
 			max(message.Gaps[index], size, uint64(r.Offset), uint64(r.BaseOffset)) > maxFileSize {
-			return nil, fmt.Errorf("range %d has an index, offset, size or element type out of range", index)
+			return nil, fmt.Errorf("range %d has an index, offset, size, row length or element type out of range", index)
 		}
 		ranges, previous = append(ranges, r), r
 	}

@@ -15,17 +15,15 @@ import (
 const (
 	// maxTensorBytes is the space for tensors. A file that does not fit is listed without its own.
 	maxTensorBytes = 32 << 20
-	// MaxEncodedTablesSize bounds the result of MarshalTables for a valid release, in bytes.
-	MaxEncodedTablesSize = manifest.MaxEncodedSize + maxTensorBytes
+	// maxEncodedTablesSize bounds the result of encodeTables for a valid release, in bytes.
+	maxEncodedTablesSize = manifest.MaxEncodedSize + maxTensorBytes
 
 	// tensorFieldCount is the number of values that precede a tensor's dimensions.
 	tensorFieldCount = 5
 	maxTensorCount   = maxTensorBytes / (tensorFieldCount * binary.MaxVarintLen64)
 )
 
-// MarshalTables encodes what Build needs of a base release, so that a machine
-// that holds the release can describe it to one that does not.
-func MarshalTables(tables []layout.Table) []byte {
+func encodeTables(tables []layout.Table) *deltamappb.Tables {
 	message := &deltamappb.Tables{}
 	remainingBytes := maxTensorBytes
 	for _, table := range tables {
@@ -52,23 +50,11 @@ func MarshalTables(tables []layout.Table) []byte {
 			previousEnd = tensor.Offset + tensor.Size
 		}
 	}
-	return marshalMessage(message)
+	return message
 }
 
-// ParseTables returns tables with only Path, Size and Tensors set.
-func ParseTables(encoded []byte) ([]layout.Table, error) {
-	tables, err := decodeTables(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("invalid tensor tables: %w", err)
-	}
-	return tables, nil
-}
-
-func decodeTables(encoded []byte) ([]layout.Table, error) {
-	var message deltamappb.Tables
-	if err := unmarshalMessage(encoded, MaxEncodedTablesSize, &message); err != nil {
-		return nil, err
-	}
+// decodeTables consumes message.
+func decodeTables(message *deltamappb.Tables) ([]layout.Table, error) {
 	fileCount := len(message.FileSizes)
 	if err := manifest.CheckFileCount(fileCount); err != nil {
 		return nil, err
@@ -86,7 +72,7 @@ func decodeTables(encoded []byte) ([]layout.Table, error) {
 		table := layout.Table{Path: string(paths[index]), Size: int64(size)}
 		var previousEnd int64
 		for range message.FileTensorCounts[index] {
-			tensor, isValid := consumeTensor(&message, previousEnd)
+			tensor, isValid := consumeTensor(message, previousEnd)
 			if previousEnd = tensor.Offset + tensor.Size; !isValid || previousEnd > table.Size {
 				return nil, fmt.Errorf("tensor %d of file %d is malformed", len(table.Tensors), index)
 			}

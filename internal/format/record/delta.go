@@ -50,7 +50,7 @@ func (s State) ListDeltaBases(release *Release) (bases []DeltaBase) {
 	releases := []*Release{release}
 	for _, name := range s.ListChannelNames() {
 		for _, other := range s.GetChannel(name).ListReleases() {
-			if other.ManifestDigest == release.ManifestDigest {
+			if other.GetID() == release.GetID() {
 				releases = append(releases, other)
 			}
 		}
@@ -58,7 +58,8 @@ func (s State) ListDeltaBases(release *Release) (bases []DeltaBase) {
 	slices.SortStableFunc(releases, func(a, b *Release) int { return b.Position.Compare(a.Position) })
 	for _, other := range releases {
 		for _, base := range other.Delta.ListBases() {
-			if !slices.Contains(bases, base) {
+			// Content that is published again may name itself, since bases are selected before it is hashed.
+			if base.BaseDigest != other.ManifestDigest && !slices.Contains(bases, base) {
 				bases = append(bases, base)
 			}
 		}

@@ -1,6 +1,6 @@
-// Package delta lets a node exchange a release as deltas against its base. It shares
-// the delta maps that the record names, gives the exchange a coder wherever the node
-// holds the base, and, on an origin, builds the maps for `publish`.
+// Package delta lets a node exchange a release as deltas against the bases that the record
+// names. It shares their delta maps, and gives the exchange a coder for each base that the node holds.
+// A Planner selects those bases for `publish`, with the help of an origin's Service.
 //
 // Deltas only save bandwidth. Whatever is missing here, pieces travel in plain form.
 //
@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/deltacoder"
-	"rackswarm/internal/format/deltamap"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/content"
@@ -25,15 +24,19 @@ import (
 	"rackswarm/internal/support/wakeup"
 )
 
-// mapTimeout is how long a node that holds the base delays a release for its map.
-const mapTimeout = 2 * time.Second
+const (
+	// mapTimeout is how long a node that holds a base delays a release for its map.
+	mapTimeout = 2 * time.Second
+	// reopenInterval is the least time between two attempts to open a missing or partial base.
+	reopenInterval = time.Second
+)
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	// StateDirectory gets a subdirectory of recent maps.
+	// StateDirectory gets subdirectories of maps and indexes.
 	StateDirectory string
 	Exchange       *exchange.Exchange
-	// OpenBase fails unless the node holds the release.
+	// OpenBase fails unless the node holds a part of the release with that manifest.
 	OpenBase func(digest manifest.Digest) (deltacoder.Base, error)
 	Logger   *slog.Logger
 }
@@ -45,13 +48,16 @@ type Release struct {
 	Bases []record.DeltaBase
 	// IsDownloading is set while the node fetches pieces of the release, and so needs its map.
 	IsDownloading bool
+	// IsSeeding is set instead while the node holds the release and may use the network. It then needs a map to encode.
+	IsSeeding bool
 }
 
 // Service follows the releases of one node.
 type Service struct {
-	config Config
-	store  mapStore
-	wake   wakeup.Signal
+	config   Config
+	mapStore fileCache
+	indexer  *indexer
+	wake     wakeup.Signal
 
 	mutex    sync.Mutex
 	releases map[manifest.Digest]Release // replaced, never modified
@@ -59,14 +65,13 @@ type Service struct {
 
 	// Owned by Run's goroutine.
 	sharedMaps map[manifest.Digest]*sharedMap
-	coders     map[manifest.Digest]*coderState
+	coders     map[manifest.Digest]*releaseCoders
 }
 
 // attachedLayout is a release between AttachLayout and its detach function.
 type attachedLayout struct {
-	layout *manifest.Manifest
-	// settle ends the wait for a coder.
-	settle func()
+	layout          *manifest.Manifest
+	cancelCoderWait func()
 }
 
 type sharedMap struct {
@@ -75,19 +80,11 @@ type sharedMap struct {
 	stop     context.CancelFunc
 }
 
-// coderState is the progress towards a coder for one layout and delta.
-type coderState struct {
-	attached *attachedLayout
-	delta    record.Delta
-	base     deltacoder.Base // zero until it is open
-	isDone   bool
-}
-
 // New returns a Service that does nothing until Run.
 func New(config Config) *Service {
 	return &Service{
-		config: config, store: newMapStore(config.StateDirectory), wake: wakeup.NewSignal(),
-		layouts: map[manifest.Digest]*attachedLayout{}, sharedMaps: map[manifest.Digest]*sharedMap{}, coders: map[manifest.Digest]*coderState{},
+		config: config, mapStore: newMapStore(config.StateDirectory), indexer: newIndexer(config), wake: wakeup.NewSignal(),
+		layouts: map[manifest.Digest]*attachedLayout{}, sharedMaps: map[manifest.Digest]*sharedMap{}, coders: map[manifest.Digest]*releaseCoders{},
 	}
 }
 
@@ -96,8 +93,8 @@ func (s *Service) SetReleases(releases map[manifest.Digest]Release) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for digest, release := range releases {
-		if len(release.Bases) > 0 {
-			release.Delta = record.NewDelta(release.Bases...)
+		if len(release.Bases) == 0 {
+			release.Bases = release.Delta.ListBases()
 			releases[digest] = release
 		}
 	}
@@ -111,7 +108,7 @@ func (s *Service) SetReleases(releases map[manifest.Digest]Release) {
 func (s *Service) AttachLayout(ctx context.Context, digest manifest.Digest, layout *manifest.Manifest) (detach func()) {
 	ctx, cancel := context.WithTimeout(ctx, mapTimeout)
 	defer cancel()
-	attached := &attachedLayout{layout: layout, settle: cancel}
+	attached := &attachedLayout{layout: layout, cancelCoderWait: cancel}
 	s.mutex.Lock()
 	s.layouts[digest] = attached
 	s.mutex.Unlock()
@@ -131,6 +128,7 @@ func (s *Service) AttachLayout(ctx context.Context, digest manifest.Digest, layo
 func (s *Service) Run(ctx context.Context) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
+	watchers.Go(func() { s.indexer.run(ctx) })
 	for s.wake.Wait(ctx) {
 		s.mutex.Lock()
 		releases, layouts := s.releases, maps.Clone(s.layouts)
@@ -144,10 +142,11 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) updateMaps(ctx context.Context, releases map[manifest.Digest]Release, watchers *sync.WaitGroup) {
 	isDownloading := map[manifest.Digest]bool{}
 	for _, release := range releases {
-		if digest := release.Delta.MapDigest; release.Delta != (record.Delta{}) {
-			isDownloading[digest] = isDownloading[digest] || release.IsDownloading
+		for _, base := range release.Bases {
+			digest := base.MapDigest
+			isDownloading[digest] = isDownloading[digest] || release.IsDownloading || release.IsSeeding
 			if s.sharedMaps[digest] == nil {
-				s.sharedMaps[digest] = s.shareMap(ctx, release.Delta, watchers)
+				s.sharedMaps[digest] = s.shareMap(ctx, base, watchers)
 			}
 		}
 	}
@@ -160,20 +159,20 @@ func (s *Service) updateMaps(ctx context.Context, releases map[manifest.Digest]R
 		}
 		shared.document.SetDownloading(isDownloading[digest])
 		if shared.document.GetBytes() == nil {
-			shared.document.Supply(s.store.loadMap(digest))
+			shared.document.Supply(s.loadMap(digest))
 		}
 		if encoded := shared.document.GetBytes(); encoded != nil && !shared.isStored {
 			shared.isStored = true
-			if err := s.store.saveMap(encoded); err != nil {
+			if err := s.mapStore.saveFile(digest, encoded); err != nil {
 				s.config.Logger.Debug("delta map is not stored, and is fetched again after a restart", "error", err)
 			}
 		}
 	}
 }
 
-func (s *Service) shareMap(ctx context.Context, delta record.Delta, watchers *sync.WaitGroup) *sharedMap {
+func (s *Service) shareMap(ctx context.Context, base record.DeltaBase, watchers *sync.WaitGroup) *sharedMap {
 	ctx, stop := context.WithCancel(ctx)
-	document := content.ShareDocument(s.config.Exchange, delta.MapDigest, int(delta.MapSize), s.store.loadMap(delta.MapDigest))
+	document := content.ShareDocument(s.config.Exchange, base.MapDigest, int(base.MapSize), s.loadMap(base.MapDigest))
 	watchers.Go(func() {
 		select {
 		case <-document.WatchReceipt():
@@ -184,53 +183,10 @@ func (s *Service) shareMap(ctx context.Context, delta record.Delta, watchers *sy
 	return &sharedMap{document: document, stop: stop}
 }
 
-func (s *Service) updateCoders(releases map[manifest.Digest]Release, layouts map[manifest.Digest]*attachedLayout) {
-	for digest, state := range s.coders {
-		if state.attached != layouts[digest] || state.delta != releases[digest].Delta {
-			s.config.Exchange.SetDeltaCoder(content.GetFilesID(digest), nil)
-			delete(s.coders, digest)
-		}
+// loadMap returns nil unless the map is stored intact.
+func (s *Service) loadMap(digest manifest.Digest) []byte {
+	if encoded := s.mapStore.loadFile(digest); manifest.ComputeDigest(encoded) == digest {
+		return encoded
 	}
-	for digest, attached := range layouts {
-		release, isKnown := releases[digest]
-		if s.coders[digest] == nil {
-			s.coders[digest] = &coderState{attached: attached, delta: release.Delta, isDone: release.Delta == record.Delta{}}
-		}
-		if isWaitingForMap := s.advanceCoder(digest, s.coders[digest]); isKnown && (!isWaitingForMap || !release.IsDownloading) {
-			attached.settle()
-		}
-	}
-}
-
-// advanceCoder installs the coder of a release if the node has its base and its map.
-func (s *Service) advanceCoder(digest manifest.Digest, state *coderState) (isWaitingForMap bool) {
-	if state.isDone {
-		return false
-	}
-	logger := s.config.Logger.With("release_digest", digest.String(), "base_digest", state.delta.BaseDigest.String())
-	if state.base.Manifest == nil {
-		base, err := s.config.OpenBase(state.delta.BaseDigest)
-		if err != nil {
-			logger.Debug("delta base is not held", "error", err)
-			return false
-		}
-		state.base = base
-	}
-	encoded := s.sharedMaps[state.delta.MapDigest].document.GetBytes()
-	if encoded == nil {
-		return true
-	}
-	state.isDone = true
-	deltaMap, err := deltamap.Parse(encoded)
-	var coder *deltacoder.Coder
-	if err == nil {
-		coder, err = deltacoder.New(state.delta, deltaMap, state.base, state.attached.layout)
-	}
-	if err != nil {
-		logger.Warn("signed delta map is invalid; using plain pieces", "error", err)
-		return false
-	}
-	s.config.Exchange.SetDeltaCoder(content.GetFilesID(digest), coder)
-	logger.Info("delta base opened", "mapped_bytes", deltaMap.GetMappedBytes())
-	return false
+	return nil
 }

@@ -10,42 +10,46 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// maxStoredMapCount exceeds the releases that a node shares at once.
-const maxStoredMapCount = 64
+// maxStoredMapCount exceeds the maps that a node shares at once.
+const maxStoredMapCount = 256
 
-// mapStore is a cache of the most recently used delta maps, in files named by their digests.
-// It syncs nothing, because a reader checks the digest and the swarm has other copies.
-type mapStore struct{ directory string }
-
-func newMapStore(stateDirectory string) mapStore {
-	return mapStore{filepath.Join(stateDirectory, "delta-maps")}
+// fileCache holds the most recently saved files, named by digests. It syncs
+// nothing, because readers check the content and can obtain it again.
+type fileCache struct {
+	directory    string
+	maxFileCount int
 }
 
-// loadMap returns nil unless the map is stored intact.
-func (s mapStore) loadMap(digest manifest.Digest) []byte {
-	encoded, err := os.ReadFile(filepath.Join(s.directory, digest.String()))
-	if err != nil || manifest.ComputeDigest(encoded) != digest {
-		return nil
-	}
+func newMapStore(stateDirectory string) fileCache {
+	return fileCache{filepath.Join(stateDirectory, "delta-maps"), maxStoredMapCount}
+}
+
+func (c fileCache) getPath(digest manifest.Digest) string {
+	return filepath.Join(c.directory, digest.String())
+}
+
+// loadFile returns as much of the file as is readable.
+func (c fileCache) loadFile(digest manifest.Digest) []byte {
+	encoded, _ := os.ReadFile(c.getPath(digest))
 	return encoded
 }
 
-// saveMap stores encoded or marks it as used, and removes the oldest maps beyond maxStoredMapCount.
-func (s mapStore) saveMap(encoded []byte) error {
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+// saveFile stores encoded or marks it as used, and removes the oldest files beyond maxFileCount.
+func (c fileCache) saveFile(digest manifest.Digest, encoded []byte) error {
+	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return err
 	}
 	// Without O_TRUNC, a concurrent reader of an intact file still finds it intact.
-	file, err := os.OpenFile(filepath.Join(s.directory, manifest.ComputeDigest(encoded).String()), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(c.getPath(digest), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(encoded)
-	return errors.Join(err, file.Truncate(int64(len(encoded))), file.Close(), s.removeOldest())
+	return errors.Join(err, file.Truncate(int64(len(encoded))), file.Close(), c.removeOldest())
 }
 
-func (s mapStore) removeOldest() error {
-	entries, err := os.ReadDir(s.directory)
+func (c fileCache) removeOldest() error {
+	entries, err := os.ReadDir(c.directory)
 	var files []fs.FileInfo
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
@@ -53,8 +57,8 @@ func (s mapStore) removeOldest() error {
 		}
 	}
 	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
-	for _, file := range files[min(len(files), maxStoredMapCount):] {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(s.directory, file.Name())))
+	for _, file := range files[min(len(files), c.maxFileCount):] {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(c.directory, file.Name())))
 	}
 	return err
 }

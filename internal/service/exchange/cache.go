@@ -142,11 +142,8 @@ func (c *pieceCache) evictAllIfIdle() bool {
 // ensurePiece returns the cache's entry for request, in the requested encoding if
 // this node can produce it. The caller holds e.mutex.
 func (e *Exchange) ensurePiece(content *sharedContent, request header) *cachedPiece {
-	key := cacheKey{request.key, request.encoding}
-	available, base := e.selectEncoding(content, key.index)
-	if key.encoding != available {
-		key.encoding, base = min(key.encoding, available, encodingPlain), nil
-	}
+	selected, base := e.selectResponseEncoding(request)
+	key := cacheKey{request.key, selected}
 	if piece := e.cache.findPiece(key); piece != nil {
 		e.statistics.CacheHits++
 		return piece

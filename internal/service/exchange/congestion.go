@@ -38,7 +38,7 @@ func (c *baseCongestion) countRead(duration time.Duration) (isCongested bool) {
 func (e *Exchange) recordBaseRead(id swarm.ContentID, base *deltaBase, duration time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	congestion := &base.congestion
+	congestion := base.congestion
 	if congestion.isSuspended || !congestion.countRead(duration) {
 		return
 	}
@@ -59,8 +59,5 @@ func (e *Exchange) recordBaseRead(id swarm.ContentID, base *deltaBase, duration 
 
 // setBaseSuspended requires e.mutex.
 func (e *Exchange) setBaseSuspended(id swarm.ContentID, base *deltaBase, isSuspended bool) {
-	base.congestion.isSuspended = isSuspended
-	if e.deltaBases[id] == base && e.contents[id] != nil {
-		e.dispatchEvent(swarm.BaseChanged{Content: id, HasBase: !isSuspended})
-	}
+	e.changeBases(id, func() { base.congestion.isSuspended = isSuspended })
 }

@@ -37,6 +37,7 @@ type memoryCoder struct {
 }
 
 func (c *memoryCoder) GetID() uint32  { return c.id }
+func (*memoryCoder) GetRank() int { return 1 }
 func (*memoryCoder) HasBase(int) bool { return true }
 
 func (c *memoryCoder) EncodePiece(index int, dst, piece []byte) ([]byte, bool, error) {
@@ -45,7 +46,7 @@ func (c *memoryCoder) EncodePiece(index int, dst, piece []byte) ([]byte, bool, e
 	if err := c.ReadBase(index, base, true); err != nil {
 		return nil, false, err
 	}
-	encoded, isSmaller := deltacodec.Encode(dst, piece, base, []deltacodec.Span{{Size: len(piece)}})
+	encoded, isSmaller := deltacodec.NewEncoder(1).Encode(dst, piece, base, []deltacodec.Span{{Size: len(piece)}})
 	return encoded, isSmaller, nil
 }
 
@@ -72,7 +73,7 @@ func (f *testFleet) startDeltaNode(name string, isHeld bool, coderID uint32, opt
 	node.content = node.shareContent(generateWeightPieces(synthetic.ChangeLight), isHeld)
 	if coderID != 0 {
 		node.coder = &memoryCoder{id: coderID, expected: generateWeightPieces(), stored: generateWeightPieces()}
-		node.SetDeltaCoder(testContent, node.coder)
+		node.SetDeltaCoders(testContent, []DeltaCoder{node.coder})
 	}
 	return node
 }
@@ -188,7 +189,7 @@ func TestSuspendedBaseReturns(t *testing.T) {
 	fleet.limits.baseSuspension = time.Millisecond
 	node := fleet.startDeltaNode("node", true, 1)
 	base := node.deltaBases[testContent]
-	base.congestion = baseCongestion{slowReadExcess: congestedReadCount - 1, inRackPlainUntil: time.Now().Add(time.Hour)}
+	*base.congestion = baseCongestion{slowReadExcess: congestedReadCount - 1, inRackPlainUntil: time.Now().Add(time.Hour)}
 	node.hasBase.Store(false)
 	node.recordBaseRead(testContent, base, time.Second)
 	waitUntil(t, node.hasBase.Load)

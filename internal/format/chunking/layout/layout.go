@@ -49,6 +49,8 @@ type Table struct {
 	IsSkipped bool
 	// Format names the file's format, or is empty if it was not recognized.
 	Format string
+	// Compression names the method with which most of the file is compressed, if any.
+	Compression string
 	// IsTruncated is set if the file is shorter than its format requires.
 	IsTruncated bool
 	// Tensors are non-empty, in ascending order of offset, disjoint and within the file.
@@ -92,12 +94,22 @@ func ReadTable(ctx context.Context, file File) (Table, error) {
 // signatureSize covers the magic number of every format; tar's comes last.
 const signatureSize = 512
 
+// compressionMethods maps magic numbers to names.
+var compressionMethods = map[string]string{
+	"\x1f\x8b\x08": "gzip", "\x28\xb5\x2f\xfd": "zstd", "\xfd7zXZ\x00": "xz", "BZh": "bzip2", "\x04\x22\x4d\x18": "lz4", "7z\xbc\xaf\x27\x1c": "7z",
+}
+
 // parseFile selects a parser by the first bytes of file, and records its result.
 func (t *Table) parseFile(file *io.SectionReader, isTopLevel bool) {
 	buffer := make([]byte, signatureSize)
 	readBytes, _ := file.ReadAt(buffer, 0)
 	signature := string(buffer[:readBytes])
 
+	for magic, method := range compressionMethods {
+		if strings.HasPrefix(signature, magic) {
+			t.Compression = method
+		}
+	}
 	var format string
 	var tensors []Tensor
 	var externalTensors map[string][]Tensor
@@ -105,7 +117,7 @@ func (t *Table) parseFile(file *io.SectionReader, isTopLevel bool) {
 	switch {
 	case strings.HasPrefix(signature, zipMagic):
 		format = "ZIP"
-		tensors, err = parseZip(file)
+		tensors, t.Compression, err = parseZip(file)
 	case strings.HasPrefix(signature, ggufMagic):
 		format = FormatGGUF
 		tensors, err = parseGGUF(file)
@@ -121,7 +133,7 @@ func (t *Table) parseFile(file *io.SectionReader, isTopLevel bool) {
 	case hasCTranslate2Signature(signature):
 		format = "CTranslate2"
 		tensors, err = parseCTranslate2(file)
-	case strings.EqualFold(path.Ext(t.Path), ".onnx"): // ONNX has no magic number.
+	case MayLocateExternalTensors(t.Path):
 		format = "ONNX"
 		tensors, externalTensors, err = parseONNX(file, path.Dir(t.Path))
 	}
@@ -133,6 +145,11 @@ func (t *Table) parseFile(file *io.SectionReader, isTopLevel bool) {
 	} else if errors.Is(err, errTruncated) {
 		t.Format, t.IsTruncated = format, true
 	}
+}
+
+// MayLocateExternalTensors reports whether filePath names an ONNX graph, which has no magic number.
+func MayLocateExternalTensors(filePath string) bool {
+	return strings.EqualFold(path.Ext(filePath), ".onnx")
 }
 
 // ResolveExternalTensors gives each data file the tensors that other files locate in it.

@@ -2,32 +2,44 @@ package layout
 
 import (
 	"archive/zip"
+	"bytes"
+	"context"
 	"errors"
 	"io"
 	"path"
 	"strings"
 )
 
-const zipMagic = "PK\x03\x04"
+const (
+	zipMagic = "PK\x03\x04"
+	// maxZipDirectoryBytes fits about 200,000 members, and bounds the memory of zip.NewReader.
+	maxZipDirectoryBytes = 16 << 20
+)
 
 // parseZip returns each member of a ZIP archive as a tensor. torch.save and
-// numpy.savez store one uncompressed member per tensor.
-func parseZip(file *io.SectionReader) ([]Tensor, error) {
-	archive, err := zip.NewReader(file, file.Size())
+// numpy.savez store one uncompressed member per tensor. compression is that of Table.
+func parseZip(file *io.SectionReader) (_ []Tensor, compression string, _ error) {
+	reader := &boundedReader{ctx: context.Background(), reader: file, remainingBytes: maxZipDirectoryBytes}
+	archive, err := zip.NewReader(reader, file.Size())
+	reader.remainingBytes = maxReadBytes
 	switch {
-	case errors.Is(err, zip.ErrFormat): // The central directory, which comes last, is missing.
-		return nil, errTruncated
+	case errors.Is(err, zip.ErrFormat) && !hasZipEndRecord(file): // The central directory, which comes last, is missing.
+		return nil, "", errTruncated
 	case err != nil && !errors.Is(err, zip.ErrInsecurePath): // Names are never used as paths here.
-		return nil, err
+		return nil, "", err
 	case len(archive.File) > maxTensorCount:
-		return nil, errMalformed
+		return nil, "", errMalformed
 	}
 	storages := readPyTorchStorages(archive)
 	tensors := make([]Tensor, len(archive.File))
+	var compressedBytes uint64
 	for index, member := range archive.File {
+		if member.Method != zip.Store {
+			compressedBytes += member.CompressedSize64
+		}
 		offset, err := member.DataOffset()
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		// PyTorch names the top directory after the file, which a rename changes.
 		tensor := Tensor{Name: path.Base(member.Name), Offset: offset, Size: int64(member.CompressedSize64)}
@@ -38,7 +50,20 @@ func parseZip(file *io.SectionReader) ([]Tensor, error) {
 		}
 		tensors[index] = tensor
 	}
-	return tensors, nil
+	if compressedBytes > uint64(file.Size()/2) {
+		compression = "ZIP"
+	}
+	return tensors, compression, nil
+}
+
+// hasZipEndRecord reports whether a complete end record is near the end of file. A PyTorch .distcp
+// has one, but is a sequence of archives whose offsets zip.Reader cannot resolve.
+func hasZipEndRecord(file *io.SectionReader) bool {
+	const magic, recordSize, maxCommentSize = "PK\x05\x06", 22, 1<<16 - 1
+	tail := make([]byte, min(file.Size(), recordSize+maxCommentSize))
+	_, _ = file.ReadAt(tail, file.Size()-int64(len(tail))) // ReadTable reports an error.
+	index := bytes.LastIndex(tail, []byte(magic))
+	return index >= 0 && index+recordSize <= len(tail)
 }
 
 // describeNumPyMember returns the array in member, or member if it holds none.

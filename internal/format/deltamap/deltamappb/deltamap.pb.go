@@ -38,7 +38,9 @@ type Map struct {
 	// The offset in the base file, less the offset in the new file.
 	BaseShifts []int64 `protobuf:"zigzag64,6,rep,packed,name=base_shifts,json=baseShifts,proto3" json:"base_shifts,omitempty"`
 	// The element type, one byte per range.
-	ElementTypes  []byte `protobuf:"bytes,7,opt,name=element_types,json=elementTypes,proto3" json:"element_types,omitempty"`
+	ElementTypes []byte `protobuf:"bytes,7,opt,name=element_types,json=elementTypes,proto3" json:"element_types,omitempty"`
+	// The elements per row of the matrix, one of whose rows starts the range, or 0. Absent in version 1.
+	RowLengths    []uint32 `protobuf:"varint,8,rep,packed,name=row_lengths,json=rowLengths,proto3" json:"row_lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,94 @@ func (x *Map) GetElementTypes() []byte {
 	return nil
 }
 
+func (x *Map) GetRowLengths() []uint32 {
+	if x != nil {
+		return x.RowLengths
+	}
+	return nil
+}
+
+// Index describes a release as the base of later ones. The anchor fields have one value
+// per anchor, in ascending order of file and offset.
+type Index struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Format version. Readers refuse a version that they do not know.
+	Version           uint32   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Tables            *Tables  `protobuf:"bytes,2,opt,name=tables,proto3" json:"tables,omitempty"`
+	AnchorFileIndexes []uint32 `protobuf:"varint,3,rep,packed,name=anchor_file_indexes,json=anchorFileIndexes,proto3" json:"anchor_file_indexes,omitempty"`
+	AnchorOffsets     []uint64 `protobuf:"varint,4,rep,packed,name=anchor_offsets,json=anchorOffsets,proto3" json:"anchor_offsets,omitempty"`
+	// 33 bytes per anchor: the top bits of the 256 bytes at offset + 4i, lowest bit first,
+	// and the mean of their other bits.
+	Fingerprints  []byte `protobuf:"bytes,5,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_internal_format_deltamap_deltamappb_deltamap_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Index) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Index) GetTables() *Tables {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Index) GetAnchorFileIndexes() []uint32 {
+	if x != nil {
+		return x.AnchorFileIndexes
+	}
+	return nil
+}
+
+func (x *Index) GetAnchorOffsets() []uint64 {
+	if x != nil {
+		return x.AnchorOffsets
+	}
+	return nil
+}
+
+func (x *Index) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
 // Tables holds the tensor tables of a release, by column.
 type Tables struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -142,7 +232,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes[1]
+	mi := &file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +244,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes[1]
+	mi := &file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +257,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_internal_format_deltamap_deltamappb_deltamap_proto_rawDescGZIP(), []int{1}
+	return file_internal_format_deltamap_deltamappb_deltamap_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tables) GetFilePaths() []byte {
@@ -209,7 +299,7 @@ var File_internal_format_deltamap_deltamappb_deltamap_proto protoreflect.FileDes
 
 const file_internal_format_deltamap_deltamappb_deltamap_proto_rawDesc = "" +
 	"\n" +
-	"2internal/format/deltamap/deltamappb/deltamap.proto\x12\x15rackswarm.deltamap.v1\"\xe7\x01\n" +
+	"2internal/format/deltamap/deltamappb/deltamap.proto\x12\x15rackswarm.deltamap.v1\"\x88\x02\n" +
 	"\x03Map\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x11file_index_deltas\x18\x02 \x03(\rR\x0ffileIndexDeltas\x12\x12\n" +
@@ -218,7 +308,15 @@ const file_internal_format_deltamap_deltamappb_deltamap_proto_rawDesc = "" +
 	"\x11base_file_indexes\x18\x05 \x03(\rR\x0fbaseFileIndexes\x12\x1f\n" +
 	"\vbase_shifts\x18\x06 \x03(\x12R\n" +
 	"baseShifts\x12#\n" +
-	"\relement_types\x18\a \x01(\fR\felementTypes\"\xa4\x01\n" +
+	"\relement_types\x18\a \x01(\fR\felementTypes\x12\x1f\n" +
+	"\vrow_lengths\x18\b \x03(\rR\n" +
+	"rowLengths\"\xd3\x01\n" +
+	"\x05Index\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x125\n" +
+	"\x06tables\x18\x02 \x01(\v2\x1d.rackswarm.deltamap.v1.TablesR\x06tables\x12.\n" +
+	"\x13anchor_file_indexes\x18\x03 \x03(\rR\x11anchorFileIndexes\x12%\n" +
+	"\x0eanchor_offsets\x18\x04 \x03(\x04R\ranchorOffsets\x12\"\n" +
+	"\ffingerprints\x18\x05 \x01(\fR\ffingerprints\"\xa4\x01\n" +
 	"\x06Tables\x12\x1d\n" +
 	"\n" +
 	"file_paths\x18\x01 \x01(\fR\tfilePaths\x12\x1d\n" +
@@ -240,17 +338,19 @@ func file_internal_format_deltamap_deltamappb_deltamap_proto_rawDescGZIP() []byt
 	return file_internal_format_deltamap_deltamappb_deltamap_proto_rawDescData
 }
 
-var file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_format_deltamap_deltamappb_deltamap_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_format_deltamap_deltamappb_deltamap_proto_goTypes = []any{
 	(*Map)(nil),    // 0: rackswarm.deltamap.v1.Map
-	(*Tables)(nil), // 1: rackswarm.deltamap.v1.Tables
+	(*Index)(nil),  // 1: rackswarm.deltamap.v1.Index
+	(*Tables)(nil), // 2: rackswarm.deltamap.v1.Tables
 }
 var file_internal_format_deltamap_deltamappb_deltamap_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: rackswarm.deltamap.v1.Index.tables:type_name -> rackswarm.deltamap.v1.Tables
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_deltamap_deltamappb_deltamap_proto_init() }
@@ -264,7 +364,7 @@ func file_internal_format_deltamap_deltamappb_deltamap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_deltamap_deltamappb_deltamap_proto_rawDesc), len(file_internal_format_deltamap_deltamappb_deltamap_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
