@@ -129,7 +129,10 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 	if p.transfer, err = upload.NewTransfer(p.source); err != nil {
 		return err
 	}
-	p.transfer.MaxBitsPerSecond = p.request.MaxUploadBitsPerSecond
+	p.transfer.Publication, p.transfer.MaxBitsPerSecond = p.start.Position, p.request.MaxUploadBitsPerSecond
+	if baseRelease != nil {
+		p.transfer.BaseDigest = baseRelease.ManifestDigest
+	}
 	// A release that may turn out not to fit must evict no other until that is known.
 	if p.source.ListedBytes > p.inventory.AvailableBytes {
 		p.transfer.MaxEarlyBytes = p.inventory.FreeBytes * 9 / 10 // leaves room for headers and manifests

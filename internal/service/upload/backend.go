@@ -11,6 +11,7 @@ import (
 	"io"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 // Backend is the origin, as seen by the Server.
@@ -40,6 +41,12 @@ type Space struct {
 type OpenRequest struct {
 	EncodedDraft []byte
 	Draft        *manifest.Draft
+	// Publication is the record.Publication.Position of the upload.
+	Publication record.Position
+	// BaseDigest is the manifest digest of the release that supplies the files which the source lacks, or zero.
+	BaseDigest manifest.Digest
+	// Ended is closed once the publisher has disconnected or fallen silent. A blocked call of the Upload must then return.
+	Ended <-chan struct{}
 }
 
 // Upload is a draft whose stored pieces are not removed until Close. Its methods are called concurrently.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,9 +21,10 @@ const DataConnectionCount = 4
 // Client is a session with one origin. It is safe for concurrent use, but runs one
 // upload at a time. After any error, only Close is valid.
 type Client struct {
-	control  *connection
-	data     []*connection
-	uploadID uint64
+	control    *connection
+	data       []*connection
+	uploadID   uint64
+	keepalives sync.WaitGroup
 }
 
 // Dial opens a control connection and dataConnectionCount connections for pieces.
@@ -46,6 +48,7 @@ func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataCon
 		client.Close()
 		return nil, err
 	}
+	client.keepalives.Go(client.control.sendKeepalives)
 	return client, nil
 }
 
@@ -56,6 +59,7 @@ func (c *Client) Close() {
 			connection.close()
 		}
 	}
+	c.keepalives.Wait()
 }
 
 // Inventory is what an origin has, as far as a publication has asked.

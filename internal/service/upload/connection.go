@@ -111,6 +111,18 @@ func (c *connection) flushPieces(ctx context.Context) error {
 	return err
 }
 
+// sendKeepalives returns once the connection is closed.
+func (c *connection) sendKeepalives() {
+	for {
+		select {
+		case <-time.After(keepaliveInterval):
+			_ = c.flushPieces(context.Background()) // A failure closes the connection.
+		case <-c.closed:
+			return
+		}
+	}
+}
+
 // closeOnCancel closes the connection if ctx ends before stop is called.
 func (c *connection) closeOnCancel(ctx context.Context) (stop func() bool) {
 	return context.AfterFunc(ctx, func() { c.conn.Close() })

@@ -8,11 +8,11 @@ import (
 )
 
 // protocolName is the ALPN name of the protocol, with its version.
-const protocolName = "rackswarm-upload/2"
+const protocolName = "rackswarm-upload/3"
 
 const (
 	// maxConnectionCount bounds the connections that an origin serves at once.
-	maxConnectionCount = 64
+	maxConnectionCount = 1024
 	// maxBatchSize bounds the segments of one AddHashes, and the data of one ReadFile.
 	maxBatchSize = 1 << 20
 	// maxRequestSize admits a batch or a record.
@@ -27,9 +27,14 @@ const (
 	heartbeatInterval = time.Second
 	// silenceTimeout is how long a client waits for any message.
 	silenceTimeout = 8 * time.Second
+
+	// A client sends a request every keepaliveInterval. The origin closes the upload of one that
+	// has sent none for clientTimeout, so that a stopped process holds no space.
+	keepaliveInterval = 5 * time.Second
+	clientTimeout     = 30 * time.Second
 )
 
-// RefusedError is a failure that the origin reported and a retry does not change.
+// RefusedError is a failure that an origin reported and a retry there does not change.
 type RefusedError struct {
 	Message string
 }

@@ -39,6 +39,7 @@ type sharedUpload struct {
 	id              uint64
 	draft           *manifest.Draft
 	connectionCount int // guarded by Server.uploadsMutex
+	ended           <-chan struct{}
 }
 
 // NewServer returns a Server that handles no connection until Register.
@@ -60,16 +61,15 @@ func (s *Server) Register(listener *transport.Server) {
 	listener.HandleStream(protocolName, s.serveConnection)
 }
 
-func (s *Server) openUpload(encodedDraft []byte) (*sharedUpload, error) {
-	draft, err := manifest.ParseDraft(encodedDraft)
+func (s *Server) openUpload(request OpenRequest) (_ *sharedUpload, err error) {
+	if request.Draft, err = manifest.ParseDraft(request.EncodedDraft); err != nil {
+		return nil, err
+	}
+	opened, err := s.config.Backend.OpenUpload(request)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := s.config.Backend.OpenUpload(OpenRequest{EncodedDraft: encodedDraft, Draft: draft})
-	if err != nil {
-		return nil, err
-	}
-	shared := &sharedUpload{Upload: opened, draft: draft, connectionCount: 1}
+	shared := &sharedUpload{Upload: opened, draft: request.Draft, ended: request.Ended, connectionCount: 1}
 	s.uploadsMutex.Lock()
 	defer s.uploadsMutex.Unlock()
 	s.lastUploadID++

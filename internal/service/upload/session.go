@@ -5,13 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"math"
+	"net"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
 )
@@ -29,6 +35,9 @@ type session struct {
 	compressedBuffer []byte
 
 	sendMutex sync.Mutex
+	watchers  sync.WaitGroup
+	// earlyWriteTime is the start of the running WritePiece, if that began before the last hash.
+	earlyWriteTime atomic.Pointer[time.Time]
 }
 
 func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn) {
@@ -46,21 +55,21 @@ func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn) {
 
 func (s *session) serveRequests(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
-	var heartbeats sync.WaitGroup
-	heartbeats.Go(func() {
+	s.watchers.Go(func() {
 		defer cancel() // ends a blocked request once the client is gone
 		s.sendHeartbeats(ctx)
 	})
 	err := s.handleRequests(ctx)
-	if s.upload != nil {
-		s.server.leaveUpload(s.upload)
-	}
-	if !errors.Is(err, io.EOF) && ctx.Err() == nil {
+	// The report precedes the end of the upload, which would fail the client's other connections without a cause.
+	if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
 		s.sendFailure(err)
 	}
 	cancel()
+	if s.upload != nil {
+		s.server.leaveUpload(s.upload)
+	}
 	s.conn.Close()
-	heartbeats.Wait()
+	s.watchers.Wait()
 }
 
 func (s *session) sendHeartbeats(ctx context.Context) {
@@ -69,7 +78,9 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			if s.sendResponse(&uploadpb.Response{IsHeartbeat: true}) != nil {
+			writeTime := s.earlyWriteTime.Load()
+			needsHashes := writeTime != nil && time.Since(*writeTime) > heartbeatInterval
+			if s.sendResponse(&uploadpb.Response{IsHeartbeat: true, NeedsHashes: needsHashes}) != nil {
 				return
 			}
 		case <-ctx.Done():
@@ -100,29 +111,38 @@ func (s *session) handleRequests(ctx context.Context) error {
 	if err := s.server.config.Backend.WaitReady(ctx); err != nil {
 		return transientError{err}
 	}
-	for {
+	for hasOpened := false; ; {
 		var request uploadpb.Request
-		if err := s.conn.ReadMessage(&request, maxRequestSize); err != nil {
+		if err := s.conn.ReadMessage(&request, maxRequestSize); errors.Is(err, os.ErrDeadlineExceeded) {
+			return transientError{fmt.Errorf("the publisher sent no request for %s", clientTimeout)}
+		} else if err != nil {
 			return err
 		}
-		if err := s.handleRequest(&request); err != nil {
+		if err := s.handleRequest(ctx, &request); err != nil {
 			return err
+		}
+		if hasOpened = hasOpened || request.GetOpen() != nil; hasOpened {
+			if err := s.conn.SetReadDeadline(time.Now().Add(clientTimeout)); err != nil {
+				return err
+			}
 		}
 	}
 }
 
-func (s *session) handleRequest(request *uploadpb.Request) error {
+func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) error {
 	switch kind := request.GetKind().(type) {
 	case *uploadpb.Request_GetManifests:
 		return s.sendManifests(kind.GetManifests)
 	case *uploadpb.Request_ReadFile:
 		return s.sendFileRange(kind.ReadFile)
+	case *uploadpb.Request_ChecksumFile:
+		return s.sendChecksum(kind.ChecksumFile)
 	case *uploadpb.Request_Open:
-		return s.openUpload(kind.Open)
+		return s.openUpload(ctx, kind.Open)
 	case *uploadpb.Request_AddHashes:
 		return s.addHashes(kind.AddHashes.GetSegments())
 	case *uploadpb.Request_Join:
-		return s.attachUpload(s.server.joinUpload(kind.Join.GetUploadId()))
+		return s.joinUpload(ctx, kind.Join.GetUploadId())
 	case *uploadpb.Request_Piece:
 		return s.receivePiece(int(kind.Piece.GetIndex()), int(kind.Piece.GetCompressedSize()))
 	case *uploadpb.Request_Flush:
@@ -158,22 +178,38 @@ func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 	return s.sendResponse(response)
 }
 
-func (s *session) sendFileRange(request *uploadpb.ReadFile) error {
-	digest, err := decodeDigest(request.GetManifestDigest())
+func (s *session) openFile(encodedDigest []byte, fileIndex uint32) (io.ReaderAt, error) {
+	digest, err := decodeDigest(encodedDigest)
+	if err != nil {
+		return nil, err
+	}
+	return s.server.config.Backend.OpenFile(digest, int(fileIndex))
+}
+
+func (s *session) sendChecksum(request *uploadpb.ChecksumFile) error {
+	file, err := s.openFile(request.GetManifestDigest(), request.GetFileIndex())
 	if err != nil {
 		return err
 	}
+	checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	if _, err := io.CopyBuffer(checksum, io.NewSectionReader(file, 0, math.MaxInt64), make([]byte, manifest.MaxPieceSize)); err != nil {
+		return err
+	}
+	return s.sendResponse(&uploadpb.Response{Checksum: checksum.Sum32()})
+}
+
+func (s *session) sendFileRange(request *uploadpb.ReadFile) error {
 	if request.GetSize() > maxBatchSize {
 		return fmt.Errorf("range of %d bytes exceeds the limit of %d", request.GetSize(), maxBatchSize)
 	}
-	file, err := s.server.config.Backend.OpenFile(digest, int(request.GetFileIndex()))
+	file, err := s.openFile(request.GetManifestDigest(), request.GetFileIndex())
 	if err != nil {
 		return err
 	}
 	data := make([]byte, request.GetSize())
 	readCount, err := file.ReadAt(data, int64(request.GetOffset()))
 	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read file %d of release %.12s: %w", request.GetFileIndex(), digest, err)
+		return fmt.Errorf("read file %d of release %.6x: %w", request.GetFileIndex(), request.GetManifestDigest(), err)
 	}
 	return s.sendResponse(&uploadpb.Response{Data: data[:readCount]})
 }
@@ -197,7 +233,24 @@ func (s *session) attachUpload(shared *sharedUpload, err error) error {
 	return nil
 }
 
-func (s *session) openUpload(request *uploadpb.Open) error {
+// joinUpload closes the connection once the one that opened the upload has ended.
+func (s *session) joinUpload(ctx context.Context, id uint64) error {
+	if err := s.attachUpload(s.server.joinUpload(id)); err != nil {
+		return err
+	}
+	ended := s.upload.ended
+	s.watchers.Go(func() {
+		select {
+		case <-ended:
+			s.conn.Close()
+		case <-ctx.Done():
+		}
+	})
+	return nil
+}
+
+// openUpload starts an upload that ends with ctx.
+func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err error) {
 	if request.GetDraftSize() > manifest.MaxEncodedSize {
 		return fmt.Errorf("draft of %d bytes exceeds the limit of %d", request.GetDraftSize(), manifest.MaxEncodedSize)
 	}
@@ -205,7 +258,13 @@ func (s *session) openUpload(request *uploadpb.Open) error {
 	if _, err := io.ReadFull(s.conn, encoded); err != nil {
 		return fmt.Errorf("read draft: %w", err)
 	}
-	if err := s.attachUpload(s.server.openUpload(encoded)); err != nil {
+	opened := OpenRequest{EncodedDraft: encoded, Publication: record.DecodePosition(request.GetPublication()), Ended: ctx.Done()}
+	if len(request.GetBaseDigest()) > 0 {
+		if opened.BaseDigest, err = decodeDigest(request.GetBaseDigest()); err != nil {
+			return err
+		}
+	}
+	if err := s.attachUpload(s.server.openUpload(opened)); err != nil {
 		return err
 	}
 	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id})

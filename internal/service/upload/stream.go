@@ -11,6 +11,7 @@ import (
 
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload/uploadpb"
 	"rackswarm/internal/support/wakeup"
 )
@@ -22,6 +23,9 @@ type Transfer struct {
 	Reader       *chunking.Reader
 	Draft        *manifest.Draft
 	EncodedDraft []byte
+	// Publication and BaseDigest are those of the OpenRequest.
+	Publication record.Position
+	BaseDigest  manifest.Digest
 	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
 	MaxBitsPerSecond int64
 	// MaxEarlyBytes limits what is sent before the origin has accepted every hash, and with
@@ -90,7 +94,7 @@ type queuedPiece struct {
 const noSegment = -1
 
 func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, error) {
-	request := &uploadpb.Open{DraftSize: uint32(len(transfer.EncodedDraft))}
+	request := &uploadpb.Open{DraftSize: uint32(len(transfer.EncodedDraft)), Publication: record.EncodePosition(transfer.Publication), BaseDigest: transfer.BaseDigest[:]}
 	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Open{Open: request}}, transfer.EncodedDraft)
 	if err != nil {
 		return nil, err

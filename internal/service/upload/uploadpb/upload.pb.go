@@ -39,6 +39,7 @@ type Request struct {
 	//	*Request_Flush
 	//	*Request_Finish
 	//	*Request_AddRecord
+	//	*Request_ChecksumFile
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -162,6 +163,15 @@ func (x *Request) GetAddRecord() *AddRecord {
 	return nil
 }
 
+func (x *Request) GetChecksumFile() *ChecksumFile {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_ChecksumFile); ok {
+			return x.ChecksumFile
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -202,6 +212,10 @@ type Request_AddRecord struct {
 	AddRecord *AddRecord `protobuf:"bytes,9,opt,name=add_record,json=addRecord,proto3,oneof"`
 }
 
+type Request_ChecksumFile struct {
+	ChecksumFile *ChecksumFile `protobuf:"bytes,10,opt,name=checksum_file,json=checksumFile,proto3,oneof"`
+}
+
 func (*Request_GetManifests) isRequest_Kind() {}
 
 func (*Request_ReadFile) isRequest_Kind() {}
@@ -219,6 +233,8 @@ func (*Request_Flush) isRequest_Kind() {}
 func (*Request_Finish) isRequest_Kind() {}
 
 func (*Request_AddRecord) isRequest_Kind() {}
+
+func (*Request_ChecksumFile) isRequest_Kind() {}
 
 // GetManifests asks for the manifests of retained releases, and for what else a
 // publication must know before it cuts its source.
@@ -344,17 +360,74 @@ func (x *ReadFile) GetSize() uint32 {
 	return 0
 }
 
+// ChecksumFile asks for the CRC-32C of a file of a retained release.
+type ChecksumFile struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ManifestDigest []byte                 `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	FileIndex      uint32                 `protobuf:"varint,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChecksumFile) Reset() {
+	*x = ChecksumFile{}
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChecksumFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChecksumFile) ProtoMessage() {}
+
+func (x *ChecksumFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChecksumFile.ProtoReflect.Descriptor instead.
+func (*ChecksumFile) Descriptor() ([]byte, []int) {
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChecksumFile) GetManifestDigest() []byte {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return nil
+}
+
+func (x *ChecksumFile) GetFileIndex() uint32 {
+	if x != nil {
+		return x.FileIndex
+	}
+	return 0
+}
+
 // Open starts an upload. The encoded draft follows the message.
 type Open struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DraftSize     uint32                 `protobuf:"varint,1,opt,name=draft_size,json=draftSize,proto3" json:"draft_size,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	DraftSize uint32                 `protobuf:"varint,1,opt,name=draft_size,json=draftSize,proto3" json:"draft_size,omitempty"`
+	// Position of the publication in the record.
+	Publication *recordpb.Position `protobuf:"bytes,2,opt,name=publication,proto3" json:"publication,omitempty"`
+	// Manifest digest of the release that supplies the files which the source lacks, or empty.
+	BaseDigest    []byte `protobuf:"bytes,3,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +439,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +452,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{3}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Open) GetDraftSize() uint32 {
@@ -387,6 +460,20 @@ func (x *Open) GetDraftSize() uint32 {
 		return x.DraftSize
 	}
 	return 0
+}
+
+func (x *Open) GetPublication() *recordpb.Position {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
+}
+
+func (x *Open) GetBaseDigest() []byte {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return nil
 }
 
 // AddHashes supplies the draft's next hash segments.
@@ -399,7 +486,7 @@ type AddHashes struct {
 
 func (x *AddHashes) Reset() {
 	*x = AddHashes{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +498,7 @@ func (x *AddHashes) String() string {
 func (*AddHashes) ProtoMessage() {}
 
 func (x *AddHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +511,7 @@ func (x *AddHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHashes.ProtoReflect.Descriptor instead.
 func (*AddHashes) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{4}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AddHashes) GetSegments() [][]byte {
@@ -444,7 +531,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +543,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +556,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{5}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Join) GetUploadId() uint64 {
@@ -492,7 +579,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +591,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +604,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{6}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Piece) GetIndex() uint32 {
@@ -543,7 +630,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +642,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +655,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
 }
 
 // Finish is answered once the manifest and every piece are durable. It may be repeated.
@@ -580,7 +667,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +679,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +692,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
 }
 
 // AddRecord hands the origin a committed record.
@@ -618,7 +705,7 @@ type AddRecord struct {
 
 func (x *AddRecord) Reset() {
 	*x = AddRecord{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +717,7 @@ func (x *AddRecord) String() string {
 func (*AddRecord) ProtoMessage() {}
 
 func (x *AddRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +730,7 @@ func (x *AddRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRecord.ProtoReflect.Descriptor instead.
 func (*AddRecord) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddRecord) GetEnvelope() []byte {
@@ -658,6 +745,8 @@ type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A heartbeat answers no request.
 	IsHeartbeat bool `protobuf:"varint,1,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
+	// In a heartbeat: the origin holds a piece back until it has more hashes.
+	NeedsHashes bool `protobuf:"varint,10,opt,name=needs_hashes,json=needsHashes,proto3" json:"needs_hashes,omitempty"`
 	// A failure ends the connection.
 	Failure *Failure `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	// For GetManifests: one per digest, and empty if the origin lacks it.
@@ -670,6 +759,8 @@ type Response struct {
 	NamedRelease *recordpb.Release `protobuf:"bytes,5,opt,name=named_release,json=namedRelease,proto3" json:"named_release,omitempty"`
 	// For ReadFile.
 	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	// For ChecksumFile.
+	Checksum uint32 `protobuf:"fixed32,11,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// For Open.
 	UploadId uint64 `protobuf:"varint,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// For AddHashes: the pieces of the segments that the origin lacks.
@@ -680,7 +771,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +783,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,12 +796,19 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetIsHeartbeat() bool {
 	if x != nil {
 		return x.IsHeartbeat
+	}
+	return false
+}
+
+func (x *Response) GetNeedsHashes() bool {
+	if x != nil {
+		return x.NeedsHashes
 	}
 	return false
 }
@@ -757,6 +855,13 @@ func (x *Response) GetData() []byte {
 	return nil
 }
 
+func (x *Response) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 func (x *Response) GetUploadId() uint64 {
 	if x != nil {
 		return x.UploadId
@@ -782,7 +887,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +899,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +912,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Failure) GetMessage() string {
@@ -836,7 +941,7 @@ type NameIndex struct {
 
 func (x *NameIndex) Reset() {
 	*x = NameIndex{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +953,7 @@ func (x *NameIndex) String() string {
 func (*NameIndex) ProtoMessage() {}
 
 func (x *NameIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +966,7 @@ func (x *NameIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameIndex.ProtoReflect.Descriptor instead.
 func (*NameIndex) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NameIndex) GetFormatVersion() uint32 {
@@ -882,7 +987,7 @@ var File_internal_service_upload_uploadpb_upload_proto protoreflect.FileDescript
 
 const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
-	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\"\x9c\x04\n" +
+	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xe6\x04\n" +
 	"\aRequest\x12H\n" +
 	"\rget_manifests\x18\x01 \x01(\v2!.rackswarm.upload.v2.GetManifestsH\x00R\fgetManifests\x12<\n" +
 	"\tread_file\x18\x02 \x01(\v2\x1d.rackswarm.upload.v2.ReadFileH\x00R\breadFile\x12/\n" +
@@ -894,7 +999,9 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x05flush\x18\a \x01(\v2\x1a.rackswarm.upload.v2.FlushH\x00R\x05flush\x125\n" +
 	"\x06finish\x18\b \x01(\v2\x1b.rackswarm.upload.v2.FinishH\x00R\x06finish\x12?\n" +
 	"\n" +
-	"add_record\x18\t \x01(\v2\x1e.rackswarm.upload.v2.AddRecordH\x00R\taddRecordB\x06\n" +
+	"add_record\x18\t \x01(\v2\x1e.rackswarm.upload.v2.AddRecordH\x00R\taddRecord\x12H\n" +
+	"\rchecksum_file\x18\n" +
+	" \x01(\v2!.rackswarm.upload.v2.ChecksumFileH\x00R\fchecksumFileB\x06\n" +
 	"\x04kind\"K\n" +
 	"\fGetManifests\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12!\n" +
@@ -904,10 +1011,17 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
 	"file_index\x18\x02 \x01(\rR\tfileIndex\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\rR\x04size\"%\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"V\n" +
+	"\fChecksumFile\x12'\n" +
+	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1d\n" +
+	"\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\"\x87\x01\n" +
 	"\x04Open\x12\x1d\n" +
 	"\n" +
-	"draft_size\x18\x01 \x01(\rR\tdraftSize\"'\n" +
+	"draft_size\x18\x01 \x01(\rR\tdraftSize\x12?\n" +
+	"\vpublication\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\vpublication\x12\x1f\n" +
+	"\vbase_digest\x18\x03 \x01(\fR\n" +
+	"baseDigest\"'\n" +
 	"\tAddHashes\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"#\n" +
 	"\x04Join\x12\x1b\n" +
@@ -918,16 +1032,19 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xe6\x02\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xa5\x03\n" +
 	"\bResponse\x12!\n" +
-	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x126\n" +
+	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
+	"\fneeds_hashes\x18\n" +
+	" \x01(\bR\vneedsHashes\x126\n" +
 	"\afailure\x18\x02 \x01(\v2\x1c.rackswarm.upload.v2.FailureR\afailure\x12\x1c\n" +
 	"\tmanifests\x18\x03 \x03(\fR\tmanifests\x12'\n" +
 	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\t \x01(\x03R\tfreeBytes\x12A\n" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1b\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
+	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
 	"\tupload_id\x18\a \x01(\x04R\buploadId\x12%\n" +
 	"\x0emissing_pieces\x18\b \x03(\rR\rmissingPieces\"F\n" +
 	"\aFailure\x12\x18\n" +
@@ -949,41 +1066,45 @@ func file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP() []byte {
 	return file_internal_service_upload_uploadpb_upload_proto_rawDescData
 }
 
-var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_service_upload_uploadpb_upload_proto_goTypes = []any{
-	(*Request)(nil),          // 0: rackswarm.upload.v2.Request
-	(*GetManifests)(nil),     // 1: rackswarm.upload.v2.GetManifests
-	(*ReadFile)(nil),         // 2: rackswarm.upload.v2.ReadFile
-	(*Open)(nil),             // 3: rackswarm.upload.v2.Open
-	(*AddHashes)(nil),        // 4: rackswarm.upload.v2.AddHashes
-	(*Join)(nil),             // 5: rackswarm.upload.v2.Join
-	(*Piece)(nil),            // 6: rackswarm.upload.v2.Piece
-	(*Flush)(nil),            // 7: rackswarm.upload.v2.Flush
-	(*Finish)(nil),           // 8: rackswarm.upload.v2.Finish
-	(*AddRecord)(nil),        // 9: rackswarm.upload.v2.AddRecord
-	(*Response)(nil),         // 10: rackswarm.upload.v2.Response
-	(*Failure)(nil),          // 11: rackswarm.upload.v2.Failure
-	(*NameIndex)(nil),        // 12: rackswarm.upload.v2.NameIndex
-	(*recordpb.Release)(nil), // 13: rackswarm.record.v1.Release
+	(*Request)(nil),           // 0: rackswarm.upload.v2.Request
+	(*GetManifests)(nil),      // 1: rackswarm.upload.v2.GetManifests
+	(*ReadFile)(nil),          // 2: rackswarm.upload.v2.ReadFile
+	(*ChecksumFile)(nil),      // 3: rackswarm.upload.v2.ChecksumFile
+	(*Open)(nil),              // 4: rackswarm.upload.v2.Open
+	(*AddHashes)(nil),         // 5: rackswarm.upload.v2.AddHashes
+	(*Join)(nil),              // 6: rackswarm.upload.v2.Join
+	(*Piece)(nil),             // 7: rackswarm.upload.v2.Piece
+	(*Flush)(nil),             // 8: rackswarm.upload.v2.Flush
+	(*Finish)(nil),            // 9: rackswarm.upload.v2.Finish
+	(*AddRecord)(nil),         // 10: rackswarm.upload.v2.AddRecord
+	(*Response)(nil),          // 11: rackswarm.upload.v2.Response
+	(*Failure)(nil),           // 12: rackswarm.upload.v2.Failure
+	(*NameIndex)(nil),         // 13: rackswarm.upload.v2.NameIndex
+	(*recordpb.Position)(nil), // 14: rackswarm.record.v1.Position
+	(*recordpb.Release)(nil),  // 15: rackswarm.record.v1.Release
 }
 var file_internal_service_upload_uploadpb_upload_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.upload.v2.Request.get_manifests:type_name -> rackswarm.upload.v2.GetManifests
 	2,  // 1: rackswarm.upload.v2.Request.read_file:type_name -> rackswarm.upload.v2.ReadFile
-	3,  // 2: rackswarm.upload.v2.Request.open:type_name -> rackswarm.upload.v2.Open
-	4,  // 3: rackswarm.upload.v2.Request.add_hashes:type_name -> rackswarm.upload.v2.AddHashes
-	5,  // 4: rackswarm.upload.v2.Request.join:type_name -> rackswarm.upload.v2.Join
-	6,  // 5: rackswarm.upload.v2.Request.piece:type_name -> rackswarm.upload.v2.Piece
-	7,  // 6: rackswarm.upload.v2.Request.flush:type_name -> rackswarm.upload.v2.Flush
-	8,  // 7: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
-	9,  // 8: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
-	11, // 9: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
-	13, // 10: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
-	13, // 11: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 2: rackswarm.upload.v2.Request.open:type_name -> rackswarm.upload.v2.Open
+	5,  // 3: rackswarm.upload.v2.Request.add_hashes:type_name -> rackswarm.upload.v2.AddHashes
+	6,  // 4: rackswarm.upload.v2.Request.join:type_name -> rackswarm.upload.v2.Join
+	7,  // 5: rackswarm.upload.v2.Request.piece:type_name -> rackswarm.upload.v2.Piece
+	8,  // 6: rackswarm.upload.v2.Request.flush:type_name -> rackswarm.upload.v2.Flush
+	9,  // 7: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
+	10, // 8: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
+	3,  // 9: rackswarm.upload.v2.Request.checksum_file:type_name -> rackswarm.upload.v2.ChecksumFile
+	14, // 10: rackswarm.upload.v2.Open.publication:type_name -> rackswarm.record.v1.Position
+	12, // 11: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
+	15, // 12: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
+	15, // 13: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_upload_uploadpb_upload_proto_init() }
@@ -1001,6 +1122,7 @@ func file_internal_service_upload_uploadpb_upload_proto_init() {
 		(*Request_Flush)(nil),
 		(*Request_Finish)(nil),
 		(*Request_AddRecord)(nil),
+		(*Request_ChecksumFile)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1008,7 +1130,7 @@ func file_internal_service_upload_uploadpb_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_upload_uploadpb_upload_proto_rawDesc), len(file_internal_service_upload_uploadpb_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
