@@ -107,6 +107,7 @@ func (e *Exchange) changeBases(id swarm.ContentID, change func()) {
 // describeBases requires e.mutex.
 func (e *Exchange) describeBases(added *swarm.ContentAdded) {
 	added.BaseRank = e.deltaBases[added.Content].getHighestRank()
+	added.HasBase = added.BaseRank > 0
 }
 
 // recordBaseUse notes whether the base of a piece could be read.

@@ -21,6 +21,15 @@ const (
 	firstDeltaEncoding
 )
 
+// getFallbackEncoding returns the second delta that a request accepts, or encodingRaw.
+// A request has no payload, so the field of its size holds that encoding.
+func (h header) getFallbackEncoding() encoding { return encoding(h.payloadBytes) }
+
+// acceptsEncoding reports whether the request h may be answered in that encoding.
+func (h header) acceptsEncoding(answered encoding) bool {
+	return answered == h.encoding || answered == h.getFallbackEncoding() || answered <= min(h.encoding, encodingPlain)
+}
+
 // selectEncoding returns the smallest form of a piece that this node can decode
 // and produce, and its base if that is a delta. The caller holds e.mutex.
 func (e *Exchange) selectEncoding(content *sharedContent, index int) (encoding, *deltaBase) {
@@ -56,7 +65,7 @@ func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
 // produce, and its base if that is a delta. The caller holds e.mutex.
 func (e *Exchange) selectResponseEncoding(request header) (encoding, *deltaBase) {
 	for base := range e.deltaBases[request.key.content].iterateUsable(request.key.index) {
-		if base.encoding == request.encoding {
+		if request.acceptsEncoding(base.encoding) {
 			return base.encoding, base
 		}
 	}
