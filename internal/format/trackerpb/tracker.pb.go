@@ -87,7 +87,9 @@ type Member struct {
 	IsOrigin   bool                   `protobuf:"varint,5,opt,name=is_origin,json=isOrigin,proto3" json:"is_origin,omitempty"`
 	Generation uint64                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A removed member is a tombstone: only name and generation are set.
-	IsRemoved     bool `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsRemoved bool `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// The channels to which a server subscribes; empty if they are not known.
+	Channels      []string `protobuf:"bytes,8,rep,name=channels,proto3" json:"channels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *Member) GetIsRemoved() bool {
 		return x.IsRemoved
 	}
 	return false
+}
+
+func (x *Member) GetChannels() []string {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
 }
 
 type SiteLink struct {
@@ -462,6 +471,8 @@ type NodeMessage struct {
 	Envelopes [][]byte `protobuf:"bytes,6,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// The node's whole table, in response to is_membership_requested.
 	Membership *Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The heads of other histories of the fleet that the node has seen, each sent once.
+	ForkEnvelopes [][]byte `protobuf:"bytes,8,rep,name=fork_envelopes,json=forkEnvelopes,proto3" json:"fork_envelopes,omitempty"`
 	// The last Settings.probe_number that the node has received, in response to a new one.
 	ProbeNumber   uint64 `protobuf:"varint,20,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -543,6 +554,13 @@ func (x *NodeMessage) GetEnvelopes() [][]byte {
 func (x *NodeMessage) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *NodeMessage) GetForkEnvelopes() [][]byte {
+	if x != nil {
+		return x.ForkEnvelopes
 	}
 	return nil
 }
@@ -647,7 +665,9 @@ type TrackerMessage struct {
 	RecordsRequest        *recordpb.Position `protobuf:"bytes,4,opt,name=records_request,json=recordsRequest,proto3" json:"records_request,omitempty"`
 	IsMembershipRequested bool               `protobuf:"varint,5,opt,name=is_membership_requested,json=isMembershipRequested,proto3" json:"is_membership_requested,omitempty"`
 	// Requests a message at once, as evidence that the node is alive.
-	IsProbe       bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// The node has a stream to this tracker at another address, so this one ends.
+	IsRedundant   bool `protobuf:"varint,7,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +740,13 @@ func (x *TrackerMessage) GetIsMembershipRequested() bool {
 func (x *TrackerMessage) GetIsProbe() bool {
 	if x != nil {
 		return x.IsProbe
+	}
+	return false
+}
+
+func (x *TrackerMessage) GetIsRedundant() bool {
+	if x != nil {
+		return x.IsRedundant
 	}
 	return false
 }
@@ -1097,7 +1124,7 @@ var File_internal_format_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\"\xba\x01\n" +
+	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\"\xd6\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -1108,7 +1135,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\a \x01(\bR\tisRemoved\"&\n" +
+	"is_removed\x18\a \x01(\bR\tisRemoved\x12\x1a\n" +
+	"\bchannels\x18\b \x03(\tR\bchannels\"&\n" +
 	"\bSiteLink\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\"D\n" +
@@ -1127,7 +1155,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"instanceId\x12%\n" +
 	"\x0erecord_version\x18\x03 \x01(\rR\rrecordVersion\x12'\n" +
 	"\x0ftracker_address\x18\x04 \x01(\tR\x0etrackerAddress\x121\n" +
-	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\"\xb0\x03\n" +
+	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\"\xd7\x03\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1137,7 +1165,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\tenvelopes\x18\x06 \x03(\fR\tenvelopes\x12@\n" +
 	"\n" +
 	"membership\x18\a \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
-	"membership\x12!\n" +
+	"membership\x12%\n" +
+	"\x0efork_envelopes\x18\b \x03(\fR\rforkEnvelopes\x12!\n" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\"\xfb\x01\n" +
 	"\bSettings\x12@\n" +
 	"\x1creport_interval_milliseconds\x18\x01 \x01(\rR\x1areportIntervalMilliseconds\x12 \n" +
@@ -1145,7 +1174,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"isCaughtUp\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12,\n" +
 	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\x12!\n" +
-	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\"\xda\x02\n" +
+	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\"\xfd\x02\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12@\n" +
@@ -1154,7 +1183,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"membership\x12F\n" +
 	"\x0frecords_request\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordsRequest\x126\n" +
 	"\x17is_membership_requested\x18\x05 \x01(\bR\x15isMembershipRequested\x12\x19\n" +
-	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\a\n" +
+	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12!\n" +
+	"\fis_redundant\x18\a \x01(\bR\visRedundant\"\a\n" +
 	"\x05Empty\"'\n" +
 	"\aRecords\x12\x1c\n" +
 	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"'\n" +

@@ -26,6 +26,8 @@ type Config struct {
 
 	// RetainedReleaseCount is the number of releases to keep in each channel.
 	RetainedReleaseCount int
+	// ReserveBytes is the free space that releases leave to other programs; zero selects the default.
+	ReserveBytes int64
 
 	// The fields that only an agent uses; see activation.ReloadGroupConfig.
 	ChannelHooks     map[string]activation.Hook // an entry for each subscribed channel
