@@ -55,10 +55,14 @@ func startDeltaFleet(t *testing.T, racks ...string) *deltaFleet {
 	}
 	f.WaitUntilRegistered()
 	f.MustRun("publish", writeModel(t, generateModel()), "--name", "v1", "--wait")
+	f.resetBaselines()
+	return f
+}
+
+func (f *deltaFleet) resetBaselines() {
 	for _, agent := range f.Agents {
 		f.baselines[agent] = f.sumMetric(agent, receivedMetric)
 	}
-	return f
 }
 
 func (f *deltaFleet) startMeasuredAgent(rack string) *Node {
@@ -112,6 +116,8 @@ type sizeReport struct {
 	PlainBytes  float64 `json:"plain_bytes"`
 	WireBytes   float64 `json:"wire_bytes"`
 	DeltaBase   string  `json:"delta_base"`
+
+	NoDeltaReason string `json:"no_delta_reason"`
 }
 
 func (f *deltaFleet) publishWithReport(source, name string, args ...string) (report sizeReport) {
@@ -140,6 +146,7 @@ func TestRetrainedModelTravelsPlain(t *testing.T) {
 	report := f.publishWithReport(retrained, "v2")
 	require.Empty(t, report.DeltaBase)
 	require.Zero(t, report.DeltaBytes)
+	require.Regexp(t, "weights of v1 .* --stage", report.NoDeltaReason)
 	require.InDelta(t, 0.67, report.WireBytes/modelSize, 0.02)
 	f.requireCleanRollout("v2", retrained)
 }

@@ -54,9 +54,11 @@ func (r *run) publishRelease(ctx context.Context, step scenario.Step, nodes []*t
 			return err
 		}
 	}
-	return r.startCommand(ctx, step, nodes, func(ctx context.Context) error {
-		return r.distributor.Publish(ctx, r.releases[step.Release], step)
-	})
+	release := r.releases[step.Release]
+	if slices.Contains(step.Args, "--stage") {
+		step.Release = "" // No server may activate it, so it has no clock and no entry in the history.
+	}
+	return r.startCommand(ctx, step, nodes, func(ctx context.Context) error { return r.distributor.Publish(ctx, release, step) })
 }
 
 func (r *run) rollBackRelease(ctx context.Context, step scenario.Step, nodes []*testbed.Node) error {
