@@ -26,6 +26,8 @@ type agentCommand struct {
 	HookTimeout      duration `default:"10m" help:"Time after which the activation hook is killed and counts as failed."`
 	MaxReloadPercent int      `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
 	MaxHookFailures  int      `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one that halt it everywhere; 0 never halts."`
+
+	RevertOnHookFailure bool `help:"If a hook fails, switch back to the last release whose hook succeeded, and run the hook for it. The server still counts as failed."`
 }
 
 // Validate is called by kong after it has applied the flags.
@@ -53,7 +55,7 @@ func (c *agentCommand) buildChannelHooks() (map[string]activation.Hook, error) {
 		if err := record.ValidateChannelName(channel); err != nil {
 			return nil, fmt.Errorf("--channel: %w", err)
 		}
-		hooks[channel] = activation.Hook{Command: c.ActivationHook, Timeout: time.Duration(c.HookTimeout)}
+		hooks[channel] = activation.Hook{Command: c.ActivationHook, Timeout: time.Duration(c.HookTimeout), RevertsOnFailure: c.RevertOnHookFailure}
 	}
 	if err := checkRange("number of --channel values", len(hooks), 1, record.MaxChannelCount); err != nil {
 		return nil, err

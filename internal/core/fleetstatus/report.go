@@ -50,6 +50,13 @@ type ChannelReport struct {
 	ActiveDigest   manifest.Digest
 	ActivePosition record.Position
 	HookState      HookState
+	// FailedPosition is that of the release whose hook has failed, or zero. It is above ActivePosition
+	// if the server has reverted. FailureRecordPosition is that of its newest record at the failure.
+	FailedPosition, FailureRecordPosition record.Position
+	// HookDuration is that of the last successful hook, or zero.
+	HookDuration time.Duration
+	// MaxReloadPercent is the server's --max-reload-percent, or zero if it has no hook.
+	MaxReloadPercent int
 	// Reason says why the server does not activate, or describes its unfinished or failed hook.
 	Reason string
 	// Releases are the releases of the channel that the node downloads or holds open.

@@ -1,6 +1,7 @@
 package fleetstatus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,6 +52,8 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 			Name: channel.Name, ActiveRelease: channel.ActiveRelease, ActiveDigest: channel.ActiveDigest[:],
 			ActivePosition: record.EncodePosition(channel.ActivePosition),
 			HookState:      string(channel.HookState), Reason: truncateReason(channel.Reason, reasonSize),
+			FailedPosition: record.EncodePosition(channel.FailedPosition), FailureRecordPosition: record.EncodePosition(channel.FailureRecordPosition),
+			HookMilliseconds: uint32(channel.HookDuration.Milliseconds()), MaxReloadPercent: uint32(channel.MaxReloadPercent),
 		}
 		for _, release := range channel.Releases {
 			encoded.Releases = append(encoded.Releases, &trackerpb.ReleaseDetails{
@@ -132,6 +135,11 @@ func decodeReport(status *trackerpb.NodeStatus) Report {
 			Name: channel.GetName(), ActiveRelease: channel.GetActiveRelease(), ActiveDigest: decodeDigest(channel.GetActiveDigest()),
 			ActivePosition: record.DecodePosition(channel.GetActivePosition()),
 			HookState:      HookState(channel.GetHookState()), Reason: channel.GetReason(),
+			FailedPosition: record.DecodePosition(channel.GetFailedPosition()), FailureRecordPosition: record.DecodePosition(channel.GetFailureRecordPosition()),
+			HookDuration: time.Duration(channel.GetHookMilliseconds()) * time.Millisecond, MaxReloadPercent: int(min(channel.GetMaxReloadPercent(), 100)),
+		}
+		if decoded.HookState == HookFailed {
+			decoded.FailedPosition = cmp.Or(decoded.FailedPosition, decoded.ActivePosition)
 		}
 		for _, release := range channel.GetReleases() {
 			decoded.Releases = append(decoded.Releases, ReleaseReport{

@@ -206,8 +206,15 @@ type ChannelDetails struct {
 	HookState      string                 `protobuf:"bytes,5,opt,name=hook_state,json=hookState,proto3" json:"hook_state,omitempty"`
 	Reason         string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	Releases       []*ReleaseDetails      `protobuf:"bytes,7,rep,name=releases,proto3" json:"releases,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the release whose hook has failed, and of the server's newest record at that time.
+	FailedPosition        *recordpb.Position `protobuf:"bytes,8,opt,name=failed_position,json=failedPosition,proto3" json:"failed_position,omitempty"`
+	FailureRecordPosition *recordpb.Position `protobuf:"bytes,9,opt,name=failure_record_position,json=failureRecordPosition,proto3" json:"failure_record_position,omitempty"`
+	// Of the last successful hook.
+	HookMilliseconds uint32 `protobuf:"varint,10,opt,name=hook_milliseconds,json=hookMilliseconds,proto3" json:"hook_milliseconds,omitempty"`
+	// Zero without a hook.
+	MaxReloadPercent uint32 `protobuf:"varint,11,opt,name=max_reload_percent,json=maxReloadPercent,proto3" json:"max_reload_percent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChannelDetails) Reset() {
@@ -287,6 +294,34 @@ func (x *ChannelDetails) GetReleases() []*ReleaseDetails {
 		return x.Releases
 	}
 	return nil
+}
+
+func (x *ChannelDetails) GetFailedPosition() *recordpb.Position {
+	if x != nil {
+		return x.FailedPosition
+	}
+	return nil
+}
+
+func (x *ChannelDetails) GetFailureRecordPosition() *recordpb.Position {
+	if x != nil {
+		return x.FailureRecordPosition
+	}
+	return nil
+}
+
+func (x *ChannelDetails) GetHookMilliseconds() uint32 {
+	if x != nil {
+		return x.HookMilliseconds
+	}
+	return 0
+}
+
+func (x *ChannelDetails) GetMaxReloadPercent() uint32 {
+	if x != nil {
+		return x.MaxReloadPercent
+	}
+	return 0
 }
 
 // ReleaseDetails describes the local copy of one release of a channel.
@@ -691,7 +726,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xb1\x02\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xab\x04\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -700,7 +735,12 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
 	"hook_state\x18\x05 \x01(\tR\thookState\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12@\n" +
-	"\breleases\x18\a \x03(\v2$.rackswarm.tracker.v1.ReleaseDetailsR\breleases\"\x84\x01\n" +
+	"\breleases\x18\a \x03(\v2$.rackswarm.tracker.v1.ReleaseDetailsR\breleases\x12F\n" +
+	"\x0ffailed_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0efailedPosition\x12U\n" +
+	"\x17failure_record_position\x18\t \x01(\v2\x1d.rackswarm.record.v1.PositionR\x15failureRecordPosition\x12+\n" +
+	"\x11hook_milliseconds\x18\n" +
+	" \x01(\rR\x10hookMilliseconds\x12,\n" +
+	"\x12max_reload_percent\x18\v \x01(\rR\x10maxReloadPercent\"\x84\x01\n" +
 	"\x0eReleaseDetails\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -768,12 +808,14 @@ var file_internal_format_trackerpb_report_proto_depIdxs = []int32{
 	6, // 3: rackswarm.tracker.v1.Details.yielding_links:type_name -> rackswarm.tracker.v1.LinkCounter
 	8, // 4: rackswarm.tracker.v1.ChannelDetails.active_position:type_name -> rackswarm.record.v1.Position
 	3, // 5: rackswarm.tracker.v1.ChannelDetails.releases:type_name -> rackswarm.tracker.v1.ReleaseDetails
-	6, // 6: rackswarm.tracker.v1.ReleaseTraffic.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 6: rackswarm.tracker.v1.ChannelDetails.failed_position:type_name -> rackswarm.record.v1.Position
+	8, // 7: rackswarm.tracker.v1.ChannelDetails.failure_record_position:type_name -> rackswarm.record.v1.Position
+	6, // 8: rackswarm.tracker.v1.ReleaseTraffic.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_report_proto_init() }

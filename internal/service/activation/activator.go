@@ -2,16 +2,17 @@
 // next, in publication order, and runs the activation hook afterwards.
 //
 // The position of an activation is durable before the symlink changes, unless the disk
-// is full, and no release at or below that position is activated later. A hook that has not
-// succeeded runs again after a restart. Where a hook is configured, the servers
+// is full, and no release at or below that position is activated later, except by Revert. A hook
+// that has not succeeded runs again after a restart. Where a hook is configured, the servers
 // of a rack take turns without a coordinator, and failures halt the rollout (see
 // ReloadGroup and AttemptLog).
 //
-// An Activator's Activate, Restore and RepeatHook must not overlap each other.
+// An Activator's Activate, Restore, Revert and RepeatHook must not overlap each other.
 // Everything else is safe for concurrent use.
 package activation
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -37,7 +38,7 @@ var ErrSuperseded = errors.New("release is superseded")
 type Config struct {
 	StateDirectory string
 	Channel        string
-	// ActiveDigest identifies the release that the symlink names; zero if there is none.
+	// ActiveDigest is the record.Release.GetID of the release that the symlink names; zero if there is none.
 	ActiveDigest manifest.Digest
 	// RetainedCount is the number of activated releases to retain, at least 1.
 	RetainedCount int
@@ -50,19 +51,27 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
-// Status describes the last activation.
+// Status describes the last activation. Each digest other than ManifestDigest is a record.Release.GetID.
 type Status struct {
 	Name           string
 	ManifestDigest manifest.Digest // zero before the first activation
+	ReleaseID      manifest.Digest
 	Position       record.Position
 	// LinkedDigest identifies the target of the symlink; zero if there is none.
 	LinkedDigest manifest.Digest
 	HookState    fleetstatus.HookState
-	HookError    error // set if HookState is HookFailed
+	// Failure is that of this activation, or of the later one from which the server has reverted to it.
+	Failure Failure
+	// HookError is Failure.Cause, until every caller uses that.
+	HookError error
 	// HasHookCrashed is set if an earlier process died during the pending hook, which may have been the cause.
 	HasHookCrashed bool
+	// NeedsRevert is set if the hook has failed, and Activator.Revert applies.
+	NeedsRevert bool
 	// LastGoodDigest identifies the last release whose hook succeeded, which the service may still run.
 	LastGoodDigest manifest.Digest
+	// HookDuration is that of the last successful hook, or zero.
+	HookDuration time.Duration
 	// RetainedDigests lists up to RetainedCount activated releases, from the most
 	// useful: this one, the last good one, and the others newest first.
 	RetainedDigests []manifest.Digest
@@ -70,13 +79,16 @@ type Status struct {
 
 // IsSymlinkLost reports whether another program removed or redirected the symlink before this process started.
 func (s Status) IsSymlinkLost() bool {
-	return s.ManifestDigest != (manifest.Digest{}) && s.ManifestDigest != s.LinkedDigest
+	return s.ReleaseID != (manifest.Digest{}) && s.ReleaseID != s.LinkedDigest
 }
 
-// IsPending reports whether release follows the last activation.
+// IsPending reports whether release follows the last activation, and any that was reverted.
 func (s Status) IsPending(release *record.Release) bool {
-	return release.Position.Compare(s.Position) > 0
+	return release.Position.Compare(s.Position) > 0 && release.Position.Compare(s.Failure.ReleasePosition) > 0
 }
+
+// IsReverted reports whether the server has returned to this release from that of Failure.
+func (s Status) IsReverted() bool { return s.Failure.ReleasePosition.Compare(s.Position) > 0 }
 
 // SwitchFunc points the symlink at a sealed release and returns its resolved path.
 type SwitchFunc func() (path string, err error)
@@ -94,11 +106,11 @@ type Activator struct {
 	config      Config
 	historyPath string
 
-	mutex          sync.Mutex
-	history        history
-	linkedDigest   manifest.Digest
-	hookError      error
-	hasHookCrashed bool
+	mutex           sync.Mutex
+	history         history
+	linkedDigest    manifest.Digest
+	hasHookCrashed  bool
+	retriedPosition record.Position // of the release whose failure RetryHook has cleared
 }
 
 // Open loads the activation history, and kills what an interrupted hook has left
@@ -112,12 +124,12 @@ func Open(config Config) (*Activator, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := a.history.createReserve(a.historyPath, config.RetainedCount+1); err != nil {
+	if err := a.history.createReserve(a.historyPath, config.RetainedCount); err != nil {
 		config.Logger.Warn("no space is reserved for the activation history", "error", err)
 	}
 	latest := a.history.getLatest()
 	if latest == (entry{}) {
-		a.history.LastGoodDigest = config.ActiveDigest // without a history, the service is taken to run it
+		a.history.LastGood = entry{ManifestDigest: config.ActiveDigest} // without a history, the service is taken to run it
 		return a, nil
 	}
 	if latest.HookState.IsUnfinished() {
@@ -125,39 +137,61 @@ func Open(config Config) (*Activator, error) {
 			config.Logger.Warn("interrupted activation hook not stopped", "error", err)
 		}
 	}
+	a.resumeHook(latest)
+	return a, nil
+}
+
+// resumeHook derives the state of the hook from the one that the previous process stored in latest.
+func (a *Activator) resumeHook(latest entry) {
+	group := a.config.Group
 	switch {
-	case config.Hook.Command == "" || latest.HookState == fleetstatus.HookNone:
-		latest.HookState = fleetstatus.HookNone
+	case a.config.Hook.Command == "":
+		latest.HookState, a.history.Failure = fleetstatus.HookNone, Failure{}
+	case latest.HookState == fleetstatus.HookNone:
 	case latest.HookState == fleetstatus.HookSucceeded:
-		config.Group.restoreOutcome(latest.Position, outcomeSucceeded)
+		group.restoreOutcome(latest.Position, outcomeSucceeded)
 	default:
-		a.hasHookCrashed, latest.HookState = latest.HookState == fleetstatus.HookRunning, fleetstatus.HookPending
-		if !latest.IsExemptFromHalt {
-			config.Group.restoreOutcome(latest.Position, outcomeFailed)
+		if group.setFailedPosition(latest.Position); !latest.IsExemptFromHalt {
+			group.restoreOutcome(latest.Position, outcomeFailed)
+		}
+		hasCrashed := latest.HookState == fleetstatus.HookRunning
+		if latest.HookState == fleetstatus.HookPending || !a.canRevert(latest) {
+			a.hasHookCrashed, latest.HookState = hasCrashed, fleetstatus.HookPending
+		} else if hasCrashed || a.history.Failure == (Failure{}) {
+			a.history.Failure, latest.HookState = a.newFailure(latest, "the agent restarted before the hook succeeded"), fleetstatus.HookFailed
 		}
 	}
 	a.history = a.history.addEntry(latest)
-	return a, nil
+	if reverted := a.history.Failure.ReleasePosition; reverted.Compare(latest.Position) > 0 {
+		group.setFailedPosition(reverted)
+		group.restoreOutcome(reverted, outcomeFailed)
+	}
+}
+
+// canRevert reports whether a failure of latest leads to Revert. It requires a.mutex.
+func (a *Activator) canRevert(latest entry) bool {
+	lastGood := a.history.LastGood
+	return a.config.Hook.RevertsOnFailure && lastGood.Name != "" && lastGood.ManifestDigest != latest.ManifestDigest
+}
+
+func (a *Activator) newFailure(failed entry, cause string) Failure {
+	return Failure{ReleaseName: failed.Name, ReleasePosition: failed.Position, RecordPosition: a.config.Group.getState().Position, Cause: cause}
 }
 
 // GetStatus returns the state of the last activation.
 func (a *Activator) GetStatus() Status {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	latest := a.history.getLatest()
+	latest, lastGood := a.history.getLatest(), a.history.LastGood
 	status := Status{
-		Name: latest.Name, ManifestDigest: latest.ManifestDigest, Position: latest.Position, LinkedDigest: a.linkedDigest,
-		HookState: latest.HookState, HookError: a.hookError, HasHookCrashed: a.hasHookCrashed, LastGoodDigest: a.history.LastGoodDigest,
+		Name: latest.Name, ManifestDigest: latest.ManifestDigest, ReleaseID: latest.getID(), Position: latest.Position, LinkedDigest: a.linkedDigest,
+		HookState: latest.HookState, Failure: a.history.Failure, HookError: errors.New(a.history.Failure.Cause), HasHookCrashed: a.hasHookCrashed,
+		NeedsRevert: latest.HookState == fleetstatus.HookFailed && a.canRevert(latest), LastGoodDigest: lastGood.getID(), HookDuration: lastGood.HookDuration,
 	}
-	addDigest := func(digest manifest.Digest) {
-		if digest != (manifest.Digest{}) && !slices.Contains(status.RetainedDigests, digest) && len(status.RetainedDigests) < a.config.RetainedCount {
-			status.RetainedDigests = append(status.RetainedDigests, digest)
+	for _, activated := range append([]entry{latest, lastGood}, a.history.Activations...) {
+		if id := activated.getID(); id != (manifest.Digest{}) && !slices.Contains(status.RetainedDigests, id) && len(status.RetainedDigests) < a.config.RetainedCount {
+			status.RetainedDigests = append(status.RetainedDigests, id)
 		}
-	}
-	addDigest(latest.ManifestDigest)
-	addDigest(a.history.LastGoodDigest)
-	for _, earlier := range a.history.Activations {
-		addDigest(earlier.ManifestDigest)
 	}
 	return status
 }
@@ -169,18 +203,20 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 	if !status.IsPending(release) {
 		return ErrSuperseded
 	}
-	next := entry{Name: release.Name, ManifestDigest: release.ManifestDigest, Position: release.Position}
+	next := entry{Name: release.Name, ManifestDigest: release.ManifestDigest, DraftDigest: release.DraftDigest, Position: release.Position}
 	switch {
 	case a.config.Hook.Command == "":
-	case status.Name == next.Name && status.ManifestDigest == next.ManifestDigest && status.HookState == fleetstatus.HookSucceeded && !status.IsSymlinkLost():
-		next.HookState = fleetstatus.HookSucceeded // a rollback to the release that the service already runs
+	case status.Name == next.Name && status.ReleaseID == next.getID() && status.HookState == fleetstatus.HookSucceeded && !status.IsSymlinkLost():
+		next.HookState, next.HookDuration = fleetstatus.HookSucceeded, status.HookDuration // a rollback to the release that the service already runs
 	default:
-		next.HookState = fleetstatus.HookPending
-		next.IsExemptFromHalt = release.IsRollback && (status.HookState == fleetstatus.HookFailed || status.HookState.IsUnfinished())
-		if err := a.config.Group.acquireSlot(ctx, next.Position, candidate.IsSelected); err != nil {
+		request := a.newTurn(candidate)
+		if err := a.config.Group.acquireSlot(ctx, request); err != nil {
 			return err
 		}
 		defer a.holdSlot(next.Position)()
+		next.HookState = fleetstatus.HookPending
+		next.IsExemptFromHalt = a.config.Group.isLateJoin(request) ||
+			release.IsRollback && (status.HookState == fleetstatus.HookFailed || status.HookState.IsUnfinished())
 	}
 	path, err := a.switchRelease(next, candidate)
 	if err != nil {
@@ -188,12 +224,28 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 	}
 	a.config.Logger.Info("release activated", "release", release.Name, "path", path)
 	if next.HookState == fleetstatus.HookSucceeded {
+		a.config.Group.setFailedPosition(record.Position{})
 		a.config.Group.recordOutcome(next.Position, outcomeSucceeded)
 	}
 	if next.HookState == fleetstatus.HookPending {
 		a.runHook(ctx, path)
 	}
 	return nil
+}
+
+// IsHalted reports whether the failures known so far keep this server from activating release.
+func (a *Activator) IsHalted(release *record.Release) bool {
+	return a.config.Hook.Command != "" && a.config.Group.isHalted(a.newTurn(Candidate{Release: release, IsSelected: func() bool { return true }}))
+}
+
+func (a *Activator) newTurn(candidate Candidate) turn {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	release := candidate.Release
+	return turn{
+		key: a.config.Group.getKey(release.Position), isSelected: candidate.IsSelected, isFirst: a.history.LastGood == entry{},
+		ignoresHalt: release.Position == a.retriedPosition || release.IsRollback && slices.Contains(a.history.ProvenIDs, release.ManifestDigest.GetContentID()),
+	}
 }
 
 // Restore points a lost symlink at the last activated release again. A service
@@ -210,10 +262,33 @@ func (a *Activator) Restore(switchSymlink SwitchFunc) error {
 	return err
 }
 
+// Revert switches back to the last good release and runs its hook, if Status.NeedsRevert is set.
+// It takes no turn, since the failed hook may have stopped the service. The failure stands.
+func (a *Activator) Revert(ctx context.Context, switchSymlink SwitchFunc) error {
+	lastGood := a.getHistory().LastGood
+	lastGood.HookState, lastGood.IsExemptFromHalt = fleetstatus.HookPending, true
+	path, err := a.switchRelease(lastGood, Candidate{IsSelected: func() bool { return a.GetStatus().NeedsRevert }, Switch: switchSymlink})
+	if err == nil {
+		a.config.Logger.Warn("reverted to the last good release", "release", lastGood.Name, "path", path)
+		a.runHook(ctx, path)
+	}
+	return err
+}
+
+// RetryHook clears the Failure. Its hook becomes pending or, after a revert, its release does.
+func (a *Activator) RetryHook() {
+	a.updateHistory(func(latest *entry) {
+		a.retriedPosition, a.history.Failure = a.history.Failure.ReleasePosition, Failure{}
+		if latest.HookState == fleetstatus.HookFailed {
+			latest.HookState = fleetstatus.HookPending
+		}
+	})
+}
+
 // RepeatHook waits for this server's turn, and runs a pending hook for the active release at path.
 func (a *Activator) RepeatHook(ctx context.Context, path string) {
-	status := a.GetStatus()
-	if status.HookState == fleetstatus.HookPending && a.config.Group.acquireSlot(ctx, status.Position, nil) == nil {
+	status, group := a.GetStatus(), a.config.Group
+	if status.HookState == fleetstatus.HookPending && group.acquireSlot(ctx, turn{key: group.getKey(status.Position)}) == nil {
 		defer a.holdSlot(status.Position)()
 		if err := a.prepareHistory(a.getHistory().getLatest()); err != nil {
 			a.config.Logger.Warn("start of the activation hook not saved", "error", err)
@@ -251,7 +326,7 @@ func (a *Activator) switchRelease(next entry, candidate Candidate) (string, erro
 	if err != nil {
 		return "", fmt.Errorf("switch to release %q: %w", next.Name, err)
 	}
-	a.setLatest(next, nil)
+	a.updateHistory(func(latest *entry) { *latest, a.linkedDigest = next, next.getID() })
 	if next.HookState != fleetstatus.HookPending {
 		a.saveHistory() // otherwise runHook saves it
 	}
@@ -267,35 +342,39 @@ func (a *Activator) prepareHistory(next entry) error {
 	return prepared.write(a.historyPath)
 }
 
-// runHook requires a slot. A cancelled hook stays pending.
+// runHook runs the hook of the last activation. A cancelled hook stays pending.
 func (a *Activator) runHook(ctx context.Context, path string) {
-	latest, group, logger := a.getHistory().getLatest(), a.config.Group, a.config.Logger
-	latest.HookState = fleetstatus.HookRunning
-	a.setLatest(latest, nil)
+	activated, group, logger := a.getHistory().getLatest(), a.config.Group, a.config.Logger
+	a.updateHistory(func(latest *entry) { latest.HookState = fleetstatus.HookRunning })
 	var announcements sync.WaitGroup
 	announcements.Go(func() { a.config.OnHookStart(ctx) })
-	if !latest.IsExemptFromHalt {
-		group.announceStart(ctx, latest.Position)
+	if !activated.IsExemptFromHalt {
+		group.announceStart(ctx, activated.Position)
 	}
 	announcements.Wait()
 
-	err := a.config.Hook.run(ctx, hookInput{id: a.computeHookID(latest), channel: a.config.Channel, releaseName: latest.Name, releasePath: path})
-	outcome := outcomeFailed
-	switch {
-	case err == nil:
-		logger.Info("activation hook succeeded", "release", latest.Name)
-		latest.HookState, outcome = fleetstatus.HookSucceeded, outcomeSucceeded
-	case ctx.Err() != nil:
-		logger.Warn("activation hook interrupted", "release", latest.Name)
-		latest.HookState, err = fleetstatus.HookPending, nil
-	default:
-		logger.Error("activation hook failed", "release", latest.Name, "error", err)
-		latest.HookState = fleetstatus.HookFailed
+	startedAt := time.Now()
+	err := a.config.Hook.run(ctx, hookInput{id: a.computeHookID(activated), channel: a.config.Channel, releaseName: activated.Name, releasePath: path})
+	failure := a.getHistory().Failure // set during a revert
+	if err == nil {
+		group.setFailedPosition(failure.ReleasePosition)
+		group.recordOutcome(activated.Position, outcomeSucceeded)
+	} else if group.setFailedPosition(cmp.Or(failure.ReleasePosition, activated.Position)); !activated.IsExemptFromHalt {
+		group.recordOutcome(activated.Position, outcomeFailed)
 	}
-	if outcome == outcomeSucceeded || !latest.IsExemptFromHalt {
-		group.recordOutcome(latest.Position, outcome)
-	}
-	a.setLatest(latest, err)
+	a.updateHistory(func(latest *entry) {
+		switch {
+		case err == nil:
+			logger.Info("activation hook succeeded", "release", latest.Name)
+			latest.HookState, latest.HookDuration = fleetstatus.HookSucceeded, time.Since(startedAt)
+		case ctx.Err() != nil:
+			logger.Warn("activation hook interrupted", "release", latest.Name)
+			latest.HookState = fleetstatus.HookPending
+		default:
+			logger.Error("activation hook failed", "release", latest.Name, "error", err)
+			latest.HookState, a.history.Failure = fleetstatus.HookFailed, cmp.Or(a.history.Failure, a.newFailure(activated, err.Error()))
+		}
+	})
 	a.saveHistory()
 }
 
@@ -304,11 +383,12 @@ func (a *Activator) computeHookID(activated entry) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%s %s %s", a.historyPath, activated.Position, activated.ManifestDigest)))
 }
 
-// setLatest records an activation whose release the symlink names.
-func (a *Activator) setLatest(latest entry, hookError error) {
+// updateHistory calls update with a.mutex held, and records the result as the last activation.
+func (a *Activator) updateHistory(update func(latest *entry)) {
 	a.mutex.Lock()
-	a.history, a.linkedDigest, a.hookError = a.history.addEntry(latest), latest.ManifestDigest, hookError
-	a.hasHookCrashed = false
+	latest := a.history.getLatest()
+	update(&latest)
+	a.history, a.hasHookCrashed = a.history.addEntry(latest), false
 	a.history.Activations = a.history.Activations[:min(len(a.history.Activations), a.config.RetainedCount)]
 	a.mutex.Unlock()
 	a.config.OnChange()

@@ -174,9 +174,9 @@ func TestOpenDiscardsADamagedHistoryAndRefusesAnUnknownVersion(t *testing.T) {
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v2", 2)))
 	require.Equal(t, computeDigests("v2", "v1"), activator.GetStatus().RetainedDigests, "the service may still run v1")
 
-	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 3}`), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 4}`), 0o600))
 	_, err := Open(Config{StateDirectory: server.directory, Channel: record.DefaultChannel})
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 }
 
 func TestHookRunsAgainAfterRestartUnlessItSucceeded(t *testing.T) {
@@ -184,7 +184,7 @@ func TestHookRunsAgainAfterRestartUnlessItSucceeded(t *testing.T) {
 	activator := server.openActivator("echo model not found; exit 7")
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 1)))
 	require.Equal(t, fleetstatus.HookFailed, activator.GetStatus().HookState)
-	require.EqualError(t, activator.GetStatus().HookError, `exit status 7: "model not found"`)
+	require.Equal(t, `exit status 7: "model not found"`, activator.GetStatus().Failure.Cause)
 
 	activator = server.openActivator("true")
 	require.Equal(t, fleetstatus.HookPending, activator.GetStatus().HookState)

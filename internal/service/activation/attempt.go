@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -91,7 +91,7 @@ func explainHalt(failures []attempt, location topology.Location, maxFailureCount
 			rackNames = append(rackNames, failure.nodeName)
 		}
 	}
-	const cause, advice = "the activation hook failed or the server went silent on", "roll back, publish a fix or run clear-halt"
+	const cause, advice = "the activation hook failed or the server went silent on", "roll back, publish a fix, or run retry-hook, cordon or clear-halt"
 	switch {
 	case maxFailureCount == 0:
 		return ""
@@ -105,9 +105,5 @@ func explainHalt(failures []attempt, location topology.Location, maxFailureCount
 }
 
 func joinNames(names []string) string {
-	slices.Sort(names)
-	if len(names) <= maxListedNameCount {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNameCount], ", "), len(names)-maxListedNameCount)
+	return fleetstatus.JoinNames(slices.Sorted(slices.Values(names)), maxListedNameCount)
 }

@@ -41,13 +41,15 @@ type AttemptLog struct {
 
 	mutex    sync.Mutex
 	rollouts map[rolloutKey]map[string]attempt // by node name
+	// succeeded holds the keys of rollouts that have succeeded; see activationpb.AttemptList.
+	succeeded map[rolloutKey]bool
 }
 
 // OpenAttemptLog loads the log in stateDirectory. getState returns the state in the newest record.
 func OpenAttemptLog(stateDirectory string, getState func() record.State, logger *slog.Logger) (*AttemptLog, error) {
 	log := &AttemptLog{
 		path: filepath.Join(stateDirectory, attemptFileName), getState: getState, logger: logger,
-		saveRequests: wakeup.NewSignal(), rollouts: map[rolloutKey]map[string]attempt{},
+		saveRequests: wakeup.NewSignal(), rollouts: map[rolloutKey]map[string]attempt{}, succeeded: map[rolloutKey]bool{},
 	}
 	var file activationpb.AttemptFile
 	if err := trackerpb.ReadFile(log.path, &file); errors.Is(err, trackerpb.ErrCorruptFile) {
@@ -89,7 +91,9 @@ func (l *AttemptLog) save() error {
 	file := &activationpb.AttemptFile{FormatVersion: trackerpb.FileFormatVersion}
 	l.mutex.Lock()
 	for key, attempts := range l.rollouts {
-		file.AttemptLists = append(file.AttemptLists, encodeAttempts(key, slices.Collect(maps.Values(attempts))))
+		list := encodeAttempts(key, slices.Collect(maps.Values(attempts)))
+		list.HasSucceeded = l.succeeded[key]
+		file.AttemptLists = append(file.AttemptLists, list)
 	}
 	l.mutex.Unlock()
 	return trackerpb.WriteFile(l.path, file)
@@ -118,6 +122,25 @@ func (l *AttemptLog) mergeList(list *activationpb.AttemptList) {
 		attempts[index] = decodeAttempt(message)
 	}
 	l.mergeAttempts(decodeRolloutKey(list), slices.DeleteFunc(attempts, func(a attempt) bool { return !a.isValid() })...)
+	if key := decodeRolloutKey(list); list.GetHasSucceeded() {
+		l.MarkSucceeded(key.channel, key.position)
+	}
+}
+
+// MarkSucceeded records that the release at position has run on every reachable server of channel.
+func (l *AttemptLog) MarkSucceeded(channel string, position record.Position) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if key := (rolloutKey{channel: channel, position: position}); !l.succeeded[key] && (l.rollouts[key] != nil || l.addRollout(key)) {
+		l.succeeded[key] = true
+		l.saveRequests.Notify()
+	}
+}
+
+func (l *AttemptLog) hasSucceeded(key rolloutKey) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.succeeded[key]
 }
 
 func (l *AttemptLog) mergeAttempts(key rolloutKey, attempts ...attempt) {
@@ -144,6 +167,7 @@ func (l *AttemptLog) addRollout(key rolloutKey) bool {
 			func(release *record.Release) bool { return release != nil && release.Position == key.position })
 	}
 	maps.DeleteFunc(l.rollouts, func(key rolloutKey, _ map[string]attempt) bool { return hasEnded(key) })
+	maps.DeleteFunc(l.succeeded, func(key rolloutKey, _ bool) bool { return hasEnded(key) })
 	if hasEnded(key) || len(l.rollouts) >= maxRolloutCount || record.ValidateChannelName(key.channel) != nil {
 		return false
 	}
@@ -197,11 +221,12 @@ func (l *AttemptLog) listAttempts(key rolloutKey, isIncluded func(attempt) bool)
 	return attempts
 }
 
-// listFailures returns the failures that no clear-halt record has followed.
+// listFailures returns the failures that no clear-halt record has followed, except those of cordoned servers.
 func (l *AttemptLog) listFailures(key rolloutKey) []attempt {
-	clearedPosition := l.getHaltClearedPosition(key.channel)
+	state := l.getState()
+	clearedPosition := state.GetChannel(key.channel).HaltClearedPosition
 	return l.listAttempts(key, func(a attempt) bool {
-		return a.outcome == outcomeFailed && a.haltClearedPosition.Compare(clearedPosition) >= 0
+		return a.outcome == outcomeFailed && a.haltClearedPosition.Compare(clearedPosition) >= 0 && !state.IsCordoned(a.nodeName)
 	})
 }
 
@@ -220,7 +245,7 @@ func (l *AttemptLog) encodeShared(key rolloutKey, sender topology.Member, reques
 	}
 	// The order of map iteration varies, so successive messages cover a longer list.
 	unaskedCount := 0
-	return encodeAttempts(key, l.listAttempts(key, func(a attempt) bool {
+	list := encodeAttempts(key, l.listAttempts(key, func(a attempt) bool {
 		if requestedNames[a.nodeName] {
 			return true
 		}
@@ -230,4 +255,6 @@ func (l *AttemptLog) encodeShared(key rolloutKey, sender topology.Member, reques
 		}
 		return false
 	}))
+	list.HasSucceeded = l.hasSucceeded(key)
+	return list
 }

@@ -38,6 +38,8 @@ type peerState struct {
 	isSilent    bool // the last call failed, and the peer has not called since
 	hasTimedOut bool // that call failed by its timeout, so awaiting the next would be slow
 	phase       activationpb.Phase
+	// priorityKey is the rollout in which the peer has priority, or zero.
+	priorityKey rolloutKey
 	// reloadedAt is when the peer was last seen in phaseReloading.
 	reloadedAt time.Time
 }
@@ -78,9 +80,12 @@ func (g *ReloadGroup) HandleRequest(request *activationpb.ReloadMessage) *activa
 }
 
 func (g *ReloadGroup) buildMessage(key rolloutKey, request *activationpb.ReloadMessage) *activationpb.ReloadMessage {
+	hasPriority := g.hasPriority(key)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return &activationpb.ReloadMessage{NodeName: g.config.Self.Name, Phase: g.phase, AttemptList: g.config.Attempts.encodeShared(key, g.config.Self, request)}
+	return &activationpb.ReloadMessage{
+		NodeName: g.config.Self.Name, Phase: g.phase, HasPriority: hasPriority, AttemptList: g.config.Attempts.encodeShared(key, g.config.Self, request),
+	}
 }
 
 // exchangeWithAll calls nodes, and returns how many of them claim a slot.
@@ -161,6 +166,11 @@ func (g *ReloadGroup) updatePeer(node topology.Member, message *activationpb.Rel
 	peer := g.peers[newPeerKey(node)]
 	if peer.phase == phaseReloading || message.GetPhase() == phaseReloading {
 		peer.reloadedAt = time.Now()
+	}
+	if key := decodeRolloutKey(message.GetAttemptList()); message.GetHasPriority() {
+		peer.priorityKey = key
+	} else if peer.priorityKey == key {
+		peer.priorityKey = rolloutKey{}
 	}
 	peer.isSilent, peer.hasTimedOut, peer.phase = message == nil, hasTimedOut, message.GetPhase()
 	g.peers[newPeerKey(node)] = peer

@@ -206,7 +206,7 @@ func (f *testFleet) runRollout(rollout testRollout) (result rolloutResult) {
 				}
 			})
 			defer timer.Stop()
-			if group.acquireSlot(ctx, position, isSelected) != nil {
+			if group.acquireSlot(ctx, turn{key: group.getKey(position), isSelected: isSelected}) != nil {
 				return
 			}
 			server.switchedAt = position

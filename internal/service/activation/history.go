@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
@@ -16,9 +18,13 @@ import (
 )
 
 const (
-	historyFormatVersion = 2
+	historyFormatVersion = 3
 	// maxEntrySize bounds an encoded entry, even if its name is escaped throughout.
 	maxEntrySize = 2 << 10
+	// maxFixedSize bounds the encoded fields of a history other than Activations.
+	maxFixedSize = 6 * maxEntrySize
+	// maxProvenCount limits history.ProvenIDs.
+	maxProvenCount = 64
 )
 
 var errDamagedHistory = errors.New("damaged activation history")
@@ -27,11 +33,26 @@ var errDamagedHistory = errors.New("damaged activation history")
 type entry struct {
 	Name           string                `json:"name"`
 	ManifestDigest manifest.Digest       `json:"manifest_digest"`
+	DraftDigest    manifest.Digest       `json:"draft_digest,omitzero"`
 	Position       record.Position       `json:"position"`
 	HookState      fleetstatus.HookState `json:"hook_state"`
-	// IsExemptFromHalt marks a rollback on a server whose previous hook did not succeed. That
-	// release may have broken the server, so a failure says nothing about this one.
+	// HookDuration is that of the successful hook.
+	HookDuration time.Duration `json:"hook_duration,omitzero"`
+	// IsExemptFromHalt marks an activation whose failure says nothing about the release: a rollback on a server
+	// that the previous release may have broken, or a new server's first one after the rollout has succeeded.
 	IsExemptFromHalt bool `json:"is_exempt_from_halt,omitzero"`
+}
+
+// getID returns the record.Release.GetID of the entry's release.
+func (e entry) getID() manifest.Digest { return cmp.Or(e.DraftDigest, e.ManifestDigest) }
+
+// Failure describes a failed hook. The zero value is no failure.
+type Failure struct {
+	ReleaseName     string          `json:"release_name"`
+	ReleasePosition record.Position `json:"release_position"`
+	// RecordPosition is that of the server's newest record when the hook failed.
+	RecordPosition record.Position `json:"record_position"`
+	Cause          string          `json:"cause"`
 }
 
 // history lists the activations of one channel on one server.
@@ -40,8 +61,12 @@ type history struct {
 	Activations []entry `json:"activations"`
 	// Next is written before its switch. After a crash, the symlink tells whether that took place.
 	Next entry `json:"next,omitzero"`
-	// LastGoodDigest identifies the last release whose hook succeeded, or that needed none.
-	LastGoodDigest manifest.Digest `json:"last_good_digest"`
+	// LastGood is the last activation whose hook succeeded, or that needed none.
+	LastGood entry `json:"last_good,omitzero"`
+	// ProvenIDs holds the content IDs of the manifests whose hooks have succeeded, newest first.
+	ProvenIDs []uint64 `json:"proven_ids,omitempty"`
+	// Failure is that of the newest activation, or of the one from which the server has reverted to it.
+	Failure Failure `json:"failure,omitzero"`
 }
 
 // historyFile is the stored form of a history.
@@ -49,6 +74,8 @@ type historyFile struct {
 	history
 
 	FormatVersion int `json:"format_version"`
+	// Format 2 has LastGoodDigest instead of LastGood.
+	LastGoodDigest manifest.Digest `json:"last_good_digest,omitzero"`
 	// Format 1 has only these two. It wrote Latest before its switch.
 	Latest   entry `json:"latest,omitzero"`
 	Previous entry `json:"previous,omitzero"`
@@ -70,7 +97,13 @@ func (h history) addEntry(latest entry) history {
 	others := slices.DeleteFunc(slices.Clone(h.Activations), func(other entry) bool { return other.ManifestDigest == latest.ManifestDigest })
 	h.Activations = slices.Insert(others, 0, latest)
 	if latest.HookState == fleetstatus.HookSucceeded || latest.HookState == fleetstatus.HookNone {
-		h.LastGoodDigest = latest.ManifestDigest
+		h.LastGood = latest
+	}
+	if id := latest.ManifestDigest.GetContentID(); latest.HookState == fleetstatus.HookSucceeded && !slices.Contains(h.ProvenIDs, id) {
+		h.ProvenIDs = append([]uint64{id}, h.ProvenIDs[:min(len(h.ProvenIDs), maxProvenCount-1)]...)
+	}
+	if latest.HookState != fleetstatus.HookFailed && latest.Position.Compare(h.Failure.ReleasePosition) >= 0 {
+		h.Failure = Failure{}
 	}
 	return h
 }
@@ -98,6 +131,14 @@ func readHistory(path string, activeDigest manifest.Digest) (history, error) {
 	stored := file.history
 	switch file.FormatVersion {
 	case historyFormatVersion:
+	case 2:
+		stored = history{}
+		for _, activation := range slices.Backward(file.Activations) {
+			stored = stored.addEntry(activation)
+		}
+		if stored.Next = file.Next; stored.LastGood.ManifestDigest != file.LastGoodDigest {
+			stored.LastGood = entry{ManifestDigest: file.LastGoodDigest}
+		}
 	case 1:
 		stored = history{}.addEntry(file.Previous)
 		if stored.Next = file.Latest; file.Previous.ManifestDigest != activeDigest {
@@ -106,7 +147,7 @@ func readHistory(path string, activeDigest manifest.Digest) (history, error) {
 	default:
 		return history{}, fmt.Errorf("%s has format version %d, expected %d", path, file.FormatVersion, historyFormatVersion)
 	}
-	if stored.Next.ManifestDigest != activeDigest {
+	if stored.Next.getID() != activeDigest {
 		stored.Next = entry{}
 	}
 	return stored.addEntry(stored.Next), nil
@@ -119,7 +160,7 @@ func (h history) createReserve(path string, entryCount int) error {
 			return err
 		}
 	}
-	return durable.CreateReserve(getReservePath(path), entryCount*maxEntrySize)
+	return durable.CreateReserve(getReservePath(path), entryCount*maxEntrySize+maxFixedSize)
 }
 
 // write returns once the history is durable.

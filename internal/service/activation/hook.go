@@ -34,6 +34,10 @@ const (
 type Hook struct {
 	Command string // run by /bin/sh -c; empty for no hook
 	Timeout time.Duration
+	// RevertsOnFailure returns a server whose hook fails to its last good release, which restores its service
+	// without an operator. It is off by default, because a server otherwise never goes back by itself.
+	// Set it wherever a failed hook leaves the service down (journal/rolling-activation.md).
+	RevertsOnFailure bool
 }
 
 // hookInput describes one activation to its hook. The values reach the hook only

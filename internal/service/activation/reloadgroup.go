@@ -26,6 +26,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// polledFailureCount limits the failed servers that one poll of a halted server calls.
 	polledFailureCount = 4
+	// priorityTimeout is how long a server waits for a peer with priority that has yet to finish its download.
+	priorityTimeout = 3 * time.Second
 )
 
 // ReloadGroupConfig configures a ReloadGroup.
@@ -57,8 +59,8 @@ type Wait struct {
 // ReloadGroup implements rolling activation among the servers of one rack that
 // have a hook for one channel.
 //
-// Waiting servers queue by name. One whose turn it is claims a slot, then calls
-// every peer, and keeps the slot if fewer peers than the limit claim one. Of any
+// Waiting servers queue by name, after those whose last hook has failed. One whose turn it is claims
+// a slot, then calls every peer, and keeps the slot if fewer peers than the limit claim one. Of any
 // set of claimants, the last to claim sees all others, so the limit holds among
 // servers that reach each other. The limit is one until a hook has succeeded in
 // the rack, and again after a crash (slow start).
@@ -79,6 +81,8 @@ type ReloadGroup struct {
 	peers       map[peerKey]peerState
 	ownKey      rolloutKey
 	ownAttempt  attempt
+	// failedPosition is that of the release whose hook has not succeeded on this server, or zero.
+	failedPosition record.Position
 	// probationEnd is when a success that was restored after a restart may replace a failure.
 	probationEnd  time.Time
 	announcedKeys map[rolloutKey]bool
@@ -98,15 +102,15 @@ func (g *ReloadGroup) GetWait() Wait {
 	g.mutex.Lock()
 	wait, request := g.wait, g.waitingTurn
 	g.mutex.Unlock()
-	if request.isSwitch() && !request.isSelected() || wait.IsHalted && !g.IsHalted(request.key.position) {
+	if request.isSwitch() && !request.isSelected() || wait.IsHalted && !g.isHalted(request) {
 		return Wait{}
 	}
 	return wait
 }
 
-// IsHalted reports whether the failures known so far halt the rollout of the release at position.
-func (g *ReloadGroup) IsHalted(position record.Position) bool {
-	return explainHalt(g.config.Attempts.listFailures(g.getKey(position)), g.config.Self.Location, g.config.MaxHookFailures) != ""
+// isHalted reports whether the failures known so far halt request.
+func (g *ReloadGroup) isHalted(request turn) bool {
+	return g.canHalt(request) && explainHalt(g.config.Attempts.listFailures(request.key), g.config.Self.Location, g.config.MaxHookFailures) != ""
 }
 
 // turn is a request to run the hook for one rollout.
@@ -115,26 +119,40 @@ type turn struct {
 	// isSelected reports whether the switch is still requested. It is nil if the
 	// server has switched already, and then neither a halt nor slow start applies.
 	isSelected func() bool
+	// ignoresHalt is set for a rollback to a release whose hook has succeeded here, and for a retry.
+	ignoresHalt bool
+	// isFirst is set if the server has never run a release, so that a halt protects nothing on it.
+	isFirst bool
 }
 
 func (t turn) isSwitch() bool { return t.isSelected != nil }
 
+// isLateJoin reports whether request is the first of a server that has joined after its rollout succeeded.
+func (g *ReloadGroup) isLateJoin(request turn) bool {
+	return request.isFirst && g.config.Attempts.hasSucceeded(request.key)
+}
+
+// canHalt reports whether halts and slow start apply to request.
+func (g *ReloadGroup) canHalt(request turn) bool {
+	return g.config.MaxHookFailures > 0 && request.isSwitch() && !request.ignoresHalt && !g.isLateJoin(request)
+}
+
 // acquireSlot returns nil once this server may run its hook. The caller then calls releaseSlot.
-func (g *ReloadGroup) acquireSlot(ctx context.Context, position record.Position, isSelected func() bool) (err error) {
-	request := turn{key: g.getKey(position), isSelected: isSelected}
+func (g *ReloadGroup) acquireSlot(ctx context.Context, request turn) (err error) {
+	startedAt := time.Now()
 	defer func() {
 		g.setWait(turn{}, Wait{})
 		if err != nil {
-			g.releaseSlot(position)
+			g.releaseSlot(request.key.position)
 		}
 	}()
 	pollTimer := time.NewTimer(pollInterval)
 	defer pollTimer.Stop()
 	for ctx.Err() == nil {
-		if request.isSwitch() && !isSelected() {
+		if request.isSwitch() && !request.isSelected() {
 			return ErrSuperseded
 		}
-		wait, polledNodes := g.checkTurn(request)
+		wait, polledNodes := g.checkTurn(request, time.Since(startedAt))
 		phase := phaseWaiting
 		if wait.IsHalted {
 			phase = phaseIdle // so that it blocks no peer with another release
@@ -165,12 +183,11 @@ func (g *ReloadGroup) acquireSlot(ctx context.Context, position record.Position,
 
 // checkTurn returns a zero Wait if this server should claim a slot. Otherwise it
 // also returns the nodes whose answers can end the wait.
-func (g *ReloadGroup) checkTurn(request turn) (Wait, []topology.Member) {
+func (g *ReloadGroup) checkTurn(request turn, waitTime time.Duration) (Wait, []topology.Member) {
 	if wait, failedServers := g.checkHalt(request); wait.IsHalted {
 		return wait, append(failedServers, g.listTrackers()...)
 	}
-	reloading, waiting := g.listPeersInPhase(phaseReloading), g.listPeersInPhase(phaseWaiting)
-	waiting = slices.DeleteFunc(waiting, func(peer topology.Member) bool { return peer.Name > g.config.Self.Name })
+	reloading, waiting := g.listPeersInPhase(phaseReloading), g.listPeersAhead(request.key, waitTime)
 	blockers := slices.Concat(reloading, waiting)
 	if len(blockers) < g.computeSlotCount(request) {
 		return Wait{}, nil
@@ -182,9 +199,45 @@ func (g *ReloadGroup) checkTurn(request turn) (Wait, []topology.Member) {
 	return wait, reloading
 }
 
+// listPeersAhead returns the rack peers that precede this server in the queue, in its order.
+func (g *ReloadGroup) listPeersAhead(key rolloutKey, waitTime time.Duration) []topology.Member {
+	hasPriority := g.hasPriority(key)
+	var first, others []topology.Member
+	for _, member := range g.listPeersInPhase(phaseIdle, phaseWaiting) {
+		peer, hasLowerName := g.getPeer(member), member.Name < g.config.Self.Name
+		switch isWaiting := peer.phase == phaseWaiting; {
+		case peer.priorityKey != key:
+			if isWaiting && hasLowerName && !hasPriority {
+				others = append(others, member)
+			}
+		case isWaiting && hasLowerName, !hasPriority && (isWaiting || waitTime < priorityTimeout):
+			first = append(first, member)
+		}
+	}
+	return append(first, others...)
+}
+
+// hasPriority reports whether the rollout of key is to replace a release whose hook has failed on this server.
+func (g *ReloadGroup) hasPriority(key rolloutKey) bool {
+	state := g.getState()
+	selected := state.GetChannel(key.channel).SelectRelease(g.config.Self)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.failedPosition != record.Position{} && g.failedPosition.Compare(key.position) < 0 &&
+		selected != nil && selected.Position == key.position && !state.IsCordoned(g.config.Self.Name)
+}
+
+func (g *ReloadGroup) setFailedPosition(position record.Position) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.failedPosition = position
+}
+
+func (g *ReloadGroup) getState() record.State { return g.config.Attempts.getState() }
+
 // checkHalt also returns a sample of the failed servers, which may have succeeded since.
 func (g *ReloadGroup) checkHalt(request turn) (wait Wait, failedServers []topology.Member) {
-	if !request.isSwitch() {
+	if !g.canHalt(request) {
 		return Wait{}, nil
 	}
 	self, log, fleet := g.config.Self, g.config.Attempts, g.config.GetFleet()
@@ -216,7 +269,7 @@ func (g *ReloadGroup) claimSlot(ctx context.Context, request turn) bool {
 // count as members in the same proportion as the peers that answer.
 func (g *ReloadGroup) computeSlotCount(request turn) int {
 	config := g.config
-	if request.isSwitch() && config.MaxHookFailures > 0 && config.MaxReloadPercent < 100 && g.isInSlowStart(request.key) {
+	if g.canHalt(request) && config.MaxReloadPercent < 100 && g.isInSlowStart(request.key) {
 		return 1
 	}
 	serverCount := 1 + len(g.listRackPeers())

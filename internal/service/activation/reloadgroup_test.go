@@ -152,7 +152,7 @@ func TestWaitEndsWithTheRecordThatEndsTheHalt(t *testing.T) {
 		var isSuperseded atomic.Bool
 		result := make(chan error)
 		go func() {
-			result <- server.group.acquireSlot(t.Context(), position, func() bool { return !isSuperseded.Load() })
+			result <- server.group.acquireSlot(t.Context(), turn{key: server.group.getKey(position), isSelected: func() bool { return !isSuperseded.Load() }})
 		}()
 		synctest.Wait()
 		require.True(t, server.group.GetWait().IsHalted)

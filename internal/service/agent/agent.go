@@ -40,7 +40,7 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	config := n.config
 	s := &switcher{
 		channel: channel, self: config.Self, store: n.store, ledger: n.ledger,
-		logger: config.Logger, onChange: a.onChange, catchUpTimedOut: a.catchUpTimedOut,
+		logger: config.Logger, onChange: a.onChange, catchUpTimedOut: a.catchUpTimedOut, maxReloadPercent: config.MaxReloadPercent,
 	}
 	if channel != record.DefaultChannel {
 		s.logger = s.logger.With("channel", channel)

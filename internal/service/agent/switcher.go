@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,39 +32,46 @@ const (
 	actionNone       switchAction = iota
 	actionActivate                // wait for the server's turn, switch to the target and run the hook
 	actionRestore                 // point a lost symlink at the last activated release
+	actionRevert                  // switch back to the last good release and run its hook
 	actionRepeatHook              // run the pending hook of the last activation
 )
 
-// switchFacts are the inputs of one decision of a switcher.
-type switchFacts struct {
+// activationInputs are the inputs of one decision of a switcher.
+type activationInputs struct {
 	status                         activation.Status
 	limits                         record.Limits
 	target                         *record.Release // nil if the record selects none
 	isTargetSealed, isTargetHalted bool
 	isActiveSealed                 bool // the release of status
+	isLastGoodSealed               bool
+	isBlockedByCordon              bool // the target
+	isRetryRequested               bool // by a record that follows status.Failure
 	isCaughtUp, hasCatchUpTimedOut bool
 }
 
-func (f switchFacts) selectAction() switchAction {
-	status := f.status
-	isSuperseded := f.target != nil && status.IsPending(f.target)
-	isPending := isSuperseded && !f.limits.IsReleasePaused(f.target)
+func (i activationInputs) selectAction() switchAction {
+	status := i.status
+	isSuperseded := i.target != nil && status.IsPending(i.target)
+	isPending := isSuperseded && !i.limits.IsReleasePaused(i.target) && !i.isBlockedByCordon
 	// A symlink to another release may be newer than a history that was restored from a backup.
-	isLatestKnown := status.LinkedDigest == manifest.Digest{} || f.target != nil && f.target.Position == status.Position
-	canRestore := status.IsSymlinkLost() && isLatestKnown && f.isCaughtUp && f.isActiveSealed && (!isPending || f.isTargetHalted)
+	isLatestKnown := status.LinkedDigest == manifest.Digest{} || i.target != nil && i.target.Position == status.Position
+	canRestore := status.IsSymlinkLost() && isLatestKnown && i.isCaughtUp && i.isActiveSealed && (!isPending || i.isTargetHalted)
 	// A hook that crashes the host at each start would keep it from downloading the fix.
-	isHookWithheld := status.HasHookCrashed && (isSuperseded || f.target != nil && f.limits.IsReleasePaused(f.target))
+	isHookWithheld := status.HasHookCrashed && (isSuperseded || i.target != nil && i.limits.IsReleasePaused(i.target))
 	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished() && !isHookWithheld
+	canRevert := status.NeedsRevert && i.isCaughtUp && i.isLastGoodSealed
 	// A halt can last for days, so a server first repairs the release that it stays on.
-	isRepairFirst := f.isTargetHalted && (canRestore || isHookUnfinished)
+	isRepairFirst := i.isTargetHalted && (canRevert || canRestore || isHookUnfinished)
 	switch {
-	case isPending && f.isCaughtUp && f.isTargetSealed && !isRepairFirst:
+	case isPending && i.isCaughtUp && i.isTargetSealed && !isRepairFirst:
 		return actionActivate
-	case isPending && f.target.IsRollback && !f.isTargetHalted:
+	case canRevert:
+		return actionRevert
+	case isPending && i.target.IsRollback && !i.isTargetHalted:
 		return actionNone // the operator has withdrawn the last activation
 	case canRestore:
 		return actionRestore
-	case isHookUnfinished && status.HookState == fleetstatus.HookPending && (f.isCaughtUp || f.hasCatchUpTimedOut):
+	case isHookUnfinished && status.HookState == fleetstatus.HookPending && (i.isCaughtUp || i.hasCatchUpTimedOut):
 		return actionRepeatHook
 	default:
 		return actionNone
@@ -82,6 +90,8 @@ type switcher struct {
 	ledger    *record.Ledger
 	logger    *slog.Logger
 	onChange  func()
+	// maxReloadPercent is that of group.
+	maxReloadPercent int
 	// catchUpTimedOut is closed catchUpTimeout after the start.
 	catchUpTimedOut <-chan struct{}
 
@@ -94,24 +104,42 @@ type switcher struct {
 	announcedPosition record.Position
 }
 
+// readInputs returns the inputs that depend only on the record and the activator.
+func (s *switcher) readInputs(state record.State, target *record.Release) activationInputs {
+	status, channel := s.activator.GetStatus(), state.GetChannel(s.channel)
+	isRetrySelected := len(channel.HookRetrySelectors) == 0 ||
+		slices.ContainsFunc(channel.HookRetrySelectors, func(selector record.Selector) bool { return selector.Matches(s.self) })
+	return activationInputs{
+		status: status, limits: state.Limits, target: target,
+		isBlockedByCordon: target != nil && state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, target),
+		isRetryRequested:  status.Failure != activation.Failure{} && isRetrySelected && channel.HookRetryPosition.Compare(status.Failure.RecordPosition) > 0,
+	}
+}
+
 func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channelPlan, isCaughtUp bool) {
 	// isRunning is read first: the status is then final unless a task still runs.
-	isRunning, status, target := s.task.isRunning(), s.activator.GetStatus(), channel.target
-	active := current.getStatus(status.ManifestDigest)
-	facts := switchFacts{
-		status: status, limits: current.state.Limits, target: target, isActiveSealed: active.isSealed(),
-		isCaughtUp: isCaughtUp, hasCatchUpTimedOut: wakeup.IsClosed(s.catchUpTimedOut),
+	isRunning, inputs := s.task.isRunning(), s.readInputs(current.state, channel.target)
+	if inputs.isRetryRequested && !inputs.status.HookState.IsUnfinished() {
+		s.task.stop()
+		s.activator.RetryHook() // wakes the reconciler
+		return
 	}
-	var local replicaStatus
+	status, target := inputs.status, channel.target
+	active, lastGood := current.getStatus(status.ReleaseID), current.getStatus(status.LastGoodDigest)
+	inputs.isActiveSealed, inputs.isLastGoodSealed = active.isSealed(), lastGood.isSealed()
+	inputs.isCaughtUp, inputs.hasCatchUpTimedOut = isCaughtUp, wakeup.IsClosed(s.catchUpTimedOut)
+	var candidate *storage.Release
 	if target != nil {
-		local = current.getStatus(target.ManifestDigest)
-		facts.isTargetSealed, facts.isTargetHalted = local.isSealed(), s.isHalted(target)
+		local := current.getStatus(target.GetID())
+		candidate, inputs.isTargetSealed, inputs.isTargetHalted = local.release, local.isSealed(), s.activator.IsHalted(target)
 	}
 	s.announceReleases(channel)
 
-	action, position := facts.selectAction(), status.Position
+	action, position := inputs.selectAction(), status.Position
 	if action == actionActivate {
 		position = target.Position
+	} else if status.IsReverted() {
+		position = status.Failure.ReleasePosition // the task that has reverted continues
 	}
 	if action == actionNone || isRunning && s.taskPosition == position {
 		return
@@ -124,13 +152,15 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channe
 		context.AfterFunc(ctx, s.onChange)
 		switch action {
 		case actionActivate:
-			s.retrySwitch(ctx, local.release, func(switchSymlink activation.SwitchFunc) error {
+			s.retrySwitch(ctx, candidate, func(switchSymlink activation.SwitchFunc) error {
 				return s.activator.Activate(ctx, activation.Candidate{Release: target, IsSelected: func() bool { return s.isSelected(target) }, Switch: switchSymlink})
 			})
 		case actionRestore:
 			s.retrySwitch(ctx, active.release, s.activator.Restore)
+		case actionRevert:
+			s.retrySwitch(ctx, lastGood.release, func(switchSymlink activation.SwitchFunc) error { return s.activator.Revert(ctx, switchSymlink) })
 		default:
-			s.activator.RepeatHook(ctx, s.store.GetReleasePath(status.ManifestDigest))
+			s.activator.RepeatHook(ctx, s.store.GetReleasePath(status.ReleaseID))
 		}
 	})
 }
@@ -146,15 +176,12 @@ func (s *switcher) announceReleases(channel *channelPlan) {
 	}
 }
 
-func (s *switcher) isHalted(release *record.Release) bool {
-	return s.group != nil && s.group.IsHalted(release.Position)
-}
-
 // isSelected reads the ledger, which is ahead of the plan.
 func (s *switcher) isSelected(target *record.Release) bool {
 	state := s.ledger.GetNewest().GetState()
 	selected := state.GetChannel(s.channel).SelectRelease(s.self)
-	return selected != nil && selected.Position == target.Position && !state.Limits.IsReleasePaused(selected)
+	return selected != nil && selected.Position == target.Position && !state.Limits.IsReleasePaused(selected) &&
+		!state.IsBlockedByCordon(s.self.Name, s.channel, s.activator.GetStatus().Name, selected)
 }
 
 // retrySwitch calls attempt until release is active, superseded or closed.

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +14,8 @@ import (
 // newStatus returns the status of a server that has activated release.
 func newStatus(release *record.Release, hookState fleetstatus.HookState) activation.Status {
 	return activation.Status{
-		Name: release.Name, ManifestDigest: release.ManifestDigest, LinkedDigest: release.ManifestDigest, Position: release.Position, HookState: hookState,
+		Name: release.Name, ManifestDigest: release.ManifestDigest, ReleaseID: release.GetID(), LinkedDigest: release.GetID(),
+		Position: release.Position, HookState: hookState,
 	}
 }
 
@@ -27,16 +27,22 @@ func newRollback(name string, sequence uint64) *record.Release {
 
 func TestSelectAction(t *testing.T) {
 	older, active, newer, rollback := newRelease("v1", 1), newRelease("v2", 2), newRelease("v3", 3), newRollback("v1", 4)
-	type change = func(*switchFacts)
-	setTarget := func(release *record.Release) change { return func(f *switchFacts) { f.target = release } }
-	setHook := func(state fleetstatus.HookState) change { return func(f *switchFacts) { f.status.HookState = state } }
-	setLink := func(digest manifest.Digest) change { return func(f *switchFacts) { f.status.LinkedDigest = digest } }
-	pause := func(f *switchFacts) { f.limits.IsPaused = true }
-	halt := func(f *switchFacts) { f.isTargetHalted = true }
-	unseal := func(f *switchFacts) { f.isTargetSealed = false }
-	restart := func(f *switchFacts) { f.isCaughtUp = false }
-	timeOut := func(f *switchFacts) { f.hasCatchUpTimedOut = true }
-	crashHook := func(f *switchFacts) { f.status.HookState, f.status.HasHookCrashed = fleetstatus.HookPending, true }
+	type change = func(*activationInputs)
+	setTarget := func(release *record.Release) change { return func(f *activationInputs) { f.target = release } }
+	setHook := func(state fleetstatus.HookState) change {
+		return func(f *activationInputs) { f.status.HookState = state }
+	}
+	setLink := func(digest manifest.Digest) change {
+		return func(f *activationInputs) { f.status.LinkedDigest = digest }
+	}
+	pause := func(f *activationInputs) { f.limits.IsPaused = true }
+	halt := func(f *activationInputs) { f.isTargetHalted = true }
+	unseal := func(f *activationInputs) { f.isTargetSealed = false }
+	restart := func(f *activationInputs) { f.isCaughtUp = false }
+	timeOut := func(f *activationInputs) { f.hasCatchUpTimedOut = true }
+	crashHook := func(f *activationInputs) { f.status.HookState, f.status.HasHookCrashed = fleetstatus.HookPending, true }
+	cordon := func(f *activationInputs) { f.isBlockedByCordon = true }
+	needRevert := func(f *activationInputs) { f.status.NeedsRevert, f.isLastGoodSealed = true, true }
 	interruptHook, removeLink := setHook(fleetstatus.HookPending), setLink(manifest.Digest{})
 
 	// Each case starts from a server that runs v2, has caught up, and has sealed v3, its target.
@@ -55,6 +61,14 @@ func TestSelectAction(t *testing.T) {
 		"rollback during a pause":                 {[]change{pause, setTarget(rollback)}, actionActivate},
 		"halted server waits in its reload group": {[]change{halt}, actionActivate},
 
+		"cordon":                         {[]change{cordon}, actionNone},
+		"revert":                         {[]change{setTarget(active), needRevert}, actionRevert},
+		"revert while the fix downloads": {[]change{unseal, needRevert}, actionRevert},
+		"revert while the fix is halted": {[]change{halt, needRevert}, actionRevert},
+		"revert of a cordoned server":    {[]change{cordon, needRevert}, actionRevert},
+		"no revert before catching up":   {[]change{setTarget(active), needRevert, restart, timeOut}, actionNone},
+		"complete fix replaces a revert": {[]change{needRevert}, actionActivate},
+
 		"failed hook is not repeated":            {[]change{setTarget(active), setHook(fleetstatus.HookFailed)}, actionNone},
 		"interrupted hook":                       {[]change{setTarget(active), interruptHook}, actionRepeatHook},
 		"interrupted hook during a download":     {[]change{unseal, interruptHook}, actionRepeatHook},
@@ -69,7 +83,7 @@ func TestSelectAction(t *testing.T) {
 		"crashed hook during a download":         {[]change{unseal, crashHook}, actionNone},
 
 		"lost symlink":                          {[]change{setTarget(active), removeLink}, actionRestore},
-		"lost symlink of a damaged release":     {[]change{setTarget(active), removeLink, func(f *switchFacts) { f.isActiveSealed = false }}, actionNone},
+		"lost symlink of a damaged release":     {[]change{setTarget(active), removeLink, func(f *activationInputs) { f.isActiveSealed = false }}, actionNone},
 		"lost symlink before catching up":       {[]change{setTarget(active), removeLink, restart, timeOut, interruptHook}, actionNone},
 		"lost symlink during a download":        {[]change{unseal, removeLink}, actionNone},
 		"lost symlink during a pause":           {[]change{pause, removeLink}, actionRestore},
@@ -78,11 +92,11 @@ func TestSelectAction(t *testing.T) {
 		"symlink newer than a restored history": {[]change{pause, setLink(newer.ManifestDigest)}, actionNone},
 	} {
 		t.Run(name, func(t *testing.T) {
-			facts := switchFacts{status: newStatus(active, fleetstatus.HookSucceeded), target: newer, isTargetSealed: true, isActiveSealed: true, isCaughtUp: true}
+			inputs := activationInputs{status: newStatus(active, fleetstatus.HookSucceeded), target: newer, isTargetSealed: true, isActiveSealed: true, isCaughtUp: true}
 			for _, apply := range test.changes {
-				apply(&facts)
+				apply(&inputs)
 			}
-			require.Equal(t, test.expected, facts.selectAction())
+			require.Equal(t, test.expected, inputs.selectAction())
 		})
 	}
 }
@@ -91,7 +105,6 @@ func TestExplainActivation(t *testing.T) {
 	active, newer := newRelease("v2", 2), newRelease("v3", 3)
 	for name, test := range map[string]struct {
 		hookState fleetstatus.HookState
-		wait      activation.Wait
 		target    *record.Release
 		isPaused  bool
 		expected  string
@@ -100,15 +113,14 @@ func TestExplainActivation(t *testing.T) {
 		"active during a pause":   {target: active, isPaused: true},
 		"rollback during a pause": {target: newRollback("v1", 3), isPaused: true},
 		"paused":                  {target: newer, isPaused: true, expected: reasonPaused},
-		"waiting":                 {target: newer, hookState: fleetstatus.HookFailed, wait: activation.Wait{Reason: "waiting for a"}, expected: "waiting for a"},
 		"failed":                  {target: active, hookState: fleetstatus.HookFailed, expected: `activation hook failed for release "v2": exit status 1`},
 		"running":                 {target: newer, isPaused: true, hookState: fleetstatus.HookRunning, expected: "activation hook is running"},
 		"pending":                 {hookState: fleetstatus.HookPending, expected: "activation hook has not run yet"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			status := newStatus(active, test.hookState)
-			status.HookError = errors.New("exit status 1")
-			require.Equal(t, test.expected, explainActivation(status, test.wait, test.target, record.Limits{IsPaused: test.isPaused}))
+			status.Failure = activation.Failure{ReleaseName: active.Name, Cause: "exit status 1"}
+			require.Equal(t, test.expected, activationInputs{status: status, target: test.target, limits: record.Limits{IsPaused: test.isPaused}}.explainState())
 		})
 	}
 }

@@ -228,8 +228,10 @@ type AttemptList struct {
 	Channel         string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	ReleasePosition *recordpb.Position     `protobuf:"bytes,2,opt,name=release_position,json=releasePosition,proto3" json:"release_position,omitempty"`
 	Attempts        []*Attempt             `protobuf:"bytes,3,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A tracker has seen the release run on every reachable server. It is never unset.
+	HasSucceeded  bool `protobuf:"varint,4,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttemptList) Reset() {
@@ -283,13 +285,22 @@ func (x *AttemptList) GetAttempts() []*Attempt {
 	return nil
 }
 
+func (x *AttemptList) GetHasSucceeded() bool {
+	if x != nil {
+		return x.HasSucceeded
+	}
+	return false
+}
+
 // ReloadMessage is both the request and the response of an exchange.
 type ReloadMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender; empty for a tracker.
-	NodeName      string       `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	Phase         Phase        `protobuf:"varint,2,opt,name=phase,proto3,enum=rackswarm.activation.v2.Phase" json:"phase,omitempty"`
-	AttemptList   *AttemptList `protobuf:"bytes,3,opt,name=attempt_list,json=attemptList,proto3" json:"attempt_list,omitempty"`
+	NodeName    string       `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Phase       Phase        `protobuf:"varint,2,opt,name=phase,proto3,enum=rackswarm.activation.v2.Phase" json:"phase,omitempty"`
+	AttemptList *AttemptList `protobuf:"bytes,3,opt,name=attempt_list,json=attemptList,proto3" json:"attempt_list,omitempty"`
+	// The release is to replace one whose hook has failed on the sender, which therefore reloads first.
+	HasPriority   bool `protobuf:"varint,4,opt,name=has_priority,json=hasPriority,proto3" json:"has_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +354,13 @@ func (x *ReloadMessage) GetAttemptList() *AttemptList {
 		return x.AttemptList
 	}
 	return nil
+}
+
+func (x *ReloadMessage) GetHasPriority() bool {
+	if x != nil {
+		return x.HasPriority
+	}
+	return false
 }
 
 // AttemptFile is the content of attempts.pb.
@@ -409,15 +427,17 @@ const file_internal_service_activation_activationpb_activation_proto_rawDesc = "
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12Q\n" +
 	"\x15halt_cleared_position\x18\x04 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\rR\brevision\x12:\n" +
-	"\aoutcome\x18\x06 \x01(\x0e2 .rackswarm.activation.v2.OutcomeR\aoutcome\"\xaf\x01\n" +
+	"\aoutcome\x18\x06 \x01(\x0e2 .rackswarm.activation.v2.OutcomeR\aoutcome\"\xd4\x01\n" +
 	"\vAttemptList\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12H\n" +
 	"\x10release_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\x12<\n" +
-	"\battempts\x18\x03 \x03(\v2 .rackswarm.activation.v2.AttemptR\battempts\"\xab\x01\n" +
+	"\battempts\x18\x03 \x03(\v2 .rackswarm.activation.v2.AttemptR\battempts\x12#\n" +
+	"\rhas_succeeded\x18\x04 \x01(\bR\fhasSucceeded\"\xce\x01\n" +
 	"\rReloadMessage\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x124\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1e.rackswarm.activation.v2.PhaseR\x05phase\x12G\n" +
-	"\fattempt_list\x18\x03 \x01(\v2$.rackswarm.activation.v2.AttemptListR\vattemptList\"\x7f\n" +
+	"\fattempt_list\x18\x03 \x01(\v2$.rackswarm.activation.v2.AttemptListR\vattemptList\x12!\n" +
+	"\fhas_priority\x18\x04 \x01(\bR\vhasPriority\"\x7f\n" +
 	"\vAttemptFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12I\n" +
 	"\rattempt_lists\x18\x02 \x03(\v2$.rackswarm.activation.v2.AttemptListR\fattemptLists*U\n" +

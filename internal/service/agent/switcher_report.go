@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/service/activation"
+)
+
+// fillReport adds the state of the activation to report, whose Releases are in the order of channel.releases.
+func (s *switcher) fillReport(report *fleetstatus.ChannelReport, current *plan, channel *channelPlan) {
+	inputs := s.readInputs(current.state, channel.target)
+	status := &inputs.status
+	// No report pairs the record of a retry with the failure that it retries.
+	if inputs.isRetryRequested {
+		status.Failure, status.HookState = activation.Failure{}, fleetstatus.HookPending
+	}
+	if !status.IsSymlinkLost() {
+		report.ActiveRelease, report.ActiveDigest, report.ActivePosition, report.HookState = status.Name, status.ManifestDigest, status.Position, status.HookState
+		report.FailedPosition, report.FailureRecordPosition = status.Failure.ReleasePosition, status.Failure.RecordPosition
+	}
+	var wait activation.Wait
+	if s.group != nil {
+		wait, report.HookDuration, report.MaxReloadPercent = s.group.GetWait(), status.HookDuration, s.maxReloadPercent
+	}
+	if err := s.switchError.Load(); err != nil {
+		wait.Reason = (*err).Error()
+	}
+	if index := slices.Index(channel.releases, channel.target); index >= 0 {
+		report.Releases[index].IsHalted = wait.IsHalted
+	}
+	if report.Reason = wait.Reason; wait.Reason == "" {
+		report.Reason = inputs.explainState()
+	}
+}
+
+// explainState returns why the target is not active, or what the hook is doing.
+func (i activationInputs) explainState() string {
+	status := i.status
+	failure := fmt.Sprintf("activation hook failed for release %q: %s", status.Failure.ReleaseName, status.Failure.Cause)
+	switch {
+	case status.IsReverted():
+		return fmt.Sprintf("%s; reverted to release %q (hook %s)", failure, status.Name, status.HookState)
+	case status.HookState == fleetstatus.HookRunning:
+		return "activation hook is running"
+	case status.HookState == fleetstatus.HookFailed:
+		return failure
+	case i.target != nil && (status.IsPending(i.target) || status.HasHookCrashed) && i.limits.IsReleasePaused(i.target):
+		return reasonPaused
+	case status.HookState == fleetstatus.HookPending:
+		return "activation hook has not run yet"
+	default:
+		return ""
+	}
+}
