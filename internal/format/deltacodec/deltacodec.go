@@ -7,9 +7,11 @@
 // mean change. The difference of the bins is entropy-coded with a built-in
 // table, and the bits below the bin are stored as they are.
 //
+// A low-rank term, fitted to the change of a matrix, can first move the base closer.
+//
 // One rANS stream with 32 interleaved states carries everything, so the inner
 // loops run on vector instructions. kernels.go defines them in portable Go, and
-// the AVX2 versions produce the same bytes.
+// the AVX2 and AVX-512 versions produce the same bytes.
 //
 // Decode accepts untrusted input: it takes time linear in the size of the piece,
 // and never writes outside its destination. The encoding has no checksum, because

@@ -43,17 +43,19 @@ func decodeAnyEncoding(dst, encoded, base []byte) error {
 	return codec.Decode(dst, encoded)
 }
 
-func decodePortably(dst, encoded, base []byte) error {
-	return (&decoder{group: group{kernels: &portableKernels}}).decodePiece(dst, encoded, base)
+func decodeWithKernels(kernels *kernelSet, dst, encoded, base []byte) error {
+	return (&decoder{group: group{kernels: kernels}}).decodePiece(dst, encoded, base)
 }
 
 // checkRoundTrip returns the size of piece on the wire. It requires the same
-// results from both kernel sets, and from decoding in place.
+// results from all kernel sets, and from decoding in place.
 func checkRoundTrip(t require.TestingT, piece, base []byte, spans ...Span) int {
 	encoded, isSmaller := encodeWithoutTerm(piece, base, spans)
 	require.Equal(t, isSmaller, len(encoded) > 0)
-	portable, _ := newPieceEncoder(&portableKernels).encodePiece(nil, piece, base, spans)
-	require.True(t, bytes.Equal(portable, encoded), "portable encoding differs")
+	for index, kernels := range supportedKernels[1:] {
+		actual, _ := newPieceEncoder(kernels).encodePiece(nil, piece, base, spans)
+		require.True(t, bytes.Equal(encoded, actual), "encoding of kernel set %d differs", index+1)
+	}
 	return checkDecoding(t, encoded, piece, base)
 }
 
@@ -70,10 +72,10 @@ func checkDecoding(t require.TestingT, encoded, piece, base []byte) int {
 	decoded := slices.Clone(base)
 	require.NoError(t, decodeAnyEncoding(decoded, encoded, decoded))
 	require.True(t, bytes.Equal(piece, decoded), "decoded piece differs")
-	if IsDelta(encoded) {
+	for index := 0; index < len(supportedKernels) && IsDelta(encoded); index++ {
 		clear(decoded)
-		require.NoError(t, decodePortably(decoded, encoded, base))
-		require.True(t, bytes.Equal(piece, decoded), "portably decoded piece differs")
+		require.NoError(t, decodeWithKernels(supportedKernels[index], decoded, encoded, base))
+		require.True(t, bytes.Equal(piece, decoded), "decoding of kernel set %d differs", index)
 	}
 	return len(encoded)
 }
@@ -303,7 +305,7 @@ func TestDecodeRejectsTruncatedAndExtendedInput(t *testing.T) {
 	require.ErrorContains(t, Decode(piece, append(encoded, 0), base), "follow the last block")
 }
 
-// FuzzDecode requires that no input panics, and that both kernel sets agree on the result.
+// FuzzDecode requires that no input panics, and that all kernel sets agree on the result.
 func FuzzDecode(f *testing.F) {
 	const size = 1200
 	var bases [][]byte
@@ -327,9 +329,11 @@ func FuzzDecode(f *testing.F) {
 func checkKernelsAgree(t *testing.T, encoded, base []byte) {
 	t.Helper()
 	size := len(base)
-	expected, actual := make([]byte, size+1), make([]byte, size+1)
-	expectedErr, actualErr := decodePortably(expected[:size], encoded, base), Decode(actual[:size], encoded, base)
-	require.Equal(t, expectedErr == nil, actualErr == nil)
-	require.Zero(t, actual[size])
-	require.Equal(t, expected, actual)
+	for _, kernels := range supportedKernels {
+		expected, actual := make([]byte, size+1), make([]byte, size+1)
+		expectedErr, actualErr := decodeWithKernels(kernels, expected[:size], encoded, base), Decode(actual[:size], encoded, base)
+		require.Equal(t, expectedErr == nil, actualErr == nil)
+		require.Zero(t, actual[size])
+		require.Equal(t, expected, actual)
+	}
 }

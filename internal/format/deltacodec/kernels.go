@@ -27,6 +27,12 @@ var portableKernels = kernelSet{
 	invertBins, pushSymbols, popSymbols, pushRawBits, popRawBits,
 }
 
+var (
+	// supportedKernels is in descending order of speed.
+	supportedKernels = append(listVectorKernels(), &portableKernels)
+	fastestKernels   = supportedKernels[0]
+)
+
 // sumDifferences clamps float32 exponent fields to this range, so that no
 // square is subnormal and no sum is infinite.
 const (

@@ -4,17 +4,22 @@ package deltacodec
 
 import "golang.org/x/sys/cpu"
 
-var fastestKernels = selectKernels()
-
-func selectKernels() *kernelSet {
-	if !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT {
-		return &portableKernels
+func listVectorKernels() (sets []*kernelSet) {
+	// Processors without VBMI2 lower their clock for AVX-512, which would slow the other programs of a server.
+	if cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2 {
+		sets = append(sets, &kernelSet{
+			loadValuesAVX512, storeValuesAVX512, sumDifferencesAVX512, addDifferencesAVX512, predictBinsAVX512, computeCodesAVX512,
+			invertBinsAVX512, pushSymbolsAVX512, popSymbolsAVX512, pushRawBitsAVX512, popRawBitsAVX512,
+		})
 	}
-	fillShuffles()
-	return &kernelSet{
-		loadValuesAVX2, storeValuesAVX2, sumDifferencesAVX2, addDifferencesAVX2, predictBinsAVX2, computeCodesAVX2,
-		invertBinsAVX2, pushSymbolsAVX2, popSymbolsAVX2, pushRawBitsAVX2, popRawBitsAVX2,
+	if cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT {
+		fillShuffles()
+		sets = append(sets, &kernelSet{
+			loadValuesAVX2, storeValuesAVX2, sumDifferencesAVX2, addDifferencesAVX2, predictBinsAVX2, computeCodesAVX2,
+			invertBinsAVX2, pushSymbolsAVX2, popSymbolsAVX2, pushRawBitsAVX2, popRawBitsAVX2,
+		})
 	}
+	return sets
 }
 
 // These VPSHUFB masks are indexed by the lanes of a vector that move a word.
@@ -54,3 +59,15 @@ func pushSymbolsAVX2(current *group, s *stream)
 func popSymbolsAVX2(current *group, s *stream, tables *decodeTables)
 func pushRawBitsAVX2(current *group, s *stream, firstBit uint32)
 func popRawBitsAVX2(current *group, s *stream, firstBit uint32)
+
+func loadValuesAVX512(current *group, dst *vector, elements []byte)
+func storeValuesAVX512(current *group, elements []byte)
+func sumDifferencesAVX512(current *group, exponentOffset int32)
+func addDifferencesAVX512(current *group)
+func predictBinsAVX512(current *group)
+func computeCodesAVX512(current *group, tables *encodeTables)
+func invertBinsAVX512(current *group)
+func pushSymbolsAVX512(current *group, s *stream)
+func popSymbolsAVX512(current *group, s *stream, tables *decodeTables)
+func pushRawBitsAVX512(current *group, s *stream, firstBit uint32)
+func popRawBitsAVX512(current *group, s *stream, firstBit uint32)

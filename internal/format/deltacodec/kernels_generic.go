@@ -2,4 +2,4 @@
 
 package deltacodec
 
-var fastestKernels = &portableKernels
+func listVectorKernels() []*kernelSet { return nil }

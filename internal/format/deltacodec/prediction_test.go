@@ -131,7 +131,7 @@ func TestRoundTripOfArbitraryMatrices(t *testing.T) {
 
 // Arbitrary codes and bases give one result on every architecture and with every kernel.
 func TestPredictionIsFrozen(t *testing.T) {
-	for _, kernels := range []*kernelSet{fastestKernels, &portableKernels} {
+	for _, kernels := range supportedKernels {
 		hash, random := sha256.New(), rand.New(rand.NewPCG(1, 2))
 		for formatIndex := range elementFormats {
 			for _, gainExponent := range []int{-80, -32, -24, 0, 39} {
