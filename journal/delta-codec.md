@@ -60,7 +60,23 @@ Fusing the passes would fill those gaps, but AVX2 has too few registers for it. 
 `VPGATHERDD` and eight scalar loads were equally fast on AMD Zen 5 (1,002 and 1,005 MB/s). The loads stay, because Intel's microcode against gather data sampling
 slows the instruction down; that was not measured here. The arm64 build gives the same bytes under `qemu-aarch64`, at the portable speed: there are no NEON kernels.
 
-## Not shipped: a low-rank predictor
+## AVX-512
+
+A delta against a late checkpoint is 0.08 of its size, so the hosts limit its rollout, and the codec is their largest cost. The same kernels on 16 lanes were expected to double the rates.
+Measured on that delta of a speech model, in MB/s: the median (range) of three alternating runs, with each piece's shortest time on a shared Zen 5 core.
+
+| Kernels | Encode | Decode |
+|---|---|---|
+| AVX2 | 815 (631 to 832) | 1,216 (1,138 to 1,249) |
+| **AVX-512 with `VPGATHERDD`** | 1,007 (973 to 1,012) | 1,414 (1,214 to 1,446) |
+| AVX-512 with 16 scalar loads | 971 (964 to 978) | 1,351 (1,233 to 1,410) |
+
+The arithmetic passes did halve, but the table look-ups did not: they are now 52% of decoding and 26% of encoding. The format has 32 states, so wider vectors shorten no chain of dependent steps.
+A search of tables in registers was estimated at 50 to 60 cycles per step against 90, and not built. A further large gain needs a format with more states, or one that codes runs of unchanged values.
+
+## A first trial of a low-rank predictor
+
+[A later design](low-rank.md) was shipped.
 
 Subtracting a low-rank term from the change, before coding, was tried on the 1,024-wide model (2 layers, 25M parameters). Factors are bf16, from a randomized SVD;
 the predicted weights were then given to the codec as its base. Sizes are measured.

@@ -44,7 +44,7 @@ type Span struct {
 	Offset, Size int
 	// Type is detected from a sample if it is layout.Opaque.
 	Type layout.ElementType
-	// RowLength is the number of elements in a row of the matrix that the span is a part of, or 0 if unknown.
+	// RowLength is the number of elements in a row of the matrix that the span is a part of, or 0 to detect it.
 	RowLength int
 	// FirstColumn is the column of the element at Offset, and less than RowLength.
 	FirstColumn int

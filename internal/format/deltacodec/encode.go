@@ -23,11 +23,6 @@ type Encoder struct {
 // NewEncoder returns the Encoder of a process that has coreCount cores.
 func NewEncoder(coreCount int) *Encoder { return &Encoder{coreCount: coreCount} }
 
-// Encode is Encoder.Encode without low-rank terms.
-func Encode(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
-	return NewEncoder(0).Encode(dst, piece, base, spans)
-}
-
 // pieceEncoder is the reusable memory of one Encode call. It codes a piece from its
 // end to its start, because a rANS stream is a stack.
 type pieceEncoder struct {
@@ -46,6 +41,7 @@ type pieceEncoder struct {
 	nonzeros, baseNonzeros []byte
 
 	budget     budget
+	shape      shapeDetector
 	factorizer lowrank.Factorizer
 	prediction prediction
 	predicted  []byte
@@ -141,12 +137,15 @@ func (e *pieceEncoder) prependPlainBlock(start int) {
 
 // encodeSpan prepends the blocks of span, with a prediction for its whole rows if that is smaller.
 func (e *pieceEncoder) encodeSpan(span Span, base []byte) {
-	end := span.Offset + span.Size
-	if header, start, isFound := e.findMatrix(span); isFound {
+	end, shaped := span.Offset+span.Size, span
+	if span.RowLength == 0 {
+		shaped = e.detectShape(span, base)
+	}
+	if header, start, isFound := findMatrix(shaped); isFound {
 		matrixEnd := start + header.getMatrixSize()
 		if e.fitPrediction(header, e.piece[start:matrixEnd], base[start:matrixEnd]) {
 			e.encodeBlocks(matrixEnd, base[matrixEnd:end], span.Type)
-			e.encodeBlocks(start, e.predicted, span.Type)
+			e.encodeBlocks(start, e.predicted, shaped.Type)
 			e.prependPlainBlock(start)
 			e.prependPrediction()
 			end = start

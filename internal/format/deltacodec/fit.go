@@ -21,7 +21,7 @@ const (
 )
 
 // findMatrix returns the whole rows of span, which start at the returned offset of the piece.
-func (e *pieceEncoder) findMatrix(span Span) (_ predictionHeader, offset int, isFound bool) {
+func findMatrix(span Span) (_ predictionHeader, offset int, isFound bool) {
 	header := predictionHeader{element: differenceHeader{formatIndex: findFormatIndex(span.Type)}, columnCount: span.RowLength}
 	if header.element.formatIndex < 0 || span.RowLength < minMatrixLength || span.RowLength > span.Size {
 		return header, 0, false

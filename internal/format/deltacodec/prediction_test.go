@@ -69,6 +69,14 @@ func TestTermStartsAtFirstWholeRow(t *testing.T) {
 	require.InDelta(t, expected, measureTermRatio(t, unlimitedBudget, piece[400:], base[400:], span), 0.02)
 }
 
+func TestTermDetectsTypeAndShape(t *testing.T) {
+	for _, columnCount := range []int{384, 1280, 4096} {
+		piece, base := generateLowRankPair(layout.BF16, 1<<18/columnCount, columnCount, 8)
+		expected := measureTermRatio(t, unlimitedBudget, piece, base, Span{Size: len(piece), Type: layout.BF16, RowLength: columnCount})
+		require.InDelta(t, expected, measureTermRatio(t, unlimitedBudget, piece[333:], base[333:], Span{Size: len(piece) - 333}), 0.05, columnCount)
+	}
+}
+
 func TestIndependentChangeGetsNoTerm(t *testing.T) {
 	for _, change := range []float64{0, 0.001, 0.02} {
 		piece, base := generatePair(layout.BF16, 1<<16, change)
