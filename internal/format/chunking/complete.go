@@ -62,6 +62,7 @@ func findDefect(filePath string, prefix []byte) string {
 		return "is a web page, not a model file"
 	case isModel && len(prefix) < prefixSize && errorResponse.Match(prefix):
 		return fmt.Sprintf("is the response %.60q, not a model file", prefix)
+	case strings.EqualFold(path.Ext(filePath), ".h5"): // HDF5 may start with a user block of any size and content.
 	case hasHeader && len(bytes.TrimLeft(prefix, "\x00")) == 0:
 		return "has zeros in place of its header, as a preallocated download has"
 	case hasHeader && len(prefix) < minModelSize && bytes.Contains(prefix, []byte{0}):
@@ -91,7 +92,9 @@ func checkComplete(tables []layout.Table, inspections []inspection) error {
 	isIndexed := listIndexedShards(inspections)
 	isReported := map[string]bool{}
 	for index, table := range tables {
-		if defect := inspections[index].defect; defect != "" {
+		// An OpenVINO graph without constants has an empty file of weights.
+		isEmptyWeights := table.Size == 0 && isPresent[strings.TrimSuffix(table.Path, ".bin")+".xml"]
+		if defect := inspections[index].defect; defect != "" && !isEmptyWeights {
 			defects = append(defects, fmt.Sprintf("%q %s", table.Path, defect))
 		} else if table.IsTruncated {
 			defects = append(defects, fmt.Sprintf("%q is a truncated %s file of %d bytes", table.Path, table.Format, table.Size))

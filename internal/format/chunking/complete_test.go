@@ -89,6 +89,8 @@ func TestCutAcceptsCompleteSource(t *testing.T) {
 		"the root of a Hugging Face cache":     {".no_exist/4d7a/pytorch_model.bin": "", "blobs/4d7a": "x"},
 		"AppleDouble metadata of an index":     {"m/._model.safetensors.index.json": "\x00\x05\x16\x07\x00\x02\x00\x00Mac OS X"},
 		"path files of a Python environment":   {"lib/site-packages/easy-install.pth": "", "lib/dist-packages/a.pth": "import error_hook\n"},
+		"an OpenVINO graph without constants":  {"model.xml": "<?xml version=\"1.0\"?>", "model.bin": ""},
+		"HDF5 with an empty user block":        {"model.h5": strings.Repeat("\x00", prefixSize) + "\x89HDF"},
 		"raw arrays":                           {"empty.bin": "", "weights.bin": "\x00\x00\x00\x00"},
 		"every GGUF shard":                     {"m-00001-of-00002.gguf": smallGGUF, "m-00002-of-00002.gguf": smallGGUF},
 	} {
