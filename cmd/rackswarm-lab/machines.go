@@ -49,7 +49,7 @@ type machinesRunCommand struct {
 	timelineFlags
 
 	Index       int      `help:"This machine's index in --hosts." required:""`
-	Hosts       []string `help:"The names or IPv4 addresses of all machines, in the order of the plan." required:""`
+	Hosts       []string `help:"The names or IPv4 addresses of all machines, in the order of the plan. One machine may run several indexes." required:""`
 	StartAt     int64    `help:"Unix time of the first step. A machine that is not ready by then reports a violation." required:""`
 	Binary      string   `help:"The rackswarm binary." required:"" type:"existingfile"`
 	Credentials string   `help:"The directory that rackswarm init wrote, equal on all machines." required:"" type:"existingdir"`

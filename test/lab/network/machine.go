@@ -7,12 +7,15 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
 const (
 	vxlanPort           = 4789
 	ethernetHeaderBytes = 14
+	// maxSegmentCount exceeds the number of sites, racks and site links of any network.
+	maxSegmentCount = 1 << 12
 )
 
 // Machine is one router or host of an Overlay. Its devices are in an anonymous
@@ -74,12 +77,24 @@ func (m *Machine) listRackRoutes() []route {
 	return routes
 }
 
+// getNetworkID returns the VXLAN network identifier on which e receives. Machines
+// with the same address share a kernel, so their identifiers must differ.
+func (e *endpoint) getNetworkID(addresses []netip.Addr) int {
+	id := e.segment.id
+	for _, earlier := range addresses[:e.machine.index] {
+		if earlier == addresses[e.machine.index] {
+			id += maxSegmentCount
+		}
+	}
+	return id
+}
+
 // createTunnel creates the device from outside the namespace, which leaves its UDP socket on the machine's own network.
 func (m *Machine) createTunnel(local *endpoint, addresses []netip.Addr) (err error) {
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.MTU = fmt.Sprintf("vxlan%d", local.segment.id), m.mtu
 	attributes.Namespace = netlink.NsFd(m.namespace.descriptor)
-	tunnel := &netlink.Vxlan{LinkAttrs: attributes, VxlanId: local.segment.id, Port: vxlanPort, UDPCSum: true}
+	tunnel := &netlink.Vxlan{LinkAttrs: attributes, VxlanId: local.getNetworkID(addresses), Port: vxlanPort, UDPCSum: true}
 	if err := netlink.LinkAdd(tunnel); err != nil {
 		return fmt.Errorf("create device %s on UDP port %d: %w", attributes.Name, vxlanPort, err)
 	}
@@ -87,17 +102,38 @@ func (m *Machine) createTunnel(local *endpoint, addresses []netip.Addr) (err err
 		return err
 	}
 	err = local.device.assignAddress(local.prefix, m.config.CongestionControl)
+	if own := addresses[m.index]; slices.Contains(addresses[slices.Index(addresses, own)+1:], own) {
+		err = errors.Join(err, local.device.disableLocalBypass())
+	}
 	for _, remote := range local.segment.endpoints {
 		if remote == local || err != nil {
 			continue
 		}
 		forwardingEntry := &netlink.Neigh{
 			LinkIndex: local.device.link.Attrs().Index, Family: unix.AF_BRIDGE, Flags: netlink.NTF_SELF, State: netlink.NUD_PERMANENT,
-			HardwareAddr: deriveMAC(remote.prefix.Addr()), IP: addresses[remote.machine.index].AsSlice(),
+			HardwareAddr: deriveMAC(remote.prefix.Addr()), IP: addresses[remote.machine.index].AsSlice(), VNI: remote.getNetworkID(addresses),
 		}
 		err = errors.Join(local.device.addNeighbor(remote.prefix.Addr()), m.namespace.netlink.NeighSet(forwardingEntry))
 	}
 	return err
+}
+
+// disableLocalBypass makes a VXLAN device encapsulate the packets for its own machine too.
+// The kernel's shortcut for them does not work between namespaces.
+func (d *device) disableLocalBypass() error {
+	request, message := nl.NewNetlinkRequest(unix.RTM_NEWLINK, unix.NLM_F_ACK), nl.NewIfInfomsg(unix.AF_UNSPEC)
+	message.Index = int32(d.link.Attrs().Index)
+	linkInfo := nl.NewRtAttr(unix.IFLA_LINKINFO, nil)
+	linkInfo.AddRtAttr(unix.IFLA_INFO_KIND, nl.NonZeroTerminated(d.link.Type()))
+	linkInfo.AddRtAttr(unix.IFLA_INFO_DATA, nil).AddRtAttr(unix.IFLA_VXLAN_LOCALBYPASS, nl.Uint8Attr(0))
+	request.AddData(message)
+	request.AddData(linkInfo)
+	return d.namespace.Run(func() error {
+		if _, err := request.Execute(unix.NETLINK_ROUTE, 0); err != nil {
+			return fmt.Errorf("run several indexes on one machine, which needs Linux 6.5: %w", err)
+		}
+		return nil
+	})
 }
 
 // shapeEndpoint limits what local sends to share of its link's rate. It ignores an endpoint without a link.

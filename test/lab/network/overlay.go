@@ -28,7 +28,7 @@ type Overlay struct {
 
 // segment is a layer 2 network.
 type segment struct {
-	id        int // the VXLAN network identifier
+	id        int // from 1
 	endpoints []*endpoint
 }
 

@@ -91,6 +91,8 @@ type Release struct {
 	IsCold bool `toml:"cold" json:"cold,omitempty"`
 	// IsDelta runs the steps on fine-tunes of a release that every node already holds.
 	IsDelta bool `toml:"delta" json:"delta,omitempty"`
+	// HasStagedBase, with IsDelta, makes that release a staged checkpoint of the active one.
+	HasStagedBase bool `toml:"staged_base" json:"staged_base,omitempty"`
 }
 
 // Channel describes a channel beside the default one. It has one release, of the same name.
