@@ -68,12 +68,10 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		return
 	}
 	fetch.sizeBytes = fetch.content.GetPieceSize(action.Piece)
-	fetch.request.encoding, fetch.base = e.selectEncoding(fetch.content, action.Piece)
 	if action.IsCrossRack {
 		fetch.request.kind = kindRequestCrossRack
-	} else if fetch.base != nil && now.Before(fetch.base.congestion.inRackPlainUntil) {
-		fetch.request.encoding, fetch.base = encodingPlain, nil
 	}
+	e.selectRequestEncodings(now, fetch)
 
 	d := e.selectStripe(action.Peer)
 	if len(d.sent) == 0 {

@@ -53,6 +53,7 @@ type stateMachine interface {
 	NextDeadline() time.Time
 	HasPiece(id swarm.ContentID, piece int) bool
 	IsScheduler() bool
+	ListYieldingLinks() []swarm.YieldingLink
 	ExplainStall(now time.Time, id swarm.ContentID) string
 }
 
@@ -179,6 +180,13 @@ func (e *Exchange) ExplainStall(id swarm.ContentID) string {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.node.ExplainStall(time.Now(), id)
+}
+
+// ListYieldingLinks returns the links on which transfers yield to other traffic, if this node is a scheduler.
+func (e *Exchange) ListYieldingLinks() []swarm.YieldingLink {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.node.ListYieldingLinks()
 }
 
 // dispatchEvent applies event to the node and performs the resulting actions.

@@ -76,7 +76,7 @@ func (n *scriptedNode) HandleEvent(_ time.Time, event swarm.Event) []swarm.Actio
 	case swarm.PiecesLost:
 		n.setHeld(event.Content, false, event.Pieces...)
 	case swarm.BaseChanged:
-		n.hasBase.Store(event.HasBase)
+		n.hasBase.Store(event.BaseRank > 0)
 	case swarm.FetchFinished:
 		if event.Outcome == swarm.OutcomeStored {
 			n.setHeld(event.Content, true, event.Piece)
@@ -106,6 +106,7 @@ func (n *scriptedNode) HasPiece(id swarm.ContentID, index int) bool {
 }
 
 func (n *scriptedNode) NextDeadline() time.Time                      { return n.deadline }
+func (*scriptedNode) ListYieldingLinks() []swarm.YieldingLink        { return nil }
 func (*scriptedNode) IsScheduler() bool                              { return false }
 func (*scriptedNode) ExplainStall(time.Time, swarm.ContentID) string { return "" }
 
