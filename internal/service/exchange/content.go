@@ -72,7 +72,7 @@ func (e *Exchange) addContent(id swarm.ContentID, content Content, held *bitset.
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.contents[id] = shared
-	added.HasBase = e.deltaBases[id].isUsable()
+	e.describeBases(&added)
 	e.dispatchEvent(added)
 }
 

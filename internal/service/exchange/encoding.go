@@ -48,7 +48,7 @@ func (e *Exchange) getPlainEncoding() encoding {
 }
 
 // selectRequestEncodings makes fetch, whose request has its kind, accept a delta against the closest
-// base that this node has for the piece. The caller holds e.mutex.
+// base that this node has for the piece, and against the farthest for a sender that lacks that one. The caller holds e.mutex.
 func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
 	fetch.request.encoding = e.getPlainEncoding()
 	for base := range e.deltaBases[fetch.Content].iterateUsable(fetch.Piece) {
@@ -57,6 +57,8 @@ func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
 			return
 		case fetch.base == nil:
 			fetch.request.encoding, fetch.base = base.encoding, base
+		default:
+			fetch.request.payloadBytes = int(base.encoding) // See getFallbackEncoding.
 		}
 	}
 }

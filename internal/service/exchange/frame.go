@@ -77,7 +77,7 @@ func readHeader(reader *bufio.Reader) (header, error) {
 
 // validateRequest checks a header that a downloader sent.
 func (h header) validateRequest() error {
-	if h.kind < kindRequestInRack || h.kind > kindCancel || h.payloadBytes != 0 {
+	if h.kind < kindRequestInRack || h.kind > kindCancel || h.payloadBytes != 0 && h.encoding < firstDeltaEncoding {
 		return fmt.Errorf("frame of kind %d with %d payload bytes is not a request", h.kind, h.payloadBytes)
 	}
 	return nil
@@ -89,7 +89,7 @@ func (h header) validateResponse(request header, pieceBytes int) error {
 		return fmt.Errorf("response is for piece %d of content %d, expected piece %d of content %d",
 			h.key.index, h.key.content, request.key.index, request.key.content)
 	}
-	if h.encoding != request.encoding && h.encoding > min(request.encoding, encodingPlain) {
+	if !request.acceptsEncoding(h.encoding) {
 		return fmt.Errorf("response has encoding %d, expected at most %d", h.encoding, request.encoding)
 	}
 	isValid := false
