@@ -18,18 +18,6 @@ type Release struct {
 	WriteTime time.Time
 }
 
-// Allocation is space that a set of releases shares.
-type Allocation struct {
-	// Owners are indexes into State.Releases.
-	Owners []int
-	// Stored becomes free once every owner is deleted.
-	Stored Space
-	// Reserved has yet to be allocated. A request of lower priority than an owner cannot use it.
-	Reserved Space
-	// Unknown is the most that pieces whose hashes are unknown can add to Reserved.
-	Unknown Space
-}
-
 // State describes a store and its file system.
 type State struct {
 	Releases    []Release
@@ -94,11 +82,11 @@ func (s State) SumReservations(requester int) (reserved, unknown Space) {
 
 // ComputeReclaimable returns the space that deletions could free for a new release of the given class.
 func (s State) ComputeReclaimable(class Class) Space {
-	return s.ComputeFreed(s.listCandidates(Priority{Class: class, Rank: -1}))
+	return s.computeFreed(s.listCandidates(Priority{Class: class, Rank: -1}))
 }
 
-// ComputeFreed returns the space that only the releases with the given indexes occupy.
-func (s State) ComputeFreed(deleted []int) (freed Space) {
+// computeFreed returns the space that only the releases with the given indexes occupy.
+func (s State) computeFreed(deleted []int) (freed Space) {
 	isDeleted := make([]bool, len(s.Releases))
 	for _, index := range deleted {
 		isDeleted[index] = true
@@ -111,8 +99,19 @@ func (s State) ComputeFreed(deleted []int) (freed Space) {
 	return freed
 }
 
+// RemoveOwner records the deletion of a release, and returns the space that it frees.
+func (s State) RemoveOwner(index int) (freed Space) {
+	for position := range s.Allocations {
+		allocation := &s.Allocations[position]
+		if allocation.Owners = slices.DeleteFunc(allocation.Owners, func(owner int) bool { return owner == index }); len(allocation.Owners) == 0 {
+			freed, allocation.Stored = freed.Add(allocation.Stored), Space{}
+		}
+	}
+	return freed
+}
+
 func (s State) computeAvailable(deleted []int) Space {
-	return s.Free.Add(s.ComputeFreed(deleted)).Subtract(s.Reserve)
+	return s.Free.Add(s.computeFreed(deleted)).Subtract(s.Reserve)
 }
 
 // listCandidates returns the releases that a request may delete, the least valuable first.

@@ -168,7 +168,7 @@ func TestPolicyAssignsHighestEntry(t *testing.T) {
 		{ID: id, ManifestDigest: digest, Class: ClassPinned, IsProvisional: true},
 		{ID: id, ManifestDigest: digest, Class: ClassRollback},
 	}}
-	require.Equal(t, Priority{ClassPinned, 1, true}, policy.GetPriority(id))
+	require.Equal(t, Priority{ClassPinned, 0, true}, policy.GetPriority(id))
 	require.Equal(t, ClassPinned, policy.GetManifestPriority(digest).Class)
 	require.Equal(t, ClassCache, policy.GetPriority(digest).Class)
 	policy.Entries = append(policy.Entries, Entry{ID: id, Class: ClassPinned})

@@ -91,7 +91,9 @@ func (p *Policy) findPriority(isMatch func(Entry) bool) Priority {
 			best.IsProvisional = false
 		}
 	}
-	best.Class = cmp.Or(best.Class, ClassCache)
+	if best.Class = cmp.Or(best.Class, ClassCache); best.Class == ClassPinned {
+		best.Rank = 0 // Pinned releases respect each other's reservations.
+	}
 	return best
 }
 

@@ -20,7 +20,7 @@ func (s *Store) Activate(channel string, r *Release) (string, error) {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
 	if err := s.activateRelease(channel, r); err != nil {
-		return "", fmt.Errorf("activate release %s: %w", r.digest, err)
+		return "", fmt.Errorf("activate release %s: %w", r.id, err)
 	}
 	return r.directory, nil
 }
@@ -31,11 +31,11 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 		return ErrClosed
 	}
 	defer r.calls.Done()
-	if r.draft != nil || !r.IsSealed() {
+	if r.committed.Load() == nil || !r.IsSealed() {
 		return ErrNotSealed
 	}
 	s.mutex.Lock()
-	isSwitch, isInService := s.activated[channel] != r.digest, s.isActivatedLocked(r.digest)
+	isSwitch, isInService := s.activated[channel] != r.id, s.isActivatedLocked(r.id)
 	s.mutex.Unlock()
 	if isSwitch {
 		r.acceptsOldSeals.Store(false)
@@ -49,22 +49,22 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 	if !r.checkSeals(0, len(r.files)) {
 		return ErrNotSealed
 	}
-	if err := s.replaceSymlink(channel, r.digest); err != nil {
+	if err := s.replaceSymlink(channel, r.id); err != nil {
 		return newDiskError(err)
 	}
 	s.mutex.Lock()
-	s.activated[channel] = r.digest
+	s.activated[channel] = r.id
 	s.changeCount++
 	s.mutex.Unlock()
 	if err := s.syncSymlinks(); err != nil {
 		return newDiskError(err)
 	}
-	s.createSpareSymlinks(r.digest)
+	s.createSpareSymlinks(r.id)
 	return nil
 }
 
 // replaceSymlink points the symlink of channel at a release by one atomic rename, without syncing.
-func (s *Store) replaceSymlink(channel string, digest manifest.Digest) error {
+func (s *Store) replaceSymlink(channel string, id manifest.Digest) error {
 	path := getSymlinkPath(s.directory, channel)
 	if err := s.prepareSymlinkPath(channel); err != nil {
 		return err
@@ -73,19 +73,19 @@ func (s *Store) replaceSymlink(channel string, digest manifest.Digest) error {
 		return err
 	}
 	nextPath, isNested := path+".next", channel != record.DefaultChannel
-	target := getSymlinkTarget(digest, isNested)
+	target := getSymlinkTarget(id, isNested)
 	// In a directory that is linked to another disk, ".." does not lead to the data directory.
 	parent, err := filepath.EvalSymlinks(filepath.Dir(path))
 	if parent != filepath.Dir(path) {
-		target = s.GetReleasePath(digest)
+		target = s.GetReleasePath(id)
 	}
 	if err == nil {
-		err = s.disk.vacate(nextPath)
+		err = s.disk.removeOrRenamePath(nextPath)
 	}
 	if err == nil {
 		err = s.disk.symlink(target, nextPath)
 	}
-	if sparePath := s.getSpareSymlinkPath(digest, isNested); durable.IsOutOfSpace(err) && !filepath.IsAbs(target) {
+	if sparePath := s.getSpareSymlinkPath(id, isNested); durable.IsOutOfSpace(err) && !filepath.IsAbs(target) {
 		// A hard link keeps the spare for the next switch, but on tmpfs it counts as an inode.
 		if s.disk.link(sparePath, nextPath) == nil {
 			err = nil
@@ -116,31 +116,31 @@ func (s *Store) listActivated() map[string]manifest.Digest {
 }
 
 // getSymlinkTarget returns the target of the default channel's symlink or, if isNested, of any other.
-func getSymlinkTarget(digest manifest.Digest, isNested bool) string {
+func getSymlinkTarget(id manifest.Digest, isNested bool) string {
 	if isNested {
-		return filepath.Join("..", "..", releasesName, digest.String())
+		return filepath.Join("..", "..", releasesName, id.String())
 	}
-	return filepath.Join(releasesName, digest.String())
+	return filepath.Join(releasesName, id.String())
 }
 
 // getSpareSymlinkPath returns a symlink that can be linked or renamed into place when no inode is free.
-func (d directories) getSpareSymlinkPath(digest manifest.Digest, isNested bool) string {
+func (d directories) getSpareSymlinkPath(id manifest.Digest, isNested bool) string {
 	if isNested {
-		return d.getIndexPath(digest) + ".channel"
+		return d.getIndexPath(id) + ".channel"
 	}
-	return d.getIndexPath(digest) + ".current"
+	return d.getIndexPath(id) + ".current"
 }
 
-func (d directories) listSpareSymlinks(digest manifest.Digest) []string {
-	return []string{d.getSpareSymlinkPath(digest, false), d.getSpareSymlinkPath(digest, true)}
+func (d directories) listSpareSymlinks(id manifest.Digest) []string {
+	return []string{d.getSpareSymlinkPath(id, false), d.getSpareSymlinkPath(id, true)}
 }
 
 // createSpareSymlinks ignores errors, since a spare matters only on a full disk.
-func (s *Store) createSpareSymlinks(digest manifest.Digest) {
+func (s *Store) createSpareSymlinks(id manifest.Digest) {
 	for _, isNested := range []bool{false, true} {
-		path := s.getSpareSymlinkPath(digest, isNested)
+		path := s.getSpareSymlinkPath(id, isNested)
 		if _, err := statFile(path); err != nil {
-			_ = s.disk.symlink(getSymlinkTarget(digest, isNested), path)
+			_ = s.disk.symlink(getSymlinkTarget(id, isNested), path)
 		}
 	}
 }
@@ -148,7 +148,7 @@ func (s *Store) createSpareSymlinks(digest manifest.Digest) {
 // prepareActivation creates what an activation would have to allocate. The activation itself
 // reports a failure.
 func (r *Release) prepareActivation() {
-	r.store.createSpareSymlinks(r.digest)
+	r.store.createSpareSymlinks(r.id)
 	for _, path := range r.manifest.EmptyDirectories {
 		path = filepath.Join(r.directory, path)
 		if _, err := statFile(path); errors.Is(err, fs.ErrNotExist) && r.store.disk.makeDirectories(path, publicDirectoryMode) == nil {

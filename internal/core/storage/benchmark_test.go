@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -210,7 +211,7 @@ func BenchmarkInstalledRelease(b *testing.B) {
 					require.NoError(b, otherFix.install(b, store).Close())
 				}
 				evictRelease(b, g.install(b, store))
-				store.SetRetention(Retention{})
+				store.SetPolicy(newPolicy(retention.ClassPinned))
 				b.StartTimer()
 				reportCosts(b, func() { step.run(b, store) })
 			}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"rackswarm/internal/format/manifest"
@@ -31,16 +32,28 @@ func resolveDirectories(directory string) (d directories, err error) {
 }
 
 // GetReleasePath returns the absolute path of the directory that holds a release's files.
-func (d directories) GetReleasePath(digest manifest.Digest) string {
-	return filepath.Join(d.releasesDirectory, digest.String())
+func (d directories) GetReleasePath(id manifest.Digest) string {
+	return filepath.Join(d.releasesDirectory, id.String())
 }
 
-func (d directories) getManifestPath(digest manifest.Digest) string {
-	return filepath.Join(d.manifestsDirectory, digest.String())
+func (d directories) getManifestPath(id manifest.Digest) string {
+	return filepath.Join(d.manifestsDirectory, id.String())
 }
 
-func (d directories) getIndexPath(digest manifest.Digest) string {
-	return filepath.Join(d.indexesDirectory, digest.String())
+func (d directories) getIndexPath(id manifest.Digest) string {
+	return filepath.Join(d.indexesDirectory, id.String())
+}
+
+// getBindingPath returns the file that holds the manifest of a streamed release, after its digest.
+func (d directories) getBindingPath(id manifest.Digest) string {
+	return d.getManifestPath(id) + ".manifest"
+}
+
+func (d directories) getDocumentPath(l *layout) string {
+	if l.wasStreamed() {
+		return d.getBindingPath(l.id)
+	}
+	return d.getManifestPath(l.id)
 }
 
 // saveManifest durably stores the encoded manifest or draft of l.
@@ -51,7 +64,10 @@ func (s *Store) saveManifest(l *layout) error {
 	} else {
 		encoded = l.manifest.Marshal()
 	}
-	path := s.getManifestPath(l.digest)
+	if l.wasStreamed() {
+		encoded = slices.Concat(l.manifestDigest[:], encoded)
+	}
+	path := s.getDocumentPath(l)
 	if !isOnDisk(path, encoded) {
 		if err := s.disk.overwriteFile(path, encoded); err != nil {
 			return fmt.Errorf("save manifest: %w", newDiskError(err))
@@ -75,28 +91,34 @@ func isOnDisk(path string, expected []byte) bool {
 	return h.opened.size == int64(len(expected)) && h.readFromDisk(actual, 0) == nil && bytes.Equal(actual, expected)
 }
 
-// LoadManifest returns the encoded manifest or draft with the given digest. The error
-// matches fs.ErrNotExist if it is absent or damaged.
-func (d directories) LoadManifest(digest manifest.Digest) ([]byte, error) {
-	encoded, err := os.ReadFile(d.getManifestPath(digest))
+// LoadManifest returns the encoded manifest of the release with the given ID or, until it has
+// one, its draft. The error matches fs.ErrNotExist if both are absent or damaged.
+func (d directories) LoadManifest(id manifest.Digest) ([]byte, error) {
+	encoded, err := os.ReadFile(d.getBindingPath(id))
+	if len(encoded) >= hashSize && manifest.ComputeDigest(encoded[hashSize:]) == manifest.Digest(encoded) {
+		return encoded[hashSize:], nil
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		encoded, err = os.ReadFile(d.getManifestPath(id))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load manifest: %w", err)
 	}
-	if manifest.ComputeDigest(encoded) != digest {
-		return nil, fmt.Errorf("load manifest %s: stored bytes do not match the digest, so an intact %w", digest, fs.ErrNotExist)
+	if manifest.ComputeDigest(encoded) != id {
+		return nil, fmt.Errorf("load manifest %s: stored bytes do not match the digest, so an intact %w", id, fs.ErrNotExist)
 	}
 	return encoded, nil
 }
 
 // loadLayout builds the layout of a release from its stored manifest or draft.
-func (d directories) loadLayout(digest manifest.Digest) (*layout, error) {
-	encoded, err := d.LoadManifest(digest)
+func (d directories) loadLayout(id manifest.Digest) (*layout, error) {
+	encoded, err := d.LoadManifest(id)
 	if err != nil {
 		return nil, err
 	}
 	m, err := manifest.Parse(encoded)
 	if err == nil {
-		return newLayout(d.GetReleasePath(digest), digest, m), nil
+		return newLayout(d.GetReleasePath(id), id, manifest.ComputeDigest(encoded), m), nil
 	}
 	if draft, draftErr := manifest.ParseDraft(encoded); draftErr == nil {
 		return d.loadDraftLayout(draft), nil
@@ -104,7 +126,7 @@ func (d directories) loadLayout(digest manifest.Digest) (*layout, error) {
 	return nil, err
 }
 
-// ListReleases returns the digest of every release on disk, complete or not.
+// ListReleases returns the ID of every release on disk, complete or not.
 func (d directories) ListReleases() ([]manifest.Digest, error) {
 	return listDigests(d.releasesDirectory)
 }

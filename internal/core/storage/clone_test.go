@@ -25,7 +25,7 @@ func TestChangedFileSharesBlocksAndVerification(t *testing.T) {
 			directory := mountImage(t, createImage(t, fileSystemName))
 			store := openStore(t, directory, Options{})
 			first := installRelease(t, store, cutUnaligned(content{"model.bin": weights}))
-			store.disk.syncFileSystem(directory)
+			store.volume.Sync()
 			availableBytes, fix := getAvailableBytes(t, directory), cutUnaligned(content{"model.bin": changed})
 
 			var second *download
@@ -35,7 +35,7 @@ func TestChangedFileSharesBlocksAndVerification(t *testing.T) {
 			})
 			require.Less(t, readBytes, changedBytes/4)
 			require.Less(t, writtenBytes, changedBytes*5/4)
-			store.disk.syncFileSystem(directory)
+			store.volume.Sync()
 			require.Less(t, availableBytes-getAvailableBytes(t, directory), int64(len(weights)/4))
 			second.activate()
 			require.True(t, first.checkSeals(0, 1))

@@ -10,84 +10,144 @@ import (
 	"slices"
 	"strings"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 )
 
-// Deletion describes a release that the store has deleted.
-type Deletion struct {
-	Digest     manifest.Digest
-	FreedBytes int64 // excludes files that another release links or has taken over
-	IsForSpace bool  // false for a deletion by Collect
-}
-
-// Collect deletes the releases that are garbage under the Retention, except those that an open
+// Collect deletes the releases that have expired under the policy, except those that an open
 // release still copies from or may take over.
 func (s *Store) Collect(ctx context.Context) error {
 	if err := s.deletionSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.deletionSlot.Release(1)
-	defer s.refreshSpaceReport()
-	defer s.seals.writeLog()
-	var digests []manifest.Digest
-	errs := []error{s.emptyTrash(ctx)}
-	for _, directory := range []string{s.releasesDirectory, s.manifestsDirectory, s.indexesDirectory} {
-		listed, err := listDigests(directory)
-		digests, errs = append(digests, listed...), append(errs, err)
-	}
-	slices.SortFunc(digests, compareDigests)
-	for _, digest := range s.selectByClass(slices.Compact(digests), classGarbage) {
-		_, err := s.deleteRelease(ctx, digest, classGarbage, nil)
-		errs = append(errs, err)
-	}
-	if err := errors.Join(errs...); err != nil {
+	defer s.refreshSpaceReport(ctx)
+	if err := errors.Join(s.emptyTrash(ctx), s.deleteExpiredReleases(ctx)); err != nil {
 		return fmt.Errorf("collect releases: %w", newDiskError(err))
 	}
 	return nil
 }
 
-// deleteRelease reports false if claimRelease refuses. claimant is the release that needs the
-// space, or nil. The caller holds deletionSlot.
-func (s *Store) deleteRelease(ctx context.Context, digest manifest.Digest, maxClass retentionClass, claimant *Release) (isDeleted bool, err error) {
-	if _, isGranted := s.claimRelease(digest, maxClass, claimant); !isGranted {
-		return false, nil
+func (s *Store) deleteExpiredReleases(ctx context.Context) error {
+	usage, err := s.listUsage()
+	if err != nil || len(usage.planCollection()) == 0 {
+		return err
 	}
-	path, trashPath := s.GetReleasePath(digest), getTrashPath(s.GetReleasePath(digest))
-	_, statErr := statFile(path)
-	if err := errors.Join(ctx.Err(), s.removeIndex(digest)); err != nil {
-		s.endClaim(digest)
-		return false, err
+	if usage, err = s.measureUsage(ctx); err != nil {
+		return err
+	}
+	for _, index := range usage.planCollection() {
+		err = errors.Join(err, usage.deleteItem(ctx, index, retention.ReasonExpired))
+	}
+	return err
+}
+
+func (u *diskUsage) planCollection() []int {
+	for _, r := range u.store.listRegisteredReleases() {
+		r.mutex.Lock()
+		for index, item := range u.items {
+			u.Releases[index].IsSource = u.Releases[index].IsSource || slices.Contains(r.cachedSourceIDs, item.id)
+		}
+		r.mutex.Unlock()
+	}
+	u.store.mutex.Lock()
+	defer u.store.mutex.Unlock()
+	return retention.PlanCollection(u.Releases, u.store.policy.GetCacheDeadline())
+}
+
+// deleteItem executes a decision of the planner, unless the release has gained in priority
+// since. It returns once the space is free. The caller holds deletionSlot.
+func (u *diskUsage) deleteItem(ctx context.Context, index int, reason retention.Reason) (err error) {
+	s, item, class := u.store, u.items[index], u.Releases[index].Class
+	_, statErr := statFile(s.GetReleasePath(item.id))
+	remove := func() error { return s.deleteClaimedRelease(ctx, item.id) }
+	if open := s.getOpenRelease(item.id); open != nil && u.Releases[index].IsOpen && s.getPriority(item.id).Class == class {
+		remove = func() error { return open.discardFiles(ctx) }
+	} else if _, isGranted := s.claimRelease(item.id, class); !isGranted {
+		return nil
+	} else if item.isUnusedPart {
+		defer s.endClaim(item.id)
+		s.markIncomplete(item.id)
+		remove = func() error { return s.removeFiles(ctx, s.GetReleasePath(item.id), u.sourcePaths) }
+	}
+	defer s.seals.writeLog()
+	deletion := retention.Deletion{ID: item.id, Reason: reason, FreedBytes: u.RemoveOwner(index).Bytes}
+	s.volume.ReclaimSpace(ctx, func() int64 {
+		err = remove()
+		return deletion.FreedBytes
+	})
+	if statErr != nil || item.isUnusedPart {
+		return err
+	}
+	for _, r := range s.listRegisteredReleases() {
+		r.forgetSource(item.id)
+	}
+	if s.options.OnDeletion != nil {
+		s.options.OnDeletion(deletion)
+	}
+	if s.options.OnDeleted != nil {
+		s.options.OnDeleted(Deletion{Digest: item.id, FreedBytes: deletion.FreedBytes, IsForSpace: reason == retention.ReasonSpace})
+	}
+	return err
+}
+
+// deleteClaimedRelease ends the claim.
+func (s *Store) deleteClaimedRelease(ctx context.Context, id manifest.Digest) (err error) {
+	path, trashPath := s.GetReleasePath(id), getTrashPath(s.GetReleasePath(id))
+	if err := errors.Join(ctx.Err(), s.removeIndex(id)); err != nil {
+		s.endClaim(id)
+		return err
 	}
 	s.handles.evictDirectory(path)
 	// Once renamed, the files can take long to delete without keeping the release from being opened.
-	var freedBytes int64
-	isRenamed := statErr == nil && s.disk.rename(path, trashPath) == nil
+	isRenamed := s.disk.rename(path, trashPath) == nil
 	if !isRenamed {
-		freedBytes, err = s.removeTree(ctx, path)
+		err = s.removeTree(ctx, path)
 	}
-	err = errors.Join(err, s.disk.removeAll(s.getManifestPath(digest)))
-	s.endClaim(digest)
+	err = errors.Join(err, s.disk.removeAll(s.getBindingPath(id)), s.disk.removeAll(s.getManifestPath(id)))
+	s.endClaim(id)
 	if isRenamed {
-		var trashErr error
-		freedBytes, trashErr = s.removeTree(ctx, trashPath)
-		err = errors.Join(err, trashErr)
+		err = errors.Join(err, s.removeTree(ctx, trashPath))
 	}
-	if statErr == nil && s.options.OnDeleted != nil {
-		s.options.OnDeleted(Deletion{Digest: digest, FreedBytes: freedBytes, IsForSpace: claimant != nil})
+	return err
+}
+
+// discardFiles empties an open upload whose space another release needs. Its recovery from
+// the fault requests the space again.
+func (r *Release) discardFiles(ctx context.Context) error {
+	if !r.beginCall() {
+		return nil
 	}
-	return true, err
+	defer r.calls.Done()
+	r.mutex.Lock()
+	r.recordFaultLocked(errDisplaced)
+	for index := range r.extents {
+		r.withdrawExtentLocked(index)
+	}
+	files := slices.DeleteFunc(r.listAllFiles(), func(file int) bool { return !r.files[file].isPlanned })
+	for _, file := range files {
+		r.setReservationLocked(file, retention.Space{})
+	}
+	r.copyQueue.allocations = append(r.copyQueue.allocations, files...)
+	r.copySignal.Notify()
+	r.mutex.Unlock()
+	err := r.store.removeFiles(ctx, r.directory, nil)
+	for _, file := range files {
+		r.invalidateFile(file)
+	}
+	return err
 }
 
 // removeIndex begins a deletion. What an interrupted one leaves is then hashed, not trusted.
-func (s *Store) removeIndex(digest manifest.Digest) error {
+func (s *Store) removeIndex(id manifest.Digest) error {
 	if err := s.syncSymlinks(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
-	delete(s.closed, digest)
+	delete(s.closed, id)
 	s.mutex.Unlock()
 	var errs []error
-	for _, path := range append(s.listSpareSymlinks(digest), s.getHashesPath(digest), s.getIndexPath(digest)) {
+	for _, path := range append(s.listSpareSymlinks(id), s.getHashesPath(id), s.getIndexPath(id)) {
 		errs = append(errs, s.disk.removeAll(path))
 	}
 	return errors.Join(errs...)
@@ -99,50 +159,43 @@ func (s *Store) emptyTrash(ctx context.Context) error {
 	var errs []error
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), trashPrefix) {
-			_, err := s.removeTree(ctx, filepath.Join(s.releasesDirectory, entry.Name()))
-			errs = append(errs, err)
+			errs = append(errs, s.removeTree(ctx, filepath.Join(s.releasesDirectory, entry.Name())))
 		}
 	}
 	return errors.Join(errs...)
 }
 
 // removeTree removes root, except for the entries of other users, which it reports once.
-func (s *Store) removeTree(ctx context.Context, root string) (freedBytes int64, err error) {
-	if freedBytes, err = s.removeFiles(ctx, root, nil); err == nil {
+func (s *Store) removeTree(ctx context.Context, root string) error {
+	err := s.removeFiles(ctx, root, nil)
+	if err == nil {
 		err = s.disk.removeAll(root)
 	}
 	if !errors.Is(err, fs.ErrPermission) {
-		return freedBytes, err
+		return err
 	}
 	if !s.reportedTrash[root] {
 		s.reportedTrash[root] = true
 		s.logger.Warn("entries of another user cannot be deleted; remove them by hand", "path", root, "error", err)
 	}
-	return freedBytes, nil
+	return nil
 }
 
 // removeFiles removes the regular files below root that are not in kept, as far as it is
 // permitted to. Files that other releases share through hard links keep their seals.
-func (s *Store) removeFiles(ctx context.Context, root string, kept pathSet) (freedBytes int64, err error) {
+func (s *Store) removeFiles(ctx context.Context, root string, kept pathSet) error {
 	s.handles.evictDirectory(root)
 	mountPoints := listMountPoints(root)
-	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if _, isMountPoint := mountPoints[path]; isMountPoint && err == nil && entry.IsDir() {
 			return fs.SkipDir
 		}
 		if _, isKept := kept[path]; err == nil && !isKept && entry.Type().IsRegular() {
-			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
-				err = s.seals.changeLinks(path, func(fileStatus) error { return s.disk.removeAll(path) })
-			}
-			if err == nil && newFileStatus(info).linkCount == 1 {
-				freedBytes += getAllocatedBytes(info)
-			}
+			err = s.seals.changeLinks(path, func(fileStatus) error { return s.disk.removeAll(path) })
 		}
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 			err = nil
 		}
 		return errors.Join(err, ctx.Err())
 	})
-	return freedBytes, err
 }

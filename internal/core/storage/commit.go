@@ -161,17 +161,17 @@ func (r *Release) commit() error {
 	return err
 }
 
-// writeIndex includes the presumed extents only once the release is closed, since their
+// writeIndex includes extentsAwaitingHashes only once the release is closed, since their
 // saved hashes may change until then.
 func (r *Release) writeIndex() {
 	r.mutex.Lock()
 	indexed := r.durable
 	if r.ctx.Err() != nil {
-		indexed = indexed.Union(r.presumed)
+		indexed = indexed.Union(r.extentsAwaitingHashes)
 	}
-	encoded, hasFault := encodeIndex(r.digest, indexed), r.fault != nil
+	encoded, hasFault := encodeIndex(r.id, indexed), r.fault != nil
 	r.mutex.Unlock()
-	err := r.store.disk.overwriteFile(r.store.getIndexPath(r.digest), encoded)
+	err := r.store.disk.overwriteFile(r.store.getIndexPath(r.id), encoded)
 	if r.isIndexWritten = err == nil; err != nil && !hasFault {
 		r.logger.Warn("piece index was not written; a restart will hash the stored files", "error", err)
 	}

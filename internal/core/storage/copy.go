@@ -15,7 +15,6 @@ const (
 
 // copyQueue is the copier's work. An entry may be repeated, or no longer needed.
 type copyQueue struct {
-	links       []int // files
 	allocations []int // files
 	extents     []int32
 }
@@ -29,7 +28,7 @@ func (r *Release) queueCopyLocked(index int) {
 }
 
 func (r *Release) isCopyNeededLocked(index int) bool {
-	return !r.written.Test(uint(index)) && r.files[r.getExtentFile(index)].method == fillByWrite && r.locations[r.getExtentPiece(index)].isValid()
+	return !r.written.Test(uint(index)) && r.files[r.getExtentFile(index)].isPlanned && r.locations[r.getExtentPiece(index)].isValid()
 }
 
 // canCloneLocked reports whether a missing extent can share the blocks of its piece's location.
@@ -45,8 +44,8 @@ func (r *Release) canClone(index int, source location) bool {
 	return (source.getOffset()-r.extents[index].offset)%source.release.cloneBlockSize == 0
 }
 
-// runCopier fills in whatever needs no download: it links identical files, preallocates
-// the others, and clones or copies each missing extent whose piece is held.
+// runCopier fills in whatever needs no download: it preallocates files,
+// and clones or copies each missing extent whose piece is held.
 func (r *Release) runCopier() {
 	for r.copySignal.Wait(r.ctx) {
 		r.planMutex.Lock() // Planning queues its work before it checks the space.
@@ -55,9 +54,8 @@ func (r *Release) runCopier() {
 		r.copyQueue = copyQueue{}
 		r.mutex.Unlock()
 		r.planMutex.Unlock()
-		if err := r.executeCopyQueue(&work); err != nil {
+		if err := r.executeCopyQueue(work); err != nil {
 			r.mutex.Lock()
-			r.copyQueue.links = append(r.copyQueue.links, work.links...)
 			r.copyQueue.allocations = append(r.copyQueue.allocations, work.allocations...)
 			r.copyQueue.extents = append(r.copyQueue.extents, work.extents...)
 			r.mutex.Unlock()
@@ -67,27 +65,32 @@ func (r *Release) runCopier() {
 	}
 }
 
-// executeCopyQueue leaves in work what an error has kept from being done.
-func (r *Release) executeCopyQueue(work *copyQueue) error {
-	for ; len(work.links) > 0; work.links = work.links[1:] {
-		if err := r.checkWritable(); err != nil {
-			return err
-		}
-		r.linkFile(work.links[0])
-	}
-	r.store.seals.writeLog()
+// executeCopyQueue may be repeated after an error.
+func (r *Release) executeCopyQueue(work copyQueue) error {
 	// Creating all files first lets one commit sync their directories.
-	for ; len(work.allocations) > 0; work.allocations = work.allocations[1:] {
-		r.mutex.Lock()
-		isIncomplete := r.files[work.allocations[0]].missingCount > 0
-		r.mutex.Unlock()
-		if isIncomplete {
-			if err := r.allocateFile(work.allocations[0]); err != nil {
-				return err
-			}
+	for _, file := range work.allocations {
+		if err := r.allocateIncompleteFile(file); err != nil {
+			return err
 		}
 	}
 	return r.copyExtents(work.extents)
+}
+
+// allocateIncompleteFile counts as a write, so that it cannot reopen a file that has been sealed meanwhile.
+func (r *Release) allocateIncompleteFile(file int) error {
+	state := &r.files[file]
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state.missingCount == 0 {
+		return nil
+	}
+	state.writeCount++
+	r.mutex.Unlock()
+	err := r.allocateFile(file)
+	r.mutex.Lock()
+	state.writeCount--
+	r.queueSealLocked(file)
+	return err
 }
 
 // checkWritable returns an error if the release is closed or has a fault.

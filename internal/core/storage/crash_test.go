@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -145,7 +146,7 @@ func TestPowerLossDuringTakeovers(t *testing.T) {
 	superseded := newFixture(content{"a.bin": first, "b/b.bin": second})
 	fix := newFixture(content{"a.bin": replacePiece(first, 4), "b/b.bin": replacePiece(replacePiece(second, 2), 3)})
 	store, recorder := openRecordedStore(t, t.TempDir())
-	store.SetRetention(Retention{})
+	store.SetPolicy(newPolicy(retention.ClassPinned))
 	old := openDownload(t, store, superseded)
 	recorder.setPromises(old, nil)
 	old.writePieces(0, 10)
@@ -169,7 +170,7 @@ func TestPowerLossDuringTakeovers(t *testing.T) {
 	forEachCrash(t, recorder.points, func(t *testing.T, point crashPoint, directory string) {
 		t.Helper()
 		store := openStore(t, directory, Options{intercept: skipSyncs})
-		store.SetRetention(Retention{})
+		store.SetPolicy(newPolicy(retention.ClassPinned))
 		d := openDownload(t, store, fix)
 		for index, piece := range fix.manifest.Pieces {
 			if _, err := d.ReadPiece(index, nil); point.durableHashes[piece.Hash] {
@@ -179,7 +180,7 @@ func TestPowerLossDuringTakeovers(t *testing.T) {
 		d.activate()
 		require.Zero(t, d.GetDamagedPieceCount(), "an index named a piece that was not stored")
 		// The superseded release must not share an inode that the fix has changed.
-		store.SetRetention(Retention{Keep: listDigestsOf(d)})
+		store.SetPolicy(newPolicy(retention.ClassPinned, listDigestsOf(d)...))
 		installRelease(t, store, superseded)
 		requireTree(t, d.directory, fix)
 	})
@@ -202,7 +203,7 @@ func checkRecovery(t *testing.T, point crashPoint, directory string) {
 		return
 	}
 	// A source release's copy must not hide the loss of a piece that this release reported.
-	written, _, err := store.scanRelease(t.Context(), newLayout(store.GetReleasePath(point.download.digest), point.download.digest, point.download.manifest))
+	written, _, err := store.scanRelease(t.Context(), store.newManifestLayout(point.download.digest, point.download.manifest))
 	require.NoError(t, err)
 	d := openDownload(t, store, point.download)
 	for _, piece := range point.durablePieces {
@@ -215,5 +216,5 @@ func checkRecovery(t *testing.T, point crashPoint, directory string) {
 	require.NoError(t, collectAllBut(store))
 	remaining, err := store.ListReleases()
 	require.NoError(t, err)
-	require.Equal(t, []manifest.Digest{d.digest}, remaining)
+	require.Equal(t, []manifest.Digest{d.id}, remaining)
 }

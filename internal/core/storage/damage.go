@@ -1,5 +1,13 @@
 package storage
 
+import (
+	"context"
+	"errors"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/durable"
+)
+
 // withdrawLocation stops using a copy of a piece that failed to read or verify.
 func (r *Release) withdrawLocation(piece int, source location, cause error) {
 	if source.release == r.self {
@@ -14,7 +22,7 @@ func (r *Release) withdrawLocation(piece int, source location, cause error) {
 	}
 	r.mutex.Unlock()
 	if isCurrent {
-		r.logger.Warn("reusable piece is damaged", "piece_index", piece, "source_digest", source.release.digest.String(), "error", cause)
+		r.logger.Warn("reusable piece is damaged", "piece_index", piece, "source_digest", source.release.id.String(), "error", cause)
 		// No release may inherit the seal of that file any more.
 		r.store.forgetFile(source.getPath())
 	}
@@ -27,6 +35,7 @@ func (r *Release) reportDamagedExtent(index int, cause error) {
 	wasWritten := r.withdrawExtentLocked(index)
 	if wasWritten {
 		r.damagedCount++
+		r.unreadableExtents.SetTo(uint(index), !errors.Is(cause, manifest.ErrHashMismatch))
 	}
 	r.mutex.Unlock()
 	if wasWritten {
@@ -36,7 +45,8 @@ func (r *Release) reportDamagedExtent(index int, cause error) {
 	}
 }
 
-// forgetFile drops the cached handle and the seal of the file at path, and returns its size.
+// forgetFile drops the cached handle and the seal of the file at path. It returns the file's
+// size, or 0 if that cannot be read.
 func (s *Store) forgetFile(path string) int64 {
 	s.handles.evict(path)
 	status, err := statFile(path)
@@ -69,6 +79,7 @@ func (r *Release) invalidateFile(file int) {
 	lostCount, extents := 0, r.getFileRun(file)
 	for index := extents.end - 1; index >= extents.first && r.getExtentEnd(index) > size; index-- {
 		if r.withdrawExtentLocked(index) {
+			r.unreadableExtents.Set(uint(index))
 			lostCount++
 		}
 	}
@@ -88,4 +99,26 @@ func (r *Release) unsealFileLocked(file int) {
 		r.sealedCount--
 		r.onChange()
 	}
+}
+
+// recheckUnreadableExtents takes back the extents that an I/O error has withdrawn and that are
+// intact. This server may have held the only copy.
+func (r *Release) recheckUnreadableExtents(ctx context.Context) {
+	var extents []int32
+	r.mutex.Lock()
+	r.unreadableExtents.InPlaceDifference(r.written)
+	for index := range r.unreadableExtents.EachSet() {
+		extents = append(extents, int32(index))
+	}
+	r.mutex.Unlock()
+	_ = r.store.handles.checkExtents(ctx, r.layout, extents, func(check extentCheck) { // The next call tries again.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.unreadableExtents.SetTo(uint(check.index), check.err != nil && !durable.IsDataLoss(check.err) && !errors.Is(check.err, manifest.ErrHashMismatch))
+		if piece := r.getExtentPiece(check.index); check.err == nil && !r.isHeldLocked(piece) {
+			r.adoptExtentLocked(check.index)
+			r.changed[piece] = struct{}{}
+			r.onChange()
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -190,7 +191,7 @@ func TestRepairsThatNeedNoDownload(t *testing.T) {
 // A page that is dirty already takes further stores without a change of any timestamp.
 func TestStoreThroughLastingMappingIsNeverActivated(t *testing.T) {
 	f, store := newWatchedFixture(), openTemporaryStore(t)
-	if store.readFileSystem().kind == unix.TMPFS_MAGIC {
+	if store.volume.ReadStatus().Type == unix.TMPFS_MAGIC {
 		t.Skip("needs a temporary directory on a disk")
 	}
 	d := openDownload(t, store, f)
@@ -222,7 +223,7 @@ func TestSealingReadsNothingBackFromAWatchedFile(t *testing.T) {
 	waitUntilTrue(t, func() bool {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		return d.sealedCount == len(files)-1 && d.countFileExtents(d.checked, 0) == lastPiece
+		return d.sealedCount == len(files)-1 && !slices.Contains(d.checkedAt[:lastPiece], 0)
 	})
 	d.activate()
 }

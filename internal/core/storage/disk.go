@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/volume"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -159,14 +161,6 @@ func (d disk) syncPath(path string) error {
 	return errors.Join(d.sync(file), file.Close())
 }
 
-// syncFileSystem only hastens what the kernel does anyway, so it ignores errors.
-func (d disk) syncFileSystem(directory string) {
-	if file, err := os.Open(directory); err == nil {
-		_ = unix.Syncfs(int(file.Fd()))
-		_ = file.Close()
-	}
-}
-
 func (d disk) chmod(path string, mode fs.FileMode) error {
 	return d.execute(operationChmod, path, func() error { return os.Chmod(path, mode) })
 }
@@ -215,9 +209,9 @@ func getTrashPath(path string) string {
 	return filepath.Join(filepath.Dir(path), trashPrefix+rand.Text())
 }
 
-// vacate makes path available. Another user's directory can be neither emptied nor moved
+// removeOrRenamePath makes path available. Another user's directory can be neither emptied nor moved
 // to another parent, but it can be renamed.
-func (d disk) vacate(path string) error {
+func (d disk) removeOrRenamePath(path string) error {
 	err := d.removeAll(path)
 	if errors.Is(err, fs.ErrPermission) && d.rename(path, getTrashPath(path)) == nil {
 		return nil
@@ -238,13 +232,7 @@ func isLocalFileSystem(path string) bool {
 }
 
 // getFileSystemType returns the magic number of path's file system, or 0 if it is unknown.
-func getFileSystemType(path string) uint32 {
-	var fileSystem unix.Statfs_t
-	if unix.Statfs(path, &fileSystem) != nil {
-		return 0
-	}
-	return uint32(fileSystem.Type)
-}
+func getFileSystemType(path string) uint32 { return volume.Volume{Directory: path}.ReadStatus().Type }
 
 func retryInterrupted(call func() error) error {
 	for {

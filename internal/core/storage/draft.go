@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -11,26 +14,24 @@ import (
 
 const hashSize = len(manifest.Digest{})
 
-// OpenDraft is OpenRelease for a draft, of which the store knows no hash until LearnHashes.
-// A draft is never activated, and evicts no release. Once it is closed and garbage, the
-// release that it has become takes over its files.
+// OpenDraft is OpenRelease for a draft, of which the store knows no hash until AddHashes.
+// It can be activated after SetManifest.
 func (s *Store) OpenDraft(ctx context.Context, draft *manifest.Draft, onChange func()) (*Release, error) {
 	return s.openLayout(ctx, s.loadDraftLayout(draft), onChange)
 }
 
-// LearnHashes takes up the hashes that the draft has gained. It returns how many leading
-// pieces are known now, and which of the newly known ones are held. A lack of space for their
-// files is reported through GetFault.
-func (r *Release) LearnHashes(ctx context.Context) (reusable []int, knownCount int, err error) {
+// AddHashes extends a draft to hashes, which is a prefix of its pieces. It returns how many leading
+// pieces are known now, and which of the newly known ones are held. A piece is held as soon as an
+// equal one is. A lack of space for their files is reported through GetFault.
+func (r *Release) AddHashes(ctx context.Context, hashes []manifest.Digest) (held []int, knownCount int, err error) {
 	if !r.beginCall() {
 		return nil, 0, ErrClosed
 	}
 	defer r.calls.Done()
 	r.planMutex.Lock()
 	defer r.planMutex.Unlock()
-	hashes := r.draft.GetKnownHashes()
-	learned := run{r.knownCount, len(hashes)}
-	if learned.getLength() == 0 {
+	learned := run{r.knownCount, min(len(hashes), len(r.manifest.Pieces))}
+	if learned.getLength() <= 0 {
 		return nil, r.knownCount, nil
 	}
 	r.setHashes(learned, hashes)
@@ -38,44 +39,86 @@ func (r *Release) LearnHashes(ctx context.Context) (reusable []int, knownCount i
 		r.logger.Debug("hashes were not saved; a restart will not find their pieces", "error", err)
 	}
 	for _, source := range r.sources.releases {
-		if _, err := statFile(source.directory); err != nil {
+		if _, err := statFile(source.directory); errors.Is(err, fs.ErrNotExist) {
 			source.stored.ClearAll() // It was deleted after the draft was opened.
 		}
 	}
 	// A file is planned once, however many segments it has.
+	files := listRange(r.getExtentFile(learned.first), r.getExtentFile(learned.end-1)+1)
 	r.mutex.Lock()
-	files := slices.DeleteFunc(listRange(r.getExtentFile(learned.first), r.getExtentFile(learned.end-1)+1), func(file int) bool {
-		return r.files[file].method != fillUndecided
-	})
+	unplanned := slices.DeleteFunc(slices.Clone(files), func(file int) bool { return r.files[file].isPlanned })
 	r.mutex.Unlock()
-	r.planFiles(ctx, learned.first, files)
+	r.planFiles(ctx, learned.first, unplanned)
 	if r.GetFault() == nil {
-		if err := r.reserveSpace(ctx, files, Space{}); err != nil {
-			r.mutex.Lock()
-			r.recordFaultLocked(err)
-			r.mutex.Unlock()
+		if err := r.reserveSpace(ctx, files); err != nil {
+			r.recordFault(err)
 		}
 	}
 	return r.selectPieces(listRange(learned.first, learned.end), true), r.knownCount, nil
 }
 
-// setHashes makes pieces known, and keeps the presumed extents that turn out to be right.
+// SetManifest turns a draft that has all its hashes into the release m. Its files, its verification
+// and its piece indexes stay as they are. The caller repeats a call that fails with a disk error.
+func (r *Release) SetManifest(m *manifest.Manifest) error {
+	if !r.beginCall() {
+		return ErrClosed
+	}
+	defer r.calls.Done()
+	r.planMutex.Lock()
+	defer r.planMutex.Unlock()
+	if r.committed.Load() != nil {
+		return nil
+	}
+	hasHash := func(piece manifest.Piece, hash manifest.Digest) bool { return piece.Hash == hash }
+	if err := r.draft.CheckManifest(m); err != nil || !slices.EqualFunc(r.manifest.Pieces[:r.knownCount], m.ListExtentHashes(), hasHash) {
+		return fmt.Errorf("set manifest of release %s: %w", r.id, cmp.Or(err, errors.New("the draft has other hashes")))
+	}
+	defer r.onChange()
+	return r.bindManifest(r.store.newManifestLayout(r.id, m))
+}
+
+// bindManifest durably makes l the release's manifest.
+func (r *Release) bindManifest(l *layout) error {
+	if err := r.store.saveManifest(l); err != nil {
+		return err
+	}
+	r.prepareActivation()
+	if r.committed.Store(l); l.wasStreamed() {
+		// What remains is removed with the release.
+		_ = errors.Join(r.store.disk.removeAll(r.store.getHashesPath(r.id)), r.store.disk.removeAll(r.store.getManifestPath(r.id)))
+	}
+	return nil
+}
+
+// setHashes makes pieces known, and keeps the stored extents that turn out to be right.
 func (r *Release) setHashes(learned run, hashes []manifest.Digest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.knownCount = learned.end
 	for index := range learned.listExtents() {
-		isStored := r.presumed.Test(uint(index)) && r.getExtentHash(index) == hashes[index]
+		isStored := r.extentsAwaitingHashes.Test(uint(index)) && r.getExtentHash(index) == hashes[index]
 		r.manifest.Pieces[index].Hash = hashes[index]
+		r.mergeRepeatedPieceLocked(index)
 		if isStored {
-			r.presumed.Clear(uint(index))
+			r.extentsAwaitingHashes.Clear(uint(index))
 			r.adoptExtentLocked(index)
 		} else {
 			r.withdrawExtentLocked(index)
+			r.queueCopyLocked(index)
 		}
 	}
 	r.dirtySignal.Notify()
-	r.pending.paths.addWithParents(r.store.getHashesPath(r.digest), r.store.indexesDirectory)
+	r.pending.paths.addWithParents(r.store.getHashesPath(r.id), r.store.indexesDirectory)
+}
+
+// mergeRepeatedPieceLocked makes an extent an occurrence of the first piece with its hash.
+func (r *Release) mergeRepeatedPieceLocked(index int) {
+	first, isRepeated := r.piecesByHash[r.manifest.Pieces[index]]
+	if !isRepeated {
+		r.piecesByHash[r.manifest.Pieces[index]] = int32(index)
+		return
+	}
+	r.extents[index].piece, r.extents[index].next, r.extents[first].next = first, r.extents[first].next, int32(index)
 }
 
 // getHashesPath returns the file that holds, for each piece of a draft, the hash that it has
@@ -90,22 +133,30 @@ func (r *Release) saveHashes(pieces run) error {
 	for index := range pieces.listExtents() {
 		encoded = append(encoded, r.manifest.Pieces[index].Hash[:]...)
 	}
-	file, err := r.store.disk.openWritable(r.store.getHashesPath(r.digest))
+	file, err := r.store.disk.openWritable(r.store.getHashesPath(r.id))
 	if err != nil {
 		return err
 	}
 	return errors.Join(r.store.disk.writeAt(file, encoded, int64(pieces.first*hashSize)), file.Close())
 }
 
+// loadSavedHashes returns the hashes of at most pieceCount leading pieces. A new draft has none.
+func (d directories) loadSavedHashes(id manifest.Digest, pieceCount int) (hashes []manifest.Digest) {
+	encoded, _ := os.ReadFile(d.getHashesPath(id))
+	for index := range min(pieceCount, len(encoded)/hashSize) {
+		hashes = append(hashes, manifest.Digest(encoded[index*hashSize:]))
+	}
+	return hashes
+}
+
 // loadDraftLayout returns a layout that has the saved hashes of draft.
 func (d directories) loadDraftLayout(draft *manifest.Draft) *layout {
 	m := *draft.Layout
 	m.Pieces = slices.Clone(m.Pieces)
-	encoded, _ := os.ReadFile(d.getHashesPath(draft.GetDigest())) // A new draft has none.
-	for index := range min(len(m.Pieces), len(encoded)/hashSize) {
-		m.Pieces[index].Hash = manifest.Digest(encoded[index*hashSize:])
+	for index, hash := range d.loadSavedHashes(draft.GetDigest(), len(m.Pieces)) {
+		m.Pieces[index].Hash = hash
 	}
-	l := newLayout(d.GetReleasePath(draft.GetDigest()), draft.GetDigest(), &m)
+	l := newLayout(d.GetReleasePath(draft.GetDigest()), draft.GetDigest(), manifest.Digest{}, &m)
 	l.draft = draft
 	return l
 }

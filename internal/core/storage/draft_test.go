@@ -2,11 +2,13 @@ package storage
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -48,7 +50,7 @@ func (d *draftDownload) learnHashes(end int) []int {
 		segment := d.draft.SignSegment(d.privateKey, index, []manifest.Digest{d.fixture.manifest.Pieces[index].Hash})
 		require.NoError(d.t, d.draft.AddSegment(index, segment))
 	}
-	reusable, knownCount, err := d.LearnHashes(d.t.Context())
+	reusable, knownCount, err := d.AddHashes(d.t.Context(), d.draft.GetKnownHashes())
 	require.NoError(d.t, err)
 	require.Equal(d.t, end, knownCount)
 	return reusable
@@ -64,37 +66,115 @@ func (d *draftDownload) streamPieces(end int) {
 	}
 }
 
-func TestFinalReleaseTakesOverItsDraft(t *testing.T) {
+func TestDraftBecomesTheReleaseWithoutReadingOrFetchingAgain(t *testing.T) {
 	requireWatches(t)
 	final := newLargeFixture(content{"a.bin": generateBytes(1, 10*largePieceSize), "b/c.bin": generateBytes(2, 10*largePieceSize), "empty": {}})
-	for _, streamedCount := range []int{0, 5, 10, 15, 20} {
-		store := openTemporaryStore(t)
-		store.SetRetention(Retention{})
-		draft := openDraftDownload(t, store, final, 1)
-		draft.streamPieces(streamedCount)
-		_, err := store.Activate(record.DefaultChannel, draft.Release)
-		require.ErrorIs(t, err, ErrNotSealed)
-		require.Empty(t, store.GetInventory().CompleteReleases)
-
-		var d *download
-		readBytes, writtenBytes := measureIO(t, func() {
+	for name, commitDraft := range map[string]func(t *testing.T, draft *draftDownload) *download{
+		"while open": func(t *testing.T, draft *draftDownload) *download {
+			t.Helper()
+			draft.learnHashes(20)
+			require.NoError(t, draft.SetManifest(final.manifest))
+			return draft.download
+		},
+		"during a restart": func(t *testing.T, draft *draftDownload) *download {
+			t.Helper()
+			return openDownload(t, reopenStore(t, draft.store), final.withID(draft.id))
+		},
+		"under another ID": func(t *testing.T, draft *draftDownload) *download {
+			t.Helper()
 			require.NoError(t, draft.Close())
-			d = openDownload(t, store, final)
-			d.complete()
-		})
-		require.Equal(t, 20-streamedCount, d.writtenCount)
-		require.Less(t, readBytes, largePieceSize)
-		require.Less(t, writtenBytes, (d.writtenCount+1)*largePieceSize)
-		require.NoError(t, store.Collect(t.Context()))
-		require.NoDirExists(t, draft.directory)
-		d.activate()
+			return openDownload(t, draft.store, final)
+		},
+	} {
+		for _, streamedCount := range []int{0, 5, 10, 15, 20} {
+			t.Run(fmt.Sprint(name, "/", streamedCount), func(t *testing.T) {
+				store := openTemporaryStore(t)
+				store.SetPolicy(retention.Policy{})
+				draft := openDraftDownload(t, store, final, 1)
+				draft.streamPieces(streamedCount)
+				_, err := store.Activate(record.DefaultChannel, draft.Release)
+				require.ErrorIs(t, err, ErrNotSealed)
+				require.Empty(t, store.GetInventory().CompleteReleases)
+
+				var d *download
+				draft.writtenCount = 0
+				readBytes, writtenBytes := measureIO(t, func() {
+					d = commitDraft(t, draft)
+					d.complete()
+				})
+				require.Equal(t, 20-streamedCount, d.writtenCount)
+				require.Less(t, readBytes, largePieceSize)
+				require.Less(t, writtenBytes, (d.writtenCount+1)*largePieceSize)
+				d.activate()
+				require.NoError(t, collectAllBut(d.store))
+				requireOnlyRelease(t, reopenStore(t, d.store), d.id, final)
+			})
+		}
 	}
 }
 
-func TestDraftLinksUnchangedFilesAndCopiesChangedOnes(t *testing.T) {
+// withID returns f as the release that the draft with the given digest has become.
+func (f *fixture) withID(id manifest.Digest) *fixture {
+	streamed := *f
+	streamed.digest = id
+	return &streamed
+}
+
+func requireOnlyRelease(t *testing.T, store *Store, id manifest.Digest, f *fixture) {
+	t.Helper()
+	ids, err := store.ListReleases()
+	require.NoError(t, err)
+	require.Equal(t, []manifest.Digest{id}, ids)
+	require.Equal(t, []manifest.Digest{f.digest}, store.GetInventory().CompleteReleases)
+	verification, err := VerifyActive(t.Context(), store.directory, record.DefaultChannel)
+	require.NoError(t, err)
+	require.Equal(t, []any{id, f.digest, 0}, []any{verification.ID, verification.Digest, len(verification.Problems)})
+	reader, err := store.OpenReader(f.digest)
+	require.NoError(t, err)
+	require.True(t, reader.GetHeldPieces().All())
+}
+
+func TestDraftDownloadsEqualPiecesOnce(t *testing.T) {
+	weights, files := generateBytes(1, 3*testPieceSize), content{"last.bin": generateBytes(2, 9)}
+	for index := range 8 {
+		files[fmt.Sprint(index)] = weights
+	}
+	final := newFixture(files)
+	for _, initialCount := range []int{0, 25} {
+		draft := openDraftDownload(t, openTemporaryStore(t), final, 1)
+		require.Error(t, draft.SetManifest(final.manifest), "the draft lacks hashes")
+		if draft.learnHashes(initialCount); initialCount > 0 {
+			draft.writePieces(21, 25)
+		}
+		draft.streamPieces(25)
+		require.Error(t, draft.SetManifest(newMixedFixture().manifest))
+		require.NoError(t, draft.SetManifest(final.manifest))
+		draft.activate()
+		require.Equal(t, 4, draft.writtenCount)
+
+		reader, err := draft.store.OpenReader(final.digest)
+		require.NoError(t, err)
+		piece, err := reader.ReadPiece(3, nil)
+		require.NoError(t, err)
+		require.Equal(t, final.pieces[3], piece.GetBytes(), "a reader numbers the pieces like the manifest")
+	}
+}
+
+func TestReleaseResumesOnlyTheMatchingBytesThatItsDraftTookOver(t *testing.T) {
+	weights, store := generateBytes(1, 20*testPieceSize), openTemporaryStore(t)
+	leaveGarbage(t, store, newFixture(content{"model.bin": weights}), 16)
+	fix := newFixture(content{"model.bin": replacePiece(weights, 12)})
+	draft := openDraftDownload(t, store, fix, 1)
+	draft.streamPieces(4)
+	d := installRelease(t, reopenStore(t, store), fix.withID(draft.id))
+	require.Equal(t, 1+4, d.writtenCount)
+	require.Zero(t, d.GetDamagedPieceCount())
+}
+
+func TestDraftReusesPiecesAsItsHashesArrive(t *testing.T) {
 	unchanged, changed := generateBytes(1, 5*testPieceSize), generateBytes(2, 5*testPieceSize)
 	store := openTemporaryStore(t)
-	active := installRelease(t, store, newFixture(content{"a.bin": unchanged, "b.bin": changed}))
+	installRelease(t, store, newFixture(content{"a.bin": unchanged, "b.bin": changed}))
 	draft := openDraftDownload(t, store, newFixture(content{"a.bin": unchanged, "b.bin": replacePiece(changed, 1)}), 1)
 	require.True(t, draft.GetHeldPieces().None())
 	require.ErrorContains(t, draft.attemptPiece(0), "not verified")
@@ -103,11 +183,9 @@ func TestDraftLinksUnchangedFilesAndCopiesChangedOnes(t *testing.T) {
 	piece, err := draft.ReadPiece(2, nil)
 	require.NoError(t, err)
 	require.Equal(t, draft.fixture.pieces[2], piece.GetBytes())
-	require.NoFileExists(t, draft.getPath("a.bin"))
 
 	require.Equal(t, []int{3, 4, 5, 7}, draft.learnHashes(8))
 	waitUntilTrue(t, func() bool { return draft.GetDurableBytes() == 7*testPieceSize })
-	require.Equal(t, mustStatFile(t, active.getPath("a.bin")), mustStatFile(t, draft.getPath("a.bin")))
 	draft.learnHashes(10)
 	draft.complete()
 	requireTree(t, draft.directory, draft.fixture)
@@ -144,7 +222,7 @@ func TestDraftTakesOverGarbageBeforeItKnowsTheHashes(t *testing.T) {
 				draft.streamPieces(8)
 				require.Zero(t, draft.writtenCount)
 				require.NoError(t, draft.Close())
-				draft.store.SetRetention(Retention{})
+				draft.store.SetPolicy(newPolicy(retention.ClassPinned))
 				d := openDownload(t, draft.store, fix)
 				d.complete()
 				require.Equal(t, 1+4, d.writtenCount)

@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/dustin/go-humanize"
-
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/support/durable"
 )
 
@@ -25,27 +24,13 @@ var (
 
 // Every disk fault matches exactly one of these errors.
 var (
-	ErrDiskFull     = errors.New("disk is full")
+	ErrDiskFull     = retention.ErrDiskFull
 	ErrDiskReadOnly = errors.New("disk is read-only")
 	ErrDiskSlow     = errors.New("disk is slow")
 	ErrDiskFailed   = errors.New("disk operation failed")
 )
 
-// SpaceError reports that a release does not fit. It matches ErrDiskFull.
-type SpaceError struct {
-	Needed    Space // still to be allocated for the release, including the margin
-	Available Space
-}
-
-func (e *SpaceError) Error() string {
-	if e.Needed.Bytes <= e.Available.Bytes {
-		return fmt.Sprintf("%v: the release needs %d free inodes, %d available", ErrDiskFull, e.Needed.Inodes, e.Available.Inodes)
-	}
-	return fmt.Sprintf("%v: the release needs %s (%d bytes) of free space, %s available", ErrDiskFull,
-		humanize.Bytes(uint64(e.Needed.Bytes)), e.Needed.Bytes, humanize.Bytes(uint64(e.Available.Bytes)))
-}
-
-func (e *SpaceError) Unwrap() error { return ErrDiskFull }
+var errDisplaced = fmt.Errorf("%w: %s", ErrDiskFull, retention.ReasonSpace)
 
 func isDiskError(err error) bool {
 	return errors.Is(err, ErrDiskFull) || errors.Is(err, ErrDiskReadOnly) || errors.Is(err, ErrDiskSlow) || errors.Is(err, ErrDiskFailed)

@@ -121,7 +121,7 @@ func TestChangeWithinTheSecondOfASealIsNeverActivated(t *testing.T) {
 	}
 	store := openStore(t, mountImage(t, createImage(t, "ext4", "-I", "128")), Options{})
 	weights := generateBytes(1, watchedFileSize)
-	// The second release links the file of the first.
+	// The second release copies the file of the first.
 	for _, path := range []string{"a.bin", "b.bin"} {
 		d := openDownload(t, store, newFixture(content{path: weights}))
 		d.complete()

@@ -19,7 +19,7 @@ func (r *Release) setLocationLocked(piece int, source location) {
 	wasHeld := r.locations[piece].isValid()
 	r.locations[piece] = source
 	if !wasHeld {
-		delete(r.lost, piece)
+		delete(r.changed, piece)
 		for index := range r.listPieceExtents(piece) {
 			r.queueCopyLocked(index)
 		}
@@ -28,7 +28,7 @@ func (r *Release) setLocationLocked(piece int, source location) {
 
 func (r *Release) losePieceLocked(piece int) {
 	r.locations[piece] = location{}
-	r.lost[piece] = struct{}{}
+	r.changed[piece] = struct{}{}
 	r.onChange()
 }
 
@@ -51,7 +51,7 @@ func (r *Release) markWrittenLocked(index int) bool {
 // adoptExtentLocked records an extent whose bytes were in its file already.
 func (r *Release) adoptExtentLocked(index int) {
 	if r.getExtentPiece(index) >= r.knownCount {
-		r.presumed.Set(uint(index))
+		r.extentsAwaitingHashes.Set(uint(index))
 	} else if r.markWrittenLocked(index) {
 		r.pending.adopted = append(r.pending.adopted, int32(index))
 		r.queueCheckLocked(index)
@@ -59,21 +59,18 @@ func (r *Release) adoptExtentLocked(index int) {
 	r.markFileDirtyLocked(r.getExtentFile(index), nil)
 }
 
-// inheritSealLocked marks an extent of a watched file as checked by a seal from verifiedAt.
-func (r *Release) inheritSealLocked(index int, verifiedAt int64) {
-	if state := &r.files[r.getExtentFile(index)]; state.watch != nil && verifiedAt != 0 {
-		r.checked.Set(uint(index))
-		if state.inheritedAt == 0 || verifiedAt < state.inheritedAt {
-			state.inheritedAt = verifiedAt
-		}
+// markCheckedLocked records that an extent was right at verifiedAt, if a watch can preserve that.
+func (r *Release) markCheckedLocked(index int, verifiedAt int64) {
+	if r.files[r.getExtentFile(index)].watch != nil {
+		r.checkedAt[index] = verifiedAt
 	}
 }
 
 // withdrawExtentLocked marks an extent as missing, and reports whether it was written.
 // The copier restores it if the piece has another local copy.
 func (r *Release) withdrawExtentLocked(index int) bool {
-	r.presumed.Clear(uint(index))
-	r.checked.Clear(uint(index))
+	r.extentsAwaitingHashes.Clear(uint(index))
+	r.checkedAt[index] = 0
 	if !r.written.Test(uint(index)) {
 		return false
 	}

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -65,6 +63,12 @@ func (r *Release) recordFailedWrite(extents run, data []byte, cause error) error
 	return r.fault
 }
 
+func (r *Release) recordFault(cause error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recordFaultLocked(cause)
+}
+
 // recordFaultLocked starts a fault, from which the committer recovers.
 func (r *Release) recordFaultLocked(cause error) {
 	if r.fault == nil {
@@ -80,9 +84,7 @@ func (r *Release) recordFaultLocked(cause error) {
 // the release is closed.
 func (r *Release) waitForRecovery(cause error) {
 	if cause != nil && r.ctx.Err() == nil && !isDiskError(cause) { // A classified error was recorded where it occurred.
-		r.mutex.Lock()
-		r.recordFaultLocked(cause)
-		r.mutex.Unlock()
+		r.recordFault(cause)
 	}
 	_ = r.waitUntil(r.ctx, func() bool { return r.fault == nil && (cause == nil || !r.isSlow) }) // The worker's loop notices Close.
 }
@@ -98,7 +100,10 @@ func (r *Release) recoverFromFault() {
 	r.logger.Warn("disk fault; writes are suspended", "error", fault)
 	for fault != nil {
 		r.retryDelay = min(maxRetryDelay, max(minRetryDelay, 2*r.retryDelay))
-		if !wakeup.Sleep(r.ctx, r.retryDelay) {
+		select {
+		case <-time.After(r.retryDelay):
+		case <-r.retrySignal:
+		case <-r.ctx.Done():
 			return
 		}
 		if fault = r.attemptRecovery(); fault != nil {
@@ -119,12 +124,8 @@ func (r *Release) attemptRecovery() error {
 	r.mutex.Lock()
 	write, isIncomplete := r.failedWrite, r.missingBytes > 0
 	r.mutex.Unlock()
-	var extra Space
-	if write != nil {
-		extra.Bytes = int64(len(write.data)) // It may have failed on a block that is shared.
-	}
 	r.planMutex.Lock()
-	err := r.reserveSpace(r.ctx, r.listAllFiles(), extra)
+	err := r.reserveSpace(r.ctx, r.listAllFiles())
 	r.planMutex.Unlock()
 	// Space comes first, since a sync may need some; but a lack of it must not delay a commit.
 	if commitErr := r.commit(); err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 )
 
@@ -135,9 +136,9 @@ func TestOpenReleaseReportsTheBytesNeeded(t *testing.T) {
 	}
 	store := openTemporaryStore(t)
 	_, err := store.OpenRelease(t.Context(), manifest.Digest{1}, m, nil)
-	var spaceErr *SpaceError
+	var spaceErr *retention.SpaceError
 	require.ErrorAs(t, err, &spaceErr)
 	require.ErrorIs(t, err, ErrDiskFull)
-	require.Equal(t, sizeBytes, spaceErr.Needed.Bytes-store.readFileSystem().margin.Bytes)
+	require.Equal(t, sizeBytes, spaceErr.Needed.Bytes)
 	require.NoDirExists(t, store.GetReleasePath(manifest.Digest{1}))
 }

@@ -86,7 +86,7 @@ func (r *Release) reclaimDirectory(path string) error {
 	s := r.store
 	err := s.disk.chmod(path, publicDirectoryMode)
 	s.mutex.Lock()
-	isActivated := s.isActivatedLocked(r.digest)
+	isActivated := s.isActivatedLocked(r.id)
 	s.mutex.Unlock()
 	if !errors.Is(err, unix.EPERM) || isActivated && !isAccessDenied(path, unix.X_OK) {
 		return err

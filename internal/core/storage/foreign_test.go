@@ -123,7 +123,7 @@ func TestRepeatedRollbacksNeedNoInode(t *testing.T) {
 func TestSymlinkToAnotherDirectoryWithTheReleasesNameIsRestored(t *testing.T) {
 	store := openTemporaryStore(t)
 	d, path := installRelease(t, store, newMixedFixture()), filepath.Join(store.directory, currentName)
-	copyPath := filepath.Join(t.TempDir(), d.digest.String())
+	copyPath := filepath.Join(t.TempDir(), d.id.String())
 	require.NoError(t, errors.Join(os.Mkdir(copyPath, 0o700), os.Remove(path), os.Symlink(copyPath, path)))
 	store.restoreSymlinks()
 	requireCurrent(t, store.directory, d.fixture)

@@ -29,20 +29,21 @@ var errFileReplaced = errors.New("file was replaced")
 
 // handle is a reference-counted open file.
 type handle struct {
-	file       *os.File
-	opened     fileStatus // as of the open
-	isWritable bool
-	references atomic.Int32
-	direct     atomic.Pointer[os.File] // the same file for direct I/O; nil until needed
+	file           *os.File
+	opened         fileStatus // as of the open
+	allocatedBytes int64      // as of the open
+	isWritable     bool
+	references     atomic.Int32
+	direct         atomic.Pointer[os.File] // the same file for direct I/O; nil until needed
 }
 
 // newHandle takes ownership of file and returns it with one reference.
 func newHandle(file *os.File, isWritable bool) (*handle, error) {
-	status, err := statOpenFile(file)
+	info, err := file.Stat()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	h := &handle{file: file, opened: status, isWritable: isWritable}
+	h := &handle{file: file, opened: newFileStatus(info), allocatedBytes: getAllocatedBytes(info), isWritable: isWritable}
 	h.references.Store(1)
 	return h, nil
 }

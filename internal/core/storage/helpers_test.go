@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -19,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
@@ -184,12 +184,8 @@ func (d *download) activate() {
 	d.t.Helper()
 	d.complete()
 	path, err := d.store.Activate(record.DefaultChannel, d.Release)
-	if errors.Is(err, ErrNotSealed) { // Background work can follow WaitSealed, so Activate has its caller wait again.
-		d.complete()
-		path, err = d.store.Activate(record.DefaultChannel, d.Release)
-	}
 	require.NoError(d.t, err)
-	require.Equal(d.t, d.store.GetReleasePath(d.digest), path)
+	require.Equal(d.t, d.store.GetReleasePath(d.id), path)
 	requireCurrent(d.t, d.store.directory, d.fixture)
 }
 
@@ -198,7 +194,8 @@ func (d *download) getPath(path string) string { return filepath.Join(d.director
 func (d *download) waitForLoss(piece int) {
 	d.t.Helper()
 	waitUntilTrue(d.t, func() bool {
-		d.lostPieces = append(d.lostPieces, d.TakeLostPieces()...)
+		_, lost := d.TakeChanges()
+		d.lostPieces = append(d.lostPieces, lost...)
 		return slices.Contains(d.lostPieces, piece)
 	})
 }
@@ -321,8 +318,17 @@ func mustStatFile(t testingT, path string) fileStatus {
 	return status
 }
 
+// newPolicy gives class to ids, and lets every other release expire.
+func newPolicy(class retention.Class, ids ...manifest.Digest) retention.Policy {
+	policy := retention.Policy{CacheDeadline: time.Now().AddDate(100, 0, 0)}
+	for _, id := range ids {
+		policy.Entries = append(policy.Entries, retention.Entry{ID: id, Class: class})
+	}
+	return policy
+}
+
 func collectAllBut(store *Store, keep ...manifest.Digest) error {
-	store.SetRetention(Retention{Keep: keep})
+	store.SetPolicy(newPolicy(retention.ClassPinned, keep...))
 	return store.Collect(context.Background())
 }
 
@@ -351,7 +357,7 @@ func reopenStore(t testingT, store *Store) *Store {
 func listDigestsOf(downloads ...*download) []manifest.Digest {
 	var digests []manifest.Digest
 	for _, d := range downloads {
-		digests = append(digests, d.digest)
+		digests = append(digests, d.id)
 	}
 	return digests
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"rackswarm/internal/core/volume"
 	"rackswarm/internal/support/durable"
 )
 
@@ -47,6 +49,7 @@ func (s *Store) initialize(directory string) (err error) {
 	if s.activated, err = listActive(directory); err != nil {
 		return err
 	}
+	s.volume = volume.Volume{Directory: s.releasesDirectory, ReserveBytes: s.options.ReserveBytes}
 	s.seals = openSealTable(s.disk, filepath.Join(s.indexesDirectory, sealLogName), readMountID(s.releasesDirectory))
 	s.watcher = newWatcher(isLocalFileSystem(s.releasesDirectory) && !s.options.isWatchDisabled)
 	return s.loadInventory()
@@ -101,8 +104,9 @@ func (s *Store) checkDirectory() error {
 	}
 	_ = s.createSubdirectories(s.directory) // The next write reports a failure.
 	for _, r := range s.listOpenReleases() {
-		if _, err := statFile(s.getManifestPath(r.digest)); errors.Is(err, fs.ErrNotExist) {
-			_ = s.saveManifest(r.layout) // The next check tries again.
+		l := cmp.Or(r.committed.Load(), r.layout)
+		if _, err := statFile(s.getDocumentPath(l)); errors.Is(err, fs.ErrNotExist) {
+			_ = s.saveManifest(l) // The next check tries again.
 		}
 	}
 	return nil

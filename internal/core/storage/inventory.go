@@ -1,47 +1,55 @@
 package storage
 
 import (
-	"io/fs"
+	"context"
 	"maps"
-	"path/filepath"
 	"slices"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 )
 
 // Inventory describes the content of a data directory.
 type Inventory struct {
-	// CompleteReleases are the releases of which every piece is durable, open or not, in
-	// ascending order.
+	// CompleteReleases are the manifest digests of the releases of which every piece is durable,
+	// open or not, in ascending order.
 	CompleteReleases []manifest.Digest
-	// AvailableBytes is the free space, and ReclaimableBytes what the deletion of all garbage
-	// and evictable releases would add to it. Both are a few seconds old at most.
+	// AvailableBytes is the free space beyond the reserve, and ReclaimableBytes what evictions
+	// could add to it for a committed release. Both are a few seconds old at most.
 	AvailableBytes, ReclaimableBytes int64
 }
 
 // spaceReport caches the parts of an Inventory that need the disk.
 type spaceReport struct {
 	availableBytes, reclaimableBytes int64
-	// deletable and changeCount are the inputs of reclaimableBytes.
-	deletable   []manifest.Digest
-	changeCount uint64
+	// evictableBytes was measured when the store had changeCount. The reserve may take a part of it.
+	evictableBytes int64
+	changeCount    uint64
 }
 
 // GetInventory never waits for the disk.
 func (s *Store) GetInventory() Inventory {
-	isComplete := make(map[manifest.Digest]bool)
-	s.mutex.Lock()
-	inventory := Inventory{AvailableBytes: s.space.availableBytes, ReclaimableBytes: s.space.reclaimableBytes}
-	for digest, state := range s.closed {
-		isComplete[digest] = state.isComplete
+	var digests []manifest.Digest
+	for _, state := range s.listReleaseStates() {
+		if state.isComplete {
+			digests = append(digests, state.manifestDigest)
+		}
 	}
+	slices.SortFunc(digests, compareDigests)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Inventory{CompleteReleases: slices.Compact(digests), AvailableBytes: s.space.availableBytes, ReclaimableBytes: s.space.reclaimableBytes}
+}
+
+// listReleaseStates describes every release by its ID, open or not.
+func (s *Store) listReleaseStates() map[manifest.Digest]closedState {
+	s.mutex.Lock()
+	states := maps.Clone(s.closed)
 	s.mutex.Unlock()
 	for _, r := range s.listOpenReleases() {
-		isComplete[r.digest] = r.isComplete()
+		states[r.id] = closedState{manifestDigest: r.getManifestDigest(), isComplete: r.isComplete()}
 	}
-	maps.DeleteFunc(isComplete, func(_ manifest.Digest, isComplete bool) bool { return !isComplete })
-	inventory.CompleteReleases = slices.SortedFunc(maps.Keys(isComplete), compareDigests)
-	return inventory
+	return states
 }
 
 func compareDigests(a, b manifest.Digest) int { return slices.Compare(a[:], b[:]) }
@@ -52,48 +60,28 @@ func (s *Store) loadInventory() error {
 	for _, digest := range digests {
 		if l, err := s.loadLayout(digest); err == nil && l.draft == nil {
 			indexed, _ := s.loadIndex(l) // Without an index, a release counts once it has been opened.
-			s.closed[digest] = closedState{isComplete: indexed.All()}
+			s.closed[digest] = closedState{manifestDigest: l.manifestDigest, isComplete: indexed.All()}
 			s.createSpareSymlinks(digest)
 		}
 	}
-	s.refreshSpaceReport()
+	s.refreshSpaceReport(context.Background())
 	return err
 }
 
-func (s *Store) refreshSpaceReport() {
-	digests, _ := s.ListReleases() // The next refresh tries again.
-	deletable := append(s.selectByClass(digests, classGarbage), s.selectByClass(digests, classEvictable)...)
+func (s *Store) refreshSpaceReport(ctx context.Context) {
 	s.mutex.Lock()
 	report, changeCount := s.space, s.changeCount
 	s.mutex.Unlock()
-	if changeCount != report.changeCount || !slices.Equal(deletable, report.deletable) {
-		report = spaceReport{reclaimableBytes: s.measureReclaimable(deletable).Bytes, deletable: deletable, changeCount: changeCount}
+	if changeCount != report.changeCount {
+		if usage, err := s.measureUsage(ctx); err == nil { // The next refresh tries again.
+			report.evictableBytes, report.changeCount = usage.ComputeReclaimable(retention.ClassPinned).Bytes, changeCount
+		}
 	}
-	report.availableBytes = s.readFileSystem().available.Bytes
+	status := s.volume.ReadStatus()
+	report.availableBytes = status.GetAvailable().Bytes
+	status.Free.Bytes += report.evictableBytes
+	report.reclaimableBytes = status.GetAvailable().Bytes - report.availableBytes
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.space = report
-}
-
-// measureReclaimable returns the space that only the given releases occupy. It cannot tell
-// which blocks a clone shares.
-func (s *Store) measureReclaimable(digests []manifest.Digest) Space {
-	var total Space
-	linkCounts := make(map[uint64]uint64)
-	for _, digest := range digests {
-		_ = filepath.WalkDir(s.GetReleasePath(digest), func(_ string, entry fs.DirEntry, err error) error {
-			var info fs.FileInfo
-			if err == nil {
-				info, err = entry.Info()
-			}
-			if err == nil { // What cannot be read cannot be deleted either.
-				status := newFileStatus(info)
-				if linkCounts[status.inode]++; entry.IsDir() || linkCounts[status.inode] == status.linkCount {
-					total = total.add(Space{getAllocatedBytes(info), 1})
-				}
-			}
-			return nil
-		})
-	}
-	return total
 }

@@ -16,17 +16,20 @@ import (
 // extent is one occurrence of a piece in a file. Extents are numbered through the
 // release in file order; a repeated piece has several.
 type extent struct {
-	offset      int64
-	file, piece int32
-	next        int32 // the next extent of the same piece, or noExtent
+	offset            int64
+	file, piece, size int32
+	next              int32 // the next extent of the same piece, or noExtent
 }
 
 const noExtent = -1
 
-// layout maps a manifest onto a directory. It is immutable, except for the hashes of an
-// open draft's unknown pieces, which Release.mutex guards.
+// layout maps a manifest onto a directory. It is immutable, except for what an open
+// draft learns with each hash, which Release.mutex guards: an extent that repeats an earlier one
+// becomes an occurrence of that one's piece.
 type layout struct {
-	digest           manifest.Digest
+	id               manifest.Digest
+	digest           manifest.Digest // superseded by id
+	manifestDigest   manifest.Digest // zero for a draft
 	manifest         *manifest.Manifest
 	draft            *manifest.Draft // nil unless manifest is a copy of a draft's layout
 	directory        string
@@ -36,13 +39,15 @@ type layout struct {
 	largestPieceSize int
 }
 
-func newLayout(directory string, digest manifest.Digest, m *manifest.Manifest) *layout {
+func newLayout(directory string, id, manifestDigest manifest.Digest, m *manifest.Manifest) *layout {
 	l := &layout{
-		digest:      digest,
-		manifest:    m,
-		directory:   directory,
-		fileStarts:  make([]int32, len(m.Files)+1),
-		pieceStarts: slices.Repeat([]int32{noExtent}, len(m.Pieces)),
+		id:             id,
+		digest:         id,
+		manifestDigest: manifestDigest,
+		manifest:       m,
+		directory:      directory,
+		fileStarts:     make([]int32, len(m.Files)+1),
+		pieceStarts:    slices.Repeat([]int32{noExtent}, len(m.Pieces)),
 	}
 	for index, file := range m.Files {
 		l.fileStarts[index+1] = l.fileStarts[index] + int32(len(file.Pieces))
@@ -53,13 +58,16 @@ func newLayout(directory string, digest manifest.Digest, m *manifest.Manifest) *
 		for position, piece := range slices.Backward(file.Pieces) {
 			index := l.fileStarts[fileIndex] + int32(position)
 			offset -= int64(m.Pieces[piece].Size)
-			l.extents[index] = extent{offset: offset, file: int32(fileIndex), piece: piece, next: l.pieceStarts[piece]}
+			l.extents[index] = extent{offset: offset, file: int32(fileIndex), piece: piece, size: int32(m.Pieces[piece].Size), next: l.pieceStarts[piece]}
 			l.pieceStarts[piece] = index
 			l.largestPieceSize = max(l.largestPieceSize, m.Pieces[piece].Size)
 		}
 	}
 	return l
 }
+
+// wasStreamed reports whether l is the manifest of a release whose ID is a draft's digest.
+func (l *layout) wasStreamed() bool { return l.draft == nil && l.id != l.manifestDigest }
 
 func (l *layout) getFilePath(file int) string {
 	return l.directory + "/" + l.manifest.Files[file].Path
@@ -82,9 +90,7 @@ func (l *layout) getExtentHash(index int) manifest.Digest {
 	return l.manifest.Pieces[l.extents[index].piece].Hash
 }
 
-func (l *layout) getExtentSize(index int) int64 {
-	return int64(l.manifest.Pieces[l.extents[index].piece].Size)
-}
+func (l *layout) getExtentSize(index int) int64 { return int64(l.extents[index].size) }
 
 func (l *layout) getExtentEnd(index int) int64 {
 	return l.extents[index].offset + l.getExtentSize(index)

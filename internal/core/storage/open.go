@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"rackswarm/internal/core/retention"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -46,10 +48,14 @@ func (r *Release) openWritable(file int) (*handle, error) {
 		}
 	}
 	h, err := newHandle(opened, true)
-	if err == nil {
-		r.store.handles.insert(path, h)
+	if err != nil {
+		return nil, err
 	}
-	return h, err
+	r.store.handles.insert(path, h)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.setReservationLocked(file, retention.Space{Bytes: min(r.files[file].reserved.Bytes, max(0, r.getFileSize(file)-h.allocatedBytes))})
+	return h, nil
 }
 
 // watchFile starts the watch of a file, unless that was attempted before. The caller holds
@@ -78,11 +84,9 @@ func (r *Release) detachWatchLocked(file int) *watch {
 	state := &r.files[file]
 	detached := state.watch
 	if detached != nil {
-		for index := range r.listFileExtents(file) {
-			r.checked.Clear(uint(index))
-		}
+		clear(r.checkedAt[r.fileStarts[file]:r.fileStarts[file+1]])
 	}
-	state.watch, state.inheritedAt = nil, 0
+	state.watch = nil
 	return detached
 }
 
@@ -102,7 +106,7 @@ func (r *Release) openFile(path string) (*os.File, error) {
 		}
 		fallthrough // A running executable, or another user's file, can only be replaced.
 	default:
-		if err := disk.vacate(path); err != nil {
+		if err := disk.removeOrRenamePath(path); err != nil {
 			return nil, err
 		}
 	}
@@ -144,7 +148,7 @@ func (r *Release) makeParentDirectories(path string) error {
 	case status.mode.IsDir():
 		return nil
 	default:
-		err = r.store.disk.vacate(parent)
+		err = r.store.disk.removeOrRenamePath(parent)
 	}
 	if err != nil {
 		return err

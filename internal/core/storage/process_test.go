@@ -2,6 +2,8 @@ package storage
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -38,14 +40,14 @@ func runMappedWriter(path string) error {
 // lasts until the test ends.
 func startMappedWriter(t *testing.T, path string) (flipMappedByte func(offset int)) {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "/proc/self/exe")
+	command := exec.CommandContext(context.Background(), "/proc/self/exe")
 	command.Env = append(os.Environ(), mappedPathVariable+"="+path)
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() }) // The test's context has killed it.
+	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) })
 	lines := bufio.NewScanner(output)
 	require.True(t, lines.Scan())
 	return func(offset int) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/record"
 )
 
@@ -111,12 +112,12 @@ func (m *storeMachine) supersedeRelease(t *rapid.T) {
 	d := m.drawDownload(t)
 	require.NoError(t, d.Close())
 	delete(m.downloads, d.fixture)
-	m.store.SetRetention(Retention{})
+	m.store.SetPolicy(newPolicy(retention.ClassPinned))
 }
 
 // streamDraft leaves a part of a draft as garbage.
 func (m *storeMachine) streamDraft(t *rapid.T) {
-	m.store.SetRetention(Retention{})
+	m.store.SetPolicy(newPolicy(retention.ClassPinned))
 	d := openDraftDownload(m.t, m.store, m.drawKnownFixture(t), rapid.ByteMax(1).Draw(t, "key"))
 	d.learnHashes(rapid.IntRange(0, len(d.fixture.pieces)).Draw(t, "knownCount"))
 	d.streamPieces(rapid.IntRange(0, len(d.fixture.pieces)).Draw(t, "streamedCount"))

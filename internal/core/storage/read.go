@@ -9,14 +9,15 @@ import (
 
 // ReadPiece reads a piece into buffer, which it replaces if the capacity is too small,
 // and hashes it. A damaged copy is withdrawn; if no other local copy is intact, the
-// error matches ErrPieceNotHeld and TakeLostPieces returns the piece.
+// error matches ErrPieceNotHeld and TakeChanges returns the piece.
 func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
 	if index < 0 || index >= len(r.manifest.Pieces) {
 		return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: the release has %d pieces", index, len(r.manifest.Pieces))
 	}
 	for r.ctx.Err() == nil {
 		r.mutex.Lock()
-		source := r.locations[index]
+		storedPiece := r.resolvePieceLocked(index)
+		source := r.locations[storedPiece]
 		r.mutex.Unlock()
 		if !source.isValid() {
 			return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
@@ -32,7 +33,7 @@ func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, e
 		if isTransientReadError(err) {
 			return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, err)
 		}
-		r.withdrawLocation(index, source, err)
+		r.withdrawLocation(storedPiece, source, err)
 	}
 	return manifest.VerifiedPiece{}, ErrClosed
 }

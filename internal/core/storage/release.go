@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,18 +14,9 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/wakeup"
-)
-
-// fillMethod is how a file gets its content.
-type fillMethod uint8
-
-const (
-	// fillUndecided applies while a draft's file may still turn out to equal a local file.
-	fillUndecided fillMethod = iota
-	fillByLink
-	fillByWrite
 )
 
 // fileState is the progress of one file. Release.mutex guards all but openMutex.
@@ -41,16 +33,17 @@ type fileState struct {
 	// during which it changes may have been overwritten by one of them.
 	unverifiedWriteCount uint32
 
-	method   fillMethod
-	isSparse bool // not preallocated, since it shares blocks with another file
-	isSealed bool
-	isQueued bool       // in Release.sealQueue
-	content  contentKey // set while isSealed
+	reserved  retention.Space // what it has yet to allocate
+	isPlanned bool            // false for a draft's file until its first hash is known
+	isSparse  bool            // not preallocated, since it shares blocks with another file
+	isSealed  bool
+	isQueued  bool // in Release.sealQueue
+	// content and verifiedAt are those of the seal while isSealed.
+	content    contentKey
+	verifiedAt int64
 
 	watch            *watch
 	isWatchAttempted bool
-	// inheritedAt is the oldest verification that Release.checked took from a seal, or 0.
-	inheritedAt int64
 }
 
 // Release is an open release or draft, complete or not.
@@ -62,6 +55,8 @@ type Release struct {
 	onChange  func()
 	self      *sourceRelease // the release of the locations in its own files
 	sizeBytes int64
+	// committed is the layout of the manifest, which numbers the pieces unlike a draft. It is nil until a draft has one.
+	committed atomic.Pointer[layout]
 
 	ctx       context.Context // cancelled by Close
 	cancel    context.CancelFunc
@@ -74,6 +69,7 @@ type Release struct {
 
 	copySignal, sealSignal    wakeup.Signal
 	dirtySignal, urgentSignal wakeup.Signal
+	retrySignal               wakeup.Signal // ends the delay before a recovery
 
 	writeLatency latencyTracker
 
@@ -82,9 +78,10 @@ type Release struct {
 	retryDelay     time.Duration
 	isIndexWritten bool // by the last commit
 
-	// planMutex serializes the search for local pieces and for space, and guards sources.
-	planMutex sync.Mutex
-	sources   *sourceIndex // nil unless planning is in progress, as it is until a draft has all hashes
+	// planMutex serializes the search for local pieces and for space, and guards the next two fields.
+	planMutex    sync.Mutex
+	sources      *sourceIndex             // nil unless planning is in progress, as it is until a draft has all hashes
+	piecesByHash map[manifest.Piece]int32 // the distinct pieces of a draft, until it has all hashes
 
 	mutex        sync.Mutex
 	progress     chan struct{} // closed and replaced after each commit, seal pass or fault
@@ -92,19 +89,26 @@ type Release struct {
 	files        []fileState
 	written      *bitset.BitSet // extents whose bytes are in their file
 	durable      *bitset.BitSet // written extents that are synced
-	presumed     *bitset.BitSet // stored extents of unknown pieces; the layout has the hashes of their bytes
-	checked      *bitset.BitSet // written or presumed extents that are right unless their file's watch breaks
 	missingBytes int64          // of extents that are not written
 	durableBytes int64
 	damagedCount int64
+	reserved     retention.Space // the sum over files
+	// extentsAwaitingHashes are stored extents of unknown pieces. The layout has the hashes of their bytes.
+	extentsAwaitingHashes *bitset.BitSet
+	// unreadableExtents were withdrawn after a read error, which may be temporary.
+	unreadableExtents *bitset.BitSet
+
+	// checkedAt holds, by extent, the bootClock reading at which a watched file had the right bytes, or 0.
+	checkedAt      []int64
+	rehashTime     time.Time
+	minVerifiedAt  int64 // rehashTime as a bootClock reading, or 0
+	cancelSealPass context.CancelFunc
 
 	locations     []location       // by piece: where it can be read. This is the set of held pieces.
 	writtenCounts []int32          // by piece: its written extents
-	lost          map[int]struct{} // pieces for TakeLostPieces
+	changed       map[int]struct{} // pieces for TakeChanges
 
-	links           map[int]sourceFile // by file with fillByLink
-	duplicates      map[int][]int      // by file: the files to link to it once it is sealed
-	reservedGarbage []manifest.Digest  // the garbage in sources, which Collect spares
+	cachedSourceIDs []manifest.Digest // the releases that planning may still take over
 	copyQueue       copyQueue
 
 	pending                *commitBatch
@@ -121,23 +125,26 @@ type Release struct {
 	isSlow      bool
 }
 
-// OpenRelease resumes or starts the release with the given manifest, which must match
-// digest. It finds the pieces that other local releases can supply, takes over the files of
-// garbage, and deletes for space as the Retention allows. It returns a *SpaceError if the
-// rest does not fit. The context bounds only the call itself. A release can be open once
-// at a time.
+// OpenRelease resumes or starts the release with the given ID and manifest, also if its directory
+// was last open as a draft. It finds the pieces that other local releases can supply, takes over
+// cached files, and deletes for space as the policy allows. It returns a *retention.SpaceError if the
+// rest does not fit. The context bounds only the call itself. A release can be open once at a time.
 //
-// onChange, which may be nil, is called when GetFault, IsSealed or TakeLostPieces may have a
+// onChange, which may be nil, is called when GetFault, IsSealed or TakeChanges may have a
 // new result. It must not block or call the store.
-func (s *Store) OpenRelease(ctx context.Context, digest manifest.Digest, m *manifest.Manifest, onChange func()) (*Release, error) {
-	return s.openLayout(ctx, newLayout(s.GetReleasePath(digest), digest, m), onChange)
+func (s *Store) OpenRelease(ctx context.Context, id manifest.Digest, m *manifest.Manifest, onChange func()) (*Release, error) {
+	return s.openLayout(ctx, s.newManifestLayout(id, m), onChange)
+}
+
+func (s *Store) newManifestLayout(id manifest.Digest, m *manifest.Manifest) *layout {
+	return newLayout(s.GetReleasePath(id), id, manifest.ComputeDigest(m.Marshal()), m)
 }
 
 func (s *Store) openLayout(ctx context.Context, l *layout, onChange func()) (*Release, error) {
 	r := newRelease(s, l, onChange)
 	if err := s.registerRelease(ctx, r); err != nil {
 		r.cancel()
-		return nil, fmt.Errorf("open release %s: %w", l.digest, err)
+		return nil, fmt.Errorf("open release %s: %w", l.id, err)
 	}
 	s.handles.evictAll() // Another release's idle files must not use up the descriptors.
 	err := r.resume(ctx)
@@ -146,7 +153,7 @@ func (s *Store) openLayout(ctx context.Context, l *layout, onChange func()) (*Re
 		err = r.prepare(ctx)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open release %s: %w", l.digest, err), r.Close())
+		return nil, errors.Join(fmt.Errorf("open release %s: %w", l.id, err), r.Close())
 	}
 	for _, run := range []func(){r.runCopier, r.runCommitter, r.runSealer} {
 		r.calls.Go(run)
@@ -156,29 +163,30 @@ func (s *Store) openLayout(ctx context.Context, l *layout, onChange func()) (*Re
 
 func newRelease(s *Store, l *layout, onChange func()) *Release {
 	r := &Release{
-		layout:        l,
-		store:         s,
-		logger:        s.logger.With("release_digest", l.digest.String()),
-		onChange:      onChange,
-		self:          &sourceRelease{layout: l},
-		sizeBytes:     l.manifest.GetSizeBytes(),
-		copySignal:    wakeup.NewSignal(),
-		sealSignal:    wakeup.NewSignal(),
-		dirtySignal:   wakeup.NewSignal(),
-		urgentSignal:  wakeup.NewSignal(),
-		progress:      make(chan struct{}),
-		files:         make([]fileState, len(l.manifest.Files)),
-		written:       l.newExtentSet(),
-		durable:       l.newExtentSet(),
-		presumed:      l.newExtentSet(),
-		checked:       l.newExtentSet(),
-		missingBytes:  l.manifest.GetSizeBytes(),
-		locations:     make([]location, len(l.manifest.Pieces)),
-		writtenCounts: make([]int32, len(l.manifest.Pieces)),
-		lost:          make(map[int]struct{}),
-		links:         make(map[int]sourceFile),
-		duplicates:    make(map[int][]int),
-		pending:       newCommitBatch(),
+		layout:                l,
+		store:                 s,
+		logger:                s.logger.With("release_digest", l.id.String()),
+		onChange:              onChange,
+		self:                  &sourceRelease{layout: l},
+		sizeBytes:             l.manifest.GetSizeBytes(),
+		copySignal:            wakeup.NewSignal(),
+		sealSignal:            wakeup.NewSignal(),
+		dirtySignal:           wakeup.NewSignal(),
+		urgentSignal:          wakeup.NewSignal(),
+		retrySignal:           wakeup.NewSignal(),
+		progress:              make(chan struct{}),
+		files:                 make([]fileState, len(l.manifest.Files)),
+		written:               l.newExtentSet(),
+		durable:               l.newExtentSet(),
+		extentsAwaitingHashes: l.newExtentSet(),
+		unreadableExtents:     l.newExtentSet(),
+		checkedAt:             make([]int64, len(l.extents)),
+		missingBytes:          l.manifest.GetSizeBytes(),
+		locations:             make([]location, len(l.manifest.Pieces)),
+		writtenCounts:         make([]int32, len(l.manifest.Pieces)),
+		changed:               make(map[int]struct{}),
+		piecesByHash:          make(map[manifest.Piece]int32),
+		pending:               newCommitBatch(),
 	}
 	if onChange == nil {
 		r.onChange = func() {}
@@ -200,19 +208,18 @@ func (r *Release) prepare(ctx context.Context) error {
 	if err := r.planAllFiles(ctx); err != nil {
 		return err
 	}
-	if err := r.reserveSpace(ctx, r.listAllFiles(), Space{}); err != nil {
+	if err := r.reserveSpace(ctx, r.listAllFiles()); err != nil {
 		return err
 	}
-	if err := r.store.saveManifest(r.layout); err != nil {
-		return err
-	}
-	if r.draft == nil {
-		r.prepareActivation()
-	} else {
+	r.TakeChanges() // No piece has been reported as held yet.
+	// The index of a closed draft is valid only together with its saved hashes.
+	if _, err := statFile(r.store.getHashesPath(r.id)); err == nil || r.draft != nil {
 		r.writeIndex()
 	}
-	r.TakeLostPieces() // No piece has been reported as held yet.
-	return nil
+	if r.draft != nil {
+		return r.store.saveManifest(r.layout)
+	}
+	return r.bindManifest(r.layout)
 }
 
 // Close stops the release's goroutines and commits the pieces written so far. The files
@@ -226,12 +233,12 @@ func (r *Release) Close() (err error) {
 		if r.isLoaded.Load() {
 			err = r.commit()
 		}
-		if r.isLoaded.Load() && r.draft != nil {
+		if r.isLoaded.Load() && r.draft != nil && r.committed.Load() == nil {
 			r.writeIndex()
 		}
 		r.sealUnfinishedFiles()
 		r.store.handles.evictDirectory(r.directory)
-		r.store.unregisterRelease(r, closedState{isComplete: r.isComplete(), isIndexExact: err == nil && r.isIndexWritten})
+		r.store.unregisterRelease(r, closedState{manifestDigest: r.getManifestDigest(), isComplete: r.isComplete(), isIndexExact: err == nil && r.isIndexWritten})
 	})
 	return err
 }
@@ -252,19 +259,38 @@ func (r *Release) GetHeldPieces() *bitset.BitSet {
 	held := bitset.New(uint(len(r.locations)))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for piece, source := range r.locations {
-		held.SetTo(uint(piece), source.isValid())
+	for piece := range r.locations {
+		held.SetTo(uint(piece), r.isHeldLocked(piece))
 	}
 	return held
 }
 
-// TakeLostPieces returns the pieces that were held and must be downloaded again. It
-// returns each loss once.
-func (r *Release) TakeLostPieces() []int {
+// resolvePieceLocked returns the piece under which a draft stores all pieces with the hash of piece.
+func (r *Release) resolvePieceLocked(piece int) int {
+	if r.draft != nil {
+		return r.getExtentPiece(piece)
+	}
+	return piece
+}
+
+func (r *Release) isHeldLocked(piece int) bool {
+	return r.locations[r.resolvePieceLocked(piece)].isValid()
+}
+
+// TakeChanges returns, once, the pieces that became readable again after a read error, and
+// those that were held and must be downloaded again. Of a draft's equal pieces it names the first.
+func (r *Release) TakeChanges() (acquired, lost []int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	defer clear(r.lost)
-	return slices.Sorted(maps.Keys(r.lost))
+	for _, piece := range slices.Sorted(maps.Keys(r.changed)) {
+		if r.isHeldLocked(piece) {
+			acquired = append(acquired, piece)
+		} else {
+			lost = append(lost, piece)
+		}
+	}
+	clear(r.changed)
+	return acquired, lost
 }
 
 // GetDurableBytes returns how many bytes of the release's files are verified and synced.
@@ -275,7 +301,14 @@ func (r *Release) GetDurableBytes() int64 {
 	return r.durableBytes
 }
 
-func (r *Release) isComplete() bool { return r.draft == nil && r.GetDurableBytes() == r.sizeBytes }
+func (r *Release) isComplete() bool {
+	return r.committed.Load() != nil && r.GetDurableBytes() == r.sizeBytes
+}
+
+// getManifestDigest returns zero for a draft without a manifest.
+func (r *Release) getManifestDigest() manifest.Digest {
+	return cmp.Or(r.committed.Load(), r.layout).manifestDigest
+}
 
 // GetDamagedPieceCount returns how often a stored piece was found damaged or missing.
 func (r *Release) GetDamagedPieceCount() int64 {

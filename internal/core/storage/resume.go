@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 
+	"rackswarm/internal/format/manifest"
+
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sys/unix"
 )
@@ -47,7 +49,7 @@ func (r *Release) resumeFile(file int, stored, indexed *bitset.BitSet) {
 	r.markEntryDirtyLocked(file)
 	for index := range r.listFileExtents(file) {
 		if stored.Test(uint(index)) {
-			r.inheritSealLocked(index, verifiedAt)
+			r.markCheckedLocked(index, verifiedAt)
 			r.adoptExtentLocked(index)
 			r.setDurableLocked(index, indexed.Test(uint(index)))
 		}
@@ -67,8 +69,8 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 	}
 	stored = indexed.Clone()
 	if indexErr != nil {
-		s.logger.Warn("piece index is unusable; hashing the stored files", "release_digest", l.digest.String(), "error", indexErr)
-	} else if s.getClosedState(l.digest).isIndexExact {
+		s.logger.Warn("piece index is unusable; hashing the stored files", "release_digest", l.id.String(), "error", indexErr)
+	} else if s.getClosedState(l.id).isIndexExact {
 		return stored, indexed, nil
 	}
 	var candidates []int32
@@ -89,13 +91,19 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 // loadIndex returns the indexed extents that the files are long enough to contain. With an
 // error, it returns an empty set.
 func (d directories) loadIndex(l *layout) (*bitset.BitSet, error) {
-	encoded, err := os.ReadFile(d.getIndexPath(l.digest))
+	encoded, err := os.ReadFile(d.getIndexPath(l.id))
 	if err != nil {
 		return l.newExtentSet(), err
 	}
-	indexed, err := parseIndex(encoded, l.digest, len(l.extents))
+	indexed, err := parseIndex(encoded, l.id, len(l.extents))
 	if err != nil {
 		return l.newExtentSet(), err
+	}
+	// A draft may have been closed before it learned that the bytes which it had taken over differ.
+	for index, hash := range d.loadSavedHashes(l.id, len(l.extents)) {
+		if hash != l.getExtentHash(index) && hash != (manifest.Digest{}) {
+			indexed.Clear(uint(index))
+		}
 	}
 	for file := range l.manifest.Files {
 		if l.countFileExtents(indexed, file) == 0 {

@@ -17,7 +17,7 @@ func (r *Release) FindReusablePieces(ctx context.Context) ([]int, error) {
 	defer r.planMutex.Unlock()
 	missing := r.selectPieces(listRange(0, r.knownCount), false)
 	if err := r.planAllFiles(ctx); err != nil {
-		return nil, fmt.Errorf("find reusable pieces for release %s: %w", r.digest, err)
+		return nil, fmt.Errorf("find reusable pieces for release %s: %w", r.id, err)
 	}
 	return r.selectPieces(missing, true), nil
 }
@@ -26,7 +26,7 @@ func (r *Release) FindReusablePieces(ctx context.Context) ([]int, error) {
 func (r *Release) selectPieces(pieces []int, isHeld bool) []int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.DeleteFunc(pieces, func(piece int) bool { return r.locations[piece].isValid() != isHeld })
+	return slices.DeleteFunc(pieces, func(piece int) bool { return r.isHeldLocked(piece) != isHeld })
 }
 
 // planAllFiles plans the whole release from a new snapshot of the others. The caller holds planMutex.
@@ -51,7 +51,7 @@ func (r *Release) planAllFiles(ctx context.Context) error {
 func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 	r.mutex.Lock()
 	for piece := firstPiece; piece < r.knownCount; piece++ {
-		if r.locations[piece].isValid() {
+		if r.locations[piece].isValid() || r.resolvePieceLocked(piece) != piece {
 			continue
 		}
 		if source, isFound := r.sources.findPiece(r.manifest.Pieces[piece].Hash); isFound {
@@ -59,7 +59,9 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 			source.release.supplied[source.index] = piece
 		}
 	}
-	files = slices.DeleteFunc(slices.Clone(files), func(file int) bool { return r.planLinkLocked(file, firstPiece) })
+	files = slices.DeleteFunc(slices.Clone(files), func(file int) bool {
+		return r.hasUnknownPiecesLocked(file) && r.getFileRun(file).first >= r.knownCount
+	})
 	takeovers := r.planTakeoversLocked(files)
 	r.mutex.Unlock()
 
@@ -68,39 +70,11 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, file := range files {
-		r.fillByWriteLocked(file)
+		r.markPlannedLocked(file)
 	}
 	if r.knownCount == len(r.manifest.Pieces) {
-		r.sources, r.reservedGarbage = nil, nil
+		r.sources, r.piecesByHash, r.cachedSourceIDs = nil, nil, nil
 	}
-}
-
-// planLinkLocked reports whether file becomes a link, or may once more hashes are known.
-func (r *Release) planLinkLocked(file, firstPiece int) bool {
-	state, extents := &r.files[file], r.getFileRun(file)
-	switch {
-	case state.method == fillByLink:
-		return true
-	case r.hasUnknownPiecesLocked(file):
-		// In a draft, each extent has the piece of the same index.
-		known := r.locations[min(max(extents.first, firstPiece), r.knownCount):r.knownCount]
-		return state.method == fillUndecided && !slices.Contains(known, location{}) && r.isUnwrittenLocked(file)
-	case !r.isUnwrittenLocked(file):
-		return false
-	}
-	key := linkKey{r.computeContentKey(file, nil), r.getFinalMode(file)}
-	source, isFound := r.sources.files[key]
-	if !isFound || source == (sourceFile{r.self, file}) {
-		r.sources.files[key] = sourceFile{r.self, file}
-		return false
-	}
-	state.method, r.links[file] = fillByLink, source
-	if source.release == r.self && !r.files[source.index].isSealed {
-		r.duplicates[source.index] = append(r.duplicates[source.index], file)
-	} else {
-		r.queueLinkLocked(file)
-	}
-	return true
 }
 
 func (r *Release) hasUnknownPiecesLocked(file int) bool {
@@ -112,17 +86,16 @@ func (r *Release) hasUnknownPiecesLocked(file int) bool {
 func (r *Release) isUnwrittenLocked(file int) bool {
 	state := &r.files[file]
 	return state.missingCount > 0 && int(state.missingCount) == r.getFileRun(file).getLength() &&
-		state.writeCount == 0 && r.countFileExtents(r.presumed, file) == 0
+		state.writeCount == 0 && r.countFileExtents(r.extentsAwaitingHashes, file) == 0
 }
 
-// fillByWriteLocked decides that file gets its own inode, and queues the work for it.
-func (r *Release) fillByWriteLocked(file int) {
+// markPlannedLocked queues the work for file.
+func (r *Release) markPlannedLocked(file int) {
 	state := &r.files[file]
-	if state.method == fillByWrite {
+	if state.isPlanned {
 		return
 	}
-	state.method = fillByWrite
-	delete(r.links, file)
+	state.isPlanned = true
 	for index := range r.listFileExtents(file) {
 		r.queueCopyLocked(index)
 		state.isSparse = state.isSparse || r.canCloneLocked(index)

@@ -1,13 +1,13 @@
 package storage
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +15,7 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// refuseClones makes a test use hard links on any file system.
+// refuseClones makes a test copy files on any file system.
 func refuseClones(op operation, path string, execute func() error) error {
 	if op == operationClone {
 		return syscall.EOPNOTSUPP
@@ -75,61 +75,45 @@ func TestDamagedDonorOnlyCostsADownload(t *testing.T) {
 	require.Equal(t, 2, fix.writtenCount)
 }
 
-func TestIdenticalFilesShareAnInodeAndASeal(t *testing.T) {
-	weights, script := generateBytes(1, 20*testPieceSize), generateBytes(2, 50)
-	store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
-	first := installRelease(t, store, newFixture(content{"a.bin": weights, "twin.bin": weights, "tool": script}))
-	original, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
-	second := installRelease(t, store, newFixture(content{"b.bin": weights, "tool.sh": script}))
-
+func TestIdenticalFilesShareNoInode(t *testing.T) {
+	weights, store := generateBytes(1, 20*testPieceSize), openTemporaryStore(t)
+	first := installRelease(t, store, newFixture(content{"a.bin": weights, "twin.bin": weights}))
+	second := installRelease(t, store, newFixture(content{"a.bin": weights, "tool.sh": weights}))
 	require.Zero(t, second.writtenCount)
-	require.Equal(t, uint64(3), mustStatFile(t, second.getPath("b.bin")).linkCount)
-	require.Equal(t, uint64(1), mustStatFile(t, second.getPath("tool.sh")).linkCount, "the executable bit differs")
-	requireTree(t, first.directory, first.fixture)
-
-	// Neither the links nor their removal may force a rollback to hash again.
+	for _, d := range []*download{first, second} {
+		for path := range d.fixture.content {
+			require.Equal(t, uint64(1), mustStatFile(t, d.getPath(path)).linkCount)
+		}
+	}
+	flipByte(t, second.getPath("a.bin"), 0)
 	_, err := store.Activate(record.DefaultChannel, first.Release)
 	require.NoError(t, err)
-	require.NoError(t, second.Close())
-	require.NoError(t, collectAllBut(store))
-	require.NoDirExists(t, second.directory)
-	_, err = store.Activate(record.DefaultChannel, first.Release)
-	require.NoError(t, err)
-	actual, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
-	require.Equal(t, original.verifiedAt, actual.verifiedAt)
+	requireCurrent(t, store.directory, first.fixture)
 }
 
-func TestExpiredSealIsNotInherited(t *testing.T) {
+func TestExpiredSealSparesNoHashing(t *testing.T) {
 	weights, store := generateBytes(1, 5*testPieceSize), openTemporaryStore(t)
 	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
 	expired := rotByte(t, store, first.getPath("a.bin"), 0)
-	expired.verifiedAt = time.Now().Add(-maxSealAge).UnixNano()
+	expired.verifiedAt = store.seals.getReading() - int64(maxSealAge)
 	store.seals.add(expired)
-	require.Equal(t, 1, installRelease(t, store, newFixture(content{"b.bin": weights})).writtenCount)
+	require.NoError(t, first.Close())
+	installRelease(t, store, newMixedFixture())
+	require.Equal(t, 1, installRelease(t, store, first.fixture).writtenCount)
 }
 
 func TestRepairOfALinkedFileLeavesBothReleasesIntact(t *testing.T) {
 	weights := generateBytes(1, 20*testPieceSize)
 	store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
 	first := installRelease(t, store, newFixture(content{"a.bin": weights}))
-	flipByte(t, first.getPath("a.bin"), 3*testPieceSize)
 	second := installRelease(t, store, newFixture(content{"b.bin": weights}))
+	require.NoError(t, errors.Join(os.Remove(second.getPath("b.bin")), os.Link(first.getPath("a.bin"), second.getPath("b.bin"))))
+	flipByte(t, first.getPath("a.bin"), 3*testPieceSize)
+	second.activate()
 	require.Equal(t, 1, second.writtenCount)
 	first.activate()
 	require.Equal(t, 20, first.writtenCount)
 	requireTree(t, second.directory, second.fixture)
-}
-
-func TestFileIsCopiedWhereLinksFail(t *testing.T) {
-	weights := generateBytes(1, 20*testPieceSize)
-	store := openStore(t, t.TempDir(), Options{intercept: func(op operation, path string, execute func() error) error {
-		if op == operationLink {
-			return syscall.EMLINK
-		}
-		return refuseClones(op, path, execute)
-	}})
-	installRelease(t, store, newFixture(content{"a.bin": weights, "twin.bin": weights}))
-	require.Zero(t, installRelease(t, store, newFixture(content{"b.bin": weights})).writtenCount)
 }
 
 func TestRollbackAfterRestartDownloadsNothing(t *testing.T) {
@@ -159,15 +143,15 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 	isCopyBlocked.Store(true)
 	open := openDownload(t, store, newFixture(content{"model.bin": replacePiece(sourceRelease.fixture.content["model.bin"], 2)}))
 
-	collectErr := collectAllBut(store, kept.digest)
+	collectErr := collectAllBut(store, kept.id)
 	piece, readErr := open.ReadPiece(0, nil)
 	close(copyGate)
 	require.NoError(t, collectErr)
 	require.NoError(t, readErr)
 	require.Equal(t, sourceRelease.fixture.pieces[0], piece.GetBytes(), "a piece is served from its source release before it is copied")
 	require.NoDirExists(t, unused.directory)
-	require.NoFileExists(t, store.getManifestPath(unused.digest))
-	require.NoFileExists(t, store.getIndexPath(unused.digest))
+	require.NoFileExists(t, store.getManifestPath(unused.id))
+	require.NoFileExists(t, store.getIndexPath(unused.id))
 	for _, d := range []*download{kept, sourceRelease, active} {
 		requireTree(t, d.directory, d.fixture)
 	}
@@ -176,5 +160,5 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 	require.NoError(t, collectAllBut(store))
 	actual, err := store.ListReleases()
 	require.NoError(t, err)
-	require.ElementsMatch(t, []manifest.Digest{active.digest, open.digest}, actual)
+	require.ElementsMatch(t, []manifest.Digest{active.id, open.id}, actual)
 }

@@ -27,7 +27,7 @@ type scrubCursor struct {
 
 // Scrub looks for damage in the files of the open releases until ctx is
 // cancelled. It notices a changed, truncated or deleted file from its status, and bit
-// rot by hashing bytesPerSecond. Damage is reported through TakeLostPieces. It also
+// rot by hashing bytesPerSecond. Damage is reported through TakeChanges. It also
 // restores the "current" symlinks. It fails if the data directory was emptied or replaced.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	cursors := make(map[manifest.Digest]scrubCursor)
@@ -49,15 +49,16 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 			if !r.beginCall() {
 				continue
 			}
-			cursor := cursors[r.digest]
+			cursor := cursors[r.id]
 			r.scrubStatuses(&cursor)
+			r.recheckUnreadableExtents(r.ctx)
 			budgetBytes -= r.scrubContent(ctx, &cursor, budgetBytes, minScrubAge)
-			advanced[r.digest] = cursor
+			advanced[r.id] = cursor
 			r.calls.Done()
 		}
 		cursors = advanced
 		s.restoreSymlinks()
-		s.refreshSpaceReport()
+		s.refreshSpaceReport(ctx)
 		s.seals.writeLog()
 	}
 }
@@ -95,7 +96,7 @@ func (r *Release) scrubContent(ctx context.Context, cursor *scrubCursor, budgetB
 		if current != cursor.startSeal {
 			cursor.startSeal, cursor.hashedCount = current, 0
 		}
-		if isIntact && current.getAge().Abs() >= minAge {
+		if isIntact && r.store.seals.getAge(current) >= minAge {
 			var buffer []byte
 			for extents := r.getFileRun(file); isIntact && cursor.hashedCount < extents.getLength(); cursor.hashedCount++ {
 				if readBytes >= budgetBytes || ctx.Err() != nil || r.ctx.Err() != nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+
+	"rackswarm/internal/core/retention"
 )
 
 const (
@@ -27,7 +29,7 @@ func (r *Release) isSealedLocked() bool {
 }
 
 // WaitSealed blocks until the release is sealed and no file has changed since. Damage
-// found meanwhile is reported through TakeLostPieces, and the wait continues.
+// found meanwhile is reported through TakeChanges, and the wait continues.
 func (r *Release) WaitSealed(ctx context.Context) error {
 	for {
 		if err := r.waitUntil(ctx, r.isSealedLocked); err != nil {
@@ -80,7 +82,7 @@ func (r *Release) queueSealLocked(file int) {
 
 // queueCheckLocked has an unchecked extent hashed early, if a watch can preserve the result.
 func (r *Release) queueCheckLocked(index int) {
-	if r.files[r.getExtentFile(index)].watch != nil && !r.checked.Test(uint(index)) {
+	if r.files[r.getExtentFile(index)].watch != nil && !r.isCheckedLocked(index) {
 		r.checkQueue = append(r.checkQueue, int32(index))
 		r.sealSignal.Notify()
 	}
@@ -101,7 +103,7 @@ func (r *Release) runSealer() {
 		if err == nil {
 			err = r.checkQueuedExtents()
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, context.Canceled) {
 			r.waitForRecovery(err)
 			r.sealSignal.Notify()
 		}
@@ -151,6 +153,7 @@ func (r *Release) sealQueuedFiles() error {
 
 func (r *Release) sealFiles(candidates []sealAttempt) error {
 	attempts := make(map[int]*sealAttempt)
+	ctx, minVerifiedAt := r.startSealPass()
 	var newestChange int64
 	for _, attempt := range candidates {
 		if err := r.ctx.Err(); err != nil {
@@ -158,7 +161,9 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 		}
 		attempt.seal.content = r.computeContentKey(attempt.file, nil)
 		existing, isIntact := r.store.seals.findIntact(r.getFilePath(attempt.file), attempt.seal.content)
-		if isIntact && existing.status.mode == r.getFinalMode(attempt.file) && (existing.isFresh() || r.acceptsOldSeals.Load()) {
+		isRecent := existing.verifiedAt >= minVerifiedAt && (r.store.seals.isFresh(existing) || r.acceptsOldSeals.Load())
+		if isIntact && isRecent && existing.status.mode == r.getFinalMode(attempt.file) {
+			attempt.seal.verifiedAt = existing.verifiedAt
 			r.markSealed(&attempt)
 			continue
 		}
@@ -183,10 +188,10 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 		unchecked = append(unchecked, r.endFileWatch(attempt.file, &attempt.seal)...)
 	}
 	slices.Sort(unchecked)
-	err := r.store.handles.checkExtents(r.ctx, r.layout, unchecked, func(check extentCheck) {
+	err := r.store.handles.checkExtents(ctx, r.layout, unchecked, func(check extentCheck) {
 		r.applyCheck(check, attempts[r.getExtentFile(check.index)].seal.status.inode)
 	})
-	if err != nil {
+	if err != nil && len(unchecked) > 0 {
 		return err
 	}
 	for file, attempt := range attempts {
@@ -211,7 +216,7 @@ func (r *Release) setFinalMode(file int) (status fileStatus, isReady bool, err e
 	}
 	if status.mode != mode {
 		if err = r.store.disk.chmod(path, mode); errors.Is(err, syscall.EPERM) {
-			return status, false, r.store.disk.vacate(path) // Another user has replaced the file.
+			return status, false, r.store.disk.removeOrRenamePath(path) // Another user has replaced the file.
 		} else if err != nil {
 			return status, false, err
 		}
@@ -229,24 +234,25 @@ func (r *Release) setFinalMode(file int) (status fileStatus, isReady bool, err e
 // sets pending.verifiedAt, and returns the stored extents that remain to be hashed.
 func (r *Release) endFileWatch(file int, pending *seal) []int32 {
 	var stored, unchecked []int32
+	pending.verifiedAt = r.store.seals.getReading()
+	oldestCheck := pending.verifiedAt
 	r.mutex.Lock()
 	for index := range r.listFileExtents(file) {
-		if r.written.Test(uint(index)) || r.presumed.Test(uint(index)) {
-			if stored = append(stored, int32(index)); !r.checked.Test(uint(index)) {
-				unchecked = append(unchecked, int32(index))
-			}
+		if !r.written.Test(uint(index)) && !r.extentsAwaitingHashes.Test(uint(index)) {
+			continue
+		}
+		if stored = append(stored, int32(index)); r.isCheckedLocked(index) {
+			oldestCheck = min(oldestCheck, r.checkedAt[index])
+		} else {
+			unchecked = append(unchecked, int32(index))
 		}
 	}
-	inheritedAt := r.files[file].inheritedAt
 	ended := r.detachWatchLocked(file)
 	r.mutex.Unlock()
-	pending.verifiedAt = getUnixNanoseconds()
 	if !r.store.watcher.endWatch(ended, r.getFilePath(file)) || ended.inode != pending.status.inode {
 		return stored
 	}
-	if inheritedAt != 0 {
-		pending.verifiedAt = inheritedAt
-	}
+	pending.verifiedAt = oldestCheck
 	return unchecked
 }
 
@@ -277,24 +283,23 @@ func (r *Release) markSealed(attempt *sealAttempt) {
 	if attempt.seal.status != (fileStatus{}) {
 		r.store.seals.add(attempt.seal)
 	}
-	state.isSealed, state.content = true, attempt.seal.content
-	r.sealedCount++
-	for _, duplicate := range r.duplicates[attempt.file] {
-		r.queueLinkLocked(duplicate)
+	if attempt.seal.verifiedAt >= r.minVerifiedAt {
+		state.isSealed, state.content, state.verifiedAt = true, attempt.seal.content, attempt.seal.verifiedAt
+		r.sealedCount++
+		r.setReservationLocked(attempt.file, retention.Space{})
 	}
-	delete(r.duplicates, attempt.file)
 }
 
 // checkQueuedExtents hashes extents that watched files contained before their watch began, so
 // that sealing has nothing left to read. Sealing covers any that this call fails to hash.
 func (r *Release) checkQueuedExtents() error {
-	watches := make(map[int]*watch)
+	watches, startReading := make(map[int]*watch), r.store.seals.getReading()
 	r.mutex.Lock()
 	extents, hasMore := takeBatch(&r.checkQueue, maxCheckBatchSize)
 	extents = slices.DeleteFunc(extents, func(index int32) bool {
 		file := r.getExtentFile(int(index))
 		watches[file] = r.files[file].watch
-		return watches[file] == nil || !r.written.Test(uint(index)) || r.checked.Test(uint(index))
+		return watches[file] == nil || !r.written.Test(uint(index)) || r.isCheckedLocked(int(index))
 	})
 	r.mutex.Unlock()
 	if hasMore {
@@ -306,7 +311,7 @@ func (r *Release) checkQueuedExtents() error {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			if r.files[file].watch == watches[file] && r.written.Test(uint(check.index)) {
-				r.checked.Set(uint(check.index))
+				r.checkedAt[check.index] = startReading
 			}
 		}
 	})
@@ -318,7 +323,7 @@ func (r *Release) sealUnfinishedFiles() {
 	pending := make(map[int]*seal)
 	var newestChange int64
 	r.mutex.Lock()
-	durable := r.durable.Union(r.presumed)
+	durable := r.durable.Union(r.extentsAwaitingHashes)
 	watched := slices.DeleteFunc(r.listAllFiles(), func(file int) bool { return r.files[file].watch == nil })
 	r.mutex.Unlock()
 	for _, file := range watched {

@@ -82,7 +82,8 @@ func readMountID(directory string) mountID {
 	if err != nil {
 		return sha256.Sum256([]byte(rand.Text()))
 	}
-	return sha256.Sum256(fmt.Append(bootID, stat.Dev, superblock.inode))
+	// The clock is part of the ID, since the times of an earlier version are wall-clock times.
+	return sha256.Sum256(fmt.Append(bootID, "CLOCK_BOOTTIME", stat.Dev, superblock.inode))
 }
 
 // statSuperblock returns the status of a file system's directory in sysfs. The kernel creates

@@ -20,20 +20,16 @@ const (
 type seal struct {
 	status  fileStatus
 	content contentKey
-	// verifiedAt is when the oldest part was hashed, in Unix nanoseconds. It is 0 for a seal
+	// verifiedAt is when the oldest part was hashed, as a bootClock reading. It is 0 for a seal
 	// from an earlier mount, since a crash or a file system check can change data unnoticed.
 	verifiedAt int64
 }
 
-func getUnixNanoseconds() int64 { return time.Now().UnixNano() }
-
-func (s seal) getAge() time.Duration { return time.Since(time.Unix(0, s.verifiedAt)) }
-
-func (s seal) isFresh() bool { return s.getAge().Abs() < maxSealAge }
-
-// sealTable holds the seals of a store. They are kept by inode, so that releases which
-// share a file share its seal. A log that is never synced carries them over a restart.
+// sealTable holds the seals of a store. They are kept by inode, so that a seal
+// moves with its file. A log that is never synced carries them over a restart.
 type sealTable struct {
+	bootClock
+
 	disk    disk
 	logPath string
 	mountID mountID
@@ -49,7 +45,7 @@ type sealTable struct {
 }
 
 func openSealTable(d disk, logPath string, currentMount mountID) *sealTable {
-	t := &sealTable{disk: d, logPath: logPath, mountID: currentMount, loggedCount: -1, seals: make(map[uint64]seal), inodeLocks: make(map[uint64]chan struct{})}
+	t := &sealTable{bootClock: newBootClock(), disk: d, logPath: logPath, mountID: currentMount, loggedCount: -1, seals: make(map[uint64]seal), inodeLocks: make(map[uint64]chan struct{})}
 	encoded, _ := os.ReadFile(logPath) // A lost log only costs hashing.
 	for _, s := range parseSealLog(encoded, currentMount) {
 		if t.seals[s.status.inode] = s; s.status.linkCount == 0 {
@@ -58,6 +54,16 @@ func openSealTable(d disk, logPath string, currentMount mountID) *sealTable {
 	}
 	return t
 }
+
+// getAge treats a seal from an earlier mount as expired.
+func (t *sealTable) getAge(s seal) time.Duration {
+	if s.verifiedAt == 0 {
+		return maxSealAge
+	}
+	return time.Duration(t.getReading() - s.verifiedAt)
+}
+
+func (t *sealTable) isFresh(s seal) bool { return t.getAge(s) >= 0 && t.getAge(s) < maxSealAge }
 
 // writeLog appends the changes since its last call.
 func (t *sealTable) writeLog() {
@@ -107,7 +113,7 @@ func (t *sealTable) renew(s seal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.seals[s.status.inode] == s {
-		s.verifiedAt = getUnixNanoseconds()
+		s.verifiedAt = t.getReading()
 		t.addLocked(s)
 	}
 }
@@ -154,7 +160,7 @@ func (t *sealTable) lockInode(inode uint64) (unlock func()) {
 // findInheritable returns the time of verification of h's file, if the file is at path and
 // has an intact, fresh seal for content. Otherwise it returns 0.
 func (t *sealTable) findInheritable(h *handle, content contentKey) (verifiedAt int64) {
-	if s, isIntact := t.findIntact(h.file.Name(), content); isIntact && s.isFresh() && s.status.inode == h.opened.inode {
+	if s, isIntact := t.findIntact(h.file.Name(), content); isIntact && t.isFresh(s) && s.status.inode == h.opened.inode {
 		return s.verifiedAt
 	}
 	return 0

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"rackswarm/internal/core/retention"
 
-	"rackswarm/internal/format/manifest"
+	"github.com/stretchr/testify/require"
 )
 
 // These tests check that nothing blocks a rollback, and that space goes to what is most useful.
@@ -175,7 +175,7 @@ func TestSlowDeletionDoesNotDelayARollback(t *testing.T) {
 	garbage, previous := installClosed(t, store, newModelFixture(1)), installClosed(t, store, newMixedFixture())
 	installRelease(t, store, newWatchedFixture())
 	isBlocking.Store(true)
-	store.SetRetention(Retention{Evictable: listDigestsOf(previous)})
+	store.SetPolicy(newPolicy(retention.ClassRollback, listDigestsOf(previous)...))
 	ctx, cancel := context.WithCancel(t.Context())
 	var collector sync.WaitGroup
 	var collectErr error
@@ -202,17 +202,21 @@ type smallDisk struct {
 	*Store
 
 	evictable *download
-	deletions []Deletion
+	deletions []retention.Deletion
 }
 
 func newSmallDisk(t *testing.T, releaseCount float64) *smallDisk {
 	t.Helper()
 	disk := &smallDisk{}
 	directory := mountFileSystem(t, "-t", "tmpfs", "-o", fmt.Sprint("size=", int(releaseCount*modelSize)), "tmpfs")
-	disk.Store = openStore(t, directory, Options{OnDeleted: func(deletion Deletion) { disk.deletions = append(disk.deletions, deletion) }})
+	disk.Store = openStore(t, directory, Options{OnDeletion: func(deletion retention.Deletion) { disk.deletions = append(disk.deletions, deletion) }})
 	disk.evictable = installClosed(t, disk.Store, newModelFixture(1))
 	installRelease(t, disk.Store, newModelFixture(2))
 	return disk
+}
+
+func (d *smallDisk) setEntries(entries ...retention.Entry) {
+	d.SetPolicy(retention.Policy{Entries: append(entries, retention.Entry{ID: d.evictable.id, Class: retention.ClassRollback})})
 }
 
 func TestSpaceGoesToWhatIsMostUseful(t *testing.T) {
@@ -236,14 +240,14 @@ func TestSpaceGoesToWhatIsMostUseful(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			disk := newSmallDisk(t, 3.5)
 			garbage := leaveGarbage(t, disk.Store, superseded, 80)
-			disk.SetRetention(Retention{Evictable: listDigestsOf(disk.evictable)})
+			disk.setEntries(retention.Entry{ID: testCase.next.digest, Class: retention.ClassPinned})
 			require.Equal(t, testCase.expectedWrittenCount, installRelease(t, disk.Store, testCase.next).writtenCount)
-			var expected []Deletion
+			var expected []retention.Deletion
 			if testCase.isEvicted {
-				expected = append(expected, Deletion{disk.evictable.digest, modelSize, true})
+				expected = append(expected, retention.Deletion{ID: disk.evictable.id, Reason: retention.ReasonSpace, FreedBytes: modelSize})
 			}
 			if testCase.isGarbageGone {
-				expected = append(expected, Deletion{garbage.digest, 80 * testPieceSize, true})
+				expected = append(expected, retention.Deletion{ID: garbage.id, Reason: retention.ReasonSpace, FreedBytes: 80 * testPieceSize})
 			}
 			require.Equal(t, expected, disk.deletions)
 		})
@@ -256,8 +260,7 @@ func TestEvictionNeedsACommittedReleaseThatThenFits(t *testing.T) {
 	}
 	disk, next := newSmallDisk(t, 2.5), newModelFixture(3)
 	huge := newFixture(content{"model.bin": generateBytes(4, 2*modelSize)})
-	evictable := listDigestsOf(disk.evictable)
-	disk.SetRetention(Retention{Evictable: evictable, Provisional: []manifest.Digest{next.digest}})
+	disk.setEntries(retention.Entry{ID: huge.digest, Class: retention.ClassPinned}, retention.Entry{ID: next.digest, Class: retention.ClassUpload, IsProvisional: true})
 	require.NoError(t, disk.Collect(t.Context()))
 	require.InDelta(t, modelSize, disk.GetInventory().ReclaimableBytes, testPieceSize)
 	for _, f := range []*fixture{huge, next} {
@@ -270,9 +273,9 @@ func TestEvictionNeedsACommittedReleaseThatThenFits(t *testing.T) {
 	require.NoError(t, draft.Close())
 	require.Empty(t, disk.deletions)
 
-	disk.SetRetention(Retention{Evictable: evictable})
+	disk.setEntries(retention.Entry{ID: next.digest, Class: retention.ClassPinned})
 	installRelease(t, disk.Store, next)
-	require.NotContains(t, disk.GetInventory().CompleteReleases, disk.evictable.digest)
+	require.NotContains(t, disk.GetInventory().CompleteReleases, disk.evictable.id)
 }
 
 // A search through the repetitions of a piece for each of them would take minutes.

@@ -2,10 +2,14 @@
 // place, makes them durable, serves them, and switches the "current" symlinks.
 // docs/formats/storage.md describes the directory.
 //
+// A release is named by its ID: the digest of its draft if it was streamed, and otherwise
+// that of its manifest.
+//
 // # Invariants
 //
-//   - Only bytes that match the manifest are returned from a release's files. A file with
-//     several links is complete, and receives only bytes that are right for all of them.
+//   - Only bytes that match the manifest are returned from a release's files.
+//   - Every file that the store creates has its own inode. A file with several links, which
+//     an earlier version made, is complete, and receives only bytes that are right for all of them.
 //   - A piece counts as durable only after its file and every directory above it were
 //     synced. The index and the seal log are caches: losing them costs hashing, never a download.
 //   - Data that this process did not write is hashed from the disk, not from the page cache.
@@ -13,7 +17,7 @@
 //     system, and has not changed since.
 //   - Opening and activating a complete release allocates no block or inode, and waits for
 //     no other release.
-//   - Only garbage is taken over, and only garbage or evictable releases are deleted.
+//   - Only package retention decides what is deleted. Only expired or cached releases are taken over.
 //
 // # Concurrency
 //
@@ -37,6 +41,8 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
 
+	"rackswarm/internal/core/retention"
+	"rackswarm/internal/core/volume"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/durable"
 )
@@ -71,8 +77,12 @@ const (
 type Options struct {
 	// Logger receives damage and disk fault reports. Nil discards them.
 	Logger *slog.Logger
-	// OnDeleted is called after each deletion of a release. It may be nil.
+	// OnDeletion is called after each deletion of a release. It may be nil.
+	OnDeletion func(retention.Deletion)
+	// OnDeleted is superseded by OnDeletion.
 	OnDeleted func(Deletion)
+	// ReserveBytes stay free for other programs. Zero selects the default of package volume.
+	ReserveBytes int64
 
 	intercept       interceptor
 	isWatchDisabled bool
@@ -86,6 +96,7 @@ type Store struct {
 	logger  *slog.Logger
 	lock    *flock.Flock
 	disk    disk
+	volume  volume.Volume
 	handles *handleCache
 	seals   *sealTable
 	watcher *watcher
@@ -102,9 +113,9 @@ type Store struct {
 	closed    map[manifest.Digest]closedState
 	claims    map[manifest.Digest]chan struct{} // closed when the claim ends
 	activated map[string]manifest.Digest        // by channel: the target that its symlink should have
-	retention *Retention
+	policy    *retention.Policy
 	space     spaceReport
-	// changeCount counts the events that change which files the stored releases have or share.
+	// changeCount counts the events that change the stored releases or their priorities.
 	changeCount uint64
 }
 

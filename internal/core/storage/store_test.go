@@ -60,12 +60,12 @@ func TestOpenRejectsUnknownFormat(t *testing.T) {
 
 func TestLoadManifestTreatsDamageAsAbsence(t *testing.T) {
 	store, f := openTemporaryStore(t), newMixedFixture()
-	require.NoError(t, store.saveManifest(newLayout("", f.digest, f.manifest)))
+	require.NoError(t, store.saveManifest(store.newManifestLayout(f.digest, f.manifest)))
 	flipByte(t, store.getManifestPath(f.digest), 3)
 	_, err := store.LoadManifest(f.digest)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
-	require.NoError(t, store.saveManifest(newLayout("", f.digest, f.manifest)))
+	require.NoError(t, store.saveManifest(store.newManifestLayout(f.digest, f.manifest)))
 	actual, err := store.LoadManifest(f.digest)
 	require.NoError(t, err)
 	require.Equal(t, f.manifest.Marshal(), actual)
@@ -197,7 +197,7 @@ func TestVerifyActiveNamesEveryProblem(t *testing.T) {
 	d := installRelease(t, store, f)
 	result, err := VerifyActive(t.Context(), store.directory, record.DefaultChannel)
 	require.NoError(t, err)
-	require.Equal(t, &Verification{Digest: f.digest, Path: d.directory, FileCount: 6, SizeBytes: f.manifest.GetSizeBytes()}, result)
+	require.Equal(t, &Verification{ID: f.digest, Digest: f.digest, Path: d.directory, FileCount: 6, SizeBytes: f.manifest.GetSizeBytes()}, result)
 
 	flipByte(t, d.getPath("model.bin"), testPieceSize)
 	truncateFile(t, d.getPath("zeros.bin"), 5)

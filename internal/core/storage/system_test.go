@@ -14,6 +14,8 @@ import (
 	"testing"
 	"unsafe"
 
+	"rackswarm/internal/core/retention"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -93,11 +95,10 @@ func TestFullFileSystem(t *testing.T) {
 	fillerPath := filepath.Join(directory, "filler")
 	require.NoError(t, os.WriteFile(fillerPath, make([]byte, 800<<10), 0o600))
 	_, err := store.OpenRelease(t.Context(), f.digest, f.manifest, nil)
-	var spaceErr *SpaceError
+	var spaceErr *retention.SpaceError
 	require.ErrorAs(t, err, &spaceErr)
-	margin := store.readFileSystem().margin
-	require.Equal(t, Space{512 << 10, 2}.add(margin), spaceErr.Needed)
-	require.Equal(t, getAvailableBytes(t, directory), spaceErr.Available.Bytes)
+	require.Equal(t, retention.Space{Bytes: 512 << 10, Inodes: 2}, spaceErr.Needed)
+	require.Equal(t, getAvailableBytes(t, directory)-1<<20/20, spaceErr.Available.Bytes)
 
 	// tmpfs reserves nothing, so the download waits for space that others have taken.
 	require.NoError(t, os.Remove(fillerPath))
@@ -106,7 +107,7 @@ func TestFullFileSystem(t *testing.T) {
 	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600), syscall.ENOSPC)
 	require.ErrorIs(t, d.attemptPiece(1), ErrDiskFull)
 	waitUntilTrue(t, func() bool { return errors.As(d.GetFault(), &spaceErr) })
-	require.Equal(t, 512<<10+margin.Bytes, spaceErr.Needed.Bytes)
+	require.Equal(t, int64(512<<10), spaceErr.Needed.Bytes)
 	require.NoError(t, os.Remove(fillerPath))
 	waitUntilTrue(t, func() bool { return d.GetFault() == nil })
 	d.activate()
@@ -120,7 +121,7 @@ func TestReadOnlyFileSystem(t *testing.T) {
 	store := openStore(t, directory, Options{})
 	active := installRelease(t, store, newMixedFixture())
 	next := newFixture(content{"model.bin": generateBytes(9, 3*testPieceSize)})
-	require.NoError(t, store.saveManifest(newLayout("", next.digest, next.manifest)))
+	require.NoError(t, store.saveManifest(store.newManifestLayout(next.digest, next.manifest)))
 	require.NoError(t, unix.Mount("", directory, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 
 	d := openDownload(t, store, next)

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"rackswarm/internal/core/retention"
 )
 
 // maxStrandedShare is how much reusable data a takeover may give up, as a share of the data
@@ -13,7 +15,7 @@ import (
 // downloaded again, so a file with more of them is copied instead.
 const maxStrandedShare = 0.02
 
-// takeover moves a file of garbage into a release, which then overwrites the pieces that differ.
+// takeover moves a cached file into a release, which then overwrites the pieces that differ.
 type takeover struct {
 	file   int
 	source sourceFile
@@ -24,15 +26,15 @@ type takeover struct {
 
 type extentMatch struct{ index, sourceIndex int }
 
-// planTakeoversLocked chooses a file of garbage for each of files that has no data yet.
+// planTakeoversLocked chooses a cached file for each of files that has no data yet.
 func (r *Release) planTakeoversLocked(files []int) []takeover {
 	var takeovers []takeover
 	isTaken := make(map[sourceFile]bool)
 	for _, file := range files {
-		if len(r.sources.garbage) == 0 || !r.isUnwrittenLocked(file) {
+		if len(r.sources.cachedFiles) == 0 || !r.isUnwrittenLocked(file) {
 			continue
 		}
-		source, isFound := r.findGarbageFileLocked(file)
+		source, isFound := r.findCachedFileLocked(file)
 		if !isFound || isTaken[source] {
 			continue
 		}
@@ -44,14 +46,14 @@ func (r *Release) planTakeoversLocked(files []int) []takeover {
 	return takeovers
 }
 
-// findGarbageFileLocked returns the file of garbage that supplies most pieces of file, or else
+// findCachedFileLocked returns the cached file that supplies most pieces of file, or else
 // one with the same path.
-func (r *Release) findGarbageFileLocked(file int) (sourceFile, bool) {
-	best, isFound := r.sources.garbage[r.manifest.Files[file].Path]
+func (r *Release) findCachedFileLocked(file int) (sourceFile, bool) {
+	best, isFound := r.sources.cachedFiles[r.manifest.Files[file].Path]
 	pieceCounts := make(map[sourceFile]int)
 	for index := range r.listFileExtents(file) {
 		source := r.locations[r.getExtentPiece(index)]
-		if !source.isValid() || source.release == r.self || source.release.class != classGarbage {
+		if !source.isValid() || source.release == r.self || !source.release.isCache() {
 			continue
 		}
 		candidate := sourceFile{source.release, source.getFile()}
@@ -100,11 +102,11 @@ func (r *Release) takeOverFiles(ctx context.Context, takeovers []takeover) {
 		if _, isAttempted := isClaimed[source]; isAttempted {
 			continue
 		}
-		state, isGranted := r.store.claimRelease(source.digest, classGarbage, r)
+		state, isGranted := r.store.claimRelease(source.id, retention.ClassCache)
 		if isGranted {
-			defer r.store.endClaim(source.digest)
+			defer r.store.endClaim(source.id)
 		}
-		isClaimed[source] = isGranted && state.openCount == source.openCount
+		isClaimed[source] = isGranted && state.openCount == source.openCount && !r.isSourceOfOthers(source.id)
 	}
 	takeovers = slices.DeleteFunc(takeovers, func(t takeover) bool { return !isClaimed[t.source.release] })
 	if len(takeovers) == 0 {
@@ -150,7 +152,7 @@ func (r *Release) prepareTakeovers(takeovers []takeover) error {
 		if err := r.saveHashes(r.getFileRun(t.file)); err != nil {
 			return err
 		}
-		paths.addWithParents(r.store.getHashesPath(r.digest), r.store.indexesDirectory)
+		paths.addWithParents(r.store.getHashesPath(r.id), r.store.indexesDirectory)
 	}
 	return r.store.syncPaths(paths)
 }
@@ -166,7 +168,7 @@ func (r *Release) takeOverFile(t takeover) error {
 	if err != nil {
 		return err
 	}
-	r.store.markIncomplete(old.digest)
+	r.store.markIncomplete(old.id)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -174,7 +176,7 @@ func (r *Release) takeOverFile(t takeover) error {
 	r.markEntryDirtyLocked(t.file)
 	r.markPathDirtyLocked(filepath.Dir(t.source.getPath()))
 	for _, match := range t.matches {
-		r.inheritSealLocked(match.index, verifiedAt)
+		r.markCheckedLocked(match.index, verifiedAt)
 		r.adoptExtentLocked(match.index)
 	}
 	for sourceIndex := range old.listFileExtents(t.source.index) {
@@ -224,4 +226,21 @@ func (r *Release) moveFile(source sourceFile, file int) (started *watch, verifie
 		resized.release()
 	}
 	return started, verifiedAt, nil
+}
+
+// resetUnwrittenFile prepares to replace a file, and reports false if it has data. The
+// caller holds the file's openMutex.
+func (r *Release) resetUnwrittenFile(file int) bool {
+	var ended *watch
+	r.mutex.Lock()
+	isUnwritten := r.isUnwrittenLocked(file)
+	if isUnwritten {
+		ended = r.detachWatchLocked(file)
+	}
+	r.mutex.Unlock()
+	if isUnwritten {
+		r.store.watcher.endWatch(ended, r.getFilePath(file))
+		r.store.handles.evict(r.getFilePath(file))
+	}
+	return isUnwritten
 }

@@ -1,8 +1,12 @@
 package storage
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+
+	"rackswarm/internal/core/retention"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,7 +30,7 @@ func leaveGarbage(t *testing.T, store *Store, f *fixture, pieceCount int) *downl
 		d.complete()
 	}
 	require.NoError(t, d.Close())
-	store.SetRetention(Retention{})
+	store.SetPolicy(newPolicy(retention.ClassPinned))
 	return d
 }
 
@@ -41,7 +45,7 @@ func TestSupersededDownloadIsTakenOverWithItsVerification(t *testing.T) {
 		expectedInodes := []uint64{mustStatFile(t, old.getPath("a.bin")).inode, mustStatFile(t, old.getPath("b.bin")).inode}
 		if isRestarted {
 			store = reopenStore(t, store)
-			store.SetRetention(Retention{})
+			store.SetPolicy(newPolicy(retention.ClassPinned))
 		}
 
 		var d *download
@@ -75,15 +79,15 @@ func TestFileThatOthersUseIsNotTakenOver(t *testing.T) {
 	superseded, fix := newFixture(content{"model.bin": weights}), newFixture(content{"model.bin": replacePiece(weights, 7)})
 	for name, useFile := range map[string]func(t *testing.T, store *Store, old *download){
 		"kept": func(_ *testing.T, store *Store, old *download) {
-			store.SetRetention(Retention{Keep: listDigestsOf(old)})
+			store.SetPolicy(newPolicy(retention.ClassPinned, listDigestsOf(old)...))
 		},
 		"evictable": func(_ *testing.T, store *Store, old *download) {
-			store.SetRetention(Retention{Evictable: listDigestsOf(old)})
+			store.SetPolicy(newPolicy(retention.ClassRollback, listDigestsOf(old)...))
 		},
-		"no retention yet": func(_ *testing.T, store *Store, _ *download) { store.retention = nil },
-		"linked by the active release": func(t *testing.T, store *Store, _ *download) {
+		"no retention yet": func(_ *testing.T, store *Store, _ *download) { store.policy = nil },
+		"hard-linked": func(t *testing.T, store *Store, old *download) {
 			t.Helper()
-			installRelease(t, store, newFixture(content{"linked.bin": weights}))
+			require.NoError(t, os.Link(old.getPath("model.bin"), filepath.Join(store.directory, "linked.bin")))
 		},
 		"mapped by a service": func(t *testing.T, _ *Store, old *download) {
 			t.Helper()

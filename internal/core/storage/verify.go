@@ -16,8 +16,9 @@ import (
 
 // Verification is the result of VerifyActive.
 type Verification struct {
-	Digest    manifest.Digest
-	Path      string // the release's directory
+	ID        manifest.Digest
+	Digest    manifest.Digest // of the manifest
+	Path      string          // the release's directory
 	FileCount int
 	SizeBytes int64
 	Problems  []Problem // ordered by path; empty if the release is intact
@@ -36,7 +37,7 @@ func VerifyActive(ctx context.Context, dataDirectory, channel string) (*Verifica
 	if err != nil {
 		return nil, fmt.Errorf("verify data directory %q: %w", dataDirectory, err)
 	}
-	result := &Verification{Digest: l.digest, Path: l.directory, FileCount: len(l.manifest.Files), SizeBytes: l.manifest.GetSizeBytes()}
+	result := &Verification{ID: l.id, Digest: l.manifestDigest, Path: l.directory, FileCount: len(l.manifest.Files), SizeBytes: l.manifest.GetSizeBytes()}
 	var extents []int32
 	for file, description := range l.manifest.Files {
 		reason, canHash := l.describeStatusProblem(file)
@@ -51,7 +52,7 @@ func VerifyActive(ctx context.Context, dataDirectory, channel string) (*Verifica
 	}
 	differences, err := l.compareTree()
 	if err != nil {
-		return nil, fmt.Errorf("list release %s: %w", l.digest, err)
+		return nil, fmt.Errorf("list release %s: %w", l.id, err)
 	}
 	for _, path := range differences.unlistedEntries {
 		result.Problems = append(result.Problems, Problem{path, "is not in the manifest"})
@@ -61,7 +62,7 @@ func VerifyActive(ctx context.Context, dataDirectory, channel string) (*Verifica
 	}
 	damagedCounts, err := countDamagedExtents(ctx, l, extents)
 	if err != nil {
-		return nil, fmt.Errorf("hash release %s: %w", l.digest, err)
+		return nil, fmt.Errorf("hash release %s: %w", l.id, err)
 	}
 	for file, count := range damagedCounts {
 		description := l.manifest.Files[file]

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 )
 
@@ -32,17 +33,10 @@ func (r *Release) chooseExtent(piece manifest.VerifiedPiece) (int, error) {
 	if piece.GetIndex() >= r.knownCount || piece.GetHash() != r.manifest.Pieces[piece.GetIndex()].Hash {
 		return noExtent, fmt.Errorf("%d bytes were not verified against this release's hashes", len(piece.GetBytes()))
 	}
-	if r.locations[piece.GetIndex()].isValid() {
+	if r.isHeldLocked(piece.GetIndex()) {
 		return noExtent, nil
 	}
-	for index := range r.listPieceExtents(piece.GetIndex()) {
-		if r.files[r.getExtentFile(index)].method == fillByWrite {
-			return index, nil
-		}
-	}
-	index := int(r.pieceStarts[piece.GetIndex()])
-	r.fillByWriteLocked(r.getExtentFile(index))
-	return index, nil
+	return int(r.pieceStarts[r.resolvePieceLocked(piece.GetIndex())]), nil
 }
 
 // runWrite is a way to store the extents of a run.
@@ -50,8 +44,8 @@ type runWrite struct {
 	extents run
 	// isBuffered is set if the bytes pass through the page cache.
 	isBuffered bool
-	// store changes the file. Its result is the time at which the bytes were last hashed, in
-	// Unix nanoseconds, or 0 if they are unverified.
+	// store changes the file. Its result is the bootClock reading at which the bytes were last
+	// hashed, or 0 if they are unverified.
 	store func(h *handle) (verifiedAt int64, err error)
 }
 
@@ -66,7 +60,7 @@ func (r *Release) writeData(extents run, data []byte) error {
 
 func (r *Release) newDataWrite(extents run, data []byte) runWrite {
 	return runWrite{extents: extents, isBuffered: true, store: func(h *handle) (int64, error) {
-		return getUnixNanoseconds(), r.store.disk.writeAt(h.file, data, r.getRunOffset(extents))
+		return r.store.seals.getReading(), r.store.disk.writeAt(h.file, data, r.getRunOffset(extents))
 	}}
 }
 
@@ -122,9 +116,7 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 	if err != nil || verifiedAt == 0 {
 		// Even a failed clone may have replaced an extent that was downloaded after the clone was planned.
 		state.unverifiedWriteCount++
-		for index := range write.extents.listExtents() {
-			r.checked.Clear(uint(index))
-		}
+		clear(r.checkedAt[write.extents.first:write.extents.end])
 	}
 	if err != nil || state.generation != generation {
 		return false, err
@@ -134,8 +126,7 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 	}
 	r.markFileDirtyLocked(file, h)
 	for index := range write.extents.listExtents() {
-		r.checked.Clear(uint(index))
-		r.inheritSealLocked(index, verifiedAt)
+		r.markCheckedLocked(index, verifiedAt)
 		r.markWrittenLocked(index)
 		r.queueCheckLocked(index)
 		r.setDurableLocked(index, false)
@@ -145,6 +136,9 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 			r.pending.sizeBytes += r.getExtentSize(index)
 			r.uncommittedBytes += r.getExtentSize(index)
 		}
+	}
+	if write.isBuffered {
+		r.setReservationLocked(file, state.reserved.Subtract(retention.Space{Bytes: r.getRunSize(write.extents)}))
 	}
 	r.requestCommitIfDueLocked()
 	return true, nil

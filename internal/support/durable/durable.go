@@ -3,9 +3,12 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -25,4 +28,11 @@ func SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// IsDataLoss reports whether a read failed because the bytes are gone. Any other error, such as
+// EIO or a lack of descriptors, may be temporary.
+func IsDataLoss(err error) bool {
+	kinds := []error{io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist, syscall.EISDIR, syscall.ENOTDIR}
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }

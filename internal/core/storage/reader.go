@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// Reader reads a local release, open or not, as the base of a delta. It holds no
+// resource and does not protect the release: after a deletion, its reads fail.
+type Reader struct {
+	store   *Store
+	layout  *layout
+	durable *bitset.BitSet // extents
+}
+
+// OpenReader opens the release with the given ID or manifest digest. It returns an error unless a
+// piece of the release is durable. A read outside GetHeldPieces fails or returns arbitrary bytes.
+func (s *Store) OpenReader(digest manifest.Digest) (*Reader, error) {
+	reader, id := &Reader{store: s}, digest
+	for candidate, state := range s.listReleaseStates() {
+		if state.manifestDigest == digest {
+			if id = candidate; state.isComplete {
+				break
+			}
+		}
+	}
+	var err error
+	if r := s.getOpenRelease(id); r != nil {
+		r.mutex.Lock()
+		reader.layout, reader.durable = cmp.Or(r.committed.Load(), r.layout), r.durable.Clone()
+		r.mutex.Unlock()
+	} else if reader.layout, err = s.loadLayout(id); err == nil {
+		reader.durable, err = s.loadIndex(reader.layout)
+	}
+	if err == nil && (reader.layout.draft != nil || reader.durable.None()) {
+		err = ErrPieceNotHeld
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open base release %s: %w", digest, err)
+	}
+	return reader, nil
+}
+
+// GetManifest returns the manifest of the release.
+func (reader *Reader) GetManifest() *manifest.Manifest { return reader.layout.manifest }
+
+// GetHeldPieces returns the pieces whose first extents were durable at OpenReader.
+func (reader *Reader) GetHeldPieces() *bitset.BitSet {
+	held := bitset.New(uint(len(reader.layout.pieceStarts)))
+	for piece, first := range reader.layout.pieceStarts {
+		held.SetTo(uint(piece), reader.durable.Test(uint(first)))
+	}
+	return held
+}
+
+// ReadRange fills data with unverified bytes of the file with the given index. It adds
+// nothing to the page cache, and so has no readahead.
+func (reader *Reader) ReadRange(file int, offset int64, data []byte) error {
+	return reader.store.handles.readFile(reader.layout.getFilePath(file), data, offset)
+}
+
+// ReadPiece is Release.ReadPiece. If the release is open, it learns of any damage.
+func (reader *Reader) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
+	first := int(reader.layout.pieceStarts[index])
+	if r := reader.store.getOpenRelease(reader.layout.id); r != nil && r.draft != nil {
+		return r.ReadPiece(first, buffer)
+	} else if r != nil {
+		return r.ReadPiece(index, buffer)
+	}
+	data := resizeBuffer(&buffer, reader.layout.getExtentSize(first))
+	if err := reader.ReadRange(reader.layout.getExtentFile(first), reader.layout.extents[first].offset, data); err != nil {
+		return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, err)
+	}
+	return reader.layout.manifest.VerifyPiece(index, data)
+}

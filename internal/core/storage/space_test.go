@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"rackswarm/internal/core/retention"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReleaseThatBarelyFitsEvictsToKeepTheReserve(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	disk, next := newSmallDisk(t, 3.2), newModelFixture(3)
+	disk.setEntries(retention.Entry{ID: next.digest, Class: retention.ClassPinned})
+	require.Greater(t, getAvailableBytes(t, disk.directory), int64(modelSize+8*testPieceSize))
+	installRelease(t, disk.Store, next)
+	require.NoDirExists(t, disk.evictable.directory)
+}
+
+func TestOpenUploadYieldsItsSpaceBeforeARollbackRelease(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	disk, next, uploaded := newSmallDisk(t, 3.5), newModelFixture(3), newModelFixture(4)
+	draft := openDraftDownload(t, disk.Store, uploaded, 1)
+	disk.setEntries(retention.Entry{ID: next.digest, Class: retention.ClassPinned}, retention.Entry{ID: draft.id, Class: retention.ClassUpload, IsProvisional: true})
+	draft.streamPieces(60)
+	d := openDownload(t, disk.Store, next)
+	d.complete()
+	requireTree(t, disk.evictable.directory, disk.evictable.fixture)
+	require.ErrorIs(t, draft.GetFault(), ErrDiskFull)
+	_, lost := draft.TakeChanges()
+	require.Len(t, lost, 60)
+	require.Zero(t, draft.GetDamagedPieceCount())
+
+	// Its commit lets it evict in turn.
+	disk.setEntries(retention.Entry{ID: draft.id, Class: retention.ClassPinned})
+	draft.learnHashes(100)
+	waitUntilTrue(t, func() bool { return draft.GetFault() == nil })
+	require.NoError(t, draft.SetManifest(uploaded.manifest))
+	draft.activate()
+	requireTree(t, d.directory, next)
+}
+
+// tmpfs preallocates nothing, so only the reservation shows that the space is taken.
+func TestTwoDownloadsAreNotGrantedTheSameSpace(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	disk, second := newSmallDisk(t, 3.5), newModelFixture(4)
+	first := openDownload(t, disk.Store, newModelFixture(3))
+	_, err := disk.OpenRelease(t.Context(), second.digest, second.manifest, nil)
+	require.ErrorIs(t, err, ErrDiskFull)
+	first.activate()
+}
+
+func TestUnlistedReleaseIsKeptUntilItExpires(t *testing.T) {
+	store := openTemporaryStore(t)
+	d := leaveGarbage(t, store, newModelFixture(1), 60)
+	store.SetPolicy(retention.Policy{CacheDeadline: time.Now().Add(-time.Hour)})
+	require.NoError(t, store.Collect(t.Context()))
+	require.DirExists(t, d.directory)
+	store.SetPolicy(retention.Policy{Entries: []retention.Entry{{ID: d.id, Class: retention.ClassExpired}}})
+	require.NoError(t, store.Collect(t.Context()))
+	require.NoDirExists(t, d.directory)
+}
+
+// fillFileSystem leaves about freeBytes.
+func fillFileSystem(t *testing.T, store *Store, freeBytes int64) {
+	t.Helper()
+	store.volume.Sync()
+	runCommand(t, "fallocate", fmt.Sprint("--length=", getAvailableBytes(t, store.directory)-freeBytes), filepath.Join(store.directory, "filler"))
+	store.volume.Sync()
+}
+
+func TestEvictionDeletesOnlyWhatFreesTheSpace(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const releaseBytes = 12 << 20
+	newRelease := func(seed byte, path string, size int) *fixture {
+		return newFixtureWithPieceSize(1<<20, content{path: generateBytes(seed, size)})
+	}
+	for _, fileSystemName := range []string{"xfs", "btrfs"} {
+		t.Run(fileSystemName, func(t *testing.T) {
+			store := openStore(t, mountImage(t, createImage(t, fileSystemName)), Options{ReserveBytes: 16 << 20})
+			clone := installClosed(t, store, newRelease(1, "old", releaseBytes))
+			older, newer := installClosed(t, store, newRelease(2, "a", releaseBytes)), installClosed(t, store, newRelease(3, "a", releaseBytes))
+			active := installRelease(t, store, newRelease(1, "a", releaseBytes))
+			fillFileSystem(t, store, 16<<20+releaseBytes/3)
+			huge, next := newRelease(4, "a", 3*releaseBytes), newRelease(5, "a", releaseBytes)
+			policy := newPolicy(retention.ClassRollback, listDigestsOf(newer, older, clone)...)
+			policy.Entries = append(policy.Entries, newPolicy(retention.ClassPinned, huge.digest, next.digest).Entries...)
+			store.SetPolicy(policy)
+
+			_, err := store.OpenRelease(t.Context(), huge.digest, huge.manifest, nil)
+			require.ErrorIs(t, err, ErrDiskFull)
+			require.Len(t, store.GetInventory().CompleteReleases, 4, "the oldest release shares its blocks, so three do not suffice")
+			d := installRelease(t, store, next)
+			require.ElementsMatch(t, listDigestsOf(clone, newer, active, d), store.GetInventory().CompleteReleases)
+		})
+	}
+}

@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/retention"
+	"rackswarm/internal/core/volume"
+	"rackswarm/internal/format/manifest"
+)
+
+// deletable is a release, or those of its files from which no open release copies.
+type deletable struct {
+	id           manifest.Digest
+	isUnusedPart bool
+}
+
+// diskUsage describes a store to the retention planner.
+type diskUsage struct {
+	retention.State
+
+	store       *Store
+	items       []deletable // by index in State.Releases
+	sourcePaths pathSet     // the files from which open releases copy
+	// cloners holds, by path, the open releases that are about to share a file's blocks.
+	cloners map[string][]int
+}
+
+// listUsage returns a diskUsage without sizes. It includes the remains of interrupted deletions.
+func (s *Store) listUsage() (*diskUsage, error) {
+	open := s.listRegisteredReleases()
+	var ids []manifest.Digest
+	for _, r := range open {
+		ids = append(ids, r.id)
+	}
+	for _, directory := range []string{s.releasesDirectory, s.manifestsDirectory, s.indexesDirectory} {
+		listed, err := listDigests(directory)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, listed...)
+	}
+	slices.SortFunc(ids, compareDigests)
+	ids = slices.Compact(ids)
+	u := &diskUsage{store: s, sourcePaths: make(pathSet), cloners: make(map[string][]int)}
+	for _, id := range ids {
+		u.items = append(u.items, deletable{id: id})
+		u.Releases = append(u.Releases, retention.Release{Priority: s.getPriority(id), WriteTime: s.readWriteTime(id)})
+	}
+	for _, r := range open {
+		user := slices.Index(ids, r.id)
+		u.Releases[user].IsOpen = true
+		for file := range r.listSourceFiles() {
+			if index := slices.Index(ids, file.release.id); index >= 0 {
+				u.Releases[index].IsSource, u.sourcePaths[file.getPath()] = true, struct{}{}
+			}
+			if file.release.cloneBlockSize > 0 {
+				u.cloners[file.getPath()] = append(u.cloners[file.getPath()], user)
+			}
+		}
+	}
+	return u, nil
+}
+
+// readWriteTime returns the time of a release's last commit. After a read error it returns the
+// present time, so that the error expires nothing.
+func (s *Store) readWriteTime(id manifest.Digest) time.Time {
+	for _, path := range []string{s.getIndexPath(id), s.GetReleasePath(id)} {
+		if info, err := os.Lstat(path); err == nil {
+			return info.ModTime()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return time.Now()
+		}
+	}
+	return time.Time{}
+}
+
+// measureUsage is listUsage with sizes. It visits every stored file.
+func (s *Store) measureUsage(ctx context.Context) (*diskUsage, error) {
+	u, err := s.listUsage()
+	if err != nil {
+		return nil, err
+	}
+	meter := s.volume.NewMeter()
+	for index := range u.items {
+		if err := u.measureRelease(ctx, meter, index); err != nil {
+			return nil, err
+		}
+	}
+	u.Allocations = meter.ListAllocations()
+	// An allocation between these two readings counts as free space, never as needed twice.
+	status := s.volume.ReadStatus()
+	u.Free, u.Reserve = status.Free, status.Reserve
+	for _, r := range s.listRegisteredReleases() {
+		if index := slices.Index(u.items, deletable{id: r.id}); index >= 0 {
+			u.Allocations = append(u.Allocations, retention.Allocation{Owners: []int{index}, Reserved: r.getReservation()})
+		}
+	}
+	return u, nil
+}
+
+// measureRelease lets the files of a cached source that supply nothing be deleted separately.
+func (u *diskUsage) measureRelease(ctx context.Context, meter *volume.Meter, index int) error {
+	id, release, unusedIndex := u.items[index].id, u.Releases[index], index
+	if release.IsSource && !release.IsOpen && release.Class <= retention.ClassCache {
+		release.IsSource, unusedIndex = false, len(u.items)
+		u.items, u.Releases = append(u.items, deletable{id, true}), append(u.Releases, release)
+	}
+	return filepath.WalkDir(u.store.GetReleasePath(id), func(path string, _ fs.DirEntry, err error) error {
+		if _, isSource := u.sourcePaths[path]; isSource {
+			meter.AddFile(path, append(u.cloners[path], index))
+		} else if err == nil {
+			meter.AddFile(path, []int{unusedIndex})
+		}
+		return ctx.Err()
+	})
+}
