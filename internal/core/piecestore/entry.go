@@ -20,6 +20,8 @@ type entry struct {
 	state      pieceState
 	location   location // zero if the piece is absent
 	references []reference
+	// tag is that of the verified bytes, or zero if this process has not seen them.
+	tag pieceTag
 }
 
 // location is where a piece's record starts.

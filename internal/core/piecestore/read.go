@@ -28,7 +28,7 @@ func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	}
 	data := slices.Grow(buffer[:0], where.size)[:where.size]
 	err = readFileAt(where.pack.path, data, where.offset+int64(recordHeaderSize))
-	if err == nil && manifest.ComputeDigest(data) != stored.hash {
+	if err == nil && !v.store.isIntact(stored, data) {
 		err = manifest.ErrHashMismatch
 	}
 	switch {
@@ -80,11 +80,7 @@ func (s *Store) removeDamaged(damaged *entry, where location, cause error) {
 // OpenFile returns a reader of the file at fileIndex in the view's layout. It keeps the
 // last piece that it has read.
 func (v *View) OpenFile(fileIndex int) io.ReaderAt {
-	reader := &fileReader{view: v, pieces: v.layout.Files[fileIndex].Pieces, starts: []int64{0}}
-	for position, index := range reader.pieces {
-		reader.starts = append(reader.starts, reader.starts[position]+int64(v.layout.Pieces[index].Size))
-	}
-	return reader
+	return &fileReader{view: v, pieces: v.layout.Files[fileIndex].Pieces, starts: v.getPieceStarts()[fileIndex]}
 }
 
 type fileReader struct {

@@ -3,6 +3,7 @@ package piecestore
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -15,6 +16,8 @@ type View struct {
 	layout   *manifest.Manifest
 	weights  []int64 // by piece index: its size times its number of extents
 	onChange func()
+	// getPieceStarts caches listPieceStarts.
+	getPieceStarts func() [][]int64
 
 	// Guarded by Store.mutex.
 	entries  []*entry // by piece index, for the pieces whose hashes are known
@@ -36,6 +39,7 @@ func (p Progress) IsDurable() bool { return p.DurableBytes == p.TotalBytes }
 // is called when TakeChanges or GetProgress has a new result. It must not block or call the store.
 func (s *Store) OpenDraft(layout *manifest.Manifest, onChange func()) *View {
 	view := &View{store: s, layout: layout, weights: make([]int64, len(layout.Pieces)), onChange: onChange, changed: bitset.New(0)}
+	view.getPieceStarts = sync.OnceValue(func() [][]int64 { return listPieceStarts(layout) })
 	for _, file := range layout.Files {
 		for _, index := range file.Pieces {
 			view.weights[index] += int64(layout.Pieces[index].Size)

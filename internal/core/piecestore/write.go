@@ -58,6 +58,7 @@ func (s *Store) appendPiece(piece manifest.VerifiedPiece, writer reference) erro
 	if err := s.checkSpace(len(data)); err != nil {
 		return err
 	}
+	tag := computeTag(data)
 	_ = s.writerSlots.Acquire(context.Background(), 1) // fails only for a context that ends
 	defer s.writerSlots.Release(1)
 	target, err := s.takePack()
@@ -70,6 +71,7 @@ func (s *Store) appendPiece(piece manifest.VerifiedPiece, writer reference) erro
 	s.mutex.Lock()
 	if err == nil {
 		s.addPiece(piece.GetHash(), where, stateWritten, writer)
+		s.entries[piece.GetHash()].tag = tag
 	} else {
 		target.hasGarbage = true
 	}

@@ -1,0 +1,45 @@
+package piecestore
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"sync"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// pieceTag is the GMAC of a piece under a random key. Neither leaves the process, so
+// equal tags show that bytes are unchanged, at a fraction of the cost of SHA-256.
+type pieceTag [16]byte
+
+var getTagCipher = sync.OnceValue(func() cipher.AEAD {
+	var key [16]byte
+	_, _ = rand.Read(key[:])          // never fails
+	block, _ := aes.NewCipher(key[:]) // fails only for another key size
+	tagCipher, _ := cipher.NewGCM(block)
+	return tagCipher
+})
+
+func computeTag(data []byte) pieceTag {
+	var nonce [12]byte
+	return pieceTag(getTagCipher().Seal(nil, nonce[:], nil, data))
+}
+
+// isIntact reports whether data is the piece stored. It hashes only a piece that has no tag yet.
+func (s *Store) isIntact(stored *entry, data []byte) bool {
+	actual := computeTag(data)
+	s.mutex.Lock()
+	expected := stored.tag
+	s.mutex.Unlock()
+	if expected != (pieceTag{}) {
+		return actual == expected
+	}
+	if manifest.ComputeDigest(data) != stored.hash {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored.tag = actual
+	return true
+}
