@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -130,18 +131,42 @@ func TestReleasesDirectoryMayLinkToALargerDisk(t *testing.T) {
 	runVerify(t, agent, fleet.NodeCredentials).RequireSuccess(t)
 }
 
-func TestRestartedAgentReadsNoUnchangedFile(t *testing.T) {
+// restartOnFileSystem gives node an empty file system with about freeBytes, or skips the test.
+func restartOnFileSystem(t *testing.T, node *Node, fileSystemName string, freeBytes int64) {
+	t.Helper()
+	imagePath := filepath.Join(t.TempDir(), "image")
+	require.NoError(t, errors.Join(os.WriteFile(imagePath, nil, 0o600), os.Truncate(imagePath, 320<<20))) // XFS needs 300 MiB.
+	if output, err := exec.CommandContext(t.Context(), "mkfs."+fileSystemName, imagePath).CombinedOutput(); err != nil {
+		t.Skipf("needs mkfs.%s: %v: %s", fileSystemName, err, output)
+	}
+	node.Stop()
+	mountAt(t, node.DataDirectory, "-o", "loop", imagePath)
+	filler, err := os.Create(filepath.Join(node.DataDirectory, "filler"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(unix.Fallocate(int(filler.Fd()), 0, 0, measureFreeBytes(t, node)-freeBytes), filler.Sync(), filler.Close()))
+	node.Start()
+}
+
+func measureFreeBytes(t *testing.T, node *Node) int64 {
+	t.Helper()
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(node.DataDirectory, &status))
+	return int64(status.Bavail) * status.Bsize
+}
+
+func TestRestartedAgentClonesUnchangedFileWithoutReadingIfRehashIsSkipped(t *testing.T) {
 	t.Parallel()
 	const modelBytes = 4 * largeSize
 	fleet := StartFleet(t, 1)
 	agent, files := fleet.Agents[0], map[string][]byte{"model.bin": GenerateBytes(1, modelBytes), "config.json": []byte("1")}
+	restartOnFileSystem(t, agent, "xfs", 128<<20)
 	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v1", "--wait")
 	agent.Kill()
 	agent.Start()
 	agent.WaitForStderr("release sealed")
 	files["config.json"] = []byte("2")
 	source := WriteFiles(t, files)
-	fleet.MustRun("publish", source, "--name", "v2", "--wait")
+	fleet.MustRun("publish", source, "--name", "v2", "--wait", "--skip-rehash")
 	agent.RequireActive(source)
 
 	counters, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", agent.command.Process.Pid))
@@ -151,9 +176,7 @@ func TestRestartedAgentReadsNoUnchangedFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, writtenBytes, modelBytes/4)
 	// Where a mount cannot be identified, seals are not inherited across a restart.
-	var fileSystem unix.Statfs_t
-	require.NoError(t, unix.Statfs(agent.DataDirectory, &fileSystem))
-	if _, err := os.Stat("/sys/fs/ext4"); err == nil && fileSystem.Type == unix.EXT4_SUPER_MAGIC {
+	if _, err := os.Stat("/sys/fs/xfs"); err == nil {
 		require.Less(t, readBytes, modelBytes/4)
 	}
 }
