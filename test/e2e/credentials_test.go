@@ -11,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 )
@@ -120,17 +122,18 @@ func TestKeyRotationRecoversFromHighestSequenceNumber(t *testing.T) {
 	trackers := trackerclient.NewClient([]string{fleet.Trackers[0].Address}, dialer)
 	head, err := trackers.GetHead(t.Context())
 	require.NoError(t, err)
-	state := head.Newest.State.Clone()
+	state, err := record.DeriveChild(stolen, head.Newest)
+	require.NoError(t, err)
 	state.Position.Sequence, state.Position.Nonce = math.MaxUint64, math.MaxUint64
 	channel := state.GetChannel(record.DefaultChannel)
 	*channel.Active = channel.Recent[slices.IndexFunc(channel.Recent, func(release record.Release) bool { return release.Name == "unauthorized" })]
 	channel.Active.Position = state.Position
 	highest, err := record.Sign(stolen, state)
 	require.NoError(t, err)
-	// The group commits no such record, but a tracker takes it as the parent of a proposal, as it would from a node.
+	// The group commits no such record, but a tracker takes it from a poll, as it would from a node.
 	submitHighest := func() error {
-		_, err := trackers.SubmitRecord(t.Context(), highest, highest, DefaultTimeout)
-		return err
+		request := &consensuspb.PollRequest{Envelope: highest.Envelope}
+		return dialer.Call(t.Context(), fleet.Trackers[0].Address, trackerpb.PathPoll, request, &consensuspb.Status{}, trackerpb.MaxMessageSize)
 	}
 	require.NoError(t, submitHighest())
 	fleet.WaitUntilServers("runs the unauthorized release", func(server ServerStatus) bool { return server.ActiveRelease == "unauthorized" })
@@ -163,7 +166,7 @@ func TestRevokedServerReceivesNoRelease(t *testing.T) {
 	fleet.Run("certificate", "revoke", readSerial(t, fleet.OperatorCredentials)).RequireFailure(t, 1, "rotate-key")
 	result := fleet.MustRun("certificate", "revoke", readSerial(t, hostCredentials))
 	require.Contains(t, result.Stderr, "agent-3")
-	require.Equal(t, result.Stdout, fleet.MustRun("certificate", "revoke", readSerial(t, hostCredentials)).Stdout, "a repetition issues no record")
+	require.Contains(t, fleet.MustRun("certificate", "revoke", readSerial(t, hostCredentials)).Stdout, "in total: 1.")
 	fleet.MustRun("remove-node", "agent-3")
 
 	fleet.Agents = fleet.Agents[:2]

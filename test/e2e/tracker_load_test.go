@@ -63,8 +63,8 @@ func BenchmarkTrackerLoad(b *testing.B) {
 	load.fleet.MustRun("limit", "--site-link", "100Gbit") // forms the group
 	head, err := load.client.GetHead(b.Context())
 	require.NoError(b, err)
-	state := head.Newest.State.Clone()
-	state.Position.Sequence, state.ParentDigest = state.Position.Sequence+1, head.Newest.Digest
+	state, err := record.DeriveChild(operator, head.Newest)
+	require.NoError(b, err)
 	state.Channels[record.DefaultChannel] = record.Channel{Active: &record.Release{Name: "v1", ManifestSize: 1, SizeBytes: loadReleaseSize}}
 	signed, err := record.Sign(operator, state)
 	require.NoError(b, err)

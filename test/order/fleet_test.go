@@ -114,10 +114,14 @@ func newFleet(tb testing.TB, plan layout) *fleet {
 func startFleet(tb testing.TB, plan layout) *fleet {
 	tb.Helper()
 	f := newFleet(tb, plan)
+	f.startWithFirstRelease()
+	return f
+}
+
+func (f *fleet) startWithFirstRelease() {
 	startNodes(f.listNodes()...)
 	f.waitUntilRegistered()
-	f.publish(0, "v1", "--wait").RequireSuccess(tb)
-	return f
+	f.publish(0, "v1", "--wait").RequireSuccess(f.tb)
 }
 
 func (f *fleet) createNetwork(plan layout) {
@@ -208,6 +212,43 @@ func killNodes(nodes ...*node) {
 	}
 }
 
+// restartWith restarts nodes with trackers in their --tracker flags.
+func restartWith(trackers []*node, nodes ...*node) {
+	for _, restarted := range nodes {
+		restarted.Kill()
+		for index := slices.Index(restarted.args, "--tracker"); index >= 0; index = slices.Index(restarted.args, "--tracker") {
+			restarted.args = slices.Delete(restarted.args, index, index+2)
+		}
+		restarted.args = append(restarted.args, listTrackerArgs(trackers...)...)
+		startNodes(restarted)
+	}
+}
+
+// replaceTracker starts a tracker at a new address in site, and makes it the only one that commands list.
+func (f *fleet) replaceTracker(site int) {
+	f.trackers = []*node{f.addTracker(site)}
+	startNodes(f.trackers...)
+}
+
+// copyCredentials returns the flags for a copy of the operator's keys, as a secret store would supply it.
+func (f *fleet) copyCredentials() []string {
+	directory := f.tb.TempDir()
+	for _, name := range []string{"authority.crt", "authority.key", "identity.pem"} {
+		contents, err := os.ReadFile(f.getPath("credentials", "operator", name))
+		require.NoError(f.tb, err)
+		require.NoError(f.tb, os.WriteFile(filepath.Join(directory, name), contents, 0o600))
+	}
+	return []string{"--credentials", directory}
+}
+
+// waitForStatus returns once the output of status contains text.
+func (f *fleet) waitForStatus(text string) {
+	f.tb.Helper()
+	e2e.WaitUntil(f.tb, "status shows "+text, func() bool {
+		return strings.Contains(f.runCommand(f.trackers[0].site, "status").Stdout, text)
+	})
+}
+
 func (n *node) eraseDisk() { e2e.RemoveTree(n.fleet.tb, n.fleet.getPath(n.name)) }
 
 // backUpDisk replaces the backup of the node, which must not be writing.
@@ -230,7 +271,10 @@ func (f *fleet) startCommand(site int, clockOffset time.Duration, args ...string
 	if !slices.Contains(args, "--tracker") {
 		args = slices.Concat(args, listTrackerArgs(f.trackers...))
 	}
-	return f.startProcess(site, clockOffset, slices.Concat(args, []string{"--credentials", f.getPath("credentials", "operator")})...)
+	if !slices.Contains(args, "--credentials") {
+		args = slices.Concat(args, []string{"--credentials", f.getPath("credentials", "operator")})
+	}
+	return f.startProcess(site, clockOffset, args...)
 }
 
 func (f *fleet) runCommand(site int, args ...string) e2e.Result {

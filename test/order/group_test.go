@@ -60,7 +60,7 @@ func TestGroupOutlastsEachLeaderAndItsDisk(t *testing.T) {
 		leader := f.waitForMembers(f.trackers...)
 		leader.Kill()
 		leader.eraseDisk()
-		f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+round, "Mbit")).RequireSuccess(t)
+		f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+round, "Mbit")).RequireFailure(t, 1, "is committed", "outcome is unknown")
 		startNodes(leader)
 		f.waitForMembers(f.trackers...)
 		e2e.WaitUntil(t, "the new member has the whole history", func() bool {
@@ -70,26 +70,25 @@ func TestGroupOutlastsEachLeaderAndItsDisk(t *testing.T) {
 	}
 }
 
+// The record is on every tracker and one origin. Later, the only intact copy is on one tracker.
 func TestMemberWithALostDiskDoesNotVoteAwayARecord(t *testing.T) {
 	t.Parallel()
 	for name, loseDisk := range map[string]func(*node){"erased": (*node).eraseDisk, "restored": (*node).restoreDisk} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, threeTrackers)
-			holder, lost, stale := f.trackers[0], f.trackers[1], f.trackers[2]
+			lost := f.trackers[1]
 			f.waitForMembers(f.trackers...)
 			lost.Stop()
 			lost.backUpDisk()
 			startNodes(lost)
 			f.waitForMembers(f.trackers...)
-			killNodes(slices.Concat(f.agents, f.origins, []*node{stale})...)
+			killNodes(f.agents...)
 			f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
-			killNodes(holder, lost)
+			killNodes(slices.Concat(f.trackers, f.origins)...)
 			loseDisk(lost)
 
-			startNodes(slices.Concat(f.agents, []*node{lost, stale})...)
-			requireRefused(t, f.runCommand(0, "pause"), "has lost its disk", holder.address)
-			startNodes(holder)
+			startNodes(slices.Concat(f.agents, f.trackers[1:])...)
 			require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "pause").RequireSuccess(t).Stdout).siteLink)
 		})
 	}
@@ -153,20 +152,22 @@ func TestFirstCommandNeedsOnlyAMajorityOnceServersReport(t *testing.T) {
 	f.waitForMembers(f.trackers...)
 }
 
-func TestCommandsWithDisjointListsFormOneGroup(t *testing.T) {
+func TestConcurrentFirstCommandsFormOneGroup(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, threeTrackers)
 	startNodes(f.listNodes()...)
 	f.waitUntilRegistered()
+	requireRefused(t, f.runCommand(0, "pause", "--tracker", f.trackers[0].address), "the nodes also list", f.trackers[1].address)
 	var commands []*e2e.Process
-	for index, option := range []string{"--rack-ingress", "--rack-egress", "--site-link"} {
-		commands = append(commands, f.startCommand(0, 0, "limit", option, "500Mbit", "--tracker", f.trackers[index].address))
+	for _, option := range []string{"--rack-ingress", "--rack-egress", "--site-link"} {
+		commands = append(commands, f.startCommand(0, 0, "limit", option, "500Mbit"))
 	}
 	for _, command := range commands {
 		command.Wait().RequireSuccess(t)
 	}
 	f.waitForMembers(f.trackers...)
 	require.NotContains(t, f.runCommand(0, "limit").RequireSuccess(t).Stdout, "unlimited")
+	f.runCommand(0, "pause", "--tracker", f.trackers[0].address).RequireSuccess(t)
 }
 
 func TestTrackerOutsideTheGroupFormsNoSecondOne(t *testing.T) {
@@ -217,55 +218,4 @@ func TestRecoveryContinuesWithTheTrackersThatAnswer(t *testing.T) {
 	requireRefused(t, f.runCommand(0, append([]string{"pause"}, listTrackerArgs(f.trackers[1:]...)...)...), "not a member")
 	f.runCommand(0, "trackers", "add", f.trackers[1].address).RequireSuccess(t)
 	f.waitForMembers(f.trackers[:2]...)
-}
-
-// A tracker with an empty disk that no node reaches cannot tell its fleet from a new one.
-// emptyTrackersAndOrigins stops every node, and starts the trackers and origins with empty disks.
-func (f *fleet) emptyTrackersAndOrigins() {
-	killNodes(f.listNodes()...)
-	for _, erased := range slices.Concat(f.trackers, f.origins) {
-		erased.eraseDisk()
-		startNodes(erased)
-	}
-}
-
-func TestEmptiedTrackersAreNotTakenForANewFleet(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, oneSite)
-	f.emptyTrackersAndOrigins()
-	requireRefused(t, f.runCommand(0, "pause"), "no server has registered", f.getPath("credentials", "operator", "fleet-started"))
-	requireRefused(t, f.publish(0, "v2"), "no server has registered")
-
-	startNodes(f.agents...)
-	f.waitUntilRegistered()
-	require.NotContains(t, f.publish(0, "v2", "--wait").RequireSuccess(t).Stderr, "Formed the tracker group")
-	f.waitUntilActive("v2", f.agents...)
-}
-
-func TestTwoHistoriesStopCommandsUntilRecovery(t *testing.T) {
-	t.Parallel()
-	for name, commandCount := range map[string]int{"shorter": 0, "longer": 8} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startFleet(t, oneSite)
-			f.publish(0, "v2", "--wait").RequireSuccess(t)
-			f.emptyTrackersAndOrigins()
-			require.NoError(t, os.RemoveAll(f.getPath("credentials", "operator", "fleet-started")))
-			require.Contains(t, f.runCommand(0, "pause").RequireSuccess(t).Stderr, "Formed the tracker group")
-			for index := range commandCount {
-				f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+index, "Mbit")).RequireSuccess(t)
-			}
-			f.runCommand(0, "resume").RequireSuccess(t)
-			f.publish(0, "v1").RequireSuccess(t)
-
-			startNodes(f.agents...)
-			e2e.WaitUntil(t, "status names the fault", func() bool {
-				return strings.Contains(f.runCommand(0, "status").Stdout, "commands fail: the fleet has two histories")
-			})
-			requireRefused(t, f.runCommand(0, "pause"), "two histories", "trackers recover")
-			f.waitUntilActive("v2", f.agents...)
-			require.Contains(t, f.runCommand(0, "trackers", "recover").RequireSuccess(t).Stdout, "is discarded")
-			f.requireFinal("v2")
-		})
-	}
 }

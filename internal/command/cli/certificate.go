@@ -48,6 +48,7 @@ type certificateIssueCommand struct {
 	credentialsFlags
 	authorityFlags
 	lifetimeFlags
+	keyCheckFlags
 	jsonFlags
 
 	Names     []string `arg:"" help:"Node names, as given to --node-name; or any names, with --operator or --viewer." name:"name"`
@@ -66,7 +67,7 @@ func (c *certificateIssueCommand) Validate() error {
 	return nil
 }
 
-func (c *certificateIssueCommand) Run(_ context.Context, environment *environment) error {
+func (c *certificateIssueCommand) Run(ctx context.Context, environment *environment) error {
 	authority, err := credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
 	if err != nil {
 		return err
@@ -85,6 +86,9 @@ func (c *certificateIssueCommand) Run(_ context.Context, environment *environmen
 			return err
 		}
 		subject = key.Identity
+		if err := c.checkSigningKey(ctx, environment, authority, c.Credentials, subject); err != nil {
+			return err
+		}
 	}
 	var written certificateList
 	for _, subject.Name = range c.Names {
@@ -104,12 +108,13 @@ type certificateRenewCommand struct {
 	credentialsFlags
 	authorityFlags
 	lifetimeFlags
+	keyCheckFlags
 	jsonFlags
 
 	Directories []string `arg:"" help:"Credentials directories to renew in place." name:"dir"`
 }
 
-func (c *certificateRenewCommand) Run(_ context.Context, environment *environment) error {
+func (c *certificateRenewCommand) Run(ctx context.Context, environment *environment) error {
 	authority, err := credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
 	if err != nil {
 		return err
@@ -119,6 +124,9 @@ func (c *certificateRenewCommand) Run(_ context.Context, environment *environmen
 		expiring, err := credentials.LoadIgnoringExpiry(directory)
 		if err != nil {
 			return err
+		}
+		if err := c.checkSigningKey(ctx, environment, authority, c.Credentials, expiring.GetIdentity()); err != nil {
+			return fmt.Errorf("renew %s: %w", directory, err)
 		}
 		renewed, err := authority.ReplaceIdentity(directory, expiring.GetIdentity(), c.LifetimeDays.toDuration())
 		if err == nil {

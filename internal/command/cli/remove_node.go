@@ -12,11 +12,12 @@ type removeNodeCommand struct {
 }
 
 func (c *removeNodeCommand) Run(ctx context.Context, environment *environment) error {
-	client, err := c.newTrackerClient(environment)
+	operatorClient, err := c.newOperator(environment)
 	if err != nil {
 		return err
 	}
-	if err := client.RemoveNode(ctx, c.NodeName); err != nil {
+	defer operatorClient.Close()
+	if err := operatorClient.RemoveNode(ctx, c.NodeName); err != nil {
 		return err
 	}
 	return environment.printResult(fmt.Sprintf("Removed node %q.\n", c.NodeName), map[string]any{"node_name": c.NodeName})

@@ -30,12 +30,12 @@ func (c *certificateRevokeCommand) Run(ctx context.Context, environment *environ
 	if err != nil {
 		return err
 	}
-	commander, err := c.newOperator(environment)
+	operatorClient, err := c.newOperator(environment)
 	if err != nil {
 		return err
 	}
-	defer commander.Close()
-	issued, err := commander.RevokeCertificates(ctx, authority, c.Serials, c.Force)
+	defer operatorClient.Close()
+	issued, err := operatorClient.RevokeCertificates(ctx, authority, c.Serials, c.Force)
 	if err != nil {
 		return err
 	}

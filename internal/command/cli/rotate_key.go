@@ -24,12 +24,16 @@ func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) er
 	if err != nil {
 		return err
 	}
-	commander, err := operator.New(operator.Config{Credentials: loaded, Trackers: c.Tracker, Progress: environment.stderr})
+	key, err := loaded.GetSigningKey()
 	if err != nil {
 		return err
 	}
-	defer commander.Close()
-	issued, err := commander.RotateKey(ctx, authority, c.Credentials, c.LifetimeDays.toDuration())
+	operatorClient, err := operator.NewAuthorityOperator(operator.Config{Trackers: c.Tracker, Progress: environment.stderr}, authority)
+	if err != nil {
+		return err
+	}
+	defer operatorClient.Close()
+	issued, err := operatorClient.RotateKey(ctx, authority, key.Identity, c.Credentials, c.LifetimeDays.toDuration())
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ type trackersCommand struct {
 	List    trackersListCommand    `cmd:"" default:"withargs" help:"List the members and their roles. This is the default."`
 	Add     trackersAddCommand     `cmd:"" help:"Add a running tracker to the group."`
 	Remove  trackersRemoveCommand  `cmd:"" help:"Remove a member, which may be down."`
-	Recover trackersRecoverCommand `cmd:"" help:"Continue with the trackers that answer, when the others are lost for good."`
+	Recover trackersRecoverCommand `cmd:"" help:"Continue with the listed trackers that answer, or merge two histories."`
 }
 
 type trackersListCommand struct{ operatorFlags }
@@ -49,12 +49,12 @@ func (f *memberFlags) Validate() error { return checkAddress(f.Address) }
 func (f *memberFlags) changeMembers(ctx context.Context, environment *environment,
 	change func(*operator.Operator, context.Context, string) ([]string, error),
 ) error {
-	commander, err := f.newOperator(environment)
+	operatorClient, err := f.newOperator(environment)
 	if err != nil {
 		return err
 	}
-	defer commander.Close()
-	addresses, err := change(commander, ctx, f.Address)
+	defer operatorClient.Close()
+	addresses, err := change(operatorClient, ctx, f.Address)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (f *memberFlags) changeMembers(ctx context.Context, environment *environmen
 }
 
 func printMembers(environment *environment, addresses []string) error {
-	text := fmt.Sprintf("The members are %s. List them in the --tracker flags of every node and command.\n", strings.Join(addresses, ", "))
+	text := fmt.Sprintf("The members are %s. Running nodes follow by themselves; list the members in the --tracker flags of commands and new nodes.\n", strings.Join(addresses, ", "))
 	if len(addresses) == 2 {
 		text += "Commands need both. Add a third tracker to survive the loss of one.\n"
 	}
@@ -81,44 +81,73 @@ func (c *trackersRemoveCommand) Run(ctx context.Context, environment *environmen
 	return c.changeMembers(ctx, environment, (*operator.Operator).RemoveTracker)
 }
 
-type trackersRecoverCommand struct{ operatorFlags }
+type trackersRecoverCommand struct {
+	operatorFlags
+
+	Release     []string `env:"-" help:"Release to activate in a channel on which two histories disagree. Repeatable." placeholder:"[CHANNEL=]NAME" scoped:"" sep:"none"`
+	MergeStrays bool     `env:"-" help:"Also merge the history of nodes that are reported as another fleet's. That whole fleet then follows this one." scoped:""`
+}
 
 // recoveryResult holds the JSON fields of "trackers recover".
 type recoveryResult struct {
 	IsRecovered bool `json:"is_recovered"` // false if the group needed no recovery
 	WasForked   bool `json:"was_forked"`
-	// ParentPosition is that of the record from which the group continues.
-	ParentPosition    record.Position `json:"parent_position"`
-	AbsentServerCount int             `json:"absent_server_count"`
+	// ParentPosition is that of the highest record from which the group continues.
+	ParentPosition    record.Position   `json:"parent_position"`
+	AbsentServerCount int               `json:"absent_server_count"`
+	ActiveReleases    map[string]string `json:"active_releases"` // by channel
 }
 
 func (c *trackersRecoverCommand) Run(ctx context.Context, environment *environment) error {
-	commander, err := c.newOperator(environment)
+	operatorClient, err := c.newOperator(environment)
 	if err != nil {
 		return err
 	}
-	defer commander.Close()
-	recovery, err := commander.RecoverGroup(ctx)
+	defer operatorClient.Close()
+	recovery, err := operatorClient.RecoverGroup(ctx, operator.RecoveryOptions{Releases: c.Release, MergesStrays: c.MergeStrays})
 	if err != nil {
 		return err
 	}
-	parent := recovery.Parent.GetState()
+	state := recovery.Committed.State
 	result := recoveryResult{
-		IsRecovered: recovery.Committed != nil, WasForked: recovery.WasForked, ParentPosition: parent.Position, AbsentServerCount: recovery.AbsentServerCount,
+		IsRecovered: state.Action == record.ActionRecoverGroup, WasForked: len(recovery.Parents) > 1,
+		ParentPosition: recovery.Parents[0].State.Position, AbsentServerCount: recovery.AbsentServerCount, ActiveReleases: map[string]string{},
+	}
+	for name, channel := range state.Channels {
+		if channel.Active != nil {
+			result.ActiveReleases[name] = channel.Active.Name
+		}
 	}
 	if !result.IsRecovered {
 		return environment.printResult("The tracker group accepts commands, and needs no recovery.\n", result)
 	}
-	text := fmt.Sprintf("Recovered the tracker group from record %s.\n", parent.Position)
-	if result.WasForked {
-		text += "Of two histories, the one that fewer servers follow is discarded. Its servers keep their release until the next publish or rollback.\n"
-	}
-	if result.AbsentServerCount > 0 {
-		text += fmt.Sprintf("A later record that only the %s hold is lost; check `rackswarm releases`, and repeat any command that is missing.\n",
-			fleetstatus.FormatCount(result.AbsentServerCount, "unreachable server"))
-	}
-	if err := environment.printResult(text, result); err != nil {
+	if err := environment.printResult(describeRecovery(recovery), result); err != nil {
 		return err
 	}
-	return printMembers(environment, recovery.Committed.State.Trackers.Addresses)
+	return printMembers(environment, state.Trackers.Addresses)
+}
+
+func describeRecovery(recovery *operator.Recovery) string {
+	var text strings.Builder
+	state := recovery.Committed.State
+	fmt.Fprintf(&text, "Recovered the tracker group from %s.\n", recovery.Parents[0].Describe())
+	for _, parent := range recovery.Parents[1:] {
+		fmt.Fprintf(&text, "Merged the history of %s.\n", parent.Describe())
+	}
+	for _, name := range state.ListChannelNames() {
+		if active := state.Channels[name].Active; active != nil {
+			fmt.Fprintf(&text, "Release %q is active in channel %s.\n", active.Name, name)
+		}
+		if staged := state.Channels[name].Staged; staged != nil {
+			fmt.Fprintf(&text, "Release %q is staged in channel %s.\n", staged.Name, name)
+		}
+	}
+	if state.Limits.IsPaused {
+		text.WriteString("Distribution is paused until `rackswarm resume`.\n")
+	}
+	if recovery.AbsentServerCount > 0 {
+		fmt.Fprintf(&text, "If a later record is on the %s, `rackswarm status` will report two histories; then repeat this command.\n",
+			fleetstatus.FormatCount(recovery.AbsentServerCount, "unreachable server"))
+	}
+	return text.String()
 }

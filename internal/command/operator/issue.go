@@ -1,13 +1,13 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"reflect"
 	"time"
 
-	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 )
@@ -40,10 +40,33 @@ func (o *Operator) readChannel(state record.State) *channelEdit {
 
 // issueRecord applies change to the newest state, and returns a committed record that
 // has its effect. Unless an error wraps ErrOutcomeUnknown, change has had no effect.
+// It commits a record even if change has no effect, which ends every earlier command of unknown outcome.
 func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record.Record, error) {
-	var options trackerclient.HeadOptions
-	var parent *record.Record
-	for deadline := time.Now().Add(commandTimeout); ; {
+	return o.extendHistory(ctx, trackerclient.HeadOptions{}, func(head *trackerclient.Head) (*submission, error) {
+		if head.IsMinority && len(head.Forks) > 0 {
+			return nil, fmt.Errorf("%w: most servers would ignore the command, since %w", ErrUnchanged, record.NewForkError(head.Newest, head.Forks[0]))
+		}
+		child, err := o.signChange(ctx, head.Newest, change)
+		return &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}, err
+	})
+}
+
+// submission is a signed record with the call that commits it.
+type submission struct {
+	parent, child *record.Record
+	submit        func(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*trackerclient.Receipt, error)
+}
+
+// extendHistory commits the child of head.Newest that prepare returns, and calls prepare again after each conflict.
+// Without options.NeedsGroup, it first forms the group of a new fleet.
+func (o *Operator) extendHistory(ctx context.Context, options trackerclient.HeadOptions, prepare func(head *trackerclient.Head) (*submission, error),
+) (*record.Record, error) {
+	deadline := time.Now().Add(commandTimeout)
+	if err := o.checkTrackerNames(ctx); err != nil {
+		return nil, err
+	}
+	var competitor *record.Record
+	for {
 		head, err := o.readHead(ctx, deadline, options)
 		if err != nil {
 			return nil, err
@@ -55,26 +78,37 @@ func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record
 			options.NeedsGroup = true
 			continue
 		}
-		parent = record.SelectNewer(parent, head.Newest)
-		child, err := o.signChange(parent, change)
-		if err != nil || child == parent {
-			// The commit checks the parent of a new record. Any other result needs a current one.
+		if competitor.Includes(head.Newest) {
+			head.Newest = competitor
+		}
+		prepared, err := prepare(head)
+		if err != nil {
+			// The commit checks the parent of a new record. A refusal needs a current one.
 			if options.IsConfirmed {
-				return child, err
+				return nil, err
 			}
 			options.IsConfirmed = true
 			continue
 		}
 		submittedAt := time.Now()
-		switch newest, err := o.commitRecord(ctx, o.trackers, parent, child, deadline); {
-		case errors.Is(err, errConflict):
-			parent, deadline, options.IsConfirmed = record.SelectNewer(parent, newest), submittedAt.Add(commandTimeout), false
-		case err != nil:
-			return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-		default:
-			return child, nil
+		committed, err := o.commitRecord(ctx, prepared, deadline)
+		if !errors.Is(err, errConflict) {
+			return committed, err
 		}
+		competitor, deadline, options.IsConfirmed = committed, submittedAt.Add(commandTimeout), false
 	}
+}
+
+// checkTrackerNames refuses a host name that leads to several trackers. It looks only once for each Operator.
+func (o *Operator) checkTrackerNames(ctx context.Context) error {
+	if o.areTrackerNamesChecked.Load() {
+		return nil
+	}
+	if err := o.trackers.CheckNamesUnambiguous(ctx); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnchanged, err)
+	}
+	o.areTrackerNamesChecked.Store(true)
+	return nil
 }
 
 func (o *Operator) readHead(ctx context.Context, deadline time.Time, options trackerclient.HeadOptions) (*trackerclient.Head, error) {
@@ -84,61 +118,59 @@ func (o *Operator) readHead(ctx context.Context, deadline time.Time, options tra
 	if err != nil {
 		return nil, fmt.Errorf("%w: no tracker can commit a record: %w", ErrUnchanged, err)
 	}
+	if len(head.Warnings) > 0 && !o.hasWarnedOfConflicts.Swap(true) {
+		for _, warning := range head.Warnings {
+			o.progress.warnf("%s", warning)
+		}
+	}
 	return head, nil
 }
 
-// commitRecord returns child once it is final, or else errConflict with a newer record.
-func (o *Operator) commitRecord(ctx context.Context, trackers *trackerclient.Client, parent, child *record.Record, deadline time.Time,
-) (*record.Record, error) {
-	submittedAt := time.Now()
-	receipt, err := trackers.SubmitRecord(ctx, parent, child, time.Until(deadline))
+// commitRecord returns the child once it is final, or else errConflict with a newer record, or ErrOutcomeUnknown.
+func (o *Operator) commitRecord(ctx context.Context, prepared *submission, deadline time.Time) (*record.Record, error) {
+	receipt, err := prepared.submit(ctx, prepared.parent, prepared.child, time.Until(deadline))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	if !receipt.IsCommitted {
 		return receipt.Newest, errConflict
 	}
-	o.writeMarker()
-	isWitnessed := consensus.IsWitnessed(receipt.WitnessCount, receipt.ServerCount)
-	if isWitnessed && time.Since(submittedAt) < consensus.WitnessLease {
-		return child, nil
+	if 2*receipt.WitnessCount < receipt.ServerCount && !o.hasWarnedOfFewCopies.Swap(true) {
+		o.progress.warnf("only %d of %d servers have stored record %s so far; every tracker keeps it for the others",
+			receipt.WitnessCount, receipt.ServerCount, prepared.child.State.Position)
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	if _, err := trackers.GetWritableHead(ctx, trackerclient.HeadOptions{IsConfirmed: true, NeedsGroup: true}); err != nil {
-		return nil, fmt.Errorf("the group lost its majority while it committed record %s: %w", child.State.Position, err)
-	}
-	if !isWitnessed {
-		o.warnOnce.Do(func() {
-			o.progress.printLinef("Only %d of %d servers have stored record %s so far. The trackers keep it for the others.",
-				receipt.WitnessCount, receipt.ServerCount, child.State.Position)
-		})
-	}
-	return child, nil
+	return prepared.child, nil
 }
 
-// signChange returns the child of parent, or parent itself if change has no effect on it.
-func (o *Operator) signChange(parent *record.Record, change stateChange) (*record.Record, error) {
-	previous := parent.GetState()
-	position, err := record.ComputeNextPosition(o.credentials, previous.Position)
-	if err != nil {
+// signChange returns the child of parent. Its action is record.ActionConfirm if change has no effect.
+func (o *Operator) signChange(ctx context.Context, parent *record.Record, change stateChange) (*record.Record, error) {
+	next, err := record.DeriveChild(o.credentials, parent)
+	if err := cmp.Or(err, parent.CheckChildSigner(o.credentials.GetIdentity())); err != nil {
 		return nil, err
 	}
-	next := previous.Clone()
-	next.Position, next.ParentDigest, next.ActionChannel = position, parent.GetDigest(), ""
+	if err := o.upgradeState(ctx, parent, &next); err != nil {
+		return nil, err
+	}
 	if err := change(&next); err != nil {
 		return nil, err
 	}
-	if parent != nil && !hasEffect(previous, next) {
-		return parent, nil
+	if !hasEffect(parent.GetState(), next) {
+		next.Action, next.ActionChannel = record.ActionConfirm, ""
 	}
 	next.Operator, next.CreatedAt = describeOperator(), time.Now()
 	return record.Sign(o.credentials, next)
+}
+
+// keepState is the stateChange that has no effect.
+func keepState(next *record.State) error {
+	next.Action = record.ActionConfirm
+	return nil
 }
 
 // hasEffect reports whether nodes would act differently on next than on previous.
 func hasEffect(previous, next record.State) bool {
 	isKeyRotated := next.Position.Generation != previous.Position.Generation
 	next.Position, next.ParentDigest, next.Action, next.ActionChannel = previous.Position, previous.ParentDigest, previous.Action, previous.ActionChannel
+	next.Lineage = previous.Lineage
 	return isKeyRotated || !reflect.DeepEqual(previous, next)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"time"
@@ -12,53 +13,100 @@ import (
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
-	"rackswarm/internal/service/transport"
 )
 
-// readerLifetime is the validity of the certificate that readKeyGeneration
-// presents. Its key exists only in memory; the period covers clock skew.
-const readerLifetime = 7 * 24 * time.Hour
+// temporaryKeyLifetime is the validity of a certificate whose key exists only in memory. It covers clock skew.
+const temporaryKeyLifetime = 7 * 24 * time.Hour
 
 // ErrCertificateInUse reports a revocation that would disconnect more than one server.
 var ErrCertificateInUse = errors.New("a revocation is permanent; give them new certificates first, or use --force")
 
-// RotateKey replaces the signing key in directory, from which the Operator's
-// credentials were loaded, and issues the record that revokes all earlier keys.
-//
-// The key is stored first. If issuing then fails, the fleet accepts both keys
-// until any later command issues a record with the new one.
-func (o *Operator) RotateKey(ctx context.Context, authority *credentials.Authority, directory string, lifetime time.Duration) (*record.Record, error) {
-	fleetGeneration, err := o.readKeyGeneration(ctx, authority)
-	if err != nil {
-		return nil, err
-	}
-	subject := o.credentials.GetIdentity()
-	subject.Generation = max(subject.Generation, fleetGeneration) + 1
-	if _, err := authority.ReplaceIdentity(directory, subject, lifetime); err != nil {
-		return nil, err
-	}
-	issued, err := o.issueRevocations(ctx, authority, record.ActionRotateKey, nil)
-	if err != nil {
-		return nil, fmt.Errorf("the new key is stored in %s, but the earlier keys may not be revoked yet; repeat the command: %w", directory, err)
-	}
-	return issued, nil
+// NewAuthorityOperator is New with a certificate that no rotation has revoked, in place of
+// config.Credentials, which may be expired, or replaced if they come from a backup.
+// Use the result only for RotateKey and CheckSigningKey.
+func NewAuthorityOperator(config Config, authority *credentials.Authority) (*Operator, error) {
+	return newTemporaryOperator(config, authority, credentials.Identity{Role: credentials.RoleOperator, Generation: math.MaxUint64})
 }
 
-// readKeyGeneration returns the generation of the fleet's newest record. The
-// Operator's own certificate may be expired, or replaced if it comes from a
-// backup, so the request uses one that no rotation has revoked.
-func (o *Operator) readKeyGeneration(ctx context.Context, authority *credentials.Authority) (uint64, error) {
-	reader, err := authority.IssueInMemory(credentials.Identity{Role: credentials.RoleOperator, Generation: math.MaxUint64}, readerLifetime)
-	if err != nil {
-		return 0, err
+func newTemporaryOperator(config Config, authority *credentials.Authority, subject credentials.Identity) (_ *Operator, err error) {
+	if config.Credentials, err = authority.IssueInMemory(subject, temporaryKeyLifetime); err != nil {
+		return nil, err
 	}
-	dialer := transport.NewDialer(reader, transport.Options{})
-	defer dialer.Close()
-	head, err := trackerclient.NewClient(o.trackerAddresses, dialer).GetHead(ctx)
+	return New(config)
+}
+
+// CheckSigningKey returns an error that wraps credentials.ErrRevoked if a rotation has replaced the key of subject.
+func (o *Operator) CheckSigningKey(ctx context.Context, subject credentials.Identity) error {
+	head, err := o.trackers.GetHead(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return head.Newest.GetState().Position.Generation, nil
+	return head.Newest.CheckChildSigner(subject)
+}
+
+// RotateKey issues the record that revokes every signing key, and then stores a key for subject
+// in directory. The key that signs the record exists only in memory, so a failure leaves none behind.
+func (o *Operator) RotateKey(ctx context.Context, authority *credentials.Authority, subject credentials.Identity, directory string, lifetime time.Duration,
+) (*record.Record, error) {
+	if err := credentials.CheckReplaceable(directory); err != nil {
+		return nil, fmt.Errorf("%w: cannot store a new key: %w", ErrUnchanged, err)
+	}
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+	}
+	if head.Newest == nil {
+		return nil, errNoRecord
+	}
+	issued, err := o.issueRotation(ctx, authority, subject, head)
+	if err == nil {
+		_, err = authority.ReplaceIdentity(directory, issued.Signer, lifetime)
+	}
+	if err != nil && (issued != nil || errors.Is(err, ErrOutcomeUnknown)) {
+		return nil, fmt.Errorf("the key in %s may be revoked, and is not replaced; repeat the command: %w", directory, err)
+	}
+	return issued, err
+}
+
+// issueRotation signs with a generation above that of subject and of every history of the fleet.
+func (o *Operator) issueRotation(ctx context.Context, authority *credentials.Authority, subject credentials.Identity, start *trackerclient.Head,
+) (*record.Record, error) {
+	var signers []*Operator
+	defer func() {
+		for _, signer := range signers {
+			signer.Close()
+		}
+	}()
+	newSigner := func(identity credentials.Identity) (*Operator, error) {
+		signer, err := newTemporaryOperator(Config{Trackers: o.trackerAddresses, Progress: io.Discard}, authority, identity)
+		if err == nil {
+			signers = append(signers, signer)
+		}
+		return signer, err
+	}
+	if !start.HasGroup() { // a version 1 record
+		signer, err := newSigner(start.Newest.Signer)
+		if err == nil {
+			err = signer.formGroup(ctx, time.Now().Add(commandTimeout))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, fork := range start.Forks {
+		subject.Generation = max(subject.Generation, fork.Signer.Generation)
+	}
+	return o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
+		next := subject
+		next.Generation, next.KeyID = max(subject.Generation, head.Newest.Signer.Generation)+1, head.Newest.GetNextKeyID()
+		signer, err := newSigner(next)
+		if err != nil {
+			return nil, err
+		}
+		signers = append(signers, signer)
+		child, err := signer.signChange(ctx, head.Newest, o.addRevocations(authority, record.ActionRotateKey, nil))
+		return &submission{parent: head.Newest, child: child, submit: signer.trackers.SubmitRecord}, err
+	})
 }
 
 // RevokeCertificates makes the fleet refuse the certificates with the given
@@ -82,7 +130,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, authority *credential
 			o.progress.printLinef("Certificate %s is used by %q.", serial, holders)
 		}
 	}
-	return o.issueRevocations(ctx, authority, record.ActionRevoke, serials)
+	return o.issueRecord(ctx, o.addRevocations(authority, record.ActionRevoke, serials))
 }
 
 func listCertificateHolders(fleet *fleetstatus.Fleet, serial string) (names []string, hasTracker bool) {
@@ -99,10 +147,10 @@ func listCertificateHolders(fleet *fleetstatus.Fleet, serial string) (names []st
 	return names, hasTracker
 }
 
-// issueRevocations issues the union of serials, the newest record's list and the
+// addRevocations returns the change to the union of serials, the newest record's list and the
 // authority's own. The last restores entries that a stolen signing key has dropped.
-func (o *Operator) issueRevocations(ctx context.Context, authority *credentials.Authority, action record.Action, serials []string) (*record.Record, error) {
-	return o.issueRecord(ctx, func(next *record.State) error {
+func (o *Operator) addRevocations(authority *credentials.Authority, action record.Action, serials []string) stateChange {
+	return func(next *record.State) error {
 		next.Action = action
 		published, err := o.credentials.VerifyRevocationList(next.RevocationList)
 		if err != nil {
@@ -117,5 +165,5 @@ func (o *Operator) issueRevocations(ctx context.Context, authority *credentials.
 			next.RevocationList = list
 		}
 		return err
-	})
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"io"
 	"os"
 	"os/user"
-	"sync"
+	"sync/atomic"
 
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
@@ -45,9 +45,10 @@ type Operator struct {
 	dialer           *transport.Dialer
 	trackers         *trackerclient.Client
 	trackerAddresses []string
-	warnOnce         sync.Once // about a record that few servers have stored
 	channel          string
 	progress         *progressPrinter
+
+	areTrackerNamesChecked, hasWarnedOfConflicts, hasWarnedOfFewCopies atomic.Bool
 }
 
 // New returns an Operator, or an error if the credentials cannot sign.

@@ -20,6 +20,8 @@ import (
 // maxInflightCount bounds the unacknowledged messages to one follower.
 const maxInflightCount = 32
 
+var errOtherHistory = errors.New("the log has another history than the ledger")
+
 // cluster is this process's voter in one Raft log.
 type cluster struct {
 	id   uint64
@@ -30,7 +32,7 @@ type cluster struct {
 	replacedAt   time.Time // of the last attempt to replace a voter
 	// logCurrentAt is the last time at which the ledger held no record above log.head.
 	logCurrentAt time.Time
-	// awaitedIDs are the founders that have yet to join a cluster which this voter has formed.
+	// awaitedIDs are the participants that have yet to join a cluster which this voter has formed.
 	// Until then it keeps their messages in deferred, and so wins no election.
 	awaitedIDs []uint64
 	deferred   []*raftpb.Message
@@ -59,7 +61,7 @@ func (r *Replica) hasLeader() bool {
 func (r *Replica) joinCluster(id uint64, storage *log) {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.voterID, Storage: storage, Applied: storage.appliedIndex,
-		HeartbeatTick: 1, ElectionTick: int(electionTimeout / TickInterval), CheckQuorum: true, PreVote: true, AsyncStorageWrites: true,
+		HeartbeatTick: 1, ElectionTick: int(electionTimeout / TickInterval), CheckQuorum: true, PreVote: true, AsyncStorageWrites: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: record.MaxEnvelopeSize, MaxInflightMsgs: maxInflightCount, MaxUncommittedEntriesSize: maxInflightCount * record.MaxEnvelopeSize,
 		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
 	})
@@ -67,14 +69,14 @@ func (r *Replica) joinCluster(id uint64, storage *log) {
 		panic(err) // the configuration is constant
 	}
 	r.cluster = &cluster{id: id, node: node, log: storage, leaderSeenAt: r.now, logCurrentAt: r.now}
-	r.formationAt = time.Time{}
+	r.bootstrapAt = time.Time{}
 	r.config.Logger.Debug("joined a cluster", "cluster_id", id, "voter_id", r.voterID)
 }
 
 // leaveCluster is always safe, since to the other voters it is a crash.
 func (r *Replica) leaveCluster(reason string) {
 	r.config.Logger.Debug("left the cluster", "cluster_id", r.cluster.id, "reason", reason)
-	r.cluster, r.voterID, r.writes.continuations = nil, r.generateID(), nil
+	r.cluster, r.voterID, r.voterCreatedAt, r.writes.continuations = nil, r.generateID(), r.now, nil
 }
 
 // runCluster handles the output of Raft, then leaves a cluster that is of no more use.
@@ -102,6 +104,10 @@ func (r *Replica) checkCluster() error {
 	switch {
 	case current.log.appliedIndex >= adoptedEntryIndex && !current.log.hasMembersOf(newest):
 		return errors.New("the members have changed")
+	case r.isReplaced():
+		return errors.New("another process answers at its address")
+	case newest.ConflictsWith(current.log.head):
+		return errOtherHistory
 	case r.now.Sub(current.logCurrentAt) > 2*electionTimeout:
 		return errors.New("the log lacks a committed record")
 	case leaderAbsence > clusterTimeout, leaderAbsence > electionTimeout && !r.reachesMajorityOfCluster():
@@ -109,10 +115,17 @@ func (r *Replica) checkCluster() error {
 	case current.isLeader() && r.hasLostMajority():
 		return errors.New("too many voters have left")
 	case leaderAbsence > 2*electionTimeout && current.log.appliedIndex <= firstSnapshotIndex:
-		return errors.New("its formation has failed")
+		return errors.New("its bootstrap has failed")
 	default:
-		return r.checkFitness()
+		return r.CheckDisk()
 	}
+}
+
+// isReplaced reports whether the address of this voter leads to another process.
+func (r *Replica) isReplaced() bool {
+	return slices.ContainsFunc(r.ListAddresses(), func(address string) bool {
+		return r.cluster.log.voterIDs[address] == r.voterID && r.findPeer(address) != nil
+	})
 }
 
 // hasLostMajority reports whether a voter has left, and the others that answer are too few to replace it.
@@ -138,17 +151,6 @@ func (r *Replica) reachesMajorityOfCluster() bool {
 	return 2*voterCount > len(r.ListAddresses())
 }
 
-// checkFitness returns why this process must not vote, or nil.
-func (r *Replica) checkFitness() error {
-	if r.writes.err != nil {
-		return fmt.Errorf("the tracker cannot store records: %w", r.writes.err)
-	}
-	if r.isRecovering() {
-		return nil
-	}
-	return r.config.Ledger.CheckFork()
-}
-
 func (r *Replica) handleReady(ready raft.Ready) error {
 	for _, message := range ready.Messages {
 		var err error
@@ -171,7 +173,7 @@ func (r *Replica) handleReady(ready raft.Ready) error {
 	return r.cluster.log.compactEntries()
 }
 
-// sendResponse holds back the acknowledgement of entries until the ballot is durable.
+// sendResponse holds back the acknowledgement of entries until the acceptor state is durable.
 // A vote needs no disk, since it ends with the process.
 func (r *Replica) sendResponse(response *raftpb.Message) {
 	deliver := func() {
@@ -188,7 +190,7 @@ func (r *Replica) sendResponse(response *raftpb.Message) {
 	}
 }
 
-// appendEntries extends the log, and updates the ballot to match.
+// appendEntries extends the log, and updates the acceptor state to match.
 func (r *Replica) appendEntries(message *raftpb.Message) error {
 	storage, term := r.cluster.log, r.cluster.node.BasicStatus().GetTerm()
 	hasSnapshot := !raft.IsEmptySnap(message.GetSnapshot())
@@ -197,7 +199,7 @@ func (r *Replica) appendEntries(message *raftpb.Message) error {
 			return err
 		}
 		r.storeCommitted(storage.head)
-		r.updateCurrency()
+		r.markCaughtUp()
 	}
 	if err := storage.Append(message.GetEntries()); err != nil {
 		return err
@@ -206,11 +208,14 @@ func (r *Replica) appendEntries(message *raftpb.Message) error {
 		return nil
 	}
 	pending, lastTerm, err := r.findPendingInLog()
+	if r.GetNewest().ConflictsWith(storage.head) {
+		return errOtherHistory
+	}
 	// A log that ends in an earlier term may still lack entries of the leader. A sole voter
-	// needs no ballot, since nobody learns of an entry before the ledger has it.
+	// needs no acceptor state, since nobody learns of an entry before the ledger has it.
 	isChanged := pending.GetDigest() != r.GetPending().GetDigest()
 	if err == nil && lastTerm == term && len(storage.voterIDs) > 1 && isChanged {
-		r.writes.setBallot(&consensuspb.Ballot{PendingEnvelope: pending.GetEnvelope(), IsComplete: r.writes.ballot.GetIsComplete()})
+		r.writes.setAcceptorState(&consensuspb.AcceptorState{PendingEnvelope: pending.GetEnvelope()})
 	}
 	return err
 }
@@ -237,16 +242,13 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) error {
 			return err
 		}
 	}
-	r.updateCurrency()
+	r.markCaughtUp()
 	return nil
 }
 
-// updateCurrency sets isCurrent once the log has applied an entry of a leader.
-func (r *Replica) updateCurrency() {
-	if r.cluster.log.appliedIndex > adoptedEntryIndex && !r.isCurrent {
-		r.isCurrent = true
-		r.writes.setBallot(&consensuspb.Ballot{PendingEnvelope: r.writes.ballot.GetPendingEnvelope(), IsComplete: true})
-	}
+// markCaughtUp sets isCurrent once the log has applied an entry of a leader.
+func (r *Replica) markCaughtUp() {
+	r.isCurrent = r.isCurrent || r.cluster.log.appliedIndex > adoptedEntryIndex
 }
 
 func (r *Replica) decodeEntry(entry *raftpb.Entry) *record.Record {
@@ -282,7 +284,7 @@ func (r *Replica) replaceVoter() {
 	}
 	for _, address := range r.ListAddresses() {
 		known, previousID := r.findPeer(address), r.cluster.log.voterIDs[address]
-		if known == nil || !r.canJoin(known.status) || previousID == 0 || r.isVoter(known.status.GetVoterId()) {
+		if known == nil || !r.canJoin(known) || previousID == 0 || r.isVoter(known.status.GetVoterId()) {
 			continue
 		}
 		r.cluster.replacedAt = r.now
@@ -313,7 +315,8 @@ func encodeReadContext(voterID, readID uint64) []byte {
 
 func (r *Replica) finishReads(confirmed []raft.ReadState) {
 	reads := append(r.cluster.reads, confirmed...) //nolint:gocritic // stored below
-	for len(reads) > 0 && reads[0].Index <= r.cluster.log.appliedIndex {
+	// The leader confirms only the log, which may lack a record that an earlier cluster has committed.
+	for len(reads) > 0 && reads[0].Index <= r.cluster.log.appliedIndex && r.cluster.log.head.Includes(r.GetNewest()) {
 		readID := binary.BigEndian.Uint64(reads[0].RequestCtx)
 		r.writes.runWhenStored(func() { r.finishedReadID = max(r.finishedReadID, readID) })
 		reads = reads[1:]

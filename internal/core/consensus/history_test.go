@@ -10,7 +10,6 @@ import (
 
 	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/format/record"
 )
@@ -25,7 +24,6 @@ const (
 	clientCount      = 3
 	commandTimeout   = 13 * time.Second
 	proposalInterval = 300 * time.Millisecond
-	witnessTimeout   = 1 * time.Second
 	checkInterval    = 20 * time.Millisecond
 )
 
@@ -110,36 +108,38 @@ func (h *history) runCommand() {
 	}
 	h.waitAt(tracker, deadline, func() {}, func() bool { return tracker.replica.CheckWritable() == nil }, func() {
 		current.parent = tracker.ledger.GetNewest()
-		current.signed = h.signRecord(current.parent, record.ActionPublish, h.drawMembers(current.parent))
+		action := record.ActionPublish
+		if h.random.IntN(20) == 0 {
+			action = record.ActionRotateKey
+		}
+		current.signed = h.signRecord(current.parent, action, h.drawMembers(current.parent))
 		for _, receiver := range []*simulatedTracker{tracker, pickRandom(h.world, h.trackers)} {
-			h.submitAt(receiver, current.signed, deadline, endCommand)
+			h.submitAt(receiver, current, deadline, endCommand)
 		}
 	})
 }
 
-func (h *history) submitAt(tracker *simulatedTracker, signed *record.Record, deadline time.Duration, endCommand func(isSucceeded bool)) {
-	signedAt := h.now
-	isWitnessed := func() bool {
-		return h.isServerMajority(func(server *simulatedServer) bool {
-			return tracker.reports[server].position.Compare(signed.State.Position) >= 0
-		})
+// submitAt follows the protocol of a tracker that answers a submission.
+func (h *history) submitAt(tracker *simulatedTracker, issued *command, deadline time.Duration, endCommand func(isSucceeded bool)) {
+	signed := issued.signed
+	hasQuorum := func() bool {
+		copies := Copies{WitnessCount: len(h.servers), LaggingAddresses: tracker.replica.ListLagging(signed)}
+		for _, server := range h.servers {
+			if tracker.reports[server].newest.Includes(signed) {
+				copies.StoredWitnessCount, copies.StoredNodeCount = copies.StoredWitnessCount+1, copies.StoredNodeCount+1
+			}
+		}
+		return copies.CheckQuorum() == nil
 	}
-	getOutcome := func() Outcome { return FindOutcome(tracker.ledger.history, signed) }
+	getOutcome := func() Outcome { return FindOutcome(tracker.ledger.GetNewest(), issued.parent, signed) }
 	propose := func() { tracker.replica.Propose(h.readClock(tracker), signed) }
 	h.waitAt(tracker, deadline, propose, func() bool { return getOutcome() != OutcomeUndecided }, func() {
 		if getOutcome() == OutcomeRejected {
-			require.NotEqual(h.t, signed, h.children[signed.State.ParentDigest], "a committed record is reported as rejected")
+			require.True(h.t, h.mayFork || !slices.Contains(h.committed, signed), "a committed record is reported as rejected")
 			endCommand(false)
 			return
 		}
-		waitEnd := h.now + witnessTimeout
-		h.waitAt(tracker, deadline, func() {}, func() bool { return isWitnessed() || h.now > waitEnd }, func() {
-			if isWitnessed() && h.now-signedAt < WitnessLease {
-				endCommand(true)
-			} else {
-				h.confirmAt(tracker, deadline, func() { endCommand(true) })
-			}
-		})
+		h.waitAt(tracker, deadline, func() {}, hasQuorum, func() { h.confirmAt(tracker, deadline, func() { endCommand(true) }) })
 	})
 }
 
@@ -170,7 +170,7 @@ func (h *history) injectFault() {
 		return
 	}
 	tracker, duration := pickRandom(h.world, h.trackers), h.drawDuration(8*time.Second)
-	switch h.random.IntN(16) {
+	switch h.random.IntN(17) {
 	case 0, 1:
 		h.restartTracker(tracker, duration)
 	case 2:
@@ -196,6 +196,8 @@ func (h *history) injectFault() {
 	case 12:
 		tracker.writeTime = 4 * time.Second
 		h.schedule(duration, func() { tracker.writeTime = 50 * time.Millisecond })
+	case 13:
+		tracker.hungUntil = h.now + duration
 	default:
 		h.prepareTargetedFault()
 	}
@@ -285,17 +287,19 @@ func (h *history) loseDisks(downtime time.Duration, trackers ...*simulatedTracke
 	if !isWitnessed && !h.keepsMostDisks(trackers) {
 		return
 	}
+	// A record without a quorum may now remain on one absent tracker, while the others continue without it.
+	h.mayFork = h.mayFork || !isWitnessed
+	h.replaceDisks(downtime, trackers...)
+}
+
+// replaceDisks restarts trackers with empty disks, or with their backups.
+func (h *history) replaceDisks(downtime time.Duration, trackers ...*simulatedTracker) {
 	for _, tracker := range trackers {
 		h.lostDisks[tracker] = true
 		h.restartTracker(tracker, downtime)
 		backup, hasBackup := h.backups[tracker]
-		if tracker.disk = h.newDisk(); !hasBackup || h.random.IntN(3) == 0 {
-			continue
-		}
-		tracker.ledger.history, tracker.ballot = backup.ledger.history, proto.CloneOf(backup.ballot)
-		// A tracker recognizes a copy of its directory, but not a snapshot of its device.
-		if isSnapshot := isWitnessed && h.random.IntN(2) == 0; !isSnapshot && tracker.ballot != nil {
-			tracker.ballot.IsComplete = false
+		if tracker.disk = h.newDisk(); hasBackup && h.random.IntN(3) != 0 {
+			tracker.ledger.history, tracker.acceptorState = backup.ledger.history, backup.acceptorState
 		}
 	}
 }
@@ -303,7 +307,7 @@ func (h *history) loseDisks(downtime time.Duration, trackers ...*simulatedTracke
 func (h *history) isEverythingWitnessed() bool {
 	newest := h.getNewestCommitted()
 	hasPending := func(tracker *simulatedTracker) bool {
-		return record.ComparePositions(h.records[string(tracker.ballot.GetPendingEnvelope())], newest) > 0 || !tracker.replica.writes.isEmpty()
+		return record.ComparePositions(h.records[string(tracker.acceptorState.GetPendingEnvelope())], newest) > 0 || !tracker.replica.writes.isEmpty()
 	}
 	return !slices.ContainsFunc(h.trackers, hasPending) &&
 		h.isServerMajority(func(server *simulatedServer) bool { return server.ledger.GetNewest() == newest })
@@ -317,21 +321,22 @@ func (h *history) keepsMostDisks(victims []*simulatedTracker) bool {
 			delete(h.lostDisks, tracker)
 		}
 		isMember := slices.Contains(newest.State.Trackers.Addresses, tracker.address)
-		if h.lostDisks[tracker] || isMember && !tracker.ballot.GetIsComplete() || slices.Contains(victims, tracker) {
+		if h.lostDisks[tracker] || isMember && tracker.ledger.GetNewest() == nil || slices.Contains(victims, tracker) {
 			lostCount++
 		}
 	}
 	return 2*lostCount < len(newest.State.Trackers.Addresses)
 }
 
-// checkLinearizable keeps a command without a result only if its record is committed.
-func (h *history) checkLinearizable() (succeededCount int) {
+// checkLinearizable keeps a command without a result only if last descends from its record. It
+// keeps no read of such a record either: a read is the basis of a refusal, and never of a success.
+func (h *history) checkLinearizable(last *record.Record) (succeededCount int) {
 	var operations []porcupine.Operation
 	for _, issued := range h.commands {
 		operation := porcupine.Operation{Input: issued, Call: int64(issued.startedAt), Return: int64(issued.endedAt)}
-		if issued.isSucceeded {
+		if issued.isSucceeded && (!issued.isRead || !h.mayFork || h.isDescendant(last, issued.parent)) {
 			succeededCount++
-		} else if operation.Return = math.MaxInt64; issued.signed == nil || h.children[issued.parent.GetDigest()] != issued.signed {
+		} else if operation.Return = math.MaxInt64; issued.signed == nil || !h.isDescendant(last, issued.signed) {
 			continue
 		}
 		operations = append(operations, operation)
@@ -340,7 +345,8 @@ func (h *history) checkLinearizable() (succeededCount int) {
 	return succeededCount
 }
 
-func runHistory(t *testing.T, seed uint64) (succeededCount int) {
+// startHistory returns a working group with running clients and faults.
+func startHistory(t *testing.T, seed uint64) *history {
 	t.Helper()
 	memberCount := []int{1, 2, 3, 5}[seed%4]
 	h := &history{world: newWorld(t, seed, memberCount+1, 5), backups: map[*simulatedTracker]disk{}, lostDisks: map[*simulatedTracker]bool{}}
@@ -356,12 +362,33 @@ func runHistory(t *testing.T, seed uint64) (succeededCount int) {
 		h.runCommand()
 	}
 	h.injectFault()
-	h.runFor(faultDuration)
+	return h
+}
 
+// stopFaults returns once every fault and command has ended.
+func (h *history) stopFaults() {
 	h.isStopped, h.lossRate = true, 0
 	h.healNetwork()
 	h.runFor(commandTimeout + 10*time.Second)
-	newest := h.getNewestCommitted()
+}
+
+func runHistory(t *testing.T, seed uint64) (succeededCount int, isForked bool) {
+	t.Helper()
+	h := startHistory(t, seed)
+	h.runFor(faultDuration)
+	h.stopFaults()
+	if h.isForked() {
+		var last *record.Record
+		for _, issued := range h.commands {
+			if issued.isSucceeded {
+				last = record.SelectNewer(last, issued.signed)
+			}
+		}
+		succeededCount = h.checkLinearizable(last)
+		h.requireLosslessRecovery()
+		return succeededCount, true
+	}
+	newest := h.servers[0].ledger.GetNewest()
 	var members []*simulatedTracker
 	for _, address := range newest.State.Trackers.Addresses {
 		members = append(members, h.findTracker(address))
@@ -370,20 +397,27 @@ func runHistory(t *testing.T, seed uint64) (succeededCount int) {
 	last := &command{startedAt: h.now, parent: newest, signed: h.signRecord(newest, record.ActionPublish, listAddresses(members)), isSucceeded: true}
 	require.True(t, h.commitRecord(last.signed, 5*time.Second, members...), "the group does not resume unaided")
 	last.endedAt, h.commands = h.now, append(h.commands, last)
+	h.requireConverged(last.signed)
+	return h.checkLinearizable(last.signed), false
+}
+
+func (h *history) requireConverged(expected *record.Record) {
 	h.runFor(3 * time.Second)
 	for _, server := range h.servers {
-		// With one committed child per record, an ascending history is part of one chain.
-		require.True(t, slices.IsSortedFunc(server.ledger.history, record.ComparePositions))
-		require.Equal(t, last.signed, server.ledger.GetNewest())
+		require.Same(h.t, expected, server.ledger.GetNewest())
 	}
-	return h.checkLinearizable()
 }
 
 func TestRandomHistoriesAreLinearizable(t *testing.T) {
-	succeededCount := 0
+	succeededCount, forkedCount := 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { succeededCount += runHistory(t, seed) })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			count, isForked := runHistory(t, seed)
+			if succeededCount += count; isForked {
+				forkedCount++
+			}
+		})
 	}
-	t.Logf("%d commands succeeded in %d histories", succeededCount, *historyCount)
+	t.Logf("%d commands succeeded in %d histories, of which %d needed a recovery", succeededCount, *historyCount, forkedCount)
 	require.GreaterOrEqual(t, uint64(succeededCount), 10**historyCount, "too few commands succeed to test anything")
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A log starts with a snapshot, and an entry with the record that the formation adopted, if any.
+	// A log starts with a snapshot, and an entry with the record that the bootstrap adopted, if any.
 	firstSnapshotIndex = 1
 	adoptedEntryIndex  = 2
 	// retainedEntryCount is the number of applied entries kept for a follower that lags.
@@ -99,7 +99,7 @@ func (l *log) isSuccessor(head, proposed *record.Record, index uint64) bool {
 		return false
 	}
 	if index == adoptedEntryIndex {
-		return true // the formation has checked it
+		return true // the bootstrap has checked it
 	}
 	group, nextGroup := head.GetState().Trackers, proposed.State.Trackers
 	return proposed.State.ParentDigest == head.GetDigest() && proposed.State.Position.IsSuccessorOf(head.GetState().Position) &&

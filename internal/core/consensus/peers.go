@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -19,26 +20,21 @@ import (
 type peer struct {
 	status      *consensuspb.Status
 	answeredAt  time.Time
-	firstSeenAt time.Time // the process started before this time
-	voterID     uint64    // from its last status or message
+	newest      *record.Record // in its ledger
+	voterSeenAt time.Time      // when its status first had the current voter ID
+	voterID     uint64         // from its last status or message
 }
 
 // NewPollRequest returns the request with which to poll address.
 func (r *Replica) NewPollRequest(address string) *consensuspb.PollRequest {
-	newest := r.config.Ledger.GetNewest()
-	request := &consensuspb.PollRequest{Position: record.EncodePosition(newest.GetState().Position)}
+	request := &consensuspb.PollRequest{Token: r.config.Token}
 	if known := r.peers[address]; known != nil {
-		request.Envelope = selectEnvelope(newest, record.DecodePosition(known.status.GetPosition()))
+		request.Position = record.EncodePosition(known.newest.GetState().Position)
+		if newest := r.config.Ledger.GetNewest(); !known.newest.Includes(newest) {
+			request.Envelope = newest.Envelope
+		}
 	}
 	return request
-}
-
-// selectEnvelope returns the envelope of newest, unless its receiver is at that position or beyond.
-func selectEnvelope(newest *record.Record, receiverPosition record.Position) []byte {
-	if newest.GetState().Position.Compare(receiverPosition) <= 0 {
-		return nil
-	}
-	return newest.Envelope
 }
 
 // HandlePoll answers a poll, from a member or from any other holder of node credentials.
@@ -47,7 +43,15 @@ func (r *Replica) HandlePoll(now time.Time, request *consensuspb.PollRequest) *c
 	r.storeCommitted(r.decodeRecord(request.GetEnvelope()))
 	r.advance()
 	status := r.getStatus()
-	status.Envelope = selectEnvelope(r.config.Ledger.GetNewest(), record.DecodePosition(request.GetPosition()))
+	newest := r.config.Ledger.GetNewest()
+	status.Position = record.EncodePosition(newest.GetState().Position)
+	if newest.GetState().Position != record.DecodePosition(request.GetPosition()) {
+		status.Envelope = newest.GetEnvelope()
+	}
+	// Nodes take every signed record as committed, so only members may receive a pending one.
+	if !r.IsMemberToken(request.GetToken()) {
+		status.IsAvailable, status.AcceptorState = false, nil
+	}
 	return status
 }
 
@@ -55,18 +59,17 @@ func (r *Replica) getStatus() *consensuspb.Status {
 	status := &consensuspb.Status{
 		TokenDigest: r.tokenDigest,
 		VoterId:     r.voterID,
-		IsAvailable: r.cluster == nil && r.writes.isEmpty() && r.checkFitness() == nil,
+		IsAvailable: r.cluster == nil && r.writes.isEmpty() && r.CheckDisk() == nil,
 		IsCurrent:   r.isCurrent,
 		Addresses:   r.ListAddresses(),
 		IsRecovery:  r.isRecovering(),
-		Position:    record.EncodePosition(r.config.Ledger.GetNewest().GetState().Position),
 	}
 	if r.cluster != nil {
 		status.ClusterId, status.HasLeader, status.IsLeader = r.cluster.id, r.hasLeader(), r.cluster.isLeader()
 		status.IsVoting = r.CheckWritable() == nil && len(r.cluster.log.confState.GetVotersOutgoing()) == 0
 	}
 	if status.GetIsAvailable() {
-		status.Ballot = r.writes.ballot
+		status.AcceptorState = r.writes.acceptorState
 	}
 	return status
 }
@@ -74,18 +77,36 @@ func (r *Replica) getStatus() *consensuspb.Status {
 // HandleStatus applies the answer to a poll of address. Answers from one address must arrive in order.
 func (r *Replica) HandleStatus(now time.Time, address string, status *consensuspb.Status) {
 	r.now = now
-	r.storeCommitted(r.decodeRecord(status.GetEnvelope()))
 	if r.ownAddresses[address] = bytes.Equal(status.GetTokenDigest(), r.tokenDigest); r.ownAddresses[address] {
 		delete(r.peers, address)
 	} else {
-		known := r.peers[address]
-		if known == nil || !bytes.Equal(known.status.GetTokenDigest(), status.GetTokenDigest()) {
-			known = &peer{firstSeenAt: now}
-			r.peers[address] = known
-		}
-		known.status, known.answeredAt, known.voterID = status, now, status.GetVoterId()
+		r.updatePeer(address, status)
 	}
 	r.advance()
+}
+
+func (r *Replica) updatePeer(address string, status *consensuspb.Status) {
+	known := cmp.Or(r.peers[address], &peer{})
+	if position := record.DecodePosition(status.GetPosition()); position != known.newest.GetState().Position {
+		newest := r.decodeRecord(status.GetEnvelope())
+		if position != newest.GetState().Position {
+			return
+		}
+		known.newest = newest
+		r.storeCommitted(newest)
+	}
+	if status.GetVoterId() != known.status.GetVoterId() {
+		known.voterSeenAt = r.now
+	}
+	known.status, known.answeredAt, known.voterID, r.peers[address] = status, r.now, status.GetVoterId(), known
+}
+
+// hasConflictWith reports whether known has another history, which no recovery on offer merges.
+func (r *Replica) hasConflictWith(known *peer) bool {
+	if r.isRecovering() {
+		return r.offer.ConflictsWith(known.newest)
+	}
+	return r.GetNewest().ConflictsWith(known.newest)
 }
 
 // HandlePollFailure records that nothing answers at address.
@@ -133,11 +154,11 @@ func (r *Replica) IsMemberToken(token []byte) bool { return r.findSender(token) 
 func (r *Replica) HandleMessage(now time.Time, message *consensuspb.Message) {
 	r.now = now
 	sender, step := r.findSender(message.GetToken()), &raftpb.Message{}
-	if sender == nil || proto.Unmarshal(message.GetRaftMessage(), step) != nil || step.GetTo() != r.voterID {
+	if sender == nil || proto.Unmarshal(message.GetRaftMessage(), step) != nil || step.GetTo() != r.voterID || r.hasConflictWith(sender) {
 		return
 	}
 	sender.voterID = step.GetFrom()
-	if r.cluster == nil && r.checkFitness() == nil {
+	if r.cluster == nil && r.CheckDisk() == nil {
 		r.joinCluster(message.GetClusterId(), newLog())
 	}
 	if r.cluster == nil || r.cluster.id != message.GetClusterId() {

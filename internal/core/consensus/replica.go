@@ -8,7 +8,7 @@
 //
 // A cluster is one Raft log, held in memory. It ends when it loses a majority of
 // its voters, or commits a record with other members. The members then form the
-// next cluster from their ledgers and ballots, under the rules in formation.go.
+// next cluster from their ledgers and acceptor states, under the rules in bootstrap.go.
 //
 // Only committed records enter the ledger, from which the nodes receive them.
 // A Replica starts no goroutine, reads no clock, waits for no disk, and is not safe for concurrent use.
@@ -36,6 +36,8 @@ const (
 	statusTimeout = 1500 * time.Millisecond
 	// retryInterval separates attempts to replace a voter, and to store after a disk error.
 	retryInterval = 500 * time.Millisecond
+	// probeInterval is the longest time without a write, and so until a hung disk shows.
+	probeInterval = 3 * time.Second
 	// offerTimeout is how long a record that forms or recovers a group stays on offer.
 	offerTimeout = 3 * time.Second
 )
@@ -45,20 +47,21 @@ const (
 type Ledger interface {
 	GetNewest() *record.Record
 	Accept(envelope []byte) (isNewer bool, err error)
-	CheckFork() error
-	GetCompetitor() *record.Record
+	DetectFork(committed *record.Record) error
 }
 
 // Config holds the dependencies of a Replica.
 type Config struct {
 	Ledger       Ledger
 	VerifyRecord func(envelope []byte) (*record.Record, error)
-	// Ballot is the last one stored, or nil. StoreBallot returns once its argument is durable.
-	Ballot      *consensuspb.Ballot
-	StoreBallot func(*consensuspb.Ballot) error
-	// CheckWitnesses returns nil if a majority of the servers have reported after
-	// since, and hold no record above the ledger's.
-	CheckWitnesses func(since time.Time) error
+	// AcceptorState is the last one stored, or nil. StoreAcceptorState returns once its argument is durable.
+	AcceptorState      *consensuspb.AcceptorState
+	StoreAcceptorState func(*consensuspb.AcceptorState) error
+	// ProbeDisk returns once a write that is not needed has passed through the disk, or has failed.
+	ProbeDisk func()
+	// CheckWitnesses succeeds if a majority of the known witnesses have reported after
+	// since, and the ledger includes their records.
+	CheckWitnesses func(since time.Time) (witnessCount int, err error)
 	// SendMessage must not block, and may drop the message.
 	SendMessage func(address string, message *consensuspb.Message)
 	// Token is a secret of this process.
@@ -72,10 +75,10 @@ type Replica struct {
 	config      Config
 	tokenDigest []byte
 	now         time.Time // of the call in progress
-	startedAt   time.Time
 
-	voterID uint64   // used in one cluster at most
-	cluster *cluster // nil while this is in none
+	voterID        uint64 // used in one cluster at most
+	voterCreatedAt time.Time
+	cluster        *cluster // nil while this is in none
 	// isCurrent is set once the process has caught up with a leader. It then knows
 	// every record that any process at its address has accepted.
 	isCurrent bool
@@ -88,9 +91,9 @@ type Replica struct {
 
 	peers        map[string]*peer // by address
 	ownAddresses map[string]bool
-	// formationAt is when this member forms a cluster, or zero while formationError is set.
-	formationAt    time.Time
-	formationError error
+	// bootstrapAt is when this member forms a cluster, or zero while bootstrapError is set.
+	bootstrapAt    time.Time
+	bootstrapError error
 
 	startedReadID, finishedReadID uint64
 }
@@ -99,8 +102,8 @@ type Replica struct {
 func NewReplica(config Config, now time.Time) *Replica {
 	digest := sha256.Sum256(config.Token)
 	replica := &Replica{
-		config: config, tokenDigest: digest[:], now: now, startedAt: now,
-		writes: writeQueue{ballot: config.Ballot, storedBallot: config.Ballot},
+		config: config, tokenDigest: digest[:], now: now, voterCreatedAt: now,
+		writes: writeQueue{acceptorState: config.AcceptorState, storedAcceptorState: config.AcceptorState, finishedAt: now},
 		peers:  map[string]*peer{}, ownAddresses: map[string]bool{},
 	}
 	replica.voterID = replica.generateID()
@@ -130,7 +133,7 @@ func (r *Replica) advance() {
 		r.runCluster()
 	}
 	if r.cluster == nil {
-		r.tryFormation()
+		r.tryBootstrap()
 	}
 }
 
@@ -138,11 +141,13 @@ func (r *Replica) isChildOfNewest(child *record.Record) bool {
 	return child.State.ParentDigest == r.GetNewest().GetDigest()
 }
 
-// CanCommit reports whether proposed may follow the newest record. Only a recovery
-// may continue another history, and only once the ledger has seen that there are two.
+// CanCommit reports whether proposed may follow the newest record. A recovery
+// may have several parents, and any that this member has yet to receive.
 func (r *Replica) CanCommit(proposed *record.Record) bool {
-	return r.isChildOfNewest(proposed) ||
-		proposed.State.Action == record.ActionRecoverGroup && r.config.Ledger.CheckFork() != nil && record.ComparePositions(proposed, r.GetNewest()) > 0
+	if proposed.State.Action == record.ActionRecoverGroup {
+		return proposed.Digest != r.GetNewest().GetDigest() && proposed.Includes(r.GetNewest())
+	}
+	return r.isChildOfNewest(proposed)
 }
 
 // Propose tries once to commit proposed. It is safe to repeat, at any member: the
@@ -156,6 +161,13 @@ func (r *Replica) Propose(now time.Time, proposed *record.Record) {
 	case r.cluster != nil:
 		_ = r.cluster.node.Propose(proposed.Envelope) // dropped while there is no leader
 	}
+	r.advance()
+}
+
+// AddCommitted stores a record, which may be nil, that another member has committed.
+func (r *Replica) AddCommitted(now time.Time, committed *record.Record) {
+	r.now = now
+	r.storeCommitted(committed)
 	r.advance()
 }
 
@@ -211,10 +223,10 @@ func (r *Replica) IsReadFinished(readID uint64) bool { return r.finishedReadID >
 
 // GetPending returns the child of the newest record that this member has accepted, or nil.
 // It may have been committed without this member's knowledge.
-func (r *Replica) GetPending() *record.Record { return r.decodePending(r.writes.ballot) }
+func (r *Replica) GetPending() *record.Record { return r.decodePending(r.writes.acceptorState) }
 
-func (r *Replica) decodePending(ballot *consensuspb.Ballot) *record.Record {
-	pending := r.decodeRecord(ballot.GetPendingEnvelope())
+func (r *Replica) decodePending(acceptorState *consensuspb.AcceptorState) *record.Record {
+	pending := r.decodeRecord(acceptorState.GetPendingEnvelope())
 	if pending == nil || !r.isChildOfNewest(pending) {
 		return nil
 	}

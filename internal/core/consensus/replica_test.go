@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/durable"
 )
 
 // newGroupWorld returns a working group of memberCount trackers that are 80 ms apart, with three servers.
@@ -66,7 +67,7 @@ func TestSlowDisksCauseNoElection(t *testing.T) {
 }
 
 // The leader commits a record and is lost before anyone else learns that it is committed.
-func TestFormationAdoptsARecordThatOnlyABallotHolds(t *testing.T) {
+func TestBootstrapAdoptsARecordThatOnlyAnAcceptorStateHolds(t *testing.T) {
 	w := newGroupWorld(t, 1, 3)
 	leader, committed := w.findLeader(), w.signNext()
 	witness := w.trackers[(slices.Index(w.trackers, leader)+1)%3]
@@ -86,13 +87,13 @@ func TestFormationAdoptsARecordThatOnlyABallotHolds(t *testing.T) {
 }
 
 // Two members have accepted a record that is committed, and the third another one.
-func TestFormationDoesNotChooseBetweenTwoPendingRecords(t *testing.T) {
+func TestBootstrapDoesNotChooseBetweenTwoPendingRecords(t *testing.T) {
 	w := newGroupWorld(t, 1, 3)
 	committer, parent := w.trackers[0], w.getNewestCommitted()
 	committed := w.signNext()
 	w.stopServers()
 	for index, pending := range []*record.Record{committed, committed, w.signNext()} {
-		w.trackers[index].ballot = &consensuspb.Ballot{PendingEnvelope: pending.Envelope, IsComplete: true}
+		w.trackers[index].acceptorState = &consensuspb.AcceptorState{PendingEnvelope: pending.Envelope}
 		w.startTracker(w.trackers[index])
 	}
 	_, err := committer.ledger.Accept(committed.Envelope)
@@ -110,8 +111,8 @@ func TestFormationDoesNotChooseBetweenTwoPendingRecords(t *testing.T) {
 	require.Equal(t, committed, w.trackers[2].ledger.GetNewest())
 }
 
-// The knowledge of a founder that does not join may be out of date.
-func TestClusterStartsOnlyOnceEveryFounderHasJoined(t *testing.T) {
+// The knowledge of a participant that does not join may be out of date.
+func TestClusterStartsOnlyOnceEveryParticipantHasJoined(t *testing.T) {
 	w := newGroupWorld(t, 1, 3)
 	for _, tracker := range w.trackers {
 		w.startTracker(tracker)
@@ -197,4 +198,88 @@ func TestMessageWithoutAMembersTokenIsIgnored(t *testing.T) {
 		}
 	}
 	require.NotNil(t, follower.replica.GetPending())
+}
+
+func TestPollWithoutAMembersTokenReturnsNoPendingRecord(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	w.stopServers()
+	holder, pending := w.trackers[0], w.signNext()
+	holder.acceptorState = &consensuspb.AcceptorState{PendingEnvelope: pending.Envelope}
+	for _, tracker := range w.trackers {
+		w.startTracker(tracker)
+	}
+	w.runFor(time.Second)
+	require.Nil(t, holder.replica.HandlePoll(w.readClock(holder), &consensuspb.PollRequest{}).GetAcceptorState())
+	status := holder.replica.HandlePoll(w.readClock(holder), w.trackers[1].replica.NewPollRequest(holder.address))
+	require.Equal(t, pending.Envelope, status.GetAcceptorState().GetPendingEnvelope())
+}
+
+func TestLeaderWithAHungDiskStepsDown(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newGroupWorld(t, seed, 3)
+		leader := w.findLeader()
+		followers := slices.DeleteFunc(slices.Clone(w.trackers), func(tracker *simulatedTracker) bool { return tracker == leader })
+		leader.hungUntil = w.now + time.Minute
+		w.startTracker(followers[0])
+		require.True(t, w.commitRecord(w.signNext(), 11*time.Second, w.trackers...), "seed %d", seed)
+		require.ErrorIs(t, leader.replica.CheckWritable(), durable.ErrWriteTimeout)
+		w.runFor(time.Minute)
+		w.requireWritable(w.trackers...)
+	}
+}
+
+func TestHungDiskIsReportedWithoutACommand(t *testing.T) {
+	w := newGroupWorld(t, 1, 1)
+	w.trackers[0].hungUntil = w.now + time.Minute
+	w.runFor(probeInterval + durable.WriteTimeout + time.Second)
+	require.ErrorIs(t, w.trackers[0].replica.CheckWritable(), durable.ErrWriteTimeout)
+}
+
+func TestLeaderWhoseAddressMovesIsReplaced(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, 4, 3)
+		w.formGroup(w.trackers[:3]...)
+		leader, replacement := w.findLeader(), w.trackers[3]
+		// The followers' connections still lead to the leader when it finds the replacement at its address.
+		w.scheduleOn(&leader.host, 0, func() {
+			status := replacement.replica.HandlePoll(w.readClock(replacement), leader.replica.NewPollRequest(leader.address))
+			leader.replica.HandleStatus(w.readClock(leader), leader.address, status)
+			require.Nil(t, leader.replica.cluster)
+			leader.address, replacement.address = replacement.address, leader.address
+		})
+		require.True(t, w.commitRecord(w.signNext(), commandTimeout, replacement), "seed %d", seed)
+		require.ErrorIs(t, leader.replica.CheckWritable(), ErrNotMember)
+	}
+}
+
+// The servers store a record after their last answer to a member that has lost it.
+func TestBootstrapAsksTheServersAfterTheLastParticipantHasLeftItsCluster(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	leader := w.findLeader()
+	followers := slices.DeleteFunc(slices.Clone(w.trackers), func(tracker *simulatedTracker) bool { return tracker == leader })
+	w.isCut = func(from, to *host) bool { return from == &leader.host && to == &followers[0].host }
+	w.startTracker(followers[0])
+	w.runFor(10 * time.Second)
+	w.stopServers()
+	w.runFor(time.Second)
+	leader.isDown = true
+	require.False(t, w.commitRecord(w.signNext(), time.Minute, followers...))
+	require.ErrorContains(t, followers[0].replica.CheckWritable(), "too few servers")
+}
+
+func TestQuorum(t *testing.T) {
+	lagging := []string{"tracker-3:7070"}
+	for name, test := range map[string]struct {
+		copies   Copies
+		expected bool
+	}{
+		"no known node":                   {Copies{LaggingAddresses: lagging}, true},
+		"half of the servers":             {Copies{80, 40, 40, lagging}, true},
+		"every tracker and one server":    {Copies{80, 1, 1, nil}, true},
+		"every tracker and an origin":     {Copies{80, 0, 1, nil}, true},
+		"every tracker and no other node": {Copies{80, 0, 0, nil}, false},
+		"a minority of the servers":       {Copies{80, 39, 40, lagging}, false},
+	} {
+		require.Equal(t, test.expected, test.copies.CheckQuorum() == nil, name)
+	}
 }

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
 )
@@ -56,7 +54,7 @@ func getRole(status *consensuspb.Status) Role {
 func (r *Replica) CheckWritable() error {
 	switch {
 	case r.cluster == nil:
-		return r.formationError
+		return r.bootstrapError
 	case r.hasLeader() && r.cluster.log.appliedIndex > adoptedEntryIndex &&
 		r.config.Ledger.GetNewest().GetState().Trackers.ID == r.cluster.log.head.GetState().Trackers.ID:
 		return nil
@@ -65,7 +63,7 @@ func (r *Replica) CheckWritable() error {
 	}
 }
 
-// Outcome is what a history proves about a proposed record.
+// Outcome is what a committed record proves about a proposed record.
 type Outcome int
 
 // The outcomes of a proposal.
@@ -76,15 +74,14 @@ const (
 	OutcomeRejected
 )
 
-// FindOutcome looks for proposed among the committed records in history, which may have gaps.
-func FindOutcome(history []*record.Record, proposed *record.Record) Outcome {
-	for _, committed := range slices.Backward(history) {
-		switch {
-		case committed.Digest == proposed.Digest, committed.State.ParentDigest == proposed.Digest:
-			return OutcomeCommitted
-		case committed.State.ParentDigest == proposed.State.ParentDigest && committed.State.Trackers.ID != 0:
-			return OutcomeRejected
-		}
+// FindOutcome returns what the committed record newest, which may be nil, proves about proposed, a child of parent.
+func FindOutcome(newest, parent, proposed *record.Record) Outcome {
+	switch {
+	case newest.Includes(proposed):
+		return OutcomeCommitted
+	case newest.HasGroup() && newest.Includes(parent) && !proposed.Includes(newest):
+		return OutcomeRejected
+	default:
+		return OutcomeUndecided
 	}
-	return OutcomeUndecided
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,27 +10,30 @@ import (
 
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/durable"
 )
 
 // writeQueue holds what a Replica has yet to make durable. The owner performs the
 // writes, so that a slow disk delays acknowledgements but no heartbeat or election.
+// A write that takes durable.WriteTimeout counts as failed until it finishes.
 type writeQueue struct {
 	records []*record.Record // committed, in ascending order
-	// ballot is the latest, and storedBallot the one on the disk. Both are immutable.
-	ballot, storedBallot *consensuspb.Ballot
+	// acceptorState is the latest, and storedAcceptorState the one on the disk. Both are immutable.
+	acceptorState, storedAcceptorState *consensuspb.AcceptorState
 
-	// version counts the changes to records and ballot.
+	// version counts the changes to records and acceptorState.
 	version, storedVersion uint64
 	started                *writeBatch // nil unless a write is in progress
 	err                    error       // of the last write
-	retryAt                time.Time
+	finishedAt             time.Time   // of the last write or probe
 	continuations          []continuation
 }
 
 type writeBatch struct {
-	records []*record.Record
-	ballot  *consensuspb.Ballot
-	version uint64
+	records       []*record.Record
+	acceptorState *consensuspb.AcceptorState
+	version       uint64
+	startedAt     time.Time
 }
 
 // continuation is a step of the current cluster that must wait until version is durable.
@@ -40,9 +44,9 @@ type continuation struct {
 
 func (q *writeQueue) isEmpty() bool { return q.storedVersion == q.version }
 
-func (q *writeQueue) setBallot(ballot *consensuspb.Ballot) {
-	if !proto.Equal(ballot, q.ballot) {
-		q.ballot, q.version = ballot, q.version+1
+func (q *writeQueue) setAcceptorState(acceptorState *consensuspb.AcceptorState) {
+	if !proto.Equal(acceptorState, q.acceptorState) {
+		q.acceptorState, q.version = acceptorState, q.version+1
 	}
 }
 
@@ -64,32 +68,55 @@ func (r *Replica) GetNewest() *record.Record {
 	return newest
 }
 
-// storeCommitted queues committed, which may be nil, for the ledger, which may refuse it as a fork.
+// storeCommitted queues committed, which may be nil, for the ledger if it descends from the newest record.
 func (r *Replica) storeCommitted(committed *record.Record) {
-	if record.ComparePositions(committed, record.SelectNewer(r.GetNewest(), r.config.Ledger.GetCompetitor())) > 0 {
+	switch newest := r.GetNewest(); {
+	case newest.Includes(committed):
+	case committed.Includes(newest):
 		r.writes.records, r.writes.version = append(r.writes.records, committed), r.writes.version+1
+	default:
+		_ = r.config.Ledger.DetectFork(committed) // the ledger reports it
 	}
+}
+
+// CheckDisk returns why this process cannot store records, and so must not vote, or nil.
+func (r *Replica) CheckDisk() error {
+	err := r.writes.err
+	if started := r.writes.started; started != nil && r.now.Sub(started.startedAt) > durable.WriteTimeout {
+		err = durable.ErrWriteTimeout
+	}
+	if err != nil {
+		return fmt.Errorf("the tracker cannot store records: %w", err)
+	}
+	return nil
 }
 
 // StartWrite returns the next write, or nil. The owner calls it after every input. It runs
 // the write concurrently with further inputs, and passes the result to FinishWrite.
 func (r *Replica) StartWrite() (write func() error) {
 	queue := &r.writes
-	if queue.isEmpty() || queue.started != nil || queue.err != nil && r.now.Before(queue.retryAt) {
+	idleTime := r.now.Sub(queue.finishedAt)
+	if queue.started != nil || queue.isEmpty() && idleTime < probeInterval || queue.err != nil && idleTime < retryInterval {
 		return nil
 	}
-	batch := &writeBatch{records: slices.Clone(queue.records), ballot: queue.ballot, version: queue.version}
+	batch := &writeBatch{records: slices.Clone(queue.records), acceptorState: queue.acceptorState, version: queue.version, startedAt: r.now}
 	queue.started = batch
-	config, isBallotChanged := r.config, batch.ballot != queue.storedBallot
+	config, isAcceptorStateChanged := r.config, batch.acceptorState != queue.storedAcceptorState
+	if queue.isEmpty() {
+		return func() error {
+			config.ProbeDisk()
+			return nil
+		}
+	}
 	return func() error {
-		// The ballot may have dropped a pending record that is among the committed ones.
+		// The acceptor state may have dropped a pending record that is among the committed ones.
 		for _, committed := range batch.records {
 			if _, err := config.Ledger.Accept(committed.Envelope); err != nil && !errors.Is(err, record.ErrForked) {
 				return err
 			}
 		}
-		if isBallotChanged {
-			return config.StoreBallot(batch.ballot)
+		if isAcceptorStateChanged {
+			return config.StoreAcceptorState(batch.acceptorState)
 		}
 		return nil
 	}
@@ -100,9 +127,9 @@ func (r *Replica) StartWrite() (write func() error) {
 func (r *Replica) FinishWrite(now time.Time, err error) {
 	r.now = now
 	queue, batch := &r.writes, r.writes.started
-	queue.started, queue.err, queue.retryAt = nil, err, now.Add(retryInterval)
+	queue.started, queue.err, queue.finishedAt = nil, err, now
 	if err == nil {
-		queue.records, queue.storedBallot, queue.storedVersion = queue.records[len(batch.records):], batch.ballot, batch.version
+		queue.records, queue.storedAcceptorState, queue.storedVersion = queue.records[len(batch.records):], batch.acceptorState, batch.version
 		for len(queue.continuations) > 0 && queue.continuations[0].version <= batch.version {
 			next := queue.continuations[0]
 			queue.continuations = queue.continuations[1:]

@@ -24,6 +24,8 @@ const (
 	reportInterval = 400 * time.Millisecond
 	// startupDelay is the time for which a tracker collects records from the servers.
 	startupDelay = 2500 * time.Millisecond
+	// otherFleetAddress is that of the tracker of a second fleet with the same credentials.
+	otherFleetAddress = "staging:7070"
 )
 
 // world runs trackers and servers in virtual time. A seed determines a run.
@@ -38,8 +40,12 @@ type world struct {
 	trackers []*simulatedTracker
 	servers  []*simulatedServer
 	records  map[string]*record.Record // every signed record, by envelope
-	// children holds the committed child of each record.
-	children map[record.Digest]*record.Record
+	// parents is the true ancestry, against which that of package record is checked.
+	parents map[*record.Record][]*record.Record
+	// committed holds the records that any ledger has stored, in that order.
+	committed []*record.Record
+	// mayFork is set once a fault has gone beyond the conditions under which the fleet keeps one history.
+	mayFork bool
 	// onCommit, if set, is called when a ledger is the first to store a record.
 	onCommit func(*memoryLedger)
 
@@ -87,6 +93,7 @@ type host struct {
 type memoryLedger struct {
 	world   *world
 	history []*record.Record
+	forks   []*record.Record
 	isFull  bool
 }
 
@@ -99,33 +106,59 @@ func (l *memoryLedger) GetNewest() *record.Record {
 	return l.history[len(l.history)-1]
 }
 
-func (l *memoryLedger) CheckFork() error { return nil }
+func (l *memoryLedger) DetectFork(committed *record.Record) error {
+	err := record.CheckConflict(l.GetNewest(), committed)
+	// A tracker also counts the unrelated history of most of its servers as a fork.
+	if err != nil && !slices.Contains(committed.State.Trackers.Addresses, otherFleetAddress) {
+		l.forks = record.ListHeads(append(slices.Clip(l.forks), committed)...)
+	}
+	return err
+}
 
-func (l *memoryLedger) GetCompetitor() *record.Record { return nil }
+func (l *memoryLedger) listForks() []*record.Record {
+	return slices.DeleteFunc(slices.Clone(l.forks), l.GetNewest().Includes)
+}
 
-// Accept fails the test on a second child of one record, which no fault may cause.
+// isDescendant is record.Record.Includes by the true ancestry.
+func (w *world) isDescendant(descendant, ancestor *record.Record) bool {
+	isVisited := map[*record.Record]bool{}
+	for queue := []*record.Record{descendant}; len(queue) > 0; queue = queue[1:] {
+		if queue[0] == ancestor {
+			return true
+		}
+		if !isVisited[queue[0]] {
+			queue, isVisited[queue[0]] = append(queue, w.parents[queue[0]]...), true
+		}
+	}
+	return ancestor == nil
+}
+
+// Accept fails the test if the ledger would leave its history, or, unless mayFork is set, on a second child of one record.
 func (l *memoryLedger) Accept(envelope []byte) (bool, error) {
-	accepted := l.world.records[string(envelope)]
-	if record.ComparePositions(accepted, l.GetNewest()) <= 0 {
-		return false, nil
+	w, accepted := l.world, l.world.records[string(envelope)]
+	if err := l.DetectFork(accepted); err != nil || l.GetNewest().Includes(accepted) {
+		return false, err
 	}
 	if l.isFull {
 		return false, errDiskFull
 	}
-	if sibling := l.world.children[accepted.State.ParentDigest]; sibling != nil && sibling != accepted {
-		l.world.t.Fatalf("at %s, %s and %s are both committed", l.world.now, sibling.Envelope, accepted.Envelope)
+	require.True(w.t, w.isDescendant(accepted, l.GetNewest()), "at %s, %s replaces %s", w.now, envelope, l.GetNewest().GetEnvelope())
+	l.history = append(slices.Clip(l.history), accepted)
+	if slices.Contains(w.committed, accepted) {
+		return true, nil
 	}
-	isFirst := l.world.children[accepted.State.ParentDigest] == nil
-	l.world.children[accepted.State.ParentDigest], l.history = accepted, append(slices.Clip(l.history), accepted)
-	if isFirst && l.world.onCommit != nil {
-		l.world.onCommit(l)
+	if previous := w.getNewestCommitted(); !w.mayFork && !w.isDescendant(accepted, previous) && !w.isDescendant(previous, accepted) {
+		w.t.Fatalf("at %s, %s and %s are both committed", w.now, previous.Envelope, envelope)
+	}
+	if w.committed = append(w.committed, accepted); w.onCommit != nil {
+		w.onCommit(l)
 	}
 	return true, nil
 }
 
 type disk struct {
-	ledger memoryLedger
-	ballot *consensuspb.Ballot
+	ledger        memoryLedger
+	acceptorState *consensuspb.AcceptorState
 }
 
 type simulatedTracker struct {
@@ -136,13 +169,14 @@ type simulatedTracker struct {
 	replica     *Replica
 	clockOffset time.Duration
 	writeTime   time.Duration // the most that a write takes
+	hungUntil   time.Duration // no write finishes before this time
 	startedAt   time.Duration
 	reports     map[*simulatedServer]serverReport
 }
 
 type serverReport struct {
-	position record.Position
-	madeAt   time.Duration
+	newest *record.Record
+	madeAt time.Duration
 }
 
 type simulatedServer struct {
@@ -155,7 +189,7 @@ func newWorld(t *testing.T, seed uint64, trackerCount, serverCount int) *world {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand
 	w := &world{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record.Record{}, children: map[record.Digest]*record.Record{},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record.Record{}, parents: map[*record.Record][]*record.Record{},
 		oneWayDelay: time.Millisecond, maxJitter: time.Millisecond,
 	}
 	w.healNetwork()
@@ -252,17 +286,20 @@ func (w *world) startTracker(tracker *simulatedTracker) {
 	tracker.startCount++
 	tracker.clockOffset = w.drawDuration(2000*time.Hour) - 1000*time.Hour
 	tracker.replica = NewReplica(Config{
-		Ledger:       &tracker.ledger,
-		VerifyRecord: func(envelope []byte) (*record.Record, error) { return w.records[string(envelope)], nil },
-		Ballot:       tracker.ballot,
-		StoreBallot: func(ballot *consensuspb.Ballot) error {
+		Ledger:        &tracker.ledger,
+		VerifyRecord:  func(envelope []byte) (*record.Record, error) { return w.records[string(envelope)], nil },
+		AcceptorState: tracker.acceptorState,
+		StoreAcceptorState: func(acceptorState *consensuspb.AcceptorState) error {
 			if tracker.ledger.isFull {
 				return errDiskFull
 			}
-			tracker.ballot = ballot
+			tracker.acceptorState = acceptorState
 			return nil
 		},
-		CheckWitnesses: func(since time.Time) error { return w.checkWitnesses(tracker, w.now+since.Sub(w.readClock(tracker))) },
+		CheckWitnesses: func(since time.Time) (int, error) {
+			return len(w.servers), w.checkWitnesses(tracker, w.now+since.Sub(w.readClock(tracker)))
+		},
+		ProbeDisk: func() {},
 		SendMessage: func(address string, message *consensuspb.Message) {
 			receiver := w.findTracker(address)
 			w.sendPacket(&tracker.host, &receiver.host, func() { receiver.replica.HandleMessage(w.readClock(receiver), message) })
@@ -285,7 +322,7 @@ func (w *world) startTracker(tracker *simulatedTracker) {
 // startWrite makes the write durable some time before the process learns of it.
 func (w *world) startWrite(tracker *simulatedTracker) {
 	if write := tracker.replica.StartWrite(); write != nil {
-		w.scheduleOn(&tracker.host, w.drawDuration(tracker.writeTime/2), func() {
+		w.scheduleOn(&tracker.host, max(tracker.hungUntil-w.now, w.drawDuration(tracker.writeTime/2)), func() {
 			err := write()
 			w.scheduleOn(&tracker.host, w.drawDuration(tracker.writeTime/2), func() { tracker.replica.FinishWrite(w.readClock(tracker), err) })
 		})
@@ -321,12 +358,12 @@ func (w *world) sendReport(server *simulatedServer, tracker *simulatedTracker) {
 	newest, madeAt := server.ledger.GetNewest(), w.now
 	w.sendPacket(&server.host, &tracker.host, func() {
 		if madeAt > tracker.reports[server].madeAt {
-			tracker.reports[server] = serverReport{newest.GetState().Position, madeAt}
+			tracker.reports[server] = serverReport{newest, madeAt}
 		}
-		if order := record.ComparePositions(newest, tracker.ledger.GetNewest()); order > 0 {
+		if newest != nil && w.now >= tracker.hungUntil {
 			_, _ = tracker.ledger.Accept(newest.Envelope) // a full disk keeps the report from counting
-		} else if order < 0 {
-			pushed := tracker.ledger.GetNewest()
+		}
+		if pushed := tracker.ledger.GetNewest(); !newest.Includes(pushed) {
 			w.sendPacket(&tracker.host, &server.host, func() {
 				if isNewer, _ := server.ledger.Accept(pushed.Envelope); isNewer {
 					w.sendReport(server, tracker)
@@ -349,18 +386,21 @@ func (w *world) isServerMajority(isCounted func(*simulatedServer) bool) bool {
 func (w *world) checkWitnesses(tracker *simulatedTracker, since time.Duration) error {
 	if w.now-tracker.startedAt < startupDelay || !w.isServerMajority(func(server *simulatedServer) bool {
 		report := tracker.reports[server]
-		return report.madeAt > since && report.position.Compare(tracker.ledger.GetNewest().GetState().Position) <= 0
+		return report.madeAt > since && tracker.ledger.GetNewest().Includes(report.newest)
 	}) {
 		return errors.New("too few servers have answered")
 	}
 	return nil
 }
 
-// signRecord returns a child of parent with the given members.
-func (w *world) signRecord(parent *record.Record, action record.Action, addresses []string) *record.Record {
-	previous := parent.GetState()
+// signRecord returns a child of parent with the given members. A recovery also continues merged.
+func (w *world) signRecord(parent *record.Record, action record.Action, addresses []string, merged ...*record.Record) *record.Record {
+	previous, parents := parent.GetState(), append([]*record.Record{parent}, merged...)
 	state := record.State{
-		Position:     record.Position{Generation: 1, Epoch: previous.Position.Epoch, Sequence: previous.Position.Sequence + 1, Nonce: w.random.Uint64()},
+		Position: record.Position{
+			Generation: max(1, previous.Position.Generation), Epoch: previous.Position.Epoch, Sequence: previous.Position.Sequence + 1, Nonce: w.random.Uint64(),
+		},
+		Lineage:      record.NewLineage(parents...),
 		ParentDigest: parent.GetDigest(),
 		Action:       action,
 		Trackers:     record.TrackerGroup{ID: previous.Trackers.ID, Addresses: slices.Sorted(slices.Values(addresses))},
@@ -368,12 +408,15 @@ func (w *world) signRecord(parent *record.Record, action record.Action, addresse
 	if action == record.ActionRecoverGroup {
 		state.Position.Epoch, state.Position.Sequence = previous.Position.Epoch+1, 1
 	}
+	if action == record.ActionRotateKey {
+		state.Position.Generation, state.Position.Epoch, state.Position.Sequence = previous.Position.Generation+1, 0, 1
+	}
 	if action == record.ActionRecoverGroup || action == record.ActionFormGroup {
 		state.Trackers.ID = 1 + w.random.Uint64N(1<<63)
 	}
 	envelope := fmt.Appendf(nil, "record %s (#%d, %s)", state.Position, len(w.records), action)
 	signed := &record.Record{State: state, Envelope: envelope, Digest: sha256.Sum256(envelope)}
-	w.records[string(envelope)] = signed
+	w.records[string(envelope)], w.parents[signed] = signed, parents
 	return signed
 }
 
@@ -389,7 +432,7 @@ func listAddresses(trackers []*simulatedTracker) []string {
 func (w *world) commitRecord(proposed *record.Record, timeout time.Duration, trackers ...*simulatedTracker) bool {
 	isCommitted := func() bool {
 		return slices.ContainsFunc(trackers, func(tracker *simulatedTracker) bool {
-			return FindOutcome(tracker.ledger.history, proposed) == OutcomeCommitted
+			return tracker.ledger.GetNewest().Includes(proposed)
 		})
 	}
 	for deadline := w.now + timeout; w.now < deadline; {
@@ -420,11 +463,10 @@ func (w *world) requireWritable(trackers ...*simulatedTracker) {
 	}
 }
 
-// getNewestCommitted returns the end of the committed chain.
-func (w *world) getNewestCommitted() *record.Record {
-	var newest *record.Record
-	for w.children[newest.GetDigest()] != nil {
-		newest = w.children[newest.GetDigest()]
+// getNewestCommitted returns the highest record that any ledger has stored, or nil.
+func (w *world) getNewestCommitted() (newest *record.Record) {
+	for _, committed := range w.committed {
+		newest = record.SelectNewer(newest, committed)
 	}
 	return newest
 }

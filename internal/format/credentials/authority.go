@@ -210,6 +210,16 @@ func (a *Authority) ReplaceIdentity(directory string, subject Identity, lifetime
 	return pair.identity, nil
 }
 
+// CheckReplaceable returns an error if ReplaceIdentity could not write to directory. It rewrites IdentityFile unchanged.
+func CheckReplaceable(directory string) error {
+	path := filepath.Join(directory, IdentityFile)
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return writeFile(path, contents, secretMode)
+}
+
 // ExtendRevocationList adds serials to the list in the authority's directory,
 // and returns the whole list in DER, or nil if it is empty.
 func (a *Authority) ExtendRevocationList(serials []string) ([]byte, error) {

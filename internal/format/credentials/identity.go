@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -31,6 +32,8 @@ type Identity struct {
 	Name string
 	// Generation counts signing key rotations, starting at 1. It is 0 for the other roles.
 	Generation uint64
+	// KeyID identifies the rotation that introduced Generation. It is empty if that is not known.
+	KeyID string
 	// Serial is the certificate's serial number in lowercase hexadecimal.
 	Serial    string
 	ExpiresAt time.Time
@@ -55,11 +58,14 @@ func IsNearExpiry(expiresAt, now time.Time) bool {
 	return expiresAt.Sub(now) < ExpiryWarningPeriod
 }
 
-// buildSubject encodes the role, name and generation as an X.509 subject.
+// buildSubject encodes the role, name, generation and key ID as an X.509 subject.
 func (i Identity) buildSubject() pkix.Name {
 	subject := pkix.Name{OrganizationalUnit: []string{string(i.Role)}, CommonName: i.Name}
 	if i.IsOperator() {
 		subject.SerialNumber = strconv.FormatUint(i.Generation, 10)
+	}
+	if i.KeyID != "" {
+		subject.Organization = []string{i.KeyID}
 	}
 	return subject
 }
@@ -84,7 +90,7 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		if err != nil {
 			return Identity{}, fmt.Errorf("parse key generation of certificate %s: %w", identity.Serial, err)
 		}
-		identity.Role, identity.Generation = RoleOperator, generation
+		identity.Role, identity.Generation, identity.KeyID = RoleOperator, generation, strings.Join(subject.Organization, "")
 		return identity, nil
 	default:
 		return Identity{}, fmt.Errorf("certificate %s has unknown role %q", identity.Serial, subject.OrganizationalUnit)

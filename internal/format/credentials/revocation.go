@@ -97,26 +97,28 @@ func (c *Credentials) WatchRevocation(identity Identity, onRevoked func()) (stop
 	}, nil
 }
 
-// VerifyRevocationList returns the serials in a DER revocation list that the
-// fleet's authority signed. An empty list revokes nothing.
+// VerifyRevocationList returns the distinct serials in a concatenation of DER
+// revocation lists that the fleet's authority signed. There may be no list.
 func (c *Credentials) VerifyRevocationList(encoded []byte) ([]string, error) {
 	return verifyRevocationList(encoded, c.authority)
 }
 
-func verifyRevocationList(encoded []byte, authority *x509.Certificate) ([]string, error) {
-	if len(encoded) == 0 {
-		return nil, nil
-	}
-	list, err := x509.ParseRevocationList(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("parse revocation list: %w", err)
-	}
-	if err := list.CheckSignatureFrom(authority); err != nil {
-		return nil, fmt.Errorf("revocation list is not signed by the fleet authority: %w", err)
-	}
-	serials := make([]string, len(list.RevokedCertificateEntries))
-	for index, entry := range list.RevokedCertificateEntries {
-		serials[index] = formatSerial(entry.SerialNumber)
+func verifyRevocationList(encoded []byte, authority *x509.Certificate) (serials []string, _ error) {
+	isListed := map[string]bool{}
+	for len(encoded) > 0 {
+		list, err := x509.ParseRevocationList(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("parse revocation list: %w", err)
+		}
+		if err := list.CheckSignatureFrom(authority); err != nil {
+			return nil, fmt.Errorf("revocation list is not signed by the fleet authority: %w", err)
+		}
+		for _, entry := range list.RevokedCertificateEntries {
+			if serial := formatSerial(entry.SerialNumber); !isListed[serial] {
+				serials, isListed[serial] = append(serials, serial), true
+			}
+		}
+		encoded = encoded[len(list.Raw):]
 	}
 	return serials, nil
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // MaxCordonCount limits State.CordonedNames.
-const MaxCordonCount = 1000
+const MaxCordonCount = 4096
 
 // IsCordoned reports whether nodeName is in CordonedNames.
 func (s State) IsCordoned(nodeName string) bool {

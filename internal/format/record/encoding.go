@@ -33,6 +33,7 @@ func encodeState(state State, signerCertificate []byte) *recordpb.State {
 			SiteLinkBitsPerSecond:    state.Limits.SiteLinkBitsPerSecond,
 		},
 		Trackers:          &recordpb.TrackerGroup{Id: state.Trackers.ID, Addresses: state.Trackers.Addresses},
+		Lineage:           encodeLineage(state.Lineage),
 		CordonedNames:     state.CordonedNames,
 		RevocationList:    state.RevocationList,
 		SignerCertificate: signerCertificate,
@@ -74,6 +75,7 @@ func decodeState(message *recordpb.State) (State, error) {
 		},
 		Trackers:       TrackerGroup{ID: message.GetTrackers().GetId(), Addresses: message.GetTrackers().GetAddresses()},
 		CordonedNames:  message.GetCordonedNames(),
+		Lineage:        decodeLineage(message.GetLineage()),
 		RevocationList: message.GetRevocationList(),
 	}
 	parentDigest := message.GetParentDigest()

@@ -4,77 +4,68 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 )
 
-// ErrForked reports two signed records of which neither descends from the other. One
-// tracker group commits no such pair unless it has lost every copy of a record.
-var ErrForked = errors.New("the fleet has two histories")
+// maxForkCount bounds the other histories that a Ledger remembers.
+const maxForkCount = 4
 
-// fork is the evidence of two histories in one epoch.
-type fork struct{ stored, competitor *Record }
+// Errors of Ledger.Accept.
+var (
+	// ErrForked reports two signed records of which neither descends from the other.
+	ErrForked = errors.New("two histories")
+	// ErrOtherFleet is the case of ErrForked in which the records belong to two fleets.
+	ErrOtherFleet = fmt.Errorf("%w, of two fleets with the same credentials", ErrForked)
+)
 
-func (f *fork) newError() error {
-	stored, competitor := f.stored.State, f.competitor.State
-	return fmt.Errorf("%w: record %s (%s by %q) conflicts with record %s (%s by %q); run `rackswarm trackers recover` with every tracker", ErrForked,
-		competitor.Position, competitor.Action, competitor.Operator, stored.Position, stored.Action, stored.Operator)
+// Describe names r for an operator.
+func (r *Record) Describe() string {
+	return fmt.Sprintf("record %s (%s by %q)", r.State.Position, r.State.Action, r.State.Operator)
 }
 
-// findFork returns the proof that candidate and a record of history are on different branches, or nil.
-func findFork(history []*Record, candidate *Record) *fork {
-	for _, stored := range slices.Backward(history) {
-		if isForked(stored, candidate) || isForked(candidate, stored) {
-			return &fork{stored, candidate}
-		}
-	}
-	return nil
-}
-
-// getFork returns the fork in the epoch of the newest record, or nil.
-func (l *Ledger) getFork() *fork {
-	if found := l.fork.Load(); found != nil && found.competitor.State.Position.hasEpochOf(l.GetNewestPosition()) {
-		return found
-	}
-	return nil
-}
-
-// detectFork returns ErrForked if candidate is of the newest epoch and of another history. It requires acceptMutex.
-func (l *Ledger) detectFork(candidate *Record) error {
-	found := findFork(l.snapshot.Load().history, candidate)
-	if found == nil || !candidate.State.Position.hasEpochOf(l.GetNewestPosition()) {
-		return nil
-	}
-	if ComparePositions(candidate, l.GetCompetitor()) > 0 {
-		l.fork.Store(found)
-	}
-	return found.newError()
-}
-
-// CheckFork returns ErrForked if Accept has done so since the ledger was opened, in the epoch of the newest record.
-func (l *Ledger) CheckFork() error {
-	if found := l.getFork(); found != nil {
-		return found.newError()
-	}
-	return nil
-}
-
-// GetCompetitor returns the highest record of the other history, or nil if CheckFork succeeds.
-func (l *Ledger) GetCompetitor() *Record {
-	if found := l.getFork(); found != nil {
-		return found.competitor
-	}
-	return nil
-}
-
-// isForked reports whether second is above first but does not descend from it. A version 1 record
-// names no parent, and had competitors by design, so it proves a fork only above a group's record.
-func isForked(first, second *Record) bool {
-	a, b := first.State, second.State
+// CheckConflict returns an error that wraps ErrForked if own conflicts with other.
+func CheckConflict(own, other *Record) error {
 	switch {
-	case a.Trackers.ID == 0 || !a.Position.hasEpochOf(b.Position) || first.Digest == second.Digest || a.Position.Compare(b.Position) > 0:
-		return false
-	case b.Position.IsSuccessorOf(a.Position):
-		return b.ParentDigest != first.Digest
+	case !own.ConflictsWith(other):
+		return nil
+	case own.HasFleetOf(other):
+		return NewForkError(own, other)
 	default:
-		return a.Trackers.ID != b.Trackers.ID || a.Position.Sequence == b.Position.Sequence
+		return fmt.Errorf("%w: %s names the trackers %q, and the stored %s names %q; correct the --tracker flags, or empty the data directory",
+			ErrOtherFleet, other.Describe(), other.State.Trackers.Addresses, own.Describe(), own.State.Trackers.Addresses)
 	}
+}
+
+// NewForkError describes two conflicting records of one fleet.
+func NewForkError(own, other *Record) error {
+	return fmt.Errorf("the fleet has %w: %s conflicts with %s; run `rackswarm trackers recover` with every tracker to merge them",
+		ErrForked, other.Describe(), own.Describe())
+}
+
+// forkSet holds the heads of other histories. Its mutex is never held during I/O.
+type forkSet struct {
+	mutex sync.Mutex
+	heads []*Record
+}
+
+// DetectFork is CheckConflict for the newest record and a committed one. It adds a
+// conflicting record of the same fleet to ListForks. It does not wait for the disk.
+func (l *Ledger) DetectFork(committed *Record) error {
+	err := CheckConflict(l.GetNewest(), committed)
+	if err != nil && !errors.Is(err, ErrOtherFleet) {
+		l.updateForks(committed)
+	}
+	return err
+}
+
+// ListForks returns the heads of the fleet's other histories that the
+// ledger has seen since it was opened, until the newest record includes them.
+func (l *Ledger) ListForks() []*Record { return l.updateForks(nil) }
+
+func (l *Ledger) updateForks(added *Record) []*Record {
+	l.forks.mutex.Lock()
+	defer l.forks.mutex.Unlock()
+	heads := slices.DeleteFunc(ListHeads(append(slices.Clip(l.forks.heads), added)...), l.GetNewest().Includes)
+	l.forks.heads = heads[:min(len(heads), maxForkCount)]
+	return slices.Clip(l.forks.heads)
 }

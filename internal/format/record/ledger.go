@@ -43,7 +43,9 @@ type Ledger struct {
 	acceptMutex sync.Mutex // serializes writers; readers never wait for the disk
 	// allowsUnstored is set by AllowUnstored.
 	allowsUnstored bool
-	fork           atomic.Pointer[fork]
+	leases         leaseTable
+	forks          forkSet
+	writes         durable.Watchdog
 	snapshot       atomic.Pointer[ledgerSnapshot]
 	storeError     atomic.Pointer[error]
 }
@@ -69,6 +71,7 @@ func OpenLedger(directory string, trusted *credentials.Credentials) (*Ledger, er
 		snapshot.storedPosition = stored.State.Position
 	}
 	ledger.snapshot.Store(snapshot)
+	ledger.restoreLeases()
 	return ledger, nil
 }
 
@@ -123,9 +126,9 @@ func isIntact(encoded []byte) bool {
 	return certificate.CheckSignature(x509.PureEd25519, dsse.PAE(envelope.GetPayloadType(), envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) == nil
 }
 
-// Accept verifies envelope and, if it is above the newest record, makes it
+// Accept verifies envelope and, if it descends from the newest record, makes it
 // durable and then the newest. An error wraps ErrInvalid if the envelope is at fault,
-// ErrForked if it provably belongs to another history, and is otherwise a local disk error.
+// ErrForked if it belongs to another history, and is otherwise a local disk error.
 func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	if newest := l.GetNewest(); newest != nil && bytes.Equal(newest.Envelope, envelope) {
 		return false, nil // the common case in gossip needs no signature check
@@ -134,16 +137,15 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if l.GetNewest().Includes(candidate) {
+		return false, nil // without waiting for a write in progress
+	}
 
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
-	previous, newest := l.snapshot.Load(), l.GetNewest().GetState()
-	// Only a new epoch moves a node to another history, which may be behind its own.
-	if err := l.detectFork(candidate); err != nil {
+	previous := l.snapshot.Load()
+	if err := l.DetectFork(candidate); err != nil || ComparePositions(candidate, l.GetNewest()) <= 0 {
 		return false, err
-	}
-	if candidate.State.Position.Compare(newest.Position) <= 0 {
-		return false, nil
 	}
 	// A full disk must not keep a revoked peer connected.
 	l.trusted.Revoke(candidate.State.Position.Generation, candidate.RevokedSerials)
@@ -168,7 +170,9 @@ func (l *Ledger) RetryStore() {
 }
 
 func (l *Ledger) replaceSnapshot(history []*Record, storedPosition Position) {
-	close(l.snapshot.Swap(&ledgerSnapshot{history: history, storedPosition: storedPosition, changed: make(chan struct{})}).changed)
+	previous := l.snapshot.Swap(&ledgerSnapshot{history: history, storedPosition: storedPosition, changed: make(chan struct{})})
+	l.updateLeases()
+	close(previous.changed)
 }
 
 func isShortage(err error) bool {
@@ -180,7 +184,9 @@ func isShortage(err error) bool {
 func (l *Ledger) storeRecord(stored *Record, older []*Record) error {
 	reservePath := filepath.Join(l.directory, reserveFileName)
 	writeRecord := func() error {
-		return durable.WriteFileWithReserve(l.buildPath(stored), reservePath, stored.Envelope, recordFileMode)
+		return l.writes.Run(func() error {
+			return durable.WriteFileWithReserve(l.buildPath(stored), reservePath, stored.Envelope, recordFileMode)
+		})
 	}
 	err := writeRecord()
 	// Another program may have removed the directory.
@@ -214,6 +220,7 @@ func (l *Ledger) recycleRecord(history []*Record, successor *Record, reservePath
 // those that hold a revocation which no newer record repeats. A stolen signing
 // key therefore cannot undo a revocation by signing many records without it.
 func (l *Ledger) pruneHistory(history []*Record) []*Record {
+	history = l.pruneRenewals(history)
 	isRepeated, size := map[string]bool{}, 0
 	for index, stored := range slices.Backward(history) {
 		size += len(stored.Envelope)
@@ -228,6 +235,20 @@ func (l *Ledger) pruneHistory(history []*Record) []*Record {
 		}
 	}
 	return slices.DeleteFunc(history, func(stored *Record) bool { return stored == nil })
+}
+
+// pruneRenewals removes the oldest superseded renewal from a history that is too long, so
+// that a long upload displaces no command.
+func (l *Ledger) pruneRenewals(history []*Record) []*Record {
+	if len(history) <= MaxHistoryCount {
+		return history
+	}
+	index := slices.IndexFunc(history[:len(history)-1], func(stored *Record) bool { return stored.State.Action == ActionRenew })
+	if index < 0 || history[index].State.Position == l.GetStoredPosition() {
+		return history
+	}
+	_ = os.Remove(l.buildPath(history[index])) // as in pruneHistory
+	return slices.Delete(history, index, index+1)
 }
 
 func (l *Ledger) buildPath(stored *Record) string {
@@ -251,12 +272,12 @@ func (l *Ledger) GetNewestPosition() Position { return l.GetNewest().GetState().
 // below GetNewestPosition only after AllowUnstored.
 func (l *Ledger) GetStoredPosition() Position { return l.snapshot.Load().storedPosition }
 
-// GetStoreError returns the disk error of the last attempt to store a newer record, or nil.
+// GetStoreError returns the disk error of the last attempt to store a newer record, or of one that hangs, or nil.
 func (l *Ledger) GetStoreError() error {
 	if err := l.storeError.Load(); err != nil {
 		return *err
 	}
-	return nil
+	return l.writes.CheckProgress()
 }
 
 // WatchChanges returns a channel that is closed when the next record is accepted.

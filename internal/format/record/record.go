@@ -2,8 +2,8 @@
 //
 // A record is a DSSE envelope around a State and the signer's certificate, so
 // it is verifiable with the authority certificate alone, and the newest record
-// is all that a node needs. Positions order records totally, and no node
-// consults a clock. A Record is immutable, and a Ledger is safe for concurrent use.
+// is all that a node needs. A node adopts only a record that descends from
+// its own, and consults no clock for that. A Record is immutable, and a Ledger is safe for concurrent use.
 package record
 
 import (
@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// Version is that of the records that Sign writes.
-	Version = 3
 	// PayloadType identifies the format and version of the payload that Sign writes.
 	PayloadType = "application/vnd.rackswarm.record.v3+protobuf"
 	// version2PayloadType is that of records without a lineage or cordons.

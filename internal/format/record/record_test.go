@@ -32,7 +32,7 @@ func buildRelease(name string, sequence uint64) *Release {
 	}
 }
 
-// buildVersion1State returns the state of testdata/v1.record, but for FleetID.
+// buildVersion1State returns the state of testdata/v1.record, but for FleetID and the upload.
 func buildVersion1State() State {
 	return State{
 		Position:      Position{Generation: 1, Sequence: 9, Nonce: 7},
@@ -41,11 +41,10 @@ func buildVersion1State() State {
 		Operator:      "zoë@build-1",
 		CreatedAt:     time.Date(2027, 1, 7, 5, 0, 0, 0, time.UTC),
 		Channels: map[string]Channel{DefaultChannel: {
-			Active:    buildRelease("v41", 3),
-			Staged:    buildRelease("v42", 6),
-			Canaries:  []Selector{{Site: "ams", Rack: "r1", Server: "ams-r1-07", Percent: 5}},
-			Uploading: buildRelease("v43", 8),
-			Recent:    []Release{*buildRelease("v41", 3), *buildRelease("v40", 1)},
+			Active:   buildRelease("v41", 3),
+			Staged:   buildRelease("v42", 6),
+			Canaries: []Selector{{Site: "ams", Rack: "r1", Server: "ams-r1-07", Percent: 5}},
+			Recent:   []Release{*buildRelease("v41", 3), *buildRelease("v40", 1)},
 		}},
 		Limits: Limits{IsPaused: true, RackIngressBitsPerSecond: 1, RackEgressBitsPerSecond: 2, SiteLinkBitsPerSecond: 3},
 	}
@@ -54,15 +53,13 @@ func buildVersion1State() State {
 // buildFullState sets every field but FleetID and RevocationList.
 func buildFullState() State {
 	state, rolledBack := buildVersion1State(), buildRelease("d7", 4)
-	rolledBack.IsRollback, rolledBack.Delta = true, Delta{BaseDigest: manifest.Digest{1}, MapDigest: manifest.Digest{2}, MapSize: 3}
-	state.GetChannel(DefaultChannel).Uploading.IsDraft = true
+	rolledBack.IsRollback, rolledBack.Delta = true, NewDelta(DeltaBase{BaseDigest: manifest.Digest{1}, MapDigest: manifest.Digest{2}, MapSize: 3})
+	state.CordonedNames, state.Lineage = []string{"a", "b"}, Lineage{{GroupID: 4, Last: rolledBack.Position, DigestPrefixes: []uint32{1, 2}}}
 	state.Position.Epoch, state.ParentDigest = 2, Digest{1}
 	state.Names = state.Names.Bind("diarization", *rolledBack)
 	state.Trackers = TrackerGroup{ID: 5, Addresses: []string{"ams:7070", "fra:7070"}}
 	state.Channels["diarization"] = Channel{
 		Active:              rolledBack,
-		Reservation:         &Reservation{ReleaseName: "d8", Position: Position{Generation: 1, Sequence: 7}},
-		MinReservation:      rolledBack.Position,
 		HaltClearedPosition: Position{Generation: 1, Sequence: 5},
 	}
 	return state
@@ -105,6 +102,9 @@ func TestVerifyReadsVersion1Fixture(t *testing.T) {
 	require.NoError(t, err)
 	expected := buildVersion1State()
 	expected.FleetID = node.GetFleetID()
+	channel := actual.State.GetChannel(DefaultChannel)
+	require.Equal(t, "v43", channel.GetNewestUpload().Name)
+	actual.State.Channels[DefaultChannel] = Channel{Active: channel.Active, Staged: channel.Staged, Canaries: channel.Canaries, Recent: channel.Recent}
 	require.Equal(t, expected, actual.State)
 }
 
@@ -176,7 +176,7 @@ func TestVerifyRejectsInvalidSignedPayload(t *testing.T) {
 		"sequence number is 0":              func(s *recordpb.State) { s.Position.Sequence = 0 },
 		"above its record's position":       func(s *recordpb.State) { s.Channels[0].Active.Position.Generation = 2 },
 		"manifest digest of 1 bytes":        func(s *recordpb.State) { s.Channels[0].Staged.ManifestDigest = []byte{1} },
-		"has a manifest of":                 func(s *recordpb.State) { s.Channels[0].Uploading.ManifestSize = math.MaxInt64 },
+		"has a manifest of":                 func(s *recordpb.State) { s.Channels[0].Staged.ManifestSize = math.MaxInt64 },
 		"invalid size -1":                   func(s *recordpb.State) { s.Channels[0].Recent[0].SizeBytes = -1 },
 		"release name is empty":             func(s *recordpb.State) { s.Channels[0].Active.Name = "" },
 		"control character":                 func(s *recordpb.State) { s.Operator = "\x1b[2J" },
@@ -186,7 +186,9 @@ func TestVerifyRejectsInvalidSignedPayload(t *testing.T) {
 		"parent digest has 1 bytes":         func(s *recordpb.State) { s.ParentDigest = []byte{1} },
 		"name table of 1 bytes":             func(s *recordpb.State) { s.Names = []byte{1} },
 		"not distinct":                      func(s *recordpb.State) { s.Trackers.Addresses[1] = "ams:7070" },
-		"minimum reservation 2.4":           func(s *recordpb.State) { s.Channels[1].MinReservation.Generation = 2 },
+		"segment that ends at 2.4":          func(s *recordpb.State) { s.Lineage[0].Last.Generation = 2 },
+		"segment that ends at 1.4 is empty": func(s *recordpb.State) { s.Lineage[0].DigestPrefixes = nil },
+		`cordoned servers "b" and "b"`:      func(s *recordpb.State) { s.CordonedNames[0] = "b" },
 		"is a draft":                        func(s *recordpb.State) { s.Channels[0].Staged.IsDraft = true },
 		"delta map of 0 bytes":              func(s *recordpb.State) { s.Channels[1].Active.Delta.MapSize = 0 },
 		"negative rate":                     func(s *recordpb.State) { s.Limits.SiteLinkBitsPerSecond = -1 },
@@ -292,9 +294,9 @@ func TestCloneSharesNoMemory(t *testing.T) {
 	original := buildFullState()
 	clone := original.Clone()
 	channel := clone.GetChannel(DefaultChannel)
-	clone.Names[0], clone.Trackers.Addresses[0], clone.Channels["diarization"].Reservation.ReleaseName = 0, "", ""
+	clone.Names[0], clone.Trackers.Addresses[0], clone.CordonedNames[0] = 0, "", ""
 	delete(clone.Channels, "diarization")
-	channel.Active.Name, channel.Staged.Name, channel.Uploading.Name = "", "", ""
+	channel.Active.Name, channel.Staged.Name = "", ""
 	channel.Recent[0].Name, channel.Canaries[0].Site = "", ""
 	require.Equal(t, buildFullState(), original)
 }

@@ -19,6 +19,8 @@ const (
 	ActionRevoke    Action = "revoke"
 	ActionCordon    Action = "cordon"
 	ActionUncordon  Action = "uncordon"
+	// ActionConfirm changes nothing. Its record takes the position that any earlier command of unknown outcome was signed for.
+	ActionConfirm Action = "confirm"
 
 	ActionFormGroup     Action = "form-group"
 	ActionRecoverGroup  Action = "recover-group"
@@ -49,7 +51,9 @@ type State struct {
 	FleetID  string
 	Position Position
 	// ParentDigest is zero in the first record of a fleet, and in a version 1 record.
-	ParentDigest  Digest
+	ParentDigest Digest
+	// Lineage is empty in the first record of a fleet, and before version 3.
+	Lineage       Lineage
 	Action        Action
 	ActionChannel string    // the channel that Action concerns; empty if it concerns the fleet
 	Operator      string    // who ran the command
@@ -61,8 +65,8 @@ type State struct {
 	Trackers TrackerGroup
 	// CordonedNames are the servers that activate only rollbacks, distinct and in ascending order.
 	CordonedNames []string
-	// RevocationList is a DER X.509 list that the fleet authority signed. Each
-	// record carries its predecessor's list forward.
+	// RevocationList is a concatenation of DER X.509 lists that the fleet authority
+	// signed. Each record carries its predecessor's forward.
 	RevocationList []byte
 }
 
@@ -72,7 +76,7 @@ func (s State) GetChannel(name string) Channel { return s.Channels[name] }
 // ListChannelNames returns the keys of Channels in ascending order.
 func (s State) ListChannelNames() []string { return slices.Sorted(maps.Keys(s.Channels)) }
 
-// Clone returns a copy that shares no memory with s, from which to derive the
+// Clone returns a copy that shares no mutable memory with s, from which to derive the
 // next state. Its Channels map is never nil.
 func (s State) Clone() State {
 	channels := make(map[string]Channel, len(s.Channels))

@@ -67,6 +67,7 @@ func (s State) validate() error {
 		validateText("operator", s.Operator),
 		s.Names.validate(),
 		s.Trackers.validate(),
+		s.Lineage.validate(s.Position),
 		validateCordons(s.CordonedNames),
 	}
 	for _, name := range s.ListChannelNames() {

@@ -199,8 +199,15 @@ type Head struct {
 	ServerCount          uint32       `protobuf:"varint,3,opt,name=server_count,json=serverCount,proto3" json:"server_count,omitempty"`
 	ReachableServerCount uint32       `protobuf:"varint,4,opt,name=reachable_server_count,json=reachableServerCount,proto3" json:"reachable_server_count,omitempty"`
 	Group                *GroupStatus `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The heads of the fleet's other histories, and of the histories of stray nodes.
+	ForkEnvelopes  [][]byte `protobuf:"bytes,6,rep,name=fork_envelopes,json=forkEnvelopes,proto3" json:"fork_envelopes,omitempty"`
+	StrayEnvelopes [][]byte `protobuf:"bytes,7,rep,name=stray_envelopes,json=strayEnvelopes,proto3" json:"stray_envelopes,omitempty"`
+	// Most servers follow another history.
+	IsMinority bool `protobuf:"varint,8,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
+	// Describe the other histories to an operator.
+	Warnings      []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -268,40 +275,57 @@ func (x *Head) GetGroup() *GroupStatus {
 	return nil
 }
 
-// Survey is what a command needs before it forms or recovers the group.
-type Survey struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Head  *Head                  `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	// Random, and constant for the life of the process.
-	ProcessId uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	// A child of the newest record that the tracker has accepted, and that may be committed.
-	PendingEnvelope []byte `protobuf:"bytes,3,opt,name=pending_envelope,json=pendingEnvelope,proto3" json:"pending_envelope,omitempty"`
-	// The addresses at which connected nodes reach this tracker, and all that they are configured with.
-	OwnAddresses        []string `protobuf:"bytes,4,rep,name=own_addresses,json=ownAddresses,proto3" json:"own_addresses,omitempty"`
-	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
-	// The highest record of another history, if the tracker has seen one.
-	CompetitorEnvelope []byte `protobuf:"bytes,6,opt,name=competitor_envelope,json=competitorEnvelope,proto3" json:"competitor_envelope,omitempty"`
-	// The numbers of servers that hold that record, and the newest one, as their newest.
-	CompetitorServerCount uint32 `protobuf:"varint,7,opt,name=competitor_server_count,json=competitorServerCount,proto3" json:"competitor_server_count,omitempty"`
-	NewestServerCount     uint32 `protobuf:"varint,8,opt,name=newest_server_count,json=newestServerCount,proto3" json:"newest_server_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+func (x *Head) GetForkEnvelopes() [][]byte {
+	if x != nil {
+		return x.ForkEnvelopes
+	}
+	return nil
 }
 
-func (x *Survey) Reset() {
-	*x = Survey{}
+func (x *Head) GetStrayEnvelopes() [][]byte {
+	if x != nil {
+		return x.StrayEnvelopes
+	}
+	return nil
+}
+
+func (x *Head) GetIsMinority() bool {
+	if x != nil {
+		return x.IsMinority
+	}
+	return false
+}
+
+func (x *Head) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+// Process identifies a tracker process.
+type Process struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and constant for the life of the process.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Process) Reset() {
+	*x = Process{}
 	mi := &file_internal_format_trackerpb_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Survey) String() string {
+func (x *Process) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Survey) ProtoMessage() {}
+func (*Process) ProtoMessage() {}
 
-func (x *Survey) ProtoReflect() protoreflect.Message {
+func (x *Process) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_format_trackerpb_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -313,65 +337,141 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
-func (*Survey) Descriptor() ([]byte, []int) {
+// Deprecated: Use Process.ProtoReflect.Descriptor instead.
+func (*Process) Descriptor() ([]byte, []int) {
 	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Survey) GetHead() *Head {
+func (x *Process) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// ProbeRequest makes a tracker dial another one, and return its Process.
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProbeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// Discovery is what a command needs before it forms or recovers the group.
+type Discovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Head  *Head                  `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	// Random, and constant for the life of the process.
+	ProcessId uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// A child of the newest record that the tracker has accepted, and that may be committed.
+	PendingEnvelope []byte `protobuf:"bytes,3,opt,name=pending_envelope,json=pendingEnvelope,proto3" json:"pending_envelope,omitempty"`
+	// The addresses at which connected nodes reach this tracker, and all that they are configured with.
+	OwnAddresses        []string `protobuf:"bytes,4,rep,name=own_addresses,json=ownAddresses,proto3" json:"own_addresses,omitempty"`
+	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Discovery) Reset() {
+	*x = Discovery{}
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Discovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Discovery) ProtoMessage() {}
+
+func (x *Discovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Discovery.ProtoReflect.Descriptor instead.
+func (*Discovery) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Discovery) GetHead() *Head {
 	if x != nil {
 		return x.Head
 	}
 	return nil
 }
 
-func (x *Survey) GetProcessId() uint64 {
+func (x *Discovery) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
 	}
 	return 0
 }
 
-func (x *Survey) GetPendingEnvelope() []byte {
+func (x *Discovery) GetPendingEnvelope() []byte {
 	if x != nil {
 		return x.PendingEnvelope
 	}
 	return nil
 }
 
-func (x *Survey) GetOwnAddresses() []string {
+func (x *Discovery) GetOwnAddresses() []string {
 	if x != nil {
 		return x.OwnAddresses
 	}
 	return nil
 }
 
-func (x *Survey) GetConfiguredAddresses() []string {
+func (x *Discovery) GetConfiguredAddresses() []string {
 	if x != nil {
 		return x.ConfiguredAddresses
 	}
 	return nil
-}
-
-func (x *Survey) GetCompetitorEnvelope() []byte {
-	if x != nil {
-		return x.CompetitorEnvelope
-	}
-	return nil
-}
-
-func (x *Survey) GetCompetitorServerCount() uint32 {
-	if x != nil {
-		return x.CompetitorServerCount
-	}
-	return 0
-}
-
-func (x *Survey) GetNewestServerCount() uint32 {
-	if x != nil {
-		return x.NewestServerCount
-	}
-	return 0
 }
 
 type SubmitRequest struct {
@@ -380,13 +480,15 @@ type SubmitRequest struct {
 	// Empty for the first record of a fleet.
 	ParentEnvelope []byte `protobuf:"bytes,2,opt,name=parent_envelope,json=parentEnvelope,proto3" json:"parent_envelope,omitempty"`
 	TrackerAddress string `protobuf:"bytes,3,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Answer once a majority of the members has committed the record, without waiting for a quorum.
+	SkipsQuorum   bool `protobuf:"varint,4,opt,name=skips_quorum,json=skipsQuorum,proto3" json:"skips_quorum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[4]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +500,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[4]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +513,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRequest) GetEnvelope() []byte {
@@ -435,6 +537,13 @@ func (x *SubmitRequest) GetTrackerAddress() string {
 	return ""
 }
 
+func (x *SubmitRequest) GetSkipsQuorum() bool {
+	if x != nil {
+		return x.SkipsQuorum
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not set, another child of the parent is committed.
@@ -450,7 +559,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +571,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_command_proto_msgTypes[5]
+	mi := &file_internal_format_trackerpb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +584,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_format_trackerpb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitResponse) GetIsCommitted() bool {
@@ -521,27 +630,34 @@ const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\x06Origin\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xec\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf9\x02\n" +
 	"\x04Head\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\aorigins\x18\x02 \x03(\v2\x1c.rackswarm.tracker.v1.OriginR\aorigins\x12!\n" +
 	"\fserver_count\x18\x03 \x01(\rR\vserverCount\x124\n" +
 	"\x16reachable_server_count\x18\x04 \x01(\rR\x14reachableServerCount\x127\n" +
-	"\x05group\x18\x05 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\"\xf3\x02\n" +
-	"\x06Survey\x12.\n" +
+	"\x05group\x18\x05 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\x12%\n" +
+	"\x0efork_envelopes\x18\x06 \x03(\fR\rforkEnvelopes\x12'\n" +
+	"\x0fstray_envelopes\x18\a \x03(\fR\x0estrayEnvelopes\x12\x1f\n" +
+	"\vis_minority\x18\b \x01(\bR\n" +
+	"isMinority\x12\x1a\n" +
+	"\bwarnings\x18\t \x03(\tR\bwarnings\"\x19\n" +
+	"\aProcess\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"(\n" +
+	"\fProbeRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xdd\x01\n" +
+	"\tDiscovery\x12.\n" +
 	"\x04head\x18\x01 \x01(\v2\x1a.rackswarm.tracker.v1.HeadR\x04head\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12)\n" +
 	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelope\x12#\n" +
 	"\rown_addresses\x18\x04 \x03(\tR\fownAddresses\x121\n" +
-	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\x12/\n" +
-	"\x13competitor_envelope\x18\x06 \x01(\fR\x12competitorEnvelope\x126\n" +
-	"\x17competitor_server_count\x18\a \x01(\rR\x15competitorServerCount\x12.\n" +
-	"\x13newest_server_count\x18\b \x01(\rR\x11newestServerCount\"}\n" +
+	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\"\xa0\x01\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12'\n" +
 	"\x0fparent_envelope\x18\x02 \x01(\fR\x0eparentEnvelope\x12'\n" +
-	"\x0ftracker_address\x18\x03 \x01(\tR\x0etrackerAddress\"\xa4\x01\n" +
+	"\x0ftracker_address\x18\x03 \x01(\tR\x0etrackerAddress\x12!\n" +
+	"\fskips_quorum\x18\x04 \x01(\bR\vskipsQuorum\"\xa4\x01\n" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\fis_committed\x18\x01 \x01(\bR\visCommitted\x12'\n" +
 	"\x0fnewest_envelope\x18\x02 \x01(\fR\x0enewestEnvelope\x12!\n" +
@@ -561,29 +677,31 @@ func file_internal_format_trackerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_format_trackerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_format_trackerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_format_trackerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_format_trackerpb_command_proto_goTypes = []any{
 	(HeadRequest_Consistency)(0), // 0: rackswarm.tracker.v1.HeadRequest.Consistency
 	(*HeadRequest)(nil),          // 1: rackswarm.tracker.v1.HeadRequest
 	(*Origin)(nil),               // 2: rackswarm.tracker.v1.Origin
 	(*Head)(nil),                 // 3: rackswarm.tracker.v1.Head
-	(*Survey)(nil),               // 4: rackswarm.tracker.v1.Survey
-	(*SubmitRequest)(nil),        // 5: rackswarm.tracker.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 6: rackswarm.tracker.v1.SubmitResponse
-	(*Member)(nil),               // 7: rackswarm.tracker.v1.Member
-	(*GroupStatus)(nil),          // 8: rackswarm.tracker.v1.GroupStatus
+	(*Process)(nil),              // 4: rackswarm.tracker.v1.Process
+	(*ProbeRequest)(nil),         // 5: rackswarm.tracker.v1.ProbeRequest
+	(*Discovery)(nil),            // 6: rackswarm.tracker.v1.Discovery
+	(*SubmitRequest)(nil),        // 7: rackswarm.tracker.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 8: rackswarm.tracker.v1.SubmitResponse
+	(*Member)(nil),               // 9: rackswarm.tracker.v1.Member
+	(*GroupStatus)(nil),          // 10: rackswarm.tracker.v1.GroupStatus
 }
 var file_internal_format_trackerpb_command_proto_depIdxs = []int32{
-	0, // 0: rackswarm.tracker.v1.HeadRequest.consistency:type_name -> rackswarm.tracker.v1.HeadRequest.Consistency
-	7, // 1: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
-	2, // 2: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
-	8, // 3: rackswarm.tracker.v1.Head.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	3, // 4: rackswarm.tracker.v1.Survey.head:type_name -> rackswarm.tracker.v1.Head
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: rackswarm.tracker.v1.HeadRequest.consistency:type_name -> rackswarm.tracker.v1.HeadRequest.Consistency
+	9,  // 1: rackswarm.tracker.v1.Origin.member:type_name -> rackswarm.tracker.v1.Member
+	2,  // 2: rackswarm.tracker.v1.Head.origins:type_name -> rackswarm.tracker.v1.Origin
+	10, // 3: rackswarm.tracker.v1.Head.group:type_name -> rackswarm.tracker.v1.GroupStatus
+	3,  // 4: rackswarm.tracker.v1.Discovery.head:type_name -> rackswarm.tracker.v1.Head
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_command_proto_init() }
@@ -599,7 +717,7 @@ func file_internal_format_trackerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_command_proto_rawDesc), len(file_internal_format_trackerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,14 +26,9 @@ type GroupStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*GroupMember         `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// Why the tracker cannot commit a record; empty if it can, or if the fleet has no group.
-	Problem string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
-	// Describes the other histories of this fleet that the tracker has seen; empty if there is none.
-	Fork string `protobuf:"bytes,3,opt,name=fork,proto3" json:"fork,omitempty"`
-	// Describes the connected nodes that follow another fleet with the same credentials; empty if there is none.
-	Strays         string `protobuf:"bytes,4,opt,name=strays,proto3" json:"strays,omitempty"`
-	StrayNodeCount uint32 `protobuf:"varint,5,opt,name=stray_node_count,json=strayNodeCount,proto3" json:"stray_node_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Problem       string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -78,27 +73,6 @@ func (x *GroupStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
-}
-
-func (x *GroupStatus) GetFork() string {
-	if x != nil {
-		return x.Fork
-	}
-	return ""
-}
-
-func (x *GroupStatus) GetStrays() string {
-	if x != nil {
-		return x.Strays
-	}
-	return ""
-}
-
-func (x *GroupStatus) GetStrayNodeCount() uint32 {
-	if x != nil {
-		return x.StrayNodeCount
-	}
-	return 0
 }
 
 type GroupMember struct {
@@ -158,13 +132,10 @@ var File_internal_format_trackerpb_group_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_group_proto_rawDesc = "" +
 	"\n" +
-	"%internal/format/trackerpb/group.proto\x12\x14rackswarm.tracker.v1\"\xba\x01\n" +
+	"%internal/format/trackerpb/group.proto\x12\x14rackswarm.tracker.v1\"d\n" +
 	"\vGroupStatus\x12;\n" +
 	"\amembers\x18\x01 \x03(\v2!.rackswarm.tracker.v1.GroupMemberR\amembers\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x12\n" +
-	"\x04fork\x18\x03 \x01(\tR\x04fork\x12\x16\n" +
-	"\x06strays\x18\x04 \x01(\tR\x06strays\x12(\n" +
-	"\x10stray_node_count\x18\x05 \x01(\rR\x0estrayNodeCount\";\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\";\n" +
 	"\vGroupMember\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04roleB%Z#rackswarm/internal/format/trackerpbb\x06proto3"

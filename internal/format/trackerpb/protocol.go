@@ -23,14 +23,19 @@ const StreamProtocol = "rackswarm-tracker/1"
 
 // The paths of the operator API.
 const (
-	PathHead       = "/v2/tracker/head"
-	PathSurvey     = "/v2/tracker/survey"
+	PathHead       = "/v3/tracker/head"
+	PathDiscovery  = "/v3/tracker/discovery"
+	PathProcess    = "/v3/tracker/process"
+	PathProbe      = "/v3/tracker/probe"
 	PathRecords    = "/v2/tracker/records"
-	PathSubmit     = "/v2/tracker/submit"
+	PathSubmit     = "/v3/tracker/submit"
 	PathRemoveNode = "/v2/tracker/remove-node"
 	PathStatus     = "/v2/tracker/status"
 	PathReports    = "/v1/tracker/reports"
 )
+
+// PathPoll is the call with which the members of a group exchange their status and newest record.
+const PathPoll = "/v3/tracker/poll"
 
 // ConfirmParameter in the query of PathStatus makes every node confirm its report.
 const ConfirmParameter = "confirm"

@@ -43,7 +43,7 @@ type trackerSession interface {
 // gossip spreads records between peers and decides when the node has caught up.
 //
 // An exchange is one call after which both sides hold the newer of their two
-// records. A node without a tracker offers each new record to a few peers at
+// records, unless those conflict. A node without a tracker offers each new record to a few peers at
 // once, and every node makes a periodic exchange with a random peer, which
 // repairs what those offers missed. No connection is kept for gossip, and a
 // rollout with a tracker causes none.
@@ -55,8 +55,9 @@ type gossip struct {
 	callPeer func(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error)
 	logger   *slog.Logger
 
-	caughtUp chan struct{} // closed by catchUp
-	merged   mergedSet
+	caughtUp          chan struct{} // closed by catchUp
+	merged            mergedSet
+	hasLoggedConflict atomic.Bool
 	// lastCaller is the address of a peer, for a node that has no member list.
 	lastCaller atomic.Pointer[string]
 }
@@ -120,8 +121,10 @@ func (g *gossip) handleRequest(_ context.Context, request *agentpb.GossipRequest
 	if !g.isCaughtUp() {
 		response.MergedNames = g.merged.listHashes()
 	}
-	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrForked) {
-		// The caller may hold a record of a revoked key, which the response replaces.
+	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrOtherFleet) {
+		return nil, transport.NewStatusError(http.StatusConflict, "%v", err)
+	} else if errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrForked) {
+		// The response shows the caller the fork, or replaces its invalid record.
 		g.logger.Debug("gossip record refused", "error", err)
 	} else if err != nil {
 		return nil, transport.NewStatusError(http.StatusInsufficientStorage, "%v", err)
@@ -141,6 +144,9 @@ func (g *gossip) acceptEnvelope(envelope []byte) error {
 		return nil
 	}
 	_, err := g.ledger.Accept(envelope)
+	if errors.Is(err, record.ErrForked) && !g.hasLoggedConflict.Swap(true) {
+		g.logger.Warn("record from peer not accepted", "error", err)
+	}
 	return err
 }
 

@@ -26,7 +26,8 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	}
 	mux.Handle("POST "+trackerpb.PathSubmit, transport.NewHandler(maxRequestSize, t.submitRecord))
 	handleReadOnly("POST "+trackerpb.PathHead, transport.NewHandler(maxRequestSize, t.getHead))
-	mux.Handle("POST "+trackerpb.PathSurvey, transport.NewHandler(maxRequestSize, t.getSurvey))
+	mux.Handle("POST "+trackerpb.PathDiscovery, transport.NewHandler(maxRequestSize, t.getDiscovery))
+	mux.Handle("POST "+trackerpb.PathProbe, transport.NewHandler(maxRequestSize, t.group.ProbeAddress))
 	handleReadOnly("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listEnvelopes)))
 	mux.Handle("POST "+trackerpb.PathRemoveNode, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.removeNode)))
 	handleReadOnly("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))

@@ -1,12 +1,14 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"rackswarm/internal/core/consensus"
@@ -30,22 +32,15 @@ func (t *Tracker) getHead(ctx context.Context, request *trackerpb.HeadRequest) (
 	defer cancel()
 	err := t.group.WaitUntilWritable(groupContext, request.GetTrackerAddress())
 	if errors.Is(err, consensus.ErrNoGroup) {
-		return t.buildLocalHead(ctx)
+		if head, err := t.buildLocalHead(ctx); !t.ledger.GetNewest().HasGroup() {
+			return head, err
+		}
+		return nil, newUnavailableError(errCatchingUp) // a node has just supplied the group
 	}
-	if err != nil {
-		return nil, newUnavailableError(err)
+	if err != nil || request.GetConsistency() == trackerpb.HeadRequest_CONSISTENCY_CONFIRMED && t.group.ConfirmNewest(groupContext) != nil {
+		return nil, t.newGroupError()
 	}
-	if request.GetConsistency() == trackerpb.HeadRequest_CONSISTENCY_WRITABLE {
-		return t.buildHead(), nil
-	}
-	if t.group.ConfirmNewest(groupContext) != nil {
-		return nil, newUnavailableError(t.explainUndecided())
-	}
-	// The caller may report success on the strength of this record.
-	head, newest := t.buildHead(), t.ledger.GetNewest()
-	head.Envelope = newest.Envelope
-	t.waitForWitnesses(ctx, newest.State.Position)
-	return head, nil
+	return t.buildHead(), nil
 }
 
 func (t *Tracker) buildLocalHead(ctx context.Context) (*trackerpb.Head, error) {
@@ -57,6 +52,11 @@ func (t *Tracker) buildLocalHead(ctx context.Context) (*trackerpb.Head, error) {
 
 func (t *Tracker) buildHead() *trackerpb.Head {
 	head := &trackerpb.Head{Envelope: t.ledger.GetNewest().GetEnvelope(), Group: t.buildGroupStatus()}
+	conflicts := t.findConflicts()
+	head.ForkEnvelopes, head.StrayEnvelopes, head.IsMinority = listEnvelopes(conflicts.forks), listEnvelopes(conflicts.strays), conflicts.isMinority
+	for _, warning := range t.listWarnings() {
+		head.Warnings = append(head.Warnings, warning.Text)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
@@ -79,6 +79,7 @@ func (t *Tracker) buildHead() *trackerpb.Head {
 	return head
 }
 
+// buildGroupStatus must not be called with t.mutex held.
 func (t *Tracker) buildGroupStatus() *trackerpb.GroupStatus {
 	view, status := t.group.GetView(), &trackerpb.GroupStatus{}
 	for _, member := range view.Members {
@@ -87,26 +88,32 @@ func (t *Tracker) buildGroupStatus() *trackerpb.GroupStatus {
 	if view.WriteError != nil && !errors.Is(view.WriteError, consensus.ErrNoGroup) {
 		status.Problem = view.WriteError.Error()
 	}
+	if conflicts := t.findConflicts(); conflicts.isMinority {
+		status.Problem = cmp.Or(status.GetProblem(), conflicts.describeFork())
+	}
 	return status
 }
 
-func (t *Tracker) getSurvey(ctx context.Context, _ *trackerpb.Empty) (*trackerpb.Survey, error) {
+func (t *Tracker) getDiscovery(ctx context.Context, _ *trackerpb.Empty) (*trackerpb.Discovery, error) {
 	head, err := t.buildLocalHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	competitor := t.ledger.GetCompetitor()
-	survey := &trackerpb.Survey{
-		Head: head, ProcessId: t.group.GetProcessID(), PendingEnvelope: t.group.GetPending().GetEnvelope(), CompetitorEnvelope: competitor.GetEnvelope(),
-	}
+	discovery := &trackerpb.Discovery{Head: head, ProcessId: t.group.GetProcessID(), PendingEnvelope: t.group.GetPending().GetEnvelope()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	survey.OwnAddresses, survey.ConfiguredAddresses = t.listTrackerAddresses()
-	for _, known := range t.listWitnesses() {
-		survey.NewestServerCount += uint32(countIf(known.witness.storedPosition == t.ledger.GetNewestPosition()))
-		survey.CompetitorServerCount += uint32(countIf(known.witness.storedPosition == competitor.GetState().Position))
+	if slices.ContainsFunc(t.listSessions(), func(open *session) bool {
+		return t.hasNewerRecord(open) && time.Since(open.openedAt) < requestTimeout
+	}) {
+		return nil, newUnavailableError(errCatchingUp)
 	}
-	return survey, nil
+	discovery.OwnAddresses, discovery.ConfiguredAddresses = t.listTrackerAddresses()
+	for _, member := range t.group.GetView().Members {
+		if member.IsSelf {
+			discovery.OwnAddresses = append(discovery.OwnAddresses, member.Address)
+		}
+	}
+	return discovery, nil
 }
 
 // listTrackerAddresses returns the addresses at which the connected nodes reach
@@ -127,35 +134,60 @@ func (t *Tracker) listTrackerAddresses() (own, configured []string) {
 
 // submitRecord answers with status 503 unless it knows the outcome for certain.
 func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitRequest) (*trackerpb.SubmitResponse, error) {
-	submitted, err := record.Verify(t.credentials, request.GetEnvelope())
+	parent, submitted, err := t.verifySubmission(request)
 	if err != nil {
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
-	// The operator has read the parent from a tracker, which may be ahead of this one.
-	if parent := request.GetParentEnvelope(); len(parent) > 0 {
-		if _, err := t.ledger.Accept(parent); err != nil && !errors.Is(err, record.ErrForked) {
-			return nil, newUnavailableError(err)
-		}
-	}
 	groupContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)
 	defer cancel()
-	switch t.group.Commit(groupContext, submitted, request.GetTrackerAddress()) {
-	case consensus.OutcomeCommitted:
-		witnessCount, serverCount := t.waitForWitnesses(ctx, submitted.State.Position)
-		return &trackerpb.SubmitResponse{IsCommitted: true, ServerCount: uint32(serverCount), WitnessCount: uint32(witnessCount)}, nil
-	case consensus.OutcomeRejected:
+	switch outcome := t.group.Commit(groupContext, parent, submitted, request.GetTrackerAddress()); {
+	case outcome == consensus.OutcomeCommitted && request.GetSkipsQuorum():
+		return &trackerpb.SubmitResponse{IsCommitted: true}, nil
+	case outcome == consensus.OutcomeCommitted:
+		if submitted.State.Action == record.ActionRecoverGroup {
+			t.enqueueAncestors([][]byte{parent.GetEnvelope()})
+		}
+		return t.confirmQuorum(ctx, submitted)
+	case outcome == consensus.OutcomeRejected && t.group.GetView().WriteError == nil: // otherwise its history may not be the group's
 		return &trackerpb.SubmitResponse{NewestEnvelope: t.ledger.GetNewest().GetEnvelope()}, nil
 	default:
-		return nil, newUnavailableError(t.explainUndecided())
+		return nil, t.newGroupError()
 	}
 }
 
-func (t *Tracker) explainUndecided() error {
-	if err := t.ledger.GetStoreError(); err != nil {
-		return err
+func (t *Tracker) verifySubmission(request *trackerpb.SubmitRequest) (parent, submitted *record.Record, err error) {
+	if submitted, err = record.Verify(t.credentials, request.GetEnvelope()); err == nil && len(request.GetParentEnvelope()) > 0 {
+		parent, err = record.Verify(t.credentials, request.GetParentEnvelope())
 	}
-	if err := t.group.GetView().WriteError; err != nil {
-		return err
+	if err != nil {
+		return nil, nil, err
 	}
-	return fmt.Errorf("no majority of the tracker group has answered within %s", groupWaitTimeout)
+	if submitted.State.ParentDigest != parent.GetDigest() {
+		return nil, nil, fmt.Errorf("parent_envelope is not the parent of record %s", submitted.State.Position)
+	}
+	return parent, submitted, parent.CheckChildSigner(submitted.Signer)
+}
+
+// confirmQuorum waits for a quorum of committed, and then has the leader confirm its
+// majority. Any later cluster therefore asks the servers after they have stored the record.
+func (t *Tracker) confirmQuorum(ctx context.Context, committed *record.Record) (*trackerpb.SubmitResponse, error) {
+	copies := t.waitForCopies(ctx, committed)
+	if err := copies.CheckQuorum(); err != nil {
+		return nil, newUnavailableError(fmt.Errorf("record %s is committed, but the loss of a tracker could undo it: %w", committed.State.Position, err))
+	}
+	ctx, cancel := context.WithTimeout(ctx, groupWaitTimeout)
+	defer cancel()
+	if t.group.ConfirmNewest(ctx) != nil {
+		return nil, t.newGroupError()
+	}
+	return &trackerpb.SubmitResponse{IsCommitted: true, ServerCount: uint32(copies.WitnessCount), WitnessCount: uint32(copies.StoredWitnessCount)}, nil
+}
+
+// newGroupError returns the status 503 of a request that the group has not answered.
+func (t *Tracker) newGroupError() error {
+	problem := cmp.Or(t.buildGroupStatus().GetProblem(), fmt.Sprintf("no majority of the tracker group has answered within %s", groupWaitTimeout))
+	if fork := t.findConflicts().describeFork(); !strings.Contains(problem, fork) {
+		problem += "; " + fork
+	}
+	return newUnavailableError(errors.New(problem))
 }

@@ -90,7 +90,7 @@ func (n *fakeNode) buildReport() *trackerpb.NodeMessage {
 
 func (n *fakeNode) buildHello() *trackerpb.NodeMessage {
 	message := n.buildReport()
-	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID, RecordVersion: record.Version}
+	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID}
 	return message
 }
 
@@ -131,7 +131,9 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 		require.NoError(f.t, err)
 		received, err := record.Verify(f.fleet.Node, peer.envelope)
 		require.NoError(f.t, err)
-		peer.records = append(peer.records, received)
+		if len(peer.records) == 0 || received.Includes(peer.records[len(peer.records)-1]) {
+			peer.records = append(peer.records, received)
+		}
 	}
 	response := peer.buildReport()
 	if message.GetSettings() != nil {
@@ -148,8 +150,15 @@ func (f *fixture) exchangeMessages(peer *fakeNode) {
 		}
 	}
 	require.NoError(f.t, f.handleMessage(peer.session, response, time.Now()))
+	if len(response.GetEnvelopes()) > 0 {
+		f.reconcile(time.Now())
+	}
+	for len(f.adoptions) > 0 {
+		f.storeAdopted(<-f.adoptions)
+		f.reconcile(time.Now())
+	}
 	for len(f.histories) > 0 {
-		require.NoError(f.t, f.ledger.AddAncestors(f.t.Context(), <-f.histories))
+		f.storeAncestors(f.t.Context(), <-f.histories)
 	}
 }
 

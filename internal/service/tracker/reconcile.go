@@ -57,7 +57,8 @@ func (t *Tracker) runReconciler(ctx context.Context) {
 func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var sources []*session // of state that the tracker lacks
+	t.reconcileUploads(now)
+	t.reconcileAdmissions(now)
 	hasContestedName := false
 	for name, known := range t.nodes {
 		if _, isMember := t.replica.FindMember(name); !isMember && len(known.sessions) == 0 {
@@ -66,12 +67,11 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 		}
 		hasContestedName = hasContestedName || len(known.sessions) > 1
 		for _, open := range known.sessions {
-			if t.resolveDigest(open); open.isLive(now) && t.hasNewerState(open) {
-				sources = append(sources, open)
-			}
+			t.resolveDigest(open)
 		}
 		t.reconcileNode(known, now)
 	}
+	sources := slices.DeleteFunc(t.listSessions(), func(open *session) bool { return !open.isLive(now) || !t.hasNewerState(open) })
 	t.requestState(sources, now)
 
 	if !t.isCaughtUp() && t.hasCaughtUp(sources, now) {
@@ -81,14 +81,12 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	if t.isCaughtUp() {
 		t.requestHistory(now)
 	}
-	// A node activates on the strength of this setting, so the timeouts of hasCaughtUp do not suffice for it.
-	isConfirmed := t.settings.GetIsCaughtUp() || t.isCaughtUp() && (t.group.GetView().WriteError == nil || t.checkAnswers(t.startedAt, now) == nil)
+	// This setting lets a node activate, so the timeouts of hasCaughtUp do not suffice for it.
+	isConfirmed := t.settings.GetIsCaughtUp() || t.isCaughtUp() && (t.group.GetView().WriteError == nil || t.checkAnswers(0) == nil)
 	t.updateSettings(isConfirmed)
-	for _, known := range t.nodes {
-		for _, open := range known.sessions {
-			if t.needsMembership(open) || open.settings != t.selectSettings(open) {
-				open.wake.Notify()
-			}
+	for _, open := range t.listSessions() {
+		if t.needsMembership(open) || t.needsRecord(open) || open.settings != t.selectSettings(open) {
+			open.wake.Notify()
 		}
 	}
 	minDelay = min(time.Duration(t.sessionCount)*batchDelayPerSession, reconcileInterval)
@@ -106,20 +104,7 @@ func (t *Tracker) reconcileNode(known *node, now time.Time) {
 		}
 	}
 	known.electOwner(now)
-	if !known.isReachable(now) {
-		return
-	}
-	owner := known.owner
-	if member, isKnown := t.replica.FindMember(owner.member.Name); isKnown && member == owner.member || !owner.claimLimiter.AllowN(now, 1) {
-		return
-	}
-	if err := t.replica.Add(owner.member); err != nil {
-		t.logger.Warn("membership not updated", "node_name", owner.member.Name, "error", err)
-		return
-	}
-	t.replica.rememberVersion()
-	t.isDirty = true
-	t.logger.Debug("node added", "node_name", owner.member.Name, "location", owner.member.Location, "address", owner.member.Address)
+	t.claimName(known, now)
 }
 
 func (t *Tracker) getOrCreateNode(name string) *node {
@@ -146,11 +131,11 @@ func (t *Tracker) resolveDigest(current *session) {
 
 // hasNewerState reports whether the node holds a record or an entry that the tracker may lack.
 func (t *Tracker) hasNewerState(current *session) bool {
-	return current.isDigestUnknown || t.hasNewerRecord(current)
+	return current.node != nil && current.isDigestUnknown || t.hasNewerRecord(current)
 }
 
 func (t *Tracker) hasNewerRecord(current *session) bool {
-	return current.position.Compare(record.SelectNewer(t.ledger.GetNewest(), t.ledger.GetCompetitor()).GetState().Position) > 0
+	return t.needsUpload(current) || t.classifyRecord(current) == relationDescendant
 }
 
 // requestState asks one node per distinct table and per distinct record to upload it.
@@ -159,13 +144,14 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 	requestedPositions := map[record.Position]bool{}
 	for _, source := range sources {
 		if now.Sub(source.requestedAt) < requestTimeout {
-			requestedDigests[source.digest], requestedPositions[source.position] = true, true
+			if requestedPositions[source.storedPosition] = true; source.node != nil {
+				requestedDigests[source.digest] = true
+			}
 		}
 	}
-	newest := t.ledger.GetNewestPosition()
 	for _, source := range sources {
-		isTableNeeded := source.isDigestUnknown && !requestedDigests[source.digest] && len(requestedDigests) < maxTableRequestCount
-		isRecordNeeded := t.hasNewerRecord(source) && !requestedPositions[source.position]
+		isTableNeeded := source.node != nil && source.isDigestUnknown && !requestedDigests[source.digest] && len(requestedDigests) < maxTableRequestCount
+		isRecordNeeded := t.needsUpload(source) && !requestedPositions[source.storedPosition]
 		if !isTableNeeded && !isRecordNeeded || now.Sub(source.requestedAt) < requestRetryDelay {
 			continue
 		}
@@ -173,7 +159,8 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 			source.outbox.IsMembershipRequested, requestedDigests[source.digest] = true, true
 		}
 		if isRecordNeeded {
-			source.outbox.RecordsRequest, requestedPositions[source.position] = record.EncodePosition(newest), true
+			t.requestUpload(source)
+			requestedPositions[source.storedPosition] = true
 		}
 		source.requestedAt = now
 		source.wake.Notify()

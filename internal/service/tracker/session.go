@@ -33,11 +33,12 @@ const (
 
 // session is the stream of one process. Tracker.mutex guards its mutable fields.
 type session struct {
-	member topology.Member
-	hello  *trackerpb.Hello
-	node   *node
-	close  context.CancelFunc
-	wake   wakeup.Signal // signals the writer
+	member   topology.Member
+	hello    *trackerpb.Hello
+	node     *node // nil until the session is admitted
+	openedAt time.Time
+	close    context.CancelFunc
+	wake     wakeup.Signal // signals the writer
 
 	report         *report
 	reportDeadline time.Time // when the node becomes unreachable
@@ -45,15 +46,17 @@ type session struct {
 	claimLimiter   *rate.Limiter
 
 	// What the node holds, as far as the tracker knows.
-	position record.Position
-	digest   uint64
+	position       record.Position // the highest that it has stored or has been sent
+	storedPosition record.Position
+	digest         uint64
 	// isDigestUnknown is set while the node's table may have entries that the tracker lacks.
 	isDigestUnknown bool
 	base            *base               // nil until the first digest is known
 	settings        *trackerpb.Settings // last sent
 	sentRecord      *record.Record      // last sent; the dictionary of the next
 
-	requestedAt time.Time // of the last request for records or membership
+	requestedAt     time.Time // of the last request for records or membership
+	isUploadPartial bool      // as in upload, for the last request for records
 	// outbox holds the requests that the writer has yet to send.
 	outbox *trackerpb.TrackerMessage
 }
@@ -75,6 +78,10 @@ func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	current, err := t.openSession(conn, cancel)
+	if errors.Is(err, errRedundantStream) {
+		_ = conn.WriteMessage(&trackerpb.TrackerMessage{IsRedundant: true}) // otherwise the node only retries sooner
+		return
+	}
 	if err != nil {
 		t.refusalLog.Do(func() { t.logger.Warn("node refused", "remote_address", conn.RemoteAddr().String(), "error", err) })
 		return
@@ -112,6 +119,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 	opened := &session{
 		member:       message.GetHello().GetMember().ToTopologyMember(),
 		hello:        message.GetHello(),
+		openedAt:     now,
 		close:        cancel,
 		wake:         wakeup.NewSignal(),
 		report:       &report{},
@@ -124,17 +132,19 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.nodes[opened.member.Name] == nil && len(t.nodes) >= membership.MaxEntryCount {
-		return nil, fmt.Errorf("node %q: the fleet has reached the limit of %d node names", opened.member.Name, membership.MaxEntryCount)
-	}
-	opened.node = t.getOrCreateNode(opened.member.Name)
-	if err := opened.node.addSession(opened, now); err != nil {
+	if err := t.checkRedundant(opened, now); err != nil {
 		return nil, err
+	}
+	t.applyReport(opened, message, now)
+	isAdmitted, err := t.tryAdmission(opened, now)
+	if err != nil {
+		return nil, err
+	}
+	if !isAdmitted {
+		t.unadmitted = append(t.unadmitted, opened)
 	}
 	t.sessionCount++
 	t.counters.connections.Inc()
-	t.applyReport(opened, message, now)
-	t.reconcileNode(opened.node, now)
 	t.reconcileRequests.Notify()
 	return opened, nil
 }
@@ -143,8 +153,11 @@ func (t *Tracker) closeSession(closed *session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sessionCount--
-	closed.node.sessions = slices.DeleteFunc(closed.node.sessions, func(other *session) bool { return other == closed })
-	t.reconcileNode(closed.node, time.Now())
+	isClosed := func(other *session) bool { return other == closed }
+	if t.unadmitted = slices.DeleteFunc(t.unadmitted, isClosed); closed.node != nil {
+		closed.node.sessions = slices.DeleteFunc(closed.node.sessions, isClosed)
+		t.reconcileNode(closed.node, time.Now())
+	}
 	t.reconcileRequests.Notify()
 }
 
@@ -165,11 +178,14 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	if err := fleetstatus.ValidateDetails(message.GetDetails()); err != nil {
 		return err
 	}
-	t.acceptRecords(current, message.GetEnvelopes())
+	uploaded := t.decodeUpload(current, message.GetEnvelopes())
+	for _, envelope := range message.GetForkEnvelopes() {
+		t.decodeUpload(current, [][]byte{envelope}) // the ledger remembers the fork
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if table := message.GetMembership(); table != nil {
+	if table := message.GetMembership(); table != nil && current.node != nil {
 		if err := t.replica.mergeTable(table); err != nil {
 			return fmt.Errorf("merge membership: %w", err)
 		}
@@ -177,8 +193,13 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 		t.counters.tableUploads.Inc()
 	}
 	t.applyReport(current, message, now)
-	if message.GetMembership() != nil || len(message.GetEnvelopes()) > 0 || t.hasNewerState(current) {
-		t.reconcileNode(current.node, now)
+	if uploaded != nil && current.storedPosition != (record.Position{}) {
+		uploaded.isPartial, t.uploads[current.storedPosition], current.requestedAt = current.isUploadPartial, uploaded, time.Time{}
+	}
+	if message.GetMembership() != nil || uploaded != nil || t.hasNewerState(current) {
+		if current.node != nil {
+			t.reconcileNode(current.node, now)
+		}
 		t.reconcileRequests.Notify()
 	}
 	return nil
@@ -190,12 +211,13 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 	current.probedAt = time.Time{}
 	current.reportDeadline = now.Add(current.settings.GetReportTimeout())
 	if inventory := message.GetInventory(); inventory != nil {
-		if position := record.DecodePosition(inventory.GetRecordPosition()); position.Compare(current.position) > 0 {
-			current.position = position
+		if current.storedPosition = record.DecodePosition(inventory.GetRecordPosition()); current.storedPosition.Compare(current.position) > 0 {
+			current.position = current.storedPosition
 		}
 		current.digest, current.isDigestUnknown = inventory.GetMembershipDigest(), true
 	}
-	t.resolveDigest(current)
-	t.updateReport(current, message, now)
-	t.updateWitness(current, message, now)
+	if t.updateReport(current, message, now); current.node != nil {
+		t.resolveDigest(current)
+		t.updateWitness(current)
+	}
 }

@@ -57,7 +57,9 @@ type Tracker struct {
 	reports      *reportStore
 	attempts     *activation.AttemptLog
 
-	histories         chan [][]byte // older records from nodes, newest first
+	// adoptions and histories are stored by separate goroutines, so that older records do not delay catch-up.
+	adoptions         chan *record.Record
+	histories         chan [][]byte // newest first
 	reconcileRequests wakeup.Signal
 	caughtUp          chan struct{} // closed by reconcile
 	saveMutex         sync.Mutex    // orders the writes of filePath; taken before mutex
@@ -66,6 +68,9 @@ type Tracker struct {
 	startedAt      time.Time
 	replica        replica
 	nodes          map[string]*node
+	unadmitted     []*session
+	uploads        map[record.Position]*upload
+	witnessProbe   witnessProbe
 	sessionCount   int
 	settings       *trackerpb.Settings // immutable; replaced on change
 	observation    observation
@@ -91,7 +96,8 @@ func New(config Config) (*Tracker, error) {
 		caughtUp:          make(chan struct{}),
 		startedAt:         time.Now(),
 		nodes:             map[string]*node{},
-		historySources:    historySources{names: map[string]bool{}},
+		uploads:           map[record.Position]*upload{},
+		adoptions:         make(chan *record.Record, 1),
 	}
 	var err error
 	getState := func() record.State { return config.Ledger.GetNewest().GetState() }
@@ -109,7 +115,7 @@ func New(config Config) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	tracker.group = group
+	tracker.group, tracker.witnessProbe.sentAt = group, time.Now() // every report is later than this
 	return tracker, nil
 }
 
@@ -123,7 +129,8 @@ func (t *Tracker) Register(server *transport.Server) {
 func (t *Tracker) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { t.group.Run(ctx) })
-	workers.Go(func() { t.storeHistories(ctx) })
+	workers.Go(func() { consumeQueue(ctx, t.adoptions, t.storeAdopted) })
+	workers.Go(func() { consumeQueue(ctx, t.histories, func(envelopes [][]byte) { t.storeAncestors(ctx, envelopes) }) })
 	workers.Go(func() { t.runReconciler(ctx) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })
@@ -144,7 +151,9 @@ func (t *Tracker) CheckReadiness() error {
 }
 
 // checkHealth is CheckReadiness, and an error while the tracker cannot store records.
-func (t *Tracker) checkHealth() error { return cmp.Or(t.CheckReadiness(), t.ledger.GetStoreError()) }
+func (t *Tracker) checkHealth() error {
+	return cmp.Or(t.CheckReadiness(), t.ledger.GetStoreError(), t.group.GetView().DiskError)
+}
 
 func (t *Tracker) isCaughtUp() bool {
 	select {
@@ -163,10 +172,11 @@ func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 		if newest := t.ledger.GetNewest(); newest != nil {
 			t.logger.Info("newest record", "position", newest.State.Position, "action", newest.State.Action)
 		}
-		for _, known := range t.nodes {
-			for _, open := range known.sessions {
-				open.wake.Notify()
-			}
+		for _, open := range t.listSessions() {
+			open.wake.Notify()
+		}
+		if len(t.unadmitted) > 0 || len(t.uploads) > 0 {
+			t.reconcileRequests.Notify()
 		}
 		t.mutex.Unlock()
 		select {

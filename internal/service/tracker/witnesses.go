@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -15,7 +16,7 @@ import (
 
 // The servers are the witnesses of the group's records. A command waits until half
 // of them have stored its record, and trackers that have all restarted wait until
-// more than half of them have answered. The two sets intersect.
+// more than half of them have answered. The two sets intersect. consensus.Copies has the quorum.
 
 const (
 	// The wait for connected servers ends once none has stored the record for
@@ -24,47 +25,41 @@ const (
 	witnessTimeout      = 3 * time.Second
 	// witnessPollDelayPerNode keeps the passes over the nodes to a small share of a core.
 	witnessPollDelayPerNode = 20 * time.Microsecond
+	// memberPollDelay separates the polls of the members while too few servers can store a record.
+	memberPollDelay = 25 * time.Millisecond
 )
+
+// witnessProbe is the last probe of checkWitnesses. A report with its number was made after sentAt.
+type witnessProbe struct {
+	number uint64
+	sentAt time.Time
+}
 
 // witnessState is what a tracker knows about the records on the disk of one node.
 type witnessState struct {
 	storedPosition record.Position
-	// answeredAt is the time of the last report that left the tracker nothing to learn.
-	answeredAt time.Time
+	// hasAnswered is set by a report that left the tracker nothing to learn, and probeNumber is that of the last one.
+	hasAnswered bool
+	probeNumber uint64
 	// hasLostDisk is set for a node that had no record, until a working group has supplied one.
 	hasLostDisk bool
 	// isStalled is set when a wait ends without the node, until it stores a record.
 	isStalled bool
 }
 
-// updateWitness applies a message of the node. It requires t.mutex.
-func (t *Tracker) updateWitness(current *session, message *trackerpb.NodeMessage, now time.Time) {
+// updateWitness applies the last report of an admitted session. It requires t.mutex.
+func (t *Tracker) updateWitness(current *session) {
 	witness := &current.node.witness
-	if inventory := message.GetInventory(); inventory != nil {
-		position := record.DecodePosition(inventory.GetRecordPosition())
-		if position != witness.storedPosition || message.GetHello() != nil {
-			witness.isStalled = false
-			t.requestSibling(current, position)
-		}
-		witness.storedPosition = position
+	if current.storedPosition != witness.storedPosition {
+		witness.storedPosition, witness.isStalled = current.storedPosition, false
 	}
 	if witness.storedPosition == (record.Position{}) {
 		witness.hasLostDisk = true
 	} else if t.group.GetView().WriteError == nil {
 		witness.hasLostDisk = false
 	}
-	if current.base != nil && !t.hasNewerRecord(current) {
-		witness.answeredAt = now
-	}
-}
-
-// requestSibling asks for the record at position if the ledger has another with its
-// sequence number. The pair proves that the fleet has two histories.
-func (t *Tracker) requestSibling(current *session, position record.Position) {
-	if t.ledger.HasSibling(position) {
-		position.Nonce = 0
-		current.outbox.RecordsRequest = record.EncodePosition(position)
-		current.wake.Notify()
+	if current.base != nil && t.classifyRecord(current) == relationIncluded {
+		witness.hasAnswered, witness.probeNumber = true, max(witness.probeNumber, current.report.probeNumber)
 	}
 }
 
@@ -86,65 +81,81 @@ func (t *Tracker) listWitnesses() []*node {
 	return servers
 }
 
-// waitForWitnesses returns once enough of the witnesses have stored the record at position, or all that can.
-func (t *Tracker) waitForWitnesses(ctx context.Context, position record.Position) (storedCount, witnessCount int) {
+// waitForCopies returns once committed is witnessed, or has a quorum and is on every server that can store it, or after witnessTimeout.
+func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) consensus.Copies {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	previousCount, progressAt := 0, time.Now()
 	for {
-		storedCount, pendingCount, witnessCount := t.countCopies(position, time.Since(progressAt) > witnessStallTimeout)
-		if storedCount > previousCount {
-			previousCount, progressAt = storedCount, time.Now()
+		copies, pendingCount := t.countCopies(committed, time.Since(progressAt) > witnessStallTimeout)
+		if copies.IsWitnessed() {
+			return copies
 		}
-		pollDelay := time.Millisecond + time.Duration(witnessCount)*witnessPollDelayPerNode
-		if consensus.IsWitnessed(storedCount, witnessCount) || pendingCount == 0 || !wakeup.Sleep(ctx, pollDelay) {
-			return storedCount, witnessCount
+		if copies.StoredWitnessCount > previousCount {
+			previousCount, progressAt = copies.StoredWitnessCount, time.Now()
 		}
+		pollDelay := time.Millisecond + time.Duration(copies.WitnessCount)*witnessPollDelayPerNode
+		if pendingCount == 0 || ctx.Err() != nil {
+			if copies.LaggingAddresses = t.group.ListLagging(committed); copies.CheckQuorum() == nil || ctx.Err() != nil {
+				return copies
+			}
+			pollDelay += memberPollDelay
+		}
+		wakeup.Sleep(ctx, pollDelay)
 	}
 }
 
-// countCopies counts as pending the witnesses that are expected to store the record at
-// position. With hasStalled, it first stops expecting those that have not.
-func (t *Tracker) countCopies(position record.Position, hasStalled bool) (storedCount, pendingCount, witnessCount int) {
+// countCopies counts as pending the witnesses that are expected to store committed.
+// With hasStalled, it first stops expecting those that have not.
+func (t *Tracker) countCopies(committed *record.Record, hasStalled bool) (copies consensus.Copies, pendingCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now, witnesses := time.Now(), t.listWitnesses()
-	for _, known := range witnesses {
-		if stored := known.witness.storedPosition; stored.Compare(position) >= 0 && !stored.IsSiblingOf(position) {
-			storedCount++
+	hasStored := func(known *node) bool {
+		position := known.witness.storedPosition
+		return position.Compare(committed.State.Position) >= 0 && t.findRecord(position).Includes(committed)
+	}
+	for _, known := range t.nodes {
+		if hasStored(known) {
+			copies.StoredNodeCount++
+		}
+	}
+	now := time.Now()
+	for _, known := range t.listWitnesses() {
+		if copies.WitnessCount++; hasStored(known) {
+			copies.StoredWitnessCount++
 			continue
 		}
 		known.witness.isStalled = known.witness.isStalled || hasStalled
-		if !known.witness.isStalled && known.owner != nil && known.owner.isLive(now) && known.owner.hello.GetRecordVersion() >= record.Version {
+		if !known.witness.isStalled && known.owner != nil && known.owner.isLive(now) {
 			pendingCount++
 		}
 	}
-	return storedCount, pendingCount, len(witnesses)
+	return copies, pendingCount
 }
 
 // checkWitnesses is consensus.Config.CheckWitnesses.
-func (t *Tracker) checkWitnesses(since time.Time) error {
-	if !t.isCaughtUp() {
-		return errCatchingUp
-	}
+func (t *Tracker) checkWitnesses(since time.Time) (witnessCount int, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err := t.checkUnambiguous(); err != nil {
-		return err
+	if since.After(t.witnessProbe.sentAt) {
+		t.observation.probeNumber++
+		t.witnessProbe = witnessProbe{number: t.observation.probeNumber, sentAt: time.Now()}
+		t.reconcileRequests.Notify()
 	}
-	return t.checkAnswers(since, time.Now())
+	if !t.isCaughtUp() {
+		return 0, errCatchingUp
+	}
+	return len(t.listWitnesses()), cmp.Or(t.checkUnambiguous(), t.checkAnswers(t.witnessProbe.number))
 }
 
 // checkAnswers returns an error unless the ledger includes the records that a majority of the
-// witnesses had after since. It probes those that have yet to answer, and requires t.mutex.
-func (t *Tracker) checkAnswers(since, now time.Time) error {
+// witnesses had after the probe with probeNumber. It requires t.mutex.
+func (t *Tracker) checkAnswers(probeNumber uint64) error {
 	witnesses, answerCount, validCount := t.listWitnesses(), 0, 0
 	for _, known := range witnesses {
-		if !known.witness.answeredAt.Before(since) {
+		if known.witness.hasAnswered && known.witness.probeNumber >= probeNumber {
 			answerCount++
 			validCount += int(countIf(!known.witness.hasLostDisk || t.ledger.GetNewest() == nil))
-		} else if known.owner != nil && now.After(since) && known.owner.report.receivedAt.Before(since) {
-			known.owner.sendProbe(now)
 		}
 	}
 	if 2*validCount > len(witnesses) || answerCount == len(witnesses) {

@@ -20,6 +20,11 @@ func (f *fixture) restartWithRecord(nodeCount int) []*fakeNode {
 	return nodes
 }
 
+func (f *fixture) checkWitnessesSince(since time.Time) error {
+	_, err := f.checkWitnesses(since)
+	return err
+}
+
 func TestHalfOfTheServersConfirmNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
@@ -27,14 +32,21 @@ func TestHalfOfTheServersConfirmNothing(t *testing.T) {
 		f.connect(nodes[:2]...)
 		f.advance(time.Minute)
 		require.NoError(t, f.CheckReadiness(), "status needs no majority")
-		require.ErrorContains(t, f.checkWitnesses(f.startedAt), "only 2 of 4 servers")
+		require.ErrorContains(t, f.checkWitnessesSince(f.startedAt), "only 2 of 4 servers")
 		require.False(t, nodes[0].settings.GetIsCaughtUp())
 
 		f.connect(nodes[2])
 		f.advance(time.Second)
-		require.NoError(t, f.checkWitnesses(f.startedAt))
+		require.NoError(t, f.checkWitnessesSince(f.startedAt))
 		require.True(t, nodes[0].settings.GetIsCaughtUp())
-		require.Error(t, f.checkWitnesses(time.Now().Add(time.Second)), "an earlier report does not count")
+		since, delayedReport := time.Now(), nodes[0].buildReport()
+		require.Error(t, f.checkWitnessesSince(since), "an earlier report does not count")
+		for _, peer := range nodes[:3] {
+			require.NoError(t, f.handleMessage(peer.session, delayedReport, time.Now()))
+		}
+		require.Error(t, f.checkWitnessesSince(since), "nor does one that was in transit")
+		f.advance(time.Second)
+		require.NoError(t, f.checkWitnessesSince(since))
 	})
 }
 
@@ -46,11 +58,11 @@ func TestServerWithAnEmptyDiskCountsOnlyIfAllAnswer(t *testing.T) {
 		f.connect(nodes[:2]...)
 		f.advance(time.Minute)
 		require.NotEmpty(t, nodes[1].records)
-		require.ErrorContains(t, f.checkWitnesses(f.startedAt), "only 1 of 3 servers")
+		require.ErrorContains(t, f.checkWitnessesSince(f.startedAt), "only 1 of 3 servers")
 
 		f.connect(nodes[2])
 		f.advance(time.Second)
-		require.NoError(t, f.checkWitnesses(f.startedAt))
+		require.NoError(t, f.checkWitnessesSince(f.startedAt))
 	})
 }
 
@@ -59,10 +71,10 @@ func TestOnlyTheFirstRecordWaitsForStalledServers(t *testing.T) {
 		f := newFixture(t)
 		nodes := f.startFleet(3)
 		for _, expected := range []time.Duration{witnessStallTimeout, 0} {
-			position, startedAt := f.publish("v1").State.Position, time.Now()
+			committed, startedAt := f.publish("v1"), time.Now()
 			f.exchangeMessages(nodes[0])
-			storedCount, witnessCount := f.waitForWitnesses(t.Context(), position)
-			require.Equal(t, []int{1, 3}, []int{storedCount, witnessCount})
+			copies := f.waitForCopies(t.Context(), committed)
+			require.Equal(t, []int{1, 3}, []int{copies.StoredWitnessCount, copies.WitnessCount})
 			require.InDelta(t, expected, time.Since(startedAt), float64(10*time.Millisecond))
 		}
 	})
@@ -74,8 +86,8 @@ func TestLoopbackMemberDoesNotResumeBesideAnotherTracker(t *testing.T) {
 		f.submit(record.State{Trackers: record.TrackerGroup{ID: 1, Addresses: []string{"localhost:7070"}}})
 		hello := f.startFleet(1)[0].session.hello
 		hello.TrackerAddress, hello.ConfiguredAddresses = "ams:7070", []string{"ams:7070"}
-		require.NoError(t, f.checkWitnesses(f.startedAt))
+		require.NoError(t, f.checkWitnessesSince(f.startedAt))
 		hello.ConfiguredAddresses = []string{"ams:7070", "fra:7070"}
-		require.ErrorContains(t, f.checkWitnesses(f.startedAt), `may also denote the tracker at "fra:7070"`)
+		require.ErrorContains(t, f.checkWitnessesSince(f.startedAt), `may also denote the tracker at "fra:7070"`)
 	})
 }

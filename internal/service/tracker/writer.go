@@ -37,7 +37,8 @@ func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, erro
 		message.Membership = t.replica.getDelta(*current.base)
 		current.base = &base{version: t.replica.GetVersion()}
 	}
-	if newest := t.ledger.GetNewest(); newest != nil && newest.State.Position.Compare(current.position) > 0 {
+	if t.needsRecord(current) {
+		newest := t.ledger.GetNewest()
 		compressed, err := t.compression.compress(newest, current.sentRecord)
 		if err != nil {
 			return nil, err
@@ -52,20 +53,29 @@ func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, erro
 	return message, nil
 }
 
+// needsRecord is also true for a node with another history, so that it reports the conflict.
+func (t *Tracker) needsRecord(current *session) bool {
+	newest := t.ledger.GetNewest()
+	return newest != current.sentRecord && (newest.State.Position.Compare(current.position) > 0 || t.classifyRecord(current).isConflict())
+}
+
+// isOwner reports whether the name of the session stands for it.
+func (s *session) isOwner() bool { return s.node != nil && s == s.node.owner }
+
 // needsMembership is false for a duplicate, which must not contact peers under another node's name.
 func (t *Tracker) needsMembership(current *session) bool {
-	return current == current.node.owner && current.base != nil &&
+	return current.isOwner() && current.base != nil &&
 		(current.base.version != t.replica.GetVersion() || len(current.base.missing) > 0)
 }
 
 // selectSettings withholds is_caught_up from a node that cannot be sent the membership yet.
 func (t *Tracker) selectSettings(current *session) *trackerpb.Settings {
-	if current == current.node.owner && current.base != nil {
+	if current.isOwner() && current.base != nil {
 		return t.settings
 	}
 	settings := proto.CloneOf(t.settings)
 	settings.IsCaughtUp = false
-	if current.node.isDuplicate(current, time.Now()) {
+	if current.node != nil && current.node.isDuplicate(current, time.Now()) {
 		settings.NameOwnerAddress = current.node.owner.member.Address
 	}
 	return settings

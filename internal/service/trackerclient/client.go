@@ -48,10 +48,16 @@ type Head struct {
 	ServerCount, ReachableServerCount int
 	// GroupProblem is why the tracker cannot commit a record, or empty.
 	GroupProblem string
+	// Forks are the heads of the fleet's other histories, and Strays those of nodes of other fleets.
+	Forks, Strays []*record.Record
+	// Warnings describe Forks and Strays.
+	Warnings []string
+	// IsMinority is set if most servers follow one of Forks.
+	IsMinority bool
 }
 
 // HasGroup reports whether the fleet has formed its tracker group.
-func (h *Head) HasGroup() bool { return h.Newest.GetState().Trackers.ID != 0 }
+func (h *Head) HasGroup() bool { return h.Newest.HasGroup() }
 
 // GetHead returns the highest record and all origins that the trackers know. It needs no majority, and so may be stale.
 func (c *Client) GetHead(ctx context.Context) (*Head, error) {
@@ -67,6 +73,7 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 			merged.GroupProblem = ""
 		}
 		merged.Newest = record.SelectNewer(merged.Newest, head.Newest)
+		merged.Forks, merged.Warnings = slices.Concat(merged.Forks, head.Forks), record.MergeNames(merged.Warnings, head.Warnings)
 		merged.ServerCount = max(merged.ServerCount, head.ServerCount)
 		merged.ReachableServerCount = max(merged.ReachableServerCount, head.ReachableServerCount)
 	}
@@ -93,14 +100,33 @@ func (c *Client) requestHead(ctx context.Context, address string, consistency tr
 func (c *Client) decodeHead(response *trackerpb.Head) (head *Head, err error) {
 	head = &Head{
 		ServerCount: int(response.GetServerCount()), ReachableServerCount: int(response.GetReachableServerCount()), GroupProblem: response.GetGroup().GetProblem(),
+		Warnings:   response.GetWarnings(),
+		IsMinority: response.GetIsMinority(),
 	}
 	for _, origin := range response.GetOrigins() {
 		member := origin.GetMember().ToTopologyMember()
 		member.IsOrigin = true
 		head.Origins = append(head.Origins, Origin{Member: member, IsReady: origin.GetIsReady(), Reason: origin.GetReason()})
 	}
+	if head.Forks, err = c.verifyRecords(response.GetForkEnvelopes()); err != nil {
+		return nil, err
+	}
+	if head.Strays, err = c.verifyRecords(response.GetStrayEnvelopes()); err != nil {
+		return nil, err
+	}
 	head.Newest, err = c.verifyRecord(response.GetEnvelope())
 	return head, err
+}
+
+func (c *Client) verifyRecords(envelopes [][]byte) (records []*record.Record, _ error) {
+	for _, envelope := range envelopes {
+		verified, err := record.Verify(c.dialer.GetCredentials(), envelope)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, verified)
+	}
+	return records, nil
 }
 
 // verifyRecord returns nil for an empty envelope.
@@ -118,15 +144,7 @@ func (c *Client) ListRecords(ctx context.Context) ([]*record.Record, error) {
 		if err := c.call(ctx, address, trackerpb.PathRecords, &trackerpb.Empty{}, &response); err != nil {
 			return nil, err
 		}
-		var history []*record.Record
-		for _, envelope := range response.GetEnvelopes() {
-			verified, err := record.Verify(c.dialer.GetCredentials(), envelope)
-			if err != nil {
-				return nil, err
-			}
-			history = append(history, verified)
-		}
-		return history, nil
+		return c.verifyRecords(response.GetEnvelopes())
 	})
 	records := slices.Concat(histories...)
 	slices.SortFunc(records, record.ComparePositions)
@@ -140,12 +158,9 @@ var (
 )
 
 // RemoveNode removes an unreachable node from the fleet. It is idempotent. The
-// node is added again if it reconnects. It needs a majority of the group, since
-// an isolated site could otherwise make its own servers a majority of the witnesses.
+// node is added again if it reconnects. The caller must have confirmed a majority of the group,
+// since an isolated site could otherwise make its own servers a majority of the witnesses.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	if _, err := c.GetWritableHead(ctx, HeadOptions{IsConfirmed: true}); err != nil {
-		return fmt.Errorf("remove node %q: nothing was changed: %w", name, err)
-	}
 	for deadline := time.Now().Add(removalTimeout); ; {
 		err := c.requestRemoval(ctx, name)
 		if err == nil {

@@ -44,7 +44,7 @@ func TestTrackerRefusesForeignRecordAndNodeCredentials(t *testing.T) {
 	t.Parallel()
 	f, address := newFixture(t), e2e.ReserveAddress(t)
 	f.startTracker(address)
-	err := f.relayRecord(f.newClient(address), newFixture(t).signRecord(1, "v1"))
+	_, err := f.newClient(address).SubmitRecord(t.Context(), nil, newFixture(t).signRecord(1, "v1"), RetryTimeout)
 	require.True(t, transport.HasStatus(err, http.StatusBadRequest), "error: %v", err)
 
 	dialer := transport.NewDialer(f.Node, transport.Options{})

@@ -49,11 +49,20 @@ type Receipt struct {
 	WitnessCount, ServerCount int
 }
 
-// SubmitRecord proposes child, whose parent is nil in a new fleet, until a tracker
-// knows the outcome or timeout passes. After an error the record may yet be committed.
+// SubmitRecord proposes child, whose parent is nil in a new fleet, until it has a quorum
+// or is rejected, or timeout passes. After an error the record may yet take effect.
 func (c *Client) SubmitRecord(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*Receipt, error) {
+	return c.submitRecord(ctx, parent, child, timeout, false)
+}
+
+// SubmitWithoutQuorum is SubmitRecord for a record that needs only a majority of the members.
+func (c *Client) SubmitWithoutQuorum(ctx context.Context, parent, child *record.Record, timeout time.Duration) (*Receipt, error) {
+	return c.submitRecord(ctx, parent, child, timeout, true)
+}
+
+func (c *Client) submitRecord(ctx context.Context, parent, child *record.Record, timeout time.Duration, skipsQuorum bool) (*Receipt, error) {
 	return raceTrackers(ctx, c.addresses, timeout, func(ctx context.Context, address string) (*Receipt, error) {
-		request := &trackerpb.SubmitRequest{Envelope: child.Envelope, ParentEnvelope: parent.GetEnvelope(), TrackerAddress: address}
+		request := &trackerpb.SubmitRequest{Envelope: child.Envelope, ParentEnvelope: parent.GetEnvelope(), TrackerAddress: address, SkipsQuorum: skipsQuorum}
 		var response trackerpb.SubmitResponse
 		if err := c.call(ctx, address, trackerpb.PathSubmit, request, &response); err != nil {
 			return nil, err

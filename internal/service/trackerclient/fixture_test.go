@@ -13,10 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/tracker"
 	"rackswarm/internal/service/transport"
 	"rackswarm/test/e2e"
@@ -113,9 +115,16 @@ func (f *fixture) signRecord(sequence uint64, name string) *record.Record {
 	return signed
 }
 
-// relayRecord gives the trackers a record as one that is committed already, by submitting it as its own parent.
+// relayRecord gives the first tracker of client that answers a record as one that is committed already.
 func (f *fixture) relayRecord(client *Client, relayed *record.Record) error {
-	_, err := client.SubmitRecord(f.t.Context(), relayed, relayed, e2e.DefaultTimeout)
+	_, err := raceTrackers(f.t.Context(), client.addresses, e2e.DefaultTimeout, func(ctx context.Context, address string) (bool, error) {
+		var status consensuspb.Status
+		err := client.call(ctx, address, trackerpb.PathPoll, &consensuspb.PollRequest{Envelope: relayed.Envelope}, &status)
+		if err == nil && record.DecodePosition(status.GetPosition()).Compare(relayed.State.Position) < 0 {
+			err = errNoAnswer // not stored yet
+		}
+		return true, err
+	})
 	return err
 }
 
@@ -123,6 +132,6 @@ func (f *fixture) waitForStatus(client *Client, condition func(*fleetstatus.Flee
 	ctx, cancel := context.WithTimeout(f.t.Context(), e2e.DefaultTimeout)
 	defer cancel()
 	require.NoError(f.t, client.WatchSnapshots(ctx, WatchOptions{}, func(snapshot *fleetstatus.Snapshot) (bool, error) {
-		return condition(snapshot.DescribeChannel(record.DefaultChannel)), nil
+		return condition(snapshot.DescribeFleet(record.DefaultChannel, time.Now())), nil
 	}))
 }

@@ -22,7 +22,7 @@ func (s *Session) FlushStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	var flushes sync.WaitGroup
-	for _, trackerStream := range s.streams {
+	for _, trackerStream := range s.listStreams() {
 		if !trackerStream.isConnected.Load() {
 			continue
 		}

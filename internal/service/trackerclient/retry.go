@@ -20,7 +20,7 @@ const (
 	catchUpTimeout = 30 * time.Second
 	attemptTimeout = 5 * time.Second
 	// commandAttemptTimeout covers a tracker's waits for its group and for the servers.
-	commandAttemptTimeout = 6 * time.Second
+	commandAttemptTimeout = 8 * time.Second
 	retryDelay            = 100 * time.Millisecond
 	// answerGracePeriod is how long a call waits for the other trackers after the first answer.
 	answerGracePeriod = 250 * time.Millisecond

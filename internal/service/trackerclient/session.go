@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,7 +42,7 @@ const (
 
 // Config describes the node that a Session represents.
 type Config struct {
-	Addresses []string // of the trackers
+	Addresses []string // of trackers; the session adds the members of the group
 	Dialer    *transport.Dialer
 	Self      topology.Member
 	// SelectAddress, if not nil, returns the Self.Address to use from now on, given the local
@@ -61,7 +62,8 @@ type Config struct {
 type Session struct {
 	config        Config
 	instanceID    uint64
-	streams       []*stream
+	streams       atomic.Pointer[[]*stream]
+	records       recordQueue
 	saveRequests  wakeup.Signal
 	caughtUp      chan struct{}
 	markCaughtUp  func()
@@ -84,11 +86,9 @@ func NewSession(config Config) (*Session, error) {
 		saveRequests: wakeup.NewSignal(),
 		caughtUp:     make(chan struct{}),
 		self:         config.Self,
+		records:      recordQueue{ledger: config.Ledger, changes: wakeup.NewSignal()},
 	}
 	session.markCaughtUp = sync.OnceFunc(func() { close(session.caughtUp) })
-	for _, address := range slices.Compact(slices.Sorted(slices.Values(config.Addresses))) {
-		session.streams = append(session.streams, newStream(session, address))
-	}
 	var file trackerpb.PeerFile
 	err := trackerpb.ReadFile(session.getPeerFilePath(), &file)
 	if err != nil && !errors.Is(err, trackerpb.ErrCorruptFile) {
@@ -108,9 +108,8 @@ func (s *Session) Run(ctx context.Context) error {
 	s.mutex.Unlock()
 
 	var workers sync.WaitGroup
-	for _, trackerStream := range s.streams {
-		workers.Go(func() { trackerStream.run(ctx) })
-	}
+	workers.Go(func() { s.runStreams(ctx) })
+	workers.Go(func() { s.storeRecords(ctx) })
 	limiter := rate.NewLimiter(rate.Every(minSaveInterval), saveBurstCount)
 	for ctx.Err() == nil && s.saveRequests.Wait(ctx) {
 		_ = limiter.Wait(ctx) // on cancellation, save without delay
@@ -125,7 +124,7 @@ func (s *Session) Run(ctx context.Context) error {
 
 // NotifyStatusChanged sends a report at once if more than its byte counts changed. It does not block.
 func (s *Session) NotifyStatusChanged() {
-	for _, trackerStream := range s.streams {
+	for _, trackerStream := range s.listStreams() {
 		trackerStream.wake.Notify()
 	}
 }
@@ -136,7 +135,7 @@ func (s *Session) WatchCaughtUp() <-chan struct{} { return s.caughtUp }
 
 // IsConnected reports whether a tracker has answered on a stream that is still open.
 func (s *Session) IsConnected() bool {
-	return slices.ContainsFunc(s.streams, func(trackerStream *stream) bool { return trackerStream.isConnected.Load() })
+	return slices.ContainsFunc(s.listStreams(), func(trackerStream *stream) bool { return trackerStream.isConnected.Load() })
 }
 
 // SetAddress replaces Self.Address, and makes every stream register again. It also does what NotifyStatusChanged does.

@@ -92,7 +92,7 @@ func TestNodesCarryStateBetweenTrackers(t *testing.T) {
 	e2e.WaitUntil(t, "the record crosses trackers", func() bool { return onlySecond.config.Ledger.GetNewest() != nil })
 	f.waitForMemberCount(onlySecond, 3)
 	f.waitForStatus(f.newClient(first, second), func(fleet *fleetstatus.Fleet) bool {
-		return fleetstatus.Summarize(fleet).StateCounts[fleetstatus.StateDownloading] == 3
+		return fleet.Channels[0].StateCounts[fleetstatus.StateDownloading] == 3
 	})
 
 	onlyFirst.stop()

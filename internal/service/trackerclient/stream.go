@@ -1,11 +1,13 @@
 package trackerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/durable"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -24,6 +27,10 @@ const (
 	// relies on hearing from every reachable node within maxReconnectDelay.
 	minReconnectDelay = 250 * time.Millisecond
 	maxReconnectDelay = time.Second
+	// redundantRetryDelay replaces it for a second address of a connected tracker.
+	redundantRetryDelay = time.Minute
+	// lookupInterval separates the lookups of a connected tracker's host name.
+	lookupInterval = 15 * time.Second
 	// dialTimeout is short so that SYN backoff does not outlast a partition.
 	dialTimeout = 3 * time.Second
 	// acknowledgementTimeout ends a connection whose reports TCP cannot deliver.
@@ -43,12 +50,16 @@ const (
 	reportSlot = 200 * time.Millisecond
 )
 
-var errAddressChanged = errors.New("the advertised address has changed")
+var (
+	errAddressChanged = errors.New("the advertised address, or that of the tracker's host name, has changed")
+	errRedundant      = errors.New("another stream leads to the same tracker")
+)
 
 // stream is the connection to one tracker, across reconnections.
 type stream struct {
 	session *Session
 	address string
+	stop    context.CancelFunc
 	logger  *slog.Logger
 	wake    wakeup.Signal
 	// flushRequests carries channels to close once a report has been written.
@@ -57,10 +68,11 @@ type stream struct {
 	encoder       reportEncoder // owned by the writer
 }
 
-func newStream(session *Session, address string) *stream {
+func newStream(session *Session, address string, stop context.CancelFunc) *stream {
 	return &stream{
 		session:       session,
 		address:       address,
+		stop:          stop,
 		logger:        session.config.Logger.With("tracker", address),
 		wake:          wakeup.NewSignal(),
 		encoder:       reportEncoder{credentials: session.config.Dialer.GetCredentials()},
@@ -75,6 +87,9 @@ func (s *stream) run(ctx context.Context) {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		err := s.connect(ctx)
 		if errors.Is(err, errAddressChanged) {
+			continue
+		}
+		if errors.Is(err, errRedundant) && wakeup.Sleep(ctx, redundantRetryDelay) {
 			continue
 		}
 		isNewOutage, isRefused := s.isConnected.Swap(false) || isFirstAttempt, transport.IsAuthenticationError(err)
@@ -101,8 +116,11 @@ func (s *stream) connect(ctx context.Context) error {
 	messages := make(chan *trackerpb.TrackerMessage)
 	group.Go(func() error { return readMessages(ctx, conn, messages) })
 	group.Go(func() error { return current.serve(ctx, messages) })
+	group.Go(func() error {
+		return cmp.Or(s.session.config.Dialer.WaitForMove(ctx, s.address, lookupInterval), errAddressChanged)
+	})
 	<-ctx.Done()
-	_ = conn.Close() // unblocks both goroutines; the first of their errors is the cause
+	_ = conn.Close() // unblocks the goroutines; the first of their errors is the cause
 	return group.Wait()
 }
 
@@ -111,6 +129,9 @@ func readMessages(ctx context.Context, conn *transport.Conn, messages chan<- *tr
 		message := &trackerpb.TrackerMessage{}
 		if err := conn.ReadMessage(message, trackerpb.MaxMessageSize); err != nil {
 			return err
+		}
+		if message.GetIsRedundant() {
+			return errRedundant
 		}
 		select {
 		case messages <- message:
@@ -124,11 +145,12 @@ func readMessages(ctx context.Context, conn *transport.Conn, messages chan<- *tr
 type connection struct {
 	*stream
 
-	conn     *transport.Conn
-	settings *trackerpb.Settings
-	envelope []byte // the last one received, and the dictionary of the next
-	// acceptError is why the ledger refused envelope. A disk fault clears, so every report retries it.
-	acceptError error
+	conn        *transport.Conn
+	settings    *trackerpb.Settings
+	envelope    []byte         // the last one received, and the dictionary of the next
+	received    *record.Record // envelope, if it is valid
+	refusal     error          // why the node does not adopt envelope
+	sentForks   []*record.Record
 	reportTimer *time.Timer
 	// isReportAdvanced is set while reportTimer stands in for a rate-limited urgent report.
 	isReportAdvanced bool
@@ -145,7 +167,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 	err := c.conn.SetUserTimeout(acknowledgementTimeout)
 	if err == nil {
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
-			Member: trackerpb.NewMember(self), InstanceId: c.session.instanceID, RecordVersion: record.Version,
+			Member: trackerpb.NewMember(self), InstanceId: c.session.instanceID,
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses,
 		}}, false)
 	}
@@ -157,16 +179,13 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		case message := <-messages:
 			err = c.handleMessage(message)
 		case <-c.reportTimer.C:
-			if c.acceptError != nil {
-				c.acceptEnvelope()
-				c.checkCaughtUp()
-			}
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
 		case written := <-c.flushRequests:
 			err = c.sendReport(&trackerpb.NodeMessage{}, false)
 			close(written)
 		case <-ledgerChanged:
 			ledgerChanged = ledger.WatchChanges()
+			c.checkCaughtUp()
 			c.wake.Notify()
 		case <-c.wake:
 			if c.session.getAddress() != self.Address {
@@ -182,17 +201,17 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 	if !c.isConnected.Swap(true) {
 		c.logger.Info("connected to tracker")
 	}
-	// The membership precedes the record, so that a rollout starts with the newest peers.
-	if err := c.session.mergeFleet(message); err != nil {
-		return fmt.Errorf("merge membership: %w", err)
-	}
 	if compressed := message.GetCompressedEnvelope(); len(compressed) > 0 {
-		envelope, err := trackerpb.DecompressEnvelope(compressed, c.envelope)
-		if err != nil {
+		if err := c.receiveRecord(compressed); err != nil {
 			return err
 		}
-		c.envelope, c.acceptError = envelope, nil
-		c.acceptEnvelope()
+		// The membership precedes the record, so that a rollout starts with the newest peers.
+		defer c.session.records.changes.Notify()
+	}
+	if !errors.Is(c.refusal, record.ErrOtherFleet) {
+		if err := c.session.mergeFleet(message); err != nil {
+			return fmt.Errorf("merge membership: %w", err)
+		}
 	}
 	response := &trackerpb.NodeMessage{}
 	if settings := message.GetSettings(); settings != nil {
@@ -211,16 +230,27 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 	return c.sendReport(response, message.GetIsMembershipRequested())
 }
 
-func (c *connection) acceptEnvelope() {
-	_, err := c.session.config.Ledger.Accept(c.envelope)
-	if err != nil && c.acceptError == nil {
-		c.logger.Warn("record from tracker not accepted", "error", err)
+// receiveRecord queues the record in a message for the ledger, or sets refusal.
+func (c *connection) receiveRecord(compressed []byte) (err error) {
+	if c.envelope, err = trackerpb.DecompressEnvelope(compressed, c.envelope); err != nil {
+		return err
 	}
-	c.acceptError = err
+	wasRefused := c.refusal != nil
+	if c.received, c.refusal = record.Verify(c.session.config.Dialer.GetCredentials(), c.envelope); c.refusal == nil {
+		c.refusal = c.session.records.addRecord(c.received)
+	}
+	if c.refusal != nil && !wasRefused {
+		c.logger.Warn("record from tracker not accepted", "error", c.refusal)
+	}
+	return nil
 }
 
 func (c *connection) checkCaughtUp() {
-	if c.settings.GetIsCaughtUp() && c.acceptError == nil {
+	isStored := c.session.config.Ledger.GetNewest().Includes(c.received)
+	if isStored && c.received != nil {
+		c.refusal = nil // a recovery may have merged it
+	}
+	if c.settings.GetIsCaughtUp() && isStored && c.refusal == nil {
 		c.session.markCaughtUp()
 	}
 }
@@ -239,8 +269,15 @@ func (c *connection) applySettings(settings *trackerpb.Settings) {
 // getStatus returns the node's status, with the reason why it lacks the newest record, if it does.
 func (c *connection) getStatus() fleetstatus.Report {
 	report := c.session.config.GetStatus()
-	if c.acceptError != nil {
-		report.Reason = "cannot accept the newest record: " + c.acceptError.Error()
+	err := c.refusal
+	if ledger := c.session.config.Ledger; !ledger.GetNewest().Includes(c.received) {
+		err = cmp.Or(err, ledger.DetectFork(c.received), ledger.GetStoreError())
+	}
+	if err != nil {
+		report.Reason = "cannot accept the newest record: " + err.Error()
+	}
+	if errors.Is(err, durable.ErrWriteTimeout) {
+		report.Warnings = append(report.Warnings, fleetstatus.Warning{Kind: fleetstatus.WarningDiskHung, Text: err.Error()})
 	}
 	return report
 }
@@ -267,6 +304,12 @@ func (c *connection) sendReport(message *trackerpb.NodeMessage, isTableRequested
 	var inventory *trackerpb.Inventory
 	inventory, message.Membership = c.session.getInventory(isTableRequested)
 	c.encoder.encode(message, &report, inventory)
+	if forks := c.session.config.Ledger.ListForks(); message.GetHello() == nil && !slices.Equal(forks, c.sentForks) {
+		c.sentForks = forks
+		for _, fork := range forks {
+			message.ForkEnvelopes = append(message.ForkEnvelopes, fork.Envelope)
+		}
+	}
 
 	interval := c.settings.GetReportInterval()
 	if report.IsDownloading() {

@@ -2,7 +2,7 @@
 //
 // Group.mutex guards the replica, and is never held during I/O. One goroutine performs
 // the replica's writes. Readers use the View that each input leaves behind. Each
-// member's address has three goroutines: they poll it, send it messages and copy its history.
+// member's address has goroutines that poll it, send it messages, copy its history and follow its name.
 package trackergroup
 
 import (
@@ -20,6 +20,7 @@ import (
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
@@ -30,7 +31,7 @@ type Config struct {
 	Credentials    *credentials.Credentials
 	Ledger         *record.Ledger
 	// CheckWitnesses is as in consensus.Config. It must not call the Group.
-	CheckWitnesses func(since time.Time) error
+	CheckWitnesses func(since time.Time) (witnessCount int, err error)
 	Logger         *slog.Logger
 }
 
@@ -39,6 +40,8 @@ type View struct {
 	Members []consensus.Member
 	// WriteError is why this tracker cannot commit a record now, or nil.
 	WriteError error
+	// DiskError is set while a write has failed or hangs.
+	DiskError error
 
 	createdAt time.Time
 }
@@ -64,13 +67,10 @@ type Group struct {
 	stepped chan struct{}
 }
 
-// New loads the ballot. Call Register, then Run.
+// New loads the acceptor state. Call Register, then Run.
 func New(config Config) (*Group, error) {
-	file, err := openBallotFile(config.StateDirectory)
-	if err != nil {
-		return nil, err
-	}
-	ballot, err := file.load(config.Logger)
+	directory := stateDirectory(config.StateDirectory)
+	acceptorState, err := directory.loadAcceptorState(config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -79,15 +79,16 @@ func New(config Config) (*Group, error) {
 		viewChanges: wakeup.NewSignal(), writes: make(chan func() error, 1), links: map[string]*link{}, stepped: make(chan struct{}),
 	}
 	group.replica = consensus.NewReplica(consensus.Config{
-		Ledger:         config.Ledger,
-		VerifyRecord:   newRecordCache(config.Credentials).verifyRecord,
-		Ballot:         ballot,
-		StoreBallot:    file.store,
-		CheckWitnesses: config.CheckWitnesses,
-		SendMessage:    group.enqueueMessage,
-		Token:          []byte(cryptorand.Text()),
-		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger:         config.Logger,
+		Ledger:             config.Ledger,
+		VerifyRecord:       newRecordCache(config.Credentials).verifyRecord,
+		AcceptorState:      acceptorState,
+		StoreAcceptorState: directory.storeAcceptorState,
+		ProbeDisk:          directory.probeDisk,
+		CheckWitnesses:     config.CheckWitnesses,
+		SendMessage:        group.enqueueMessage,
+		Token:              []byte(cryptorand.Text()),
+		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:             config.Logger,
 	}, time.Now())
 	group.view.Store(group.buildView())
 	return group, nil
@@ -96,8 +97,19 @@ func New(config Config) (*Group, error) {
 // Register mounts the protocols between members. Members hold node credentials, so routes must admit those.
 func (g *Group) Register(server *transport.Server, routes *http.ServeMux) {
 	server.HandleStream(messageProtocol, g.receiveMessages)
-	routes.Handle("POST "+pollPath, transport.NewHandler(maxPollSize, g.answerPoll))
+	routes.Handle("POST "+trackerpb.PathPoll, transport.NewHandler(maxPollSize, g.answerPoll))
 	routes.Handle("POST "+historyPath, transport.NewHandler(maxPollSize, g.listHistory))
+	routes.Handle("POST "+trackerpb.PathProcess, transport.NewHandler(maxPollSize, func(context.Context, *trackerpb.Empty) (*trackerpb.Process, error) {
+		return &trackerpb.Process{Id: g.processID}, nil
+	}))
+}
+
+// ProbeAddress returns the tracker process that this one reaches at an address.
+func (g *Group) ProbeAddress(ctx context.Context, request *trackerpb.ProbeRequest) (*trackerpb.Process, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	process := &trackerpb.Process{}
+	return process, g.dialer.Call(ctx, request.GetAddress(), trackerpb.PathProcess, &trackerpb.Empty{}, process, maxPollSize)
 }
 
 // GetProcessID returns a random value by which a client recognizes two addresses of one tracker.
@@ -157,7 +169,7 @@ func (g *Group) applyInput(input func(now time.Time)) {
 }
 
 func (g *Group) buildView() *View {
-	return &View{Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable(), createdAt: time.Now()}
+	return &View{Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable(), DiskError: g.replica.CheckDisk(), createdAt: time.Now()}
 }
 
 // outageLogDelay keeps elections and restarts out of the log.

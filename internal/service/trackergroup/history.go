@@ -13,7 +13,7 @@ import (
 const historyPath = "/v2/tracker/history"
 
 // copyHistory fills the gaps in the ledger from one member. A tracker that catches up receives
-// only the newest record, but `releases`, `rollback` and the outcome of a proposal need earlier ones.
+// only the newest record, but `releases` and `rollback` need earlier ones.
 func (g *Group) copyHistory(ctx context.Context, member *link) {
 	ledger := g.config.Ledger
 	var askedPosition record.Position

@@ -10,14 +10,14 @@ import (
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/consensus/consensuspb"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
 
 const (
 	// messageProtocol is the ALPN name of the one-way stream of Raft messages.
-	messageProtocol = "rackswarm-group/1"
-	pollPath        = "/v2/tracker/poll"
+	messageProtocol = "rackswarm-group/2"
 
 	// A poll has up to two envelopes, and a message up to two entries of the maximum size.
 	maxPollSize    = 2*record.MaxEnvelopeSize + 16<<10
@@ -31,7 +31,9 @@ const (
 	busyPollInterval   = 50 * time.Millisecond
 	pollBackoffDivisor = 20
 	// ownPollInterval applies to an address that leads to this process.
-	ownPollInterval = 30 * time.Second
+	ownPollInterval = 5 * time.Second
+	// lookupInterval separates the lookups of a member's host name.
+	lookupInterval = 2 * time.Second
 	// callTimeout bounds a poll, a dial and an unacknowledged write.
 	callTimeout = 2 * time.Second
 )
@@ -61,10 +63,23 @@ func (g *Group) updateLinks(ctx context.Context, workers *sync.WaitGroup) {
 			linkContext, cancel := context.WithCancel(ctx)
 			added := &link{address: address, messages: make(chan *consensuspb.Message, maxQueuedCount), pollRequests: wakeup.NewSignal(), stop: cancel}
 			g.links[address] = added
-			workers.Go(func() { g.pollMember(linkContext, added) })
-			workers.Go(func() { g.copyHistory(linkContext, added) })
-			workers.Go(func() { g.sendMessages(linkContext, added) })
+			workers.Go(func() { g.runLink(linkContext, added) })
 		}
+	}
+}
+
+// runLink replaces the connections of member each time that its host name moves.
+func (g *Group) runLink(ctx context.Context, member *link) {
+	for ctx.Err() == nil {
+		hostContext, cancel := context.WithCancel(ctx)
+		var workers sync.WaitGroup
+		for _, run := range []func(context.Context, *link){g.pollMember, g.copyHistory, g.sendMessages} {
+			workers.Go(func() { run(hostContext, member) })
+		}
+		_ = g.dialer.WaitForMove(ctx, member.address, lookupInterval) // fails only with ctx
+		cancel()
+		workers.Wait()
+		g.dialer.GetHTTPClient().CloseIdleConnections()
 	}
 }
 
@@ -74,7 +89,7 @@ func (g *Group) pollMember(ctx context.Context, member *link) {
 		request, status := g.replica.NewPollRequest(member.address), &consensuspb.Status{}
 		g.mutex.Unlock()
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := g.dialer.Call(callContext, member.address, pollPath, request, status, maxPollSize)
+		err := g.dialer.Call(callContext, member.address, trackerpb.PathPoll, request, status, maxPollSize)
 		cancel()
 		g.applyInput(func(now time.Time) {
 			if err == nil {

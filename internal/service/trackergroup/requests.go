@@ -45,16 +45,28 @@ func (g *Group) WaitUntilWritable(ctx context.Context, ownAddress string) error 
 	return err
 }
 
-// Commit proposes proposed until the ledger shows its outcome, or can no longer show it, or ctx ends.
-func (g *Group) Commit(ctx context.Context, proposed *record.Record, ownAddress string) consensus.Outcome {
+// Commit proposes proposed, a child of parent, until the ledger shows its outcome, or can no longer show it, or ctx ends.
+func (g *Group) Commit(ctx context.Context, parent, proposed *record.Record, ownAddress string) consensus.Outcome {
 	ledger := g.config.Ledger
+	// The operator has read parent from a tracker, which may be ahead of this one. That of a recovery may be pending.
+	if proposed.State.Action != record.ActionRecoverGroup {
+		g.applyInput(func(now time.Time) { g.replica.AddCommitted(now, parent) })
+	}
 	_ = g.repeatUntil(ctx, func(now time.Time) {
 		g.replica.Propose(now, proposed)
 		g.replica.AddOwnAddress(now, ownAddress)
 	}, func() bool {
 		return !g.replica.CanCommit(proposed) && record.ComparePositions(ledger.GetNewest(), g.replica.GetNewest()) == 0
 	})
-	return consensus.FindOutcome(ledger.ListHistory(), proposed)
+	return consensus.FindOutcome(ledger.GetNewest(), parent, proposed)
+}
+
+// ListLagging is as in consensus.Replica. It also polls the members, so that a later call is up to date.
+func (g *Group) ListLagging(committed *record.Record) []string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.requestPolls(time.Now())
+	return g.replica.ListLagging(committed)
 }
 
 // ConfirmNewest returns nil once the ledger holds every record that was committed before the call.

@@ -5,8 +5,11 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
+
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -92,15 +95,45 @@ func (r *resolver) close() {
 	r.lookups.Wait()
 }
 
-// dialSocket connects to the first address of a host that answers.
-func (d *Dialer) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+// ResolveAddress returns IP:PORT for each IP address of the host in address (HOST:PORT).
+func (d *Dialer) ResolveAddress(ctx context.Context, address string) ([]string, error) {
 	host, port, _ := net.SplitHostPort(address)
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
-		return d.tcp.DialContext(ctx, "tcp", address)
+		return []string{address}, nil
 	}
-	candidates, err := d.resolver.resolveHost(ctx, host)
+	ips, err := d.resolver.resolveHost(ctx, host)
+	resolved := make([]string, len(ips))
+	for index, ip := range ips {
+		resolved[index] = net.JoinHostPort(ip.Unmap().String(), port)
+	}
+	return resolved, err
+}
+
+// WaitForMove returns nil once the host in address no longer has one of the IP addresses that
+// it has had since the call, which a connection may still use. It looks the host up at every interval.
+func (d *Dialer) WaitForMove(ctx context.Context, address string, interval time.Duration) error {
+	var previous []string
+	for {
+		if current, err := d.ResolveAddress(ctx, address); err == nil {
+			if slices.ContainsFunc(previous, func(resolved string) bool { return !slices.Contains(current, resolved) }) {
+				return nil
+			}
+			previous = current
+		}
+		if !wakeup.Sleep(ctx, interval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// dialSocket connects to the first address of a host that answers.
+func (d *Dialer) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	candidates, err := d.ResolveAddress(ctx, address)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	if len(candidates) == 1 {
+		return d.tcp.DialContext(ctx, "tcp", candidates[0])
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -110,7 +143,7 @@ func (d *Dialer) dialSocket(ctx context.Context, address string) (net.Conn, erro
 		finished := make(chan struct{})
 		dials.Go(func() {
 			defer close(finished)
-			if sockets[index], errs[index] = d.tcp.DialContext(ctx, "tcp", net.JoinHostPort(candidate.Unmap().String(), port)); errs[index] == nil {
+			if sockets[index], errs[index] = d.tcp.DialContext(ctx, "tcp", candidate); errs[index] == nil {
 				cancel()
 			}
 		})

@@ -25,31 +25,29 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Ballot is the part of a member's Raft state that outlasts a cluster.
-type Ballot struct {
+// AcceptorState is the part of a member's Raft state that outlasts a cluster.
+type AcceptorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last record in its log that was not known to be committed; empty if there was none.
 	PendingEnvelope []byte `protobuf:"bytes,3,opt,name=pending_envelope,json=pendingEnvelope,proto3" json:"pending_envelope,omitempty"`
-	// The member has caught up since its disk was created or restored.
-	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Ballot) Reset() {
-	*x = Ballot{}
+func (x *AcceptorState) Reset() {
+	*x = AcceptorState{}
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Ballot) String() string {
+func (x *AcceptorState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Ballot) ProtoMessage() {}
+func (*AcceptorState) ProtoMessage() {}
 
-func (x *Ballot) ProtoReflect() protoreflect.Message {
+func (x *AcceptorState) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -61,50 +59,41 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
-func (*Ballot) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcceptorState.ProtoReflect.Descriptor instead.
+func (*AcceptorState) Descriptor() ([]byte, []int) {
 	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Ballot) GetPendingEnvelope() []byte {
+func (x *AcceptorState) GetPendingEnvelope() []byte {
 	if x != nil {
 		return x.PendingEnvelope
 	}
 	return nil
 }
 
-func (x *Ballot) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
-}
-
-// BallotFile is the content of a tracker's ballot.pb.
-type BallotFile struct {
+// AcceptorStateFile is the content of a tracker's ballot.pb.
+type AcceptorStateFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	// Identifies the data directory; a copy of it has another value.
-	DirectoryId   string `protobuf:"bytes,3,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	AcceptorState *AcceptorState         `protobuf:"bytes,2,opt,name=acceptor_state,json=acceptorState,proto3" json:"acceptor_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BallotFile) Reset() {
-	*x = BallotFile{}
+func (x *AcceptorStateFile) Reset() {
+	*x = AcceptorStateFile{}
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BallotFile) String() string {
+func (x *AcceptorStateFile) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BallotFile) ProtoMessage() {}
+func (*AcceptorStateFile) ProtoMessage() {}
 
-func (x *BallotFile) ProtoReflect() protoreflect.Message {
+func (x *AcceptorStateFile) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_consensus_consensuspb_consensus_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -116,39 +105,34 @@ func (x *BallotFile) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BallotFile.ProtoReflect.Descriptor instead.
-func (*BallotFile) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcceptorStateFile.ProtoReflect.Descriptor instead.
+func (*AcceptorStateFile) Descriptor() ([]byte, []int) {
 	return file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *BallotFile) GetFormatVersion() uint32 {
+func (x *AcceptorStateFile) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
 	}
 	return 0
 }
 
-func (x *BallotFile) GetBallot() *Ballot {
+func (x *AcceptorStateFile) GetAcceptorState() *AcceptorState {
 	if x != nil {
-		return x.Ballot
+		return x.AcceptorState
 	}
 	return nil
-}
-
-func (x *BallotFile) GetDirectoryId() string {
-	if x != nil {
-		return x.DirectoryId
-	}
-	return ""
 }
 
 // PollRequest asks the tracker at a member's address for its Status.
 type PollRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the caller's newest record.
+	// Of the last record that the caller has received in a Status from this address.
 	Position *recordpb.Position `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// That record, if the last Status had a lower position.
-	Envelope      []byte `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	// The caller's newest record, unless that last record includes it.
+	Envelope []byte `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	// As in Message.
+	Token         []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +181,13 @@ func (x *PollRequest) GetEnvelope() []byte {
 	return nil
 }
 
+func (x *PollRequest) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 // Status describes one tracker process.
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +201,7 @@ type Status struct {
 	IsLeader  bool   `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// It has a leader, has caught up with it, and needs no replaced voter for a majority.
 	IsVoting bool `protobuf:"varint,13,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	// It is in no cluster, and may join one.
+	// It is in no cluster, and may join one. Set only for a caller with the token of a member.
 	IsAvailable bool `protobuf:"varint,6,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
 	// It has caught up with a leader since the process started.
 	IsCurrent bool `protobuf:"varint,7,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
@@ -218,10 +209,10 @@ type Status struct {
 	Addresses  []string `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	IsRecovery bool     `protobuf:"varint,9,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	// Set while it is available.
-	Ballot *Ballot `protobuf:"bytes,10,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	AcceptorState *AcceptorState `protobuf:"bytes,10,opt,name=acceptor_state,json=acceptorState,proto3" json:"acceptor_state,omitempty"`
 	// Of its newest record.
 	Position *recordpb.Position `protobuf:"bytes,11,opt,name=position,proto3" json:"position,omitempty"`
-	// That record, if the request had a lower position.
+	// That record, if the request had another position.
 	Envelope      []byte `protobuf:"bytes,12,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -327,9 +318,9 @@ func (x *Status) GetIsRecovery() bool {
 	return false
 }
 
-func (x *Status) GetBallot() *Ballot {
+func (x *Status) GetAcceptorState() *AcceptorState {
 	if x != nil {
-		return x.Ballot
+		return x.AcceptorState
 	}
 	return nil
 }
@@ -515,19 +506,16 @@ var File_internal_core_consensus_consensuspb_consensus_proto protoreflect.FileDe
 
 const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a.internal/format/record/recordpb/position.proto\"T\n" +
-	"\x06Ballot\x12)\n" +
-	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelope\x12\x1f\n" +
-	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\x8e\x01\n" +
-	"\n" +
-	"BallotFile\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
-	"\x06ballot\x18\x02 \x01(\v2\x1e.rackswarm.consensus.v1.BallotR\x06ballot\x12!\n" +
-	"\fdirectory_id\x18\x03 \x01(\tR\vdirectoryId\"d\n" +
+	"3internal/core/consensus/consensuspb/consensus.proto\x12\x16rackswarm.consensus.v1\x1a.internal/format/record/recordpb/position.proto\"@\n" +
+	"\rAcceptorState\x12)\n" +
+	"\x10pending_envelope\x18\x03 \x01(\fR\x0fpendingEnvelopeJ\x04\b\x04\x10\x05\"\x8e\x01\n" +
+	"\x11AcceptorStateFile\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12L\n" +
+	"\x0eacceptor_state\x18\x02 \x01(\v2%.rackswarm.consensus.v1.AcceptorStateR\racceptorStateJ\x04\b\x03\x10\x04\"z\n" +
 	"\vPollRequest\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
-	"\benvelope\x18\x02 \x01(\fR\benvelope\"\xce\x03\n" +
+	"\benvelope\x18\x02 \x01(\fR\benvelope\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\fR\x05token\"\xe4\x03\n" +
 	"\x06Status\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x19\n" +
 	"\bvoter_id\x18\x02 \x01(\x06R\avoterId\x12\x1d\n" +
@@ -542,9 +530,9 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"is_current\x18\a \x01(\bR\tisCurrent\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\tR\taddresses\x12\x1f\n" +
 	"\vis_recovery\x18\t \x01(\bR\n" +
-	"isRecovery\x126\n" +
-	"\x06ballot\x18\n" +
-	" \x01(\v2\x1e.rackswarm.consensus.v1.BallotR\x06ballot\x129\n" +
+	"isRecovery\x12L\n" +
+	"\x0eacceptor_state\x18\n" +
+	" \x01(\v2%.rackswarm.consensus.v1.AcceptorStateR\racceptorState\x129\n" +
 	"\bposition\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
 	"\benvelope\x18\f \x01(\fR\benvelope\"a\n" +
 	"\aMessage\x12\x14\n" +
@@ -575,8 +563,8 @@ func file_internal_core_consensus_consensuspb_consensus_proto_rawDescGZIP() []by
 
 var file_internal_core_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_core_consensus_consensuspb_consensus_proto_goTypes = []any{
-	(*Ballot)(nil),            // 0: rackswarm.consensus.v1.Ballot
-	(*BallotFile)(nil),        // 1: rackswarm.consensus.v1.BallotFile
+	(*AcceptorState)(nil),     // 0: rackswarm.consensus.v1.AcceptorState
+	(*AcceptorStateFile)(nil), // 1: rackswarm.consensus.v1.AcceptorStateFile
 	(*PollRequest)(nil),       // 2: rackswarm.consensus.v1.PollRequest
 	(*Status)(nil),            // 3: rackswarm.consensus.v1.Status
 	(*Message)(nil),           // 4: rackswarm.consensus.v1.Message
@@ -586,9 +574,9 @@ var file_internal_core_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*recordpb.Position)(nil), // 8: rackswarm.record.v1.Position
 }
 var file_internal_core_consensus_consensuspb_consensus_proto_depIdxs = []int32{
-	0, // 0: rackswarm.consensus.v1.BallotFile.ballot:type_name -> rackswarm.consensus.v1.Ballot
+	0, // 0: rackswarm.consensus.v1.AcceptorStateFile.acceptor_state:type_name -> rackswarm.consensus.v1.AcceptorState
 	8, // 1: rackswarm.consensus.v1.PollRequest.position:type_name -> rackswarm.record.v1.Position
-	0, // 2: rackswarm.consensus.v1.Status.ballot:type_name -> rackswarm.consensus.v1.Ballot
+	0, // 2: rackswarm.consensus.v1.Status.acceptor_state:type_name -> rackswarm.consensus.v1.AcceptorState
 	8, // 3: rackswarm.consensus.v1.Status.position:type_name -> rackswarm.record.v1.Position
 	7, // 4: rackswarm.consensus.v1.Snapshot.voter_ids:type_name -> rackswarm.consensus.v1.Snapshot.VoterIdsEntry
 	5, // [5:5] is the sub-list for method output_type

@@ -145,6 +145,68 @@ func (x *TrackerGroup) GetAddresses() []string {
 	return nil
 }
 
+// Segment is a chain of records with one tracker group, key generation and epoch.
+type Segment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Last    *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The first 4 bytes, big-endian, of the SHA-256 of the payloads of its last records, in ascending order.
+	DigestPrefixes []uint32 `protobuf:"fixed32,3,rep,packed,name=digest_prefixes,json=digestPrefixes,proto3" json:"digest_prefixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Segment) Reset() {
+	*x = Segment{}
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Segment) ProtoMessage() {}
+
+func (x *Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Segment.ProtoReflect.Descriptor instead.
+func (*Segment) Descriptor() ([]byte, []int) {
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Segment) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Segment) GetLast() *Position {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Segment) GetDigestPrefixes() []uint32 {
+	if x != nil {
+		return x.DigestPrefixes
+	}
+	return nil
+}
+
 // State is the whole desired state of a fleet.
 type State struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -155,7 +217,7 @@ type State struct {
 	// Informational: no decision depends on a clock.
 	CreatedAtUnixMilliseconds int64   `protobuf:"varint,5,opt,name=created_at_unix_milliseconds,json=createdAtUnixMilliseconds,proto3" json:"created_at_unix_milliseconds,omitempty"`
 	Limits                    *Limits `protobuf:"bytes,11,opt,name=limits,proto3" json:"limits,omitempty"`
-	// DER X.509 revocation list, signed by the fleet authority.
+	// DER X.509 revocation list, signed by the fleet authority. Since version 3, a concatenation of such lists.
 	RevocationList []byte `protobuf:"bytes,12,opt,name=revocation_list,json=revocationList,proto3" json:"revocation_list,omitempty"`
 	// DER X.509 certificate of the key that signs the envelope.
 	SignerCertificate []byte `protobuf:"bytes,13,opt,name=signer_certificate,json=signerCertificate,proto3" json:"signer_certificate,omitempty"`
@@ -177,13 +239,15 @@ type State struct {
 	// Since version 3.
 	// In ascending order.
 	CordonedNames []string `protobuf:"bytes,19,rep,name=cordoned_names,json=cordonedNames,proto3" json:"cordoned_names,omitempty"`
+	// The record's ancestors, in ascending order.
+	Lineage       []*Segment `protobuf:"bytes,20,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +259,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[2]
+	mi := &file_internal_format_record_recordpb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +272,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_format_record_recordpb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *State) GetFleetId() string {
@@ -344,6 +408,13 @@ func (x *State) GetCordonedNames() []string {
 	return nil
 }
 
+func (x *State) GetLineage() []*Segment {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_record_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
@@ -356,7 +427,11 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x19site_link_bits_per_second\x18\x04 \x01(\x03R\x15siteLinkBitsPerSecond\"<\n" +
 	"\fTrackerGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xfa\x06\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x80\x01\n" +
+	"\aSegment\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x121\n" +
+	"\x04last\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x04last\x12'\n" +
+	"\x0fdigest_prefixes\x18\x03 \x03(\aR\x0edigestPrefixes\"\xb2\a\n" +
 	"\x05State\x12\x19\n" +
 	"\bfleet_id\x18\x01 \x01(\tR\afleetId\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
@@ -377,7 +452,8 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\bchannels\x18\x10 \x03(\v2\x1c.rackswarm.record.v1.ChannelR\bchannels\x12=\n" +
 	"\btrackers\x18\x11 \x01(\v2!.rackswarm.record.v1.TrackerGroupR\btrackers\x12\x14\n" +
 	"\x05names\x18\x12 \x01(\fR\x05names\x12%\n" +
-	"\x0ecordoned_names\x18\x13 \x03(\tR\rcordonedNamesB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\x0ecordoned_names\x18\x13 \x03(\tR\rcordonedNames\x126\n" +
+	"\alineage\x18\x14 \x03(\v2\x1c.rackswarm.record.v1.SegmentR\alineageB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_record_proto_rawDescOnce sync.Once
@@ -391,31 +467,34 @@ func file_internal_format_record_recordpb_record_proto_rawDescGZIP() []byte {
 	return file_internal_format_record_recordpb_record_proto_rawDescData
 }
 
-var file_internal_format_record_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_format_record_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_format_record_recordpb_record_proto_goTypes = []any{
 	(*Limits)(nil),       // 0: rackswarm.record.v1.Limits
 	(*TrackerGroup)(nil), // 1: rackswarm.record.v1.TrackerGroup
-	(*State)(nil),        // 2: rackswarm.record.v1.State
-	(*Position)(nil),     // 3: rackswarm.record.v1.Position
-	(*Release)(nil),      // 4: rackswarm.record.v1.Release
-	(*Selector)(nil),     // 5: rackswarm.record.v1.Selector
-	(*Channel)(nil),      // 6: rackswarm.record.v1.Channel
+	(*Segment)(nil),      // 2: rackswarm.record.v1.Segment
+	(*State)(nil),        // 3: rackswarm.record.v1.State
+	(*Position)(nil),     // 4: rackswarm.record.v1.Position
+	(*Release)(nil),      // 5: rackswarm.record.v1.Release
+	(*Selector)(nil),     // 6: rackswarm.record.v1.Selector
+	(*Channel)(nil),      // 7: rackswarm.record.v1.Channel
 }
 var file_internal_format_record_recordpb_record_proto_depIdxs = []int32{
-	3, // 0: rackswarm.record.v1.State.position:type_name -> rackswarm.record.v1.Position
-	0, // 1: rackswarm.record.v1.State.limits:type_name -> rackswarm.record.v1.Limits
-	4, // 2: rackswarm.record.v1.State.active:type_name -> rackswarm.record.v1.Release
-	4, // 3: rackswarm.record.v1.State.staged:type_name -> rackswarm.record.v1.Release
-	5, // 4: rackswarm.record.v1.State.canaries:type_name -> rackswarm.record.v1.Selector
-	4, // 5: rackswarm.record.v1.State.uploading:type_name -> rackswarm.record.v1.Release
-	4, // 6: rackswarm.record.v1.State.recent:type_name -> rackswarm.record.v1.Release
-	6, // 7: rackswarm.record.v1.State.channels:type_name -> rackswarm.record.v1.Channel
-	1, // 8: rackswarm.record.v1.State.trackers:type_name -> rackswarm.record.v1.TrackerGroup
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: rackswarm.record.v1.Segment.last:type_name -> rackswarm.record.v1.Position
+	4,  // 1: rackswarm.record.v1.State.position:type_name -> rackswarm.record.v1.Position
+	0,  // 2: rackswarm.record.v1.State.limits:type_name -> rackswarm.record.v1.Limits
+	5,  // 3: rackswarm.record.v1.State.active:type_name -> rackswarm.record.v1.Release
+	5,  // 4: rackswarm.record.v1.State.staged:type_name -> rackswarm.record.v1.Release
+	6,  // 5: rackswarm.record.v1.State.canaries:type_name -> rackswarm.record.v1.Selector
+	5,  // 6: rackswarm.record.v1.State.uploading:type_name -> rackswarm.record.v1.Release
+	5,  // 7: rackswarm.record.v1.State.recent:type_name -> rackswarm.record.v1.Release
+	7,  // 8: rackswarm.record.v1.State.channels:type_name -> rackswarm.record.v1.Channel
+	1,  // 9: rackswarm.record.v1.State.trackers:type_name -> rackswarm.record.v1.TrackerGroup
+	2,  // 10: rackswarm.record.v1.State.lineage:type_name -> rackswarm.record.v1.Segment
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_record_proto_init() }
@@ -431,7 +510,7 @@ func file_internal_format_record_recordpb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_record_recordpb_record_proto_rawDesc), len(file_internal_format_record_recordpb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

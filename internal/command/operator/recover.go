@@ -1,0 +1,141 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
+)
+
+// resumptionTimeout is how long RecoverGroup lets the group resume by itself.
+const resumptionTimeout = 5 * time.Second
+
+// errNoRecord refuses a command that may only continue a history.
+var errNoRecord = fmt.Errorf("%w: the trackers have no record to continue from; first start the fleet's servers and origins "+
+	"with these trackers in their --tracker flags, or, in a new fleet, run any other command that changes it", ErrUnchanged)
+
+// RecoveryOptions are the operator's decisions in a recovery.
+type RecoveryOptions struct {
+	// Releases are of the form [CHANNEL=]NAME. Each selects the active release of a channel on which histories disagree.
+	Releases []string
+	// MergesStrays also merges the histories of connected nodes that seem to belong to another fleet.
+	MergesStrays bool
+}
+
+// Recovery is the result of RecoverGroup.
+type Recovery struct {
+	// Committed has the action record.ActionRecoverGroup, unless the group needed no recovery.
+	Committed *record.Record
+	// Parents are the heads of the histories that it continues, in descending order.
+	Parents []*record.Record
+	// AbsentServerCount servers were unreachable, and may hold another.
+	AbsentServerCount int
+}
+
+// RecoverGroup makes the listed trackers that answer the group of a new epoch, which merges
+// every history of the fleet that they and their nodes hold. It leaves a working group as it is.
+func (o *Operator) RecoverGroup(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
+	for {
+		if recovery, err := o.tryRecovery(ctx, options); !errors.Is(err, errConflict) {
+			return recovery, err
+		}
+	}
+}
+
+func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*Recovery, error) {
+	_, headError := o.readHead(ctx, time.Now().Add(resumptionTimeout), trackerclient.HeadOptions{IsConfirmed: true, NeedsGroup: true})
+	found, err := discoverTrackers(ctx, o.trackers)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+	}
+	if found.newest == nil {
+		return nil, errNoRecord
+	}
+	heads, err := found.listHeads(options.MergesStrays)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+	}
+	recovery := &Recovery{Parents: heads}
+	if headError == nil && len(heads) == 1 && !found.hasBetterAddress() {
+		recovery.Committed, err = o.issueRecord(ctx, func(next *record.State) error {
+			return errors.Join(keepState(next), checkReleasesActive(*next, options.Releases))
+		})
+		return recovery, err
+	}
+	recovery.Parents, recovery.AbsentServerCount = found.addPending(heads), math.MaxInt
+	for _, tracker := range found.answered {
+		recovery.AbsentServerCount = min(recovery.AbsentServerCount, tracker.Head.ServerCount-tracker.Head.ReachableServerCount)
+	}
+	prepared, err := o.prepareRecovery(ctx, found, recovery.Parents, options.Releases)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+	}
+	recovery.Committed, err = o.commitRecord(ctx, prepared, time.Now().Add(commandTimeout))
+	return recovery, err
+}
+
+func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery, heads []*record.Record, releases []string) (*submission, error) {
+	if unlisted := found.listUnlistedMembers(); len(unlisted) > 0 {
+		return nil, fmt.Errorf("the group's member %s is running; list it in --tracker too, or stop it", strings.Join(unlisted, ", "))
+	}
+	addresses := found.selectAddresses(found.answered...)
+	if err := found.checkConnections(ctx, addresses, addresses); err != nil {
+		return nil, fmt.Errorf("%w; list only trackers that reach each other", err)
+	}
+	// Two histories may each have rotated to the highest generation.
+	parent := heads[max(0, slices.IndexFunc(heads, func(head *record.Record) bool {
+		return head.Signer.Generation == heads[0].Signer.Generation && head.CheckChildSigner(o.credentials.GetIdentity()) == nil
+	}))]
+	if err := parent.CheckChildSigner(o.credentials.GetIdentity()); err != nil {
+		return nil, fmt.Errorf("%w; use the key of %s, or run `rackswarm rotate-key` first", err, parent.Describe())
+	}
+	child, err := o.signChange(ctx, parent, func(next *record.State) error {
+		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
+		next.Action, next.Trackers = record.ActionRecoverGroup, newTrackerGroup(addresses)
+		if len(heads) == 1 {
+			return checkReleasesActive(*next, releases)
+		}
+		return mergeHistories(next, heads, releases)
+	})
+	return &submission{parent: parent, child: child, submit: o.trackers.SubmitRecord}, err
+}
+
+// listHeads returns the last committed record of each history of the fleet, in descending order.
+func (d *trackerDiscovery) listHeads(includesStrays bool) ([]*record.Record, error) {
+	var records []*record.Record
+	for _, tracker := range d.answered {
+		newest := tracker.Head.Newest
+		if records = append(append(records, newest), tracker.Head.Forks...); includesStrays {
+			records = append(records, tracker.Head.Strays...)
+		} else if errors.Is(record.CheckConflict(newest, d.newest), record.ErrOtherFleet) {
+			return nil, fmt.Errorf("the trackers belong to two fleets, whose groups are %q and %q; list only those of one, or use --merge-strays",
+				newest.State.Trackers.Addresses, d.newest.State.Trackers.Addresses)
+		}
+	}
+	return record.ListHeads(records...), nil
+}
+
+// addPending replaces each of heads with its pending children, which an absent member may have committed.
+func (d *trackerDiscovery) addPending(heads []*record.Record) []*record.Record {
+	records := slices.Clone(heads)
+	for _, tracker := range d.answered {
+		if slices.ContainsFunc(heads, func(head *record.Record) bool { return head.Digest == tracker.Pending.GetState().ParentDigest }) {
+			records = append(records, tracker.Pending)
+		}
+	}
+	return record.ListHeads(records...)
+}
+
+// hasBetterAddress reports whether a member that is known by a loopback address has another.
+func (d *trackerDiscovery) hasBetterAddress() bool {
+	members := d.newest.State.Trackers.Addresses
+	return slices.ContainsFunc(d.answered, func(tracker *trackerclient.DiscoveredTracker) bool {
+		return slices.ContainsFunc(members, tracker.HasAddress) && !slices.Contains(members, d.selectAddresses(tracker)[0])
+	})
+}

@@ -1,0 +1,226 @@
+package operator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"rackswarm/internal/format/record"
+)
+
+// digestSuffixLength is the number of hexadecimal digits that tell two releases with one name apart.
+const digestSuffixLength = 8
+
+// mergeHistories makes next the union of the states of heads, which are in descending order.
+// releases are as in RecoveryOptions. The functions of this file perform no I/O.
+func mergeHistories(next *record.State, heads []*record.Record, releases []string) error {
+	versions := map[string][]record.Channel{} // by name
+	var names record.NameTable
+	var revokedSerials []string
+	next.Lineage, next.Names, next.RevocationList = record.NewLineage(heads...), nil, nil
+	for _, head := range heads {
+		state := head.State.Clone()
+		for name, channel := range state.Channels {
+			versions[name], next.Channels[name] = append(versions[name], channel), channel
+		}
+		names, next.Limits = names.Merge(state.Names), selectStricterLimits(next.Limits, state.Limits)
+		next.CordonedNames = record.MergeNames(next.CordonedNames, state.CordonedNames)
+		if union := record.MergeNames(revokedSerials, head.RevokedSerials); len(union) > len(revokedSerials) {
+			revokedSerials, next.RevocationList = union, append(next.RevocationList, state.RevocationList...)
+		}
+	}
+	selectedNames, err := parseReleaseChoices(*next, releases)
+	problems := []error{err}
+	for _, name := range next.ListChannelNames() {
+		problems = append(problems, editChannel(name, func(channel *channelEdit) error {
+			return channel.mergeVersions(versions[name], selectedNames[name])
+		})(next))
+	}
+	// The names that mergeVersions has bound take precedence.
+	next.Names, next.Action, next.ActionChannel = next.Names.Merge(names), record.ActionRecoverGroup, ""
+	return errors.Join(problems...)
+}
+
+func selectStricterLimits(a, b record.Limits) record.Limits {
+	selectRate := func(a, b int64) int64 { return cmp.Or(min(a, b), max(a, b)) } // 0 is unlimited
+	return record.Limits{
+		IsPaused:                 a.IsPaused || b.IsPaused,
+		RackIngressBitsPerSecond: selectRate(a.RackIngressBitsPerSecond, b.RackIngressBitsPerSecond),
+		RackEgressBitsPerSecond:  selectRate(a.RackEgressBitsPerSecond, b.RackEgressBitsPerSecond),
+		SiteLinkBitsPerSecond:    selectRate(a.SiteLinkBitsPerSecond, b.SiteLinkBitsPerSecond),
+	}
+}
+
+// parseReleaseChoices returns the release name for each channel. A release name may
+// contain "=", so the text before it is a channel only if state has that channel.
+func parseReleaseChoices(state record.State, choices []string) (map[string]string, error) {
+	names := map[string]string{}
+	for _, choice := range choices {
+		channel, name, hasChannel := strings.Cut(choice, "=")
+		if _, isKnown := state.Channels[channel]; !hasChannel || !isKnown {
+			channel, name = record.DefaultChannel, choice
+		}
+		if _, isKnown := state.Channels[channel]; !isKnown || name == "" {
+			return nil, fmt.Errorf("--release %q: expected [CHANNEL=]NAME with one of the channels %q", choice, state.ListChannelNames())
+		}
+		if other, isRepeated := names[channel]; isRepeated && other != name {
+			return nil, fmt.Errorf("--release selects both %q and %q for channel %q", other, name, channel)
+		}
+		names[channel] = name
+	}
+	return names, nil
+}
+
+// checkReleasesActive accepts the --release flags of a repeated recovery, which has no histories left to merge.
+func checkReleasesActive(state record.State, choices []string) error {
+	names, err := parseReleaseChoices(state, choices)
+	for channel, name := range names {
+		if active := state.GetChannel(channel).Active; active == nil || name != active.Name && name != qualifyName(active) {
+			return fmt.Errorf("--release %q: the fleet has one history, in which that is not the active release of channel %q; "+
+				"omit the flag, and then use rollback or activate", name, channel)
+		}
+	}
+	return err
+}
+
+// mergeVersions makes c the union of versions, with the release called selectedName active.
+// selectedName may be empty if the versions agree. Running publications end.
+func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName string) error {
+	c.Channel = versions[0]
+	c.removePublications(func(record.Publication) bool { return true })
+	releases := listMergedReleases(versions)
+	if selectedName == "" {
+		if err := c.checkAgreement(versions); err != nil {
+			return err
+		}
+	}
+	for _, version := range versions[1:] {
+		c.addVersion(version)
+	}
+	if selectedName != "" {
+		if err := c.selectRelease(releases, selectedName); err != nil {
+			return err
+		}
+	}
+	// A server switches only to a release above its last activation.
+	if c.Staged != nil && c.Active != nil && c.Staged.Position.Compare(c.Active.Position) <= 0 {
+		c.Staged.Position = c.next.Position
+	}
+	if c.Staged != nil && c.Active != nil && (c.Staged.Name == c.Active.Name || c.Staged.Position == c.Active.Position) {
+		c.Staged, c.Canaries = nil, nil // it stays among the recent releases
+	}
+	c.rebuildRecent(releases)
+	return nil
+}
+
+// listMergedReleases returns the releases of versions: the active and staged ones first, and otherwise the highest position first.
+func listMergedReleases(versions []record.Channel) []record.Release {
+	var selected, recent []record.Release
+	for _, version := range versions {
+		recent = append(recent, version.Recent...)
+		for _, release := range []*record.Release{version.Active, version.Staged} {
+			if release != nil {
+				selected = append(selected, *release)
+			}
+		}
+	}
+	compareDescending := func(a, b record.Release) int { return b.Position.Compare(a.Position) }
+	slices.SortStableFunc(selected, compareDescending)
+	slices.SortStableFunc(recent, compareDescending)
+	return append(selected, recent...)
+}
+
+// getCanaryRelease returns the staged release if any server is to activate it, or nil.
+func getCanaryRelease(channel record.Channel) *record.Release {
+	if len(channel.Canaries) == 0 {
+		return nil
+	}
+	return channel.Staged
+}
+
+// checkAgreement returns an error if two of versions tell a server to run different releases.
+func (c *channelEdit) checkAgreement(versions []record.Channel) error {
+	var selections []string
+	for _, version := range versions {
+		var parts []string
+		if version.Active != nil {
+			parts = append(parts, fmt.Sprintf("%q", qualifyName(version.Active)))
+		}
+		if canary := getCanaryRelease(version); canary != nil {
+			parts = append(parts, fmt.Sprintf("canaries of %q", qualifyName(canary)))
+		}
+		if len(parts) > 0 {
+			selections = record.MergeNames(selections, []string{strings.Join(parts, " with ")})
+		}
+	}
+	if len(selections) <= 1 {
+		return nil
+	}
+	return fmt.Errorf("the histories select different releases in channel %q: %s; choose one with --release %s=NAME, "+
+		"where the digest after \"~\" is needed only if two have one name", c.next.ActionChannel, strings.Join(selections, ", or "), c.next.ActionChannel)
+}
+
+// addVersion keeps the higher of two releases, except that a staged one with canaries takes precedence.
+func (c *channelEdit) addVersion(other record.Channel) {
+	selectHigher := func(a, b *record.Release) *record.Release {
+		if a == nil || b != nil && b.Position.Compare(a.Position) > 0 {
+			return b
+		}
+		return a
+	}
+	c.Active = selectHigher(c.Active, other.Active)
+	c.Staged = cmp.Or(selectHigher(getCanaryRelease(c.Channel), getCanaryRelease(other)), selectHigher(c.Staged, other.Staged))
+	for _, canary := range other.Canaries {
+		if !slices.Contains(c.Canaries, canary) {
+			c.Canaries = append(c.Canaries, canary)
+		}
+	}
+}
+
+// selectRelease makes the one of releases called name active on every server.
+func (c *channelEdit) selectRelease(releases []record.Release, name string) error {
+	var selected *record.Release
+	var knownNames []string
+	for _, release := range releases {
+		switch knownNames = append(knownNames, release.Name); {
+		case name != release.Name && name != qualifyName(&release):
+		case selected == nil:
+			selected = &release
+		case !isSameRelease(selected, &release):
+			return fmt.Errorf("--release %q is ambiguous in channel %q; choose %q or %q", name, c.next.ActionChannel, qualifyName(selected), qualifyName(&release))
+		}
+	}
+	if selected == nil {
+		return fmt.Errorf("--release %q: the recent releases of channel %q are %q", name, c.next.ActionChannel, record.MergeNames(knownNames))
+	}
+	// Its own position spares the servers that run it another activation, but reaches none that has activated a higher one.
+	if slices.ContainsFunc(releases, func(other record.Release) bool { return other.Position.Compare(selected.Position) > 0 }) {
+		selected.Position = c.next.Position
+	}
+	selected.SelectedPosition, selected.SkipsRehash = c.next.Position, false
+	c.Active, c.Canaries = selected, nil
+	return nil
+}
+
+// rebuildRecent lists releases after the active and the staged one, and binds
+// their names. A release whose name another has taken gets its qualified name.
+func (c *channelEdit) rebuildRecent(releases []record.Release) {
+	c.Recent = nil
+	for _, release := range append(listMergedReleases([]record.Channel{c.Channel}), releases...) {
+		if other := findRecent(c.Channel, release.Name); other != nil && !isSameRelease(other, &release) {
+			release.Name = qualifyName(&release)
+		}
+		if findRecent(c.Channel, release.Name) == nil {
+			c.Recent, c.next.Names = append(c.Recent, release), c.next.Names.Bind(c.next.ActionChannel, release)
+		}
+	}
+	c.Recent = c.Recent[:min(len(c.Recent), record.MaxRecentCount)] // the trackers' history has the others
+}
+
+// qualifyName returns NAME~DIGEST, with as much of the name as record.MaxNameLength allows.
+func qualifyName(release *record.Release) string {
+	name := release.Name[:min(len(release.Name), record.MaxNameLength-1-digestSuffixLength)]
+	return strings.ToValidUTF8(name, "") + "~" + release.ManifestDigest.String()[:digestSuffixLength]
+}

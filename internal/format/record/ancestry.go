@@ -1,0 +1,112 @@
+package record
+
+import "slices"
+
+// HasGroup reports whether r, which may be nil, names a tracker group.
+func (r *Record) HasGroup() bool { return r != nil && r.State.Trackers.ID != 0 }
+
+// Includes reports whether r is other or descends from it. Every record includes nil.
+//
+// The lineage of r decides, unless other is too old for it: then r must belong to the
+// same history as other, and have all of its release names and revocations.
+// Version 1 records name no parent, so their positions alone order them.
+func (r *Record) Includes(other *Record) bool {
+	switch {
+	case other == nil || r.GetDigest() == other.Digest:
+		return true
+	case ComparePositions(r, other) <= 0:
+		return false
+	case r.State.ParentDigest == other.Digest:
+		return true
+	case !r.HasGroup():
+		return !other.HasGroup()
+	case !other.HasGroup():
+		return r.sharesReleaseWith(other) || r.retainsStateOf(other)
+	}
+	ancestors, sought, isTooOld := r.getAncestors(), newSegment(other), false
+	for _, segment := range ancestors {
+		index, isSpanned, isNamed := segment.findLast(sought)
+		if isNamed {
+			return true
+		}
+		isTooOld = isTooOld || isSpanned && index < 0
+	}
+	return (isTooOld || r.continuesEpochOf(other)) && r.retainsStateOf(other)
+}
+
+// continuesEpochOf reports whether other is a version 2 record of the history of r,
+// from before a recovery or a key rotation that precedes the lineage of r.
+func (r *Record) continuesEpochOf(other *Record) bool {
+	first := r.State.Position
+	if ancestors := r.getAncestors(); len(ancestors) > 0 {
+		first = ancestors[0].Last
+	}
+	position := other.State.Position
+	return len(other.State.Lineage) == 0 && position.Compare(first) < 0 && !position.hasEpochOf(first) && r.SharesAncestryWith(other)
+}
+
+// retainsStateOf reports whether r has the names and revocations of other, and no active release that precedes one of other.
+func (r *Record) retainsStateOf(other *Record) bool {
+	for name, previous := range other.State.Channels {
+		current, isKnown := r.State.Channels[name]
+		if !isKnown {
+			continue // removed
+		}
+		if previous.Active != nil && current.Active != nil && current.Active.Position.Compare(previous.Active.Position) < 0 {
+			return false
+		}
+		for _, release := range previous.Recent {
+			if binding, isBound := r.State.Names.FindBinding(name, release.Name); !isBound || !binding.Matches(release) {
+				return false
+			}
+		}
+	}
+	return !slices.ContainsFunc(other.RevokedSerials, func(serial string) bool { return !slices.Contains(r.RevokedSerials, serial) })
+}
+
+// ConflictsWith reports whether neither of r and other includes the other.
+func (r *Record) ConflictsWith(other *Record) bool { return !r.Includes(other) && !other.Includes(r) }
+
+// SharesAncestryWith reports whether r and other show a common ancestor.
+func (r *Record) SharesAncestryWith(other *Record) bool {
+	groupIDs := other.listGroupIDs()
+	return slices.ContainsFunc(r.listGroupIDs(), func(id uint64) bool { return id != 0 && slices.Contains(groupIDs, id) }) || r.sharesReleaseWith(other)
+}
+
+func (r *Record) listGroupIDs() []uint64 {
+	ids := []uint64{r.State.Trackers.ID}
+	for _, segment := range r.State.Lineage {
+		ids = append(ids, segment.GroupID)
+	}
+	return ids
+}
+
+// sharesReleaseWith reports whether one record has committed a recent release of both r and other.
+func (r *Record) sharesReleaseWith(other *Record) bool {
+	for name, channel := range r.State.Channels {
+		for _, release := range other.State.GetChannel(name).Recent {
+			if slices.ContainsFunc(channel.Recent, func(own Release) bool { return own.Position == release.Position }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// HasFleetOf reports whether r and other are records of one fleet, and not of two that share
+// credentials. A history that began anew on emptied trackers shares only their addresses.
+func (r *Record) HasFleetOf(other *Record) bool {
+	isShared := func(address string) bool { return slices.Contains(other.State.Trackers.Addresses, address) }
+	return r.SharesAncestryWith(other) || slices.ContainsFunc(r.State.Trackers.Addresses, isShared)
+}
+
+// ListHeads returns the distinct records that no other of records includes, in descending order. It omits nil.
+func ListHeads(records ...*Record) []*Record {
+	var heads []*Record
+	for _, candidate := range slices.Backward(slices.SortedFunc(slices.Values(records), ComparePositions)) {
+		if candidate != nil && !slices.ContainsFunc(heads, func(head *Record) bool { return head.Includes(candidate) }) {
+			heads = append(heads, candidate)
+		}
+	}
+	return heads
+}

@@ -1,0 +1,38 @@
+package record
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"rackswarm/internal/format/credentials"
+)
+
+// keyIDSize is the length of the digest prefix in credentials.Identity.KeyID, in bytes.
+const keyIDSize = 16
+
+// DeriveChild returns a copy of the state of parent, which is nil in a new fleet, at the next position that operator can sign.
+func DeriveChild(operator *credentials.Credentials, parent *Record) (State, error) {
+	next := parent.GetState().Clone()
+	position, err := ComputeNextPosition(operator, next.Position)
+	next.Position, next.ParentDigest, next.Lineage, next.ActionChannel = position, parent.GetDigest(), NewLineage(parent), ""
+	return next, err
+}
+
+// GetNextKeyID returns the credentials.Identity.KeyID of a key that a child of r introduces.
+func (r *Record) GetNextKeyID() string { return hex.EncodeToString(r.Digest[:keyIDSize]) }
+
+// CheckChildSigner returns an error that wraps credentials.ErrRevoked unless signer may sign a child of r.
+// After a rotation a generation does not suffice, since another fleet or history may have issued it earlier.
+func (r *Record) CheckChildSigner(signer credentials.Identity) error {
+	switch {
+	case r == nil:
+		return nil
+	case signer.Generation < r.Signer.Generation:
+		return fmt.Errorf("%w: signing key generation %d was replaced by generation %d", credentials.ErrRevoked, signer.Generation, r.Signer.Generation)
+	case r.Signer.KeyID == "", signer.KeyID == r.Signer.KeyID && signer.Generation == r.Signer.Generation, signer.KeyID == r.GetNextKeyID():
+		return nil
+	default:
+		return fmt.Errorf("%w: the signing key of generation %d is not from this fleet's last key rotation, to generation %d",
+			credentials.ErrRevoked, signer.Generation, r.Signer.Generation)
+	}
+}

@@ -1,0 +1,110 @@
+package tracker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/record"
+)
+
+// A session is admitted once its node's record is known to share an ancestor with the
+// tracker's. Until then it has no name, neither sends nor receives the membership,
+// and counts in no quorum. So a node of another fleet has no effect on this one.
+
+// recordRelation relates the record on a node's disk to the tracker's newest.
+type recordRelation uint8
+
+const (
+	relationUnknown    recordRelation = iota // the node has yet to upload it
+	relationIncluded                         // it is the newest or an ancestor, or the node has none
+	relationDescendant                       // the tracker has yet to store it
+	relationForked                           // it conflicts, and has a common ancestor
+	relationUnrelated                        // it conflicts, and has none
+)
+
+func (r recordRelation) isConflict() bool { return r == relationForked || r == relationUnrelated }
+
+var errRedundantStream = errors.New("the node has a stream to this tracker at another address")
+
+// classifyRecord requires t.mutex.
+func (t *Tracker) classifyRecord(current *session) recordRelation {
+	switch held, newest := t.findRecord(current.storedPosition), t.ledger.GetNewest(); {
+	case held == nil && current.storedPosition != record.Position{}:
+		return relationUnknown
+	case newest.Includes(held):
+		return relationIncluded
+	case held.Includes(newest):
+		return relationDescendant
+	case held.SharesAncestryWith(newest):
+		return relationForked
+	default:
+		return relationUnrelated
+	}
+}
+
+// listSessions includes those that are not admitted. It requires t.mutex.
+func (t *Tracker) listSessions() []*session {
+	sessions := slices.Clone(t.unadmitted)
+	for _, known := range t.nodes {
+		sessions = append(sessions, known.sessions...)
+	}
+	return sessions
+}
+
+// checkRedundant keeps one stream of a process that knows this tracker by two
+// addresses, and prefers an address from its flags. It requires t.mutex.
+func (t *Tracker) checkRedundant(opened *session, now time.Time) error {
+	isConfigured := func(open *session) bool {
+		return slices.Contains(open.hello.GetConfiguredAddresses(), open.hello.GetTrackerAddress())
+	}
+	others := t.unadmitted
+	if known := t.nodes[opened.member.Name]; known != nil {
+		others = slices.Concat(others, known.sessions)
+	}
+	for _, other := range others {
+		if other.hello.GetInstanceId() == opened.hello.GetInstanceId() && other.hello.GetTrackerAddress() != opened.hello.GetTrackerAddress() &&
+			other.isLive(now) && (isConfigured(other) || !isConfigured(opened)) {
+			return errRedundantStream
+		}
+	}
+	return nil
+}
+
+// tryAdmission adds candidate to the sessions of its name if its record allows that. It requires t.mutex.
+func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bool, err error) {
+	relation, name := t.classifyRecord(candidate), candidate.member.Name
+	if relation == relationUnknown || relation == relationUnrelated || relation == relationDescendant && t.ledger.GetNewest() == nil {
+		return false, nil
+	}
+	if t.nodes[name] == nil && len(t.nodes) >= membership.MaxEntryCount {
+		return false, fmt.Errorf("node %q: the fleet has reached the limit of %d node names", name, membership.MaxEntryCount)
+	}
+	if err := t.getOrCreateNode(name).addSession(candidate, now); err != nil {
+		return false, err
+	}
+	candidate.node = t.nodes[name]
+	candidate.node.witness.isStalled = false
+	t.resolveDigest(candidate)
+	t.updateWitness(candidate)
+	t.reconcileNode(candidate.node, now)
+	return true, nil
+}
+
+// reconcileAdmissions requires t.mutex.
+func (t *Tracker) reconcileAdmissions(now time.Time) {
+	t.unadmitted = slices.DeleteFunc(t.unadmitted, func(candidate *session) bool {
+		isAdmitted, err := t.tryAdmission(candidate, now)
+		if err != nil || now.Sub(candidate.reportDeadline) > sessionTimeout {
+			candidate.close()
+		}
+		return isAdmitted
+	})
+	for _, open := range t.listSessions() {
+		if open.node != nil && t.classifyRecord(open) == relationUnrelated {
+			open.close() // its disk was empty, and has received another fleet's record
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package tracker
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
+)
+
+// signFirstRecord returns the first record of a fleet whose sole tracker has address.
+func (f *fixture) signFirstRecord(groupID uint64, address string) *record.Record {
+	signed, err := record.Sign(f.fleet.Operator, record.State{
+		Position: record.Position{Sequence: 1, Nonce: groupID}, Trackers: record.TrackerGroup{ID: groupID, Addresses: []string{address}},
+	})
+	require.NoError(f.t, err)
+	return signed
+}
+
+func TestEmptyTrackerDoesNotFollowTheStrayNodeThatConnectsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		nodes, expected := f.startFleet(2), f.signFirstRecord(1, "production:7070")
+		for _, peer := range nodes {
+			peer.records = []*record.Record{expected}
+		}
+		stray := newFakeNode("stray", "192.0.2.9:1")
+		stray.records = []*record.Record{f.signFirstRecord(2, "staging:7070")}
+		require.NoError(t, stray.table.Add(newFakeNode("its peer", "192.0.2.9:2").member))
+
+		f.restart(t.TempDir())
+		f.connect(stray)
+		f.advance(time.Second)
+		f.connect(nodes...)
+		f.advance(minCatchUpTime)
+		require.NoError(t, f.checkWitnessesSince(f.startedAt))
+		require.Equal(t, expected, f.ledger.GetNewest())
+		require.Len(t, f.listStates(), len(nodes))
+		require.Zero(t, stray.receivedEntryCount)
+		require.False(t, stray.settings.GetIsCaughtUp())
+		require.Equal(t, fleetstatus.WarningStrayNode, f.listWarnings()[0].Kind)
+
+		f.disconnect(stray)
+		require.Empty(t, f.listWarnings())
+	})
+}

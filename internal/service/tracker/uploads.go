@@ -1,0 +1,183 @@
+package tracker
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"rackswarm/internal/format/record"
+)
+
+const (
+	// maxQueuedHistoryCount bounds the uploads whose older records wait for the disk.
+	maxQueuedHistoryCount = 4
+	// maxHistorySourceCount bounds the nodes that are asked to fill gaps in one epoch, since a gap may be permanent.
+	maxHistorySourceCount = 8
+)
+
+// upload holds the records of the nodes that report one position, while the ledger lacks it.
+type upload struct {
+	newest *record.Record
+	// envelopes are in descending order, and nil once they are queued for the ledger.
+	envelopes [][]byte
+	// isPartial is set if the records up to the tracker's position were not requested.
+	isPartial bool
+}
+
+// findRecord returns the record of a node that reports position, or nil. It requires t.mutex.
+func (t *Tracker) findRecord(position record.Position) *record.Record {
+	stored := t.ledger.FindRecord(position)
+	if uploaded := t.uploads[position]; stored == nil && uploaded != nil {
+		return uploaded.newest
+	}
+	return stored
+}
+
+// needsUpload reports whether to request the records of a node. A recovery will need all of another history.
+func (t *Tracker) needsUpload(current *session) bool {
+	relation, uploaded := t.classifyRecord(current), t.uploads[current.storedPosition]
+	return relation == relationUnknown || relation.isConflict() && uploaded != nil && uploaded.isPartial
+}
+
+// requestUpload requires t.mutex.
+func (t *Tracker) requestUpload(source *session) {
+	after := t.ledger.GetNewestPosition()
+	if source.storedPosition.Compare(after) <= 0 || t.uploads[source.storedPosition] != nil {
+		after = record.Position{}
+	}
+	source.outbox.RecordsRequest, source.isUploadPartial = record.EncodePosition(after), after != record.Position{}
+	source.wake.Notify()
+}
+
+// decodeUpload returns nil if envelopes, which are in ascending order, are empty or invalid.
+func (t *Tracker) decodeUpload(current *session, envelopes [][]byte) *upload {
+	if len(envelopes) == 0 {
+		return nil
+	}
+	slices.Reverse(envelopes)
+	newest, err := record.Verify(t.credentials, envelopes[0])
+	if err == nil {
+		err = t.ledger.DetectFork(newest)
+	}
+	if err != nil {
+		t.refusalLog.Do(func() { t.logger.Warn("record from node not accepted", "node_name", current.member.Name, "error", err) })
+	}
+	if newest == nil {
+		return nil
+	}
+	return &upload{newest: newest, envelopes: envelopes[:min(len(envelopes), record.MaxHistoryCount)]}
+}
+
+// reconcileUploads passes to the ledger what it can store, and drops the
+// uploads that no node refers to any more. It requires t.mutex.
+func (t *Tracker) reconcileUploads(now time.Time) {
+	newest, sessions := t.ledger.GetNewest(), t.listSessions()
+	if adopted := t.selectAdopted(sessions, now); adopted != nil {
+		select {
+		case t.adoptions <- adopted:
+		default:
+		}
+	}
+	maps.DeleteFunc(t.uploads, func(position record.Position, uploaded *upload) bool {
+		isIncluded := newest.Includes(uploaded.newest)
+		if isIncluded && uploaded.envelopes != nil && t.enqueueAncestors(uploaded.envelopes) {
+			uploaded.envelopes = nil
+		}
+		return (isIncluded || !uploaded.newest.Includes(newest)) &&
+			!slices.ContainsFunc(sessions, func(open *session) bool { return open.storedPosition == position })
+	})
+}
+
+// selectAdopted returns an uploaded descendant of the newest record, or nil. Any record
+// descends from an empty ledger, so one whose group names this tracker goes first. Another
+// waits until every node has had time to connect, and the one that most nodes share is selected.
+func (t *Tracker) selectAdopted(sessions []*session, now time.Time) (adopted *record.Record) {
+	newest, maxNodeCount := t.ledger.GetNewest(), -1
+	var descendants []*record.Record
+	for _, uploaded := range t.uploads {
+		if uploaded.newest.Includes(newest) && !newest.Includes(uploaded.newest) {
+			descendants = append(descendants, uploaded.newest)
+		}
+	}
+	for _, head := range record.ListHeads(descendants...) {
+		nodeCount := 0
+		for _, open := range sessions {
+			if slices.Contains(head.State.Trackers.Addresses, open.hello.GetTrackerAddress()) {
+				return head
+			}
+			if head.Includes(t.findRecord(open.storedPosition)) {
+				nodeCount++
+			}
+		}
+		if nodeCount > maxNodeCount && (newest != nil || !head.HasGroup() || now.Sub(t.startedAt) >= minCatchUpTime) {
+			adopted, maxNodeCount = head, nodeCount
+		}
+	}
+	return adopted
+}
+
+func (t *Tracker) enqueueAncestors(envelopes [][]byte) (isQueued bool) {
+	select {
+	case t.histories <- envelopes:
+		return true
+	default:
+		return false
+	}
+}
+
+// historySources are the nodes that requestHistory has asked while the group had groupID.
+type historySources struct {
+	groupID     uint64
+	names       []string
+	requestedAt time.Time
+}
+
+// requestHistory asks one more node for its records while the ledger has a gap. The node that
+// supplied the newest record lacks those from before its own disk, or its outages. It requires t.mutex.
+func (t *Tracker) requestHistory(now time.Time) {
+	asked := &t.historySources
+	if groupID := t.ledger.GetNewest().GetState().Trackers.ID; groupID != asked.groupID {
+		*asked = historySources{groupID: groupID}
+	}
+	if len(asked.names) >= maxHistorySourceCount || now.Sub(asked.requestedAt) < requestTimeout {
+		return
+	}
+	if _, hasGap := t.ledger.FindGap(); !hasGap {
+		return
+	}
+	for name, known := range t.nodes {
+		if source := known.owner; source != nil && source.isLive(now) && !slices.Contains(asked.names, name) && source.outbox.GetRecordsRequest() == nil {
+			asked.names, asked.requestedAt = append(asked.names, name), now
+			t.requestUpload(source)
+			return
+		}
+	}
+}
+
+func (t *Tracker) storeAdopted(adopted *record.Record) {
+	if isNewer, err := t.ledger.Accept(adopted.Envelope); isNewer {
+		t.reconcileRequests.Notify()
+	} else if err != nil && !errors.Is(err, record.ErrForked) { // findConflicts reports a fork
+		t.refusalLog.Do(func() { t.logger.Warn("record from node not stored", "error", err) })
+	}
+}
+
+func (t *Tracker) storeAncestors(ctx context.Context, envelopes [][]byte) {
+	if err := t.ledger.AddAncestors(ctx, envelopes); err != nil {
+		t.logger.Debug("history from a node not stored", "error", err)
+	}
+}
+
+// consumeQueue passes each value of queue to handle until ctx is cancelled.
+func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T)) {
+	for {
+		select {
+		case value := <-queue:
+			handle(value)
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package trackerclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+)
+
+// runStreams keeps one stream for each of listAddresses until ctx is cancelled.
+func (s *Session) runStreams(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for {
+		changed, addresses := s.config.Ledger.WatchChanges(), s.listAddresses()
+		var streams []*stream
+		for _, running := range s.listStreams() {
+			if slices.Contains(addresses, running.address) {
+				streams = append(streams, running)
+			} else {
+				running.stop()
+			}
+		}
+		for _, address := range addresses {
+			if !slices.ContainsFunc(streams, func(running *stream) bool { return running.address == address }) {
+				streamContext, stop := context.WithCancel(ctx)
+				added := newStream(s, address, stop)
+				streams = append(streams, added)
+				workers.Go(func() { added.run(streamContext) })
+			}
+		}
+		s.streams.Store(&streams)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// listAddresses returns the configured trackers, and the members that the newest record
+// names. A loopback member counts only on a host that is configured with a loopback tracker.
+func (s *Session) listAddresses() []string {
+	members := s.config.Ledger.GetNewest().GetState().Trackers.Addresses
+	if !slices.ContainsFunc(s.config.Addresses, trackerpb.IsLoopbackAddress) {
+		members = slices.DeleteFunc(slices.Clone(members), trackerpb.IsLoopbackAddress)
+	}
+	return record.MergeNames(s.config.Addresses, members)
+}
+
+func (s *Session) listStreams() []*stream {
+	if streams := s.streams.Load(); streams != nil {
+		return *streams
+	}
+	return nil
+}
