@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"rackswarm/internal/format/record"
@@ -22,6 +23,9 @@ const (
 
 // errConflict reports that another record has taken the position of a submitted one.
 var errConflict = errors.New("another command has committed a record first")
+
+// intermediateActions need no quorum, since a command that succeeds commits another record after them.
+var intermediateActions = []record.Action{record.ActionReserve, record.ActionUpload, record.ActionRenew}
 
 // stateChange turns next, a copy of the newest state at the next position, into the
 // desired state, and sets its Action. It is called again after each conflict.
@@ -47,7 +51,11 @@ func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record
 			return nil, fmt.Errorf("%w: most servers would ignore the command, since %w", ErrUnchanged, record.NewForkError(head.Newest, head.Forks[0]))
 		}
 		child, err := o.signChange(ctx, head.Newest, change)
-		return &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}, err
+		prepared := &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}
+		if slices.Contains(intermediateActions, child.GetState().Action) {
+			prepared.submit = o.trackers.SubmitWithoutQuorum
+		}
+		return prepared, err
 	})
 }
 
