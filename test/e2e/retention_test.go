@@ -38,7 +38,7 @@ func TestCollectionKeepsTheLastReleaseWhoseHookSucceeded(t *testing.T) {
 
 	waitForStoredCount(t, agent, 2)
 	require.DirExists(t, goodPath)
-	agent.WaitForStderr(`msg="release deleted" release_digest=` + filepath.Base(badPath))
+	agent.WaitForStderr(`msg="release deleted" release_id=` + filepath.Base(badPath))
 }
 
 func TestAgentRetainsTheConfiguredNumberOfReleases(t *testing.T) {
@@ -149,7 +149,6 @@ func TestFixTakesOverTheReleaseThatItSupersedes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fleet, _ := startFleetWithTwoReleases(t, retainedSize*7/2)
-			earlierBytes := fleet.GetStatus().Servers[0].DownloadedBytes // of v1 and v2, with their duplicates
 			model := GenerateBytes(3, retainedSize)
 			beginRollout(fleet, WriteFiles(t, map[string][]byte{"model.bin": model}))
 			copy(model[retainedSize/2:], GenerateBytes(4, retainedSize/50))
@@ -158,7 +157,7 @@ func TestFixTakesOverTheReleaseThatItSupersedes(t *testing.T) {
 			fleet.MustRun("resume")
 			waitForRelease("fix", fix, fleet.Agents...)
 			fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.ActiveRelease == "fix" })
-			require.Less(t, fleet.GetStatus().Servers[0].DownloadedBytes-earlierBytes, int64(retainedSize*115/100))
+			require.Less(t, fleet.GetStatus().Servers[0].DownloadedBytes, int64(2*retainedSize+retainedSize*115/100))
 		})
 	}
 }
@@ -175,5 +174,5 @@ func TestPreviousReleaseYieldsItsSpaceOnlyIfThatHelps(t *testing.T) {
 	fleet.MustRun("publish", source, "--name", "v3", "--wait")
 	agent.RequireActive(source)
 	require.NoDirExists(t, firstPath)
-	require.Contains(t, agent.ReadStderr(), "is_for_space=true")
+	require.Contains(t, agent.ReadStderr(), "another release needs its space")
 }

@@ -19,6 +19,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
+	"rackswarm/internal/service/replica"
 )
 
 // testAgent is an agent without peers or trackers. The test supplies its records, manifests and pieces.
@@ -97,19 +98,29 @@ func (a *testAgent) applyRecord(channel string, state record.Channel) {
 	a.waitUntil("the record is applied", func() bool { return a.getReport().RecordPosition == a.state.Position })
 }
 
-func (a *testAgent) getReplica(name string) *replica {
-	return a.role.(*agentRole).plan.Load().replicas[computeTestDigest(name)]
+func (a *testAgent) getReplicaStatus(name string) replica.Status {
+	return a.role.(*agentRole).plan.Load().replicas.GetStatus(computeTestDigest(name))
+}
+
+// supplyManifest stores encoded, where the replica that lacks it looks again.
+func (a *testAgent) supplyManifest(encoded []byte) {
+	require.NoError(a.t, os.WriteFile(filepath.Join(a.config.DataDirectory, "manifests", manifest.ComputeDigest(encoded).String()), encoded, 0o600))
+	a.role.(*agentRole).replicas.NotifyUploadChanged()
 }
 
 // supplyRelease returns once the release called name, which must not be deferred, is sealed.
 func (a *testAgent) supplyRelease(name string) {
-	local, parsed := a.getReplica(name), newTestManifest(name)
-	local.document.Supply(parsed.Marshal())
-	a.waitUntil(name+" is open", func() bool { return local.getStatus().release != nil })
+	parsed := newTestManifest(name)
+	a.supplyManifest(parsed.Marshal())
+	a.waitUntil(name+" is open", func() bool { return a.getReplicaStatus(name).Pieces != nil })
 	piece, err := parsed.VerifyPiece(0, []byte(name))
 	require.NoError(a.t, err)
-	require.NoError(a.t, local.getStatus().release.WritePiece(piece))
-	a.waitUntil(name+" is sealed", func() bool { return local.getStatus().wasSealed })
+	require.NoError(a.t, a.getReplicaStatus(name).Pieces.WritePiece(piece))
+	a.waitUntilSealed(name)
+}
+
+func (a *testAgent) waitUntilSealed(name string) {
+	a.waitUntil(name+" is sealed", func() bool { return a.getReplicaStatus(name).GetProgress().IsComplete })
 }
 
 // publishRelease returns once the release called name is active, and its hook has ended.
@@ -169,7 +180,7 @@ func TestAgentFollowsOnlyItsChannels(t *testing.T) {
 	a.applyRecord(record.DefaultChannel, record.Channel{Active: a.nameRelease("other")})
 	a.applyRecord("asr", record.Channel{Active: a.nameRelease("incomplete"), Staged: a.nameRelease("staged")})
 	a.publishRelease("vad", "v1")
-	require.Nil(t, a.getReplica("other"))
+	require.Zero(t, a.getReplicaStatus("other"))
 	require.Nil(t, a.getChannelReport(record.DefaultChannel))
 	require.Equal(t, fleetstatus.HookSucceeded, a.getChannelReport("vad").HookState)
 	require.Contains(t, a.getChannelReport("asr").Releases[1].Reason, `release "incomplete" is downloaded first`)
@@ -195,7 +206,7 @@ func TestPauseHoldsASealedReleaseButNotARollback(t *testing.T) {
 	a.supplyRelease("v3")
 
 	a.state.Limits.IsPaused = true
-	a.applyRecord(channel, record.Channel{Active: staged, Uploading: a.nameRelease("v4")})
+	a.applyRecord(channel, record.Channel{Active: staged, Publications: newPublications(a.nameRelease("v4"))})
 	report := a.getChannelReport(channel)
 	require.Equal(t, "v2", report.ActiveRelease)
 	require.Equal(t, reasonPaused, report.Reason)
@@ -222,7 +233,7 @@ func TestRestartedAgentKeepsTheReleasesThatItsServiceMayRunOpen(t *testing.T) {
 	a.stop()
 	a.start(a.config)
 	for _, name := range []string{"good", "bad2"} {
-		a.waitUntil(name+" is sealed", func() bool { return a.getReplica(name) != nil && a.getReplica(name).getStatus().isSealed() })
+		a.waitUntilSealed(name)
 	}
 	require.Equal(t, fleetstatus.HookPending, a.getChannelReport(channel).HookState, "a rollback may be unknown")
 	a.catchUp()
@@ -234,7 +245,7 @@ func TestInvalidSignedManifestIsReported(t *testing.T) {
 	release := a.nameRelease("v1")
 	release.ManifestDigest, release.ManifestSize = manifest.ComputeDigest(encoded), int64(len(encoded))
 	a.applyRecord(record.DefaultChannel, record.Channel{Active: release})
-	a.role.(*agentRole).plan.Load().replicas[release.ManifestDigest].document.Supply(encoded)
+	a.supplyManifest(encoded)
 	a.waitUntil("the release has failed", func() bool {
 		return a.getChannelReport(record.DefaultChannel).Releases[0].State == fleetstatus.StateFailed
 	})

@@ -1,10 +1,88 @@
 package agent
 
 import (
+	"context"
+
 	"rackswarm/internal/core/deltacoder"
+	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/service/delta"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/replica"
 )
+
+// treeEngine is the replica.Engine that stores each release as a tree of files.
+type treeEngine struct{ *storage.Store }
+
+func (e treeEngine) LoadDocument(release *record.Release) []byte {
+	encoded, _ := e.LoadManifest(release.GetID()) // A document that cannot be loaded is fetched again.
+	return encoded
+}
+
+func (e treeEngine) OpenDraft(ctx context.Context, draft *manifest.Draft, onChange func()) (replica.Pieces, error) {
+	opened, err := e.Store.OpenDraft(ctx, draft, onChange)
+	if err != nil {
+		return nil, err
+	}
+	return &treePieces{Release: opened, isDraft: true}, nil
+}
+
+func (e treeEngine) OpenRelease(ctx context.Context, id manifest.Digest, release *manifest.Manifest, onChange func()) (replica.Pieces, error) {
+	opened, err := e.Store.OpenRelease(ctx, id, release, onChange)
+	if err != nil {
+		return nil, err
+	}
+	pieces := &treePieces{Release: opened}
+	for index := range opened.GetHeldPieces().EachSet() {
+		pieces.acquired = append(pieces.acquired, int(index))
+	}
+	return pieces, nil
+}
+
+func (treeEngine) FindUpload(*record.Release) *replica.Upload { return nil }
+
+// treePieces implements replica.Pieces.
+type treePieces struct {
+	*storage.Release
+
+	isDraft  bool
+	acquired []int // for TakeChanges
+}
+
+func (p *treePieces) ReadPiece(index int, buffer []byte) ([]byte, error) {
+	piece, err := p.Release.ReadPiece(index, buffer)
+	return piece.GetBytes(), err
+}
+
+func (p *treePieces) GetProgress() replica.Progress {
+	return replica.Progress{
+		IsComplete: p.IsSealed(), DurableBytes: p.GetDurableBytes(), DamagedPieceCount: p.GetDamagedPieceCount(),
+		Fault: p.GetFault(), SlowDisk: p.CheckWriteLatency(),
+	}
+}
+
+func (p *treePieces) LearnHashes(ctx context.Context, hashes []manifest.Digest) {
+	reusable, _, _ := p.AddHashes(ctx, hashes) // It fails only once the release is closed.
+	p.acquired = append(p.acquired, reusable...)
+}
+
+func (p *treePieces) FindReusablePieces(ctx context.Context) {
+	reusable, _ := p.Release.FindReusablePieces(ctx) // After a failure, the pieces are downloaded instead.
+	p.acquired = append(p.acquired, reusable...)
+}
+
+func (p *treePieces) TakeChanges() (acquired, lost []int) {
+	acquired, lost = p.Release.TakeChanges()
+	acquired, p.acquired = append(p.acquired, acquired...), nil
+	return acquired, lost
+}
+
+func (p *treePieces) Persist(release *manifest.Manifest) (err error) {
+	if p.isDraft && release != nil {
+		err = p.SetManifest(release)
+		p.isDraft = err != nil
+	}
+	return err
+}
 
 func (r *reconciler) openBase(digest manifest.Digest) (deltacoder.Base, error) {
 	base, err := r.store.OpenBase(digest)
@@ -18,14 +96,4 @@ func (r *reconciler) openBase(digest manifest.Digest) (deltacoder.Base, error) {
 			return piece.GetBytes(), err
 		},
 	}, nil
-}
-
-// describeDeltas describes the replicas, which are about to get modes.
-func (r *reconciler) describeDeltas(modes map[manifest.Digest]replicaMode) map[manifest.Digest]delta.Release {
-	releases := map[manifest.Digest]delta.Release{}
-	for digest, running := range r.replicas {
-		status := running.getStatus()
-		releases[digest] = delta.Release{Delta: status.recordRelease.Delta, IsDownloading: !modes[digest].isPaused() && !status.wasSealed}
-	}
-	return releases
 }

@@ -3,22 +3,20 @@
 // and never activates (see package origin).
 //
 // An agent is a reconciler from the newest signed record to local state. The
-// record arrives from a tracker or by gossip. The reconciler keeps one replica
+// record arrives from a tracker or by gossip. The reconciler asks a replica.Set
 // for each release that the record names in a subscribed channel, and for each
-// release that the server runs. It asks each channel's switcher to activate,
-// and the collector to delete.
+// release that the server runs. It asks each channel's switcher to activate.
 //
 // # Invariants
 //
-//   - An agent activates and collects only after it has caught up.
-//   - A provisional release is never activated and never delays a committed one.
+//   - An agent activates only after it has caught up, and never activates an upload.
 //   - A node that makes no progress reports a reason.
 //
 // # Concurrency
 //
-// The reconciler's goroutine owns the set of replicas and the switchers' tasks.
-// Other goroutines wake it through a signal, and read its decisions from an
-// immutable plan. Run returns after every goroutine has exited.
+// The reconciler's goroutine owns the switchers' tasks. Other goroutines wake it
+// through a signal, and read its decisions from an immutable plan. Run returns
+// after every goroutine has exited.
 package agent
 
 import (
@@ -35,6 +33,7 @@ import (
 
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"
@@ -45,8 +44,11 @@ import (
 	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/monitoring"
+	"rackswarm/internal/service/origin"
+	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/diskprobe"
 	"rackswarm/internal/support/timerslack"
 )
 
@@ -76,6 +78,7 @@ type node struct {
 	session    *trackerclient.Session
 	gossip     *gossip
 	advertiser *advertise.Advertiser
+	disk       *diskprobe.Probe
 	role       role
 }
 
@@ -87,12 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := timerslack.Raise(); err != nil {
 		config.Logger.Debug("timer slack is unchanged, which costs CPU time", "error", err)
 	}
-	store, err := storage.Open(config.DataDirectory, storage.Options{
-		Logger: config.Logger,
-		OnDeleted: func(deletion storage.Deletion) {
-			config.Logger.Info("release deleted", "release_digest", deletion.Digest.String(), "freed_bytes", deletion.FreedBytes, "is_for_space", deletion.IsForSpace)
-		},
-	})
+	store, err := storage.Open(config.DataDirectory, storage.Options{Logger: config.Logger, ReserveBytes: config.ReserveBytes, OnDeletion: config.logDeletion})
 	if err != nil {
 		return err
 	}
@@ -110,6 +108,18 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer n.dialer.Close()
 	return n.runComponents(ctx, listener)
+}
+
+func (c Config) logDeletion(deletion retention.Deletion) {
+	c.Logger.Info("release deleted", "release_id", deletion.ID.String(), "freed_bytes", deletion.FreedBytes, "reason", deletion.Reason)
+}
+
+// buildReplicaConfig returns what the replicas of both roles share.
+func (n *node) buildReplicaConfig() replica.Config {
+	return replica.Config{
+		StateDirectory: n.store.GetStateDirectory(), Ledger: n.ledger, Exchange: n.exchange, Deltas: n.deltas, CaughtUp: n.gossip.caughtUp,
+		OnChange: n.session.NotifyStatusChanged, Logger: n.config.Logger, RetainedReleaseCount: n.config.RetainedReleaseCount,
+	}
 }
 
 // createComponents creates the components that both roles have, and then the role.
@@ -157,6 +167,9 @@ func (n *node) createComponents() (err error) {
 	}
 	n.routes.Handle("POST "+GossipPath, transport.NewHandler(maxGossipRequestSize, n.gossip.handleRequest))
 
+	// Releases and pieces may be on other file systems than the state.
+	n.disk = diskprobe.New(n.session.NotifyStatusChanged,
+		n.store.GetStateDirectory(), filepath.Dir(n.store.GetReleasePath(manifest.Digest{})), origin.GetPiecesDirectory(config.DataDirectory))
 	if config.Self.IsOrigin {
 		n.role = newOriginRole(n)
 	} else {
@@ -183,7 +196,7 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	<-n.peers.loaded // a resumed hook needs the rack's members for its turn
 	group.Go(func() error { return n.role.run(ctx) })
 	group.Go(func() error { return n.store.Scrub(ctx, config.ScrubBytesPerSecond) })
-	for _, run := range []func(context.Context){n.advertiser.Run, n.deltas.Run, n.gossip.catchUp, n.gossip.run} {
+	for _, run := range []func(context.Context){n.advertiser.Run, n.deltas.Run, n.disk.Run, n.gossip.catchUp, n.gossip.run} {
 		group.Go(func() error {
 			run(ctx)
 			return nil

@@ -192,3 +192,8 @@ func (o *Origin) WaitReady(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
+
+// GetPiecesDirectory returns the directory of the piece store.
+func GetPiecesDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, piecesDirectoryName)
+}

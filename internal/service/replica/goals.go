@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+)
+
+// Channel is what one channel asks of a node.
+type Channel struct {
+	Name string
+	// Releases are the record's releases of the channel, in download order.
+	Releases []*record.Release
+	// IsSequential defers each release until those before it were complete.
+	IsSequential bool
+	// Pending is the one of Releases that the node has yet to activate, or nil.
+	Pending *record.Release
+	// RunningIDs are the releases that a service may be running. They stay open, so that they are repaired.
+	RunningIDs []manifest.Digest
+	// RetainedIDs are kept for a rollback while they fit, the most useful first.
+	RetainedIDs []manifest.Digest
+}
+
+// decisionInputs are the inputs of one call of Set.Apply. Its methods are pure functions.
+type decisionInputs struct {
+	state    record.State // without lapsed publications
+	channels []Channel
+	list     releaseList
+	statuses map[manifest.Digest]Status // of the running replicas
+	// isAnyClosing is set while a replica that no channel needs has yet to close.
+	isAnyClosing bool
+	now          time.Time
+	// basePinDuration is Config.BasePinDuration.
+	basePinDuration time.Duration
+}
+
+// findDownload returns the release for which the later ones of channel are deferred, or nil.
+func findDownload(channel *Channel, getStatus func(manifest.Digest) Status) *record.Release {
+	for _, release := range channel.Releases {
+		if channel.IsSequential && !getStatus(release.GetID()).wasComplete() {
+			return release
+		}
+	}
+	return nil
+}
+
+func (d *decisionInputs) getStatus(id manifest.Digest) Status { return d.statuses[id] }
+
+// selectGoals returns a goal for each replica that the channels need. Channels share the replica of one ID.
+func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
+	goals := map[manifest.Digest]Goal{}
+	for _, channel := range d.channels {
+		for _, id := range channel.RunningIDs {
+			goals[id] = Goal{Release: d.findRelease(id), Mode: ModeDownload} // A pause delays no repair.
+		}
+	}
+	for _, channel := range d.channels {
+		download, isDeferred := findDownload(&channel, d.getStatus), false
+		for _, release := range channel.Releases {
+			goal := goals[release.GetID()]
+			goal.Release, goal.Mode = *release, max(goal.Mode, d.selectMode(release, isDeferred))
+			if since := d.selectRehashTime(&channel, release); since.After(goal.RehashSince) {
+				goal.RehashSince = since
+			}
+			goals[release.GetID()], isDeferred = goal, isDeferred || release == download
+		}
+	}
+	return goals
+}
+
+func (d *decisionInputs) selectMode(release *record.Release, isDeferred bool) Mode {
+	// A download can take over the files of a superseded one only if that is closed. A rollback needs none.
+	isDeferred = isDeferred || d.isAnyClosing && !release.IsRollback && d.statuses[release.GetID()].Mode.isDeferred()
+	switch isPaused := d.state.Limits.IsReleasePaused(release); {
+	case isDeferred && isPaused:
+		return ModeIdle
+	case isDeferred:
+		return ModeDeferred
+	case isPaused:
+		return ModePaused
+	}
+	return ModeDownload
+}
+
+// selectRehashTime returns the time after which the pieces of release must have been verified before
+// the node reports it complete or activates it. It is zero if any earlier verification suffices.
+func (d *decisionInputs) selectRehashTime(channel *Channel, release *record.Release) time.Time {
+	isReported := d.statuses[release.GetID()].wasComplete() || slices.Contains(channel.RunningIDs, release.GetID())
+	if release.SkipsRehash || isReported && release != channel.Pending {
+		return time.Time{}
+	}
+	if selectedAt, isKnown := d.list.findSelectionTime(release); isKnown {
+		return selectedAt
+	}
+	// The list has a later selection of the release, from a history that a recovery has replaced.
+	return slices.MaxFunc(d.list, func(a, b listEntry) int { return a.selectedAt.Compare(b.selectedAt) }).selectedAt
+}
+
+// findRelease returns the committed release with id, of which only that may be known.
+func (d *decisionInputs) findRelease(id manifest.Digest) record.Release {
+	for _, entry := range d.list {
+		if entry.GetID() == id && !entry.isUpload {
+			return entry.Release
+		}
+	}
+	return record.Release{ManifestDigest: id}
+}

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/replica/replicapb"
+)
+
+const (
+	listFileName      = "releases.pb"
+	listFormatVersion = 1
+	// maxExpiredCount is the number of uploads, of contents beyond the retained ones, and of names for one
+	// content that the list keeps in each channel. What it has dropped is cache, if it is still stored.
+	maxExpiredCount = record.MaxPublicationCount
+)
+
+var errDamagedList = errors.New("damaged list of releases")
+
+// listEntry is a release that a record has named in a channel.
+type listEntry struct {
+	record.Release
+
+	channel  string
+	isUpload bool
+	// selectedAt is when this node learned of SelectedPosition, which is after that command began.
+	selectedAt time.Time
+}
+
+// releaseList is a node's memory of releases, newest first. It outlasts the records that named
+// them, so retention does not depend on the length of the ledger. It is never modified in place.
+type releaseList []listEntry
+
+// addChannel returns the list with every release that channel names at the time now.
+func (l releaseList) addChannel(name string, channel record.Channel, retainedCount int, now time.Time) releaseList {
+	named, uploads := channel.ListReleases(), channel.ListUploads()
+	for index := range channel.Recent {
+		named = append(named, &channel.Recent[index])
+	}
+	l = slices.Clone(l)
+	for _, release := range named {
+		added := listEntry{Release: *release, channel: name, isUpload: slices.Contains(uploads, release), selectedAt: now}
+		if selectedAt, isKnown := l.findSelectionTime(release); isKnown {
+			added.selectedAt = selectedAt
+		}
+		if !slices.ContainsFunc(l, func(listed listEntry) bool { return listed.replaces(added) }) {
+			l = append(slices.DeleteFunc(l, added.replaces), added)
+		}
+	}
+	slices.SortStableFunc(l, func(a, b listEntry) int { return b.Position.Compare(a.Position) })
+
+	uploadCount, nameCounts := 0, map[manifest.Digest]int{}
+	return slices.DeleteFunc(l, func(entry listEntry) bool {
+		switch {
+		case entry.channel != name:
+			return false
+		case entry.isUpload:
+			uploadCount++
+		default:
+			nameCounts[entry.ManifestDigest]++
+		}
+		isExcess := entry.isUpload && uploadCount > maxExpiredCount ||
+			!entry.isUpload && max(len(nameCounts)-retainedCount, nameCounts[entry.ManifestDigest]) > maxExpiredCount
+		return isExcess && !slices.ContainsFunc(named, func(release *record.Release) bool { return release.Position == entry.Position })
+	})
+}
+
+// replaces reports whether e describes the release of other, from the same record or a later one.
+func (e listEntry) replaces(other listEntry) bool {
+	return e.channel == other.channel && e.Name == other.Name && e.GetID() == other.GetID() && (other.isUpload || !e.isUpload) &&
+		e.Position.Compare(other.Position) >= 0 && getSelectedPosition(&e.Release).Compare(getSelectedPosition(&other.Release)) >= 0
+}
+
+func (l releaseList) findSelectionTime(release *record.Release) (selectedAt time.Time, isKnown bool) {
+	if index := slices.IndexFunc(l, func(entry listEntry) bool { return getSelectedPosition(&entry.Release) == getSelectedPosition(release) }); index >= 0 {
+		return l[index].selectedAt, true
+	}
+	return time.Time{}, false
+}
+
+// listNewest returns the committed releases of channel that have its last contentCount contents.
+func (l releaseList) listNewest(channel string, contentCount int) (releases []record.Release) {
+	isListed := map[manifest.Digest]bool{}
+	for _, entry := range l {
+		if entry.channel == channel && !entry.isUpload && (isListed[entry.ManifestDigest] || len(isListed) < contentCount) {
+			isListed[entry.ManifestDigest], releases = true, append(releases, entry.Release)
+		}
+	}
+	return releases
+}
+
+// marshal returns a ReleaseList message, followed by its CRC-32.
+func (l releaseList) marshal() ([]byte, error) {
+	message := &replicapb.ReleaseList{FormatVersion: listFormatVersion}
+	for _, entry := range l {
+		message.Releases = append(message.Releases, &replicapb.ListedRelease{
+			Channel: entry.channel, Release: record.EncodeRelease(&entry.Release), IsUpload: entry.isUpload, SelectedAtUnixNanoseconds: entry.selectedAt.UnixNano(),
+		})
+	}
+	encoded, err := proto.Marshal(message)
+	return binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), err
+}
+
+// parseList is the inverse of marshal. It lowers a time that is after now, since the clock was set back.
+func parseList(encoded []byte, now time.Time) (list releaseList, err error) {
+	var message replicapb.ReleaseList
+	size := len(encoded) - crc32.Size
+	if size <= 0 || crc32.ChecksumIEEE(encoded[:size]) != binary.LittleEndian.Uint32(encoded[size:]) || proto.Unmarshal(encoded[:size], &message) != nil {
+		return nil, errDamagedList
+	}
+	if version := message.GetFormatVersion(); version != listFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", version, listFormatVersion)
+	}
+	for _, listed := range message.GetReleases() {
+		release, err := record.DecodeRelease(listed.GetRelease())
+		if release == nil {
+			return nil, errors.Join(errDamagedList, err)
+		}
+		selectedAt := time.Unix(0, min(listed.GetSelectedAtUnixNanoseconds(), now.UnixNano()))
+		list = append(list, listEntry{Release: *release, channel: listed.GetChannel(), isUpload: listed.GetIsUpload(), selectedAt: selectedAt})
+	}
+	return list, nil
+}
+
+// getSelectedPosition also handles a release from a version 1 or 2 record, which has only a Position.
+func getSelectedPosition(release *record.Release) record.Position {
+	return cmp.Or(release.SelectedPosition, release.Position)
+}

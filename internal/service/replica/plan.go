@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/content"
+)
+
+// ReasonPaused explains a download or an activation that a pause holds.
+const ReasonPaused = "paused by an operator"
+
+// Plan is one record with the replicas that fulfil it. The zero value has none. Its methods
+// describe the present state of those replicas, and never wait for the disk.
+type Plan struct {
+	State record.State
+	// IsCaughtUp is set if State was read after the node had caught up.
+	IsCaughtUp bool
+
+	replicas map[manifest.Digest]*replica
+	config   *Config
+}
+
+// GetStatus returns the status of the replica with id; zero if there is none.
+func (p *Plan) GetStatus(id manifest.Digest) Status {
+	if local := p.replicas[id]; local != nil {
+		return local.getStatus()
+	}
+	return Status{}
+}
+
+// CountDamagedPieces returns how many stored pieces of the replicas were found damaged.
+func (p *Plan) CountDamagedPieces() (count int64) {
+	for _, local := range p.replicas {
+		count += local.getStatus().GetProgress().DamagedPieceCount
+	}
+	return count
+}
+
+// DescribeChannel returns the name and the releases of channel.
+func (p *Plan) DescribeChannel(channel Channel) fleetstatus.ChannelReport {
+	report := fleetstatus.ChannelReport{Name: channel.Name}
+	download, deferralReason := findDownload(&channel, p.GetStatus), ""
+	for _, release := range channel.Releases {
+		described := p.describeRelease(release, deferralReason)
+		if release == download {
+			deferralReason = joinReasons(fmt.Sprintf("release %q is downloaded first", release.Name), described.Reason)
+		}
+		report.Releases = append(report.Releases, described)
+	}
+	return report
+}
+
+// describeRelease returns StateStaged for a complete release.
+func (p *Plan) describeRelease(release *record.Release, deferralReason string) fleetstatus.ReleaseReport {
+	status := p.GetStatus(release.GetID())
+	progress := status.GetProgress()
+	report := fleetstatus.ReleaseReport{ManifestDigest: release.ManifestDigest, State: fleetstatus.StateDownloading, VerifiedBytes: progress.DurableBytes}
+	switch diskError := cmp.Or(status.diskError, progress.Fault, progress.SlowDisk); {
+	case progress.IsComplete:
+		report.State = fleetstatus.StateStaged
+	case status.documentError != nil:
+		report.State, report.Reason = fleetstatus.StateFailed, status.documentError.Error()
+	case status.Mode.isDeferred():
+		report.Reason = deferralReason
+	case diskError != nil:
+		report.Reason = diskError.Error()
+	case status.Pieces == nil && status.hasLayout, status.hasManifest && progress.DurableBytes == release.SizeBytes:
+		report.State = fleetstatus.StateVerifying // The engine reads what is on the disk.
+	case p.config.Engine.FindUpload(release) != nil:
+	case status.Mode == ModePaused:
+		report.Reason = ReasonPaused
+	default:
+		report.Reason = p.explainStall(release, status)
+	}
+	return report
+}
+
+func (p *Plan) explainStall(release *record.Release, status Status) string {
+	if !status.hasLayout || !status.hasManifest && !release.IsDraft {
+		if reason := p.config.Exchange.ExplainStall(content.GetReleaseDocumentID(release.GetID(), release.ManifestDigest)); reason != "" {
+			return joinReasons("waiting for the manifest", reason)
+		}
+	}
+	reason := p.config.Exchange.ExplainStall(content.GetFilesID(release.GetID()))
+	if status.wasComplete() {
+		return joinReasons("repairing damaged files", reason)
+	}
+	return reason
+}
+
+// joinReasons appends cause, which may be empty, to reason.
+func joinReasons(reason, cause string) string {
+	if cause == "" {
+		return reason
+	}
+	return reason + ": " + cause
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/retention"
+	"rackswarm/internal/format/record"
+)
+
+// cacheLifetime is how long pieces that no channel needs are kept for a repeated publication, if they fit.
+const cacheLifetime = 24 * time.Hour
+
+// buildPolicy assigns a class to every release that the node knows.
+func (d *decisionInputs) buildPolicy() retention.Policy {
+	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listRollbacks(), d.listBases()), CacheDeadline: d.selectCacheDeadline()}
+	for _, entry := range d.list {
+		policy.Entries = append(policy.Entries, newPolicyEntry(entry.Release, d.classifyUnneeded(entry)))
+	}
+	return policy
+}
+
+func newPolicyEntry(release record.Release, class retention.Class) retention.Entry {
+	entry := retention.Entry{ID: release.GetID(), Class: class}
+	if !release.IsDraft {
+		entry.ManifestDigest = release.ManifestDigest
+	}
+	return entry
+}
+
+// listNamed returns the running releases, the committed ones in download order, and the uploads
+// from the latest. Neither an upload nor a paused release evicts the target of a rollback.
+func (d *decisionInputs) listNamed() (entries []retention.Entry) {
+	var committed, uploads []*record.Release
+	for _, channel := range d.channels {
+		for _, id := range channel.RunningIDs {
+			entries = append(entries, newPolicyEntry(d.findRelease(id), retention.ClassPinned))
+		}
+		committed, uploads = append(committed, channel.Releases...), append(uploads, d.state.GetChannel(channel.Name).ListUploads()...)
+	}
+	for _, release := range committed {
+		if entry := newPolicyEntry(*release, retention.ClassPinned); !slices.Contains(uploads, release) {
+			entry.IsProvisional = d.state.Limits.IsReleasePaused(release)
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(uploads, func(a, b *record.Release) int { return b.Position.Compare(a.Position) })
+	for _, release := range uploads {
+		entry := newPolicyEntry(*release, retention.ClassUpload)
+		entry.IsProvisional = true
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// listRollbacks ranks the previous release of every channel above the older ones of any.
+func (d *decisionInputs) listRollbacks() (entries []retention.Entry) {
+	for rank, entryCount := 0, -1; len(entries) > entryCount; rank++ {
+		entryCount = len(entries)
+		for _, channel := range d.channels {
+			if rank < len(channel.RetainedIDs) {
+				entries = append(entries, newPolicyEntry(d.findRelease(channel.RetainedIDs[rank]), retention.ClassRollback))
+			}
+		}
+	}
+	return entries
+}
+
+// listBases keeps the delta bases of each named release, although it may have replaced them.
+// Once that release is complete, they only serve the deltas of other nodes.
+func (d *decisionInputs) listBases() (entries []retention.Entry) {
+	for _, channel := range d.channels {
+		for _, release := range channel.Releases {
+			class := retention.ClassBase
+			if status := d.statuses[release.GetID()]; status.wasComplete() && d.basePinDuration > 0 {
+				if class = retention.ClassRollback; d.now.Sub(status.completedAt) >= d.basePinDuration {
+					continue
+				}
+			}
+			for _, base := range d.state.ListDeltaBases(release) {
+				for _, entry := range d.list {
+					if entry.ManifestDigest == base.BaseDigest {
+						entries = append(entries, newPolicyEntry(entry.Release, class))
+					}
+				}
+			}
+		}
+	}
+	return entries
+}
+
+// classifyUnneeded returns the class that entry has unless a channel needs it.
+func (d *decisionInputs) classifyUnneeded(entry listEntry) retention.Class {
+	index := slices.IndexFunc(d.channels, func(channel Channel) bool { return channel.Name == entry.channel })
+	switch {
+	case !entry.isUpload && entry.Position.Compare(d.state.Position) > 0:
+		return retention.ClassRollback // The ledger has lost the record that committed it.
+	case entry.isUpload && d.findSuccessor(entry) == nil, index >= 0 && d.lacksManifest(d.channels[index]):
+		return retention.ClassCache
+	}
+	return retention.ClassExpired
+}
+
+// findSuccessor returns the release that a command which began after upload has committed in its channel, or nil.
+func (d *decisionInputs) findSuccessor(upload listEntry) *record.Release {
+	channel := d.state.GetChannel(upload.channel)
+	newest := cmp.Or(channel.Staged, channel.Active)
+	if newest == nil || newest.Position.Compare(upload.Position) < 0 || getSelectedPosition(newest).Compare(upload.Position) < 0 {
+		return nil
+	}
+	return newest
+}
+
+// lacksManifest reports whether a release or publication of channel has yet to find the stored pieces that it reuses.
+func (d *decisionInputs) lacksManifest(channel Channel) bool {
+	return len(d.state.GetChannel(channel.Name).Publications) > 0 || slices.ContainsFunc(channel.Releases, func(release *record.Release) bool {
+		status := d.statuses[release.GetID()]
+		return !status.hasManifest && status.documentError == nil
+	})
+}
+
+// selectCacheDeadline returns retention.Policy.CacheDeadline. An origin cannot tell which upload a piece
+// belonged to, so it deletes such pieces early only if every unfinished upload has a successor.
+func (d *decisionInputs) selectCacheDeadline() time.Time {
+	if d.state.Position == (record.Position{}) || slices.ContainsFunc(d.channels, d.lacksManifest) {
+		return time.Time{}
+	}
+	oldest := d.now.Add(-cacheLifetime).Truncate(time.Hour)
+	deadline := oldest
+	for _, entry := range d.list {
+		if !entry.isUpload || entry.selectedAt.Before(oldest) {
+			continue
+		}
+		successor := d.findSuccessor(entry)
+		if successor == nil {
+			return oldest
+		}
+		if selectedAt, _ := d.list.findSelectionTime(successor); selectedAt.After(deadline) {
+			deadline = selectedAt
+		}
+	}
+	return deadline
+}

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/wakeup"
+)
+
+// minRetryDelay and maxRetryDelay bound the time between attempts after a disk error.
+const (
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 4 * time.Second
+)
+
+// Mode is the source of a replica's missing pieces. A higher mode does more.
+type Mode uint8
+
+const (
+	// ModeIdle is ModeDeferred during a pause. It fetches nothing.
+	ModeIdle Mode = iota
+	// ModeDeferred fetches only documents, while a release of higher priority is
+	// incomplete. Opening later also lets the engine reuse all of that release.
+	ModeDeferred
+	// ModePaused is ModeDownload during a pause. It opens and serves what is on disk.
+	ModePaused
+	// ModeDownload fetches every missing piece.
+	ModeDownload
+)
+
+func (m Mode) isDeferred() bool { return m <= ModeDeferred }
+
+func (m Mode) isPaused() bool { return m == ModeIdle || m == ModePaused }
+
+// Goal is what the channels of a node ask of one replica.
+type Goal struct {
+	// Release has only its ID if no known record describes it.
+	Release record.Release
+	Mode    Mode
+	// RehashSince is the argument of Pieces.RequireRehash.
+	RehashSince time.Time
+}
+
+// Status is a snapshot of a replica.
+type Status struct {
+	Goal
+
+	// Pieces is nil unless the copy is open and shared.
+	Pieces Pieces
+
+	hasLayout     bool      // from the manifest or the draft
+	hasManifest   bool      // the copy is open, and its manifest is known
+	documentError error     // permanent: a signed document is invalid
+	diskError     error     // of the last attempt to open or persist, which is repeated
+	completedAt   time.Time // of the first completion; damage does not reset it
+}
+
+// GetProgress returns the present state of the copy, which is zero unless it is open.
+func (s Status) GetProgress() Progress {
+	if s.Pieces == nil {
+		return Progress{}
+	}
+	return s.Pieces.GetProgress()
+}
+
+func (s Status) wasComplete() bool { return !s.completedAt.IsZero() }
+
+// replica is the local copy of one release.
+type replica struct {
+	config   *Config
+	id       manifest.Digest
+	logger   *slog.Logger
+	onChange func()
+	wake     wakeup.Signal
+	retry    wakeup.Signal // ends the delay after a disk error
+	cancel   context.CancelFunc
+	done     chan struct{} // closed once nothing of the release is open or shared
+
+	// Only run's goroutine uses these.
+	documents documents
+	content   *filesContent // nil unless the copy is open
+
+	mutex  sync.Mutex
+	status Status
+}
+
+// run follows the goal until ctx ends, or until a signed document proves invalid.
+func (r *replica) run(ctx context.Context) {
+	r.documents = documents{engine: r.config.Engine, exchange: r.config.Exchange, onHashes: r.wake.Notify}
+	defer r.documents.close()
+	defer r.closeContent()
+	delays := backoff.ExponentialBackOff{InitialInterval: minRetryDelay, Multiplier: 2, MaxInterval: maxRetryDelay}
+	var retryTimer <-chan time.Time // nil unless the next attempt is delayed
+	for ctx.Err() == nil {
+		goal := r.getStatus().Goal
+		if err := r.documents.update(goal, r.config.Engine.FindUpload(&goal.Release)); err != nil {
+			r.logger.Error("signed manifest is invalid", "error", err)
+			r.updateStatus(func(status *Status) { status.documentError = err })
+			<-ctx.Done() // Peers need the document to reach the same verdict.
+			return
+		}
+		if r.documents.hasLayout() && !r.getStatus().hasLayout {
+			r.updateStatus(func(status *Status) { status.hasLayout = true })
+		}
+		if retryTimer != nil {
+			if r.content != nil {
+				r.content.offerChanges(ctx, &r.documents)
+			}
+		} else if err := r.advanceContent(ctx); err != nil {
+			retryTimer = time.After(delays.NextBackOff())
+		}
+		select {
+		case <-r.wake:
+		case <-r.documents.watchReceipt():
+		case <-retryTimer:
+			retryTimer = nil
+		case <-r.retry:
+			retryTimer = nil
+		case <-ctx.Done():
+		}
+	}
+}
+
+// advanceContent opens the copy if the goal allows it, and updates the engine, the swarm and the status.
+func (r *replica) advanceContent(ctx context.Context) (err error) {
+	if r.content == nil && r.documents.hasLayout() && !r.getStatus().Mode.isDeferred() {
+		if r.content, err = openContent(ctx, r.config, r.id, &r.documents, r.mayDownload, r.wake.Notify); err == nil {
+			r.updateStatus(func(status *Status) {
+				status.Pieces = r.content.pieces
+				status.Pieces.RequireRehash(status.RehashSince)
+			})
+		}
+	}
+	if c := r.content; c != nil {
+		if !c.isDownloading && r.mayDownload(c.pieces) && !c.pieces.GetProgress().IsComplete {
+			c.pieces.FindReusablePieces(ctx)
+		}
+		c.offerChanges(ctx, &r.documents)
+		err = c.pieces.Persist(r.documents.manifest)
+		c.setDownloading(err == nil && r.mayDownload(c.pieces))
+	}
+	if ctx.Err() == nil {
+		r.recordAttempt(err)
+	}
+	return err
+}
+
+func (r *replica) mayDownload(pieces Pieces) bool {
+	goal := r.getStatus().Goal
+	upload := r.config.Engine.FindUpload(&goal.Release)
+	return goal.Mode == ModeDownload && pieces.GetProgress().Fault == nil && (upload == nil || upload.IsFinished)
+}
+
+func (r *replica) recordAttempt(diskError error) {
+	previous := r.getStatus()
+	isComplete, hasManifest := previous.GetProgress().IsComplete, r.content != nil && r.documents.manifest != nil
+	switch {
+	case diskError != nil && previous.diskError == nil:
+		r.logger.Warn("cannot store the release; retrying", "error", diskError)
+	case diskError == nil && previous.diskError == nil && !isComplete && hasManifest == previous.hasManifest:
+		r.config.OnChange() // Progress alone changes no plan.
+		return
+	}
+	if isComplete && !previous.wasComplete() {
+		r.logger.Info("release sealed")
+		previous.completedAt = time.Now()
+	}
+	r.updateStatus(func(status *Status) {
+		status.diskError, status.hasManifest, status.completedAt = diskError, hasManifest, previous.completedAt
+	})
+}
+
+func (r *replica) closeContent() {
+	if r.content == nil {
+		return
+	}
+	if err := r.content.close(); err != nil {
+		r.logger.Warn("last pieces of a closed release are not durable", "error", err)
+	}
+}
+
+// setGoal applies RehashSince before it returns, so the caller never finds the copy complete without it.
+func (r *replica) setGoal(goal Goal) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.status.Pieces != nil && !goal.RehashSince.Equal(r.status.RehashSince) {
+		r.status.Pieces.RequireRehash(goal.RehashSince)
+	}
+	if goal != r.status.Goal {
+		r.status.Goal = goal
+		r.wake.Notify()
+	}
+}
+
+func (r *replica) getStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.status
+}
+
+// updateStatus is called only by run's goroutine.
+func (r *replica) updateStatus(update func(*Status)) {
+	r.mutex.Lock()
+	update(&r.status)
+	r.mutex.Unlock()
+	r.onChange()
+}

@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rackswarm/internal/core/retention"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/delta"
+	"rackswarm/internal/service/exchange"
+	"rackswarm/internal/support/durable"
+	"rackswarm/internal/support/wakeup"
+)
+
+// passInterval is how often an idle node applies the deadlines of its policy, and repeats failed maintenance.
+const passInterval = 10 * time.Second
+
+// Config holds the dependencies of a Set.
+type Config struct {
+	Engine         Engine
+	StateDirectory string
+	Ledger         *record.Ledger
+	Exchange       *exchange.Exchange
+	Deltas         *delta.Service
+	// CaughtUp is closed once the node has learned the fleet's newest record.
+	CaughtUp <-chan struct{}
+	// OnChange is called when the node's report may have changed. It must not block.
+	OnChange func()
+	Logger   *slog.Logger
+
+	// ChannelNames are the channels that the node follows; nil for all.
+	ChannelNames []string
+	// RetainedReleaseCount is the number of releases of each channel that are kept while they fit.
+	RetainedReleaseCount int
+	// BasePinDuration is how long a delta base outlasts the download that needed it. Zero
+	// keeps it while the record names that release.
+	BasePinDuration time.Duration
+}
+
+// Set is the replicas of one node.
+type Set struct {
+	config       Config
+	listPath     string
+	list         atomic.Pointer[releaseList]
+	isListLoaded atomic.Bool
+
+	wake, listChanged, collection wakeup.Signal
+	hasUploadChanged              atomic.Bool
+	workers                       sync.WaitGroup
+
+	// Only Run's goroutine uses the remaining fields.
+	state             record.State
+	isCaughtUp        bool
+	replicas, closing map[manifest.Digest]*replica
+	policy            *retention.Policy // nil until the node has caught up
+}
+
+// NewSet returns a Set that does nothing until Run.
+func NewSet(config Config) *Set {
+	s := &Set{
+		config: config, listPath: filepath.Join(config.StateDirectory, listFileName),
+		wake: wakeup.NewSignal(), listChanged: wakeup.NewSignal(), collection: wakeup.NewSignal(), closing: map[manifest.Digest]*replica{},
+	}
+	s.list.Store(&releaseList{})
+	return s
+}
+
+// Wake makes Run call its function again. It never blocks.
+func (s *Set) Wake() { s.wake.Notify() }
+
+// NotifyUploadChanged makes every replica call Engine.FindUpload again. It never blocks.
+func (s *Set) NotifyUploadChanged() {
+	s.hasUploadChanged.Store(true)
+	s.Wake()
+}
+
+// Run calls reconcile, which calls Apply, whenever the record or a replica has changed. Each call
+// derives everything again, so a repeated one is harmless. Run returns once ctx has ended and
+// every replica is closed.
+func (s *Set) Run(ctx context.Context, reconcile func(context.Context, record.State)) {
+	s.workers.Go(func() { s.runMaintenance(ctx, s.listChanged, "save the list of releases", s.saveList) })
+	s.workers.Go(func() { s.runMaintenance(ctx, s.collection, "delete expired releases", s.config.Engine.Collect) })
+	caughtUp := s.config.CaughtUp
+	for ctx.Err() == nil {
+		// Read before the state, which then includes every record from the catch-up.
+		s.isCaughtUp = wakeup.IsClosed(s.config.CaughtUp)
+		changed := s.config.Ledger.WatchChanges()
+		s.loadState()
+		reconcile(ctx, s.state)
+		s.config.OnChange()
+		select {
+		case <-changed:
+		case <-s.wake:
+		case <-caughtUp:
+			caughtUp = nil
+		case <-time.After(passInterval):
+		case <-ctx.Done():
+		}
+	}
+	if s.workers.Wait(); len(s.listChanged) > 0 {
+		_ = s.saveList(ctx) // The next process takes the missing entries from its ledger.
+	}
+}
+
+func (s *Set) loadState() {
+	if !s.isListLoaded.Load() {
+		err := s.loadList()
+		if s.isListLoaded.Store(err == nil); err != nil && s.replicas == nil {
+			s.config.Logger.Warn("no release is deleted until their list can be read", "error", err)
+		}
+		s.listChanged.Notify()
+	}
+	previous := s.state.Position
+	if s.state = s.config.Ledger.GetLiveState(); s.state.Position == previous {
+		return
+	}
+	if s.state.Action != record.ActionRenew {
+		s.config.Logger.Info("applying record", "position", s.state.Position.String(), "action", s.state.Action)
+	}
+	s.config.Exchange.SetLimits(s.state.Limits)
+	s.addToList(s.state)
+}
+
+// loadList is repeated until the stored list is read, or is found absent or damaged. Until
+// then the node works from its newest record, and neither deletes a release nor replaces the file.
+func (s *Set) loadList() error {
+	var list releaseList
+	encoded, err := os.ReadFile(s.listPath)
+	if err == nil {
+		list, err = parseList(encoded, time.Now())
+	}
+	if errors.Is(err, errDamagedList) {
+		s.config.Logger.Warn("list of releases is rebuilt from the stored records", "path", s.listPath, "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load %s: %w", s.listPath, err)
+	}
+	s.list.Store(&list)
+	// The last process may have stored records after the list.
+	for _, stored := range s.config.Ledger.ListHistory() {
+		if len(list) == 0 || stored.State.Position.Compare(list[0].Position) >= 0 {
+			s.addToList(stored.State)
+		}
+	}
+	s.addToList(s.state)
+	return nil
+}
+
+func (s *Set) addToList(state record.State) {
+	list := *s.list.Load()
+	for _, name := range state.ListChannelNames() {
+		if s.config.ChannelNames == nil || slices.Contains(s.config.ChannelNames, name) {
+			list = list.addChannel(name, state.GetChannel(name), s.config.RetainedReleaseCount, time.Now())
+		}
+	}
+	if !slices.Equal(*s.list.Swap(&list), list) {
+		s.listChanged.Notify()
+	}
+}
+
+func (s *Set) saveList(context.Context) error {
+	if !s.isListLoaded.Load() {
+		return nil
+	}
+	encoded, err := s.list.Load().marshal()
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(s.listPath, encoded, 0o600)
+}
+
+// runMaintenance calls task after each notification of signal, and repeats it after a failure.
+func (s *Set) runMaintenance(ctx context.Context, signal wakeup.Signal, description string, task func(context.Context) error) {
+	hasFailed := false
+	retry := time.AfterFunc(passInterval, signal.Notify)
+	defer retry.Stop()
+	for retry.Stop(); signal.Wait(ctx); {
+		err := task(ctx)
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			s.config.Logger.Warn("maintenance failed; retrying", "task", description, "error", err)
+		}
+		if hasFailed = err != nil; hasFailed {
+			retry.Reset(passInterval)
+		}
+	}
+}
+
+// ListNewest returns the committed releases of channel that have its last
+// Config.RetainedReleaseCount contents, newest first. Any goroutine may call it.
+func (s *Set) ListNewest(channel string) []record.Release {
+	return s.list.Load().listNewest(channel, s.config.RetainedReleaseCount)
+}
+
+// Apply leaves exactly the replicas that channels need, and tells the engine what else to keep.
+// The releases of channels are from the state that Run has passed to the caller.
+func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
+	inputs := decisionInputs{
+		state: s.state, channels: channels, list: *s.list.Load(), statuses: map[manifest.Digest]Status{},
+		now: time.Now(), basePinDuration: s.config.BasePinDuration,
+	}
+	maps.DeleteFunc(s.closing, func(_ manifest.Digest, closing *replica) bool { return wakeup.IsClosed(closing.done) })
+	needed := inputs.selectGoals()
+	for id, running := range s.replicas {
+		if _, isNeeded := needed[id]; isNeeded {
+			inputs.statuses[id] = running.getStatus()
+		} else {
+			s.closing[id] = running
+			running.cancel()
+		}
+	}
+	inputs.isAnyClosing = len(s.closing) > 0
+	if s.isCaughtUp && s.isListLoaded.Load() {
+		s.setPolicy(inputs.buildPolicy())
+	}
+
+	goals, deltas, replicas := inputs.selectGoals(), map[manifest.Digest]delta.Release{}, map[manifest.Digest]*replica{}
+	for id, goal := range goals {
+		mayTransfer, wasComplete := !goal.Mode.isPaused(), inputs.statuses[id].wasComplete()
+		deltas[id] = delta.Release{Bases: s.state.ListDeltaBases(&goal.Release), IsDownloading: mayTransfer && !wasComplete, IsSeeding: mayTransfer && wasComplete}
+	}
+	s.config.Deltas.SetReleases(deltas)
+	hasUploadChanged := s.hasUploadChanged.Swap(false)
+	for id, goal := range goals {
+		if replicas[id] = s.replicas[id]; replicas[id] == nil {
+			replicas[id] = s.startReplica(ctx, id, goal)
+		}
+		if replicas[id].setGoal(goal); hasUploadChanged {
+			replicas[id].wake.Notify()
+		}
+	}
+	s.replicas = replicas
+	return &Plan{State: s.state, IsCaughtUp: s.isCaughtUp, replicas: replicas, config: &s.config}
+}
+
+// setPolicy lets the releases that did not fit try again if the policy has changed.
+func (s *Set) setPolicy(policy retention.Policy) {
+	defer s.collection.Notify()
+	if s.policy != nil && slices.Equal(policy.Entries, s.policy.Entries) && policy.CacheDeadline.Equal(s.policy.CacheDeadline) {
+		return
+	}
+	s.policy = &policy
+	s.config.Engine.SetPolicy(policy)
+	for _, running := range s.replicas {
+		running.retry.Notify()
+	}
+}
+
+func (s *Set) startReplica(ctx context.Context, id manifest.Digest, goal Goal) *replica {
+	r := &replica{
+		config: &s.config, id: id, logger: s.config.Logger.With("release_id", id.String()), onChange: s.Wake,
+		wake: wakeup.NewSignal(), retry: wakeup.NewSignal(), done: make(chan struct{}), status: Status{Goal: goal},
+	}
+	ctx, r.cancel = context.WithCancel(ctx)
+	predecessor := s.closing[id]
+	s.workers.Go(func() {
+		defer s.Wake()
+		defer close(r.done)
+		if predecessor != nil {
+			<-predecessor.done
+		}
+		r.run(ctx)
+	})
+	return r
+}
