@@ -47,8 +47,8 @@ func (c *activateCommand) Validate() error {
 
 func (c *activateCommand) Run(ctx context.Context, environment *environment) error {
 	selectors := c.listSelectors()
-	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
-		rollout, err := commander.Activate(ctx, string(c.Name), selectors, c.SkipRehash)
+	return c.runRollout(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) (*operator.Rollout, error) {
+		rollout, err := operatorClient.Activate(ctx, string(c.Name), selectors, c.SkipRehash)
 		if err != nil {
 			return nil, err
 		}

@@ -18,7 +18,7 @@ import (
 const maxPrintedHolderCount = 5
 
 type publishCommand struct {
-	Directory  string      `arg:"" help:"Directory with the files of the release." name:"source-dir"`
+	Source     string      `arg:"" help:"Directory with the files of the release, or s3://BUCKET/PREFIX." name:"source-dir"`
 	Name       releaseName `help:"Release name. It can be repeated only with the same content." placeholder:"NAME" required:"" single:""`
 	Base       releaseName `help:"Take the files that the directory lacks from this release." placeholder:"NAME" single:""`
 	Delete     []string    `help:"Leave out this file or directory of the base release. Repeatable." placeholder:"PATH" sep:"none"`
@@ -56,12 +56,12 @@ func (c *publishCommand) Validate() error {
 	case len(c.Delete) > 0 && c.Base == "":
 		return errors.New("--delete requires --base")
 	}
-	return c.validateExcludes()
+	return c.validatePatterns()
 }
 
 func (c *publishCommand) buildRequest() (request operator.PublishRequest, err error) {
 	request = operator.PublishRequest{
-		Directory: c.Directory, Name: string(c.Name), BaseName: string(c.Base), DeletedPaths: c.Delete,
+		Source: c.Source, Name: string(c.Name), BaseName: string(c.Base), DeletedPaths: c.Delete,
 		PieceSize: int(c.PieceSize), IsStaged: c.Stage, SkipsRehash: c.SkipRehash, MaxUploadBitsPerSecond: int64(c.UploadRate),
 	}
 	if c.Copies != nil {
@@ -72,26 +72,26 @@ func (c *publishCommand) buildRequest() (request operator.PublishRequest, err er
 }
 
 func (c *publishCommand) Run(ctx context.Context, environment *environment) error {
-	return c.runOperator(ctx, environment, func(ctx context.Context, commander *operator.Operator) error {
+	return c.runOperator(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) error {
 		request, err := c.buildRequest()
 		if err != nil {
 			return err
 		}
 		if c.DryRun {
-			plan, err := commander.PlanPublication(ctx, request)
+			plan, err := operatorClient.PlanPublication(ctx, request)
 			if err != nil {
 				return explainSourceError(err)
 			}
 			return c.printPlan(environment, plan)
 		}
-		return c.publishRelease(ctx, environment, commander, request)
+		return c.publishRelease(ctx, environment, operatorClient, request)
 	})
 }
 
-func (c *publishCommand) publishRelease(ctx context.Context, environment *environment, commander *operator.Operator, request operator.PublishRequest) error {
+func (c *publishCommand) publishRelease(ctx context.Context, environment *environment, operatorClient *operator.Operator, request operator.PublishRequest) error {
 	var publication *operator.Publication
-	err := c.followRollout(ctx, environment, commander, func(ctx context.Context, commander *operator.Operator) (_ *operator.Rollout, err error) {
-		if publication, err = commander.Publish(ctx, request); err != nil {
+	err := c.followRollout(ctx, environment, operatorClient, func(ctx context.Context, operatorClient *operator.Operator) (_ *operator.Rollout, err error) {
+		if publication, err = operatorClient.Publish(ctx, request); err != nil {
 			return nil, explainSourceError(err)
 		}
 		return publication.Rollout, printPublication(environment, publication)

@@ -15,8 +15,8 @@ type rollbackCommand struct {
 }
 
 func (c *rollbackCommand) Run(ctx context.Context, environment *environment) error {
-	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
-		rollout, err := commander.RollBack(ctx, string(c.Name), c.SkipRehash)
+	return c.runRollout(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) (*operator.Rollout, error) {
+		rollout, err := operatorClient.RollBack(ctx, string(c.Name), c.SkipRehash)
 		if err == nil {
 			fmt.Fprintf(environment.stdout, "Rolled back to release %s.\n", c.Name)
 		}

@@ -1,37 +1,55 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"rackswarm/internal/format/chunking"
-	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/secretscan"
 )
 
 // sourceFlags select the files that publish ships.
 type sourceFlags struct {
 	Exclude         []string `help:"Leave out the files and directories that match, as in .gitignore. Repeatable." placeholder:"GLOB" sep:"none"`
+	AllowSecret     []string `help:"Publish the files that match although they hold a private key or credentials. The fleet's own keys are never published. Repeatable." placeholder:"GLOB" sep:"none"`
 	AllowIncomplete bool     `help:"Publish despite LFS pointers, unfinished downloads, truncated model files, missing shards or only empty files."`
 }
 
-func (f sourceFlags) validateExcludes() error {
-	for _, pattern := range f.Exclude {
-		if err := chunking.ValidateExclude(pattern); err != nil {
-			return fmt.Errorf("--exclude: %w", err)
+func (f sourceFlags) validatePatterns() error {
+	for flag, patterns := range map[string][]string{"--exclude": f.Exclude, "--allow-secret": f.AllowSecret} {
+		for _, pattern := range patterns {
+			if err := chunking.ValidatePattern(pattern); err != nil {
+				return fmt.Errorf("%s: %w", flag, err)
+			}
 		}
 	}
 	return nil
 }
 
-// buildListOptions returns options under which no private key of the fleet can be read.
+// buildListOptions returns options under which no secret can be read.
 func (f sourceFlags) buildListOptions(credentialsDirectory string) (chunking.ListOptions, error) {
-	scanner, err := credentials.NewKeyScanner(credentialsDirectory)
+	strict, err := secretscan.New(credentialsDirectory)
 	if err != nil {
 		return chunking.ListOptions{}, err
 	}
+	lenient := strict.AllowSecrets()
+	selectScanner := func(path string) *secretscan.Scanner {
+		if chunking.MatchPatterns(f.AllowSecret, path) {
+			return lenient
+		}
+		return strict
+	}
 	return chunking.ListOptions{
-		Excludes: f.Exclude, AllowsIncomplete: f.AllowIncomplete,
-		CheckRead: scanner.CheckRead, CheckFile: scanner.CheckEncoded, CheckBaseHash: scanner.CheckHash,
+		Excludes: f.Exclude, AllowsIncomplete: f.AllowIncomplete, CheckBaseHash: strict.CheckHash,
+		CheckRead: func(path string, file io.ReaderAt, offset int64, data []byte) error {
+			return selectScanner(path).CheckRead(file, offset, data)
+		},
+		CheckFile: func(ctx context.Context, path string, file *io.SectionReader) error {
+			return selectScanner(path).CheckFile(ctx, path, file)
+		},
+		CheckLink: func(path, targetPath string) error { return selectScanner(path).CheckName(targetPath) },
 	}, nil
 }
 
@@ -40,8 +58,10 @@ func explainSourceError(err error) error {
 	switch {
 	case errors.Is(err, chunking.ErrIncomplete):
 		return fmt.Errorf("%w. Use --allow-incomplete to publish it as it is", err)
-	case errors.Is(err, credentials.ErrPrivateKey):
+	case errors.Is(err, secretscan.ErrFleetKey):
 		return fmt.Errorf("%w. Keys are never published: move the file, or leave it out with --exclude", err)
+	case errors.Is(err, secretscan.ErrSecret):
+		return fmt.Errorf("%w. Leave it out with --exclude, or publish it with --allow-secret PATH", err)
 	}
 	return err
 }

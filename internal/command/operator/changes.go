@@ -64,7 +64,7 @@ func (c *channelEdit) removePublications(isRemoved func(record.Publication) bool
 func (c *channelEdit) renewPublication(position record.Position, releaseName string) error {
 	publication := c.findPublication(position)
 	if publication == nil {
-		return c.newSupersededError(releaseName)
+		return c.explainEnd(position, releaseName)
 	}
 	c.next.Action, publication.RenewedPosition = record.ActionRenew, c.next.Position
 	return nil
@@ -76,7 +76,7 @@ func (c *channelEdit) announceUpload(position record.Position, release record.Re
 	switch publication := c.findPublication(position); {
 	case c.isTargetName(release.Name): // commitRelease compares the content.
 	case publication == nil:
-		return c.newSupersededError(release.Name)
+		return c.explainEnd(position, release.Name)
 	default:
 		release.Position, release.SelectedPosition = position, position
 		publication.Upload = &release
@@ -95,7 +95,7 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 	isActive, isPromoted := isNamed(c.Active, release.Name), isNamed(c.Staged, release.Name) && !isStaged
 	isInEffect := isActive || isNamed(c.Staged, release.Name) && isStaged
 	if !isInEffect && c.findPublication(position) == nil {
-		return c.newSupersededError(release.Name)
+		return c.explainEnd(position, release.Name)
 	}
 	if err := c.checkName(release, isStaged); err != nil {
 		return err
@@ -146,7 +146,12 @@ func (c *channelEdit) supersedePublications(count int) {
 	}
 }
 
-func (c *channelEdit) newSupersededError(releaseName string) error {
+// explainEnd returns why the channel no longer lists the publication at position.
+func (c *channelEdit) explainEnd(position record.Position, releaseName string) error {
+	if target := getTarget(c.Channel); target == nil || target.SelectedPosition.Compare(position) < 0 && !c.isNameUsed(releaseName) {
+		return fmt.Errorf("release %q is not published: remove-channel, trackers recover or the limit of %d concurrent publications has ended its reservation",
+			releaseName, record.MaxPublicationCount)
+	}
 	return fmt.Errorf("release %q was %w by %s during publication, and is not published", releaseName, ErrSuperseded, describeTarget(c.Channel))
 }
 
@@ -166,12 +171,18 @@ func (c *channelEdit) isNameUsed(name string) bool {
 func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
 	binding, isBound := c.next.Names.FindBinding(c.next.ActionChannel, release.Name)
 	isDifferent := isBound && binding.HasContent() && !binding.Matches(release)
-	if recent := findRecent(c.Channel, release.Name); recent != nil {
+	recent := findRecent(c.Channel, release.Name)
+	if recent != nil {
 		isDifferent = !isSameRelease(recent, &release)
 	}
 	switch {
+	case isDifferent && recent == nil && (release.Fingerprint == 0 || binding.GetPieceSize() != 0):
+		return fmt.Errorf("release name %q already exists with different content, or with cuts that are no longer known; choose another --name", release.Name)
 	case isDifferent:
 		return newNameConflictError(release.Name)
+	case recent != nil && c.isTargetName(release.Name) && recent.ManifestDigest != release.ManifestDigest:
+		return fmt.Errorf("release %q has these files, but the origin lacks its manifest and so its cuts; "+
+			"repeat the command once the origin has fetched it from a server, or choose another --name", release.Name)
 	case isStaged || c.isTargetName(release.Name) || !c.isNameUsed(release.Name) || getTarget(c.Channel) == nil:
 		return nil
 	case !binding.HasContent():
@@ -240,6 +251,11 @@ func (c *channelEdit) clearHalt() error {
 	}
 	c.next.Action, c.HaltClearedPosition = record.ActionClearHalt, c.next.Position
 	return nil
+}
+
+// removeChannel empties the channel, which also ends its publications. Its release names stay bound.
+func (c *channelEdit) removeChannel() {
+	c.next.Action, c.Channel = record.ActionRemoveChannel, record.Channel{}
 }
 
 // promoteStaged keeps the position of the release, so canaries do not activate it twice.

@@ -21,7 +21,13 @@ const defaultCopyCount = 2
 // outage of the trackers.
 func (p *Publication) WaitForCopies(ctx context.Context) (holders []string, err error) {
 	if p.publisher.request.CopyCount == 1 {
-		return []string{p.originName}, nil
+		if originName, isConfirmed := <-p.confirmation; isConfirmed {
+			return []string{originName}, nil
+		}
+		// A server may have received the release before the origin failed.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, trackerclient.RetryTimeout, errors.New("no origin or server has confirmed a copy"))
+		defer cancel()
 	}
 	wait := &copiesWait{rollout: p.Rollout, requestedCount: p.publisher.request.CopyCount, printer: p.publisher.operator.progress}
 	return wait.run(ctx, p.publisher.operator.trackers)
@@ -81,7 +87,6 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 	// An origin and an agent on one host may share a disk, so they count once if the fleet has other hosts.
 	w.missingCount = max(w.requiredCount-len(w.holders), min(w.requiredCount, len(knownHosts))-len(holdingHosts))
 	if w.missingCount <= 0 {
-		warnOfChannelMismatch(w.printer, snapshot, w.rollout.Channel)
 		return true, nil
 	}
 	progress, err := w.rollout.measureProgress(snapshot)

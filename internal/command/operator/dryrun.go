@@ -31,9 +31,18 @@ type SpaceShortage struct {
 }
 
 // PlanPublication reads and checks the source as Publish does, and changes nothing.
-func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) (*Plan, error) {
+func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) (plan *Plan, err error) {
 	p := o.newPublisher(request)
 	defer p.connector.disconnect()
+	err = p.runPublisher(ctx, func(ctx context.Context, _ context.CancelCauseFunc) (err error) {
+		plan, err = p.planPublication(ctx)
+		return err
+	})
+	return plan, err
+}
+
+func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
+	o := p.operator
 	err := p.prepareSource(ctx, func(ctx context.Context) (*record.Record, error) {
 		head, err := o.trackers.GetHead(ctx)
 		if err != nil {
@@ -44,7 +53,6 @@ func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) 
 	if err != nil {
 		return nil, err
 	}
-	defer p.stopDeltaPlan()
 	startTime := time.Now()
 	stopStatus := o.progress.showStatus(func() string { return p.describeProgress(startTime, true) })
 	err = p.transfer.Reader.HashAll(ctx)
@@ -56,14 +64,13 @@ func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) 
 	if err := p.completeRelease(hashTime); err != nil {
 		return nil, err
 	}
-	if err := p.source.CheckUnchanged(ctx); err != nil {
+	if err := p.transfer.Reader.CheckUnchanged(ctx); err != nil {
 		return nil, err
 	}
 	snapshot, err := o.trackers.GetSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	warnOfChannelMismatch(o.progress, snapshot, o.channel)
 	return p.buildPlan(ctx, snapshot, hashTime), nil
 }
 

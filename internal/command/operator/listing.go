@@ -1,9 +1,24 @@
 package operator
 
 import (
+	"context"
+
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/service/objectstore"
 )
+
+// listSource lists a directory, or a prefix in a bucket.
+func listSource(ctx context.Context, source string, options chunking.ListOptions) (*chunking.Listing, error) {
+	if !objectstore.IsURL(source) {
+		return chunking.ListDirectory(ctx, source, options)
+	}
+	bucket, err := objectstore.OpenBucket(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	return chunking.ListBucket(ctx, bucket, options)
+}
 
 // reportListing prints where the release differs from the source directory.
 func (o *Operator) reportListing(listing *chunking.Listing, options chunking.ListOptions) {

@@ -21,11 +21,15 @@ const (
 	originRetryDelay     = 50 * time.Millisecond
 )
 
-// isRetryable reports whether a new connection to an origin may not have err.
-func isRetryable(err error) bool {
+// isFinalFailure reports whether a new connection to the same origin would fail with err again.
+func isFinalFailure(err error) bool {
 	_, isRefused := errors.AsType[*upload.RefusedError](err)
-	_, isSourceError := errors.AsType[*upload.SourceError](err)
-	return !isRefused && !isSourceError
+	return isRefused || err != nil && transport.IsAuthenticationError(err)
+}
+
+func isSourceError(err error) bool {
+	_, isFound := errors.AsType[*upload.SourceError](err)
+	return isFound
 }
 
 func (o *Operator) dialOrigin(ctx context.Context, address string) (*upload.Client, error) {
@@ -36,7 +40,7 @@ func (o *Operator) dialOrigin(ctx context.Context, address string) (*upload.Clie
 
 // originConnector connects a publication to an origin, again after each failure.
 // Every operator tries the origins in the trackers' order, so that concurrent
-// publications meet at the same one.
+// publications meet at the same one. An origin that refuses, as a full one does, is not tried again.
 type originConnector struct {
 	operator *Operator
 	origins  []trackerclient.Origin
@@ -52,6 +56,7 @@ type originConnector struct {
 // attempt reports whether it got further than any before it, which restarts the retry period.
 func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upload.Client) (hasProgressed bool, err error)) error {
 	c.firstFailureTime = time.Time{}
+	clear(c.failures)
 	for {
 		if err := c.connect(ctx); err != nil {
 			return err
@@ -61,17 +66,18 @@ func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upl
 			return nil
 		}
 		c.disconnect()
-		if _, isSourceError := errors.AsType[*upload.SourceError](err); isSourceError || ctx.Err() != nil {
+		if isSourceError(err) || ctx.Err() != nil {
 			return err
 		}
+		isFirstFailure := c.failures[c.address] == nil
 		c.failures[c.address] = fmt.Errorf("origin at %s: %w", c.address, err)
-		if !isRetryable(err) {
-			return c.failures[c.address]
+		if len(c.listUsableOrigins()) == 0 {
+			return c.joinFailures()
 		}
-		if hasProgressed {
+		if hasProgressed || len(c.origins) > 1 && isFirstFailure {
 			c.operator.progress.printLinef("Retrying after a failure of the %v", c.failures[c.address])
 		}
-		if hasProgressed || c.firstFailureTime.IsZero() {
+		if hasProgressed || isFirstFailure || c.firstFailureTime.IsZero() {
 			c.firstFailureTime = time.Now()
 		}
 	}
@@ -96,14 +102,16 @@ func (c *originConnector) connect(ctx context.Context) error {
 	return nil
 }
 
-// dialFirstOrigin sets client if an origin answers, and returns only errors that end the retries.
-// An authentication error does so only if every origin has one.
+func (c *originConnector) listUsableOrigins() []trackerclient.Origin {
+	return slices.DeleteFunc(slices.Clone(c.origins), func(origin trackerclient.Origin) bool { return isFinalFailure(c.failures[origin.Address]) })
+}
+
+// dialFirstOrigin sets client if an origin answers. It fails only if ctx ends, or no origin is usable.
 func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
-	origins := c.origins
+	origins := c.listUsableOrigins()
 	if index := slices.IndexFunc(origins, func(origin trackerclient.Origin) bool { return origin.Address == c.address }); index >= 0 {
 		origins = slices.Concat(origins[index+1:], origins[:index+1]) // the one that failed last is tried last
 	}
-	var authenticationErrors []error
 	for _, origin := range origins {
 		client, err := c.operator.dialOrigin(ctx, origin.Address)
 		if err == nil {
@@ -111,15 +119,9 @@ func (c *originConnector) dialFirstOrigin(ctx context.Context) error {
 			return nil
 		}
 		c.failures[origin.Address] = fmt.Errorf("origin %q at %s: %w", origin.Name, origin.Address, err)
-		if ctx.Err() != nil || !isRetryable(err) {
-			return c.failures[origin.Address]
-		}
-		if transport.IsAuthenticationError(err) {
-			authenticationErrors = append(authenticationErrors, c.failures[origin.Address])
-		}
 	}
-	if len(authenticationErrors) == len(origins) {
-		return errors.Join(authenticationErrors...)
+	if ctx.Err() != nil || len(c.listUsableOrigins()) == 0 {
+		return c.joinFailures()
 	}
 	return nil
 }
@@ -152,9 +154,13 @@ func (c *originConnector) explainTimeout() error {
 	if len(c.failures) == 0 {
 		return fmt.Errorf("no origin has registered with the trackers after %s; start one with \"rackswarm origin\"", trackerclient.RetryTimeout)
 	}
+	return fmt.Errorf("the origin is unreachable or failing after %s: %w", trackerclient.RetryTimeout, c.joinFailures())
+}
+
+func (c *originConnector) joinFailures() error {
 	var causes []error
 	for _, address := range slices.Sorted(maps.Keys(c.failures)) {
 		causes = append(causes, c.failures[address])
 	}
-	return fmt.Errorf("the origin is unreachable or failing after %s: %w", trackerclient.RetryTimeout, errors.Join(causes...))
+	return errors.Join(causes...)
 }

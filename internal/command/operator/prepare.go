@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,7 +31,7 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 	var base *record.Release
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		listing, err = chunking.ListDirectory(groupCtx, p.request.Directory, p.request.Listing)
+		listing, err = listSource(groupCtx, p.request.Source, p.request.Listing)
 		return err
 	})
 	group.Go(func() (err error) {
@@ -52,10 +53,15 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 	if err := connection.Wait(); err != nil {
 		return err
 	}
-	p.start, p.baseRelease = start.GetState(), base
+	p.latest, p.start, p.baseRelease = start, start.GetState(), base
 	history := p.listHistory(base)
-	if err := p.fetchInventory(ctx, start, history); err != nil {
+	if err := p.fetchInventory(ctx, history); err != nil {
 		return err
+	}
+	if !p.isNameKnown() {
+		if err := p.operator.readChannel(p.start).checkName(record.Release{Name: p.request.Name}, p.request.IsStaged); err != nil {
+			return err
+		}
 	}
 	err := p.openSource(ctx, listing, history, base)
 	p.operator.reportListing(listing, p.request.Listing)
@@ -63,6 +69,9 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 		return err
 	}
 	p.startDeltaPlan(ctx)
+	address := p.connector.address
+	p.getBaseFingerprint = sync.OnceValues(func() (uint64, bool) { return p.fingerprintBaseFiles(ctx, address) })
+	p.workers.Go(func() { p.getBaseFingerprint() })
 	return nil
 }
 
@@ -88,18 +97,21 @@ func (p *publisher) listHistory(base *record.Release) (digests []manifest.Digest
 	return digests
 }
 
-// fetchInventory also hands start to the origin, which then keeps what the publication uploads.
-func (p *publisher) fetchInventory(ctx context.Context, start *record.Record, history []manifest.Digest) error {
+// fetchInventory selects an origin that has the base release. It also hands latest to the origin, which then keeps what the publication uploads.
+func (p *publisher) fetchInventory(ctx context.Context, history []manifest.Digest) error {
 	var name string
 	if p.operator.channel == record.DefaultChannel {
 		name = p.request.Name
 	}
 	return p.connector.callWithRetries(ctx, func(client *upload.Client) (_ bool, err error) {
-		if start != nil {
-			err = client.AddRecord(ctx, start)
+		if p.latest != nil {
+			err = client.AddRecord(ctx, p.latest)
 		}
 		if err == nil {
 			p.inventory, err = client.GetInventory(ctx, history, name)
+		}
+		if err == nil && p.baseRelease != nil && p.inventory.Manifests[p.baseRelease.ManifestDigest] == nil {
+			err = p.explainMissingBase()
 		}
 		return false, err
 	})
@@ -118,9 +130,6 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 		base = &chunking.Base{
 			Manifest: p.inventory.Manifests[digest], DeletedPaths: p.request.DeletedPaths,
 			OpenFile: func(fileIndex int) io.ReaderAt { return client.OpenFile(ctx, digest, fileIndex) },
-		}
-		if base.Manifest == nil {
-			return p.explainMissingBase()
 		}
 	}
 	if p.source, err = listing.OpenSource(ctx, options, base); err != nil {
@@ -141,13 +150,16 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 }
 
 func (p *publisher) explainMissingBase() error {
-	return fmt.Errorf("the origin at %s does not hold all of the base release %q; publish the whole directory instead", p.connector.address, p.request.BaseName)
+	return &upload.RefusedError{Message: fmt.Sprintf("it does not hold all of the base release %q; publish the whole directory instead", p.request.BaseName)}
 }
 
 // selectPieceSize returns the size with which equal content yields the manifest that a known name has.
 func (p *publisher) selectPieceSize() int {
-	if existing := findRecent(p.start.GetChannel(p.operator.channel), p.request.Name); existing != nil && p.inventory.Manifests[existing.ManifestDigest] != nil {
-		return 0 // The cuts are copied from the manifest.
+	if existing := findRecent(p.start.GetChannel(p.operator.channel), p.request.Name); existing != nil {
+		if p.inventory.Manifests[existing.ManifestDigest] != nil {
+			return 0 // The cuts are copied from the manifest.
+		}
+		return existing.PieceSize
 	}
 	if binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name); isBound {
 		return cmp.Or(binding.GetPieceSize(), p.request.PieceSize)
@@ -158,7 +170,8 @@ func (p *publisher) selectPieceSize() int {
 	return p.request.PieceSize
 }
 
+// isNameKnown reports whether the name is bound to content.
 func (p *publisher) isNameKnown() bool {
-	_, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name)
-	return isBound || p.inventory.NamedRelease != nil
+	binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name)
+	return isBound && binding.HasContent() || findRecent(p.start.GetChannel(p.operator.channel), p.request.Name) != nil || p.inventory.NamedRelease != nil
 }

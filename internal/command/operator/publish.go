@@ -1,26 +1,24 @@
 package operator
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
-	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/upload"
 )
 
 // PublishRequest describes a release to publish.
 type PublishRequest struct {
-	Directory string
-	Name      string
-	Listing   chunking.ListOptions
-	// BaseName, if set, is the release that supplies the files which Directory lacks, except DeletedPaths.
+	Source  string // a directory, or s3://BUCKET/PREFIX
+	Name    string
+	Listing chunking.ListOptions
+	// BaseName, if set, is the release that supplies the files which Source lacks, except DeletedPaths.
 	BaseName     string
 	DeletedPaths []string
 	PieceSize    int  // in bytes; 0 selects one
@@ -50,20 +48,21 @@ type Publication struct {
 
 	Rollout *Rollout
 
-	publisher  *publisher
-	originName string
-	cancel     context.CancelFunc
-	repairs    sync.WaitGroup
+	publisher *publisher
+	// confirmation receives the name of the origin that holds the release under the committed record, or is closed if none does.
+	confirmation chan string
+	cancel       context.CancelFunc
+	repairs      sync.WaitGroup
 }
 
 // publisher is one run of Publish or PlanPublication.
 type publisher struct {
-	operator  *Operator
-	request   PublishRequest
-	connector *originConnector
+	operator    *Operator
+	request     PublishRequest
+	connector   *originConnector
+	reservation *reservation // nil in a dry run
 
 	// Set by prepareSource.
-	reservation *reservation    // nil in a dry run
 	start       record.State    // the newest state at the reservation
 	baseRelease *record.Release // nil without PublishRequest.BaseName
 	inventory   *upload.Inventory
@@ -72,63 +71,90 @@ type publisher struct {
 	// getDeltaPlan waits for planDelta, which overlaps the first reads and the upload.
 	getDeltaPlan  func() deltaPlan
 	stopDeltaPlan func()
+	// getBaseFingerprint waits for fingerprintBaseFiles.
+	getBaseFingerprint func() (sum uint64, isKnown bool)
 
 	// Set by completeRelease, once every piece is hashed.
 	manifest *manifest.Manifest
 	release  record.Release
 
-	isAnnounced   bool
-	uploadedBytes int64 // over all attempts
+	// latest is the last record of the publication, which each origin receives before any piece.
+	latest        *record.Record
+	workers       sync.WaitGroup // end with the context of runPublisher
+	uploadedBytes int64          // over all attempts
 }
 
 func (o *Operator) newPublisher(request PublishRequest) *publisher {
 	return &publisher{operator: o, request: request, connector: &originConnector{operator: o, failures: map[string]error{}}, stopDeltaPlan: func() {}}
 }
 
-// Publish returns once the release is durable at an origin, and active or staged in a committed record.
-func (o *Operator) Publish(ctx context.Context, request PublishRequest) (*Publication, error) {
-	p := o.newPublisher(request)
-	publication, err := p.publishRelease(ctx)
+// runPublisher calls run, and then stops and awaits what that has started. A worker may end ctx with a cause, which replaces the error of run.
+func (p *publisher) runPublisher(parent context.Context, run func(context.Context, context.CancelCauseFunc) error) error {
+	p.workers.Go(func() {
+		if snapshot, err := p.operator.fetchOptionalSnapshot(parent); err == nil {
+			warnOfChannelMismatch(p.operator.progress, snapshot, p.operator.channel)
+		}
+	})
+	ctx, cancel := context.WithCancelCause(parent)
+	err := run(ctx, cancel)
+	if err != nil && parent.Err() == nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	cancel(nil)
 	p.stopDeltaPlan()
+	p.workers.Wait()
+	return err
+}
+
+// Publish returns once the release is durable at an origin, and active or staged in a committed record.
+func (o *Operator) Publish(ctx context.Context, request PublishRequest) (publication *Publication, err error) {
+	p := o.newPublisher(request)
+	if err = p.runPublisher(ctx, p.uploadUnderLease); err == nil {
+		publication, err = p.commitPublication(ctx)
+	}
 	if err != nil {
 		p.connector.disconnect()
-		p.withdrawIfFinal(ctx, err)
+		p.reservation.withdrawLease(ctx, err)
 	}
 	return publication, err
 }
 
-func (p *publisher) publishRelease(ctx context.Context) (*Publication, error) {
-	err := p.prepareSource(ctx, func(ctx context.Context) (committed *record.Record, err error) {
-		if p.reservation, err = p.operator.reserveOrder(ctx, p.request.Name); err != nil {
-			return nil, err
+func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelCauseFunc) error {
+	err := p.prepareSource(ctx, func(startCtx context.Context) (_ *record.Record, err error) {
+		if p.reservation, err = p.operator.reserveOrder(startCtx, p.request.Name); err == nil {
+			p.workers.Go(func() {
+				if err := p.reservation.keepLease(ctx); err != nil {
+					cancel(err)
+				}
+			})
 		}
-		return p.reservation.committed, nil
+		return p.reservation.committed, err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := p.uploadRelease(ctx); err != nil {
-		return nil, err
-	}
+	return p.uploadRelease(ctx)
+}
+
+func (p *publisher) commitPublication(ctx context.Context) (*Publication, error) {
 	committed, discarded, err := p.reservation.commitRelease(ctx, p.release, p.request.IsStaged)
 	if err != nil {
 		return nil, err
 	}
-	// The origin then keeps the release without waiting for a tracker. If this fails, it still
-	// keeps the pieces, since the record that it has holds the reservation.
+	p.latest = committed
+	// The origin then serves the release without waiting for a tracker. repairOrigin handles a failure.
 	handoverCtx, cancelHandover := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancelHandover()
-	if p.connector.client.AddRecord(handoverCtx, committed) != nil {
-		p.connector.disconnect()
-	}
+	_ = p.connector.client.AddRecord(handoverCtx, committed)
+
 	publication := &Publication{
 		Rollout:   newRollout(committed.State, p.operator.channel, p.request.Name, nil),
 		Summary:   Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: p.uploadedBytes, Discarded: discarded},
-		publisher: p, originName: p.connector.name,
+		publisher: p, confirmation: make(chan string, 1),
 	}
 	repairCtx, cancel := context.WithCancel(ctx)
 	publication.cancel = cancel
-	publication.repairs.Go(func() { p.repairOrigin(repairCtx) })
+	publication.repairs.Go(func() { p.repairOrigin(repairCtx, publication.confirmation) })
 	return publication, nil
 }
 
@@ -139,27 +165,15 @@ func (p *Publication) Close() {
 	p.publisher.connector.disconnect()
 }
 
-// withdrawIfFinal stops the fleet's download of a release that cannot be published as it is.
-// After any other failure the download stays, so that a repeated command continues it.
-func (p *publisher) withdrawIfFinal(ctx context.Context, cause error) {
-	_, isRefused := errors.AsType[*upload.RefusedError](cause)
-	isFinal := isRefused || errors.Is(cause, chunking.ErrSourceChanged) || errors.Is(cause, credentials.ErrPrivateKey) || errors.Is(cause, ErrActivationFailed)
-	// Another command to the trackers would only delay the report of their failure.
-	isTrackerFailure := errors.Is(cause, ErrOutcomeUnknown) || errors.Is(cause, trackerclient.ErrUnreachable)
-	if p.reservation == nil || isTrackerFailure || !isFinal && p.isAnnounced {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
-	defer cancel()
-	_ = p.reservation.withdrawUpload(ctx) // What it would remove blocks nothing.
-}
-
 // completeRelease sets manifest and release, and checks the name against them.
 func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 	if p.manifest, err = p.transfer.Reader.BuildManifest(); err != nil {
 		return err
 	}
 	p.release = p.describeRelease(p.manifest.Marshal())
+	if sum, isKnown := p.getBaseFingerprint(); isKnown {
+		p.release.Fingerprint = sum + p.transfer.Reader.ComputeFingerprint()
+	}
 	p.operator.progress.printLinef("Hashed %s, %s in %s.",
 		fleetstatus.FormatCount(len(p.manifest.Files), "file"), fleetstatus.FormatSize(p.source.ListedBytes), hashTime.Round(time.Millisecond))
 	if named := p.inventory.NamedRelease; named != nil && named.ManifestDigest != p.release.ManifestDigest {
@@ -170,13 +184,9 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 
 // describeRelease returns the release whose manifest or draft is document.
 func (p *publisher) describeRelease(document []byte) record.Release {
-	release := record.Release{
+	return record.Release{
 		Name: p.request.Name, ManifestDigest: manifest.ComputeDigest(document), ManifestSize: int64(len(document)),
 		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize, SkipsRehash: p.request.SkipsRehash,
+		Delta: p.getDeltaPlan().Delta,
 	}
-	// Content that is published again is not its own base.
-	if plan := p.getDeltaPlan(); plan.BaseDigest != release.ManifestDigest {
-		release.Delta = plan.Delta
-	}
-	return release
 }

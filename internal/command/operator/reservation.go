@@ -2,58 +2,102 @@ package operator
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"time"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
 )
 
-// supersessionCheckInterval is how often a publication reads the newest record.
-const supersessionCheckInterval = 500 * time.Millisecond
+const (
+	// supersessionCheckInterval is how often a publication reads the newest record.
+	supersessionCheckInterval = 500 * time.Millisecond
+	// renewalInterval leaves time for two attempts before the lease lapses.
+	renewalInterval = record.LeaseDuration / 3
+	// withdrawalTimeout bounds the time that a failed or interrupted publication adds to its exit.
+	withdrawalTimeout = 2 * time.Second
+)
 
-// reservation is the rank of one publication in the order of its channel. The
-// publication is superseded once a rollback, or a publication that reserved later,
-// is committed. It is immutable, and its methods are safe for concurrent use.
+// reservation is the lease of one publication, and its rank in the order of its channel. The
+// publication is superseded once a rollback, or a publication that reserved later, is committed.
+// It is immutable, and its methods are safe for concurrent use.
 type reservation struct {
 	operator    *Operator
 	releaseName string
-	// committed is the record that made the reservation.
+	// position is that of the last record that reserveOrder signed.
+	position  record.Position
 	committed *record.Record
 }
 
 // reserveOrder commits a reservation. A publication calls it before it reads its source.
-func (o *Operator) reserveOrder(ctx context.Context, releaseName string) (*reservation, error) {
-	committed, err := o.changeChannel(ctx, func(channel *channelEdit) error {
+// After an error, the result is valid only for withdrawLease.
+func (o *Operator) reserveOrder(ctx context.Context, releaseName string) (reserved *reservation, err error) {
+	reserved = &reservation{operator: o, releaseName: releaseName}
+	reserved.committed, err = o.changeChannel(ctx, func(channel *channelEdit) error {
+		// An attempt that was reported as a conflict may have been committed.
+		channel.withdrawPublication(reserved.position)
 		channel.addPublication(releaseName)
+		reserved.position = channel.next.Position
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	return reserved, err
+}
+
+// keepLease renews the lease until ctx ends, and then returns nil. It returns earlier, with the
+// error of commitRelease, once that is certain to fail. It outlasts an outage of the trackers.
+func (r *reservation) keepLease(ctx context.Context) error {
+	for renewedAt := time.Now(); wakeup.Sleep(ctx, supersessionCheckInterval); {
+		head, err := r.operator.trackers.GetHead(ctx)
+		if err != nil || head.Newest.GetState().Position.Compare(r.position) < 0 {
+			continue
+		}
+		channel := r.operator.readChannel(head.Newest.State)
+		if channel.findPublication(r.position) == nil {
+			if channel.isTargetName(r.releaseName) {
+				return nil // commitRelease compares the content.
+			}
+			return channel.explainEnd(r.position, r.releaseName)
+		}
+		if startTime := time.Now(); startTime.Sub(renewedAt) >= renewalInterval {
+			if _, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error { return channel.renewPublication(r.position, r.releaseName) }); err == nil {
+				renewedAt = startTime
+			}
+		}
 	}
-	return &reservation{operator: o, releaseName: releaseName, committed: committed}, nil
+	return nil
 }
 
 // announceUpload lets servers download release, which may be a draft. It may be repeated.
 func (r *reservation) announceUpload(ctx context.Context, release record.Release) error {
-	_, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error { return channel.announceUpload(r.committed.State.Position, release) })
+	_, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error { return channel.announceUpload(r.position, release) })
 	return err
 }
 
-// withdrawUpload stops the download of a publication that has failed.
-func (r *reservation) withdrawUpload(ctx context.Context) error {
-	_, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error {
-		channel.withdrawPublication(r.committed.State.Position)
+// withdrawLease ends a publication that has failed with cause, also if ctx has ended.
+// If the trackers do not answer in time, the lease lapses instead.
+func (r *reservation) withdrawLease(ctx context.Context, cause error) {
+	if r == nil || r.position == (record.Position{}) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
+	defer cancel()
+	_, _ = r.operator.changeChannel(ctx, func(channel *channelEdit) error {
+		if channel.withdrawPublication(r.position); errors.Is(cause, ErrSuperseded) {
+			channel.next.Names = channel.next.Names.MarkSuperseded(r.operator.channel, r.releaseName)
+		}
 		return nil
 	})
-	return err
 }
 
 // commitRelease returns a committed record in which release is active or staged,
 // and the staged release that it has discarded, if any.
 func (r *reservation) commitRelease(ctx context.Context, release record.Release, isStaged bool) (committed *record.Record, discarded *record.Release, err error) {
+	isLapsed := r.operator.newLapseCheck(ctx)
 	committed, err = r.operator.changeRollout(ctx, func(channel *channelEdit) error {
-		discarded = channel.Staged
-		err := channel.commitRelease(r.committed.State.Position, release, isStaged)
+		discarded, channel.isLapsed = channel.Staged, isLapsed
+		err := channel.commitRelease(r.position, release, isStaged)
 		if isSameRelease(discarded, channel.Staged) || isSameRelease(discarded, channel.Active) {
 			discarded = nil
 		}
@@ -62,30 +106,18 @@ func (r *reservation) commitRelease(ctx context.Context, release record.Release,
 	return committed, discarded, err
 }
 
-// watchSupersession returns ErrSuperseded once commitRelease is certain to, or nil
-// when ctx ends. It outlasts an outage of the trackers.
-func (r *reservation) watchSupersession(ctx context.Context) error {
-	renewedAt := time.Now()
-	for wakeup.Sleep(ctx, supersessionCheckInterval) {
-		head, err := r.operator.trackers.GetHead(ctx)
-		if err != nil {
-			continue
-		}
-		channel := r.operator.readChannel(head.Newest.GetState())
-		if target := getTarget(channel.Channel); target != nil && target.Name == r.releaseName {
-			continue // commitRelease compares the content
-		}
-		if channel.findPublication(r.committed.State.Position) == nil && record.ComparePositions(head.Newest, r.committed) > 0 {
-			return channel.newSupersededError(r.releaseName)
-		}
-		if time.Since(renewedAt) > record.LeaseDuration/3 {
-			startTime := time.Now()
-			if _, err := r.operator.changeChannel(ctx, func(channel *channelEdit) error {
-				return channel.renewPublication(r.committed.State.Position, r.releaseName)
-			}); err == nil {
-				renewedAt = startTime
-			}
-		}
+// newLapseCheck returns a channelEdit.isLapsed that asks the trackers at its first call. Without an answer, no lease has lapsed.
+func (o *Operator) newLapseCheck(ctx context.Context) func(record.Publication) bool {
+	getSnapshot := sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return o.fetchOptionalSnapshot(ctx) })
+	return func(publication record.Publication) bool {
+		snapshot, err := getSnapshot()
+		return err == nil && snapshot.State.Position.Compare(publication.RenewedPosition) >= 0 && o.readChannel(snapshot.State).findPublication(publication.Position) == nil
 	}
-	return nil
+}
+
+// fetchOptionalSnapshot returns the snapshot of the first tracker that answers within optionalCallTimeout.
+func (o *Operator) fetchOptionalSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	return o.trackers.GetFirstSnapshot(ctx)
 }

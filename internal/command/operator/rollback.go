@@ -31,6 +31,7 @@ func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) 
 	prefetch.Go(func() { _, _ = getSnapshot() })
 
 	var heldRelease *record.Release
+	isLapsed := o.newLapseCheck(ctx)
 	committed, err := o.changeChannel(ctx, func(channel *channelEdit) error {
 		release, err := o.findReleaseIn(ctx, channel.Channel, name)
 		if err != nil {
@@ -42,6 +43,7 @@ func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) 
 			}
 			heldRelease = release
 		}
+		channel.isLapsed = isLapsed
 		return channel.rollBackTo(*release, skipsRehash)
 	})
 	if err != nil {
@@ -50,13 +52,15 @@ func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) 
 	return newRollout(committed.State, o.channel, name, nil), nil
 }
 
-// checkHeld returns an error unless the last report of some node, reachable or not, has release.
+// checkHeld returns an error unless the last report of an origin or of a server of the channel,
+// reachable or not, has release. Other servers would not serve it.
 func (o *Operator) checkHeld(ctx context.Context, getFirstSnapshot func() (*fleetstatus.Snapshot, error), release *record.Release) error {
+	isServing := func(node *fleetstatus.NodeStatus) bool { return node.IsOrigin || node.IsSubscribed(o.channel) }
 	snapshot, err := getFirstSnapshot()
-	for deadline := time.Now().Add(holderTimeout); err == nil && len(snapshot.ListHolders(release.ManifestDigest)) == 0; {
+	for deadline := time.Now().Add(holderTimeout); err == nil && !slices.ContainsFunc(snapshot.ListHolders(release.ManifestDigest), isServing); {
 		if time.Now().After(deadline) || !wakeup.Sleep(ctx, holderPollInterval) {
-			return fmt.Errorf("cannot roll back to release %q: no node is known to hold it; "+
-				"`rackswarm releases` lists those that are held, and publish --stage distributes this one again", release.Name)
+			return fmt.Errorf("cannot roll back to release %q: no node is known to hold it among the origins and the servers of channel %q; "+
+				"`rackswarm releases` lists those that are held, and publish --stage distributes this one again", release.Name, o.channel)
 		}
 		snapshot, err = o.trackers.GetSnapshot(ctx)
 	}

@@ -1,9 +1,9 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +17,7 @@ import (
 
 const (
 	// draftDelay is how long a source that fits in memory may take to be hashed before it is
-	// announced as a draft. A release that skips the draft spares every server a takeover.
+	// announced as a draft. A release without a draft needs no hash segments.
 	draftDelay = 250 * time.Millisecond
 
 	// maxReadDelay is how long the reading of a larger source waits for its announcement, whose
@@ -41,7 +41,6 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	// running ends with the upload, and interrupts no command to the trackers.
 	running, stopRunning := context.WithCancel(ctx)
 	defer stopRunning()
-	group.Go(func() error { return p.reservation.watchSupersession(running) })
 
 	hashed, announced := make(chan struct{}), make(chan struct{})
 	// A known name may be refused, so nothing is announced or sent before the content is known.
@@ -60,7 +59,6 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	group.Go(func() error {
 		defer close(announced)
 		if release, isDue := p.waitForAnnouncement(running, hashed, needsHashesFirst); isDue {
-			p.isAnnounced = true
 			return p.reservation.announceUpload(ctx, release)
 		}
 		return nil
@@ -125,46 +123,67 @@ func (p *publisher) waitForAnnouncement(ctx context.Context, hashed <-chan struc
 
 // sendRelease returns once the release is durable at an origin, unless the source has changed.
 func (p *publisher) sendRelease(ctx context.Context) error {
-	progress := &p.transfer.Progress
-	var maxStoredBytes int64
-	var check errgroup.Group
-	err := p.connector.callWithRetries(ctx, func(client *upload.Client) (hasProgressed bool, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	// Once everything is sent, the last check of the source overlaps the origin's syncs.
+	startCheck := sync.OnceFunc(func() { group.Go(func() error { return p.transfer.Reader.CheckUnchanged(ctx) }) })
+	group.Go(func() error { return p.sendWithRetries(ctx, startCheck) })
+	return group.Wait()
+}
+
+// sendWithRetries returns once the release is durable at an origin. It calls onSent before it waits for that.
+func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
+	progress, preparedClient, preparedAddress := &p.transfer.Progress, p.connector.client, p.connector.address
+	maxStoredBytes := map[string]int64{} // by the origin's address
+	return p.connector.callWithRetries(ctx, func(client *upload.Client) (hasProgressed bool, err error) {
+		address := p.connector.address
+		if client != preparedClient {
+			if err := client.AddRecord(ctx, p.latest); err != nil {
+				return false, err
+			}
+		}
+		if address != preparedAddress {
+			p.restoreDeltaMaps(ctx)
+		}
+		preparedClient, preparedAddress = client, address
 		err = client.SendRelease(ctx, p.transfer)
 		p.uploadedBytes += progress.SentBytes.Load()
-		storedBytes := progress.OfferedBytes.Load() - progress.NewBytes.Load() + progress.SentBytes.Load()
-		hasProgressed, maxStoredBytes = storedBytes > maxStoredBytes, max(storedBytes, maxStoredBytes)
+		hasProgressed, maxStoredBytes[address] = progress.GetStoredBytes() > maxStoredBytes[address], max(progress.GetStoredBytes(), maxStoredBytes[address])
+		if errors.Is(err, chunking.ErrBasePiece) {
+			err = p.explainMissingBase()
+		}
 		if err != nil {
 			return hasProgressed, err
 		}
-		// Nothing more is read from the source, so its last check overlaps the origin's syncs.
-		check.Go(func() error { return p.source.CheckUnchanged(ctx) })
+		onSent()
 		return hasProgressed, client.Finish(ctx)
 	})
-	if _, isRefused := errors.AsType[*upload.RefusedError](err); isRefused {
-		// The origin sees a changed file only as a piece with another hash.
-		check.Go(func() error { return p.source.CheckUnchanged(ctx) })
-	}
-	if errors.Is(err, chunking.ErrBasePiece) {
-		err = p.explainMissingBase()
-	}
-	return cmp.Or(check.Wait(), err)
 }
 
-// repairOrigin uploads again what the origin loses, until ctx ends or the source is gone.
-func (p *publisher) repairOrigin(ctx context.Context) {
-	for wakeup.Sleep(ctx, repairInterval) {
-		if client := p.connector.client; client != nil && client.Finish(ctx) == nil {
-			continue
-		}
-		p.connector.disconnect()
-		if p.source.CheckUnchanged(ctx) != nil {
-			return
-		}
-		uploadedBytes := p.uploadedBytes
-		if p.sendRelease(ctx) == nil && p.uploadedBytes > uploadedBytes {
-			p.operator.progress.printLinef("Uploaded %s again, which the origin at %s lacked.", fleetstatus.FormatSize(p.uploadedBytes-uploadedBytes), p.connector.address)
-		}
+// repairOrigin uploads again what the origin loses, until ctx ends or the source is gone. It
+// sends the origin's name to confirmation if the first check succeeds, and then closes it.
+func (p *publisher) repairOrigin(ctx context.Context, confirmation chan<- string) {
+	err := p.confirmCopy(ctx)
+	if err == nil {
+		confirmation <- p.connector.name
 	}
+	close(confirmation)
+	for !isSourceError(err) && wakeup.Sleep(ctx, repairInterval) {
+		err = p.confirmCopy(ctx)
+	}
+}
+
+// confirmCopy returns nil once an origin has stored the committed record, and after that has found every piece durable.
+func (p *publisher) confirmCopy(ctx context.Context) error {
+	if client := p.connector.client; client != nil && client.AddRecord(ctx, p.latest) == nil && client.Finish(ctx) == nil {
+		return nil
+	}
+	p.connector.disconnect()
+	uploadedBytes := p.uploadedBytes
+	err := p.sendWithRetries(ctx, func() {})
+	if err == nil && p.uploadedBytes > uploadedBytes {
+		p.operator.progress.printLinef("Uploaded %s again, which the origin at %s lacked.", fleetstatus.FormatSize(p.uploadedBytes-uploadedBytes), p.connector.address)
+	}
+	return err
 }
 
 func (p *publisher) describeProgress(startTime time.Time, isOnlyHashing bool) string {
@@ -172,8 +191,7 @@ func (p *publisher) describeProgress(startTime time.Time, isOnlyHashing bool) st
 	if isOnlyHashing {
 		return "Hashing: " + describeTransfer(p.transfer.Reader.GetReadBytes(), p.source.ListedBytes, startTime)
 	}
-	sentBytes := progress.SentBytes.Load()
-	doneBytes := progress.OfferedBytes.Load() - progress.NewBytes.Load() + sentBytes
+	sentBytes, doneBytes := progress.SentBytes.Load(), progress.GetStoredBytes()
 	if doneBytes == totalBytes {
 		return "Waiting for the origin to make the release durable"
 	}

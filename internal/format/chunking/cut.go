@@ -53,7 +53,7 @@ type Cuts struct {
 // if History offers several ways to cut. It refuses an incomplete release.
 func (l *Listing) Cut(ctx context.Context, options CutOptions) (*Cuts, error) {
 	if len(l.files)+len(options.BaseFiles) == 0 {
-		return nil, fmt.Errorf("source directory %q is empty: it contains no files", l.directory)
+		return nil, fmt.Errorf("%s is empty: it contains no files", l.tree)
 	}
 	sizeBytes := l.sizeBytes
 	for _, file := range options.BaseFiles {
@@ -90,11 +90,11 @@ func (l *Listing) Cut(ctx context.Context, options CutOptions) (*Cuts, error) {
 func (l *Listing) cutFiles(ctx context.Context, tables []layout.Table, selector *cutSelector) ([][]manifest.Piece, error) {
 	filePieces := make([][]manifest.Piece, len(tables))
 	var pieceCount atomic.Int64
-	err := parallel.RunJobs(ctx, getWorkerCount(), len(tables), func(_, fileIndex int) (err error) {
+	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(tables), func(_, fileIndex int) (err error) {
 		candidates, defaultIndex := selector.listCandidates(&tables[fileIndex])
 		filePieces[fileIndex] = candidates[defaultIndex].pieces
 		if len(candidates) > 1 {
-			err = l.readFile(fileIndex, func(file io.ReaderAt) (err error) {
+			err = l.readFile(ctx, fileIndex, func(file io.ReaderAt) (err error) {
 				filePieces[fileIndex], err = selector.selectCuts(file, tables[fileIndex].Size, candidates, defaultIndex)
 				return err
 			})

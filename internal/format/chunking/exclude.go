@@ -2,7 +2,6 @@ package chunking
 
 import (
 	"fmt"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -17,17 +16,17 @@ var skippedNames = []string{".git", ".hg", ".svn", ".bzr", "_darcs", ".jj", ".pi
 func isSkippedName(name string) bool { return slices.Contains(skippedNames, name) }
 
 // isGitDirectory recognizes a bare repository, or a .git directory under another name, as Git does.
-func isGitDirectory(directory string) bool {
-	return !slices.ContainsFunc([]string{"/HEAD", "/objects/", "/refs/"}, func(entry string) bool {
-		_, err := os.Stat(directory + entry)
-		return err != nil
+func isGitDirectory(findEntry func(name string) (isDirectory, exists bool)) bool {
+	return !slices.ContainsFunc([]string{"HEAD", "objects", "refs"}, func(name string) bool {
+		isDirectory, exists := findEntry(name)
+		return !exists || !isDirectory && name != "HEAD"
 	})
 }
 
-// ValidateExclude checks a pattern for ListOptions.Excludes. As in .gitignore, a
+// ValidatePattern checks a pattern for ListOptions.Excludes. As in .gitignore, a
 // pattern without a slash matches a name at any depth, and any other a path from
 // the top; "**" spans directories, and a trailing slash matches only directories.
-func ValidateExclude(pattern string) error {
+func ValidatePattern(pattern string) error {
 	if strings.HasPrefix(pattern, "!") {
 		return fmt.Errorf("pattern %q: negation is not supported", pattern)
 	}
@@ -37,8 +36,18 @@ func ValidateExclude(pattern string) error {
 	return nil
 }
 
-// findExclude returns the index of the first pattern that matches, or -1.
-func findExclude(patterns []string, relativePath string, isDirectory bool) int {
+// MatchPatterns reports whether one of patterns matches the file at filePath, or a directory above it.
+func MatchPatterns(patterns []string, filePath string) bool {
+	for entryPath := filePath; len(patterns) > 0 && entryPath != "."; entryPath = path.Dir(entryPath) {
+		if findPattern(patterns, entryPath, entryPath != filePath) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// findPattern returns the index of the first pattern that matches, or -1.
+func findPattern(patterns []string, relativePath string, isDirectory bool) int {
 	return slices.IndexFunc(patterns, func(pattern string) bool {
 		pattern, requiresDirectory := strings.CutSuffix(pattern, "/")
 		if requiresDirectory && !isDirectory {

@@ -35,11 +35,11 @@ type inspection struct {
 func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layout.Table, error) {
 	tables := make([]layout.Table, len(l.files)+len(options.BaseFiles))
 	inspections := make([]inspection, len(tables))
-	err := parallel.RunJobs(ctx, getWorkerCount(), len(l.files), func(_, index int) error {
-		return l.readFile(index, func(reader io.ReaderAt) (err error) {
+	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(l.files), func(_, index int) error {
+		return l.readFile(ctx, index, func(reader io.ReaderAt) (err error) {
 			source := &l.files[index]
 			if l.options.CheckFile != nil {
-				if err := l.options.CheckFile(io.NewSectionReader(reader, 0, source.version.size)); err != nil {
+				if err := l.options.CheckFile(ctx, source.path, io.NewSectionReader(reader, 0, source.version.size)); err != nil {
 					return err
 				}
 			}
@@ -51,7 +51,7 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 		return nil, err
 	}
 	mayHoldChangedData := listDataDirectories(tables[:len(l.files)], options.DeletedPaths)
-	err = parallel.RunJobs(ctx, getWorkerCount(), len(options.BaseFiles), func(_, baseIndex int) (err error) {
+	err = parallel.RunJobs(ctx, l.getWorkerCount(), len(options.BaseFiles), func(_, baseIndex int) (err error) {
 		file, index := options.BaseFiles[baseIndex], len(l.files)+baseIndex
 		isReferrer := isShardIndex(file.Path) || path.Ext(file.Path) == ".onnx" && mayHoldChangedData[path.Dir(file.Path)]
 		if !isReferrer || file.Size > maxReferrerSize {

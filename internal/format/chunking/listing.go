@@ -4,35 +4,43 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
-	"syscall"
 
 	"rackswarm/internal/format/manifest"
 )
 
 // ListOptions selects and checks the files of a release. The zero value is valid.
+// Each check receives the path of a file in the release, and calls overlap.
 type ListOptions struct {
-	// Excludes are patterns that satisfy ValidateExclude.
+	// Excludes are patterns that satisfy ValidatePattern.
 	Excludes []string
 	// AllowsIncomplete accepts files that Cut would refuse with ErrIncomplete.
 	AllowsIncomplete bool
-	// CheckRead, if set, is called with the result of every read of a source file,
-	// before the caller sees it. Its error fails the read. Calls overlap.
-	CheckRead func(file io.ReaderAt, offset int64, data []byte) error
-	// CheckFile, if set, is called once for each file before it is cut. Calls overlap.
-	CheckFile func(file *io.SectionReader) error
+	// CheckRead, if set, is called with the result of every read of a source file, before the caller
+	// sees it. Its error fails the read. file serves ReadMargin bytes on either side of data from memory.
+	CheckRead func(path string, file io.ReaderAt, offset int64, data []byte) error
+	// CheckFile, if set, is called once for each file before it is cut.
+	CheckFile func(ctx context.Context, path string, file *io.SectionReader) error
+	// CheckLink, if set, is called with the resolved path of each file that is reached through a symbolic link.
+	CheckLink func(path, targetPath string) error
 	// CheckBaseHash, if set, is called with the SHA-256 of each single-piece file that a Base supplies.
 	CheckBaseHash func(hash [sha256.Size]byte) error
 }
 
-// Listing is the metadata of a source directory at one time.
+// fileTree is the storage of a source: a directory or a bucket.
+type fileTree interface {
+	// String names the source in error messages.
+	fmt.Stringer
+	// listEntries adds the files and the empty directories to listing.
+	listEntries(ctx context.Context, listing *Listing) error
+	// openFile returns a handle that is valid until ctx ends.
+	openFile(ctx context.Context, file *sourceFile) (fileHandle, error)
+}
+
+// Listing is the metadata of a source at one time.
 type Listing struct {
 	// FollowedSymlinks lists the files and directories that are symbolic links.
 	FollowedSymlinks []string
@@ -41,7 +49,7 @@ type Listing struct {
 	// ExcludedCounts has the number of files and directories that each of ListOptions.Excludes matched.
 	ExcludedCounts []int
 
-	directory        string
+	tree             fileTree
 	options          ListOptions
 	files            []sourceFile // Largest first, then by path: the download order.
 	emptyDirectories []string
@@ -49,223 +57,111 @@ type Listing struct {
 }
 
 type sourceFile struct {
-	path         string // Relative to Listing.directory.
-	isExecutable bool
-	version      fileVersion
+	path    string // in the release
+	version fileVersion
+	inode   inodeVersion
+	storage storageKind
 }
 
-// fileVersion changes when a file is written or replaced. The change time
-// reveals a write even if the writer restores the modification time.
+// fileVersion changes when a file is written or replaced.
 type fileVersion struct {
-	inode                        uint64
-	size                         int64
-	modificationTime, changeTime syscall.Timespec
+	size         int64
+	isExecutable bool
+	tag          string // the modification time, or Object.Version
 }
 
-func getFileVersion(info fs.FileInfo) fileVersion {
-	stat := info.Sys().(*syscall.Stat_t)
-	return fileVersion{inode: stat.Ino, size: stat.Size, modificationTime: stat.Mtim, changeTime: stat.Ctim}
+// inodeVersion reveals a write or a replacement that keeps the fileVersion. It also changes with
+// the owner, the mode and the link count, so only the content can tell whether the file has changed.
+type inodeVersion struct {
+	number                uint64
+	changeTimeNanoseconds int64
 }
 
-// ListDirectory lists the files below directory, following symbolic links.
-func ListDirectory(ctx context.Context, directory string, options ListOptions) (*Listing, error) {
-	info, err := os.Stat(directory)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("source directory %q does not exist: %w", directory, syscall.ENOENT)
-	case err != nil:
-		return nil, fmt.Errorf("read source directory: %w", err)
-	case !info.IsDir():
-		return nil, fmt.Errorf("source %q is not a directory", directory)
-	}
+// storageKind decides how a file is read.
+type storageKind int
 
-	result := &Listing{directory: directory, options: options, ExcludedCounts: make([]int, len(options.Excludes))}
-	if err := result.addDirectory(ctx, "", listAncestors(directory)); err != nil {
-		return nil, fmt.Errorf("read source directory %q: %w", directory, err)
+const (
+	// storageDisk is read in parallel, around the page cache.
+	storageDisk storageKind = iota
+	// storageUntracked is like storageDisk, but a write through a shared mapping may change no timestamp.
+	storageUntracked
+	// storageMount is a network or FUSE file system, whose readahead needs one handle and ascending offsets.
+	storageMount
+	// storageBucket is read with parallel requests, each of which costs a round trip.
+	storageBucket
+)
+
+func listTree(ctx context.Context, tree fileTree, options ListOptions) (*Listing, error) {
+	listing := &Listing{tree: tree, options: options, ExcludedCounts: make([]int, len(options.Excludes))}
+	if err := tree.listEntries(ctx, listing); err != nil {
+		return nil, err
 	}
-	slices.SortFunc(result.files, func(a, b sourceFile) int {
+	slices.SortFunc(listing.files, func(a, b sourceFile) int {
 		return cmp.Or(cmp.Compare(b.version.size, a.version.size), cmp.Compare(a.path, b.path))
 	})
-	return result, nil
-}
-
-// listAncestors returns directory and the directories that contain it, so that
-// a link to one of them is refused before it is traversed.
-func listAncestors(directory string) []fs.FileInfo {
-	var ancestors []fs.FileInfo
-	for ; ; directory += "/.." {
-		info, err := os.Stat(directory)
-		if err != nil || containsFile(ancestors, info) {
-			return ancestors
-		}
-		ancestors = append(ancestors, info)
-	}
-}
-
-func containsFile(infos []fs.FileInfo, info fs.FileInfo) bool {
-	return slices.ContainsFunc(infos, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
-}
-
-// resolvePath does not clean the result as filepath.Join does, since that would
-// change the meaning of ".." after a symbolic link in the directory's name.
-func (l *Listing) resolvePath(relativePath string) string {
-	return l.directory + string(filepath.Separator) + relativePath
+	return listing, nil
 }
 
 func (l *Listing) countEntries() int { return len(l.files) + len(l.emptyDirectories) }
 
-// addDirectory lists the directory at relativePath, which is in ancestors.
-func (l *Listing) addDirectory(ctx context.Context, relativePath string, ancestors []fs.FileInfo) error {
-	entries, err := os.ReadDir(l.resolvePath(relativePath))
-	if err != nil {
-		return err
-	}
-	previousCount := l.countEntries()
-	for _, entry := range entries {
-		err := l.addEntry(ctx, path.Join(relativePath, entry.Name()), entry.Type() == fs.ModeSymlink, ancestors)
-		if err := cmp.Or(ctx.Err(), err, manifest.CheckFileCount(l.countEntries())); err != nil {
-			return err
-		}
-	}
-	if l.countEntries() == previousCount && relativePath != "" {
-		l.emptyDirectories = append(l.emptyDirectories, relativePath)
-	}
-	return nil
-}
-
-func (l *Listing) addEntry(ctx context.Context, relativePath string, isSymlink bool, ancestors []fs.FileInfo) error {
-	info, err := os.Stat(l.resolvePath(relativePath))
-	if index := findExclude(l.options.Excludes, relativePath, err == nil && info.IsDir()); index >= 0 {
+// omitEntry reports whether the entry at entryPath is excluded or skipped, and records which.
+func (l *Listing) omitEntry(entryPath string, isDirectory, isGitDirectory bool) bool {
+	if index := findPattern(l.options.Excludes, entryPath, isDirectory); index >= 0 {
 		l.ExcludedCounts[index]++
-		return nil
+		return true
 	}
-	if isSkippedName(path.Base(relativePath)) || err == nil && info.IsDir() && isGitDirectory(l.resolvePath(relativePath)) {
-		l.SkippedPaths = append(l.SkippedPaths, relativePath)
-		return nil
+	if isGitDirectory || isSkippedName(path.Base(entryPath)) {
+		l.SkippedPaths = append(l.SkippedPaths, entryPath)
+		return true
 	}
-	if err != nil && isSymlink {
-		return fmt.Errorf("follow symbolic link %q: %w", relativePath, errors.Unwrap(err))
-	}
-	if err := cmp.Or(manifest.ValidatePath(relativePath), err); err != nil {
-		return err
-	}
-	if isSymlink {
-		l.FollowedSymlinks = append(l.FollowedSymlinks, relativePath)
-	}
-	switch {
-	case info.IsDir() && containsFile(ancestors, info):
-		return fmt.Errorf("%q forms a cycle: it is a symbolic link to a directory that contains it", relativePath)
-	case info.IsDir():
-		return l.addDirectory(ctx, relativePath, append(ancestors, info))
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("%q is a special file (%s), not a regular file", relativePath, describeFileType(info.Mode()))
-	}
-	l.files = append(l.files, sourceFile{path: relativePath, isExecutable: info.Mode()&0o111 != 0, version: getFileVersion(info)})
-	l.sizeBytes += info.Size()
-	return nil
+	return false
 }
 
-func describeFileType(mode fs.FileMode) string {
-	switch {
-	case mode&fs.ModeNamedPipe != 0:
-		return "named pipe"
-	case mode&fs.ModeSocket != 0:
-		return "socket"
-	case mode&fs.ModeDevice != 0:
-		return "device"
-	default:
-		return "unknown type"
-	}
+func (l *Listing) addFile(file sourceFile) error {
+	l.files = append(l.files, file)
+	l.sizeBytes += file.version.size
+	return manifest.CheckFileCount(l.countEntries())
 }
 
-// readFile calls read with the open file, and then checks that the file is
-// still the listed version. A change takes precedence over the read's error,
-// which it probably caused.
-func (l *Listing) readFile(fileIndex int, read func(io.ReaderAt) error) error {
-	source := &l.files[fileIndex]
-	// O_NONBLOCK keeps open from blocking if the file has become a named pipe.
-	file, err := os.OpenFile(l.resolvePath(source.path), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return newChangedError(source.path, "removed")
-	}
+// listUncertainFiles lists the source again. If it differs, the error names a differing path and wraps
+// ErrSourceChanged. The result marks, by index, the files whose metadata cannot prove them unchanged.
+func (l *Listing) listUncertainFiles(ctx context.Context) (isUncertain []bool, err error) {
+	current, err := listTree(ctx, l.tree, ListOptions{Excludes: l.options.Excludes})
 	if err != nil {
-		return fmt.Errorf("read source file %q: %w", source.path, err)
+		return nil, fmt.Errorf("check that the source is unchanged: %w", err)
 	}
-	defer file.Close()
-
-	readErr := read(checkedReader{file: uncachedReader{file}, checkRead: l.options.CheckRead})
-	info, statErr := file.Stat()
-	if statErr == nil && getFileVersion(info) != source.version {
-		return newChangedError(source.path, "modified")
-	}
-	if err := cmp.Or(readErr, statErr); err != nil {
-		return fmt.Errorf("read source file %q: %w", source.path, err)
-	}
-	return nil
-}
-
-// checkedReader applies ListOptions.CheckRead.
-type checkedReader struct {
-	file      io.ReaderAt
-	checkRead func(file io.ReaderAt, offset int64, data []byte) error
-}
-
-func (r checkedReader) ReadAt(data []byte, offset int64) (int, error) {
-	readBytes, err := r.file.ReadAt(data, offset)
-	if r.checkRead != nil {
-		if err := r.checkRead(r.file, offset, data[:readBytes]); err != nil {
-			clear(data)
-			return 0, err
+	listed, found := l.indexEntries(), current.indexEntries()
+	for entryPath := range found {
+		if _, isListed := listed[entryPath]; !isListed {
+			return nil, newChangedError(entryPath, "added")
 		}
 	}
-	return readBytes, err
-}
-
-// CheckUnchanged lists the directory again. If it differs, the error names a
-// differing path and wraps ErrSourceChanged.
-func (l *Listing) CheckUnchanged(ctx context.Context) error {
-	current, err := ListDirectory(ctx, l.directory, l.options)
-	switch {
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case err != nil:
-		return fmt.Errorf("source directory %q %w: %w", l.directory, ErrSourceChanged, err)
-	}
-	return l.checkEqual(current)
-}
-
-// checkEqual returns an error that names a path in which current differs.
-func (l *Listing) checkEqual(current *Listing) error {
-	if slices.Equal(l.files, current.files) && slices.Equal(l.emptyDirectories, current.emptyDirectories) {
-		return nil
-	}
-	expectedVersions, currentVersions := l.indexVersions(), current.indexVersions()
-	for entryPath, version := range currentVersions {
-		if expected, isListed := expectedVersions[entryPath]; !isListed {
-			return newChangedError(entryPath, "added")
-		} else if version != expected {
-			return newChangedError(entryPath, "modified")
+	for entryPath, expected := range listed {
+		if actual, isFound := found[entryPath]; !isFound {
+			return nil, newChangedError(entryPath, "removed")
+		} else if actual.version != expected.version {
+			return nil, newChangedError(entryPath, "modified")
 		}
-		delete(expectedVersions, entryPath)
 	}
-	for entryPath := range expectedVersions {
-		return newChangedError(entryPath, "removed")
+	isUncertain = make([]bool, len(l.files))
+	for index, file := range l.files {
+		isUncertain[index] = file.storage == storageUntracked || found[file.path].inode != file.inode
 	}
-	return nil
+	return isUncertain, nil
 }
 
-// indexVersions maps each path to its version, which is zero for a directory.
-func (l *Listing) indexVersions() map[string]fileVersion {
-	versions := make(map[string]fileVersion, len(l.files))
+// indexEntries maps each path to its file, which is zero for a directory.
+func (l *Listing) indexEntries() map[string]sourceFile {
+	entries := make(map[string]sourceFile, l.countEntries())
 	for _, file := range l.files {
-		versions[file.path] = file.version
+		entries[file.path] = file
 	}
 	for _, directory := range l.emptyDirectories {
-		versions[directory] = fileVersion{}
+		entries[directory] = sourceFile{}
 	}
-	return versions
+	return entries
 }
 
-func newChangedError(relativePath, change string) error {
-	return fmt.Errorf("source file %q %w: it was %s", relativePath, ErrSourceChanged, change)
+func newChangedError(filePath, change string) error {
+	return fmt.Errorf("source file %q %w: it was %s", filePath, ErrSourceChanged, change)
 }

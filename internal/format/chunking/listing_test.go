@@ -42,7 +42,8 @@ func TestListDirectorySkipsVersionControl(t *testing.T) {
 	require.Equal(t, []string{"data"}, listing.emptyDirectories)
 
 	writeFile(t, directory+"/.git/index", "")
-	require.NoError(t, listing.CheckUnchanged(t.Context()), "a skipped path may change")
+	_, err := listing.listUncertainFiles(t.Context())
+	require.NoError(t, err, "a skipped path may change")
 }
 
 func TestListDirectoryAppliesExcludes(t *testing.T) {
@@ -63,13 +64,13 @@ func TestListDirectoryAppliesExcludes(t *testing.T) {
 		"*.{txt,other}": {"logs/old/c.txt"},
 		"absent":        nil,
 	} {
-		require.NoError(t, ValidateExclude(pattern))
+		require.NoError(t, ValidatePattern(pattern))
 		listing, paths := listPaths(t, directory, ListOptions{Excludes: []string{pattern}})
 		require.ElementsMatch(t, allPaths, slices.Concat(paths, excludedPaths), pattern)
 		require.Equal(t, excludedPaths == nil, listing.ExcludedCounts[0] == 0, pattern)
 	}
 	for _, pattern := range []string{"", "/", "[a", "!keep"} {
-		require.Error(t, ValidateExclude(pattern), pattern)
+		require.Error(t, ValidatePattern(pattern), pattern)
 	}
 
 	require.NoError(t, os.Symlink("absent", directory+"/dangling"))
@@ -94,7 +95,7 @@ func TestListDirectoryFollowsLinksToDirectories(t *testing.T) {
 
 func TestCheckReadSeesEveryByte(t *testing.T) {
 	errRefused := errors.New("refused")
-	options := ListOptions{CheckRead: func(_ io.ReaderAt, _ int64, data []byte) error {
+	options := ListOptions{CheckRead: func(_ string, _ io.ReaderAt, _ int64, data []byte) error {
 		if slices.Contains(data, '!') {
 			return errRefused
 		}

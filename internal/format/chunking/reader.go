@@ -2,30 +2,21 @@ package chunking
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/support/parallel"
 	"rackswarm/internal/support/wakeup"
 )
 
-const (
-	// WindowSize is the amount of a source that a Reader keeps in memory. At a round trip of
-	// 80 ms, over which the origin says which pieces it lacks, it allows about 2 GB/s.
-	WindowSize = 256 << 20
-	// windowSegmentCount full segments fill the window.
-	windowSegmentCount = 4
-	// minWindowBlockCount keeps the workers busy if pieces are larger than blockSize.
-	minWindowBlockCount = 16
-
-	// A block is the work of one worker. It is small enough to spread one file of 100 MB,
-	// or a few thousand small files, over dozens of cores.
-	blockSize          = 2 << 20
-	maxBlockFileCount  = 64
-	maxBlockPieceCount = manifest.MaxSegmentPieceCount / (WindowSize / blockSize / windowSegmentCount)
-)
+// runOverlapBlockCount blocks before the end of a run the next one starts, which hides the opening of its file.
+const runOverlapBlockCount = 4
 
 // Reader reads a source once, in order and on all cores, and hashes it. It divides the pieces
 // into segments, and keeps a segment's bytes in memory until it is released, so that they can be
@@ -34,122 +25,139 @@ const (
 // A Reader is safe for concurrent use.
 type Reader struct {
 	source   *Source
-	blocks   []block
 	segments []*segment
-	buffers  [][]byte          // a ring, by block index
-	hashes   []manifest.Digest // by piece index; valid in segments that are hashed
+	// hashes and checksums are by piece index, and valid in the segments that are hashed.
+	hashes    []manifest.Digest
+	checksums []uint32
+	// isRereading is set if checksums are those of an earlier Reader, and each piece must match them.
+	isRereading bool
 
-	readBytes atomic.Int64
-}
-
-// block is a range of pieces that is read into one buffer.
-type block struct {
-	start, end int
-	size       int // of the pieces that are not in base files
-	segment    *segment
-}
-
-// segment is a range of pieces that consists of whole blocks.
-type segment struct {
-	start, end          int
-	remainingBlockCount atomic.Int64
-	hashed, released    chan struct{}
-	release             func()
+	isDiscarding atomic.Bool
+	readBytes    atomic.Int64
 }
 
 // NewReader returns a Reader that is idle until Run.
 func (s *Source) NewReader() *Reader {
-	windowBlockCount := max(WindowSize/max(blockSize, s.PieceSize), minWindowBlockCount)
-	r := &Reader{source: s, blocks: s.planBlocks(), buffers: make([][]byte, windowBlockCount), hashes: make([]manifest.Digest, len(s.locations))}
-	// The first segments are short, so that the first pieces leave at once.
-	for rest, blockCount := r.blocks, 1; len(rest) > 0; blockCount = min(2*blockCount, windowBlockCount/windowSegmentCount) {
-		members := rest[:min(blockCount, len(rest))]
-		added := &segment{start: members[0].start, end: members[len(members)-1].end, hashed: make(chan struct{}), released: make(chan struct{})}
-		added.release = sync.OnceFunc(func() { close(added.released) })
-		added.remainingBlockCount.Store(int64(len(members)))
-		for index := range members {
-			members[index].segment = added
-		}
-		r.segments, rest = append(r.segments, added), rest[len(members):]
+	hashes := make([]manifest.Digest, len(s.locations))
+	for index, piece := range s.Layout.Pieces {
+		hashes[index] = piece.Hash
 	}
-	return r
+	return &Reader{source: s, segments: s.planSegments(func(int) bool { return true }, s.windowSize), hashes: hashes, checksums: make([]uint32, len(hashes))}
 }
 
-func (s *Source) planBlocks() []block {
-	var blocks []block
-	var fileCount int
-	for index, location := range s.locations {
-		size := s.getListedSize(index)
-		if size > 0 && location.offset == 0 {
-			fileCount++
+// NewRereader returns a Reader of only the pieces at indexes, which are ascending and hashed.
+// Its Run fails with ErrSourceChanged if one of them differs from the first read.
+func (r *Reader) NewRereader(indexes []int) (*Reader, error) {
+	for _, index := range indexes {
+		if r.source.locations[index].fileIndex == baseFileIndex {
+			return nil, fmt.Errorf("piece %d %w", index, ErrBasePiece)
 		}
-		last := len(blocks) - 1
-		if last < 0 || blocks[last].size+size > max(blockSize, blocks[last].size, size) ||
-			index-blocks[last].start == maxBlockPieceCount || fileCount > maxBlockFileCount {
-			blocks, last, fileCount = append(blocks, block{start: index}), last+1, 1
-		}
-		blocks[last].end, blocks[last].size = index+1, blocks[last].size+size
 	}
-	return blocks
+	return r.newRereader(func(index int) bool {
+		_, isFound := slices.BinarySearch(indexes, index)
+		return isFound
+	}), nil
 }
 
-// getListedSize returns the size of the piece at index, or 0 if it is in a base file.
-func (s *Source) getListedSize(index int) int {
-	if s.locations[index].fileIndex == baseFileIndex {
-		return 0
-	}
-	return s.Layout.Pieces[index].Size
+func (r *Reader) newRereader(isRead func(index int) bool) *Reader {
+	return &Reader{source: r.source, segments: r.source.planSegments(isRead, r.source.windowSize), hashes: r.hashes, checksums: r.checksums, isRereading: true}
 }
 
 // Run returns nil once every segment is hashed.
 func (r *Reader) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	err := parallel.RunJobs(ctx, getWorkerCount(), len(r.blocks), func(_, index int) error {
-		if previous := index - len(r.buffers); previous >= 0 {
-			select {
-			case <-r.blocks[previous].segment.released:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		err := r.hashBlock(index)
-		if err != nil {
-			cancel(err) // wakes the workers that wait for this block's buffer
-		}
-		return err
-	})
-	if err != nil {
-		return context.Cause(ctx)
+	type readSample struct {
+		size     int
+		duration time.Duration
 	}
-	return nil
+	group, groupCtx := errgroup.WithContext(ctx)
+	limit, samples, runningCount := readLimit{count: minReadCount, maxCount: r.source.listing.getWorkerCount()}, make(chan readSample, maxReadCount), 0
+	for _, run := range r.source.planRuns(r.segments) {
+		for ; runningCount >= limit.count; runningCount-- {
+			sample := <-samples
+			limit.addSample(sample.size, sample.duration)
+		}
+		if run[0].segment.waitForWindow(groupCtx) != nil {
+			break
+		}
+		runningCount++
+		nearlyRead := make(chan struct{})
+		group.Go(func() error {
+			startNextRun, startTime := sync.OnceFunc(func() { close(nearlyRead) }), time.Now()
+			defer startNextRun()
+			defer func() { samples <- readSample{run[0].size, time.Since(startTime) / time.Duration(len(run))} }()
+			return r.readRun(groupCtx, run, startNextRun)
+		})
+		if len(run) > runOverlapBlockCount {
+			<-nearlyRead
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
 }
 
-func (r *Reader) hashBlock(blockIndex int) error {
-	hashed, buffer := &r.blocks[blockIndex], &r.buffers[blockIndex%len(r.buffers)]
-	*buffer = slices.Grow((*buffer)[:0], hashed.size)[:hashed.size]
-	rest := *buffer
-	for start := hashed.start; start < hashed.end; {
-		// The pieces of one file are read with one call.
-		end, size := start, 0
-		for ; end < hashed.end && r.source.locations[end].fileIndex == r.source.locations[start].fileIndex; end++ {
-			size += r.source.getListedSize(end)
-		}
-		if size > 0 {
-			if err := r.source.readRange(r.source.locations[start], rest[:size]); err != nil {
-				return err
-			}
-		}
-		for ; start < end; start++ {
-			r.hashes[start] = r.source.Layout.Pieces[start].Hash
-			if size := r.source.getListedSize(start); size > 0 {
-				r.hashes[start], rest = manifest.ComputeDigest(rest[:size]), rest[size:]
-			}
+func (s *segment) waitForWindow(ctx context.Context) error {
+	if s.predecessor != nil {
+		select {
+		case <-s.predecessor.released:
+		case <-ctx.Done():
 		}
 	}
+	return context.Cause(ctx)
+}
+
+// readRun reads the blocks of run in order, and hashes each while it reads the next.
+func (r *Reader) readRun(ctx context.Context, run []*block, startNextRun func()) error {
+	return r.source.listing.useFile(ctx, r.source.locations[run[0].start].fileIndex, func(file *openFile) error {
+		hashers, ctx := errgroup.WithContext(ctx)
+		for position, next := range run {
+			if len(run)-position <= runOverlapBlockCount {
+				startNextRun()
+			}
+			var read fileRange
+			err := next.segment.waitForWindow(ctx)
+			if err == nil {
+				read, err = file.readRange(r.source.takeBuffer(next), r.source.locations[next.start].offset, next.size)
+			}
+			if err == nil && position == len(run)-1 {
+				err = r.hashBlock(next, read)
+			} else if err == nil {
+				hashers.Go(func() error { return r.hashBlock(next, read) })
+			}
+			if err != nil {
+				hashers.Go(func() error { return err })
+				break
+			}
+		}
+		return hashers.Wait()
+	})
+}
+
+func (r *Reader) hashBlock(hashed *block, read fileRange) error {
+	data, err := read.getChecked(r.source.locations[hashed.start].offset, hashed.size)
+	if err != nil {
+		return err
+	}
+	for index, rest := hashed.start, data; index < hashed.end; index++ {
+		piece := rest[:r.source.Layout.Pieces[index].Size]
+		if checksum := crc32.Checksum(piece, checksumTable); !r.isRereading {
+			r.hashes[index], r.checksums[index] = manifest.ComputeDigest(piece), checksum
+		} else if checksum != r.checksums[index] {
+			return ErrSourceChanged
+		}
+		rest = rest[len(piece):]
+	}
+	hashed.data, hashed.buffer = data, read.data
 	r.readBytes.Add(int64(hashed.size))
+	if r.isDiscarding.Load() {
+		r.source.returnBuffer(hashed)
+	}
 	if hashed.segment.remainingBlockCount.Add(-1) == 0 {
 		close(hashed.segment.hashed)
+		if r.isDiscarding.Load() {
+			r.releaseSegment(hashed.segment)
+		}
 	}
 	return nil
 }
@@ -175,44 +183,84 @@ func (r *Reader) GetHashes(index int) []manifest.Digest {
 }
 
 // ReleaseSegment lets the memory of a hashed segment be reused. It may be repeated.
-func (r *Reader) ReleaseSegment(index int) { r.segments[index].release() }
+func (r *Reader) ReleaseSegment(index int) { r.releaseSegment(r.segments[index]) }
 
-// ReadPiece returns a piece of a hashed segment. Until the segment is released, the result
-// is the Reader's memory, and is valid only that long. Afterwards it is Source.ReadPiece.
-func (r *Reader) ReadPiece(index int, buffer []byte) ([]byte, error) {
-	blockIndex, _ := slices.BinarySearchFunc(r.blocks, index, func(candidate block, index int) int { return candidate.end - 1 - index })
-	size := r.source.getListedSize(index)
-	if size == 0 || wakeup.IsClosed(r.blocks[blockIndex].segment.released) {
-		return r.source.ReadPiece(index, buffer)
+func (r *Reader) releaseSegment(released *segment) {
+	released.mutex.Lock()
+	defer released.mutex.Unlock()
+	if !wakeup.IsClosed(released.released) {
+		for _, member := range released.blocks {
+			r.source.returnBuffer(member)
+		}
+		close(released.released)
 	}
-	offset := 0
-	for earlier := r.blocks[blockIndex].start; earlier < index; earlier++ {
-		offset += r.source.getListedSize(earlier)
+}
+
+// DiscardPieces releases every segment, now or as soon as it is hashed, so that reading never pauses.
+func (r *Reader) DiscardPieces() {
+	r.isDiscarding.Store(true)
+	for _, discarded := range r.segments {
+		if wakeup.IsClosed(discarded.hashed) {
+			r.releaseSegment(discarded)
+		}
 	}
-	return r.buffers[blockIndex%len(r.buffers)][offset : offset+size : offset+size], nil
+}
+
+// CopyPiece copies a piece of a hashed segment to buffer, and reports whether the piece was in memory.
+func (r *Reader) CopyPiece(index int, buffer []byte) bool {
+	segmentIndex, _ := slices.BinarySearchFunc(r.segments, index, func(candidate *segment, index int) int { return candidate.end - 1 - index })
+	holder := r.segments[segmentIndex]
+	holder.mutex.RLock()
+	defer holder.mutex.RUnlock()
+	blockIndex, _ := slices.BinarySearchFunc(holder.blocks, index, func(candidate *block, index int) int { return candidate.end - 1 - index })
+	if blockIndex == len(holder.blocks) || holder.blocks[blockIndex].start > index || holder.blocks[blockIndex].data == nil {
+		return false
+	}
+	found := holder.blocks[blockIndex]
+	copy(buffer, found.data[r.source.locations[index].offset-r.source.locations[found.start].offset:])
+	return true
 }
 
 // HashAll is Run for a caller that needs no bytes before it has every hash.
 func (r *Reader) HashAll(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var releaser sync.WaitGroup
-	defer releaser.Wait()
-	defer cancel()
-	releaser.Go(func() {
-		// The last window stays in memory.
-		for _, reused := range r.blocks[:max(len(r.blocks)-len(r.buffers), 0)] {
-			select {
-			case <-reused.segment.hashed:
-				reused.segment.release()
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
+	if r.source.ListedBytes > int64(r.source.windowSize) {
+		r.DiscardPieces()
+	}
 	return r.Run(ctx)
 }
 
 // BuildManifest returns the manifest of a source whose segments are all hashed.
 func (r *Reader) BuildManifest() (*manifest.Manifest, error) {
 	return manifest.Build(r.source.Layout, r.hashes)
+}
+
+// CheckUnchanged returns nil only if the hashed files were all at the source at one time, when the call began.
+// Otherwise the error names a differing path and wraps ErrSourceChanged. Every segment must be hashed.
+func (r *Reader) CheckUnchanged(ctx context.Context) error {
+	isUncertain, err := r.source.listing.listUncertainFiles(ctx)
+	if err != nil {
+		return err
+	}
+	rereader := r.newRereader(func(index int) bool { return isUncertain[r.source.locations[index].fileIndex] })
+	rereader.DiscardPieces()
+	return rereader.Run(ctx)
+}
+
+// takeBuffer returns memory for read and its margins, or nil if it is too small to be worth a pooled buffer.
+func (s *Source) takeBuffer(read *block) []byte {
+	fullSize := max(s.getBlockSize(s.locations[read.start].fileIndex), s.PieceSize)
+	if read.size < fullSize/2 {
+		return nil
+	}
+	if pooled, isPooled := s.buffers.Get().(*[]byte); isPooled {
+		return *pooled
+	}
+	return make([]byte, fullSize+2*ReadMargin)
+}
+
+func (s *Source) returnBuffer(read *block) {
+	if cap(read.buffer) >= s.getBlockSize(s.locations[read.start].fileIndex) {
+		s.buffers.Put(new(read.buffer))
+	}
+	read.data, read.buffer = nil, nil
 }

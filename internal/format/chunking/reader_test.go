@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,20 +14,19 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// windowPieceCount pieces of MinPieceSize fill the window, since a block has a limited number of pieces.
-const windowPieceCount = windowSegmentCount * manifest.MaxSegmentPieceCount
+const testWindowSize = 32 << 20
 
 // openLargeSource returns a source of more than one window, and counts the bytes read after it was cut.
 func openLargeSource(t *testing.T) (*Source, *atomic.Int64) {
 	t.Helper()
 	directory, readBytes := t.TempDir(), new(atomic.Int64)
-	content := make([]byte, windowPieceCount*5/4*MinPieceSize)
+	content := make([]byte, testWindowSize*5/4)
 	for offset := 0; offset < len(content); offset += MinPieceSize {
 		copy(content[offset:], fmt.Sprint(offset))
 	}
 	writeFile(t, directory+"/large", string(content))
 	writeFile(t, directory+"/small", "content")
-	listing, err := ListDirectory(t.Context(), directory, ListOptions{CheckRead: func(_ io.ReaderAt, _ int64, data []byte) error {
+	listing, err := ListDirectory(t.Context(), directory, ListOptions{CheckRead: func(_ string, _ io.ReaderAt, _ int64, data []byte) error {
 		readBytes.Add(int64(len(data)))
 		return nil
 	}})
@@ -36,6 +34,7 @@ func openLargeSource(t *testing.T) (*Source, *atomic.Int64) {
 	source, err := listing.OpenSource(t.Context(), CutOptions{PieceSize: MinPieceSize}, nil)
 	require.NoError(t, err)
 	readBytes.Store(0)
+	source.windowSize = testWindowSize
 	return source, readBytes
 }
 
@@ -46,14 +45,14 @@ func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 		var group errgroup.Group
 		group.Go(func() error { return reader.Run(t.Context()) })
 		synctest.Wait()
-		require.EqualValues(t, windowPieceCount*MinPieceSize, reader.GetReadBytes(), "reading pauses until a segment is released")
+		require.InDelta(t, testWindowSize-minSegmentSize/2, reader.GetReadBytes(), minSegmentSize/2, "reading pauses until a segment is released")
 
 		pieceIndex := 0
 		for segmentIndex := range reader.ListSegmentPieceCounts() {
 			<-reader.WatchSegment(segmentIndex)
 			for _, expected := range reader.GetHashes(segmentIndex) {
-				data, err := reader.ReadPiece(pieceIndex, nil)
-				require.NoError(t, err)
+				data := make([]byte, source.Layout.Pieces[pieceIndex].Size)
+				require.True(t, reader.CopyPiece(pieceIndex, data))
 				require.Equal(t, expected, manifest.ComputeDigest(data))
 				pieceIndex++
 			}
@@ -63,8 +62,13 @@ func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 		require.Len(t, source.Layout.Pieces, pieceIndex)
 		require.Equal(t, source.ListedBytes, readBytes.Load())
 
-		data, err := reader.ReadPiece(0, nil)
+		data := make([]byte, MinPieceSize)
+		require.False(t, reader.CopyPiece(0, data))
+		rereader, err := reader.NewRereader([]int{0})
 		require.NoError(t, err)
+		require.NoError(t, rereader.Run(t.Context()))
+		require.False(t, rereader.CopyPiece(1, data))
+		require.True(t, rereader.CopyPiece(0, data))
 		require.Equal(t, reader.GetHashes(0)[0], manifest.ComputeDigest(data), "a released piece is read again")
 	})
 }
@@ -76,8 +80,8 @@ func TestReaderFailsIfFileChangesDuringPause(t *testing.T) {
 		var group errgroup.Group
 		group.Go(func() error { return reader.Run(t.Context()) })
 		synctest.Wait()
-		require.NoError(t, os.Truncate(filepath.Join(source.listing.directory, "large"), source.ListedBytes))
-		reader.ReleaseSegment(0)
+		require.NoError(t, os.Truncate(source.listing.tree.(directoryTree).resolvePath("large"), source.ListedBytes))
+		reader.DiscardPieces()
 		require.ErrorIs(t, group.Wait(), ErrSourceChanged)
 	})
 }

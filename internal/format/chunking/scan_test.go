@@ -20,10 +20,10 @@ type Options struct {
 // scannedSource is a Source with its manifest.
 type scannedSource struct {
 	*Source
+	*Reader
 
 	Manifest *manifest.Manifest
 	Listing  *Listing
-	hashes   []manifest.Digest // by extent
 }
 
 // ScanDirectory lists, cuts and hashes directory.
@@ -47,10 +47,11 @@ func ScanDirectory(ctx context.Context, directory string, options Options) (*sca
 	if err != nil {
 		return nil, err
 	}
-	return &scannedSource{Source: source, Manifest: built, Listing: listing, hashes: reader.hashes}, source.CheckUnchanged(ctx)
+	return &scannedSource{Source: source, Manifest: built, Listing: listing, Reader: reader}, reader.CheckUnchanged(ctx)
 }
 
 // ReadPiece takes an index of Manifest.Pieces.
 func (s *scannedSource) ReadPiece(index int, buffer []byte) ([]byte, error) {
-	return s.Source.ReadPiece(slices.Index(s.hashes, s.Manifest.Pieces[index].Hash), buffer)
+	data := slices.Grow(buffer[:0], s.Manifest.Pieces[index].Size)[:s.Manifest.Pieces[index].Size]
+	return data, s.ReadSample(context.Background(), slices.Index(s.hashes, s.Manifest.Pieces[index].Hash), 0, data)
 }

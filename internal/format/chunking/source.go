@@ -1,4 +1,4 @@
-// Package chunking turns a source directory into a manifest: it lists the
+// Package chunking turns a directory or a bucket into a manifest: it lists the
 // files, cuts them into pieces and hashes the pieces on all allowed cores.
 //
 // Cuts depend only on the files and on the releases that the fleet holds, never
@@ -17,6 +17,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 
 	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/manifest"
@@ -43,9 +44,13 @@ type Source struct {
 	PieceSize int
 	// ListedBytes is the amount that must be read from the directory.
 	ListedBytes int64
+	// IsBasePath has the paths of the files that the base release supplies.
+	IsBasePath map[string]bool
 
-	listing   *Listing
-	locations []pieceLocation // by piece index
+	listing    *Listing
+	locations  []pieceLocation // by piece index
+	windowSize int
+	buffers    sync.Pool // of *[]byte, for blocks
 }
 
 // pieceLocation is a position in a listed file.
@@ -81,13 +86,16 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 	}
 	for index, listed := range l.files {
 		entries = append(entries, cutFileEntry{
-			File:         manifest.File{Path: listed.path, Size: listed.version.size, IsExecutable: listed.isExecutable},
+			File:         manifest.File{Path: listed.path, Size: listed.version.size, IsExecutable: listed.version.isExecutable},
 			listingIndex: index, pieces: cuts.FilePieces[index], table: cuts.Tables[index],
 		})
 	}
 	slices.SortFunc(entries, func(a, b cutFileEntry) int { return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(a.Path, b.Path)) })
 
-	source := &Source{Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes, listing: l}
+	source := &Source{
+		Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes,
+		IsBasePath: map[string]bool{}, listing: l, windowSize: WindowSize,
+	}
 	for _, entry := range entries {
 		source.appendFile(entry)
 	}
@@ -96,14 +104,17 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 	}
 	// Repeated pieces would shrink the manifest, but are known too late.
 	if size := len(source.Layout.Marshal()); size > manifest.MaxEncodedSize {
-		return nil, fmt.Errorf("manifest of %q has %d bytes, above the limit of %d: use a larger piece size or shorter paths",
-			l.directory, size, manifest.MaxEncodedSize)
+		return nil, fmt.Errorf("manifest of %s has %d bytes, above the limit of %d: use a larger piece size or shorter paths",
+			l.tree, size, manifest.MaxEncodedSize)
 	}
 	return source, nil
 }
 
 func (s *Source) appendFile(entry cutFileEntry) {
 	file := manifest.File{Path: entry.Path, Size: entry.Size, IsExecutable: entry.IsExecutable}
+	if entry.listingIndex == baseFileIndex {
+		s.IsBasePath[entry.Path] = true
+	}
 	var offset int64
 	for _, piece := range entry.pieces {
 		file.Pieces = append(file.Pieces, int32(len(s.Layout.Pieces)))
@@ -115,32 +126,27 @@ func (s *Source) appendFile(entry cutFileEntry) {
 	s.Layout.Files, s.Tables = append(s.Layout.Files, file), append(s.Tables, entry.table)
 }
 
-// ReadPiece reads the piece at index from its file, into buffer if its capacity suffices.
-// It detects a modified file by its metadata and does not hash the piece, which the receiver does.
-func (s *Source) ReadPiece(index int, buffer []byte) ([]byte, error) {
-	size := s.Layout.Pieces[index].Size
-	data := slices.Grow(buffer[:0], size)[:size]
-	return data, s.ReadPiecePart(index, 0, data)
+// ReadPiecePart is ReadSample without a context.
+func (s *Source) ReadPiecePart(index, offset int, data []byte) error {
+	return s.ReadSample(context.Background(), index, offset, data)
 }
 
-// ReadPiecePart fills data from offset within the piece at index.
-func (s *Source) ReadPiecePart(index, offset int, data []byte) error {
+// ReadSample fills data from offset within the piece at index.
+func (s *Source) ReadSample(ctx context.Context, index, offset int, data []byte) error {
 	start := s.locations[index]
 	if start.fileIndex == baseFileIndex {
 		return fmt.Errorf("piece %d %w", index, ErrBasePiece)
 	}
-	start.offset += int64(offset)
-	return s.readRange(start, data)
-}
-
-func (s *Source) readRange(start pieceLocation, data []byte) error {
-	return s.listing.readFile(start.fileIndex, func(file io.ReaderAt) error {
-		_, err := file.ReadAt(data, start.offset)
+	return s.listing.readFile(ctx, start.fileIndex, func(file io.ReaderAt) error {
+		_, err := file.ReadAt(data, start.offset+int64(offset))
 		return err
 	})
 }
 
-// CheckUnchanged is Listing.CheckUnchanged.
-func (s *Source) CheckUnchanged(ctx context.Context) error { return s.listing.CheckUnchanged(ctx) }
-
-func getWorkerCount() int { return max(runtime.GOMAXPROCS(0), minWorkerCount) }
+// getWorkerCount returns the number of files or blocks that may be read at once.
+func (l *Listing) getWorkerCount() int {
+	if _, isBucket := l.tree.(bucketTree); isBucket {
+		return maxReadCount
+	}
+	return min(max(runtime.GOMAXPROCS(0), minWorkerCount), maxReadCount)
+}

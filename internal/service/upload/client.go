@@ -12,27 +12,30 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
+	"rackswarm/internal/support/wakeup"
 )
 
 // DataConnectionCount is the number of connections that a publication sends
 // pieces on. Each adds a TCP window, and a core on either side.
 const DataConnectionCount = 4
 
-// Client is a session with one origin. It is safe for concurrent use, but runs one
-// upload at a time. After any error, only Close is valid.
+// Client is a session with one origin. It is safe for concurrent use, but sends only one
+// release. After any error, only Close is valid.
 type Client struct {
-	control    *connection
-	data       []*connection
-	uploadID   uint64
-	keepalives sync.WaitGroup
+	control  *connection
+	data     []*connection
+	uploadID uint64
+	// needsHashes is notified while the origin holds a piece back until it has more hashes.
+	needsHashes wakeup.Signal
+	keepalives  sync.WaitGroup
 }
 
 // Dial opens a control connection and dataConnectionCount connections for pieces.
 func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataConnectionCount int) (*Client, error) {
-	client := &Client{data: make([]*connection, dataConnectionCount)}
+	client := &Client{data: make([]*connection, dataConnectionCount), needsHashes: wakeup.NewSignal()}
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		if client.control, err = dialConnection(ctx, dialer, address); err == nil {
+		if client.control, err = dialConnection(ctx, dialer, address, client.needsHashes); err == nil {
 			// The origin answers once it is ready.
 			err = client.control.flushPieces(ctx)
 		}
@@ -40,7 +43,7 @@ func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataCon
 	})
 	for index := range client.data {
 		group.Go(func() (err error) {
-			client.data[index], err = dialConnection(ctx, dialer, address)
+			client.data[index], err = dialConnection(ctx, dialer, address, client.needsHashes)
 			return err
 		})
 	}
@@ -112,6 +115,13 @@ func (c *Client) OpenFile(ctx context.Context, digest manifest.Digest, fileIndex
 		}
 		return readCount, nil
 	})
+}
+
+// ChecksumFile returns the CRC-32C of a file of a retained release, which the origin reads whole.
+func (c *Client) ChecksumFile(ctx context.Context, digest manifest.Digest, fileIndex int) (uint32, error) {
+	request := &uploadpb.ChecksumFile{ManifestDigest: digest[:], FileIndex: uint32(fileIndex)}
+	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_ChecksumFile{ChecksumFile: request}}, nil)
+	return response.GetChecksum(), err
 }
 
 type readerAtFunc func(buffer []byte, offset int64) (int, error)

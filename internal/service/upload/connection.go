@@ -12,6 +12,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
+	"rackswarm/internal/support/wakeup"
 )
 
 // maxUnsentBytes keeps a slow connection from taking megabytes of early pieces
@@ -21,14 +22,15 @@ const maxUnsentBytes = 256 << 10
 // connection is one connection of a Client. A goroutine reads it continuously, so
 // that a failure or silence also interrupts a blocked write.
 type connection struct {
-	conn      *transport.Conn
-	callMutex sync.Mutex              // admits one outstanding request
-	responses chan *uploadpb.Response // holds the response to the one outstanding request
-	closed    chan struct{}           // closed once the reader has set err and exited
-	err       error
+	conn        *transport.Conn
+	callMutex   sync.Mutex              // admits one outstanding request
+	responses   chan *uploadpb.Response // holds the response to the one outstanding request
+	closed      chan struct{}           // closed once the reader has set err and exited
+	err         error
+	needsHashes wakeup.Signal
 }
 
-func dialConnection(ctx context.Context, dialer *transport.Dialer, address string) (*connection, error) {
+func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, needsHashes wakeup.Signal) (*connection, error) {
 	conn, err := dialer.DialStream(ctx, address, protocolName)
 	if err != nil {
 		return nil, err
@@ -37,7 +39,7 @@ func dialConnection(ctx context.Context, dialer *transport.Dialer, address strin
 		conn.Close()
 		return nil, err
 	}
-	c := &connection{conn: conn, responses: make(chan *uploadpb.Response, 1), closed: make(chan struct{})}
+	c := &connection{conn: conn, responses: make(chan *uploadpb.Response, 1), closed: make(chan struct{}), needsHashes: needsHashes}
 	go func() {
 		defer close(c.closed)
 		defer conn.Close()
@@ -65,6 +67,9 @@ func (c *connection) readResponse() error {
 		return errors.New(fleetstatus.EscapeText(failure.GetMessage()))
 	} else if failure != nil {
 		return &RefusedError{Message: fleetstatus.EscapeText(failure.GetMessage())}
+	}
+	if response.GetNeedsHashes() {
+		c.needsHashes.Notify()
 	}
 	if response.GetIsHeartbeat() {
 		return nil

@@ -42,8 +42,8 @@ type pieceSender struct {
 	writeDuration    time.Duration
 }
 
-// sendQueue returns once the origin has written the pieces that this sender took from the stream's queue.
-func (s *pieceSender) sendQueue(ctx context.Context, source *stream, uploadID uint64) error {
+// sendQueue returns once the origin has written the pieces that this sender took from the queue of source.
+func (s *pieceSender) sendQueue(ctx context.Context, source *pass, uploadID uint64) error {
 	defer s.connection.closeOnCancel(ctx)()
 	if s.connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: uploadID}}}, nil) != nil {
 		return s.connection.explainFailure(ctx)
@@ -60,15 +60,13 @@ func (s *pieceSender) sendQueue(ctx context.Context, source *stream, uploadID ui
 			return s.connection.flushPieces(ctx)
 		}
 		s.pieceBuffer = resizeBuffer(s.pieceBuffer, source.Draft.Layout.Pieces[next.index].Size)
-		data, err := source.Reader.ReadPiece(next.index, s.pieceBuffer)
-		if err != nil {
-			return &SourceError{err}
+		if !source.takePiece(next, s.pieceBuffer) {
+			continue
 		}
-		if s.sendPiece(ctx, next.index, data) != nil {
+		if s.sendPiece(ctx, next.index, s.pieceBuffer) != nil {
 			return s.connection.explainFailure(ctx)
 		}
-		source.Progress.SentBytes.Add(int64(len(data)))
-		source.completeWork(next.segmentIndex)
+		source.Progress.SentBytes.Add(int64(len(s.pieceBuffer)))
 	}
 }
 

@@ -298,7 +298,11 @@ func (s *session) receivePiece(index, compressedSize int) error {
 	}
 	verified, err := s.upload.draft.VerifyPiece(index, s.pieceBuffer)
 	if err != nil {
-		return fmt.Errorf("a source file changed after it was hashed: %w", err)
+		return err
+	}
+	if len(s.upload.draft.GetKnownHashes()) < len(pieces) {
+		s.earlyWriteTime.Store(new(time.Now()))
+		defer s.earlyWriteTime.Store(nil)
 	}
 	return s.upload.WritePiece(verified)
 }

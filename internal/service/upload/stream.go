@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +46,17 @@ type Progress struct {
 	OfferedBytes, NewBytes, SentBytes atomic.Int64
 }
 
+// GetStoredBytes returns how much of the release the origin had, or has been sent.
+func (p *Progress) GetStoredBytes() int64 {
+	return p.OfferedBytes.Load() - p.NewBytes.Load() + p.SentBytes.Load()
+}
+
+func (p *Progress) resetCounts() {
+	p.OfferedBytes.Store(0)
+	p.NewBytes.Store(0)
+	p.SentBytes.Store(0)
+}
+
 // NewTransfer returns the transfer of source, with a draft that is signed by a new key.
 func NewTransfer(source *chunking.Source) (*Transfer, error) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
@@ -57,15 +70,39 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 }
 
 // SendRelease sends the pieces that the origin lacks, in order and as they are hashed,
-// and returns once the origin has written them. A failure of the source is a *SourceError.
+// and returns once the origin has written them. A failure of the source is a *SourceError,
+// and an origin that lacks part of the base release causes chunking.ErrBasePiece.
 func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) error {
+	transfer.Progress.resetCounts()
 	source, err := c.openStream(ctx, transfer)
 	if err != nil {
 		return err
 	}
+	if err := c.sendPass(ctx, source.pass, source.offerSegments); err != nil {
+		return err
+	}
+	if len(source.deferred) > 0 {
+		if err := c.resendPieces(ctx, transfer, slices.Sorted(slices.Values(source.deferred))); err != nil {
+			return err
+		}
+	}
+	for _, connection := range c.data {
+		connection.close()
+	}
+	return nil
+}
+
+// sendPass sends the pieces that fillQueue queues, and returns once the origin has written them.
+func (c *Client) sendPass(ctx context.Context, source *pass, fillQueue func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return source.offerSegments(ctx) })
-	limiter := newLimiter(transfer.MaxBitsPerSecond)
+	group.Go(func() error {
+		if err := fillQueue(ctx); err != nil {
+			return err
+		}
+		close(source.queue)
+		return nil
+	})
+	limiter := newLimiter(source.MaxBitsPerSecond)
 	for _, connection := range c.data {
 		sender := &pieceSender{connection: connection, limiter: limiter}
 		group.Go(func() error { return sender.sendQueue(ctx, source, c.uploadID) })
@@ -73,25 +110,101 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) error {
 	return group.Wait()
 }
 
-// stream is one attempt of a Transfer.
-type stream struct {
+// resendPieces reads the pieces at the ascending indexes again, in order, and sends them.
+func (c *Client) resendPieces(ctx context.Context, transfer *Transfer, indexes []int) error {
+	reader, err := transfer.Reader.NewRereader(indexes)
+	if err != nil {
+		return err
+	}
+	source := transfer.newPass(reader)
+	return c.sendPass(ctx, source, func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return reader.Run(ctx) })
+		group.Go(func() error { return source.queueWhenRead(ctx, indexes) })
+		if err := group.Wait(); err != nil {
+			return &SourceError{err}
+		}
+		return nil
+	})
+}
+
+// pass is the sending of the pieces that one Reader reads.
+type pass struct {
 	*Transfer
 
-	control *connection
+	reader *chunking.Reader
 	// queue has room for every piece, so that hashes run ahead of a slow link. It is closed after the last.
-	queue    chan queuedPiece
-	deferred []queuedPiece // beyond MaxEarlyBytes
-	isQueued map[manifest.Digest]bool
-	// pendingCounts has each segment's number of queued pieces, plus one while it is being offered.
+	queue chan queuedPiece
+	// pendingCounts has the number of queued pieces of each of the reader's segments.
 	pendingCounts []atomic.Int64
+
+	deferredMutex sync.Mutex
+	deferred      []int // the pieces that the reader no longer had in memory
 }
 
-type queuedPiece struct {
-	index        int
-	segmentIndex int // of the segment that waits for the piece, or noSegment
+type queuedPiece struct{ index, segmentIndex int }
+
+func (t *Transfer) newPass(reader *chunking.Reader) *pass {
+	return &pass{
+		Transfer: t, reader: reader, queue: make(chan queuedPiece, len(t.Draft.Layout.Pieces)),
+		pendingCounts: make([]atomic.Int64, len(reader.ListSegmentPieceCounts())),
+	}
 }
 
-const noSegment = -1
+// queueWhenRead queues the pieces at the ascending indexes as the reader completes their segments.
+func (p *pass) queueWhenRead(ctx context.Context, indexes []int) error {
+	end := 0
+	for segmentIndex, pieceCount := range p.reader.ListSegmentPieceCounts() {
+		select {
+		case <-p.reader.WatchSegment(segmentIndex):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		end += pieceCount
+		count, _ := slices.BinarySearch(indexes, end)
+		p.queueSegment(segmentIndex, indexes[:count])
+		indexes = indexes[count:]
+	}
+	return nil
+}
+
+// queueSegment queues the pieces at indexes, which are all that is sent of a segment.
+func (p *pass) queueSegment(segmentIndex int, indexes []int) {
+	p.addPending(segmentIndex, len(indexes))
+	for _, index := range indexes {
+		p.queue <- queuedPiece{index, segmentIndex}
+	}
+}
+
+// addPending releases a segment's memory once none of its pieces is queued.
+func (p *pass) addPending(segmentIndex, count int) {
+	if p.pendingCounts[segmentIndex].Add(int64(count)) == 0 {
+		p.reader.ReleaseSegment(segmentIndex)
+	}
+}
+
+// takePiece copies a queued piece to buffer, or else defers it to the next pass.
+func (p *pass) takePiece(piece queuedPiece, buffer []byte) (isCopied bool) {
+	defer p.addPending(piece.segmentIndex, -1)
+	if isCopied = p.reader.CopyPiece(piece.index, buffer); !isCopied {
+		p.deferPiece(piece.index)
+	}
+	return isCopied
+}
+
+func (p *pass) deferPiece(index int) {
+	p.deferredMutex.Lock()
+	defer p.deferredMutex.Unlock()
+	p.deferred = append(p.deferred, index)
+}
+
+// stream is the first pass of an attempt, which offers the hashes.
+type stream struct {
+	*pass
+
+	client   *Client
+	isQueued map[manifest.Digest]bool
+}
 
 func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, error) {
 	request := &uploadpb.Open{DraftSize: uint32(len(transfer.EncodedDraft)), Publication: record.EncodePosition(transfer.Publication), BaseDigest: transfer.BaseDigest[:]}
@@ -100,13 +213,7 @@ func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, e
 		return nil, err
 	}
 	c.uploadID = response.GetUploadId()
-	transfer.Progress.OfferedBytes.Store(0)
-	transfer.Progress.NewBytes.Store(0)
-	transfer.Progress.SentBytes.Store(0)
-	return &stream{
-		Transfer: transfer, control: c.control, queue: make(chan queuedPiece, len(transfer.Draft.Layout.Pieces)),
-		isQueued: map[manifest.Digest]bool{}, pendingCounts: make([]atomic.Int64, transfer.Draft.GetSegmentCount()),
-	}, nil
+	return &stream{pass: transfer.newPass(transfer.Reader), client: c, isQueued: map[manifest.Digest]bool{}}, nil
 }
 
 // offerSegments sends each segment once it is hashed, and queues its missing pieces.
@@ -114,13 +221,16 @@ func (s *stream) offerSegments(ctx context.Context) error {
 	for next := 0; next < len(s.pendingCounts); {
 		select {
 		case <-s.Reader.WatchSegment(next):
-		case <-s.control.closed:
-			return s.control.explainFailure(ctx)
+		case <-s.client.needsHashes:
+			s.Reader.DiscardPieces()
+			continue
+		case <-s.client.control.closed:
+			return s.client.control.explainFailure(ctx)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 		request := &uploadpb.AddHashes{Segments: s.signHashedSegments(next)}
-		response, err := s.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_AddHashes{AddHashes: request}}, nil)
+		response, err := s.client.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_AddHashes{AddHashes: request}}, nil)
 		if err != nil {
 			return err
 		}
@@ -133,10 +243,6 @@ func (s *stream) offerSegments(ctx context.Context) error {
 			return fmt.Errorf("the origin asks for piece %d, which is out of order or was not offered", missing[0])
 		}
 	}
-	for _, piece := range s.deferred {
-		s.queue <- piece
-	}
-	close(s.queue)
 	return nil
 }
 
@@ -151,35 +257,23 @@ func (s *stream) signHashedSegments(first int) (segments [][]byte) {
 
 // queuePieces queues the leading pieces of missing that are in the segment, and returns the others.
 func (s *stream) queuePieces(segmentIndex int, missing []uint32) []uint32 {
-	s.pendingCounts[segmentIndex].Store(1)
-	defer s.completeWork(segmentIndex)
+	var indexes []int
 	start, _ := s.Draft.GetSegmentRange(segmentIndex)
 	for offset, hash := range s.Reader.GetHashes(segmentIndex) {
 		index := start + offset
+		size := int64(s.Draft.Layout.Pieces[index].Size)
 		if len(missing) > 0 && int(missing[0]) == index {
-			missing = missing[1:]
-			if !s.isQueued[hash] {
+			if missing = missing[1:]; !s.isQueued[hash] {
 				s.isQueued[hash] = true
-				s.queuePiece(index, segmentIndex)
+				if s.Progress.NewBytes.Add(size) > s.MaxEarlyBytes {
+					s.deferPiece(index)
+				} else {
+					indexes = append(indexes, index)
+				}
 			}
 		}
-		s.Progress.OfferedBytes.Add(int64(s.Draft.Layout.Pieces[index].Size))
+		s.Progress.OfferedBytes.Add(size)
 	}
+	s.queueSegment(segmentIndex, indexes)
 	return missing
-}
-
-func (s *stream) queuePiece(index, segmentIndex int) {
-	if s.Progress.NewBytes.Add(int64(s.Draft.Layout.Pieces[index].Size)) > s.MaxEarlyBytes {
-		s.deferred = append(s.deferred, queuedPiece{index, noSegment})
-		return
-	}
-	s.pendingCounts[segmentIndex].Add(1)
-	s.queue <- queuedPiece{index, segmentIndex}
-}
-
-// completeWork releases a segment's memory after its last piece.
-func (s *stream) completeWork(segmentIndex int) {
-	if segmentIndex != noSegment && s.pendingCounts[segmentIndex].Add(-1) == 0 {
-		s.Reader.ReleaseSegment(segmentIndex)
-	}
 }

@@ -55,7 +55,7 @@ func TestFirstPieceArrivesBeforeSourceIsRead(t *testing.T) {
 	closeArrived := sync.OnceFunc(func() { close(arrived) })
 	origin := startOrigin(t, &memoryBackend{onWrite: func(int) error { closeArrived(); return nil }}, t.TempDir())
 	var readBytes atomic.Int64
-	source := writeSource(t, testPieceSize, listSeeds(pieceCount), chunking.ListOptions{CheckRead: func(_ io.ReaderAt, offset int64, data []byte) error {
+	source := writeSource(t, testPieceSize, listSeeds(pieceCount), chunking.ListOptions{CheckRead: func(_ string, _ io.ReaderAt, offset int64, data []byte) error {
 		if readBytes.Add(int64(len(data))); offset+int64(len(data)) == pieceCount*testPieceSize && len(data) >= testPieceSize {
 			<-arrived
 		}
@@ -98,7 +98,7 @@ func TestPiecesBeyondEarlyLimitWaitForEveryHash(t *testing.T) {
 		return nil
 	}}, t.TempDir())
 	var countBeforeLastRead int64
-	transfer := startTransfer(t, writeSource(t, testPieceSize, listSeeds(pieceCount), chunking.ListOptions{CheckRead: func(_ io.ReaderAt, offset int64, data []byte) error {
+	transfer := startTransfer(t, writeSource(t, testPieceSize, listSeeds(pieceCount), chunking.ListOptions{CheckRead: func(_ string, _ io.ReaderAt, offset int64, data []byte) error {
 		if offset+int64(len(data)) == pieceCount*testPieceSize && len(data) > testPieceSize {
 			<-earlyWritten
 			countBeforeLastRead = writtenCount.Load()
@@ -118,8 +118,8 @@ func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
 	source, err := client.openStream(t.Context(), transfer)
 	require.NoError(t, err)
 	require.NoError(t, source.offerSegments(t.Context()))
-	piece, err := transfer.Reader.ReadPiece(0, nil)
-	require.NoError(t, err)
+	piece := make([]byte, testPieceSize)
+	require.True(t, transfer.Reader.CopyPiece(0, piece))
 	return client, &pieceSender{connection: client.control}, piece
 }
 
@@ -232,11 +232,10 @@ func BenchmarkUpload(b *testing.B) {
 	for _, pieceSize := range []int{64 << 10, 1 << 20} {
 		b.Run(fmt.Sprintf("piece=%dKiB", pieceSize>>10), func(b *testing.B) {
 			origin, source := startOrigin(b, &memoryBackend{}, b.TempDir()), writeSource(b, pieceSize, listSeeds(1<<30/pieceSize), chunking.ListOptions{})
-			client := origin.dialClient(b)
 			b.SetBytes(source.ListedBytes)
 			for b.Loop() {
 				origin.backend.hashes.Clear()
-				require.NoError(b, uploadRelease(b.Context(), client, startTransfer(b, source)))
+				require.NoError(b, uploadRelease(b.Context(), origin.dialClient(b), startTransfer(b, source)))
 			}
 		})
 	}

@@ -1,0 +1,113 @@
+package chunking
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// Bucket is a prefix in an object store. Its methods are called concurrently.
+type Bucket interface {
+	// String returns the URL of the prefix.
+	fmt.Stringer
+	// ListObjects calls visit with each object below the prefix, until that fails.
+	ListObjects(ctx context.Context, visit func(Object) error) error
+	// ReadObject fills data from offset. The error wraps ErrSourceChanged if the
+	// store no longer has that version, and fs.ErrNotExist if it has none.
+	ReadObject(ctx context.Context, object Object, offset int64, data []byte) error
+}
+
+// Object is one version of an object in a Bucket.
+type Object struct {
+	// Key is relative to the prefix. That of a directory marker ends with a slash.
+	Key  string
+	Size int64
+	// Version changes whenever the content does.
+	Version string
+}
+
+// ListBucket lists the objects of bucket as ListDirectory would list a download of them. No file is executable.
+func ListBucket(ctx context.Context, bucket Bucket, options ListOptions) (*Listing, error) {
+	return listTree(ctx, bucketTree{bucket}, options)
+}
+
+// bucketTree is the fileTree of a Bucket.
+type bucketTree struct{ bucket Bucket }
+
+func (b bucketTree) String() string { return fmt.Sprintf("source %q", b.bucket) }
+
+func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
+	paths, objects := pathSet{}, map[string]Object{}
+	err := callBlocking(ctx, func(restartTimeout func()) error {
+		return b.bucket.ListObjects(ctx, func(object Object) error {
+			restartTimeout()
+			if directory, isMarker := strings.CutSuffix(object.Key, "/"); isMarker && object.Size == 0 {
+				paths.addPath(directory, true)
+			} else if object.Key != "" || object.Size > 0 {
+				paths.addPath(object.Key, paths[object.Key])
+				objects[object.Key] = object
+			}
+			return nil
+		})
+	})
+	if err == nil {
+		err = addObjects(listing, paths, objects)
+	}
+	if err != nil {
+		return fmt.Errorf("list %s: %w", b, err)
+	}
+	return nil
+}
+
+// addObjects adds objects, which are keyed by path, to listing. paths also has their directories.
+func addObjects(listing *Listing, paths pathSet, objects map[string]Object) error {
+	included := pathSet{}
+	isOmitted := map[string]bool{}
+	// A directory sorts before its entries.
+	for _, entryPath := range slices.Sorted(maps.Keys(paths)) {
+		isDirectory := paths[entryPath]
+		if isOmitted[path.Dir(entryPath)] || listing.omitEntry(entryPath, isDirectory, isDirectory && isGitDirectory(func(name string) (bool, bool) {
+			isChildDirectory, exists := paths[entryPath+"/"+name]
+			return isChildDirectory, exists
+		})) {
+			isOmitted[entryPath] = true
+			continue
+		}
+		included[entryPath] = isDirectory
+		err := manifest.ValidatePath(entryPath)
+		switch object := objects[entryPath]; {
+		case !isDirectory:
+			err = cmp.Or(err, listing.addFile(sourceFile{path: entryPath, version: fileVersion{size: object.Size, tag: object.Version}, storage: storageBucket}))
+		case object.Size > 0: // Some tools mark a directory with an empty object of its name.
+			err = cmp.Or(err, fmt.Errorf("%q is the key of an object and the directory of others", entryPath))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	listing.emptyDirectories = included.listEmptyDirectories()
+	return nil
+}
+
+func (b bucketTree) openFile(ctx context.Context, file *sourceFile) (fileHandle, error) {
+	object := Object{Key: file.path, Size: file.version.size, Version: file.version.tag}
+	return objectHandle(func(data []byte, offset int64) error { return b.bucket.ReadObject(ctx, object, offset, data) }), nil
+}
+
+// objectHandle is the fileHandle of a bucketTree. Every read checks the version.
+type objectHandle func(data []byte, offset int64) error
+
+func (h objectHandle) ReadAt(data []byte, offset int64) (int, error) {
+	if err := h(data, offset); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (objectHandle) Close() error { return nil }

@@ -1,0 +1,239 @@
+package chunking
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// ListDirectory lists the files below directory, following symbolic links.
+func ListDirectory(ctx context.Context, directory string, options ListOptions) (*Listing, error) {
+	return listTree(ctx, directoryTree(directory), options)
+}
+
+// directoryTree is the fileTree at a path.
+type directoryTree string
+
+func (d directoryTree) String() string { return fmt.Sprintf("source directory %q", string(d)) }
+
+// resolvePath does not clean the result as filepath.Join does, since that would
+// change the meaning of ".." after a symbolic link in the directory's name.
+func (d directoryTree) resolvePath(relativePath string) string {
+	return string(d) + string(filepath.Separator) + relativePath
+}
+
+func (d directoryTree) listEntries(ctx context.Context, listing *Listing) error {
+	return callBlocking(ctx, func(restartTimeout func()) error {
+		info, err := os.Stat(string(d))
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return fmt.Errorf("%s does not exist: %w", d, syscall.ENOENT)
+		case err != nil:
+			return fmt.Errorf("read source directory: %w", err)
+		case !info.IsDir():
+			return fmt.Errorf("source %q is not a directory", string(d))
+		}
+		walk := &directoryWalk{Listing: listing, root: d, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageKind{}}
+		if err := walk.addDirectory(ctx, "", listAncestors(string(d)), false); err != nil {
+			return fmt.Errorf("read %s: %w", d, err)
+		}
+		return nil
+	})
+}
+
+// listAncestors returns directory and the directories that contain it, so that
+// a link to one of them is refused before it is traversed.
+func listAncestors(directory string) []fs.FileInfo {
+	var ancestors []fs.FileInfo
+	for ; ; directory += "/.." {
+		info, err := os.Stat(directory)
+		if err != nil || containsFile(ancestors, info) {
+			return ancestors
+		}
+		ancestors = append(ancestors, info)
+	}
+}
+
+func containsFile(infos []fs.FileInfo, info fs.FileInfo) bool {
+	return slices.ContainsFunc(infos, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
+}
+
+// directoryWalk is the state of one call of directoryTree.listEntries.
+type directoryWalk struct {
+	*Listing
+
+	root            directoryTree
+	restartTimeout  func()
+	storageByDevice map[uint64]storageKind
+}
+
+// addDirectory lists the directory at relativePath, which is in ancestors.
+func (w *directoryWalk) addDirectory(ctx context.Context, relativePath string, ancestors []fs.FileInfo, isBelowLink bool) error {
+	entries, err := os.ReadDir(w.root.resolvePath(relativePath))
+	if err != nil {
+		return err
+	}
+	previousCount := w.countEntries()
+	for _, entry := range entries {
+		w.restartTimeout()
+		if err := cmp.Or(ctx.Err(), w.addEntry(ctx, path.Join(relativePath, entry.Name()), entry.Type() == fs.ModeSymlink, ancestors, isBelowLink)); err != nil {
+			return err
+		}
+	}
+	if w.countEntries() == previousCount && relativePath != "" {
+		w.emptyDirectories = append(w.emptyDirectories, relativePath)
+	}
+	return manifest.CheckFileCount(w.countEntries())
+}
+
+func (w *directoryWalk) addEntry(ctx context.Context, relativePath string, isSymlink bool, ancestors []fs.FileInfo, isBelowLink bool) error {
+	fullPath := w.root.resolvePath(relativePath)
+	info, err := os.Stat(fullPath)
+	isDirectory := err == nil && info.IsDir()
+	if w.omitEntry(relativePath, isDirectory, isDirectory && isGitDirectory(func(name string) (bool, bool) {
+		child, err := os.Stat(fullPath + "/" + name)
+		return err == nil && child.IsDir(), err == nil
+	})) {
+		return nil
+	}
+	if err != nil && isSymlink {
+		return fmt.Errorf("follow symbolic link %q: %w", relativePath, errors.Unwrap(err))
+	}
+	if err := cmp.Or(manifest.ValidatePath(relativePath), err); err != nil {
+		return err
+	}
+	if isSymlink {
+		w.FollowedSymlinks = append(w.FollowedSymlinks, relativePath)
+	}
+	switch {
+	case isDirectory && containsFile(ancestors, info):
+		return fmt.Errorf("%q forms a cycle: it is a symbolic link to a directory that contains it", relativePath)
+	case isDirectory:
+		return w.addDirectory(ctx, relativePath, append(ancestors, info), isSymlink || isBelowLink)
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%q is a special file (%s), not a regular file", relativePath, describeFileType(info.Mode()))
+	case (isSymlink || isBelowLink) && w.options.CheckLink != nil:
+		targetPath, err := filepath.EvalSymlinks(fullPath)
+		if err := cmp.Or(err, w.options.CheckLink(relativePath, targetPath)); err != nil {
+			return fmt.Errorf("%q links to %q: %w", relativePath, targetPath, err)
+		}
+	}
+	return w.addFile(w.describeFile(relativePath, info))
+}
+
+func (w *directoryWalk) describeFile(relativePath string, info fs.FileInfo) sourceFile {
+	stat := info.Sys().(*syscall.Stat_t)
+	if _, isKnown := w.storageByDevice[stat.Dev]; !isKnown {
+		w.storageByDevice[stat.Dev] = detectStorageKind(w.root.resolvePath(relativePath))
+	}
+	file := sourceFile{path: relativePath, version: getFileVersion(info), storage: w.storageByDevice[stat.Dev]}
+	// FUSE and SMB may number an inode anew after the kernel has evicted it.
+	if file.inode.changeTimeNanoseconds = stat.Ctim.Nano(); file.storage != storageMount {
+		file.inode.number = stat.Ino
+	}
+	return file
+}
+
+func getFileVersion(info fs.FileInfo) fileVersion {
+	return fileVersion{size: info.Size(), isExecutable: info.Mode()&0o111 != 0, tag: strconv.FormatInt(info.ModTime().UnixNano(), 10)}
+}
+
+func detectStorageKind(filePath string) storageKind {
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(filePath, &fileSystem) != nil {
+		return storageMount // A FUSE server need not implement statfs.
+	}
+	switch fileSystem.Type {
+	case unix.FUSE_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.V9FS_MAGIC, unix.CEPH_SUPER_MAGIC:
+		return storageMount
+	// The first three never write-protect a mapped page, and overlayfs does not pass protectMappedPages on.
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return storageUntracked
+	default:
+		return storageDisk
+	}
+}
+
+func describeFileType(mode fs.FileMode) string {
+	switch {
+	case mode&fs.ModeNamedPipe != 0:
+		return "named pipe"
+	case mode&fs.ModeSocket != 0:
+		return "socket"
+	case mode&fs.ModeDevice != 0:
+		return "device"
+	default:
+		return "unknown type"
+	}
+}
+
+func (d directoryTree) openFile(_ context.Context, listed *sourceFile) (fileHandle, error) {
+	// O_NONBLOCK keeps open from blocking if the file has become a named pipe. os.OpenFile
+	// would also register the file with epoll, which costs a request to a FUSE server.
+	descriptor, err := unix.Open(d.resolvePath(listed.path), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	for errors.Is(err, unix.EINTR) {
+		descriptor, err = unix.Open(d.resolvePath(listed.path), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.SetNonblock(descriptor, false); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return localFile{os.NewFile(uintptr(descriptor), listed.path), listed}, nil
+}
+
+// localFile is the fileHandle of a directoryTree.
+type localFile struct {
+	file   *os.File
+	listed *sourceFile
+}
+
+func (f localFile) ReadAt(data []byte, offset int64) (int, error) {
+	if err := f.protectMappedPages(offset, len(data)); err != nil {
+		return 0, err
+	}
+	if f.listed.storage == storageMount {
+		return f.file.ReadAt(data, offset)
+	}
+	return uncachedReader{f.file}.ReadAt(data, offset)
+}
+
+// protectMappedPages ensures that any later write to a range changes the modification time. A write
+// through a shared mapping does so only if its page is clean, so dirty pages are written back,
+// unless a read lease proves that no process has the file open or mapped for writing.
+func (f localFile) protectMappedPages(offset int64, size int) error {
+	if f.listed.storage == storageUntracked {
+		return nil
+	}
+	if _, err := unix.FcntlInt(f.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err == nil {
+		_, _ = unix.FcntlInt(f.file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // A concurrent read may have removed it.
+		return nil
+	}
+	err := unix.SyncFileRange(int(f.file.Fd()), offset, int64(size), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
+}
+
+func (f localFile) Close() error {
+	defer f.file.Close()
+	info, err := f.file.Stat()
+	if err == nil && getFileVersion(info) != f.listed.version {
+		return ErrSourceChanged
+	}
+	return err
+}

@@ -1,0 +1,202 @@
+package chunking
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+)
+
+const (
+	// ReadMargin is the context, in bytes, that is read on either side of a range for ListOptions.CheckRead.
+	ReadMargin = 4 << 10
+
+	// stallTimeout fails a source whose file system or store has stopped answering.
+	stallTimeout = 2 * time.Minute
+
+	// A request to a bucket reads at least minReadahead bytes, and up to maxReadahead while reads are sequential.
+	minReadahead = 64 << 10
+	maxReadahead = 16 << 20
+)
+
+// callBlocking returns the result of call, unless ctx ends or stallTimeout expires first. A system call on a
+// hung file system cannot be interrupted, so call then keeps running, and the caller must abandon what it uses.
+func callBlocking(ctx context.Context, call func(restartTimeout func()) error) error {
+	timeout := time.NewTimer(stallTimeout)
+	defer timeout.Stop()
+	result := make(chan error, 1)
+	go func() { result <- call(func() { timeout.Reset(stallTimeout) }) }()
+	select {
+	case err := <-result:
+		return err
+	case <-timeout.C:
+		return errStalled
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+var errStalled = fmt.Errorf("the storage of the source has not answered for %s", stallTimeout)
+
+// fileHandle is an open file of a fileTree. Close returns ErrSourceChanged if it is no longer the listed version.
+type fileHandle interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// openFile is a listed file whose reads return when the context of Listing.useFile ends.
+type openFile struct {
+	*sourceFile
+
+	readFull  func(data []byte, offset int64) error
+	checkRead func(path string, file io.ReaderAt, offset int64, data []byte) error
+	// tail is the end of the last readRange, at tailOffset, so that a sequence of them never seeks backwards.
+	tail       []byte
+	tailOffset int64
+}
+
+// useFile calls use with the open file, and then checks that the file is still the listed
+// version. A change takes precedence over the error of use, which it probably caused.
+func (l *Listing) useFile(ctx context.Context, fileIndex int, use func(*openFile) error) error {
+	listed := &l.files[fileIndex]
+	var handle fileHandle
+	err := callBlocking(ctx, func(func()) (err error) {
+		handle, err = l.tree.openFile(ctx, listed)
+		return err
+	})
+	if err == nil {
+		err = use(&openFile{sourceFile: listed, checkRead: l.options.CheckRead, readFull: func(data []byte, offset int64) error {
+			return callBlocking(ctx, func(func()) error {
+				_, err := handle.ReadAt(data, offset)
+				return err
+			})
+		}})
+		closeCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if errors.Is(err, errStalled) {
+			cancel()
+		}
+		closeErr := callBlocking(closeCtx, func(func()) error { return handle.Close() })
+		if err = cmp.Or(err, closeErr); errors.Is(closeErr, ErrSourceChanged) {
+			err = closeErr
+		}
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrSourceChanged):
+		return newChangedError(listed.path, "modified")
+	case errors.Is(err, fs.ErrNotExist):
+		return newChangedError(listed.path, "removed")
+	default:
+		return fmt.Errorf("read source file %q: %w", listed.path, err)
+	}
+}
+
+// fileRange is a range of a file in memory, with its margins.
+type fileRange struct {
+	file   *openFile
+	offset int64
+	data   []byte
+}
+
+// readRange reads size bytes at offset and their margins, as far as the file extends, into buffer
+// if its capacity suffices. It is not safe for concurrent use.
+func (f *openFile) readRange(buffer []byte, offset int64, size int) (fileRange, error) {
+	start, end := max(offset-ReadMargin, 0), min(offset+int64(size)+ReadMargin, f.version.size)
+	data, copiedCount := slices.Grow(buffer[:0], int(end-start))[:end-start], 0
+	if skippedCount := start - f.tailOffset; skippedCount >= 0 && skippedCount < int64(len(f.tail)) {
+		copiedCount = copy(data, f.tail[skippedCount:])
+	}
+	if copiedCount < len(data) {
+		if err := f.readFull(data[copiedCount:], start+int64(copiedCount)); err != nil {
+			return fileRange{}, err
+		}
+	}
+	if end < f.version.size {
+		f.tail = append(f.tail[:0], data[max(len(data)-2*ReadMargin, 0):]...)
+		f.tailOffset = end - int64(len(f.tail))
+	}
+	return fileRange{file: f, offset: start, data: data}, nil
+}
+
+// clipRead returns the part of data that a read at offset fills, and io.EOF if that is not all of it.
+func (f *openFile) clipRead(data []byte, offset int64) ([]byte, error) {
+	if remaining := max(f.version.size-offset, 0); remaining < int64(len(data)) {
+		return data[:remaining], io.EOF
+	}
+	return data, nil
+}
+
+func (r fileRange) containsRange(start, end int64) bool {
+	return start >= r.offset && end <= r.offset+int64(len(r.data))
+}
+
+// ReadAt reads from memory if it can, and applies no check.
+func (r fileRange) ReadAt(data []byte, offset int64) (int, error) {
+	data, eof := r.file.clipRead(data, offset)
+	switch {
+	case len(data) == 0:
+	case r.containsRange(offset, offset+int64(len(data))):
+		copy(data, r.data[offset-r.offset:])
+	default:
+		if err := r.file.readFull(data, offset); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), eof
+}
+
+// getChecked returns size bytes of the range, from offset in the file, if ListOptions.CheckRead accepts them.
+func (r fileRange) getChecked(offset int64, size int) ([]byte, error) {
+	data := r.data[offset-r.offset:][:size]
+	if r.file.checkRead != nil {
+		if err := r.file.checkRead(r.file.path, r, offset, data); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// readFile is useFile for reads of headers and samples. The reader is not safe for concurrent use.
+func (l *Listing) readFile(ctx context.Context, fileIndex int, read func(io.ReaderAt) error) error {
+	return l.useFile(ctx, fileIndex, func(file *openFile) error {
+		reader := &bufferedReader{buffered: fileRange{file: file}}
+		return cmp.Or(read(reader), reader.err)
+	})
+}
+
+// bufferedReader applies ListOptions.CheckRead, and keeps the last range that it has read.
+type bufferedReader struct {
+	buffered fileRange
+	err      error // of the first failed read, which may still be writing to buffered
+}
+
+func (r *bufferedReader) ReadAt(data []byte, offset int64) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	file := r.buffered.file
+	data, eof := file.clipRead(data, offset)
+	if len(data) == 0 {
+		return 0, eof
+	}
+	if !r.buffered.containsRange(max(offset-ReadMargin, 0), min(offset+int64(len(data))+ReadMargin, file.version.size)) {
+		size := max(len(data), prefixSize)
+		if file.storage == storageBucket {
+			size = max(size, minReadahead)
+			if r.buffered.containsRange(offset, offset) {
+				size = max(size, min(2*len(r.buffered.data), maxReadahead))
+			}
+		}
+		if r.buffered, r.err = file.readRange(r.buffered.data, offset, size); r.err != nil {
+			return 0, r.err
+		}
+	}
+	checked, err := r.buffered.getChecked(offset, len(data))
+	return copy(data, checked), cmp.Or(err, eof)
+}

@@ -1,0 +1,201 @@
+// Package objectstore reads the source of a publication from Amazon S3, or from a store with its API.
+// The endpoint, the region and the credentials come from the AWS SDK's usual variables and files.
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/logging"
+
+	"rackswarm/internal/format/chunking"
+)
+
+const (
+	urlPrefix = "s3://"
+	// defaultRegion is assumed if none is configured. S3 answers a request to it with the bucket's region.
+	defaultRegion = "us-east-1"
+	// maxIdleConnectionCount exceeds the number of concurrent reads, so that each reuses a connection.
+	maxIdleConnectionCount = 128
+
+	// maxAttemptCount bounds the SDK's attempts at one request, and the consecutive requests that bring no byte.
+	maxAttemptCount = 5
+	// bodyTimeout ends a response that has become slow. Its remainder is requested on another connection.
+	bodyTimeout = 10 * time.Second
+	// headerTimeout bounds the wait for a response.
+	headerTimeout = 20 * time.Second
+)
+
+// IsURL reports whether source names a prefix in a bucket.
+func IsURL(source string) bool { return strings.HasPrefix(source, urlPrefix) }
+
+// Bucket implements chunking.Bucket.
+type Bucket struct {
+	client *s3.Client
+	name   string
+	prefix string // empty, or ends with a slash
+}
+
+// OpenBucket returns the bucket at source, which is s3://BUCKET/PREFIX. PREFIX is literal text,
+// and names a directory: s3://b/v1 includes v1/model, but not v10/model.
+func OpenBucket(ctx context.Context, source string) (*Bucket, error) {
+	name, prefix, _ := strings.Cut(strings.TrimPrefix(source, urlPrefix), "/")
+	if name == "" {
+		return nil, fmt.Errorf("source %q names no bucket, expected s3://BUCKET/PREFIX", source)
+	}
+	if prefix != "" && !strings.HasSuffix(prefix, "/") {
+		prefix += "/"
+	}
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
+		transport.ResponseHeaderTimeout = headerTimeout
+	})
+	loaded, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(httpClient), config.WithDefaultRegion(defaultRegion), config.WithLogger(logging.Nop{}),
+		// A store may send the checksum of the whole object with a range of it.
+		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired))
+	if err != nil {
+		return nil, fmt.Errorf("load the AWS configuration for %q: %w", source, err)
+	}
+	loaded.RetryMaxAttempts = cmp.Or(loaded.RetryMaxAttempts, maxAttemptCount)
+	// Few other stores have a DNS name for each bucket.
+	client := s3.NewFromConfig(loaded, func(options *s3.Options) { options.UsePathStyle = options.BaseEndpoint != nil })
+	bucket := &Bucket{client: client, name: name, prefix: prefix}
+	if err := bucket.selectRegion(ctx); err != nil {
+		return nil, fmt.Errorf("list source %q: %w", source, err)
+	}
+	return bucket, nil
+}
+
+// selectRegion makes a first request, and moves the client to the region that a refusal names.
+func (b *Bucket) selectRegion(ctx context.Context) error {
+	_, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, MaxKeys: aws.Int32(1)})
+	if refusal, isResponse := errors.AsType[*awshttp.ResponseError](err); isResponse && refusal.Response.Response != nil {
+		if region := refusal.Response.Header.Get("X-Amz-Bucket-Region"); region != "" && region != b.client.Options().Region {
+			b.client = s3.New(b.client.Options(), func(options *s3.Options) { options.Region = region })
+			return nil
+		}
+	}
+	return err
+}
+
+// String implements chunking.Bucket.
+func (b *Bucket) String() string { return urlPrefix + b.name + "/" + b.prefix }
+
+// ListObjects implements chunking.Bucket.
+func (b *Bucket) ListObjects(ctx context.Context, visit func(chunking.Object) error) error {
+	// XML cannot carry every key, so keys are requested in URL encoding.
+	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, EncodingType: types.EncodingTypeUrl})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return err
+		}
+		if aws.ToBool(page.IsTruncated) && !pages.HasMorePages() {
+			return errors.New("the store truncated its listing without a continuation token")
+		}
+		for _, listed := range page.Contents {
+			object, err := b.decodeObject(listed, page.EncodingType)
+			if err != nil {
+				return err
+			}
+			if err := visit(object); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Bucket) decodeObject(listed types.Object, encoding types.EncodingType) (_ chunking.Object, err error) {
+	key := aws.ToString(listed.Key)
+	if encoding == types.EncodingTypeUrl {
+		if key, err = url.QueryUnescape(key); err != nil {
+			return chunking.Object{}, fmt.Errorf("decode key %q: %w", aws.ToString(listed.Key), err)
+		}
+	}
+	relativeKey, hasPrefix := strings.CutPrefix(key, b.prefix)
+	if size := aws.ToInt64(listed.Size); !hasPrefix || size < 0 {
+		return chunking.Object{}, fmt.Errorf("the store listed key %q of %d bytes, expected prefix %q and a size", key, size, b.prefix)
+	}
+	return chunking.Object{Key: relativeKey, Size: aws.ToInt64(listed.Size), Version: formatVersion(listed.ETag, listed.LastModified)}, nil
+}
+
+// formatVersion returns the quoted entity tag, or the modification time if the store has no tag.
+func formatVersion(entityTag *string, modifiedAt *time.Time) string {
+	if tag := strings.Trim(aws.ToString(entityTag), `"`); tag != "" {
+		return `"` + tag + `"`
+	}
+	return aws.ToTime(modifiedAt).UTC().Format(http.TimeFormat)
+}
+
+// ReadObject implements chunking.Bucket. It resumes a response that breaks off.
+func (b *Bucket) ReadObject(ctx context.Context, object chunking.Object, offset int64, data []byte) error {
+	for failureCount := 0; len(data) > 0; {
+		requestCtx, cancel := context.WithCancelCause(ctx)
+		body, err := b.requestRange(requestCtx, object, offset, len(data))
+		if err != nil {
+			cancel(nil)
+			return err
+		}
+		timeout := time.AfterFunc(bodyTimeout, func() { cancel(fmt.Errorf("no complete response within %s", bodyTimeout)) })
+		readCount, err := io.ReadFull(body, data)
+		timeout.Stop()
+		body.Close()
+		cancel(nil)
+		if data, offset = data[readCount:], offset+int64(readCount); readCount > 0 {
+			failureCount = 0
+		} else if failureCount++; failureCount == maxAttemptCount {
+			return err
+		}
+	}
+	return nil
+}
+
+// requestRange returns size bytes from offset of that version of object.
+func (b *Bucket) requestRange(ctx context.Context, object chunking.Object, offset int64, size int) (io.ReadCloser, error) {
+	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(size)-1)
+	request := &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + object.Key), Range: new("bytes=" + byteRange)}
+	if strings.HasPrefix(object.Version, `"`) {
+		request.IfMatch = &object.Version
+	}
+	response, err := b.client.GetObject(ctx, request)
+	if refusal, isResponse := errors.AsType[*awshttp.ResponseError](err); isResponse {
+		switch refusal.HTTPStatusCode() {
+		case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
+			return nil, chunking.ErrSourceChanged
+		case http.StatusNotFound:
+			return nil, fs.ErrNotExist
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Some stores ignore If-Match or Range.
+	if request.IfMatch == nil {
+		response.ETag = nil
+	}
+	actualRange := cmp.Or(aws.ToString(response.ContentRange), fmt.Sprintf("bytes 0-%d/%d", aws.ToInt64(response.ContentLength)-1, aws.ToInt64(response.ContentLength)))
+	switch {
+	case formatVersion(response.ETag, response.LastModified) != object.Version, !strings.HasSuffix(actualRange, fmt.Sprint("/", object.Size)):
+		err = chunking.ErrSourceChanged
+	case !strings.HasPrefix(actualRange, "bytes "+byteRange+"/"):
+		err = fmt.Errorf("the store answered a request for bytes %s with %q", byteRange, actualRange)
+	default:
+		return response.Body, nil
+	}
+	response.Body.Close()
+	return nil, err
+}

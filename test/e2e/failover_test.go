@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"rackswarm/internal/format/record"
+)
+
+func TestPublishFailsOverFromFullOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.StartOrigin("fra")
+	restartOnSmallDisk(t, fleet.Origins[0], largeSize/2)
+	fleet.WaitUntilRegistered()
+	source := WriteRelease(t, 1, largeSize)
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.RequireActive(source)
+
+	restartOnSmallDisk(t, fleet.Origins[1], largeSize/2)
+	fleet.WaitUntilRegistered()
+	fleet.Run("publish", WriteRelease(t, 2, largeSize), "--name", "v2").RequireFailure(t, 1, "disk is full", fleet.Origins[0].Address, fleet.Origins[1].Address)
+}
+
+func TestBaseComesFromTheOriginThatHoldsIt(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.StartOrigin("fra")
+	fleet.WaitUntilRegistered()
+	fleet.Origins[0].Stop()
+	model := GenerateBytes(1, smallSize)
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
+	fleet.Origins[0].Start()
+	fleet.WaitUntilRegistered()
+
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"config": []byte("new")}), "--name", "v3", "--base", "v1", "--wait")
+	fleet.RequireActive(WriteFiles(t, map[string][]byte{"model.bin": model, "config": []byte("new")}))
+}
+
+func TestRollbackNeedsAHolderThatServesTheChannel(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	first, holder := WriteRelease(t, 1, smallSize), fleet.Agents[0]
+	fleet.MustRun("publish", first, "--name", "v1", "--wait")
+	holder.Stop()
+	holder.Args = append(holder.Args, "--channel", "other")
+	holder.Start()
+	remaining := fleet.StartAgent("ams", "r1")
+	WaitUntil(t, "only the new server is in the channel", func() bool {
+		servers := fleet.GetStatus().Servers
+		return len(servers) == 1 && servers[0].Name == remaining.Name
+	})
+	fleet.Origins[0].Stop()
+	fleet.Origins[0].EraseDataDirectory()
+	fleet.Origins[0].Start()
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
+
+	fleet.Run("rollback", "v1").RequireFailure(t, 1, "no node is known to hold it")
+	fleet.MustRun("publish", first, "--name", "v1", "--stage")
+	fleet.MustRun("activate", "v1", "--wait")
+	remaining.RequireActive(first)
+}
+
+func TestUnchangedSourceKeepsItsNameWhenItsCutsAreForgotten(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 0)
+	files := map[string][]byte{"shared.bin": GenerateBytes(1, smallSize), "config": []byte("old")}
+	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v1", "--piece-size", "4KiB")
+	// The shared file keeps its pieces of 4 KiB, and the new one gets the default size.
+	files["model.bin"] = GenerateBytes(2, 3*smallSize)
+	second := WriteFiles(t, files)
+	fleet.MustRun("publish", second, "--name", "v2")
+	files["config"] = []byte("new")
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"config": files["config"]}), "--name", "v3", "--base", "v2")
+	for index := range record.MaxRecentCount {
+		fleet.MustRun("publish", WriteRelease(t, byte(10+index), 100), "--name", fmt.Sprint("later-", index))
+	}
+
+	fleet.MustRun("publish", second, "--name", "v2", "--stage")
+	files["model.bin"][smallSize]++
+	fleet.Run("publish", WriteFiles(t, files), "--name", "v3", "--stage").RequireFailure(t, 1, "different content;")
+	files["model.bin"][smallSize]--
+	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v3", "--stage")
+}
