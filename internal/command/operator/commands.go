@@ -92,5 +92,8 @@ func (o *Operator) GetLimits(ctx context.Context) (record.Limits, error) {
 	if head.GroupProblem != "" {
 		o.progress.warnf("the limits may be stale: %s", head.GroupProblem)
 	}
+	for _, warning := range head.Warnings {
+		o.progress.warnf("%s", warning)
+	}
 	return head.Newest.GetState().Limits, nil
 }

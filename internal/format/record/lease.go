@@ -22,15 +22,13 @@ type leaseTable struct {
 // GetLiveState returns the newest state without the publications whose leases have lapsed.
 func (l *Ledger) GetLiveState() State {
 	state := l.GetNewest().GetState()
-	return state.OmitPublications(l.getLeases().listLapsed(state))
+	return state.OmitPublications(l.leases.listLapsed(state))
 }
 
 // ListLapsedPublications returns the positions of the newest record's publications whose leases have lapsed.
 func (l *Ledger) ListLapsedPublications() []Position {
-	return l.getLeases().listLapsed(l.GetNewest().GetState())
+	return l.leases.listLapsed(l.GetNewest().GetState())
 }
-
-func (l *Ledger) getLeases() *leaseTable { return &leaseTable{} }
 
 func (t *leaseTable) listLapsed(state State) (positions []Position) {
 	t.mutex.Lock()
@@ -48,7 +46,7 @@ func (t *leaseTable) listLapsed(state State) (positions []Position) {
 // updateLeases starts the lease of each renewal that is new in the newest record, and
 // arranges that WatchChanges reports the next lapse.
 func (l *Ledger) updateLeases() {
-	table := l.getLeases()
+	table := &l.leases
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	deadlines := map[Position]time.Time{}
@@ -91,6 +89,6 @@ func (l *Ledger) restoreLeases() {
 			}
 		}
 	}
-	l.getLeases().deadlines = deadlines
+	l.leases.deadlines = deadlines
 	l.updateLeases()
 }
