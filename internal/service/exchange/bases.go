@@ -55,7 +55,7 @@ func (b *deltaBase) iterateUsable(index int) iter.Seq[*deltaBase] {
 	}
 }
 
-func (b *deltaBase) isUsable() bool { return b != nil && !b.isLost && !b.congestion.isSuspended }
+func (b *deltaBase) isUsable() bool { return !b.isLost && !b.congestion.isSuspended }
 
 // getHighestRank returns 0 unless a base is complete and usable. It requires Exchange.mutex.
 func (b *deltaBase) getHighestRank() (rank int) {
@@ -100,14 +100,13 @@ func (e *Exchange) changeBases(id swarm.ContentID, change func()) {
 	previousRank := e.deltaBases[id].getHighestRank()
 	change()
 	if rank := e.deltaBases[id].getHighestRank(); rank != previousRank && e.contents[id] != nil {
-		e.dispatchEvent(swarm.BaseChanged{Content: id, BaseRank: rank, HasBase: rank > 0})
+		e.dispatchEvent(swarm.BaseChanged{Content: id, BaseRank: rank})
 	}
 }
 
 // describeBases requires e.mutex.
 func (e *Exchange) describeBases(added *swarm.ContentAdded) {
 	added.BaseRank = e.deltaBases[added.Content].getHighestRank()
-	added.HasBase = added.BaseRank > 0
 }
 
 // recordBaseUse notes whether the base of a piece could be read.

@@ -21,24 +21,6 @@ const (
 	firstDeltaEncoding
 )
 
-// getFallbackEncoding returns the second delta that a request accepts, or encodingRaw.
-// A request has no payload, so the field of its size holds that encoding.
-func (h header) getFallbackEncoding() encoding { return encoding(h.payloadBytes) }
-
-// acceptsEncoding reports whether the request h may be answered in that encoding.
-func (h header) acceptsEncoding(answered encoding) bool {
-	return answered == h.encoding || answered == h.getFallbackEncoding() || answered <= min(h.encoding, encodingPlain)
-}
-
-// selectEncoding returns the smallest form of a piece that this node can decode
-// and produce, and its base if that is a delta. The caller holds e.mutex.
-func (e *Exchange) selectEncoding(content *sharedContent, index int) (encoding, *deltaBase) {
-	for base := range e.deltaBases[content.id].iterateUsable(index) {
-		return base.encoding, base
-	}
-	return e.getPlainEncoding(), nil
-}
-
 // getPlainEncoding returns the smallest form that needs no base.
 func (e *Exchange) getPlainEncoding() encoding {
 	if e.config.IsCompressionDisabled {

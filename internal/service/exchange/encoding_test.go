@@ -108,6 +108,28 @@ func TestPieceTravelsInSmallestFormThatBothEndsSupport(t *testing.T) {
 	require.Equal(t, weightPieceBytes, disabled.requireStored("source", 0))
 }
 
+func TestPieceTravelsAgainstClosestBaseThatBothEndsHold(t *testing.T) {
+	fleet := newTestFleet(t)
+	addCloserBase := func(node deltaNode) *memoryCoder {
+		pieces := generateWeightPieces(synthetic.ChangeLight, synthetic.ChangeCheckpoint)
+		closer := &memoryCoder{id: 2, expected: pieces, stored: slices.Clone(pieces)}
+		node.SetDeltaCoders(testContent, []DeltaCoder{closer, node.coder})
+		return closer
+	}
+	addCloserBase(fleet.startDeltaNode("source", true, 1))
+	fleet.startDeltaNode("farther-source", true, 1)
+	sink := fleet.startDeltaNode("sink", false, 1)
+	closer := addCloserBase(sink)
+
+	fartherBytes := fleet.startDeltaNode("farther-sink", false, 1).requireStored("source", 0)
+	require.Less(t, fartherBytes, maxDeltaBytes)
+	require.Less(t, sink.requireStored("source", 0), fartherBytes/2)
+	require.Equal(t, fartherBytes, sink.requireStored("farther-source", 0))
+	closer.stored[0] = nil
+	require.Equal(t, swarm.OutcomeCancelled, sink.fetchPiece("source", 0, false).Outcome)
+	require.Equal(t, fartherBytes, sink.requireStored("source", 0))
+}
+
 func TestEncodedPieceIsMadeOnceAndRelayedUnchanged(t *testing.T) {
 	for _, coderID := range []uint32{0, 1} {
 		fleet := newTestFleet(t)

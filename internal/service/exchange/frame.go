@@ -75,6 +75,15 @@ func readHeader(reader *bufio.Reader) (header, error) {
 	return decoded, err
 }
 
+// getFallbackEncoding returns the second delta that a request accepts, or encodingRaw.
+// A request has no payload, so the field of its size holds that encoding.
+func (h header) getFallbackEncoding() encoding { return encoding(h.payloadBytes) }
+
+// acceptsEncoding reports whether the request h may be answered in that encoding.
+func (h header) acceptsEncoding(answered encoding) bool {
+	return answered == h.encoding || answered == h.getFallbackEncoding() || answered <= min(h.encoding, encodingPlain)
+}
+
 // validateRequest checks a header that a downloader sent.
 func (h header) validateRequest() error {
 	if h.kind < kindRequestInRack || h.kind > kindCancel || h.payloadBytes != 0 && h.encoding < firstDeltaEncoding {

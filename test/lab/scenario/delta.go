@@ -9,6 +9,8 @@ import (
 const (
 	// deltaBaseName is the release that every node holds before a scenario with Release.IsDelta.
 	deltaBaseName = "v0"
+	// stagedBaseName is the heavy fine-tune of it that Release.HasStagedBase stages.
+	stagedBaseName = "v1-checkpoint"
 	// These are the sizes of a light bf16 fine-tune on the wire, with and without its base.
 	deltaShare = 0.3
 	plainShare = 0.66
@@ -22,6 +24,14 @@ func (s *Scenario) convertToDelta() {
 		s.Derived = map[string]Derived{}
 	}
 	parent := deltaBaseName
+	preparation := []Step{{Action: "publish", Release: deltaBaseName}, {Action: "wait", Release: deltaBaseName}}
+	// Offline nodes get the base too, unless the scenario begins by starting them in its own way.
+	offline := s.Fleet.Offline
+	staysOffline := len(offline) > 0 && s.Steps[0].Action == "start"
+	if s.Release.HasStagedBase {
+		s.Derived[stagedBaseName], parent = Derived{Parent: parent, Change: string(synthetic.ChangeHeavy)}, stagedBaseName
+		preparation = append(preparation, Step{Action: "publish", Release: stagedBaseName, Args: []string{"--stage", "--wait"}})
+	}
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		step.AtProgress *= deltaShare
@@ -33,9 +43,7 @@ func (s *Scenario) convertToDelta() {
 			s.Derived[step.Release], parent = Derived{Parent: parent, Change: string(synthetic.ChangeLight)}, step.Release
 		}
 	}
-	preparation := []Step{{Action: "publish", Release: deltaBaseName}, {Action: "wait", Release: deltaBaseName}}
-	// Offline nodes get the base too, unless the scenario begins by starting them in its own way.
-	if offline := s.Fleet.Offline; len(offline) > 0 && s.Steps[0].Action == "start" {
+	if staysOffline {
 		preparation[1].Except = offline
 	} else if len(offline) > 0 {
 		preparation = append(preparation, Step{Action: "kill", Nodes: offline})
