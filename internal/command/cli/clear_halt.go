@@ -10,8 +10,8 @@ import (
 type clearHaltCommand struct{ rolloutFlags }
 
 func (c *clearHaltCommand) Run(ctx context.Context, environment *environment) error {
-	return c.runRollout(ctx, environment, func(ctx context.Context, commander *operator.Operator) (*operator.Rollout, error) {
-		rollout, err := commander.ClearHalt(ctx)
+	return c.runRollout(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) (*operator.Rollout, error) {
+		rollout, err := operatorClient.ClearHalt(ctx)
 		if err == nil {
 			fmt.Fprintf(environment.stdout, "The failed activations so far no longer halt release %s.\n", rollout.Release.Name)
 		}

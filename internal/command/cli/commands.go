@@ -29,6 +29,12 @@ type rootCommand struct {
 	Pause     pauseCommand     `cmd:"" group:"Releases:" help:"Pause the transfers of the fleet."`
 	Resume    resumeCommand    `cmd:"" group:"Releases:" help:"Resume the transfers of the fleet."`
 
+	// Commands for broken servers.
+	Cordon     cordonCommand     `cmd:"" group:"Servers:" help:"Keep servers on their release, and leave them out of halts and --wait."`
+	Uncordon   uncordonCommand   `cmd:"" group:"Servers:" help:"Let cordoned servers activate releases again."`
+	RetryHook  retryHookCommand  `cmd:"" group:"Servers:" help:"Run a failed activation hook again."`
+	RemoveNode removeNodeCommand `cmd:"" group:"Servers:" help:"Remove a node that no longer reports from the fleet."`
+
 	// Commands that inspect the fleet.
 	Status   statusCommand   `cmd:"" group:"Inspection:" help:"Show the progress of the fleet by site and rack, and the stragglers."`
 	Releases releasesCommand `cmd:"" group:"Inspection:" help:"Show who published, activated or rolled back what, and when."`
@@ -45,6 +51,5 @@ type rootCommand struct {
 
 	// Other commands.
 	Demo       demoCommand       `cmd:"" group:"Other:" help:"Roll out a release to a small fleet of processes on this machine, and verify it."`
-	RemoveNode removeNodeCommand `cmd:"" group:"Other:" help:"Remove a node that no longer reports from the fleet."`
 	Completion completionCommand `cmd:"" group:"Other:" help:"Print the completion script for a shell."`
 }

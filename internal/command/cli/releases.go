@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/rolloutreport"
+	"rackswarm/internal/service/trackerclient"
 )
 
 type releasesCommand struct {
@@ -20,13 +23,31 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	if err != nil {
 		return err
 	}
-	snapshot, err := client.GetSnapshot(ctx)
+	snapshot, err := readHistorySnapshot(ctx, environment, client)
 	if err != nil {
 		return err
+	}
+	reports, err := client.ListReports(ctx, string(c.Channel), "")
+	if err != nil {
+		return err
+	}
+	history := snapshot.DescribeHistory(records, string(c.Channel), rolloutreport.NewOutcomeFinder(reports))
+	return environment.printResult(fleetstatus.FormatHistory(history), history)
+}
+
+// readHistorySnapshot returns a snapshot, and warns of what makes the trackers' history doubtful.
+func readHistorySnapshot(ctx context.Context, environment *environment, client *trackerclient.Client) (*fleetstatus.Snapshot, error) {
+	snapshot, err := client.GetSnapshot(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if problem := snapshot.Group.Problem; problem != "" {
 		environment.warnf("the history may be stale: %s", problem)
 	}
-	history := snapshot.DescribeHistory(records, string(c.Channel))
-	return environment.printResult(fleetstatus.FormatHistory(history), history)
+	for _, warning := range snapshot.ListWarnings(time.Now()) {
+		if warning.Kind == fleetstatus.WarningFork || warning.Kind == fleetstatus.WarningStrayNode {
+			environment.warnf("%s", warning.Text)
+		}
+	}
+	return snapshot, nil
 }

@@ -26,6 +26,9 @@ func (c *reportCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
+	if _, err := readHistorySnapshot(ctx, environment, client); err != nil {
+		return err
+	}
 	reports, err := client.ListReports(ctx, string(c.Channel), string(c.Name))
 	if err != nil {
 		return err

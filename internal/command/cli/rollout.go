@@ -35,24 +35,24 @@ type rolloutResult struct {
 func (f rolloutFlags) runRollout(ctx context.Context, environment *environment,
 	start func(context.Context, *operator.Operator) (*operator.Rollout, error),
 ) error {
-	return f.runOperator(ctx, environment, func(ctx context.Context, commander *operator.Operator) error {
-		return f.followRollout(ctx, environment, commander, start)
+	return f.runOperator(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) error {
+		return f.followRollout(ctx, environment, operatorClient, start)
 	})
 }
 
 // runOperator runs command under the timeout.
 func (f rolloutFlags) runOperator(ctx context.Context, environment *environment, command func(context.Context, *operator.Operator) error) error {
-	commander, err := f.newChannelOperator(environment, f.Channel)
+	operatorClient, err := f.newChannelOperator(environment, f.Channel)
 	if err != nil {
 		return err
 	}
-	defer commander.Close()
+	defer operatorClient.Close()
 	if f.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, time.Duration(f.Timeout), fmt.Errorf("--timeout of %s expired", time.Duration(f.Timeout)))
 		defer cancel()
 	}
-	err = command(ctx, commander)
+	err = command(ctx, operatorClient)
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return exitError{err, exitIncomplete}
 	}
@@ -60,11 +60,11 @@ func (f rolloutFlags) runOperator(ctx context.Context, environment *environment,
 }
 
 // followRollout is runRollout within runOperator.
-func (f rolloutFlags) followRollout(ctx context.Context, environment *environment, commander *operator.Operator,
+func (f rolloutFlags) followRollout(ctx context.Context, environment *environment, operatorClient *operator.Operator,
 	start func(context.Context, *operator.Operator) (*operator.Rollout, error),
 ) error {
 	startTime := time.Now()
-	rollout, err := start(ctx, commander)
+	rollout, err := start(ctx, operatorClient)
 	if err != nil && ctx.Err() != nil {
 		if !errors.Is(err, operator.ErrUnchanged) {
 			err = operator.ErrOutcomeUnknown
@@ -81,13 +81,13 @@ func (f rolloutFlags) followRollout(ctx context.Context, environment *environmen
 		fmt.Fprintln(environment.stderr, `Transfers are paused; run "rackswarm resume" to continue them.`)
 	}
 	if err == nil && f.Wait {
-		err = f.waitForRollout(ctx, environment, commander, rollout, startTime)
+		err = f.waitForRollout(ctx, environment, operatorClient, rollout, startTime)
 	}
 	return err
 }
 
-func (f rolloutFlags) waitForRollout(ctx context.Context, environment *environment, commander *operator.Operator, rollout *operator.Rollout, startTime time.Time) error {
-	result, err := commander.WaitForRollout(ctx, rollout, f.MaxUnavailable)
+func (f rolloutFlags) waitForRollout(ctx context.Context, environment *environment, operatorClient *operator.Operator, rollout *operator.Rollout, startTime time.Time) error {
+	result, err := operatorClient.WaitForRollout(ctx, rollout, f.MaxUnavailable)
 	elapsed := time.Since(startTime).Round(time.Millisecond)
 	var text string
 	if err == nil {
@@ -108,6 +108,9 @@ func formatWaitResult(rollout *operator.Rollout, result *operator.WaitResult, el
 	text := fmt.Sprintf("Release %s is %s on %s after %s.\n", rollout.Release.Name, state, fleetstatus.FormatCount(result.DoneCount, "server"), elapsed)
 	if result.UnavailableCount > 0 {
 		text += fmt.Sprintf("Unreachable, within --max-unavailable: %s.\n", fleetstatus.EscapeText(strings.Join(result.UnavailableServers, ", ")))
+	}
+	if len(result.CordonedServers) > 0 {
+		text += fmt.Sprintf("Cordoned: %s.\n", fleetstatus.EscapeText(strings.Join(result.CordonedServers, ", ")))
 	}
 	return text
 }

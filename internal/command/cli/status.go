@@ -40,9 +40,10 @@ func (c *statusCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
-	environment.warnings = append(environment.warnings, snapshot.ListWarnings(time.Now())...)
+	fleet := snapshot.DescribeFleet(string(c.Channel), time.Now())
+	environment.warnings = append(environment.warnings, fleet.Warnings...) // the text shows them itself
 	text := fleetstatus.FormatStatus(snapshot, string(c.Channel), c.buildTextOptions(terminal.IsTerminal(environment.stdout)))
-	return environment.printResult(text, snapshot.DescribeFleet(string(c.Channel), time.Now()))
+	return environment.printResult(text, fleet)
 }
 
 func (c *statusCommand) buildTextOptions(isTerminal bool) fleetstatus.TextOptions {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
@@ -121,7 +122,7 @@ func (f *fleet) runProcess(ctx context.Context, name string, args []string) erro
 // waitForStatus returns the first status that satisfies condition.
 func (f *fleet) waitForStatus(ctx context.Context, condition func(*fleetstatus.Fleet) bool) (status *fleetstatus.Fleet, err error) {
 	err = f.client.WatchSnapshots(ctx, trackerclient.WatchOptions{}, func(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
-		status = snapshot.DescribeChannel(record.DefaultChannel)
+		status = snapshot.DescribeFleet(record.DefaultChannel, time.Now())
 		return condition(status), nil
 	})
 	return status, err

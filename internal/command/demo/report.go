@@ -22,7 +22,7 @@ type progressDisplay struct {
 
 func (d *progressDisplay) showStatus(status *fleetstatus.Fleet) {
 	var text strings.Builder
-	for _, site := range fleetstatus.Summarize(status).Children {
+	for _, site := range status.Channels[0].Target.Children {
 		for _, rack := range site.Children {
 			fmt.Fprintf(&text, "  %s %4s", rack.Location, fleetstatus.FormatPercentage(rack.GetFraction()))
 			if !d.isTerminal {

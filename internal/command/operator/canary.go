@@ -14,7 +14,7 @@ import (
 func (o *Operator) changeRollout(ctx context.Context, edit func(*channelEdit) error) (*record.Record, error) {
 	getSnapshot := sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return o.trackers.GetSnapshot(ctx) })
 	return o.changeChannel(ctx, func(channel *channelEdit) error {
-		staged, canaryCount := channel.Staged, len(channel.Canaries)
+		previous, staged, canaryCount := channel.next.Clone(), channel.Staged, len(channel.Canaries)
 		if err := edit(channel); err != nil || staged == nil || canaryCount == 0 {
 			return err
 		}
@@ -26,12 +26,15 @@ func (o *Operator) changeRollout(ctx context.Context, edit func(*channelEdit) er
 		if err != nil {
 			return fmt.Errorf("%w: cannot check the canaries of release %q: %w", ErrUnchanged, staged.Name, err)
 		}
-		names := snapshot.ListFailedServers(o.channel, staged, channel.HaltClearedPosition)
+		// The trackers' snapshot may precede the record that this command changes.
+		snapshot.State = previous
+		canaries := snapshot.DescribeChannel(o.channel).Target
+		names := fleetstatus.ListNames(canaries.ListServers(func(server *fleetstatus.Node) bool { return server.HasFailed }))
 		if len(names) == 0 {
 			return nil
 		}
 		return fmt.Errorf("cannot activate release %q on more servers: %w on %s, where the hook failed or the server went silent; "+
-			"run rollback, publish a newer release, repair the hook and restart those agents to retry it, or run clear-halt",
+			"run rollback, publish a newer release, repair them and run retry-hook, or run cordon or clear-halt",
 			staged.Name, ErrActivationFailed, fleetstatus.EscapeText(fleetstatus.JoinNames(names, errorNameCount)))
 	})
 }

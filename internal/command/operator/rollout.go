@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -65,31 +66,23 @@ func (l UnavailableLimit) computeCount(serverCount int) int {
 	return l.count + int(l.percent*float64(serverCount)/100+roundingTolerance)
 }
 
-// serverOutcome is the standing of one server in a wait.
-type serverOutcome int
-
+// In a wait, these two phases stand for every server that is done, or that may yet become so.
 const (
-	serverPending serverOutcome = iota
-	serverDone
-	// serverFailed has a failed hook.
-	serverFailed
-	// serverHalted holds the release, which its rack has stopped activating.
-	serverHalted
-	// serverUnavailable is absent, and counts against the UnavailableLimit.
-	serverUnavailable
-	// serverLostInActivation went silent before its hook ended.
-	// The release may be the cause, so no limit excuses it.
-	serverLostInActivation
+	phaseDone    = fleetstatus.PhaseActive
+	phasePending = fleetstatus.PhaseDownloading
 )
 
 // rolloutProgress is the state of the servers concerned at one moment.
 type rolloutProgress struct {
 	snapshot *fleetstatus.Snapshot
-	channel  *fleetstatus.Channel
+	channel  string
 	release  *record.Release // in channel
-	servers  map[serverOutcome][]*fleetstatus.NodeStatus
-	// serverCount counts all of servers.
+	status   *fleetstatus.Rollout
+	servers  map[fleetstatus.Phase][]*fleetstatus.NodeStatus // by the result of confirmPhase
+	// serverCount counts those of servers that are not cordoned.
 	serverCount int
+	// excusableCount counts the unfinished servers that an UnavailableLimit covers, or will once they are absent.
+	excusableCount int
 }
 
 // measureProgress returns nil if snapshot precedes the rollout's record, and
@@ -98,24 +91,33 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 	if snapshot.State.Position.Compare(r.position) < 0 {
 		return nil, nil //nolint:nilnil // The tracker has yet to receive the record.
 	}
-	progress := &rolloutProgress{snapshot: snapshot, channel: snapshot.GetChannel(r.Channel), servers: map[serverOutcome][]*fleetstatus.NodeStatus{}}
-	if progress.release = r.findRelease(progress.channel); progress.release == nil {
-		change := cmp.Or(snapshot.FindChannelChange(r.Channel), &fleetstatus.Change{Action: snapshot.State.Action, Operator: snapshot.State.Operator})
-		successor := cmp.Or(progress.channel.GetTarget(), &record.Release{})
-		return nil, fmt.Errorf("release %q was %w by release %q (%s by %q)", r.Release.Name, ErrSuperseded, successor.Name, change.Action, change.Operator)
+	release := r.findRelease(snapshot.State.GetChannel(r.Channel))
+	if release == nil {
+		successor := snapshot.DescribeChannel(r.Channel).Target
+		change := cmp.Or(successor.LastChange, &fleetstatus.Change{Action: snapshot.State.Action, Operator: snapshot.State.Operator})
+		return nil, fmt.Errorf("release %q was %w by release %q (%s by %q)", r.Release.Name, ErrSuperseded, successor.ReleaseName, change.Action, change.Operator)
 	}
-	for _, server := range snapshot.ListServers(r.Channel) {
-		if len(r.selectors) == 0 || slices.ContainsFunc(r.selectors, func(selector record.Selector) bool { return selector.Matches(server.Member) }) {
-			outcome := r.classifyServer(progress, server)
-			progress.servers[outcome] = append(progress.servers[outcome], server)
+	progress := &rolloutProgress{
+		snapshot: snapshot, channel: r.Channel, release: release, status: snapshot.DescribeRollout(r.Channel, release),
+		servers: map[fleetstatus.Phase][]*fleetstatus.NodeStatus{},
+	}
+	for _, server := range progress.status.Servers {
+		if len(r.selectors) > 0 && !slices.ContainsFunc(r.selectors, func(selector record.Selector) bool { return selector.Matches(server.Source.Member) }) {
+			continue
+		}
+		phase := r.confirmPhase(server, snapshot.IsAbsent(server.Source))
+		if progress.servers[phase] = append(progress.servers[phase], server.Source); phase != fleetstatus.PhaseCordoned {
 			progress.serverCount++
+		}
+		if phase == fleetstatus.PhaseUnavailable || phase == phasePending && !server.Source.IsReachable && !server.HasFailed {
+			progress.excusableCount++
 		}
 	}
 	return progress, nil
 }
 
 // findRelease returns the rollout's release in channel, or nil if the rollout can no longer complete.
-func (r *Rollout) findRelease(channel *fleetstatus.Channel) *record.Release {
+func (r *Rollout) findRelease(channel record.Channel) *record.Release {
 	switch {
 	case isSameRelease(channel.Active, &r.Release):
 		return channel.Active
@@ -126,60 +128,60 @@ func (r *Rollout) findRelease(channel *fleetstatus.Channel) *record.Release {
 	}
 }
 
-// classifyServer takes success only from a confirmed report, which the server
-// made after the wait began, and only by the digest of the release.
-func (r *Rollout) classifyServer(progress *rolloutProgress, server *fleetstatus.NodeStatus) serverOutcome {
-	release := progress.release
-	local := cmp.Or(server.Report.FindChannel(r.Channel), &fleetstatus.ChannelReport{})
-	replica := cmp.Or(local.FindRelease(release.ManifestDigest), &fleetstatus.ReleaseReport{})
-	isHeld, isSwitched := replica.State == fleetstatus.StateStaged, !r.IsStaged && local.HasSwitchedTo(release)
-	hasFailedHook := isSwitched && local.HookState == fleetstatus.HookFailed
-	selected := progress.channel.SelectRelease(server.Member)
-	isCanaryOfLaterRelease := selected != nil && selected.Position.Compare(release.Position) > 0 && local.HasSwitchedTo(selected)
-	isActivating := local.HookState.IsUnfinished()
-	if !isSwitched {
-		activation := fleetstatus.Activation{NodeName: server.Name, Channel: r.Channel, ReleasePosition: release.Position}
-		isActivating = slices.Contains(progress.snapshot.UnfinishedActivations, activation)
-	}
-	// An earlier record may predate the command that ended a halt.
-	isCurrent := server.IsConfirmed && server.Report.RecordPosition.Compare(r.position) >= 0
-
-	switch isAbsent := progress.snapshot.IsAbsent(server); {
-	case hasFailedHook && (isCurrent || isAbsent):
-		return serverFailed
-	case server.IsConfirmed && (isCanaryOfLaterRelease || isHeld && (r.IsStaged || isSwitched && !hasFailedHook && !isActivating)):
-		return serverDone
-	case isCurrent && server.IsReachable && replica.IsHalted && !r.IsStaged:
-		return serverHalted
-	case !server.IsReachable && !r.IsStaged && isActivating:
-		return serverLostInActivation
+// confirmPhase takes success only from a confirmed report, which the server made after the wait began,
+// and a fault only from one that also has the command's record, which may have ended that fault.
+func (r *Rollout) confirmPhase(server *fleetstatus.Node, isAbsent bool) fleetstatus.Phase {
+	isConfirmed := server.Source.IsConfirmed
+	isFault := slices.Contains([]fleetstatus.Phase{fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseLost, fleetstatus.PhaseUnavailable}, server.Phase)
+	switch {
+	case server.IsCordoned:
+		return fleetstatus.PhaseCordoned
+	case isConfirmed && (server.Phase == fleetstatus.PhaseActive || r.IsStaged && server.IsHeld):
+		return phaseDone
+	case isFault && !r.IsStaged && (isAbsent || isConfirmed && server.RecordPosition.Compare(r.position) >= 0):
+		return server.Phase
 	case isAbsent:
-		return serverUnavailable
+		return fleetstatus.PhaseUnavailable
 	default:
-		return serverPending
+		return phasePending
 	}
 }
 
-func (p *rolloutProgress) listServers(outcomes ...serverOutcome) []*fleetstatus.NodeStatus {
+func (p *rolloutProgress) listServers(phases ...fleetstatus.Phase) []*fleetstatus.NodeStatus {
 	var servers []*fleetstatus.NodeStatus
-	for _, outcome := range outcomes {
-		servers = append(servers, p.servers[outcome]...)
+	for _, phase := range phases {
+		servers = append(servers, p.servers[phase]...)
 	}
 	return servers
 }
 
 func (p *rolloutProgress) listUnfinished() []*fleetstatus.NodeStatus {
-	return p.listServers(serverFailed, serverHalted, serverLostInActivation, serverPending, serverUnavailable)
+	return p.listServers(fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseLost, phasePending, fleetstatus.PhaseUnavailable)
 }
 
-// isBlockedByUnreachable reports whether every unfinished server is unreachable, and could be excused.
+// isBlockedByUnreachable reports whether a higher UnavailableLimit would cover every unfinished server.
 func (p *rolloutProgress) isBlockedByUnreachable() bool {
-	unreachable := slices.DeleteFunc(p.listServers(serverPending, serverUnavailable), func(server *fleetstatus.NodeStatus) bool { return server.IsReachable })
-	doneCount := len(p.servers[serverDone])
-	return doneCount > 0 && doneCount+len(unreachable) == p.serverCount
+	doneCount := len(p.servers[phaseDone])
+	return doneCount > 0 && doneCount+p.excusableCount == p.serverCount
 }
 
-func (p *rolloutProgress) isComplete(limit UnavailableLimit) bool {
-	doneCount, unavailableCount := len(p.servers[serverDone]), len(p.servers[serverUnavailable])
-	return doneCount > 0 && doneCount+unavailableCount == p.serverCount && unavailableCount <= limit.computeCount(p.serverCount)
+// checkCompletion returns an error if the rollout needs another command in order to complete.
+func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bool, err error) {
+	failed, halted, unavailable := p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseHalted], p.servers[fleetstatus.PhaseUnavailable]
+	cleared := slices.DeleteFunc(slices.Clone(unavailable), func(server *fleetstatus.NodeStatus) bool { return !server.IsReachable })
+	switch doneCount, maxCount := len(p.servers[phaseDone]), limit.computeCount(p.serverCount); {
+	case len(failed) > 0:
+		return false, fmt.Errorf("%w: the hook failed on %s", ErrActivationFailed, p.describeServers(failed, errorNameCount))
+	case len(halted) > 0:
+		return false, fmt.Errorf("%w: it halted before %s", ErrActivationFailed, p.describeServers(halted, statusNameCount))
+	case p.serverCount == 0 && len(p.servers[fleetstatus.PhaseCordoned]) > 0:
+		return false, errors.New("every selected server is cordoned")
+	case doneCount+len(unavailable) < p.serverCount:
+		return false, nil
+	case len(cleared) > maxCount, len(cleared) > 0 && len(cleared) == p.serverCount:
+		return false, fmt.Errorf("%w: the hook failed before clear-halt on more servers than --max-unavailable covers: %s",
+			ErrActivationFailed, p.describeServers(cleared, errorNameCount))
+	default:
+		return doneCount > 0 && len(unavailable) <= maxCount, nil
+	}
 }

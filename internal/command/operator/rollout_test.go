@@ -33,39 +33,48 @@ func TestClassifyServer(t *testing.T) {
 	laterCanary := record.Channel{Active: awaited, Staged: later, Canaries: []record.Selector{{Server: "a"}}}
 	otherContent, earlierActivation := fixture.NewRelease("other", 2), fixture.NewRelease(awaited.Name, 1)
 	otherContent.Name = awaited.Name
+	cleared := record.Channel{Active: awaited, HaltClearedPosition: fixture.NewestPosition}
+	failsAgain := func(node *fleetstatus.NodeStatus) {
+		node.Report.Channels[0].FailureRecordPosition = fixture.NewestPosition
+	}
 	isStale := fixture.WithConfirmation(false)
 	lacksRecord := func(node *fleetstatus.NodeStatus) { node.Report.RecordPosition.Sequence-- }
 	withHook := func(state fleetstatus.HookState) fixture.Option { return fixture.WithActive(awaited, state) }
 	for name, testCase := range map[string]struct {
 		channel  record.Channel
 		options  options
-		expected serverOutcome
+		expected fleetstatus.Phase
 	}{
-		"active":                             {active, options{runsAwaited}, serverDone},
-		"active without a hook":              {active, options{withHook(fleetstatus.HookNone)}, serverDone},
-		"report predates the command":        {active, options{runsAwaited, isStale}, serverPending},
-		"died before the command":            {active, options{runsAwaited, isAbsent}, serverUnavailable},
-		"died after confirming":              {active, options{runsAwaited, isAbsent, fixture.WithConfirmation(true)}, serverDone},
-		"other content at the same position": {active, options{fixture.WithSealed(awaited), fixture.WithActive(otherContent, "")}, serverPending},
-		"earlier activation of the content":  {active, options{fixture.WithActive(earlierActivation, "")}, serverPending},
-		"runs a later release":               {active, options{fixture.WithSealed(awaited), fixture.WithActive(later, "")}, serverPending},
-		"canary of a later release":          {laterCanary, options{fixture.WithActive(later, "")}, serverDone},
-		"active but under repair":            {active, options{fixture.WithDownload(awaited, 1, 1), runsAwaited}, serverPending},
-		"only holds the release":             {active, options{fixture.WithSealed(awaited)}, serverPending},
-		"hook running":                       {active, options{withHook(fleetstatus.HookRunning)}, serverPending},
-		"hook failed":                        {active, options{withHook(fleetstatus.HookFailed)}, serverFailed},
-		"hook failed before a restart":       {active, options{withHook(fleetstatus.HookFailed), isStale}, serverPending},
-		"hook failed, then died":             {active, options{withHook(fleetstatus.HookFailed), isAbsent}, serverFailed},
-		"died in the hook":                   {active, options{withHook(fleetstatus.HookRunning), isAbsent}, serverLostInActivation},
-		"died in an earlier release's hook":  {active, options{fixture.WithActive(earlier, fleetstatus.HookRunning), isAbsent}, serverUnavailable},
-		"halted":                             {active, options{fixture.WithHalt(awaited)}, serverHalted},
-		"halted before the record":           {active, options{fixture.WithHalt(awaited), lacksRecord}, serverPending},
-		"halted on another release":          {active, options{fixture.WithHalt(earlier)}, serverPending},
-		"reconnecting":                       {active, options{fixture.WithSilence(time.Second)}, serverPending},
-		"never reported":                     {active, options{fixture.WithoutReport}, serverUnavailable},
-		"staged":                             {staged, options{fixture.WithSealed(awaited)}, serverDone},
-		"staged before the command":          {staged, options{fixture.WithSealed(awaited), isStale}, serverPending},
-		"staged another release":             {staged, options{fixture.WithSealed(later)}, serverPending},
+		"active":                             {active, options{runsAwaited}, phaseDone},
+		"active without a hook":              {active, options{withHook(fleetstatus.HookNone)}, phaseDone},
+		"report predates the command":        {active, options{runsAwaited, isStale}, phasePending},
+		"died before the command":            {active, options{runsAwaited, isAbsent}, fleetstatus.PhaseUnavailable},
+		"died after confirming":              {active, options{runsAwaited, isAbsent, fixture.WithConfirmation(true)}, phaseDone},
+		"other content at the same position": {active, options{fixture.WithSealed(awaited), fixture.WithActive(otherContent, "")}, phasePending},
+		"earlier activation of the content":  {active, options{fixture.WithActive(earlierActivation, "")}, phasePending},
+		"runs a later release":               {active, options{fixture.WithSealed(awaited), fixture.WithActive(later, "")}, phasePending},
+		"canary of a later release":          {laterCanary, options{fixture.WithActive(later, "")}, phaseDone},
+		"active but under repair":            {active, options{fixture.WithDownload(awaited, 1, 1), runsAwaited}, phasePending},
+		"only holds the release":             {active, options{fixture.WithSealed(awaited)}, phasePending},
+		"hook running":                       {active, options{withHook(fleetstatus.HookRunning)}, phasePending},
+		"hook failed":                        {active, options{withHook(fleetstatus.HookFailed)}, fleetstatus.PhaseFailed},
+		"hook failed before a restart":       {active, options{withHook(fleetstatus.HookFailed), isStale}, phasePending},
+		"hook failed, then died":             {active, options{withHook(fleetstatus.HookFailed), isAbsent}, fleetstatus.PhaseFailed},
+		"died in the hook":                   {active, options{withHook(fleetstatus.HookRunning), isAbsent}, fleetstatus.PhaseLost},
+		"died in an earlier release's hook":  {active, options{fixture.WithActive(earlier, fleetstatus.HookRunning), isAbsent}, fleetstatus.PhaseUnavailable},
+		"hook failed before clear-halt":      {cleared, options{withHook(fleetstatus.HookFailed)}, fleetstatus.PhaseUnavailable},
+		"failed and died before clear-halt":  {cleared, options{withHook(fleetstatus.HookFailed), isAbsent}, fleetstatus.PhaseUnavailable},
+		"hook failed after clear-halt":       {cleared, options{withHook(fleetstatus.HookFailed), failsAgain}, fleetstatus.PhaseFailed},
+		"died in the hook before clear-halt": {cleared, options{withHook(fleetstatus.HookRunning), lacksRecord, isAbsent}, fleetstatus.PhaseUnavailable},
+		"died in the hook after clear-halt":  {cleared, options{withHook(fleetstatus.HookRunning), isAbsent}, fleetstatus.PhaseLost},
+		"halted":                             {active, options{fixture.WithHalt(awaited)}, fleetstatus.PhaseHalted},
+		"halted before the record":           {active, options{fixture.WithHalt(awaited), lacksRecord}, phasePending},
+		"halted on another release":          {active, options{fixture.WithHalt(earlier)}, phasePending},
+		"reconnecting":                       {active, options{fixture.WithSilence(time.Second)}, phasePending},
+		"never reported":                     {active, options{fixture.WithoutReport}, fleetstatus.PhaseUnavailable},
+		"staged":                             {staged, options{fixture.WithSealed(awaited)}, phaseDone},
+		"staged before the command":          {staged, options{fixture.WithSealed(awaited), isStale}, phasePending},
+		"staged another release":             {staged, options{fixture.WithSealed(later)}, phasePending},
 	} {
 		t.Run(name, func(t *testing.T) {
 			progress, err := newAwaitedRollout(testCase.channel).measureProgress(fixture.NewSnapshot(testCase.channel, fixture.NewServer("a", testCase.options...)))
@@ -78,9 +87,9 @@ func TestClassifyServer(t *testing.T) {
 func TestServerThatOnlyItsPeersSawActivateIsNotUnavailable(t *testing.T) {
 	channel := record.Channel{Active: awaited}
 	snapshot := fixture.NewSnapshot(channel, fixture.NewServer("crashed", fixture.WithoutReport), fixture.NewServer("dead", isAbsent))
-	snapshot.UnfinishedActivations = []fleetstatus.Activation{
-		{NodeName: "crashed", Channel: record.DefaultChannel, ReleasePosition: awaited.Position},
-		{NodeName: "dead", Channel: record.DefaultChannel, ReleasePosition: earlier.Position},
+	snapshot.Failures = map[fleetstatus.Activation]record.Position{
+		{NodeName: "crashed", Channel: record.DefaultChannel, ReleasePosition: awaited.Position}: {},
+		{NodeName: "dead", Channel: record.DefaultChannel, ReleasePosition: earlier.Position}:    {},
 	}
 	progress, err := newAwaitedRollout(channel).measureProgress(snapshot)
 	require.NoError(t, err)
@@ -99,7 +108,7 @@ func TestRolloutIsSupersededOnlyWhenItCannotComplete(t *testing.T) {
 		expected error
 	}{
 		"later publication":      {active, record.Channel{Active: later}, ErrSuperseded},
-		"later upload and stage": {active, record.Channel{Active: awaited, Staged: later, Uploading: later}, nil},
+		"later upload and stage": {active, record.Channel{Active: awaited, Staged: later, Publications: fixture.ListPublications(later)}, nil},
 		"rollback to itself":     {active, record.Channel{Active: restaged}, nil},
 		"rolled back and staged": {active, record.Channel{Active: earlier, Staged: restaged}, ErrSuperseded},
 		"staged, then activated": {staged, record.Channel{Active: awaited}, nil},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -32,6 +33,8 @@ type WaitResult struct {
 	// FailedServers have a failed hook, or went silent before it ended.
 	FailedServers      []string `json:"failed_servers"`
 	UnavailableServers []string `json:"unavailable_servers"`
+	// CordonedServers are in none of the counts or other lists.
+	CordonedServers []string `json:"cordoned_servers"`
 	// Reasons describes each of UnfinishedServers.
 	Reasons map[string]string `json:"reasons"`
 }
@@ -93,14 +96,10 @@ func (w *rolloutWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone boo
 		return false, err
 	}
 	w.progress.Store(progress)
-	switch failed, halted := progress.servers[serverFailed], progress.servers[serverHalted]; {
-	case len(failed) > 0:
-		return false, fmt.Errorf("%w: the hook failed on %s", ErrActivationFailed, progress.describeServers(failed, errorNameCount))
-	case len(halted) > 0:
-		return false, fmt.Errorf("%w: it halted before %s", ErrActivationFailed, progress.describeServers(halted, statusNameCount))
-	case progress.isComplete(w.limit):
-		return true, nil
-	case !w.hasPrintedPending, !w.hasPrintedBlock && progress.isBlockedByUnreachable():
+	if isComplete, err := progress.checkCompletion(w.limit); isComplete || err != nil {
+		return isComplete, err
+	}
+	if !w.hasPrintedPending || !w.hasPrintedBlock && progress.isBlockedByUnreachable() {
 		w.hasPrintedPending, w.hasPrintedBlock = true, progress.isBlockedByUnreachable()
 		w.printer.printLinef("Waiting for %s", progress.describePending(statusNameCount))
 	}
@@ -116,12 +115,10 @@ func (w *rolloutWait) describeStatus() string {
 		return "Waiting for a tracker"
 	}
 	prefix := ""
-	switch summary := progress.snapshot.DescribeRelease(progress.channel, progress.release).Summary; {
-	case progress.snapshot.State.Limits.IsReleasePaused(progress.release):
+	if status := progress.status; status.IsPaused {
 		prefix = "Paused. "
-	case summary.TimeRemaining > 0:
-		prefix = fmt.Sprintf("%s verified, %s per server, about %s left. ",
-			fleetstatus.FormatPercentage(summary.GetFraction()), fleetstatus.FormatRate(summary.BytesPerSecond), summary.TimeRemaining)
+	} else if status.TimeRemaining > 0 {
+		prefix = strings.TrimSuffix(status.DescribeProgress()+", "+status.DescribeYielding(), ", ") + ". "
 	}
 	return prefix + "Waiting for " + progress.describePending(statusNameCount)
 }
@@ -139,12 +136,12 @@ func (p *rolloutProgress) buildResult() *WaitResult {
 		slices.Sort(names)
 		return names
 	}
-	unfinished, failed, unavailable := p.listUnfinished(), p.listServers(serverFailed, serverLostInActivation), p.servers[serverUnavailable]
+	unfinished, failed, unavailable := p.listUnfinished(), p.listServers(fleetstatus.PhaseFailed, fleetstatus.PhaseLost), p.servers[fleetstatus.PhaseUnavailable]
 	result := &WaitResult{
-		ServerCount: p.serverCount, DoneCount: len(p.servers[serverDone]),
+		ServerCount: p.serverCount, DoneCount: len(p.servers[phaseDone]),
 		UnfinishedCount: len(unfinished), FailedCount: len(failed), UnavailableCount: len(unavailable),
 		UnfinishedServers: listNames(unfinished), FailedServers: listNames(failed), UnavailableServers: listNames(unavailable),
-		Reasons: map[string]string{},
+		CordonedServers: listNames(p.servers[fleetstatus.PhaseCordoned]), Reasons: map[string]string{},
 	}
 	for _, server := range unfinished {
 		result.Reasons[server.Name], _ = p.describeServer(server)
@@ -155,18 +152,21 @@ func (p *rolloutProgress) buildResult() *WaitResult {
 // describePending returns, for example, "2 of 40 servers: a (downloading, 12%), b (unreachable)".
 func (p *rolloutProgress) describePending(maxNameCount int) string {
 	if p.serverCount == 0 {
-		if mismatch := describeChannelMismatch(p.snapshot, p.channel.Name); mismatch != "" {
+		if len(p.servers[fleetstatus.PhaseCordoned]) > 0 {
+			return "a server that is not cordoned"
+		}
+		if mismatch := describeChannelMismatch(p.snapshot, p.channel); mismatch != "" {
 			return "a server: " + mismatch
 		}
-		return fmt.Sprintf("the first server of channel %q to register", p.channel.Name)
+		return fmt.Sprintf("the first server of channel %q to register", p.channel)
 	}
 	unfinished := p.listUnfinished()
 	count, names := fmt.Sprintf("%d of %s", len(unfinished), fleetstatus.FormatCount(p.serverCount, "server")), p.describeServers(unfinished, maxNameCount)
 	switch {
 	case p.isBlockedByUnreachable():
 		return fmt.Sprintf("%s, all unreachable (--max-unavailable %d succeeds without them, and remove-node forgets a retired one): %s", count, len(unfinished), names)
-	case len(p.servers[serverLostInActivation]) > 0:
-		return fmt.Sprintf("%s (--max-unavailable never covers one that went silent during its activation): %s", count, names)
+	case len(p.servers[fleetstatus.PhaseLost]) > 0:
+		return fmt.Sprintf("%s (--max-unavailable covers one that went silent during its activation only after clear-halt): %s", count, names)
 	default:
 		return count + ": " + names
 	}

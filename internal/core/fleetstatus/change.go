@@ -2,24 +2,25 @@ package fleetstatus
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"rackswarm/internal/format/record"
 )
 
-// The subjects of a Change, besides those of each channel.
+// The subjects of a Change, besides those of the rollouts.
 const (
 	subjectCaps  = "caps"
 	subjectPause = "pause"
 )
 
-func getChannelSubject(name string) string { return "channel " + name }
+func getRolloutSubject(channel string, release *record.Release) string {
+	return "rollout " + channel + " " + GetRolloutID(release)
+}
 
-func getRollbackSubject(channel string) string { return "rollback " + channel }
-
-// Change names the newest record that changed one subject: the caps, the pause,
-// the releases of a channel, or the release to which it was rolled back.
+// Change names the newest record that changed one subject: the caps, the pause or a rollout.
 type Change struct {
 	Subject   string        `json:"-"`
 	Action    record.Action `json:"action"`
@@ -35,67 +36,60 @@ func (c *Change) Describe() string {
 	return fmt.Sprintf(" by %s at %s", c.Operator, FormatTime(c.CreatedAt))
 }
 
-// ListChanges returns the last change of each subject in records, which are in
-// ascending order. A change older than the records is omitted.
-func ListChanges(records []*record.Record) []Change {
-	var changes []Change
-	var previous record.State
-	for index, signed := range records {
-		state := signed.State
-		for _, subject := range listChangedSubjects(&previous, &state) {
-			if index > 0 || isCausedByRecord(subject, &state) {
-				changes = slices.DeleteFunc(changes, func(change Change) bool { return change.Subject == subject })
-				changes = append(changes, Change{Subject: subject, Action: state.Action, Operator: state.Operator, CreatedAt: state.CreatedAt})
+// subjectState is the value of a subject in one record.
+type subjectState struct {
+	value string
+	// isActedOn is set if the record's action is one that sets the subject to such a value.
+	isActedOn bool
+}
+
+func describeSubjects(state *record.State) map[string]subjectState {
+	caps := state.Limits
+	caps.IsPaused = false
+	subjects := map[string]subjectState{
+		subjectCaps:  {fmt.Sprint(caps), state.Action == record.ActionLimit},
+		subjectPause: {strconv.FormatBool(state.Limits.IsPaused), state.Action == record.ActionPause || state.Action == record.ActionResume},
+	}
+	for name, channel := range state.Channels {
+		for _, release := range slices.Backward(channel.ListReleases()) { // a committed release hides its repeated upload
+			value := fmt.Sprint(GetRole(channel, release), release.Position)
+			if release == channel.Staged {
+				value += describeSelectors(channel.Canaries)
 			}
-		}
-		previous = state
-	}
-	return changes
-}
-
-// isCausedByRecord decides for a record whose predecessor is not retained.
-func isCausedByRecord(subject string, state *record.State) bool {
-	switch subject {
-	case subjectCaps:
-		return state.Action == record.ActionLimit
-	case subjectPause:
-		return state.Action == record.ActionPause
-	default:
-		return subject == getChannelSubject(state.ActionChannel) || subject == getRollbackSubject(state.ActionChannel)
-	}
-}
-
-func listChangedSubjects(previous, next *record.State) []string {
-	var subjects []string
-	previousCaps := previous.Limits
-	if previousCaps.IsPaused = next.Limits.IsPaused; previousCaps != next.Limits {
-		subjects = append(subjects, subjectCaps)
-	}
-	if previous.Limits.IsPaused != next.Limits.IsPaused {
-		subjects = append(subjects, subjectPause)
-	}
-	if next.Action == record.ActionRollback {
-		subjects = append(subjects, getRollbackSubject(next.ActionChannel))
-	}
-	isSameRelease := func(a, b *record.Release) bool { return a.Name == b.Name && a.Position == b.Position }
-	for _, name := range next.ListChannelNames() {
-		before, channel := NewChannel(previous, name), NewChannel(next, name)
-		if !slices.EqualFunc(before.ListReleases(), channel.ListReleases(), isSameRelease) ||
-			(before.Staged == nil) != (channel.Staged == nil) || !slices.Equal(before.Canaries, channel.Canaries) {
-			subjects = append(subjects, getChannelSubject(channel.Name))
+			subjects[getRolloutSubject(name, release)] = subjectState{value, release == findActionRelease(state)}
 		}
 	}
 	return subjects
 }
 
-// FindChannelChange returns the last change of the releases of channel, or nil if it is not known.
-func (s *Snapshot) FindChannelChange(channel string) *Change {
-	return s.findChange(getChannelSubject(channel))
+// ListChanges returns the last change of each subject of the last of records, oldest first. records are
+// in ascending order, and may have gaps. It omits a change that a missing record may have made.
+func ListChanges(records []*record.Record) (changes []Change) {
+	previous, previousPosition := describeSubjects(&record.State{}), record.Position{}
+	for _, signed := range records {
+		state := &signed.State
+		subjects := describeSubjects(state)
+		changes = slices.DeleteFunc(changes, func(change Change) bool { return subjects[change.Subject].value != previous[change.Subject].value })
+		for _, name := range slices.Sorted(maps.Keys(subjects)) {
+			isCause := subjects[name].isActedOn || state.Position.IsSuccessorOf(previousPosition) && state.Position.Sequence > 1
+			if subjects[name].value != previous[name].value && isCause {
+				changes = append(changes, Change{Subject: name, Action: state.Action, Operator: state.Operator, CreatedAt: state.CreatedAt})
+			}
+		}
+		previous, previousPosition = subjects, state.Position
+	}
+	return changes
 }
 
-// FindRollback returns the last rollback of channel, or nil if it is not known.
-func (s *Snapshot) FindRollback(channel string) *Change {
-	return s.findChange(getRollbackSubject(channel))
+// findChannelChange returns the last change of a rollout of channel, or nil if it is not known.
+func (s *Snapshot) findChannelChange(channel string) *Change {
+	for index, change := range slices.Backward(s.Changes) {
+		isSubject := func(release *record.Release) bool { return change.Subject == getRolloutSubject(channel, release) }
+		if slices.ContainsFunc(s.State.GetChannel(channel).ListReleases(), isSubject) {
+			return &s.Changes[index]
+		}
+	}
+	return nil
 }
 
 func (s *Snapshot) findChange(subject string) *Change {

@@ -11,35 +11,52 @@ import (
 // maxChannelCount limits the channels of a status, since any node can name a new one.
 const maxChannelCount = 256
 
-// Channel is the state of a channel in a record, with its name.
+// Channel is the status of one channel. Its active release, its staged one and each upload have a Rollout of their own.
 type Channel struct {
-	record.Channel
+	Name             string  `json:"name"`
+	ActiveRelease    string  `json:"active_release"`
+	StagedRelease    string  `json:"staged_release"`
+	UploadingRelease string  `json:"uploading_release"` // the newest upload
+	LastChange       *Change `json:"last_change,omitempty"`
+	// Condition, ServerCount and StateCounts are those of Headline.
+	Condition   Condition     `json:"condition"`
+	ServerCount int           `json:"server_count"`
+	StateCounts map[State]int `json:"state_counts"`
+	Rollouts    []*Rollout    `json:"rollouts"` // in the order of record.Channel.ListReleases
 
-	Name string
+	// Headline is the rollout with the most urgent condition. Target is that of the staged release, else
+	// of the active one, else of the newest upload. Without Rollouts, both are one that has no release.
+	Headline *Rollout `json:"-"`
+	Target   *Rollout `json:"-"`
 }
 
-// NewChannel returns the channel of state called name. It has no release until a command uses it.
-func NewChannel(state *record.State, name string) *Channel {
-	return &Channel{Channel: state.GetChannel(name), Name: name}
-}
-
-// GetTarget returns the release that Fleet.TargetRelease names, or nil.
-func (c *Channel) GetTarget() *record.Release { return cmp.Or(c.Staged, c.Active, c.Uploading) }
-
-// GetNewestRelease returns the release that entered the channel last, or nil.
-func (c *Channel) GetNewestRelease() *record.Release { return cmp.Or(c.Uploading, c.Staged, c.Active) }
-
-// GetRolloutID identifies a rollout among those of its channel. It stays the same
-// from the upload of a release to its activation, and is new for each rollback.
-func GetRolloutID(release *record.Release) string {
-	if release.IsRollback {
-		return release.Name + "\n" + release.Position.String() // no name contains a line break
+// DescribeChannel returns the status of the channel called name, which has no release until a command uses it.
+func (s *Snapshot) DescribeChannel(name string) *Channel {
+	state := s.State.GetChannel(name)
+	channel := &Channel{
+		Name: name, ActiveRelease: getReleaseName(state.Active), StagedRelease: getReleaseName(state.Staged),
+		UploadingRelease: getReleaseName(state.GetNewestUpload()), LastChange: s.findChannelChange(name), Rollouts: []*Rollout{},
 	}
-	return release.Name
+	for _, release := range state.ListReleases() {
+		rollout := s.DescribeRollout(name, release)
+		if channel.Rollouts = append(channel.Rollouts, rollout); release == cmp.Or(state.Staged, state.Active, state.GetNewestUpload()) {
+			channel.Target = rollout
+		}
+	}
+	if channel.Target == nil {
+		channel.Target = s.DescribeRollout(name, nil)
+	}
+	channel.Headline = slices.MinFunc(append(slices.Clip(channel.Rollouts), channel.Target), func(a, b *Rollout) int {
+		return slices.Index(conditionKinds, a.Condition.Kind) - slices.Index(conditionKinds, b.Condition.Kind)
+	})
+	channel.Condition, channel.ServerCount, channel.StateCounts = channel.Headline.Condition, len(channel.Headline.Servers), channel.Headline.StateCounts
+	return channel
 }
 
-// GetChannel returns the channel called name in the newest record.
-func (s *Snapshot) GetChannel(name string) *Channel { return NewChannel(&s.State, name) }
+// ListOtherRollouts returns the rollouts other than Headline that have not succeeded.
+func (c *Channel) ListOtherRollouts() []*Rollout {
+	return slices.DeleteFunc(slices.Clone(c.Rollouts), func(rollout *Rollout) bool { return rollout == c.Headline || rollout.Condition.Kind == ConditionActive })
+}
 
 // ListChannelNames returns the channels that have a state or a subscriber: the
 // default one first, then by name. It is never empty.
@@ -50,7 +67,7 @@ func (s *Snapshot) ListChannelNames() []string {
 	}
 	for index := range s.Nodes {
 		for _, channel := range s.Nodes[index].Report.Channels {
-			if len(isListed) < maxChannelCount {
+			if len(isListed) < maxChannelCount && !s.Nodes[index].IsOrigin {
 				isListed[channel.Name] = true
 			}
 		}
@@ -62,3 +79,6 @@ func (s *Snapshot) ListChannelNames() []string {
 	}
 	return append(names, slices.Sorted(maps.Keys(isListed))...)
 }
+
+// getReleaseName returns "" if release is nil.
+func getReleaseName(release *record.Release) string { return cmp.Or(release, &record.Release{}).Name }

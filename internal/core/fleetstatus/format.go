@@ -33,14 +33,6 @@ func FormatBitRate(bitsPerSecond int64) string {
 	return humanize.SI(float64(bitsPerSecond), "bit/s")
 }
 
-// FormatTimeRemaining formats Group.TimeRemaining, and zero as "-".
-func FormatTimeRemaining(remaining time.Duration) string {
-	if remaining <= 0 {
-		return "-"
-	}
-	return remaining.String()
-}
-
 // FormatTime formats instant in UTC.
 func FormatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02 15:04:05 UTC") }
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -29,85 +28,111 @@ type HistoryEntry struct {
 	Name           string `json:"name"`
 	SizeBytes      int64  `json:"size_bytes"`
 	ManifestDigest string `json:"manifest_digest"`
+	// Outcome is that of the release's rollout; empty if the record concerns no release.
+	Outcome Outcome `json:"outcome"`
 	// HolderCount counts the nodes whose last report has the committed release
 	// complete. A rollback needs one, unless the release is active.
 	HolderCount int       `json:"holder_count"`
 	CanRollBack bool      `json:"can_roll_back"`
-	Detail      string    `json:"detail"`     // the canaries, caps or trackers, as text
+	Detail      string    `json:"detail"`     // the canaries, caps, cordons or trackers, as text
 	Operator    string    `json:"operator"`   // as stated by the command
 	Signer      string    `json:"signer"`     // the name in the signing certificate
 	CreatedAt   time.Time `json:"created_at"` // by the operator's clock
 }
 
-// DescribeHistory describes the records that concern channel or the whole fleet.
-// records are in ascending order. It omits the steps of a publication before its commit.
-func (s *Snapshot) DescribeHistory(records []*record.Record, channel string) *History {
-	history := &History{FormatVersion: FormatVersion, Channel: channel, Entries: []HistoryEntry{}}
-	history.OtherChannels = slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return name == channel })
-	isListed := map[string]bool{}
-	holderCounts := map[manifest.Digest]int{}
+// stepActions are those of the records that are no command of their own.
+var stepActions = []record.Action{record.ActionFormGroup, record.ActionReserve, record.ActionRenew, record.ActionWithdraw, "confirm"}
+
+// DescribeHistory describes the records that concern the channel called channelName or the whole fleet. records are in ascending
+// order. It lists an upload only while it runs. findOutcome returns what the trackers have recorded about the rollout of a release.
+func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string, findOutcome func(*record.Release) Outcome) *History {
+	channel := s.DescribeChannel(channelName)
+	history := &History{
+		FormatVersion: FormatVersion, Channel: channelName, ActiveRelease: channel.ActiveRelease, StagedRelease: channel.StagedRelease, Entries: []HistoryEntry{},
+		OtherChannels: slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return name == channelName }),
+	}
+	outcomes := map[string]Outcome{} // by rollout ID
+	for _, rollout := range slices.Backward(channel.Rollouts) {
+		// A server that joins later does not reopen a rollout.
+		if rollout.Outcome != OutcomeInProgress || findOutcome(rollout.Release) != OutcomeSucceeded {
+			outcomes[GetRolloutID(rollout.Release)] = rollout.Outcome
+		}
+	}
+	uploads := s.State.GetChannel(channelName).ListUploads()
+	var successor *record.Release // the active release of the next record
 	for _, signed := range slices.Backward(records) {
 		state := &signed.State
-		entry, release := newHistoryEntry(signed)
-		isStep := slices.Contains([]record.Action{record.ActionFormGroup, record.ActionReserve, record.ActionWithdraw}, state.Action) ||
-			state.Action == record.ActionUpload && isListed[entry.Name]
-		if isStep || state.ActionChannel != "" && state.ActionChannel != channel {
+		active := state.GetChannel(channelName).Active
+		if active != nil && successor != nil && successor.IsRollback && successor.Name != active.Name && findOutcome(active) != OutcomeFailed {
+			outcomes[GetRolloutID(active)] = cmp.Or(outcomes[GetRolloutID(active)], OutcomeRolledBack)
+		}
+		successor = active
+		release := findActionRelease(state)
+		isEndedUpload := state.Action == record.ActionUpload &&
+			!slices.ContainsFunc(uploads, func(upload *record.Release) bool { return release != nil && upload.Position == release.Position })
+		if isEndedUpload || slices.Contains(stepActions, state.Action) || state.ActionChannel != "" && state.ActionChannel != channelName {
 			continue
 		}
-		if release != nil && state.Action != record.ActionUpload {
-			if _, isCounted := holderCounts[release.ManifestDigest]; !isCounted {
-				holderCounts[release.ManifestDigest] = len(s.ListHolders(release.ManifestDigest))
-			}
-			entry.HolderCount = holderCounts[release.ManifestDigest]
-			entry.CanRollBack = entry.HolderCount > 0 || entry.Name == getReleaseName(s.GetChannel(channel).Active)
+		entry := HistoryEntry{
+			Position: state.Position, Action: state.Action, Detail: describeAction(state), Operator: state.Operator, Signer: signed.Signer.Name, CreatedAt: state.CreatedAt,
 		}
-		history.Entries, isListed[entry.Name] = append(history.Entries, entry), true
-	}
-	if len(records) > 0 {
-		newest := records[len(records)-1].State.GetChannel(channel)
-		history.ActiveRelease, history.StagedRelease = getReleaseName(newest.Active), getReleaseName(newest.Staged)
+		if release != nil {
+			entry.Name, entry.SizeBytes, entry.ManifestDigest = release.Name, release.SizeBytes, release.ManifestDigest.String()
+			entry.Outcome = cmp.Or(outcomes[GetRolloutID(release)], findOutcome(release))
+		}
+		if state.Action == record.ActionUpload {
+			uploads = slices.DeleteFunc(uploads, func(upload *record.Release) bool { return upload.Position == release.Position })
+		} else if release != nil {
+			entry.HolderCount = len(s.ListHolders(release.ManifestDigest))
+			entry.CanRollBack = entry.HolderCount > 0 || entry.Name == channel.ActiveRelease
+		}
+		history.Entries = append(history.Entries, entry)
 	}
 	return history
 }
 
-// newHistoryEntry also returns the release that the record's action concerns, or nil.
-func newHistoryEntry(signed *record.Record) (entry HistoryEntry, release *record.Release) {
-	state, channel := signed.State, signed.State.GetChannel(signed.State.ActionChannel)
-	entry = HistoryEntry{Position: state.Position, Action: state.Action, Operator: state.Operator, Signer: signed.Signer.Name, CreatedAt: state.CreatedAt}
-	switch state.Action {
-	case record.ActionUpload:
-		release, entry.Detail = channel.Uploading, "not committed"
-	case record.ActionStage:
-		release = channel.Staged
-	case record.ActionPublish, record.ActionRollback:
-		release = channel.Active
-	case record.ActionActivate:
-		if release = channel.Active; len(channel.Canaries) > 0 {
-			release, entry.Detail = channel.Staged, "canaries: "+describeCanaries(channel.Canaries)
-		}
-	case record.ActionLimit:
-		entry.Detail = fmt.Sprintf("rack ingress %s, rack egress %s, site link %s", FormatBitRate(state.Limits.RackIngressBitsPerSecond),
-			FormatBitRate(state.Limits.RackEgressBitsPerSecond), FormatBitRate(state.Limits.SiteLinkBitsPerSecond))
-	case record.ActionFormGroup, record.ActionRecoverGroup, record.ActionAddTracker, record.ActionRemoveTracker:
-		entry.Detail = "trackers: " + strings.Join(state.Trackers.Addresses, ", ")
-	default: // concerns no release
+// findActionRelease returns the release that the action of state concerns, or nil.
+func findActionRelease(state *record.State) *record.Release {
+	switch channel := state.GetChannel(state.ActionChannel); {
+	case state.Action == record.ActionUpload:
+		return channel.GetNewestUpload()
+	case state.Action == record.ActionStage, state.Action == record.ActionActivate && len(channel.Canaries) > 0:
+		return channel.Staged
+	case state.Action == record.ActionPublish, state.Action == record.ActionRollback, state.Action == record.ActionActivate:
+		return channel.Active
+	default:
+		return nil
 	}
-	if release != nil {
-		entry.Name, entry.SizeBytes, entry.ManifestDigest = release.Name, release.SizeBytes, release.ManifestDigest.String()
-	}
-	return entry, release
 }
 
-// getReleaseName returns "" if release is nil.
-func getReleaseName(release *record.Release) string { return cmp.Or(release, &record.Release{}).Name }
+func describeAction(state *record.State) string {
+	switch channel := state.GetChannel(state.ActionChannel); state.Action {
+	case record.ActionUpload:
+		return "not committed"
+	case record.ActionActivate:
+		if len(channel.Canaries) > 0 {
+			return "canaries: " + describeSelectors(channel.Canaries)
+		}
+	case record.ActionRetryHook:
+		return describeSelectors(channel.HookRetrySelectors)
+	case record.ActionCordon, record.ActionUncordon:
+		return "cordoned: " + cmp.Or(JoinNames(state.CordonedNames, maxListedCount), "none")
+	case record.ActionLimit:
+		return fmt.Sprintf("rack ingress %s, rack egress %s, site link %s", FormatBitRate(state.Limits.RackIngressBitsPerSecond),
+			FormatBitRate(state.Limits.RackEgressBitsPerSecond), FormatBitRate(state.Limits.SiteLinkBitsPerSecond))
+	case record.ActionRecoverGroup, record.ActionAddTracker, record.ActionRemoveTracker:
+		return "trackers: " + strings.Join(state.Trackers.Addresses, ", ")
+	}
+	return ""
+}
 
-func describeCanaries(canaries []record.Selector) string {
-	descriptions := make([]string, len(canaries))
-	for index, canary := range canaries {
-		fields := slices.DeleteFunc([]string{canary.Site, canary.Rack, canary.Server}, func(field string) bool { return field == "" })
+func describeSelectors(selectors []record.Selector) string {
+	descriptions := make([]string, len(selectors))
+	for index, selector := range selectors {
+		fields := slices.DeleteFunc([]string{selector.Site, selector.Rack, selector.Server}, func(field string) bool { return field == "" })
 		descriptions[index] = cmp.Or(strings.Join(fields, "/"), "all")
-		if canary.Percent > 0 {
-			descriptions[index] = fmt.Sprintf("%d%% of %s", canary.Percent, descriptions[index])
+		if selector.Percent > 0 {
+			descriptions[index] = fmt.Sprintf("%d%% of %s", selector.Percent, descriptions[index])
 		}
 	}
 	return strings.Join(descriptions, ", ")

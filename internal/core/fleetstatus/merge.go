@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"rackswarm/internal/format/record"
 )
 
 // AgedSnapshot is a snapshot with the time since it was received.
@@ -20,15 +22,24 @@ type AgedSnapshot struct {
 // keeps the result from losing what a restarted or emptied tracker has lost:
 // the record never goes back, and a node disappears only by its removal.
 func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
-	merged := *slices.MaxFunc(current, func(a, b AgedSnapshot) int { return a.State.Position.Compare(b.State.Position) }).Snapshot
-	merged.Nodes, merged.Trackers, merged.RemovedNames, merged.UnfinishedActivations, merged.FailedActivations = nil, nil, nil, nil, nil
+	// A tracker whose history has a gap knows fewer changes.
+	merged := *slices.MaxFunc(current, func(a, b AgedSnapshot) int {
+		return cmp.Or(a.State.Position.Compare(b.State.Position), len(a.Changes)-len(b.Changes))
+	}).Snapshot
+	merged.Nodes, merged.Trackers, merged.RemovedNames, merged.Failures = nil, nil, nil, map[Activation]record.Position{}
 	merged.Group = selectGroup(current, merged.Group)
 	selection := nodeSelection{}
 	for _, source := range current {
 		merged.Trackers = append(merged.Trackers, source.Trackers...)
 		merged.RemovedNames = append(merged.RemovedNames, source.RemovedNames...)
-		merged.UnfinishedActivations = append(merged.UnfinishedActivations, source.UnfinishedActivations...)
-		merged.FailedActivations = append(merged.FailedActivations, source.FailedActivations...)
+		for activation, position := range source.Failures {
+			if position.Compare(merged.Failures[activation]) >= 0 {
+				merged.Failures[activation] = position
+			}
+		}
+		if source.State.Position == merged.State.Position {
+			merged.State = merged.State.OmitPublications(source.lapsedPositions)
+		}
 		merged.Uptime = max(merged.Uptime, source.Uptime)
 		merged.RackBytesPerSecond = cmp.Or(merged.RackBytesPerSecond, source.RackBytesPerSecond)
 		selection.addNodes(source.Nodes, source.Age)

@@ -1,6 +1,7 @@
 package fleetstatus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // Report is what an agent or origin tells the trackers about itself. It holds
-// facts only: Report.DescribeRelease relates them to a record.
+// facts only: Snapshot.DescribeNode relates them to a record.
 type Report struct {
 	Reason      string // a fault of the whole node, such as a record that it cannot store
 	IsReady     bool   // the node has caught up; an origin accepts publications
@@ -41,6 +42,21 @@ type Report struct {
 
 // MaxHeldCount limits Report.HeldDigests on the wire.
 const MaxHeldCount = 512
+
+// HookState is the state of the activation hook for the active release.
+type HookState string
+
+// HookNone means that the server has no hook, or has not activated a release.
+const (
+	HookNone      HookState = ""
+	HookPending   HookState = "pending"
+	HookRunning   HookState = "running"
+	HookSucceeded HookState = "succeeded"
+	HookFailed    HookState = "failed"
+)
+
+// IsUnfinished reports whether the hook has yet to run or is running.
+func (h HookState) IsUnfinished() bool { return h == HookPending || h == HookRunning }
 
 // ChannelReport describes one subscribed channel.
 type ChannelReport struct {
@@ -127,8 +143,23 @@ func (c *ChannelReport) FindRelease(digest manifest.Digest) *ReleaseReport {
 	return nil
 }
 
+// findReplica returns the state of the local copy of release. A report that precedes the commit still names the draft.
+func (c *ChannelReport) findReplica(release *record.Release) ReleaseReport {
+	if replica := c.FindRelease(release.ManifestDigest); replica != nil {
+		return *replica
+	}
+	draft := *cmp.Or(c.FindRelease(release.GetID()), &ReleaseReport{})
+	draft.State = StateDownloading
+	return draft
+}
+
 // HasSwitchedTo reports whether the last activation was that of release. Both
 // the content and the position count, since a rollback activates a content again.
 func (c *ChannelReport) HasSwitchedTo(release *record.Release) bool {
 	return c.ActiveDigest == release.ManifestDigest && c.ActivePosition.Compare(release.Position) >= 0
+}
+
+// hasFailed reports whether the hook of release has failed.
+func (c *ChannelReport) hasFailed(release *record.Release) bool {
+	return c.FailedPosition != record.Position{} && c.FailedPosition == release.Position
 }

@@ -152,6 +152,11 @@ func decodeReport(status *trackerpb.NodeStatus) Report {
 		}
 		report.Channels = append(report.Channels, decoded)
 	}
+	if len(report.Channels) == 0 {
+		for _, name := range status.GetMember().GetChannels() {
+			report.Channels = append(report.Channels, ChannelReport{Name: name})
+		}
+	}
 	return report
 }
 

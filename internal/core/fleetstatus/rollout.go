@@ -2,194 +2,191 @@ package fleetstatus
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
-// Rollout relates the subscribers of a channel to its newest release. Unlike the
-// target release of a Fleet, that can be one whose upload is in progress.
-type Rollout struct {
-	ChannelSummary
-
-	Release *record.Release // nil if the channel has none
-	Fleet   *Fleet          // with Release as its target
-	Summary *Summary
-}
-
-// ChannelSummary is the state of a channel in a few fields.
-type ChannelSummary struct {
-	Name             string    `json:"name"`
-	ActiveRelease    string    `json:"active_release"`
-	StagedRelease    string    `json:"staged_release"`
-	UploadingRelease string    `json:"uploading_release"`
-	Condition        Condition `json:"condition"`
-	LastChange       *Change   `json:"last_change,omitempty"`
-	ServerCount      int       `json:"server_count"`
-	// StateCounts are relative to the newest of the three releases.
-	StateCounts map[State]int `json:"state_counts"`
-}
-
-// ConditionKind classifies the state of a channel.
-type ConditionKind string
-
-// The kinds of Condition, from the most urgent to the least.
 const (
-	ConditionHalted      ConditionKind = "halted"
-	ConditionFailed      ConditionKind = "failed"
-	ConditionStalled     ConditionKind = "stalled"
-	ConditionPaused      ConditionKind = "paused"
-	ConditionUploading   ConditionKind = "uploading"
-	ConditionDownloading ConditionKind = "downloading"
-	ConditionActivating  ConditionKind = "activating"
-	ConditionCanary      ConditionKind = "canary"
-	ConditionStaged      ConditionKind = "staged"
-	ConditionActive      ConditionKind = "active"
-	ConditionIdle        ConditionKind = "idle"
+	// stragglerLag is the share of the release by which a straggler trails the median server.
+	stragglerLag = 0.10
+	// slowRackLag is the share of the release by which a slow rack trails the fastest one.
+	slowRackLag = 0.03
 )
 
-// Condition is the one fact about a channel that an operator needs first.
-type Condition struct {
-	Kind   ConditionKind `json:"kind"`
-	Detail string        `json:"detail"`
-}
+// Role is the part that a release has in its channel.
+type Role string
 
-// String returns "KIND: DETAIL".
-func (c Condition) String() string { return string(c.Kind) + ": " + c.Detail }
+// The roles. Only a committed release is active or staged.
+const (
+	RoleActive Role = "active"
+	RoleStaged Role = "staged"
+	RoleUpload Role = "upload"
+)
 
-// DescribeRollout returns the progress of the newest release of channel.
-func (s *Snapshot) DescribeRollout(channel string) *Rollout {
-	state := s.GetChannel(channel)
-	return s.DescribeRelease(state, state.GetNewestRelease())
-}
-
-// DescribeRelease returns the progress of release, which is one of the releases of channel or nil.
-func (s *Snapshot) DescribeRelease(channel *Channel, release *record.Release) *Rollout {
-	rollout := &Rollout{Release: release, Fleet: s.describeNodes(channel, release, false)}
-	rollout.Summary = Summarize(rollout.Fleet)
-	rollout.ChannelSummary = ChannelSummary{
-		Name: channel.Name, ActiveRelease: getReleaseName(channel.Active), StagedRelease: getReleaseName(channel.Staged), UploadingRelease: getReleaseName(channel.Uploading),
-		LastChange: s.FindChannelChange(channel.Name), ServerCount: len(rollout.Fleet.Servers), StateCounts: rollout.Summary.StateCounts,
+// GetRole returns the role of release, which is one of the releases of channel.
+func GetRole(channel record.Channel, release *record.Release) Role {
+	switch release {
+	case channel.Active:
+		return RoleActive
+	case channel.Staged:
+		return RoleStaged
+	default:
+		return RoleUpload
 	}
-	rollout.Condition = cmp.Or(rollout.findFault(), rollout.describeProgress(channel))
+}
+
+// Outcome is how a rollout has ended, if it has.
+type Outcome string
+
+// A rollout has one of the last three only after its release has left the record.
+const (
+	OutcomeInProgress Outcome = "in_progress"
+	OutcomeStaged     Outcome = "staged"
+	OutcomeSucceeded  Outcome = "succeeded"
+	OutcomeFailed     Outcome = "activation_failed"
+	OutcomeSuperseded Outcome = "superseded"
+	OutcomeRolledBack Outcome = "rolled_back"
+	OutcomeUnknown    Outcome = "unknown"
+)
+
+// SelectOutcome returns the outcome of a rollout from the number of its servers in each phase.
+func SelectOutcome(role Role, counts map[Phase]int) Outcome {
+	switch {
+	case role == RoleUpload, counts[PhaseDownloading] > 0, counts[PhaseActivating] > 0 && counts[PhaseHalted] == 0:
+		return OutcomeInProgress
+	case counts[PhaseHalted]+counts[PhaseFailed]+counts[PhaseLost] > 0:
+		return OutcomeFailed
+	case counts[PhaseHeld]+counts[PhaseActive] == 0:
+		return OutcomeInProgress
+	case role == RoleStaged:
+		return OutcomeStaged
+	default:
+		return OutcomeSucceeded
+	}
+}
+
+// Rollout relates the origins and the subscribers of a channel to one of its releases.
+type Rollout struct {
+	Group // of all subscribers
+
+	ReleaseName string    `json:"release"`
+	Role        Role      `json:"role"`
+	Outcome     Outcome   `json:"outcome"`
+	Condition   Condition `json:"condition"`
+	LastChange  *Change   `json:"last_change,omitempty"`
+
+	Release    *record.Release `json:"-"` // nil if the channel has none
+	IsPaused   bool            `json:"-"`
+	Origins    []*Node         `json:"-"`
+	Links      []Link          `json:"-"`
+	Stragglers []*Node         `json:"-"` // the nodes with an Explanation: failed first, then unreachable, then by progress
+	// SlowestRack is nil unless one rack is noticeably behind another.
+	SlowestRack *Group `json:"-"`
+	// LowestRackFraction is the progress of the median reachable server in the rack where that is lowest.
+	LowestRackFraction float64 `json:"-"`
+}
+
+// GetRolloutID identifies a rollout among those of its channel. It stays the same
+// from the upload of a release to its activation, and is new for each rollback.
+func GetRolloutID(release *record.Release) string {
+	if release.IsRollback {
+		return release.Name + "\n" + release.Position.String() // no name contains a line break
+	}
+	return release.Name
+}
+
+// DescribeRollout returns the progress of release, which is nil or one of the releases of the channel called channelName.
+func (s *Snapshot) DescribeRollout(channelName string, release *record.Release) *Rollout {
+	channel := s.State.GetChannel(channelName)
+	rollout := &Rollout{
+		Release: release, Role: GetRole(channel, release), Links: s.describeLinks(channelName, cmp.Or(release, &record.Release{})),
+		Condition: Condition{ConditionIdle, "no release has been published"},
+	}
+	var servers []*Node
+	for _, source := range listPointers(s.Nodes) {
+		if source.IsOrigin {
+			rollout.Origins = append(rollout.Origins, s.DescribeNode(source, channelName, release))
+		} else if source.IsSubscribed(channelName) {
+			servers = append(servers, s.DescribeNode(source, channelName, release))
+		}
+	}
+	rollout.Group = *newGroup(topology.Location{}, servers, getSiteKey, getRackKey)
+	rollout.findStragglers()
+	rollout.findSlowestRack()
+	if release != nil {
+		rollout.ReleaseName, rollout.IsPaused = release.Name, s.State.Limits.IsReleasePaused(release)
+		rollout.LastChange, rollout.Outcome = s.findChange(getRolloutSubject(channelName, release)), SelectOutcome(rollout.Role, rollout.PhaseCounts)
+		rollout.Condition = cmp.Or(rollout.findFault(), rollout.classifyProgress(channel.Canaries))
+	}
+	if rollout.IsPaused || rollout.PhaseCounts[PhaseHalted] > 0 {
+		rollout.TimeRemaining = 0
+	}
 	return rollout
 }
 
-// DescribeTarget returns the release with its size and conditions, such as "v42 (60 GB, staged)".
-func (r *Rollout) DescribeTarget() string {
-	if r.Release == nil {
-		return "none published"
-	}
-	notes := []string{FormatSize(r.Release.SizeBytes)}
-	if r.Fleet.IsTargetStaged {
-		notes = append(notes, "staged")
-	}
-	if r.Fleet.IsPaused {
-		notes = append(notes, "paused")
-	}
-	if r.Release.Name == r.UploadingRelease {
-		notes = append(notes, "upload not committed")
-	}
-	return fmt.Sprintf("%s (%s)", r.Release.Name, strings.Join(notes, ", "))
-}
-
-// findFault returns the zero Condition unless the rollout needs an operator.
-func (r *Rollout) findFault() Condition {
-	halted := r.listReachable(func(server *Node) bool { return server.IsHalted })
-	// The failed hook of a server that is about to switch belongs to the release that it leaves.
-	failed := r.listReachable(func(server *Node) bool {
-		return server.State == StateFailed || server.HookState == HookFailed && !server.isActivating
-	})
-	downloading := r.listReachable(func(server *Node) bool { return server.State == StateDownloading })
-	unfinished := r.listReachable(func(server *Node) bool { return server.State == StateDownloading || server.isActivating })
-	blocked := r.listReachable(func(server *Node) bool { return server.isBlocked })
-	isStopped := len(blocked) > 0 && !slices.ContainsFunc(downloading, func(server *Node) bool { return server.BytesPerSecond > 0 })
-	// The failure of an earlier release is not the state of the one that is replacing it.
-	isReplacing := len(downloading) > 0 && !slices.ContainsFunc(failed, func(server *Node) bool { return server.State == StateFailed })
-	switch {
-	case r.Release == nil || r.ServerCount == 0:
-		return Condition{}
-	case r.StateCounts[StateUnreachable] == r.ServerCount:
-		return Condition{ConditionStalled, "no server is reachable"}
-	case len(halted) > 0 && !isReplacing:
-		return Condition{ConditionHalted, r.describeReasons(halted)}
-	case len(failed) > 0 && !isReplacing:
-		return Condition{ConditionFailed, r.describeReasons(failed)}
-	case r.Fleet.IsPaused && !r.Release.IsRollback && len(unfinished) > 0:
-		return Condition{ConditionPaused, r.formatShare(len(unfinished)) + " are waiting for `rackswarm resume`"}
-	case isStopped:
-		return Condition{ConditionStalled, r.describeReasons(blocked)}
-	default:
-		return Condition{}
-	}
-}
-
-func (r *Rollout) describeProgress(channel *Channel) Condition {
-	if r.Release == nil {
-		return Condition{ConditionIdle, "no release has been published"}
-	}
-	if r.ServerCount == 0 {
-		return Condition{ConditionIdle, "no server subscribes to the channel"}
-	}
-	countServers := func(isMatch func(*Node) bool) int { return len(r.listReachable(isMatch)) }
-	heldCount := countServers(func(server *Node) bool {
-		return server.State == StateActive || server.State == StateStaged || server.isActivating
-	})
-	activeCount := countServers(func(server *Node) bool { return server.State == StateActive && !server.isActivating })
-	held, active := "complete on "+r.formatShare(heldCount), "running on "+r.formatShare(activeCount)
-	var condition Condition
-	switch {
-	case r.Release == channel.Uploading:
-		condition = Condition{ConditionUploading, "servers are downloading while the publication is in progress"}
-	case heldCount+r.StateCounts[StateUnreachable] < r.ServerCount:
-		condition = Condition{ConditionDownloading, held}
-	case countServers(func(server *Node) bool { return server.isActivating }) > 0:
-		condition = Condition{ConditionActivating, active}
-	case r.Release == channel.Staged && len(channel.Canaries) > 0:
-		condition = Condition{ConditionCanary, active + " (" + describeCanaries(channel.Canaries) + ")"}
-	case r.Release == channel.Staged:
-		condition = Condition{ConditionStaged, held}
-	default:
-		condition = Condition{ConditionActive, active}
-	}
-	if count := r.StateCounts[StateUnreachable]; count > 0 {
-		condition.Detail += fmt.Sprintf("; %d unreachable", count)
-	}
-	return condition
-}
-
-func (r *Rollout) listReachable(isMatch func(*Node) bool) []*Node {
-	var servers []*Node
-	for _, server := range r.Summary.Servers {
-		if server.State != StateUnreachable && isMatch(server) {
-			servers = append(servers, server)
+// DescribeYielding names the links on which the rollout's transfers give way to other traffic, or returns "".
+func (r *Rollout) DescribeYielding() string {
+	var names []string
+	for _, link := range r.Links {
+		if link.IsYielding {
+			names = append(names, link.String())
 		}
 	}
-	return servers
+	if len(names) == 0 || r.PhaseCounts[PhaseDownloading] == 0 {
+		return ""
+	}
+	return "yielding to other traffic on " + JoinNames(names, maxNameCount)
 }
 
-func (r *Rollout) formatShare(count int) string {
-	return fmt.Sprintf("%d of %s", count, FormatCount(r.ServerCount, "server"))
+// findSlowestRack compares racks by their median reachable server, so that one dead or slow server does not decide.
+func (r *Rollout) findSlowestRack() {
+	lowest, highest := 1.0, 0.0
+	for _, rack := range r.ListRacks() {
+		if reachable := rack.listReachable(func(*Node) bool { return true }); len(reachable) > 0 {
+			fraction := computeMedianFraction(reachable)
+			if highest = max(highest, fraction); fraction < lowest {
+				r.SlowestRack, lowest = rack, fraction
+			}
+		}
+	}
+	if r.LowestRackFraction = min(lowest, highest); highest-lowest < slowRackLag {
+		r.SlowestRack = nil
+	}
 }
 
-// describeReasons returns the number of servers, of which there is at least one, and their most frequent reason.
-func (r *Rollout) describeReasons(servers []*Node) string {
-	reasons := make([]string, len(servers))
+func (r *Rollout) findStragglers() {
+	medianFraction := computeMedianFraction(r.Servers)
+	for _, node := range slices.Concat(r.Origins, r.Servers) {
+		switch lag := medianFraction - node.GetFraction(); {
+		case node.IsCordoned:
+			continue
+		case node.Reason != "":
+			node.Explanation = node.Reason
+		case node.State == StateFailed || node.State == StateUnreachable:
+			node.Explanation = "no reason reported"
+		case node.State == StateDownloading && (lag > stragglerLag || medianFraction == 1 && lag > 0):
+			node.Explanation = FormatPercentage(lag) + " behind the median server"
+		default:
+			continue
+		}
+		r.Stragglers = append(r.Stragglers, node)
+	}
+	severities := map[State]int{StateFailed: 2, StateUnreachable: 1}
+	slices.SortStableFunc(r.Stragglers, func(a, b *Node) int {
+		return cmp.Or(cmp.Compare(severities[b.State], severities[a.State]), cmp.Compare(a.GetFraction(), b.GetFraction()))
+	})
+}
+
+func computeMedianFraction(servers []*Node) float64 {
+	if len(servers) == 0 {
+		return 0
+	}
+	fractions := make([]float64, len(servers))
 	for index, server := range servers {
-		reasons[index] = cmp.Or(server.Reason, "no reason reported")
+		fractions[index] = server.GetFraction()
 	}
-	ranked, _ := rankByFrequency(reasons)
-	return fmt.Sprintf("%s: %s", r.formatShare(len(servers)), ranked[0])
-}
-
-// rankByFrequency returns the distinct texts, the most frequent first, and their counts.
-func rankByFrequency(texts []string) (ranked []string, counts map[string]int) {
-	counts = map[string]int{}
-	for _, text := range texts {
-		counts[text]++
-	}
-	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) }), counts
+	slices.Sort(fractions)
+	return fractions[len(fractions)/2]
 }

@@ -18,18 +18,16 @@ const AbsenceTimeout = 5 * time.Second
 // Snapshot is what one or more trackers know about the fleet at one moment: the
 // newest record, and the last report of each node. It is immutable.
 type Snapshot struct {
-	State        record.State // zero if the fleet has no record
+	State        record.State // without the lapsed publications; zero if the fleet has no record
 	Nodes        []NodeStatus // ordered by location, then name
 	RemovedNames []string
 	Links        []LinkTraffic // of all channels
 	Releases     []ReleaseTraffic
 	Changes      []Change
 	SiteLinks    []topology.SiteLink // as declared to the tracker
-	// UnfinishedActivations are those that unreachable servers began. Their rack
-	// peers may know of one that no report of the server has shown.
-	UnfinishedActivations []Activation
-	// FailedActivations includes those that clear-halt has cleared; see ListFailedServers.
-	FailedActivations []FailedActivation
+	// Failures holds the activations whose hook failed, or whose server went silent, with the position of the channel's
+	// last clear-halt record that the server knew. Rack peers may know of one that no report of the server has shown.
+	Failures map[Activation]record.Position
 	// RackBytesPerSecond is the rate at which the slowest rack received in the
 	// last rollout that measured one, or 0.
 	RackBytesPerSecond int64
@@ -38,6 +36,8 @@ type Snapshot struct {
 	Group    TrackerGroup
 	// Uptime is the longest time that one of Trackers has run without a pause.
 	Uptime time.Duration
+
+	lapsedPositions []record.Position // of the publications that State omits
 }
 
 // NodeStatus is the last report of one process, with the tracker's knowledge of its age.
@@ -45,7 +45,7 @@ type NodeStatus struct {
 	topology.Member
 
 	Report Report
-	// HasReport is false for a node that the trackers know only from its peers.
+	// HasReport is false for a node that the trackers know only from its peers. Report then names only its channels.
 	HasReport         bool
 	IsReachable       bool
 	UnreachableReason string
@@ -81,8 +81,8 @@ type ReleaseTraffic struct {
 	Servers TrafficCount
 }
 
-// IsSubscribed reports whether the node subscribes to channel. A node without a
-// report may subscribe to any, so that no wait overlooks it.
+// IsSubscribed reports whether the node subscribes to channel. A node whose channels
+// are not known may subscribe to any, so that no wait overlooks it.
 func (n *NodeStatus) IsSubscribed(channel string) bool {
 	return len(n.Report.Channels) == 0 || n.Report.FindChannel(channel) != nil
 }
@@ -117,17 +117,21 @@ func (s *Snapshot) FindTraffic(channel string, release *record.Release) ReleaseT
 // DecodeSnapshot converts the snapshot of one tracker. state is the verified content of its envelope.
 func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddress string) *Snapshot {
 	snapshot := &Snapshot{
-		State: state, RemovedNames: encoded.GetRemovedNames(), Links: decodeLinks(encoded.GetLinks()),
+		Failures: map[Activation]record.Position{}, RemovedNames: encoded.GetRemovedNames(), Links: decodeLinks(encoded.GetLinks()),
 		RackBytesPerSecond: encoded.GetRackBytesPerSecond(), Uptime: time.Duration(encoded.GetUptimeMilliseconds()) * time.Millisecond,
 		SiteLinks: encoded.GetTopology().ToSiteLinks(),
 		Nodes:     make([]NodeStatus, len(encoded.GetNodes())),
 		Group:     decodeGroup(encoded.GetGroup()),
 		Trackers: []Tracker{{
-			Problem: encoded.GetGroup().GetProblem(),
+			Problem: encoded.GetGroup().GetProblem(), Warnings: decodeWarnings(encoded.GetWarnings()),
 			Address: trackerAddress, DashboardURL: encoded.GetDashboardUrl(),
 			CertificateSerial: encoded.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(encoded.GetCertificateExpiryUnixSeconds()),
 		}},
 	}
+	for _, position := range encoded.GetLapsedPublications() {
+		snapshot.lapsedPositions = append(snapshot.lapsedPositions, record.DecodePosition(position))
+	}
+	snapshot.State = state.OmitPublications(snapshot.lapsedPositions)
 	for index, node := range encoded.GetNodes() {
 		snapshot.Nodes[index] = NodeStatus{
 			Member: node.GetMember().ToTopologyMember(), Report: decodeReport(node), HasReport: node.GetDetails() != nil,
@@ -143,13 +147,10 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 			Servers: TrafficCount{WireBytes: traffic.GetServerWireBytes(), DecodedBytes: traffic.GetServerDecodedBytes()},
 		})
 	}
-	for _, activation := range encoded.GetUnfinishedActivations() {
-		snapshot.UnfinishedActivations = append(snapshot.UnfinishedActivations, decodeActivation(activation))
-	}
 	for _, failure := range encoded.GetFailedActivations() {
-		snapshot.FailedActivations = append(snapshot.FailedActivations, FailedActivation{
-			Activation: decodeActivation(failure.GetActivation()), HaltClearedPosition: record.DecodePosition(failure.GetHaltClearedPosition()),
-		})
+		failed := failure.GetActivation()
+		key := Activation{NodeName: failed.GetNodeName(), Channel: failed.GetChannel(), ReleasePosition: record.DecodePosition(failed.GetReleasePosition())}
+		snapshot.Failures[key] = record.DecodePosition(failure.GetHaltClearedPosition())
 	}
 	for _, change := range encoded.GetChanges() {
 		snapshot.Changes = append(snapshot.Changes, Change{
@@ -158,10 +159,6 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 		})
 	}
 	return snapshot
-}
-
-func decodeActivation(encoded *trackerpb.Activation) Activation {
-	return Activation{NodeName: encoded.GetNodeName(), Channel: encoded.GetChannel(), ReleasePosition: record.DecodePosition(encoded.GetReleasePosition())}
 }
 
 // DecodeLinkID returns the link that counter describes.

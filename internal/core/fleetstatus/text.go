@@ -14,7 +14,9 @@ import (
 
 const (
 	// maxListedCount is the number of rows in a list of nodes, unless all are requested.
-	maxListedCount        = 10
+	maxListedCount = 10
+	// maxNameCount is the number of names in a sentence.
+	maxNameCount          = 3
 	maxOmittedReasonCount = 3
 	progressWidth         = 20
 )
@@ -35,106 +37,154 @@ func FormatStatus(snapshot *Snapshot, channel string, options TextOptions) strin
 	if channel == "" {
 		names = snapshot.ListChannelNames()
 	}
-	fleetRows := listFleetRows(snapshot.DescribeChannel(names[0]))
 	var sections []string
-	if len(names) > 1 {
-		sections, fleetRows = []string{FormatTable(fleetRows)}, nil
-	}
-	for _, name := range names {
-		rollout := snapshot.DescribeRollout(name)
-		rows := listChannelRows(rollout)
+	for index, name := range names {
+		described := snapshot.DescribeChannel(name)
+		rows := listChannelRows(described)
 		if name != record.DefaultChannel || len(names) > 1 {
 			rows = slices.Insert(rows, 0, []string{"Channel:", name})
 		}
-		sections = append(sections, FormatTable(append(rows, fleetRows...)))
-		sections = append(sections, formatNodeTables(rollout.Summary, options)...)
+		if fleetRows := listFleetRows(snapshot, described.Headline.Origins); len(names) == 1 {
+			rows = append(rows, fleetRows...)
+		} else if index == 0 {
+			sections = append(sections, FormatTable(fleetRows))
+		}
+		sections = append(sections, FormatTable(rows))
+		sections = append(sections, formatNodeTables(described.Headline, options)...)
 	}
-	if warnings := snapshot.ListWarnings(options.Now); len(warnings) > 0 {
-		sections = append(sections, FormatTable(slices.Collect(slices.Chunk(warnings, 1))))
+	var warnings [][]string
+	for _, warning := range snapshot.ListWarnings(options.Now) {
+		warnings = append(warnings, []string{"Warning: " + warning.Text})
+	}
+	if len(warnings) > 0 {
+		sections = slices.Insert(sections, 0, FormatTable(warnings))
 	}
 	return strings.Join(sections, "\n")
 }
 
-func formatNodeTables(summary *Summary, options TextOptions) []string {
-	var tables []string
-	if len(summary.Servers) > 0 {
-		tables = append(tables, formatRacks(summary, options))
+func formatNodeTables(rollout *Rollout, options TextOptions) (tables []string) {
+	if len(rollout.Servers) > 0 {
+		tables = append(tables, formatRacks(rollout, options))
 	}
-	if options.ListsAllServers && len(summary.Servers) > 0 {
-		tables = append(tables, formatServers(summary))
+	if options.ListsAllServers && len(rollout.Servers) > 0 {
+		tables = append(tables, formatServers(rollout))
 	}
-	if len(summary.Stragglers) > 0 {
-		tables = append(tables, formatStragglers(summary, options.ListsAllServers))
+	if len(rollout.Stragglers) > 0 {
+		tables = append(tables, formatStragglers(rollout, options.ListsAllServers))
 	}
 	return tables
 }
 
-func listChannelRows(rollout *Rollout) [][]string {
-	summary := rollout.Summary
+func listChannelRows(channel *Channel) [][]string {
+	rollout := channel.Headline
 	rows := [][]string{{"Target:", rollout.DescribeTarget()}}
 	if rollout.Release != nil {
 		rows = append(rows, []string{"State:", rollout.Condition.String()})
 	}
-	rows = append(rows, []string{"Servers:", strings.TrimSuffix(fmt.Sprintf("%d: %s", len(summary.Servers), summary.DescribeStates()), ": ")})
-	if summary.TotalBytes > 0 {
-		progress := FormatPercentage(summary.GetFraction()) + " verified"
-		if summary.TimeRemaining > 0 {
-			progress += fmt.Sprintf(", %s per server, %s remaining", FormatRate(summary.BytesPerSecond), summary.TimeRemaining)
-		}
-		if summary.SlowestRack != nil {
-			progress += "; the slowest rack is " + summary.SlowestRack.String()
+	rows = append(rows, []string{"Servers:", strings.TrimSuffix(fmt.Sprintf("%d: %s", len(rollout.Servers), rollout.DescribeStates()), ": ")})
+	if rollout.TotalBytes > 0 {
+		progress := rollout.DescribeProgress()
+		if rollout.SlowestRack != nil {
+			progress += "; the slowest rack is " + rollout.SlowestRack.String()
 		}
 		var parts []string
-		for _, active := range summary.CountActiveReleases() {
-			parts = append(parts, fmt.Sprintf("%s on %d", cmp.Or(active.Name, "none"), active.ServerCount))
+		for _, active := range rollout.ListActiveReleases() {
+			parts = append(parts, fmt.Sprintf("%s on %d", cmp.Or(active.Name, "none"), len(active.ServerNames)))
 		}
 		rows = append(rows, []string{"Progress:", progress}, []string{"Active:", strings.Join(parts, ", ")})
 	}
 	if change := rollout.LastChange; change != nil {
 		rows = append(rows, []string{"Changed:", string(change.Action) + change.Describe()})
 	}
+	for _, other := range channel.ListOtherRollouts() {
+		rows = append(rows, []string{"Also:", other.Describe()})
+	}
 	return rows
 }
 
-func listFleetRows(fleet *Fleet) [][]string {
-	var rows [][]string
-	if fleet.IsPaused {
-		rows = append(rows, []string{"Transfers:", "paused" + fleet.Limits.PauseChange.Describe()})
+// Describe returns the release, the condition and the progress in one line.
+func (r *Rollout) Describe() string {
+	if r.PhaseCounts[PhaseDownloading] == 0 {
+		return fmt.Sprintf("%s is %s", r.DescribeTarget(), r.Condition)
 	}
-	if caps := fleet.Limits.DescribeCaps(); caps != "" {
-		rows = append(rows, []string{"Caps:", caps + fleet.Limits.CapsChange.Describe()})
+	return fmt.Sprintf("%s is %s; %s", r.DescribeTarget(), r.Condition, r.DescribeProgress())
+}
+
+// DescribeTarget returns the release with its size and role, such as "v42 (60 GB, staged)".
+func (r *Rollout) DescribeTarget() string {
+	if r.Release == nil {
+		return "none published"
 	}
-	for _, origin := range fleet.Origins {
-		rows = append(rows, []string{"Origin:", fmt.Sprintf("%s at %s, %s", origin.Name, origin.GetLocation(), origin.DescribeReadiness())})
+	notes := FormatSize(r.Release.SizeBytes) + map[Role]string{RoleStaged: ", staged", RoleUpload: ", upload not committed"}[r.Role]
+	if r.IsPaused {
+		notes += ", paused"
 	}
-	if len(fleet.Origins) == 0 {
+	return fmt.Sprintf("%s (%s)", r.Release.Name, notes)
+}
+
+// DescribeProgress returns, for example, "52% verified, 110 MB/s per server, 5m51s remaining".
+func (g *Group) DescribeProgress() string {
+	text := FormatPercentage(g.GetFraction()) + " verified"
+	if g.BytesPerSecond > 0 {
+		text += ", " + FormatRate(g.BytesPerSecond) + " per server"
+	}
+	if g.TimeRemaining > 0 {
+		text += ", " + g.DescribeTimeRemaining() + " remaining"
+	}
+	return text
+}
+
+// DescribeTimeRemaining returns "-" if there is no estimate.
+func (g *Group) DescribeTimeRemaining() string {
+	switch {
+	case g.TimeRemaining <= 0:
+		return "-"
+	case g.IsTimeLowerBound:
+		return g.TimeRemaining.String() + " + hooks"
+	default:
+		return g.TimeRemaining.String()
+	}
+}
+
+// DescribeStates returns the non-zero state counts, such as "38 active, 2 failed".
+func (g *Group) DescribeStates() string {
+	var parts []string
+	for _, state := range States {
+		if count := g.StateCounts[state]; count > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", count, state))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func listFleetRows(snapshot *Snapshot, origins []*Node) (rows [][]string) {
+	limits := snapshot.DescribeLimits()
+	if snapshot.State.Limits.IsPaused {
+		rows = append(rows, []string{"Transfers:", "paused" + limits.PauseChange.Describe()})
+	}
+	if caps := limits.DescribeCaps(); caps != "" {
+		rows = append(rows, []string{"Caps:", caps + limits.CapsChange.Describe()})
+	}
+	if names := snapshot.State.CordonedNames; len(names) > 0 {
+		rows = append(rows, []string{"Cordoned:", JoinNames(names, maxListedCount)})
+	}
+	for _, origin := range origins {
+		rows = append(rows, []string{"Origin:", fmt.Sprintf("%s at %s, %s", origin.Name, origin.Source.Location, origin.DescribeReadiness())})
+	}
+	if len(origins) == 0 {
 		rows = append(rows, []string{"Origin:", "none"})
 	}
-	for _, tracker := range fleet.Trackers {
+	for _, tracker := range snapshot.Trackers {
 		description := tracker.Address
 		if tracker.DashboardURL != "" {
 			description += ", dashboard on its host at " + tracker.DashboardURL
 		}
 		rows = append(rows, []string{"Tracker:", description})
 	}
-	if len(fleet.Group.Members) > 1 || fleet.Group.Problem != "" {
-		rows = append(rows, []string{"Group:", fleet.Group.Describe()})
+	if len(snapshot.Group.Members) > 1 || snapshot.Group.Problem != "" {
+		rows = append(rows, []string{"Group:", snapshot.Group.Describe()})
 	}
 	return rows
-}
-
-// DescribeCaps returns the caps that are set, such as "rack ingress 500 Mbit/s", or "".
-func (l Limits) DescribeCaps() string {
-	var parts []string
-	addCap := func(name string, bitsPerSecond int64) {
-		if bitsPerSecond > 0 {
-			parts = append(parts, name+" "+FormatBitRate(bitsPerSecond))
-		}
-	}
-	addCap("rack ingress", l.RackIngressBitsPerSecond)
-	addCap("rack egress", l.RackEgressBitsPerSecond)
-	addCap("site link", l.SiteLinkBitsPerSecond)
-	return strings.Join(parts, ", ")
 }
 
 // DescribeReadiness returns whether an origin accepts publications, as text.
@@ -149,7 +199,7 @@ func (n *Node) DescribeReadiness() string {
 	}
 }
 
-func formatRacks(summary *Summary, options TextOptions) string {
+func formatRacks(rollout *Rollout, options TextOptions) string {
 	rows := [][]string{{"SITE/RACK", "SERVERS", "VERIFIED", "RATE", "REMAINING", "STATES"}}
 	addRow := func(label string, group *Group) {
 		progress := fmt.Sprintf("%4s", FormatPercentage(group.GetFraction()))
@@ -158,10 +208,10 @@ func formatRacks(summary *Summary, options TextOptions) string {
 		}
 		rows = append(rows, []string{
 			label, fmt.Sprintf("%7d", len(group.Servers)), progress,
-			FormatRate(group.BytesPerSecond), FormatTimeRemaining(group.TimeRemaining), group.DescribeStates(),
+			FormatRate(group.BytesPerSecond), group.DescribeTimeRemaining(), group.DescribeStates(),
 		})
 	}
-	for _, site := range summary.Children {
+	for _, site := range rollout.Children {
 		addRow(site.Site, site)
 		if options.OmitsRacks {
 			continue
@@ -173,51 +223,48 @@ func formatRacks(summary *Summary, options TextOptions) string {
 	return FormatTable(rows)
 }
 
-func formatServers(summary *Summary) string {
+func formatServers(rollout *Rollout) string {
 	rows := [][]string{{"SERVER", "SITE/RACK", "ADDRESS", "STATE", "ACTIVE", "VERIFIED", "HOOK"}}
-	for _, server := range summary.Servers {
+	for _, server := range rollout.Servers {
 		rows = append(rows, []string{
-			server.Name, server.GetLocation().String(), server.Address, string(server.State),
+			server.Name, server.Source.String(), server.Address, string(server.State),
 			cmp.Or(server.ActiveRelease, "-"), FormatPercentage(server.GetFraction()), cmp.Or(string(server.HookState), "-"),
 		})
 	}
 	return FormatTable(rows)
 }
 
-func formatStragglers(summary *Summary, listsAll bool) string {
-	listed := summary.Stragglers
+func formatStragglers(rollout *Rollout, listsAll bool) string {
+	listed := rollout.Stragglers
 	if !listsAll {
 		listed = listed[:min(len(listed), maxListedCount)]
 	}
 	rows := [][]string{{"STRAGGLER", "SITE/RACK", "STATE", "VERIFIED", "REASON"}}
 	for _, straggler := range listed {
 		rows = append(rows, []string{
-			straggler.Name, straggler.GetLocation().String(), string(straggler.State), FormatPercentage(straggler.GetFraction()), straggler.Explanation,
+			straggler.Name, straggler.Source.String(), string(straggler.State), FormatPercentage(straggler.GetFraction()), straggler.Explanation,
 		})
 	}
-	return FormatTable(rows) + formatOmittedStragglers(summary.Stragglers[len(listed):])
+	return FormatTable(rows) + formatOmittedStragglers(rollout.Stragglers[len(listed):])
 }
 
 // formatOmittedStragglers counts the most frequent reasons of omitted.
-func formatOmittedStragglers(omitted []Straggler) string {
+func formatOmittedStragglers(omitted []*Node) string {
 	if len(omitted) == 0 {
 		return ""
 	}
-	explanations := make([]string, len(omitted))
-	for index, straggler := range omitted {
-		explanations[index] = straggler.Explanation
-	}
-	reasons, counts := rankByFrequency(explanations)
+	groups := GroupByReason(omitted)
+	slices.SortStableFunc(groups, func(a, b []*Node) int { return len(b) - len(a) })
 	rows := [][]string{{fmt.Sprintf("and %d more (--all lists them), most often:", len(omitted))}}
-	for _, reason := range reasons[:min(len(reasons), maxOmittedReasonCount)] {
-		rows = append(rows, []string{fmt.Sprintf("%6d  %s", counts[reason], reason)})
+	for _, group := range groups[:min(len(groups), maxOmittedReasonCount)] {
+		rows = append(rows, []string{fmt.Sprintf("%6d  %s", len(group), group[0].Explanation)})
 	}
 	return FormatTable(rows)
 }
 
 // FormatHistory returns history as a table.
 func FormatHistory(history *History) string {
-	rows := [][]string{{"TIME", "ACTION", "RELEASE", "SIZE", "HELD BY", "OPERATOR", "SIGNER", "DETAIL"}}
+	rows := [][]string{{"TIME", "ACTION", "RELEASE", "SIZE", "OUTCOME", "HELD BY", "OPERATOR", "SIGNER", "DETAIL"}}
 	labels := map[string]string{history.ActiveRelease: "active", history.StagedRelease: "staged"}
 	for _, entry := range history.Entries {
 		size, detail := "-", entry.Detail
@@ -226,7 +273,7 @@ func FormatHistory(history *History) string {
 			delete(labels, entry.Name) // only the newest entry of a release is labelled
 		}
 		rows = append(rows, []string{
-			FormatTime(entry.CreatedAt), string(entry.Action), cmp.Or(entry.Name, "-"), size, entry.DescribeHolders(),
+			FormatTime(entry.CreatedAt), string(entry.Action), cmp.Or(entry.Name, "-"), size, cmp.Or(string(entry.Outcome), "-"), entry.DescribeHolders(),
 			cmp.Or(entry.Operator, "-"), entry.Signer, detail,
 		})
 	}

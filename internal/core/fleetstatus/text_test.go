@@ -51,7 +51,10 @@ func TestFormatStatus(t *testing.T) {
 		record.State{Action: record.ActionLimit, Limits: snapshot.State.Limits},
 		record.State{Action: record.ActionRollback, Limits: snapshot.State.Limits, Channels: snapshot.State.Channels},
 	))
-	expected := `Target:    v2 (1.0 MB)
+	expected := `Warning: rack fra/r1 is unreachable, with 1 server
+Warning: certificate expires 2030-01-02 04:04:05 UTC: origin
+
+Target:    v2 (1.0 MB)
 State:     downloading: complete on 1 of 4 servers; 1 unreachable
 Servers:   4: 1 active, 2 downloading, 1 unreachable
 Progress:  52% verified, 6.0 kB/s per server, 5m51s remaining; the slowest rack is ams/r2
@@ -70,8 +73,6 @@ fra              1    0%      -         -          1 unreachable
 STRAGGLER  SITE/RACK  STATE        VERIFIED  REASON
 d          fra/r1     unreachable  0%        disconnected\tat once\n
 c\x1b[2J   ams/r2     downloading  30%       50% behind the median server
-
-certificate expires 2030-01-02 04:04:05 UTC: origin
 `
 	require.Equal(t, expected, fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{Now: testTime}))
 }
@@ -126,28 +127,35 @@ func TestHistoryListsCommandsOfChannelAndFleet(t *testing.T) {
 	const name = record.DefaultChannel
 	records := newRecords(
 		newChannelState(record.ActionReserve, name, record.Channel{}),
-		newChannelState(record.ActionUpload, name, record.Channel{Uploading: v1}),
+		newChannelState(record.ActionUpload, name, record.Channel{Publications: fixture.ListPublications(v1)}),
 		record.State{Action: record.ActionLimit, Limits: record.Limits{SiteLinkBitsPerSecond: 2e9}},
 		newChannelState(record.ActionPublish, name, record.Channel{Active: v1}),
-		newChannelState(record.ActionUpload, name, record.Channel{Active: v1, Uploading: v2}),
+		newChannelState(record.ActionUpload, name, record.Channel{Active: v1, Publications: fixture.ListPublications(v2)}),
 		newChannelState(record.ActionPublish, "asr", record.Channel{Active: v2}),
 		newChannelState(record.ActionStage, name, record.Channel{Active: v1, Staged: v3}),
 		newChannelState(record.ActionActivate, name, record.Channel{Active: v1, Staged: v3, Canaries: []record.Selector{{Site: "ams", Percent: 5}}}),
 	)
-	snapshot := fixture.NewSnapshot(record.Channel{}, fixture.NewServer("a", fixture.WithChannel("asr"), fixture.WithDownload(v3, 1, 0)))
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v1, Staged: v3, Publications: fixture.ListPublications(v2)},
+		fixture.NewServer("a", fixture.WithChannel("asr"), fixture.WithDownload(v3, 1, 0)))
 	snapshot.Nodes[0].Report.HeldDigests = []manifest.Digest{v1.ManifestDigest}
+	findOutcome := func(release *record.Release) fleetstatus.Outcome {
+		return map[*record.Release]fleetstatus.Outcome{v1: fleetstatus.OutcomeSucceeded}[release]
+	}
 	var actual []string
-	for line := range strings.Lines(fleetstatus.FormatHistory(snapshot.DescribeHistory(records, name))) {
+	for line := range strings.Lines(fleetstatus.FormatHistory(snapshot.DescribeHistory(records, name, findOutcome))) {
 		actual = append(actual, strings.Replace(strings.Join(strings.Fields(line), " "), fleetstatus.FormatTime(testTime)+" ", "", 1))
 	}
 	require.Equal(t, []string{
-		"TIME ACTION RELEASE SIZE HELD BY OPERATOR SIGNER DETAIL",
-		"activate v3 1.0 MB none (no rollback) deploy canaries: 5% of ams",
-		"stage v3 1.0 MB none (no rollback) deploy",
-		"upload v2 1.0 MB - deploy not committed",
-		"publish v1 1.0 MB 1 node deploy active",
-		"limit - - - deploy rack ingress unlimited, rack egress unlimited, site link 2 Gbit/s",
+		"TIME ACTION RELEASE SIZE OUTCOME HELD BY OPERATOR SIGNER DETAIL",
+		"activate v3 1.0 MB in_progress none (no rollback) deploy canaries: 5% of ams",
+		"stage v3 1.0 MB in_progress none (no rollback) deploy",
+		"upload v2 1.0 MB in_progress - deploy not committed",
+		"publish v1 1.0 MB succeeded 1 node deploy active",
+		"limit - - - - deploy rack ingress unlimited, rack egress unlimited, site link 2 Gbit/s",
 		"",
 		"This is channel default; --channel selects asr.",
 	}, actual)
+
+	snapshot.State = snapshot.State.OmitPublications([]record.Position{v2.Position})
+	require.NotContains(t, fleetstatus.FormatHistory(snapshot.DescribeHistory(records, name, findOutcome)), "v2", "a lapsed upload")
 }

@@ -1,6 +1,7 @@
 package fleetstatus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,7 @@ type WarningKind string
 const (
 	WarningFork        WarningKind = "fork"
 	WarningTracker     WarningKind = "tracker"
+	WarningRack        WarningKind = "rack_unreachable"
 	WarningDiskHung    WarningKind = "disk_hung"
 	WarningStrayNode   WarningKind = "stray_node"
 	WarningLogDropped  WarningKind = "log_dropped"
@@ -27,7 +29,7 @@ const (
 )
 
 // WarningKinds lists every WarningKind, from the most urgent to the least.
-var WarningKinds = []WarningKind{WarningFork, WarningTracker, WarningDiskHung, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate}
+var WarningKinds = []WarningKind{WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate}
 
 // Warning is a fault that needs an operator, although it may stop no rollout.
 type Warning struct {
@@ -35,9 +37,69 @@ type Warning struct {
 	Text string
 }
 
-// ListWarnings describes what an operator should fix although no node has failed.
-func (s *Snapshot) ListWarnings(now time.Time) []string {
-	return slices.Concat([]string{}, s.listTrackerWarnings(), s.listLabelWarnings(), s.listCertificateWarnings(now))
+// ListWarnings returns the warnings of the whole fleet, in the order of WarningKinds.
+func (s *Snapshot) ListWarnings(now time.Time) (warnings []Warning) {
+	texts := s.listReportedWarnings()
+	for _, description := range s.Group.listAbsentMembers() {
+		texts[WarningTracker] = append(texts[WarningTracker], "tracker "+description)
+	}
+	texts[WarningRack], texts[WarningLabelCase], texts[WarningCertificate] = s.listRackWarnings(), s.listLabelWarnings(), s.listCertificateWarnings(now)
+	for _, kind := range WarningKinds {
+		if omittedCount := len(texts[kind]) - maxListedCount; omittedCount > 0 {
+			texts[kind] = append(texts[kind][:maxListedCount], fmt.Sprintf("and %d more of kind %s", omittedCount, kind))
+		}
+		for _, text := range texts[kind] {
+			warnings = append(warnings, Warning{Kind: kind, Text: text})
+		}
+	}
+	return warnings
+}
+
+// listReportedWarnings returns the warnings of the trackers and the reachable nodes, each once, after the names of its sources.
+func (s *Snapshot) listReportedWarnings() map[WarningKind][]string {
+	sourceNames := map[Warning][]string{}
+	addSource := func(name string, warnings ...Warning) {
+		for _, warning := range warnings {
+			sourceNames[warning] = append(sourceNames[warning], name)
+		}
+	}
+	for _, tracker := range s.Trackers {
+		if addSource(tracker.getName(), tracker.Warnings...); tracker.Problem != "" && s.Group.Problem == "" {
+			addSource(tracker.getName(), Warning{Kind: WarningTracker, Text: tracker.Problem})
+		}
+	}
+	for _, node := range listPointers(s.Nodes) {
+		if node.IsReachable {
+			addSource(node.Name, node.Report.Warnings...)
+		}
+	}
+	texts := map[WarningKind][]string{}
+	for _, warning := range slices.SortedFunc(maps.Keys(sourceNames), func(a, b Warning) int { return cmp.Compare(a.Text, b.Text) }) {
+		texts[warning.Kind] = append(texts[warning.Kind], JoinNames(sourceNames[warning], maxNameCount)+": "+warning.Text)
+	}
+	return texts
+}
+
+func (t Tracker) getName() string { return strings.TrimSpace("tracker " + t.Address) }
+
+// listRackWarnings names the racks in which every server that is not cordoned is absent, whatever their channels.
+func (s *Snapshot) listRackWarnings() (warnings []string) {
+	absentCounts, hasLiveServer := map[string]int{}, map[string]bool{}
+	for _, node := range listPointers(s.Nodes) {
+		switch {
+		case node.IsOrigin || s.State.IsCordoned(node.Name):
+		case s.IsAbsent(node):
+			absentCounts[node.String()]++
+		default:
+			hasLiveServer[node.String()] = true
+		}
+	}
+	for _, rack := range slices.Sorted(maps.Keys(absentCounts)) {
+		if !hasLiveServer[rack] {
+			warnings = append(warnings, fmt.Sprintf("rack %s is unreachable, with %s", rack, FormatCount(absentCounts[rack], "server")))
+		}
+	}
+	return warnings
 }
 
 // listLabelWarnings finds labels that differ only in letter case. Each spelling
@@ -59,8 +121,7 @@ func (s *Snapshot) listLabelWarnings() []string {
 		sites.addUser(link.A, flag)
 		sites.addUser(link.B, flag)
 	}
-	warnings := slices.Concat(sites.listWarnings("sites"), racks.listWarnings("racks"), channels.listWarnings("channels"))
-	return warnings[:min(len(warnings), maxListedCount)]
+	return slices.Concat(sites.listWarnings("sites"), racks.listWarnings("racks"), channels.listWarnings("channels"))
 }
 
 // labelSpellings maps a label in lower case to each spelling and the nodes or flags that use it.
@@ -75,7 +136,6 @@ func (l labelSpellings) addUser(label, userName string) {
 }
 
 func (l labelSpellings) listWarnings(noun string) []string {
-	const maxNameCount = 3
 	var warnings []string
 	for _, key := range slices.Sorted(maps.Keys(l)) {
 		if len(l[key]) < 2 {
@@ -100,16 +160,13 @@ func (s *Snapshot) listCertificateWarnings(now time.Time) []string {
 		}
 	}
 	for _, tracker := range s.Trackers {
-		addHolder(strings.TrimSpace("tracker "+tracker.Address), tracker.CertificateExpiresAt)
+		addHolder(tracker.getName(), tracker.CertificateExpiresAt)
 	}
 	for index := range s.Nodes {
 		addHolder(s.Nodes[index].Name, s.Nodes[index].Report.CertificateExpiresAt)
 	}
 	var warnings []string
-	for index, expiry := range slices.Sorted(maps.Keys(holders)) {
-		if index == maxListedCount {
-			return append(warnings, fmt.Sprintf("and %d later expiry times", len(holders)-index))
-		}
+	for _, expiry := range slices.Sorted(maps.Keys(holders)) {
 		warnings = append(warnings, fmt.Sprintf("certificate expires %s: %s", FormatTime(time.Unix(expiry, 0)), JoinNames(holders[expiry], maxListedCount)))
 	}
 	return warnings

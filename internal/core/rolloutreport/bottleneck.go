@@ -11,16 +11,17 @@ type Cause string
 
 // The causes, in the order in which findBottleneck tests them.
 const (
-	CausePause       Cause = "pause"
-	CauseStall       Cause = "stall"
-	CauseFailure     Cause = "failure"
-	CausePublication Cause = "publication"
-	CauseActivation  Cause = "activation"
-	CauseCap         Cause = "cap"
-	CauseSlowRack    Cause = "slow_rack"
-	CauseSlowServers Cause = "slow_servers"
-	CauseLocalCopy   Cause = "local_copy"
-	CauseNetwork     Cause = "network"
+	CausePause        Cause = "pause"
+	CauseStall        Cause = "stall"
+	CauseFailure      Cause = "failure"
+	CausePublication  Cause = "publication"
+	CauseActivation   Cause = "activation"
+	CauseCap          Cause = "cap"
+	CauseOtherTraffic Cause = "other_traffic"
+	CauseSlowRack     Cause = "slow_rack"
+	CauseSlowServers  Cause = "slow_servers"
+	CauseLocalCopy    Cause = "local_copy"
+	CauseNetwork      Cause = "network"
 )
 
 const (
@@ -34,59 +35,56 @@ const (
 // findBottleneck returns what the unfinished rollout of view is waiting for at
 // this moment. No link's capacity is known, so the network is the cause that
 // remains when no other applies.
-func findBottleneck(snapshot *fleetstatus.Snapshot, view *fleetstatus.Rollout, counts serverCounts, traffic fleetstatus.ReleaseTraffic) (Cause, string) {
+func findBottleneck(snapshot *fleetstatus.Snapshot, view *fleetstatus.Rollout, counts map[fleetstatus.Phase]int, traffic fleetstatus.ReleaseTraffic) (Cause, string) {
+	downloadingCount := counts[fleetstatus.PhaseDownloading]
 	switch condition := view.Condition; condition.Kind {
 	case fleetstatus.ConditionPaused:
-		return CausePause, "paused" + view.Fleet.Limits.PauseChange.Describe()
+		return CausePause, "paused" + snapshot.DescribeLimits().PauseChange.Describe()
 	case fleetstatus.ConditionStalled:
 		return CauseStall, condition.Detail
 	case fleetstatus.ConditionFailed, fleetstatus.ConditionHalted:
-		if counts.downloading == 0 {
+		if downloadingCount == 0 {
 			return CauseFailure, condition.Detail
 		}
 	default:
 	}
-	isUploading, cappedLink := view.Release.Name == view.UploadingRelease, findCappedLink(snapshot)
-	switch summary := view.Summary; {
-	case counts.downloading == 0 && isUploading:
+	isUploading, reachedCap := view.Role == fleetstatus.RoleUpload, findReachedCap(snapshot)
+	switch {
+	case downloadingCount == 0 && isUploading:
 		return CausePublication, "the servers were waiting for the commit"
-	case counts.downloading == 0:
+	case downloadingCount == 0:
 		return CauseActivation, "switching, hooks, and waiting for a turn to reload"
-	case cappedLink != "":
-		return CauseCap, fmt.Sprintf("%s ran at its cap (%s)", cappedLink, view.Fleet.Limits.DescribeCaps())
-	case isUploading && computeOriginFraction(view)-summary.GetFraction() < minUploadLead:
+	case reachedCap != "":
+		return CauseCap, "links ran at their cap: " + reachedCap
+	case view.DescribeYielding() != "":
+		return CauseOtherTraffic, view.DescribeYielding()
+	case isUploading && computeOriginFraction(view)-view.GetFraction() < minUploadLead:
 		return CausePublication, "the servers kept up with the upload from the publisher"
-	case summary.SlowestRack != nil:
-		return CauseSlowRack, fmt.Sprintf("rack %s was behind the others", summary.SlowestRack.Location)
-	case counts.downloading < counts.holding:
+	case view.SlowestRack != nil:
+		return CauseSlowRack, fmt.Sprintf("rack %s was behind the others", view.SlowestRack.Location)
+	case downloadingCount < counts[fleetstatus.PhaseHeld]+counts[fleetstatus.PhaseActivating]+counts[fleetstatus.PhaseActive]:
 		return CauseSlowServers, "most servers had finished their download"
-	case summary.VerifiedBytes > 2*traffic.Servers.DecodedBytes:
+	case view.VerifiedBytes > 2*traffic.Servers.DecodedBytes:
 		return CauseLocalCopy, "the servers were copying and verifying reused pieces on their own disks"
 	default:
 		return CauseNetwork, "the racks advanced together, at the rate of their uplinks or of the origin's link"
 	}
 }
 
-// findCappedLink returns the link that is closest to its cap, or "" if none is close.
-func findCappedLink(snapshot *fleetstatus.Snapshot) (name string) {
-	limits := snapshot.State.Limits
-	capBitsPerSecond := map[fleetstatus.LinkKind]int64{
-		fleetstatus.LinkRackIngress: limits.RackIngressBitsPerSecond,
-		fleetstatus.LinkRackEgress:  limits.RackEgressBitsPerSecond,
-		fleetstatus.LinkSite:        limits.SiteLinkBitsPerSecond,
-	}
-	highestShare := cappedShare
+// findReachedCap describes the cap to which any link is closest, or returns "" if none is close.
+func findReachedCap(snapshot *fleetstatus.Snapshot) (description string) {
+	limits, highestShare := snapshot.DescribeLimits(), cappedShare
 	for _, link := range snapshot.Links {
-		if share := computeRatio(8*float64(link.BytesPerSecond), float64(capBitsPerSecond[link.Kind])); share >= highestShare {
-			name, highestShare = link.String(), share
+		if share := computeRatio(8*float64(link.BytesPerSecond), float64(limits.GetCap(link.Kind))); share >= highestShare {
+			description, highestShare = limits.DescribeCap(link.Kind), share
 		}
 	}
-	return name
+	return description
 }
 
 func computeOriginFraction(view *fleetstatus.Rollout) (fraction float64) {
-	for index := range view.Fleet.Origins {
-		fraction = max(fraction, view.Fleet.Origins[index].GetFraction())
+	for _, origin := range view.Origins {
+		fraction = max(fraction, origin.GetFraction())
 	}
 	return fraction
 }

@@ -47,15 +47,15 @@ type progress struct {
 func (r *rollout) update(current *step) (isChanged bool) {
 	state, report := r.Progress, &r.Report
 	current.elapsed = max(current.now.Sub(state.UpdatedAt), 0)
-	view := current.snapshot.DescribeRelease(current.channel, current.release)
-	traffic := current.snapshot.FindTraffic(current.channel.Name, current.release)
+	view := current.snapshot.DescribeRollout(current.channel, current.release)
+	traffic := current.snapshot.FindTraffic(current.channel, current.release)
 	wasBusy, previousState, previousDoneCount := state.IsBusy, report.State, report.DoneCount
 	r.accountElapsedTime(current.elapsed, traffic)
 	r.updateRelease(current)
 	counts := r.updateServers(current, view)
 
-	state.UpdatedAt, state.IsDownloading, state.IsActivating = current.now, counts.downloading > 0, counts.activating > 0
-	report.ServerCount, report.DoneCount, report.State = counts.total, counts.done, selectState(current, view, counts)
+	state.UpdatedAt, state.IsDownloading, state.IsActivating = current.now, counts[fleetstatus.PhaseDownloading] > 0, counts[fleetstatus.PhaseActivating] > 0
+	report.State = selectState(current.role, counts)
 	if state.IsBusy = report.State == StateInProgress; state.IsBusy {
 		state.Cause, state.CauseDetail = findBottleneck(current.snapshot, view, counts, traffic)
 		report.EndedAt = time.Time{}
@@ -64,9 +64,9 @@ func (r *rollout) update(current *step) (isChanged bool) {
 	}
 	isChanged = wasBusy || state.IsBusy || report.State != previousState || report.DoneCount != previousDoneCount
 	if isChanged {
-		r.addSample(view, counts)
+		r.addSample(view, counts[fleetstatus.PhaseActive])
 	}
-	if report.State == StateCompleted && (counts.done == counts.total || current.now.Sub(report.EndedAt) > lateServerTimeout) {
+	if report.State == StateCompleted && (report.DoneCount+counts[fleetstatus.PhaseCordoned] >= report.ServerCount || current.now.Sub(report.EndedAt) > lateServerTimeout) {
 		r.close()
 		return true
 	}
@@ -91,8 +91,17 @@ func (r *rollout) accountElapsedTime(elapsed time.Duration, traffic fleetstatus.
 	state.Traffic.update(traffic, downloadTime)
 }
 
+// addBottleneck keeps the details of one cause apart, such as two caps or two racks. Those of a stall or a failure
+// quote running counts, so they are compared without their digits. Past maxBottleneckCount, details are dropped.
 func (r *Report) addBottleneck(cause Cause, detail string, duration time.Duration) {
-	index := slices.IndexFunc(r.Bottlenecks, func(bottleneck Bottleneck) bool { return bottleneck.Cause == cause })
+	isSame := func(other Bottleneck) bool {
+		hasCounts := cause == CauseStall || cause == CauseFailure
+		return other.Cause == cause && (other.Detail == detail || hasCounts && fleetstatus.RemoveDigits(other.Detail) == fleetstatus.RemoveDigits(detail))
+	}
+	if len(r.Bottlenecks) >= maxBottleneckCount && !slices.ContainsFunc(r.Bottlenecks, isSame) {
+		detail = "various"
+	}
+	index := slices.IndexFunc(r.Bottlenecks, isSame)
 	if index < 0 {
 		index, r.Bottlenecks = len(r.Bottlenecks), append(r.Bottlenecks, Bottleneck{Cause: cause})
 	}
@@ -103,64 +112,63 @@ func (r *Report) addBottleneck(cause Cause, detail string, duration time.Duratio
 func (r *rollout) updateRelease(current *step) {
 	state, release := r.Progress, current.release
 	r.Report.ManifestDigest, r.Report.SizeBytes, r.Report.Position = release.ManifestDigest.String(), release.SizeBytes, release.Position
-	if state.CommittedAt.IsZero() && release != current.channel.Uploading {
+	if state.CommittedAt.IsZero() && current.role != fleetstatus.RoleUpload {
 		state.CommittedAt = current.now
 	}
-	if state.PromotedAt.IsZero() && release == current.channel.Active {
+	if state.PromotedAt.IsZero() && current.role == fleetstatus.RoleActive {
 		state.PromotedAt = current.now
 	}
 }
 
-func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) (counts serverCounts) {
-	state := r.Progress
+// updateServers returns the number of the rollout's servers in each phase.
+func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fleetstatus.Phase]int {
+	state, counts := r.Progress, map[fleetstatus.Phase]int{}
 	previous := state.Servers
-	state.Servers, state.VerifiedBytes, state.ParticipantCount = make(map[string]*serverProgress, len(previous)), 0, 0
-	for index, node := range current.snapshot.ListServers(current.channel.Name) {
+	state.Servers, state.VerifiedBytes, state.ParticipantCount, r.Report.DoneCount = make(map[string]*serverProgress, len(previous)), 0, 0, 0
+	for _, node := range view.Servers {
 		// A server that is installed after the rollout is no part of it.
 		if node.IsDuplicate || previous[node.Name] == nil && r.Report.State == StateCompleted {
 			continue
 		}
-		server, described := cmp.Or(previous[node.Name], &serverProgress{}), &view.Fleet.Servers[index]
-		reason := described.Reason
-		if r.Report.State == StateCompleted {
-			reason = "" // it would only age
-		}
-		server.update(current, node, reason, &counts)
+		server := cmp.Or(previous[node.Name], &serverProgress{})
+		server.update(current, node, view.IsPaused)
 		state.Servers[node.Name] = server
+		phase := node.Phase
+		if server.IsDone {
+			if r.Report.DoneCount++; !server.ActivatedAt.IsZero() {
+				phase = fleetstatus.PhaseActive // a later restart or repair is no part of the rollout either
+			}
+		}
+		counts[phase]++
 		if !server.DownloadedAt.IsZero() {
 			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+current.release.SizeBytes, state.ParticipantCount+1
-		} else if node.IsReachable {
-			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+described.VerifiedBytes, state.ParticipantCount+1
+		} else if node.Source.IsReachable {
+			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+node.VerifiedBytes, state.ParticipantCount+1
 		}
 	}
+	r.Report.ServerCount = len(state.Servers)
 	return counts
 }
 
-func selectState(current *step, view *fleetstatus.Rollout, counts serverCounts) State {
-	isHalted := view.Condition.Kind == fleetstatus.ConditionHalted && counts.activating > 0
-	switch {
-	case current.release == current.channel.Uploading, counts.downloading > 0, counts.activating > 0 && !isHalted:
-		return StateInProgress
-	case counts.failed > 0 || isHalted:
-		return StateFailed
-	case counts.done == 0 && counts.total > 0:
-		return StateInProgress
-	case current.release == current.channel.Staged:
-		return StateStaged
-	default:
-		return StateCompleted
+func selectState(role fleetstatus.Role, counts map[fleetstatus.Phase]int) State {
+	if len(counts) == 0 {
+		counts = map[fleetstatus.Phase]int{fleetstatus.PhaseHeld: 1} // without servers, a report ends with the commit
 	}
+	return map[fleetstatus.Outcome]State{
+		fleetstatus.OutcomeInProgress: StateInProgress, fleetstatus.OutcomeStaged: StateStaged,
+		fleetstatus.OutcomeSucceeded: StateCompleted, fleetstatus.OutcomeFailed: StateFailed,
+	}[fleetstatus.SelectOutcome(role, counts)]
 }
 
 // addSample keeps the newest sample, and the earlier ones at least SampleInterval apart.
-func (r *rollout) addSample(view *fleetstatus.Rollout, counts serverCounts) {
+func (r *rollout) addSample(view *fleetstatus.Rollout, activeCount int) {
 	state, samples := r.Progress, r.Report.Samples
 	roundFraction := func(fraction float64) float64 { return math.Floor(fraction*1e4) / 1e4 }
 	verified := computeRatio(float64(state.VerifiedBytes), float64(state.ParticipantCount)*float64(r.Report.SizeBytes))
 	sample := Sample{
 		BusySeconds: roundSeconds(state.BusyTime), VerifiedFraction: roundFraction(verified),
-		SlowestRackFraction: roundFraction(view.Summary.LowestRackFraction),
-		ActiveFraction:      roundFraction(computeRatio(float64(counts.activated), float64(counts.total))),
+		SlowestRackFraction: roundFraction(view.LowestRackFraction),
+		ActiveFraction:      roundFraction(computeRatio(float64(activeCount), float64(r.Report.ServerCount))),
 	}
 	state.Traffic.fillSample(&sample)
 	if count := len(samples); count >= 2 && samples[count-1].BusySeconds-samples[count-2].BusySeconds < state.SampleInterval.Seconds() {
@@ -189,7 +197,13 @@ func (r *rollout) buildReport() Report {
 	report.Phases, report.Samples = r.buildPhases(), slices.Clone(report.Samples)
 	report.Links = state.Traffic.buildLinks(report.SizeBytes)
 	report.Bytes = state.Traffic.buildBytes(state.VerifiedBytes/int64(max(state.ParticipantCount, 1)), state.ParticipantCount)
-	report.Bottlenecks = slices.SortedFunc(slices.Values(report.Bottlenecks), func(a, b Bottleneck) int { return cmp.Compare(b.Seconds, a.Seconds) })
+	causeSeconds := map[Cause]float64{}
+	for _, bottleneck := range report.Bottlenecks {
+		causeSeconds[bottleneck.Cause] += bottleneck.Seconds
+	}
+	report.Bottlenecks = slices.SortedFunc(slices.Values(report.Bottlenecks), func(a, b Bottleneck) int {
+		return cmp.Or(cmp.Compare(causeSeconds[b.Cause], causeSeconds[a.Cause]), cmp.Compare(a.Cause, b.Cause), cmp.Compare(b.Seconds, a.Seconds))
+	})
 	for index := range report.Bottlenecks {
 		report.Bottlenecks[index].Seconds = math.Round(report.Bottlenecks[index].Seconds*1000) / 1000
 	}
@@ -203,18 +217,24 @@ func (r *rollout) buildReport() Report {
 // rankServers sets the fields of report that name servers.
 func (r *rollout) rankServers(report *Report) {
 	servers := r.Progress.Servers
-	var done, unfinished []string
+	var done, unfinished, failed []string
 	for _, name := range slices.Sorted(maps.Keys(servers)) {
-		if servers[name].IsDone {
+		switch server := servers[name]; {
+		case server.IsDone:
 			done = append(done, name)
-		} else {
+		case server.HasFailed:
+			failed = append(failed, name)
+		default:
 			unfinished = append(unfinished, name)
 		}
 	}
 	slices.SortStableFunc(unfinished, func(a, b string) int { return cmp.Compare(servers[a].VerifiedBytes, servers[b].VerifiedBytes) })
+	unfinished = append(failed, unfinished...)
 	report.UnfinishedServers, report.SlowestServers = append([]string{}, unfinished[:min(len(unfinished), maxNameCount)]...), []Server{}
 	slices.SortStableFunc(done, func(a, b string) int { return servers[b].getFinishTime().Compare(servers[a].getFinishTime()) })
-	buildServer := func(name string) Server { return servers[name].buildServer(name, report.StartedAt) }
+	buildServer := func(name string) Server {
+		return servers[name].buildServer(name, report.StartedAt, r.Progress.BusyTime)
+	}
 	if len(done) > 0 {
 		report.LastServer, report.MedianServer = new(buildServer(done[0])), new(buildServer(done[len(done)/2]))
 	}

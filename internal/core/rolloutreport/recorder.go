@@ -42,17 +42,11 @@ type rollout struct {
 	savedState State
 }
 
-// reservation is the start of a publication whose release is not in the record yet.
-type reservation struct {
-	record.Reservation
-
-	seenAt time.Time
-}
-
 // Recorder keeps the reports of one tracker. The zero value has none. It is not safe for concurrent use.
 type Recorder struct {
-	rollouts     []*rollout // by ID
-	reservations map[string]reservation
+	rollouts []*rollout // by ID
+	// publicationStarts holds the time at which each running publication was first seen.
+	publicationStarts map[rolloutKey]time.Time
 	// inherited holds the rollouts that began before the tracker had caught up,
 	// and is true for those that were already over.
 	inherited  map[rolloutKey]bool
@@ -109,7 +103,7 @@ func (r *Recorder) Update(snapshot *fleetstatus.Snapshot, now time.Time) {
 			known.isDirty = true
 		}
 	}
-	r.noteReservations(snapshot, now)
+	r.notePublications(snapshot, now)
 	for len(r.rollouts) > MaxReportCount+len(steps) {
 		index := slices.IndexFunc(r.rollouts, func(known *rollout) bool { return !known.IsInRecord })
 		if index < 0 {
@@ -123,12 +117,12 @@ func (r *Recorder) Update(snapshot *fleetstatus.Snapshot, now time.Time) {
 func listSteps(snapshot *fleetstatus.Snapshot, now time.Time) []*step {
 	var steps []*step
 	for _, name := range snapshot.State.ListChannelNames() {
-		channel := snapshot.GetChannel(name)
+		channel := snapshot.State.GetChannel(name)
 		releases := channel.ListReleases()
 		for index, release := range releases {
 			// The upload of a committed release only restores the origin's copy.
 			if !slices.ContainsFunc(releases[:index], func(earlier *record.Release) bool { return earlier.Name == release.Name }) {
-				steps = append(steps, &step{snapshot: snapshot, channel: channel, release: release, now: now})
+				steps = append(steps, &step{snapshot: snapshot, channel: name, role: fleetstatus.GetRole(channel, release), release: release, now: now})
 			}
 		}
 	}
@@ -136,18 +130,16 @@ func listSteps(snapshot *fleetstatus.Snapshot, now time.Time) []*step {
 }
 
 func (s *step) getKey() rolloutKey {
-	return rolloutKey{Channel: s.channel.Name, RolloutID: fleetstatus.GetRolloutID(s.release)}
+	return rolloutKey{Channel: s.channel, RolloutID: fleetstatus.GetRolloutID(s.release)}
 }
 
-func (r *Recorder) noteReservations(snapshot *fleetstatus.Snapshot, now time.Time) {
-	previous := r.reservations
-	r.reservations = map[string]reservation{}
+func (r *Recorder) notePublications(snapshot *fleetstatus.Snapshot, now time.Time) {
+	previous := r.publicationStarts
+	r.publicationStarts = map[rolloutKey]time.Time{}
 	for name, channel := range snapshot.State.Channels {
-		if channel.Reservation == nil {
-			continue
-		}
-		if r.reservations[name] = previous[name]; previous[name].Reservation != *channel.Reservation {
-			r.reservations[name] = reservation{Reservation: *channel.Reservation, seenAt: now}
+		for _, publication := range channel.Publications {
+			key := rolloutKey{Channel: name, RolloutID: publication.ReleaseName}
+			r.publicationStarts[key] = cmp.Or(previous[key], now)
 		}
 	}
 }
@@ -162,7 +154,7 @@ func (r *Recorder) startRollout(current *step) {
 		Key: key, IsInRecord: true, isDirty: true,
 		Report: Report{
 			FormatVersion: FormatVersion, ID: current.now.UnixMilli(), Channel: key.Channel, Release: release.Name, IsRollback: release.IsRollback,
-			Operator:  cmp.Or(current.snapshot.FindChannelChange(key.Channel), &fleetstatus.Change{}).Operator,
+			Operator:  cmp.Or(current.snapshot.DescribeRollout(key.Channel, release).LastChange, &fleetstatus.Change{}).Operator,
 			StartedAt: current.now, IsPartial: isInherited,
 		},
 		Progress: &progress{UpdatedAt: current.now, AnnouncedAt: current.now, SampleInterval: minSampleInterval},
@@ -170,9 +162,9 @@ func (r *Recorder) startRollout(current *step) {
 	if len(r.rollouts) > 0 {
 		started.Report.ID = max(started.Report.ID, r.rollouts[len(r.rollouts)-1].Report.ID+1)
 	}
-	if reserved := r.reservations[key.Channel]; reserved.ReleaseName == release.Name && !release.IsRollback {
-		started.Report.StartedAt = reserved.seenAt
-		started.Report.addBottleneck(CausePublication, "the publisher was reading its source", current.now.Sub(reserved.seenAt))
+	if startedAt, isPublication := r.publicationStarts[key]; isPublication {
+		started.Report.StartedAt = startedAt
+		started.Report.addBottleneck(CausePublication, "the publisher was reading its source", current.now.Sub(startedAt))
 	}
 	started.update(current)
 	if delete(r.inherited, key); isInherited && started.Report.State != StateInProgress {

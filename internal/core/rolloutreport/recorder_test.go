@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,11 +84,11 @@ func addTraffic(snapshot *fleetstatus.Snapshot, decodedBytes int64) *fleetstatus
 func TestReportOfPublication(t *testing.T) {
 	tracker := newTestTracker(t)
 	active := record.Channel{Active: v2}
-	tracker.observe(2, newSnapshot(record.Channel{Reservation: &record.Reservation{ReleaseName: v2.Name}}, runsV1, runsV1, runsV1))
+	tracker.observe(2, newSnapshot(record.Channel{Publications: []record.Publication{{ReleaseName: v2.Name}}}, runsV1, runsV1, runsV1))
 	for second := range int64(20) {
 		channel, downloading := active, fixture.WithDownload(v2, second*50_000, 50_000)
 		if second < 3 {
-			channel = record.Channel{Uploading: v2}
+			channel = record.Channel{Publications: fixture.ListPublications(v2)}
 		}
 		tracker.observe(1, addTraffic(newSnapshot(channel, downloading, downloading, downloading), second*40_000))
 	}
@@ -115,7 +116,8 @@ activation   03:04:27  03:04:32  5s
 
 LIMIT        FOR  DETAIL
 network      17s  the racks advanced together, at the rate of their uplinks or of the origin's link
-publication  5s   the servers kept up with the upload from the publisher
+publication  3s   the servers kept up with the upload from the publisher
+publication  2s   the publisher was reading its source
 stall        4s   1 of 3 servers: disk is slow
 activation   1s   switching, hooks, and waiting for a turn to reload
 
@@ -163,7 +165,7 @@ func TestStatesOfRollouts(t *testing.T) {
 	rollback.Position.Sequence, rollback.IsRollback = 9, true
 	first := newSnapshot(record.Channel{Active: v1}, runsV1, runsV1)
 	for expected, snapshots := range map[string][]*fleetstatus.Snapshot{
-		"v2 abandoned []":   {newSnapshot(record.Channel{Active: v1, Uploading: v2}), first},
+		"v2 abandoned []":   {newSnapshot(record.Channel{Active: v1, Publications: fixture.ListPublications(v2)}), first},
 		"v2 staged []":      {newSnapshot(record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Server: "a"}}}, runsV2, holdsV2)},
 		"v2 superseded [b]": {newSnapshot(record.Channel{Active: v2}, runsV2, holdsV2), newSnapshot(record.Channel{})},
 		"v2 failed [a b]":   {newSnapshot(record.Channel{Active: v2}, fixture.WithActive(v2, fleetstatus.HookFailed), fixture.WithHalt(v2))},
@@ -205,13 +207,48 @@ func TestBottleneck(t *testing.T) {
 		CauseSlowRack:    fixture.NewSnapshot(active, fixture.NewServer("ams/r1/a", atHalf), fixture.NewServer("ams/r2/b", fixture.WithDownload(v2, 100_000, 1))),
 		CauseSlowServers: newSnapshot(active, runsV2, runsV2, atHalf),
 		CauseLocalCopy:   addTraffic(newSnapshot(active, atHalf), 20_000),
-		CauseNetwork: addTraffic(fixture.NewSnapshot(record.Channel{Uploading: v2},
+		CauseNetwork: addTraffic(fixture.NewSnapshot(record.Channel{Publications: fixture.ListPublications(v2)},
 			fixture.NewOrigin("origin", fixture.WithDownload(v2, 900_000, 1)), fixture.NewServer("a", atHalf)), 500_000),
 	} {
 		tracker := newTestTracker(t)
 		tracker.observe(2, snapshot)
 		require.Equal(t, expected, tracker.listAll()[0].LimitedBy)
 	}
+}
+
+func TestEachCapKeepsItsOwnInterval(t *testing.T) {
+	tracker := newTestTracker(t)
+	for _, interval := range [][2]int64{{40, 2e6}, {6, 40e6}} {
+		capped := newSnapshot(record.Channel{Active: v2}, fixture.WithDownload(v2, 1, 1))
+		capped.State.Limits.RackIngressBitsPerSecond, capped.Links = interval[1], []fleetstatus.LinkTraffic{{LinkID: uplink, BytesPerSecond: interval[1] / 8}}
+		tracker.observe(int(interval[0]), capped)
+	}
+	require.Equal(t, []Bottleneck{
+		{CauseCap, 40, "links ran at their cap: rack ingress 2 Mbit/s"}, {CauseCap, 5, "links ran at their cap: rack ingress 40 Mbit/s"},
+	}, tracker.listAll()[0].Bottlenecks)
+}
+
+func TestServerHasTheReasonThatCostItTimeOrNone(t *testing.T) {
+	tracker, active := newTestTracker(t), record.Channel{Active: v2}
+	lacksRecord := func(node *fleetstatus.NodeStatus) { node.Report.RecordPosition = v1.Position }
+	isPaused, isStarting := fixture.WithStall(v2, 1, "paused by an operator"), fixture.WithStall(v2, 0, "waiting for the manifest")
+	paused := newSnapshot(active, isPaused, isPaused)
+	paused.State.Limits.IsPaused = true
+	tracker.observe(1, newSnapshot(active, lacksRecord, lacksRecord))
+	tracker.observe(1, newSnapshot(active, isStarting, isStarting))
+	tracker.observe(30, paused)
+	tracker.observe(20, newSnapshot(active, runsV2, fixture.WithSilence(time.Minute)))
+	tracker.observe(1, newSnapshot(active, runsV2, runsV2))
+	servers := tracker.listAll()[0].SlowestServers
+	require.Equal(t, []string{"disconnected", ""}, []string{servers[0].Reason, servers[1].Reason})
+}
+
+func TestFailedServersLeadTheReportOfHaltedRollout(t *testing.T) {
+	tracker := newTestTracker(t)
+	servers := append(slices.Repeat([]fixture.Option{fixture.WithHalt(v2)}, 2*maxSlowestCount), fixture.WithActive(v2, fleetstatus.HookFailed))
+	tracker.observe(2, newSnapshot(record.Channel{Active: v2}, servers...))
+	first := tracker.listAll()[0].SlowestServers[0]
+	require.Equal(t, []any{true, "activation hook failed: exit status 1"}, []any{first.HasFailed, first.Reason})
 }
 
 func TestReportsAreBounded(t *testing.T) {

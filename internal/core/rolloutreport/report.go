@@ -15,13 +15,14 @@ const FormatVersion = 1
 
 // These limits bound the size of a report, whatever the size of the fleet.
 const (
-	maxSlowestCount = 10
-	maxNameCount    = 50
-	maxLinkCount    = 200
-	maxSampleCount  = 240
+	maxSlowestCount    = 10
+	maxNameCount       = 50
+	maxLinkCount       = 200
+	maxSampleCount     = 240
+	maxBottleneckCount = 24
 )
 
-// State is the standing of a rollout.
+// State is the state of a rollout.
 type State string
 
 // A rollout can leave StateFailed and StateStaged again.
@@ -60,7 +61,7 @@ type Report struct {
 
 	ServerCount int `json:"server_count"`
 	DoneCount   int `json:"done_count"`
-	// UnfinishedServers names up to maxNameCount servers that are not done, the least advanced first.
+	// UnfinishedServers names up to maxNameCount servers that are not done: the failed ones, then the least advanced.
 	UnfinishedServers []string `json:"unfinished_servers"`
 	// MedianServer and LastServer rank the servers that are done, and are nil without one.
 	MedianServer   *Server  `json:"median_server"`
@@ -69,9 +70,9 @@ type Report struct {
 
 	Links []Link `json:"links"`
 	Bytes Bytes  `json:"bytes"`
-	// LimitedBy is the cause of the first of Bottlenecks, or empty.
+	// LimitedBy is the cause with the most time in Bottlenecks, or empty.
 	LimitedBy   Cause        `json:"limited_by"`
-	Bottlenecks []Bottleneck `json:"bottlenecks"` // the longest first
+	Bottlenecks []Bottleneck `json:"bottlenecks"` // by the time of their cause, then their own
 	Samples     []Sample     `json:"samples"`
 }
 
@@ -102,7 +103,8 @@ type Server struct {
 	DownloadedSeconds float64 `json:"downloaded_seconds"`
 	ActivatedSeconds  float64 `json:"activated_seconds"` // when its hook ended
 	IsDone            bool    `json:"is_done"`
-	// Reason is the one that the server had longest or, if it is not done, last.
+	HasFailed         bool    `json:"has_failed"`
+	// Reason is the one that cost the server the most time, if any did, or the current one of a server that is not done.
 	Reason string `json:"reason"`
 }
 
@@ -128,7 +130,7 @@ type Bytes struct {
 	EncodingSavedBytes int64 `json:"encoding_saved_bytes"` // by deltas and compression
 }
 
-// Bottleneck is the time for which one cause limited the rollout.
+// Bottleneck is the time for which one cause, with one detail, limited the rollout.
 type Bottleneck struct {
 	Cause   Cause   `json:"cause"`
 	Seconds float64 `json:"seconds"`

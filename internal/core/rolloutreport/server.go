@@ -14,6 +14,10 @@ const (
 	// maxReasonCount and maxReasonSize limit the reasons that are timed for each server.
 	maxReasonCount = 4
 	maxReasonSize  = 200
+	// A server that is done is given a reason only if that lasted longer than its report
+	// interval, and for minReasonShare of the time in which the rollout had work.
+	minReasonDuration = 2 * time.Second
+	minReasonShare    = 0.1
 )
 
 // serverProgress is the course of one server so far. Its times are zero until the event.
@@ -24,7 +28,9 @@ type serverProgress struct {
 	ActivatedAt   time.Time     `json:"activated_at,omitzero"`
 	VerifiedBytes int64         `json:"verified_bytes"`
 	IsDone        bool          `json:"is_done,omitempty"`
-	Reasons       []timedReason `json:"reasons,omitempty"` // the latest last
+	HasFailed     bool          `json:"has_failed,omitempty"`
+	Reason        string        `json:"reason,omitempty"` // at the last step
+	Reasons       []timedReason `json:"reasons,omitempty"`
 }
 
 type timedReason struct {
@@ -32,57 +38,37 @@ type timedReason struct {
 	Duration time.Duration `json:"duration"`
 }
 
-// serverCounts classifies the servers of a rollout at one moment.
-type serverCounts struct {
-	// Of the servers that are not absent.
-	downloading, holding, activating, failed int
-	// Of all servers.
-	activated, done, total int
-}
-
-// update applies the node's last report, and adds the server to counts.
-func (p *serverProgress) update(step *step, node *fleetstatus.NodeStatus, reason string, counts *serverCounts) {
-	local := cmp.Or(node.Report.FindChannel(step.channel.Name), &fleetstatus.ChannelReport{})
-	replica := cmp.Or(local.FindRelease(step.release.ManifestDigest), &fleetstatus.ReleaseReport{})
-	isSelected := step.channel.SelectRelease(node.Member) == step.release
-	isSwitched := isSelected && local.HasSwitchedTo(step.release)
-	hasFailed := isSwitched && local.HookState == fleetstatus.HookFailed
+// update attributes the time since the previous step to the reason of that step, and then applies node.
+func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused bool) {
+	if p.Reason != "" && !p.IsDone && current.elapsed <= maxStepInterval {
+		p.addReason(p.Reason, current.elapsed)
+	}
 	markEvent := func(at *time.Time, hasHappened bool) {
 		if at.IsZero() && hasHappened {
-			*at = step.now
+			*at = current.now
 		}
 	}
-	markEvent(&p.DownloadedAt, replica.State == fleetstatus.StateStaged)
-	markEvent(&p.SwitchedAt, isSwitched)
-	markEvent(&p.ActivatedAt, isSwitched && !hasFailed && !local.HookState.IsUnfinished())
-	p.Location, p.VerifiedBytes = node.String(), replica.VerifiedBytes
-	p.IsDone = !p.ActivatedAt.IsZero() || !isSelected && !p.DownloadedAt.IsZero() && step.release != step.channel.Uploading
-
-	counts.total++
-	if !p.ActivatedAt.IsZero() {
-		counts.activated++
-	}
-	if p.IsDone {
-		counts.done++
-	} else if reason != "" {
-		p.addReason(reason, step.elapsed)
-	}
+	markEvent(&p.DownloadedAt, node.IsHeld)
+	markEvent(&p.SwitchedAt, node.IsSwitched)
+	markEvent(&p.ActivatedAt, node.Phase == fleetstatus.PhaseActive)
+	p.Location, p.VerifiedBytes, p.HasFailed = node.Source.String(), node.VerifiedBytes, node.HasFailed || node.State == fleetstatus.StateFailed
+	p.IsDone = (!p.ActivatedAt.IsZero() || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed
 	switch {
-	case hasFailed && !p.IsDone:
-		counts.failed++
-	case step.snapshot.IsAbsent(node):
-	case p.DownloadedAt.IsZero() && !p.IsDone:
-		counts.downloading++
+	case p.HasFailed && node.HookState == fleetstatus.HookFailed:
+		p.Reason = cmp.Or(node.Delay, node.Reason)
+	case !node.Source.IsReachable || node.IsCordoned:
+		p.Reason = node.Reason
+	case isPaused:
+		p.Reason = "" // a pause delays the rollout, not one server
 	default:
-		if counts.holding++; isSelected && !p.IsDone {
-			counts.activating++
-		}
+		p.Reason = node.Delay
 	}
+	p.Reason = strings.ToValidUTF8(p.Reason[:min(len(p.Reason), maxReasonSize)], "")
 }
 
 // addReason counts reasons that differ only in their numbers as one.
 func (p *serverProgress) addReason(text string, duration time.Duration) {
-	added := timedReason{Text: strings.ToValidUTF8(text[:min(len(text), maxReasonSize)], ""), Duration: duration}
+	added := timedReason{Text: text, Duration: duration}
 	key := fleetstatus.RemoveDigits(added.Text)
 	index := slices.IndexFunc(p.Reasons, func(reason timedReason) bool { return fleetstatus.RemoveDigits(reason.Text) == key })
 	if index >= 0 {
@@ -106,17 +92,18 @@ func (p *serverProgress) getFinishTime() time.Time {
 	return p.ActivatedAt
 }
 
-func (p *serverProgress) buildServer(name string, startedAt time.Time) Server {
+func (p *serverProgress) buildServer(name string, startedAt time.Time, busyTime time.Duration) Server {
 	server := Server{
-		Name: name, Location: p.Location, IsDone: p.IsDone,
+		Name: name, Location: p.Location, IsDone: p.IsDone, HasFailed: p.HasFailed && !p.IsDone,
 		DownloadedSeconds: computeSeconds(startedAt, p.DownloadedAt), ActivatedSeconds: computeSeconds(startedAt, p.ActivatedAt),
 	}
-	switch {
-	case len(p.Reasons) == 0:
-	case p.IsDone:
-		server.Reason = slices.MaxFunc(p.Reasons, compareDurations).Text
-	default:
-		server.Reason = p.Reasons[len(p.Reasons)-1].Text
+	if !p.IsDone {
+		server.Reason = p.Reason
+	} else if len(p.Reasons) > 0 {
+		longest := slices.MaxFunc(p.Reasons, compareDurations)
+		if longest.Duration > minReasonDuration && longest.Duration.Seconds() >= minReasonShare*busyTime.Seconds() {
+			server.Reason = longest.Text
+		}
 	}
 	return server
 }
@@ -134,7 +121,8 @@ func roundSeconds(duration time.Duration) float64 { return float64(duration.Mill
 // step is one snapshot, as it concerns one rollout.
 type step struct {
 	snapshot *fleetstatus.Snapshot
-	channel  *fleetstatus.Channel
+	channel  string
+	role     fleetstatus.Role
 	release  *record.Release // in channel
 	now      time.Time
 	elapsed  time.Duration // since the previous step

@@ -38,20 +38,20 @@ type Snapshot struct {
 	// The rate at which the slowest rack received in the last rollout that measured one.
 	RackBytesPerSecond int64 `protobuf:"varint,7,opt,name=rack_bytes_per_second,json=rackBytesPerSecond,proto3" json:"rack_bytes_per_second,omitempty"`
 	// How long the tracker has run without a pause.
-	UptimeMilliseconds           int64  `protobuf:"varint,8,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
-	DashboardUrl                 string `protobuf:"bytes,9,opt,name=dashboard_url,json=dashboardUrl,proto3" json:"dashboard_url,omitempty"`
-	CertificateSerial            string `protobuf:"bytes,10,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
-	CertificateExpiryUnixSeconds int64  `protobuf:"varint,11,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
-	// The activations of unreachable servers that are known to have begun, and not to have succeeded.
-	UnfinishedActivations []*Activation `protobuf:"bytes,12,rep,name=unfinished_activations,json=unfinishedActivations,proto3" json:"unfinished_activations,omitempty"`
-	Topology              *Topology     `protobuf:"bytes,13,opt,name=topology,proto3" json:"topology,omitempty"`
+	UptimeMilliseconds           int64     `protobuf:"varint,8,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
+	DashboardUrl                 string    `protobuf:"bytes,9,opt,name=dashboard_url,json=dashboardUrl,proto3" json:"dashboard_url,omitempty"`
+	CertificateSerial            string    `protobuf:"bytes,10,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
+	CertificateExpiryUnixSeconds int64     `protobuf:"varint,11,opt,name=certificate_expiry_unix_seconds,json=certificateExpiryUnixSeconds,proto3" json:"certificate_expiry_unix_seconds,omitempty"`
+	Topology                     *Topology `protobuf:"bytes,13,opt,name=topology,proto3" json:"topology,omitempty"`
 	// The activations that have failed, including those that clear-halt has cleared.
 	FailedActivations []*FailedActivation `protobuf:"bytes,21,rep,name=failed_activations,json=failedActivations,proto3" json:"failed_activations,omitempty"`
 	Group             *GroupStatus        `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	// The faults of the tracker itself.
-	Warnings      []*Warning `protobuf:"bytes,22,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []*Warning `protobuf:"bytes,22,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The publications of the record whose leases have lapsed, by the tracker's clock.
+	LapsedPublications []*recordpb.Position `protobuf:"bytes,23,rep,name=lapsed_publications,json=lapsedPublications,proto3" json:"lapsed_publications,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -161,13 +161,6 @@ func (x *Snapshot) GetCertificateExpiryUnixSeconds() int64 {
 	return 0
 }
 
-func (x *Snapshot) GetUnfinishedActivations() []*Activation {
-	if x != nil {
-		return x.UnfinishedActivations
-	}
-	return nil
-}
-
 func (x *Snapshot) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
@@ -192,6 +185,13 @@ func (x *Snapshot) GetGroup() *GroupStatus {
 func (x *Snapshot) GetWarnings() []*Warning {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *Snapshot) GetLapsedPublications() []*recordpb.Position {
+	if x != nil {
+		return x.LapsedPublications
 	}
 	return nil
 }
@@ -500,7 +500,7 @@ var File_internal_format_trackerpb_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\x95\a\n" +
+	"(internal/format/trackerpb/snapshot.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a%internal/format/trackerpb/group.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/tracker.proto\"\x92\a\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x126\n" +
 	"\x05nodes\x18\x02 \x03(\v2 .rackswarm.tracker.v1.NodeStatusR\x05nodes\x12#\n" +
@@ -513,12 +513,12 @@ const file_internal_format_trackerpb_snapshot_proto_rawDesc = "" +
 	"\rdashboard_url\x18\t \x01(\tR\fdashboardUrl\x12-\n" +
 	"\x12certificate_serial\x18\n" +
 	" \x01(\tR\x11certificateSerial\x12E\n" +
-	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12W\n" +
-	"\x16unfinished_activations\x18\f \x03(\v2 .rackswarm.tracker.v1.ActivationR\x15unfinishedActivations\x12:\n" +
+	"\x1fcertificate_expiry_unix_seconds\x18\v \x01(\x03R\x1ccertificateExpiryUnixSeconds\x12:\n" +
 	"\btopology\x18\r \x01(\v2\x1e.rackswarm.tracker.v1.TopologyR\btopology\x12U\n" +
 	"\x12failed_activations\x18\x15 \x03(\v2&.rackswarm.tracker.v1.FailedActivationR\x11failedActivations\x127\n" +
 	"\x05group\x18\x14 \x01(\v2!.rackswarm.tracker.v1.GroupStatusR\x05group\x129\n" +
-	"\bwarnings\x18\x16 \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\"\xb8\x03\n" +
+	"\bwarnings\x18\x16 \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12N\n" +
+	"\x13lapsed_publications\x18\x17 \x03(\v2\x1d.rackswarm.record.v1.PositionR\x12lapsedPublicationsJ\x04\b\f\x10\r\"\xb8\x03\n" +
 	"\n" +
 	"NodeStatus\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x127\n" +
@@ -570,27 +570,27 @@ var file_internal_format_trackerpb_snapshot_proto_goTypes = []any{
 	(*Topology)(nil),          // 7: rackswarm.tracker.v1.Topology
 	(*GroupStatus)(nil),       // 8: rackswarm.tracker.v1.GroupStatus
 	(*Warning)(nil),           // 9: rackswarm.tracker.v1.Warning
-	(*Member)(nil),            // 10: rackswarm.tracker.v1.Member
-	(*Details)(nil),           // 11: rackswarm.tracker.v1.Details
-	(*Progress)(nil),          // 12: rackswarm.tracker.v1.Progress
-	(*recordpb.Position)(nil), // 13: rackswarm.record.v1.Position
+	(*recordpb.Position)(nil), // 10: rackswarm.record.v1.Position
+	(*Member)(nil),            // 11: rackswarm.tracker.v1.Member
+	(*Details)(nil),           // 12: rackswarm.tracker.v1.Details
+	(*Progress)(nil),          // 13: rackswarm.tracker.v1.Progress
 }
 var file_internal_format_trackerpb_snapshot_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.tracker.v1.Snapshot.nodes:type_name -> rackswarm.tracker.v1.NodeStatus
 	5,  // 1: rackswarm.tracker.v1.Snapshot.links:type_name -> rackswarm.tracker.v1.LinkCounter
 	6,  // 2: rackswarm.tracker.v1.Snapshot.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
 	4,  // 3: rackswarm.tracker.v1.Snapshot.changes:type_name -> rackswarm.tracker.v1.Change
-	2,  // 4: rackswarm.tracker.v1.Snapshot.unfinished_activations:type_name -> rackswarm.tracker.v1.Activation
-	7,  // 5: rackswarm.tracker.v1.Snapshot.topology:type_name -> rackswarm.tracker.v1.Topology
-	3,  // 6: rackswarm.tracker.v1.Snapshot.failed_activations:type_name -> rackswarm.tracker.v1.FailedActivation
-	8,  // 7: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
-	9,  // 8: rackswarm.tracker.v1.Snapshot.warnings:type_name -> rackswarm.tracker.v1.Warning
-	10, // 9: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
-	11, // 10: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
-	12, // 11: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
-	13, // 12: rackswarm.tracker.v1.Activation.release_position:type_name -> rackswarm.record.v1.Position
+	7,  // 4: rackswarm.tracker.v1.Snapshot.topology:type_name -> rackswarm.tracker.v1.Topology
+	3,  // 5: rackswarm.tracker.v1.Snapshot.failed_activations:type_name -> rackswarm.tracker.v1.FailedActivation
+	8,  // 6: rackswarm.tracker.v1.Snapshot.group:type_name -> rackswarm.tracker.v1.GroupStatus
+	9,  // 7: rackswarm.tracker.v1.Snapshot.warnings:type_name -> rackswarm.tracker.v1.Warning
+	10, // 8: rackswarm.tracker.v1.Snapshot.lapsed_publications:type_name -> rackswarm.record.v1.Position
+	11, // 9: rackswarm.tracker.v1.NodeStatus.member:type_name -> rackswarm.tracker.v1.Member
+	12, // 10: rackswarm.tracker.v1.NodeStatus.details:type_name -> rackswarm.tracker.v1.Details
+	13, // 11: rackswarm.tracker.v1.NodeStatus.progress:type_name -> rackswarm.tracker.v1.Progress
+	10, // 12: rackswarm.tracker.v1.Activation.release_position:type_name -> rackswarm.record.v1.Position
 	2,  // 13: rackswarm.tracker.v1.FailedActivation.activation:type_name -> rackswarm.tracker.v1.Activation
-	13, // 14: rackswarm.tracker.v1.FailedActivation.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	10, // 14: rackswarm.tracker.v1.FailedActivation.halt_cleared_position:type_name -> rackswarm.record.v1.Position
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name

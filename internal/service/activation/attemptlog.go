@@ -137,10 +137,11 @@ func (l *AttemptLog) MarkSucceeded(channel string, position record.Position) {
 	}
 }
 
-func (l *AttemptLog) hasSucceeded(key rolloutKey) bool {
+// HasSucceeded reports whether any node has called MarkSucceeded for the release at position.
+func (l *AttemptLog) HasSucceeded(channel string, position record.Position) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.succeeded[key]
+	return l.succeeded[rolloutKey{channel: channel, position: position}]
 }
 
 func (l *AttemptLog) mergeAttempts(key rolloutKey, attempts ...attempt) {
@@ -255,6 +256,25 @@ func (l *AttemptLog) encodeShared(key rolloutKey, sender topology.Member, reques
 		}
 		return false
 	}))
-	list.HasSucceeded = l.hasSucceeded(key)
+	list.HasSucceeded = l.HasSucceeded(key.channel, key.position)
 	return list
+}
+
+// ListFailed returns the attempts that have failed, and the started ones for which
+// hasFailed is true, in no defined order. It calls hasFailed without holding a lock.
+func (l *AttemptLog) ListFailed(hasFailed ServerCheck) (failed []*trackerpb.FailedActivation) {
+	l.mutex.Lock()
+	keys := slices.Collect(maps.Keys(l.rollouts))
+	l.mutex.Unlock()
+	for _, key := range keys {
+		for _, a := range l.listAttempts(key, func(a attempt) bool { return a.outcome != outcomeSucceeded }) {
+			if a.outcome == outcomeFailed || hasFailed(a.nodeName, key.channel, key.position) {
+				failed = append(failed, &trackerpb.FailedActivation{
+					Activation:          &trackerpb.Activation{NodeName: a.nodeName, Channel: key.channel, ReleasePosition: record.EncodePosition(key.position)},
+					HaltClearedPosition: record.EncodePosition(a.haltClearedPosition),
+				})
+			}
+		}
+	}
+	return failed
 }

@@ -129,7 +129,7 @@ func (t turn) isSwitch() bool { return t.isSelected != nil }
 
 // isLateJoin reports whether request is the first of a server that has joined after its rollout succeeded.
 func (g *ReloadGroup) isLateJoin(request turn) bool {
-	return request.isFirst && g.config.Attempts.hasSucceeded(request.key)
+	return request.isFirst && g.config.Attempts.HasSucceeded(request.key.channel, request.key.position)
 }
 
 // canHalt reports whether halts and slow start apply to request.

@@ -50,16 +50,16 @@ func (m nodeMetrics) Collect(metrics chan<- prometheus.Metric) {
 	}
 
 	report, statistics := m.node.getReport(), m.node.exchange.GetStatistics()
-	desired := m.node.ledger.GetNewest().GetState()
 	if len(report.Channels) == 0 { // an origin before the first publication
 		report.Channels = []fleetstatus.ChannelReport{{Name: record.DefaultChannel}}
 	}
+	self := fleetstatus.NodeStatus{Member: m.node.config.Self, Report: report, IsReachable: true}
+	snapshot := &fleetstatus.Snapshot{State: m.node.ledger.GetLiveState(), Nodes: []fleetstatus.NodeStatus{self}}
 	for _, subscribed := range report.Channels {
 		newChannelMetric := func(name, help string, labels ...string) *prometheus.Desc {
 			return monitoring.NewChannelMetric(subscribed.Name, metricPrefix+name, help, labels...)
 		}
-		channel := fleetstatus.NewChannel(&desired, subscribed.Name)
-		status := report.DescribeRelease(m.node.config.Self, channel, channel.GetNewestRelease())
+		status := snapshot.DescribeNode(&self, subscribed.Name, snapshot.DescribeChannel(subscribed.Name).Headline.Release)
 		for _, state := range fleetstatus.States {
 			sendFlag(newChannelMetric("state", "1 for the current state of the node.", "state"), state == status.State, string(state))
 		}

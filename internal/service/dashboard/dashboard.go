@@ -34,14 +34,13 @@ var (
 		"formatRate":       fleetstatus.FormatRate,
 		"formatSize":       fleetstatus.FormatSize,
 		"formatTime":       fleetstatus.FormatTime,
-		"formatTimeLeft":   fleetstatus.FormatTimeRemaining,
 		"protectNames":     protectNames,
 	}).ParseFS(templateFiles, "templates/*.html"))
 )
 
 // Source supplies the data of the pages.
 type Source interface {
-	CheckReadiness() error
+	CheckFreshness() error
 	GetSnapshot() *fleetstatus.Snapshot
 	ListRecords() []*record.Record
 	ListReports(isSelected func(*rolloutreport.Report) bool) []rolloutreport.Report
@@ -77,7 +76,7 @@ func newPageHandler(source Source, buildPage pageBuilder) http.Handler {
 		base := &page{Now: time.Now(), source: source, query: request.URL.Query(), statusCode: http.StatusOK}
 		var templateName string
 		var data any
-		if err := source.CheckReadiness(); err != nil {
+		if err := source.CheckFreshness(); err != nil {
 			templateName, data = base.buildErrorPage(http.StatusServiceUnavailable, "Not ready", fmt.Sprintf("The %v.", err))
 		} else {
 			base.selectChannel(source.GetSnapshot())

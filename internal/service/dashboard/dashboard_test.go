@@ -50,7 +50,7 @@ func TestHeadlineStatesWhatIsHappening(t *testing.T) {
 	canary := record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Server: "a"}}}
 	for expected, snapshot := range map[string]*fleetstatus.Snapshot{
 		`idle no release has been published No server has connected`: fixture.NewSnapshot(record.Channel{}),
-		`uploading v2 1.0 MB .* Verified 25%`: fixture.NewSnapshot(record.Channel{Active: v1, Uploading: v2},
+		`uploading v2 1.0 MB .* Verified 25%`: fixture.NewSnapshot(record.Channel{Active: v1, Publications: fixture.ListPublications(v2)},
 			fixture.NewServer("a", runsV1, fixture.WithDownload(v2, 250_000, 1000))),
 		`Slowest rack ams/r2 .* r1 1m21s left 20% .* r2 slowest 2m59s left 11%`: fixture.NewSnapshot(active,
 			fixture.NewServer("ams/r1/a", fixture.WithDownload(v2, 200_000, 10_000)), fixture.NewServer("ams/r2/b", fixture.WithDownload(v2, 110_000, 5_000))),

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rolloutreport"
 	"rackswarm/internal/format/topology"
 )
 
@@ -21,10 +20,9 @@ const (
 type overviewPage struct {
 	*page
 
-	Notices  []notice
-	Releases []runningRelease
-	Sites    []site
-	Charts   []*chart
+	Notices []notice
+	Sites   []site
+	Charts  []*chart
 	// ReportURL is that of the rollout which Charts show.
 	ReportURL string
 
@@ -34,13 +32,6 @@ type overviewPage struct {
 // notice is a fact for the headline. Its Class is "warning", or empty for a deliberate setting.
 type notice struct {
 	Class, Title, Text string
-}
-
-// runningRelease is a release that servers have active.
-type runningRelease struct {
-	fleetstatus.ActiveRelease
-
-	ServerNames []string // empty unless few servers run the release
 }
 
 type site struct {
@@ -59,27 +50,20 @@ type rack struct {
 }
 
 func buildOverviewPage(base *page) (string, any) {
-	rollout := base.Rollout
+	rollout, reports := base.Rollout, base.listReports()
 	base.Path, base.Title = overviewPath, string(rollout.Condition.Kind)
 	view := &overviewPage{
-		page: base, Notices: listNotices(base), Releases: listRunningReleases(rollout), Sites: listSites(rollout),
+		page: base, Notices: listNotices(base), Sites: listSites(rollout),
 		Stragglers: buildStragglerTable(base), Infrastructure: buildInfrastructureTable(base), SiteLinks: buildSiteLinkTable(rollout),
-		History: buildHistoryTable(base, maxRecentCount),
+		History: buildHistoryTable(base, reports, maxRecentCount), Reports: buildReportTable(base, reports[:min(len(reports), maxRecentCount)]),
 	}
-	remainingCount := maxRecentCount
-	reports := base.source.ListReports(func(report *rolloutreport.Report) bool {
-		if report.Channel == rollout.Name {
-			remainingCount--
-		}
-		return report.Channel == rollout.Name && remainingCount >= 0
-	})
-	if view.Reports = buildReportTable(base, reports); remainingCount < 0 {
+	if len(reports) > maxRecentCount {
 		view.Reports.MoreText, view.Reports.MoreURL = "All rollouts", base.BuildURL(rolloutsPath)
 	}
 	if rollout.Release == nil {
 		return "overview.html", view
 	}
-	base.Title = fmt.Sprintf("%s %s %s", rollout.Condition.Kind, rollout.Release.Name, fleetstatus.FormatPercentage(rollout.Summary.GetFraction()))
+	base.Title = fmt.Sprintf("%s %s %s", rollout.Condition.Kind, rollout.Release.Name, fleetstatus.FormatPercentage(rollout.GetFraction()))
 	for index := range reports {
 		if report := &reports[index]; report.Release == rollout.Release.Name {
 			view.Charts, view.ReportURL = buildCharts(report), buildReportURL(base, report)
@@ -91,50 +75,43 @@ func buildOverviewPage(base *page) (string, any) {
 
 func listNotices(base *page) []notice {
 	var notices []notice
-	fleet, channel := base.Rollout.Fleet, base.snapshot.GetChannel(base.Rollout.Name)
-	if problem := fleet.Group.Problem; problem != "" {
+	limits := base.snapshot.DescribeLimits()
+	for _, other := range base.Channel.ListOtherRollouts() {
+		notices = append(notices, notice{"", "Also", other.Describe()})
+	}
+	if problem := base.snapshot.Group.Problem; problem != "" {
 		notices = append(notices, notice{"warning", "Commands fail", problem})
 	}
-	if fleet.IsPaused {
-		notices = append(notices, notice{"warning", "Paused", fleet.Limits.PauseChange.Describe()})
+	if base.snapshot.State.Limits.IsPaused {
+		notices = append(notices, notice{"warning", "Paused", limits.PauseChange.Describe()})
 	}
-	if caps := fleet.Limits.DescribeCaps(); caps != "" {
-		notices = append(notices, notice{"", "Capped", caps + fleet.Limits.CapsChange.Describe()})
+	if caps := limits.DescribeCaps(); caps != "" {
+		notices = append(notices, notice{"", "Capped", caps + limits.CapsChange.Describe()})
 	}
-	if channel.Active != nil && channel.Active.IsRollback {
-		notices = append(notices, notice{"", "Rolled back", "to " + channel.Active.Name + base.snapshot.FindRollback(channel.Name).Describe()})
-	}
-	for _, warning := range base.snapshot.ListWarnings(base.Now) {
-		notices = append(notices, notice{"warning", "Warning", warning})
+	for _, rollout := range base.Channel.Rollouts {
+		if rollout.Release.IsRollback {
+			notices = append(notices, notice{"", "Rolled back", "to " + rollout.ReleaseName + rollout.LastChange.Describe()})
+		}
 	}
 	return notices
 }
 
-func listRunningReleases(rollout *fleetstatus.Rollout) []runningRelease {
-	var releases []runningRelease
-	for _, active := range rollout.Summary.CountActiveReleases() {
-		var names []string
-		for _, server := range rollout.Summary.Servers {
-			if server.ActiveRelease == active.Name && active.ServerCount <= maxNamedCount && active.ServerCount < rollout.ServerCount {
-				names = append(names, server.Name)
-			}
-		}
-		releases = append(releases, runningRelease{ActiveRelease: active, ServerNames: names})
-	}
-	return releases
+// IsMinority reports whether so few servers run release that the overview names them.
+func (p *overviewPage) IsMinority(release fleetstatus.ActiveRelease) bool {
+	return len(release.ServerNames) <= maxNamedCount && len(release.ServerNames) < len(p.Rollout.Servers)
 }
 
 func listSites(rollout *fleetstatus.Rollout) []site {
 	links := map[fleetstatus.LinkID]fleetstatus.Link{}
-	for _, link := range rollout.Fleet.Links {
+	for _, link := range rollout.Links {
 		links[link.LinkID] = link
 	}
 	var sites []site
-	for _, siteGroup := range rollout.Summary.Children {
+	for _, siteGroup := range rollout.Children {
 		described := site{Group: siteGroup}
 		for _, group := range siteGroup.Children {
 			added := rack{
-				Group: group, IsSlowest: group == rollout.Summary.SlowestRack,
+				Group: group, IsSlowest: group == rollout.SlowestRack,
 				Ingress: links[fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: group.Site, To: group.String()}],
 				Egress:  links[fleetstatus.LinkID{Kind: fleetstatus.LinkRackEgress, From: group.String(), To: group.Site}],
 			}
@@ -165,33 +142,25 @@ func (p *overviewPage) ListStates() []fleetstatus.State {
 
 // buildStragglerTable has one row for the nodes of each state and reason.
 func buildStragglerTable(base *page) table {
-	stragglers := base.Rollout.Summary.Stragglers
-	var keys []string
-	groups := map[string][]fleetstatus.Straggler{}
-	for _, node := range stragglers {
-		key := string(node.State) + " " + fleetstatus.RemoveDigits(node.Explanation)
-		if groups[key] == nil {
-			keys = append(keys, key)
-		}
-		groups[key] = append(groups[key], node)
-	}
+	stragglers := base.Rollout.Stragglers
+	groups := fleetstatus.GroupByReason(stragglers)
 	result := table{
 		Title:   "Needs attention",
 		Columns: []column{{"Node", "name"}, {"Rack", "label"}, {"State", "state"}, {"Verified", "number"}, {"Reason", "text"}},
 	}
-	for _, key := range keys[:min(len(keys), maxStragglerRowCount)] {
-		first, racks := groups[key][0], map[topology.Location]bool{}
-		for _, node := range groups[key] {
-			racks[node.GetLocation()] = true
+	for _, group := range groups[:min(len(groups), maxStragglerRowCount)] {
+		first, racks := group[0], map[topology.Location]bool{}
+		for _, node := range group {
+			racks[node.Source.Location] = true
 		}
-		name, location := first.Name, first.GetLocation().String()
-		if otherCount := len(groups[key]) - 1; otherCount > 0 {
+		name, location := first.Name, first.Source.String()
+		if otherCount := len(group) - 1; otherCount > 0 {
 			name += fmt.Sprintf(" and %d more", otherCount)
 		}
 		if len(racks) > 1 {
 			location = fleetstatus.FormatCount(len(racks), "rack")
 		}
-		result.Rows = append(result.Rows, row{Key: key, Cells: []string{
+		result.Rows = append(result.Rows, row{Key: first.GetReasonKey(), Cells: []string{
 			name, location, string(first.State), fleetstatus.FormatPercentage(first.GetFraction()), first.Explanation,
 		}})
 	}
@@ -207,12 +176,12 @@ func buildInfrastructureTable(base *page) table {
 	for _, member := range base.snapshot.Group.Members {
 		result.Rows = append(result.Rows, row{Key: member.Address, Cells: []string{member.Address, "tracker", member.Role, ""}})
 	}
-	for _, origin := range base.Rollout.Fleet.Origins {
+	for _, origin := range base.Rollout.Origins {
 		result.Rows = append(result.Rows, row{Key: origin.Name + " " + origin.Address, Cells: []string{
-			origin.Name, "origin", origin.DescribeReadiness(), cmp.Or(origin.Reason, "at "+origin.GetLocation().String()),
+			origin.Name, "origin", origin.DescribeReadiness(), cmp.Or(origin.Reason, "at "+origin.Source.String()),
 		}})
 	}
-	if len(base.Rollout.Fleet.Origins) == 0 {
+	if len(base.Rollout.Origins) == 0 {
 		result.Rows = append(result.Rows, row{Cells: []string{"none", "origin", "not ready", "A publication needs an origin."}})
 	}
 	return result
@@ -223,7 +192,7 @@ func buildSiteLinkTable(rollout *fleetstatus.Rollout) table {
 		Title: "Site links", EmptyText: "This release has crossed no site link.",
 		Columns: []column{{"Direction", "name"}, {"Rate", "number"}, {"This release", "number"}, {"Copies", "number"}},
 	}
-	for _, link := range rollout.Fleet.Links {
+	for _, link := range rollout.Links {
 		if link.Kind == fleetstatus.LinkSite && (link.ReleaseBytes > 0 || link.BytesPerSecond > 0) {
 			result.Rows = append(result.Rows, row{Key: link.String(), Cells: []string{
 				link.String(), fleetstatus.FormatRate(link.BytesPerSecond), fleetstatus.FormatSize(link.ReleaseBytes), fmt.Sprintf("%.2f", link.Copies),

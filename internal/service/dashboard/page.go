@@ -22,9 +22,11 @@ const (
 type page struct {
 	Now   time.Time
 	Title string
-	// Channels are all channels, and Rollout is the selected one. Both are nil until the tracker is ready.
-	Channels []*fleetstatus.Rollout
+	// Channels are all channels, Channel is the selected one, and Rollout is its headline. All are nil until the tracker is ready.
+	Channels []*fleetstatus.Channel
+	Channel  *fleetstatus.Channel
 	Rollout  *fleetstatus.Rollout
+	Warnings []fleetstatus.Warning
 	Path     string // of the navigation entry to which the page belongs
 
 	source     Source
@@ -35,28 +37,36 @@ type page struct {
 
 // selectChannel selects the channel that the query names, or else the first one.
 func (p *page) selectChannel(snapshot *fleetstatus.Snapshot) {
-	p.snapshot = snapshot
-	for _, name := range snapshot.ListChannelNames() {
-		p.Channels = append(p.Channels, snapshot.DescribeRollout(name))
+	p.snapshot, p.Warnings = snapshot, snapshot.ListWarnings(p.Now)
+	names := snapshot.ListChannelNames()
+	p.Channel = snapshot.DescribeChannel(cmp.Or(p.query.Get("channel"), names[0]))
+	p.Rollout = p.Channel.Headline
+	for _, name := range names {
+		if name == p.Channel.Name {
+			p.Channels = append(p.Channels, p.Channel)
+		} else {
+			p.Channels = append(p.Channels, snapshot.DescribeChannel(name))
+		}
 	}
-	name := cmp.Or(p.query.Get("channel"), p.Channels[0].Name)
-	if index := slices.IndexFunc(p.Channels, func(channel *fleetstatus.Rollout) bool { return channel.Name == name }); index >= 0 {
-		p.Rollout = p.Channels[index]
-	} else {
-		p.Rollout = snapshot.DescribeRollout(name)
-	}
+}
+
+// CountUnreachable returns the unreachable servers of channel that are not cordoned.
+func (*page) CountUnreachable(channel *fleetstatus.Channel) int {
+	return len(channel.Headline.ListServers(func(server *fleetstatus.Node) bool {
+		return server.State == fleetstatus.StateUnreachable && !server.IsCordoned
+	}))
 }
 
 // HasChannels reports whether the fleet uses a channel other than the default one.
 func (p *page) HasChannels() bool {
-	return slices.ContainsFunc(p.Channels, func(channel *fleetstatus.Rollout) bool { return channel.Name != record.DefaultChannel })
+	return slices.ContainsFunc(p.Channels, func(channel *fleetstatus.Channel) bool { return channel.Name != record.DefaultChannel })
 }
 
 // BuildURL returns the URL of path in the selected channel. parameters alternate between names and values.
 func (p *page) BuildURL(path string, parameters ...string) string {
 	query := url.Values{}
 	if p.HasChannels() {
-		query.Set("channel", p.Rollout.Name)
+		query.Set("channel", p.Channel.Name)
 	}
 	for pair := range slices.Chunk(parameters, 2) {
 		query.Set(pair[0], pair[1])

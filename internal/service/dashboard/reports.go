@@ -21,8 +21,13 @@ type rolloutsPage struct {
 
 func buildRolloutsPage(base *page) (string, any) {
 	base.Path, base.Title = rolloutsPath, "Rollouts"
-	reports := base.source.ListReports(func(report *rolloutreport.Report) bool { return report.Channel == base.Rollout.Name })
-	return "rollouts.html", rolloutsPage{page: base, Reports: buildReportTable(base, reports), History: buildHistoryTable(base, math.MaxInt)}
+	reports := base.listReports()
+	return "rollouts.html", rolloutsPage{page: base, Reports: buildReportTable(base, reports), History: buildHistoryTable(base, reports, math.MaxInt)}
+}
+
+// listReports returns the reports of the selected channel, newest first.
+func (p *page) listReports() []rolloutreport.Report {
+	return p.source.ListReports(func(report *rolloutreport.Report) bool { return report.Channel == p.Channel.Name })
 }
 
 func buildReportURL(base *page, report *rolloutreport.Report) string {
@@ -48,16 +53,16 @@ func buildReportTable(base *page, reports []rolloutreport.Report) table {
 	return result
 }
 
-func buildHistoryTable(base *page, maxCount int) table {
+func buildHistoryTable(base *page, reports []rolloutreport.Report, maxCount int) table {
 	result := table{
 		Title: "Commands", EmptyText: "No command has been issued.",
-		Columns: []column{{"Command", "name"}, {"Time", "label"}, {"Operator", "label"}, {"Held by", "number"}, {"Detail", "text"}},
+		Columns: []column{{"Command", "name"}, {"Time", "label"}, {"Operator", "label"}, {"Outcome", "label"}, {"Held by", "number"}, {"Detail", "text"}},
 	}
-	entries := base.snapshot.DescribeHistory(base.source.ListRecords(), base.Rollout.Name).Entries
+	entries := base.snapshot.DescribeHistory(base.source.ListRecords(), base.Channel.Name, rolloutreport.NewOutcomeFinder(reports)).Entries
 	for _, entry := range entries[:min(len(entries), maxCount)] {
 		result.Rows = append(result.Rows, row{Key: entry.Position.String(), Cells: []string{
 			strings.TrimSpace(string(entry.Action) + " " + entry.Name), fleetstatus.FormatTime(entry.CreatedAt),
-			cmp.Or(entry.Operator, entry.Signer), entry.DescribeHolders(), entry.Detail,
+			cmp.Or(entry.Operator, entry.Signer), strings.ReplaceAll(string(entry.Outcome), "_", " "), entry.DescribeHolders(), entry.Detail,
 		}})
 	}
 	if len(entries) > maxCount {

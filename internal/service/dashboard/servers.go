@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -18,16 +19,18 @@ const (
 type serversPage struct {
 	*page
 
-	Search     string
-	Filters    []filter
-	Servers    []serverRow
-	MatchCount int
+	Search                  string
+	Filters                 []filter
+	Servers                 []serverRow
+	MatchCount, ServerCount int
 }
 
 // serverRow has the cells of one server. They are formatted here, because a
 // function call in a template costs several times as much.
 type serverRow struct {
 	Name, Address, Location, State, ActiveRelease, Verified, Hook, Reason string
+	// Channels is empty for a server of the selected channel.
+	Channels string
 }
 
 // filter is a select element. Its first option selects every server.
@@ -43,44 +46,52 @@ type filterOption struct {
 // noReleaseFilter is the value of the release filter for servers that run none. No release has this name.
 const noReleaseFilter = "\t"
 
-// GetFilterValue returns the value of the release filter that selects the release.
-func (r runningRelease) GetFilterValue() string { return getReleaseFilterValue(r.Name) }
-
-func getReleaseFilterValue(name string) string {
-	if name == "" {
-		return noReleaseFilter
-	}
-	return name
-}
+// GetFilterValue returns the value of the release filter that selects the release called name.
+func (*page) GetFilterValue(name string) string { return cmp.Or(name, noReleaseFilter) }
 
 func buildServersPage(base *page) (string, any) {
 	base.Path, base.Title = serversPath, "Servers"
-	summary := base.Rollout.Summary
 	view := &serversPage{page: base, Search: strings.TrimSpace(base.query.Get("search")), Filters: listFilters(base)}
-	explanations := map[*fleetstatus.Node]string{}
-	for _, straggler := range summary.Stragglers {
-		explanations[straggler.Node] = straggler.Explanation
-	}
 	matchesFilter := func(name string, values ...string) bool {
 		return base.query.Get(name) == "" || slices.Contains(values, base.query.Get(name))
 	}
-	for _, server := range summary.Servers {
+	servers := listSearchedServers(base, view.Search != "")
+	view.ServerCount = len(servers)
+	for _, server := range servers {
 		described := serverRow{
-			Name: server.Name, Address: server.Address, Location: server.GetLocation().String(), State: string(server.State), ActiveRelease: server.ActiveRelease,
-			Verified: fleetstatus.FormatPercentage(server.GetFraction()), Hook: string(server.HookState), Reason: explanations[server],
+			Name: server.Name, Address: server.Address, Location: server.Source.String(), State: string(server.State), ActiveRelease: server.ActiveRelease,
+			Verified: fleetstatus.FormatPercentage(server.GetFraction()), Hook: string(server.HookState), Reason: cmp.Or(server.Explanation, server.Reason),
+		}
+		if !server.Source.IsSubscribed(base.Channel.Name) {
+			described.Channels = strings.Join(server.Channels, ", ")
 		}
 		states := []string{described.State}
-		if described.Reason != "" {
+		if server.Explanation != "" {
 			states = append(states, attentionFilter)
 		}
 		if matchesFilter("state", states...) && matchesFilter("rack", described.Location) &&
-			matchesFilter("release", getReleaseFilterValue(server.ActiveRelease)) && described.containsText(view.Search) {
+			matchesFilter("release", base.GetFilterValue(server.ActiveRelease)) && described.containsText(view.Search) {
 			if view.MatchCount++; view.MatchCount <= maxServerRowCount {
 				view.Servers = append(view.Servers, described)
 			}
 		}
 	}
 	return "servers.html", view
+}
+
+// listSearchedServers returns the servers of the selected channel. A search also covers the others, each in its first channel.
+func listSearchedServers(base *page, isSearch bool) []*fleetstatus.Node {
+	if !isSearch {
+		return base.Rollout.Servers
+	}
+	var servers []*fleetstatus.Node
+	isListed := map[*fleetstatus.NodeStatus]bool{}
+	for _, channel := range append([]*fleetstatus.Channel{base.Channel}, base.Channels...) {
+		for _, server := range channel.Headline.ListServers(func(server *fleetstatus.Node) bool { return !isListed[server.Source] }) {
+			servers, isListed[server.Source] = append(servers, server), true
+		}
+	}
+	return servers
 }
 
 func (r *serverRow) containsText(text string) bool {
@@ -93,11 +104,11 @@ func listFilters(base *page) []filter {
 		states.Options = append(states.Options, filterOption{string(state), string(state)})
 	}
 	racks := filter{Name: "rack", Label: "Rack", Options: []filterOption{{"", "any"}}}
-	for _, group := range base.Rollout.Summary.ListRacks() {
+	for _, group := range base.Rollout.ListRacks() {
 		racks.Options = append(racks.Options, filterOption{group.String(), group.String()})
 	}
 	releases := filter{Name: "release", Label: "Runs", Options: []filterOption{{"", "any"}, {noReleaseFilter, "nothing"}}}
-	for _, active := range base.Rollout.Summary.CountActiveReleases() {
+	for _, active := range base.Rollout.ListActiveReleases() {
 		if active.Name != "" {
 			releases.Options = append(releases.Options, filterOption{active.Name, active.Name})
 		}

@@ -44,7 +44,7 @@ func (s *mockSource) setSnapshot(snapshot *fleetstatus.Snapshot) {
 	s.recorder.Update(snapshot, s.now)
 }
 
-func (s *mockSource) CheckReadiness() error { return s.readiness }
+func (s *mockSource) CheckFreshness() error { return s.readiness }
 
 func (s *mockSource) GetSnapshot() *fleetstatus.Snapshot {
 	s.mutex.Lock()

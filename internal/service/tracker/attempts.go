@@ -21,14 +21,14 @@ func (t *Tracker) addReloadRoute(handler http.Handler) http.Handler {
 	mux.Handle("/", handler)
 	mux.Handle("POST "+activation.ReloadPath, transport.NewHandler(activation.MaxMessageSize,
 		func(_ context.Context, request *activationpb.ReloadMessage) (*activationpb.ReloadMessage, error) {
-			return t.attempts.HandleTrackerRequest(request, t.hasGoneSilent), nil
+			return t.attempts.HandleTrackerRequest(request, t.isUnreachableDuringActivation), nil
 		}))
 	return mux
 }
 
-// hasGoneSilent reports whether a server that began to activate the release at position is
+// isUnreachableDuringActivation reports whether a server that began to activate the release at position is
 // unreachable, and did not report success. Until the tracker has caught up, silence means nothing.
-func (t *Tracker) hasGoneSilent(nodeName, channel string, position record.Position) bool {
+func (t *Tracker) isUnreachableDuringActivation(nodeName, channel string, position record.Position) bool {
 	if t.CheckReadiness() != nil {
 		return false
 	}
@@ -43,4 +43,14 @@ func (t *Tracker) hasGoneSilent(nodeName, channel string, position record.Positi
 			fleetstatus.HookState(report.GetHookState()) == fleetstatus.HookSucceeded
 	})
 	return !hasSucceeded && !known.isReachable(time.Now())
+}
+
+// markSucceededRollouts lets servers that join later activate the releases that run on every reachable server of snapshot.
+func (t *Tracker) markSucceededRollouts(snapshot *fleetstatus.Snapshot) {
+	for name, channel := range snapshot.State.Channels {
+		if channel.Active != nil && !t.attempts.HasSucceeded(name, channel.Active.Position) &&
+			snapshot.DescribeRollout(name, channel.Active).Outcome == fleetstatus.OutcomeSucceeded {
+			t.attempts.MarkSucceeded(name, channel.Active.Position)
+		}
+	}
 }

@@ -30,7 +30,7 @@ type linkCounter struct {
 // releaseCounters is the traffic of one release of the newest record.
 type releaseCounters struct {
 	channel, rolloutID string
-	contentIDs         []uint64 // a release has another content while it is a draft
+	contentIDs         []uint64 // a commit changes the ID of a release whose content the record has already
 	links              linkTable
 	servers            fleetstatus.TrafficCount
 }
@@ -58,7 +58,7 @@ func (l *linkCounters) followRecord(newest *record.Record) {
 			if index := slices.IndexFunc(previous, isSame); index >= 0 {
 				counters = previous[index]
 			}
-			if id := release.ManifestDigest.GetContentID(); !slices.Contains(counters.contentIDs, id) {
+			if id := release.GetID().GetContentID(); !slices.Contains(counters.contentIDs, id) {
 				counters.contentIDs = append(counters.contentIDs, id)
 			}
 			if !slices.Contains(l.releases, counters) {

@@ -38,26 +38,11 @@ var (
 	readyOriginsMetric = newMetric("fleet_ready_origins", "Origins that accept publications.")
 	duplicatesMetric   = newMetric("fleet_duplicate_nodes", "Live nodes whose name belongs to another live node.")
 	expiryMetric       = newMetric("fleet_certificate_expiry_timestamp_seconds", "Earliest expiry of a node certificate.")
+	cordonedMetric     = newMetric("fleet_cordoned_servers", "Servers that an operator has cordoned. No other server count includes them.")
+	warningsMetric     = newMetric("fleet_warnings", "Warnings that rackswarm status shows.", "kind")
+	yieldingMetric     = newMetric("fleet_link_yielding", "1 while transfers give way to other traffic on one direction of a link.", "kind", "from", "to")
 	linkBytesMetric    = newMetric("fleet_link_bytes_total", "Bytes that crossed one direction of a link.", "kind", "from", "to")
 )
-
-// channelMetrics describe the subscribers of one channel.
-type channelMetrics struct {
-	target, servers, verifiedBytes, failedHooks, stopped *prometheus.Desc
-}
-
-func newChannelMetrics(channel string) channelMetrics {
-	newChannelMetric := func(name, help string, labels ...string) *prometheus.Desc {
-		return monitoring.NewChannelMetric(channel, metricPrefix+name, help, labels...)
-	}
-	return channelMetrics{
-		target:        newChannelMetric("fleet_target_size_bytes", "Size of the target release.", "release"),
-		servers:       newChannelMetric("fleet_servers", "Servers by state.", "site", "rack", "state"),
-		verifiedBytes: newChannelMetric("fleet_verified_bytes", "Verified bytes of the target release, summed over servers.", "site", "rack"),
-		failedHooks:   newChannelMetric("fleet_failed_hooks", "Servers whose activation hook failed.", "site", "rack"),
-		stopped:       newChannelMetric("fleet_rollout_stopped", "1 while the rollout is in the condition.", "condition"),
-	}
-}
 
 const metricPrefix = "rackswarm_"
 
@@ -91,25 +76,48 @@ func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 		earliest := slices.MinFunc(nodes, func(a, b fleetstatus.Node) int { return a.CertificateExpiresAt.Compare(b.CertificateExpiresAt) })
 		sendGauge(expiryMetric, earliest.CertificateExpiresAt.Unix())
 	}
-	for _, summary := range fleet.Channels {
-		channel, series := snapshot.DescribeChannel(summary.Name), newChannelMetrics(summary.Name)
-		if channel.TargetRelease != "" {
-			sendGauge(series.target, channel.TargetSizeBytes, channel.TargetRelease)
-		}
-		for _, kind := range []fleetstatus.ConditionKind{fleetstatus.ConditionHalted, fleetstatus.ConditionStalled} {
-			sendGauge(series.stopped, countIf(summary.Condition.Kind == kind), string(kind))
-		}
-		for _, rack := range fleetstatus.Summarize(channel).ListRacks() {
-			for _, state := range fleetstatus.States {
-				sendGauge(series.servers, int64(rack.StateCounts[state]), rack.Site, rack.Rack, string(state))
-			}
-			sendGauge(series.verifiedBytes, rack.VerifiedBytes, rack.Site, rack.Rack)
-			failedCount := countMatches(rack.Servers, func(node *fleetstatus.Node) bool { return node.HookState == fleetstatus.HookFailed })
-			sendGauge(series.failedHooks, failedCount, rack.Site, rack.Rack)
-		}
+	sendGauge(cordonedMetric, int64(len(fleet.CordonedServers)))
+	warnings := snapshot.ListWarnings(time.Now())
+	for _, kind := range fleetstatus.WarningKinds {
+		sendGauge(warningsMetric, countMatches(warnings, func(warning fleetstatus.Warning) bool { return warning.Kind == kind }), string(kind))
+	}
+	for _, channel := range fleet.Channels {
+		collectChannel(channel, sendGauge)
 	}
 	for _, link := range fleet.Links {
+		sendGauge(yieldingMetric, countIf(link.IsYielding), string(link.Kind), link.From, link.To)
 		metrics <- prometheus.MustNewConstMetric(linkBytesMetric, prometheus.CounterValue, float64(link.TotalBytes), string(link.Kind), link.From, link.To)
+	}
+}
+
+func collectChannel(channel *fleetstatus.Channel, sendGauge func(metric *prometheus.Desc, value int64, labels ...string)) {
+	newChannelMetric := func(name, help string, labels ...string) *prometheus.Desc {
+		return monitoring.NewChannelMetric(channel.Name, metricPrefix+name, help, labels...)
+	}
+	var (
+		targetMetric   = newChannelMetric("fleet_target_size_bytes", "Size of the target release.", "release")
+		serversMetric  = newChannelMetric("fleet_servers", "Servers by state.", "site", "rack", "state")
+		verifiedMetric = newChannelMetric("fleet_verified_bytes", "Verified bytes of the target release, summed over servers.", "site", "rack")
+		hooksMetric    = newChannelMetric("fleet_failed_hooks", "Reachable servers whose last activation hook failed.", "site", "rack")
+		stoppedMetric  = newChannelMetric("fleet_rollout_stopped", "1 while the rollout of any release of the channel is in the condition.", "condition")
+	)
+	if release := channel.Target.Release; release != nil {
+		sendGauge(targetMetric, release.SizeBytes, release.Name)
+	}
+	for _, kind := range []fleetstatus.ConditionKind{fleetstatus.ConditionHalted, fleetstatus.ConditionFailed, fleetstatus.ConditionStalled} {
+		isStopped := slices.ContainsFunc(channel.Rollouts, func(rollout *fleetstatus.Rollout) bool { return rollout.Condition.Kind == kind })
+		sendGauge(stoppedMetric, countIf(isStopped), string(kind))
+	}
+	for _, rack := range channel.Target.ListRacks() {
+		servers := rack.ListServers(func(server *fleetstatus.Node) bool { return !server.IsCordoned })
+		for _, state := range fleetstatus.States {
+			sendGauge(serversMetric, countMatches(servers, func(server *fleetstatus.Node) bool { return server.State == state }), rack.Site, rack.Rack, string(state))
+		}
+		sendGauge(verifiedMetric, rack.VerifiedBytes, rack.Site, rack.Rack)
+		hasFailed := func(server *fleetstatus.Node) bool {
+			return server.HookState == fleetstatus.HookFailed && server.Source.IsReachable
+		}
+		sendGauge(hooksMetric, countMatches(servers, hasFailed), rack.Site, rack.Rack)
 	}
 }
 

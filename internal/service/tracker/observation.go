@@ -2,8 +2,10 @@ package tracker
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/support/wakeup"
@@ -30,11 +32,12 @@ type observation struct {
 	changed chan struct{}
 
 	runningSince, lastRunningAt time.Time
+	hasResumed                  bool // runningSince is the end of a pause, not the start of the process
 
 	entries        []*trackerpb.Member // of the membership at entriesVersion
 	entriesVersion uint64
-	changes        []*trackerpb.Change // of the history up to changesRecord
-	changesRecord  *record.Record
+	changes        []*trackerpb.Change // of changesHistory
+	changesHistory []*record.Record
 }
 
 func (o *observation) notifyChange() {
@@ -48,10 +51,22 @@ func (o *observation) notifyChange() {
 // silence of a node during a pause says nothing about the node.
 func (o *observation) measureUptime(now time.Time) time.Duration {
 	if now.Sub(o.lastRunningAt) > maxObservationGap {
-		o.runningSince = now
+		o.runningSince, o.hasResumed = now, !o.lastRunningAt.IsZero()
 	}
 	o.lastRunningAt = now
 	return now.Sub(o.runningSince)
+}
+
+var errResuming = errors.New("tracker was paused, and the nodes may not have reported again yet")
+
+// CheckFreshness is CheckReadiness, and an error while the nodes' reports may predate a pause of the process.
+func (t *Tracker) CheckFreshness() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.observation.measureUptime(time.Now()) < fleetstatus.AbsenceTimeout && t.observation.hasResumed {
+		return errResuming
+	}
+	return t.CheckReadiness()
 }
 
 // repeatOnChange calls step at once, after every observationInterval, and soon

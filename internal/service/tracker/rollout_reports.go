@@ -60,6 +60,7 @@ func (t *Tracker) recordRollouts() *fleetstatus.Snapshot {
 	snapshot := t.GetSnapshot()
 	if isCaughtUp {
 		store.recorder.Update(snapshot, time.Now())
+		t.markSucceededRollouts(snapshot)
 	} else {
 		store.recorder.NoteInherited(snapshot)
 	}
@@ -110,13 +111,18 @@ func (t *Tracker) ListReports(isSelected func(*rolloutreport.Report) bool) []rol
 	return t.reports.recorder.ListReports(isSelected)
 }
 
-// serveReports answers with the reports of one release, as a JSON array.
+// serveReports answers with the reports of one release, or those of a channel without their details, as a JSON array.
 func (t *Tracker) serveReports(response http.ResponseWriter, request *http.Request) {
 	t.recordRollouts() // the observer may not have seen what has just ended a wait
 	query := request.URL.Query()
 	reports := t.ListReports(func(report *rolloutreport.Report) bool {
-		return report.Channel == query.Get("channel") && report.Release == query.Get("release")
+		return report.Channel == query.Get("channel") && (report.Release == query.Get("release") || query.Get("release") == "")
 	})
+	if query.Get("release") == "" {
+		for index := range reports {
+			reports[index].RemoveDetails()
+		}
+	}
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(reports) // the client detects a truncated response
 }

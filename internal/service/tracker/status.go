@@ -9,12 +9,13 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/monitoring"
 )
 
 // noProbe is a probe number that no report confirms.
 const noProbe = math.MaxUint64
 
-// GetSnapshot returns the tracker's view of the fleet. It is complete only if CheckReadiness succeeds.
+// GetSnapshot returns the tracker's view of the fleet. It is complete only if CheckFreshness succeeds.
 func (t *Tracker) GetSnapshot() *fleetstatus.Snapshot {
 	newest := t.ledger.GetNewest()
 	return fleetstatus.DecodeSnapshot(t.buildSnapshot(newest, noProbe), newest.GetState(), "")
@@ -25,24 +26,27 @@ func (t *Tracker) ListRecords() []*record.Record { return t.ledger.ListHistory()
 
 // buildSnapshot marks as confirmed the reports that followed the probe with probeNumber.
 func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trackerpb.Snapshot {
+	warnings := monitoring.ListLogWarnings(t.logger)
+	if err := t.CheckFreshness(); err != nil {
+		warnings = append(warnings, fleetstatus.Warning{Kind: fleetstatus.WarningTracker, Text: err.Error()})
+	}
 	identity := t.credentials.GetIdentity()
 	snapshot := &trackerpb.Snapshot{
 		Group:        t.buildGroupStatus(),
 		DashboardUrl: t.dashboardURL, CertificateSerial: identity.Serial, CertificateExpiryUnixSeconds: identity.ExpiresAt.Unix(),
 		RackBytesPerSecond: t.reports.rackBytesPerSecond.Load(),
 		Topology:           t.topology,
-		FailedActivations:  t.attempts.ListFailed(t.hasGoneSilent),
+		FailedActivations:  t.attempts.ListFailed(t.isUnreachableDuringActivation),
+		Warnings:           fleetstatus.EncodeWarnings(warnings),
 	}
-	activations := t.attempts.ListUnfinished()
+	for _, position := range t.ledger.ListLapsedPublications() {
+		snapshot.LapsedPublications = append(snapshot.LapsedPublications, record.EncodePosition(position))
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	snapshot.UnfinishedActivations = slices.DeleteFunc(activations, func(activation *trackerpb.Activation) bool {
-		known := t.nodes[activation.GetNodeName()]
-		return known != nil && known.isReachable(now)
-	})
 	if newest != nil {
-		snapshot.Envelope, snapshot.Changes = newest.Envelope, t.listChanges(newest)
+		snapshot.Envelope, snapshot.Changes = newest.Envelope, t.listChanges()
 	}
 	snapshot.UptimeMilliseconds = t.observation.measureUptime(now).Milliseconds()
 	t.observation.links.followRecord(t.ledger.GetNewest())
@@ -66,11 +70,11 @@ func (t *Tracker) listEntries() []*trackerpb.Member {
 }
 
 // listChanges returns the last change of each subject of the record. It requires t.mutex.
-func (t *Tracker) listChanges(newest *record.Record) []*trackerpb.Change {
-	cache := &t.observation
-	if cache.changesRecord != newest {
-		cache.changesRecord, cache.changes = newest, nil
-		for _, change := range fleetstatus.ListChanges(t.ledger.ListHistory()) {
+func (t *Tracker) listChanges() []*trackerpb.Change {
+	cache, history := &t.observation, t.ledger.ListHistory()
+	if !slices.Equal(cache.changesHistory, history) {
+		cache.changesHistory, cache.changes = history, nil
+		for _, change := range fleetstatus.ListChanges(history) {
 			cache.changes = append(cache.changes, &trackerpb.Change{
 				Subject: change.Subject, Action: string(change.Action), Operator: change.Operator, CreatedAtUnixMilliseconds: change.CreatedAt.UnixMilli(),
 			})

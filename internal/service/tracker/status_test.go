@@ -63,12 +63,12 @@ func TestTrafficIsAttributedToLinksAndReleases(t *testing.T) {
 		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkRackEgress, From: "fra/r2", To: "fra"}, TotalBytes: 700_000, ReleaseBytes: 700_000, Copies: 0.7},
 		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: "ams", To: "ams/r1"}, TotalBytes: 1_000_050, ReleaseBytes: 1_000_000, Copies: 1},
 		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkSite, From: "fra", To: "ams"}, TotalBytes: 700_000, ReleaseBytes: 700_000, Copies: 0.7},
-	}, getSnapshot().DescribeChannel("asr").Links)
+	}, getSnapshot().DescribeChannel("asr").Target.Links)
 	require.Equal(t, fleetstatus.TrafficCount{WireBytes: 1_000_007, DecodedBytes: 2_000_014}, getSnapshot().FindTraffic("asr", v1).Servers)
 
 	followChannels(map[string]record.Channel{"asr": {Active: fleetstatustest.NewRelease("v2", 4)}, "tts": {Active: other}})
-	require.Zero(t, getSnapshot().DescribeChannel("asr").Links[1].ReleaseBytes)
-	require.EqualValues(t, 50, getSnapshot().DescribeChannel("tts").Links[1].ReleaseBytes)
+	require.Zero(t, getSnapshot().DescribeChannel("asr").Target.Links[1].ReleaseBytes)
+	require.EqualValues(t, 50, getSnapshot().DescribeChannel("tts").Target.Links[1].ReleaseBytes)
 }
 
 func TestOnlyAnswerToProbeConfirmsReport(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 const maxReportsSize = 32 << 20
 
 // ListReports returns a report for each rollout of release in channel, newest first.
+// If release is empty, it returns only the identity and the state of every rollout in channel.
 func (c *Client) ListReports(ctx context.Context, channel, release string) ([]rolloutreport.Report, error) {
 	path := trackerpb.PathReports + "?" + url.Values{"channel": {channel}, "release": {release}}.Encode()
 	lists, err := callTrackers(ctx, c.addresses, func(ctx context.Context, address string) (reports []rolloutreport.Report, err error) {

@@ -25,6 +25,14 @@ func NewRelease(name string, sequence uint64) *record.Release {
 	}
 }
 
+// ListPublications returns a running publication for each of uploads.
+func ListPublications(uploads ...*record.Release) (publications []record.Publication) {
+	for _, upload := range uploads {
+		publications = append(publications, record.Publication{ReleaseName: upload.Name, Position: upload.Position, Upload: upload})
+	}
+	return publications
+}
+
 // NewSnapshot returns a fleet with only the default channel. nodes must be ordered by location.
 func NewSnapshot(channel record.Channel, nodes ...fleetstatus.NodeStatus) *fleetstatus.Snapshot {
 	state := record.State{Position: NewestPosition, Channels: map[string]record.Channel{record.DefaultChannel: channel}}
@@ -108,8 +116,15 @@ func WithActive(release *record.Release, hook fleetstatus.HookState) Option {
 		channel := getLastChannel(node)
 		channel.ActiveRelease, channel.ActiveDigest, channel.ActivePosition, channel.HookState = release.Name, release.ManifestDigest, release.Position, hook
 		if hook == fleetstatus.HookFailed {
-			channel.Reason = "activation hook failed: exit status 1"
+			channel.FailedPosition, channel.Reason = release.Position, "activation hook failed: exit status 1"
 		}
+	}
+}
+
+// WithHook gives the server a hook whose last successful run took duration, and the default --max-reload-percent.
+func WithHook(duration time.Duration) Option {
+	return func(node *fleetstatus.NodeStatus) {
+		getLastChannel(node).HookDuration, getLastChannel(node).MaxReloadPercent = duration, 25
 	}
 }
 

@@ -2,7 +2,6 @@ package fleetstatus
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"rackswarm/internal/format/trackerpb"
@@ -42,12 +41,7 @@ func selectGroup(snapshots []AgedSnapshot, fallback TrackerGroup) TrackerGroup {
 
 // Describe returns one line on whether commands work, and on what would stop them.
 func (g TrackerGroup) Describe() string {
-	var absent []string
-	for _, member := range g.Members {
-		if !slices.Contains([]string{"leader", "follower"}, member.Role) {
-			absent = append(absent, member.Address+" is "+member.Role)
-		}
-	}
+	absent := g.listAbsentMembers()
 	spareCount := (len(g.Members)-1)/2 - len(absent)
 	switch {
 	case g.Problem != "":
@@ -63,13 +57,12 @@ func (g TrackerGroup) Describe() string {
 	}
 }
 
-// listTrackerWarnings names the trackers that cannot commit although the group can.
-func (s *Snapshot) listTrackerWarnings() []string {
-	var warnings []string
-	for _, tracker := range s.Trackers {
-		if tracker.Problem != "" && s.Group.Problem == "" {
-			warnings = append(warnings, fmt.Sprintf("tracker %s: %s", tracker.Address, tracker.Problem))
+// listAbsentMembers describes each member that does not vote, such as "a:7070 is unreachable".
+func (g TrackerGroup) listAbsentMembers() (descriptions []string) {
+	for _, member := range g.Members {
+		if member.Role != "leader" && member.Role != "follower" {
+			descriptions = append(descriptions, member.Address+" is "+member.Role)
 		}
 	}
-	return warnings
+	return descriptions
 }

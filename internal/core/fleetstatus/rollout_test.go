@@ -1,6 +1,7 @@
 package fleetstatus_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -36,8 +37,8 @@ func TestServerStateIsRelativeToTarget(t *testing.T) {
 		"unreachable":               {options{runsV2, fixture.WithSilence(time.Second)}, fleetstatus.StateUnreachable, fixture.ReleaseSize, "disconnected"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Uploading: v3}, fixture.NewServer("a", testCase.options...))
-			actual := snapshot.DescribeChannel(record.DefaultChannel).Servers[0]
+			snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Publications: fixture.ListPublications(v3)}, fixture.NewServer("a", testCase.options...))
+			actual := snapshot.DescribeChannel(record.DefaultChannel).Target.Servers[0]
 			require.Equal(t, testCase.expectedState, actual.State)
 			require.Equal(t, testCase.expectedBytes, actual.VerifiedBytes)
 			require.Contains(t, actual.Reason, testCase.expectedReason)
@@ -50,6 +51,12 @@ func TestConditionOfChannel(t *testing.T) {
 	active, staged := record.Channel{Active: v2}, record.Channel{Active: v1, Staged: v2}
 	canary := record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Server: "a"}}}
 	stalled, failed := fixture.WithStall(v2, 5, "no peer"), fixture.WithActive(v2, fleetstatus.HookFailed)
+	withV1 := func(option fixture.Option) fixture.Option {
+		return func(node *fleetstatus.NodeStatus) {
+			runsV1(node)
+			option(node)
+		}
+	}
 	downloading, silent := fixture.WithDownload(v2, 5, 1), fixture.WithSilence(time.Minute)
 	replacingFailed := func(node *fleetstatus.NodeStatus) {
 		failed(node)
@@ -62,8 +69,8 @@ func TestConditionOfChannel(t *testing.T) {
 	}{
 		{record.Channel{}, runsV1, runsV1, "idle: no release has been published"},
 		{active, fixture.WithChannel("asr"), fixture.WithChannel("asr"), "idle: no server subscribes to the channel"},
-		{record.Channel{Active: v1, Uploading: v2}, downloading, runsV1, "uploading: servers are downloading while the publication is in progress"},
-		{record.Channel{Active: v1, Uploading: v2}, stalled, stalled, "stalled: 2 of 2 servers: no peer"},
+		{record.Channel{Active: v1, Publications: fixture.ListPublications(v2)}, withV1(downloading), runsV1, "uploading: servers are downloading while the publication is in progress"},
+		{record.Channel{Active: v1, Publications: fixture.ListPublications(v2)}, withV1(stalled), withV1(stalled), "stalled: 2 of 2 servers: no peer"},
 		{active, stalled, downloading, "downloading: complete on 0 of 2 servers"},
 		{active, stalled, runsV2, "stalled: 1 of 2 servers: no peer"},
 		{active, silent, silent, "stalled: no server is reachable"},
@@ -72,17 +79,72 @@ func TestConditionOfChannel(t *testing.T) {
 		{active, failed, fixture.WithHalt(v2), "halted: 1 of 2 servers: rolling activation halted"},
 		{record.Channel{Active: v3}, failed, fixture.WithDownload(v3, 1, 1), "downloading: complete on 0 of 2 servers"},
 		{record.Channel{Active: v3}, replacingFailed, fixture.WithActive(v3, fleetstatus.HookRunning), "activating: running on 0 of 2 servers"},
-		{staged, fixture.WithSealed(v2), fixture.WithSealed(v2), "staged: complete on 2 of 2 servers"},
-		{canary, runsV2, fixture.WithSealed(v2), "canary: running on 1 of 2 servers (a)"},
+		{staged, withV1(fixture.WithSealed(v2)), withV1(fixture.WithSealed(v2)), "staged: complete on 2 of 2 servers"},
+		{canary, runsV2, withV1(fixture.WithSealed(v2)), "canary: running on 1 of 2 servers (a)"},
 		{active, runsV2, silent, "active: running on 1 of 2 servers; 1 unreachable"},
 	} {
 		snapshot := fixture.NewSnapshot(testCase.channel, fixture.NewServer("a", testCase.a), fixture.NewServer("b", testCase.b))
-		require.Equal(t, testCase.expected, snapshot.DescribeRollout(record.DefaultChannel).Condition.String())
+		require.Equal(t, testCase.expected, snapshot.DescribeChannel(record.DefaultChannel).Condition.String())
 	}
 
 	paused := fixture.NewSnapshot(active, fixture.NewServer("a", stalled))
 	paused.State.Limits.IsPaused = true
-	require.Equal(t, fleetstatus.ConditionPaused, paused.DescribeRollout(record.DefaultChannel).Condition.Kind)
+	require.Equal(t, fleetstatus.ConditionPaused, paused.DescribeChannel(record.DefaultChannel).Condition.Kind)
+}
+
+func TestLaterReleaseHidesNoHalt(t *testing.T) {
+	for role, channel := range map[fleetstatus.Role]record.Channel{
+		fleetstatus.RoleUpload: {Active: v2, Publications: fixture.ListPublications(v3)},
+		fleetstatus.RoleStaged: {Active: v2, Staged: v3},
+	} {
+		downloading := fixture.WithDownload(v3, 1, 1)
+		snapshot := fixture.NewSnapshot(channel,
+			fixture.NewServer("a", fixture.WithActive(v2, fleetstatus.HookFailed), downloading), fixture.NewServer("b", fixture.WithHalt(v2), downloading))
+		actual := snapshot.DescribeChannel(record.DefaultChannel)
+		require.Equal(t, []any{"v2", fleetstatus.ConditionHalted}, []any{actual.Headline.ReleaseName, actual.Condition.Kind}, role)
+		later := actual.ListOtherRollouts()[0]
+		require.Equal(t, []any{role, fleetstatus.OutcomeInProgress, 1}, []any{later.Role, later.Outcome, later.StateCounts[fleetstatus.StateFailed]})
+		require.Equal(t, fleetstatus.StateFailed, snapshot.DescribeFleet("", testTime).Servers[0].State)
+		require.Contains(t, fleetstatus.FormatStatus(snapshot, "", fleetstatus.TextOptions{}), "Also:      v3")
+	}
+}
+
+func TestTimeRemainingIncludesHooks(t *testing.T) {
+	for expected, hookDuration := range map[string]time.Duration{"1m3s": 12 * time.Second, "3s + hooks": 0} {
+		snapshot := fixture.NewSnapshot(record.Channel{Active: v2})
+		for index := range 40 {
+			snapshot.Nodes = append(snapshot.Nodes, fixture.NewServer(fmt.Sprint(index), runsV1, fixture.WithHook(hookDuration), fixture.WithDownload(v2, 800_000, 100_000)))
+		}
+		require.Equal(t, expected, snapshot.DescribeChannel(record.DefaultChannel).Headline.DescribeTimeRemaining())
+		snapshot.State.Channels[record.DefaultChannel] = record.Channel{Active: v1, Staged: v2}
+		require.Equal(t, "3s", snapshot.DescribeChannel(record.DefaultChannel).Headline.DescribeTimeRemaining(), "staging runs no hook")
+	}
+}
+
+func TestYieldingRolloutNamesItsLink(t *testing.T) {
+	uplink := fleetstatus.NewIngressLinkID("", "ams", "r1")
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v2}, fixture.NewServer("a", fixture.WithDownload(v2, 1, 1)))
+	snapshot.Links, snapshot.Nodes[0].Report.YieldingLinks = []fleetstatus.LinkTraffic{{LinkID: uplink}}, []fleetstatus.LinkID{uplink}
+	fleet := snapshot.DescribeFleet("", testTime)
+	require.True(t, fleet.Links[0].IsYielding)
+	require.Equal(t, "downloading: complete on 0 of 1 server; yielding to other traffic on ams → ams/r1", fleet.Channels[0].Condition.String())
+}
+
+func TestChangeInMissingRecordIsAttributedToNobody(t *testing.T) {
+	limits := record.Limits{RackIngressBitsPerSecond: 1e6, IsPaused: true}
+	published := newChannelState(record.ActionPublish, record.DefaultChannel, record.Channel{Active: v2})
+	rolledBack := newChannelState(record.ActionRollback, record.DefaultChannel, record.Channel{Active: v1})
+	records := newRecords(published, rolledBack,
+		record.State{Action: record.ActionPause, Channels: rolledBack.Channels, Limits: record.Limits{IsPaused: true}},
+		record.State{Action: record.ActionLimit, Channels: rolledBack.Channels, Limits: limits})
+	listActions := func(records ...*record.Record) (actions []record.Action) {
+		for _, change := range fleetstatus.ListChanges(records) {
+			actions = append(actions, change.Action)
+		}
+		return actions
+	}
+	require.Equal(t, []record.Action{record.ActionRollback, record.ActionPause, record.ActionLimit}, listActions(records...))
+	require.Equal(t, []record.Action{record.ActionLimit}, listActions(records[0], records[3]))
 }
 
 func TestChangeOfCapsOutlivesLaterCommands(t *testing.T) {
@@ -93,7 +155,7 @@ func TestChangeOfCapsOutlivesLaterCommands(t *testing.T) {
 		record.State{Action: record.ActionPause, Limits: paused}, record.State{Action: record.ActionRevoke, Limits: paused},
 	)
 	describeLimits := func(records []*record.Record) fleetstatus.Limits {
-		return (&fleetstatus.Snapshot{Changes: fleetstatus.ListChanges(records)}).DescribeChannel(record.DefaultChannel).Limits
+		return (&fleetstatus.Snapshot{Changes: fleetstatus.ListChanges(records)}).DescribeLimits()
 	}
 	require.Equal(t, record.ActionLimit, describeLimits(records).CapsChange.Action)
 	require.Equal(t, record.ActionPause, describeLimits(records).PauseChange.Action)

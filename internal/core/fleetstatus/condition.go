@@ -1,0 +1,137 @@
+package fleetstatus
+
+import (
+	"fmt"
+	"slices"
+
+	"rackswarm/internal/format/record"
+)
+
+// ConditionKind classifies the state of a rollout.
+type ConditionKind string
+
+// The kinds of Condition.
+const (
+	ConditionHalted      ConditionKind = "halted"
+	ConditionFailed      ConditionKind = "failed"
+	ConditionStalled     ConditionKind = "stalled"
+	ConditionPaused      ConditionKind = "paused"
+	ConditionActivating  ConditionKind = "activating"
+	ConditionDownloading ConditionKind = "downloading"
+	ConditionUploading   ConditionKind = "uploading"
+	ConditionCanary      ConditionKind = "canary"
+	ConditionStaged      ConditionKind = "staged"
+	ConditionActive      ConditionKind = "active"
+	ConditionIdle        ConditionKind = "idle"
+)
+
+// conditionKinds is ordered from the most urgent kind to the least.
+var conditionKinds = []ConditionKind{
+	ConditionHalted, ConditionFailed, ConditionStalled, ConditionPaused, ConditionActivating, ConditionDownloading,
+	ConditionUploading, ConditionCanary, ConditionStaged, ConditionActive, ConditionIdle,
+}
+
+// Condition is the one fact about a rollout that an operator needs first.
+type Condition struct {
+	Kind   ConditionKind `json:"kind"`
+	Detail string        `json:"detail"`
+}
+
+// String returns "KIND: DETAIL".
+func (c Condition) String() string { return string(c.Kind) + ": " + c.Detail }
+
+// findFault returns the zero Condition unless the rollout needs an operator.
+func (r *Rollout) findFault() Condition {
+	halted := r.listReachable(func(server *Node) bool { return server.Phase == PhaseHalted })
+	// A reachable server stays broken after clear-halt, and one with an invalid manifest never completes its download.
+	failed := r.ListServers(func(server *Node) bool {
+		isBroken := server.Phase == PhaseUnavailable || server.Phase == PhaseDownloading && server.local.findReplica(r.Release).State == StateFailed
+		return server.Phase == PhaseFailed || server.Phase == PhaseLost || server.IsDuplicate || server.Source.IsReachable && isBroken
+	})
+	blocked := r.listReachable(func(server *Node) bool {
+		return server.Phase == PhaseDownloading && server.Delay != "" && !server.isDeferred
+	})
+	switch unfinishedCount := r.PhaseCounts[PhaseDownloading] + r.PhaseCounts[PhaseActivating]; {
+	case len(r.Servers) == 0:
+		return Condition{ConditionIdle, "no server subscribes to the channel"}
+	case len(halted) > 0:
+		return Condition{ConditionHalted, r.describeReasons(halted)}
+	case len(failed) > 0:
+		return Condition{ConditionFailed, r.describeReasons(failed)}
+	case r.StateCounts[StateUnreachable] == len(r.Servers):
+		return Condition{ConditionStalled, "no server is reachable"}
+	case r.IsPaused && unfinishedCount > 0:
+		return Condition{ConditionPaused, r.formatShare(unfinishedCount) + " are waiting for `rackswarm resume`"}
+	case len(blocked) > 0 && r.BytesPerSecond == 0:
+		return Condition{ConditionStalled, r.describeReasons(blocked)}
+	default:
+		return Condition{}
+	}
+}
+
+func (r *Rollout) classifyProgress(canaries []record.Selector) (condition Condition) {
+	held := "complete on " + r.formatShare(len(r.listReachable(func(server *Node) bool { return server.IsHeld })))
+	active := "running on " + r.formatShare(len(r.listReachable(func(server *Node) bool { return server.Phase == PhaseActive && server.IsSwitched })))
+	switch {
+	case r.Role == RoleUpload:
+		condition = Condition{ConditionUploading, "servers are downloading while the publication is in progress"}
+	case r.PhaseCounts[PhaseDownloading] > 0:
+		condition = Condition{ConditionDownloading, held}
+	case r.PhaseCounts[PhaseActivating] > 0:
+		condition = Condition{ConditionActivating, active}
+	case r.Role == RoleStaged && len(canaries) > 0:
+		condition = Condition{ConditionCanary, active + " (" + describeSelectors(canaries) + ")"}
+	case r.Role == RoleStaged:
+		condition = Condition{ConditionStaged, held}
+	default:
+		condition = Condition{ConditionActive, active}
+	}
+	if count := r.StateCounts[StateUnreachable]; count > 0 {
+		condition.Detail += fmt.Sprintf("; %d unreachable", count)
+	}
+	if count := r.PhaseCounts[PhaseCordoned]; count > 0 {
+		condition.Detail += fmt.Sprintf("; %d cordoned", count)
+	}
+	condition.Detail = joinReasons(condition.Detail, r.DescribeYielding())
+	return condition
+}
+
+func (r *Rollout) formatShare(count int) string {
+	return fmt.Sprintf("%d of %s", count, FormatCount(len(r.Servers), "server"))
+}
+
+// describeReasons returns the number of servers, of which there is at least one, and their most frequent reason.
+func (r *Rollout) describeReasons(servers []*Node) string {
+	groups := GroupByReason(servers)
+	largest := slices.MaxFunc(groups, func(a, b []*Node) int { return len(a) - len(b) })
+	reason := largest[0].Explanation
+	if !largest[0].Source.IsReachable {
+		reason = "did not finish the activation; " + reason
+	}
+	if len(groups) > 1 {
+		return fmt.Sprintf("%s, for %d reasons; on %d: %s", r.formatShare(len(servers)), len(groups), len(largest), reason)
+	}
+	return fmt.Sprintf("%s: %s", r.formatShare(len(servers)), reason)
+}
+
+// GroupByReason returns the nodes of each state and explanation, in the order of their first occurrence.
+func GroupByReason(nodes []*Node) (groups [][]*Node) {
+	indexes := map[string]int{}
+	for _, node := range nodes {
+		key := node.GetReasonKey()
+		if _, isKnown := indexes[key]; !isKnown {
+			indexes[key], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[key]] = append(groups[indexes[key]], node)
+	}
+	return groups
+}
+
+// GetReasonKey is equal for nodes whose explanations differ only in their counts and
+// times. The numbers of a failure are exit codes and statuses, which tell causes apart.
+func (n *Node) GetReasonKey() string {
+	if n.State == StateFailed {
+		return n.Explanation
+	}
+	return string(n.State) + " " + RemoveDigits(n.Explanation)
+}

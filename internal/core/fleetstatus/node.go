@@ -1,0 +1,239 @@
+package fleetstatus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"rackswarm/internal/format/record"
+)
+
+// State is what a node is doing, as operators see it.
+type State string
+
+// Only a tracker assigns StateUnreachable.
+const (
+	StateIdle        State = "idle"
+	StateDownloading State = "downloading"
+	StateVerifying   State = "verifying"
+	StateStaged      State = "staged"
+	StateActive      State = "active"
+	StateFailed      State = "failed"
+	StateUnreachable State = "unreachable"
+)
+
+// States lists every State in display order.
+var States = []State{StateActive, StateStaged, StateVerifying, StateDownloading, StateIdle, StateFailed, StateUnreachable}
+
+// Phase is the progress of one node in one rollout. Every condition, wait and report derives from it.
+type Phase int
+
+// The phases. A node that has finished stays in PhaseHeld or PhaseActive while it is absent.
+const (
+	PhaseDownloading Phase = iota
+	PhaseHeld              // it holds a release that it is not to run
+	PhaseActivating        // it waits for its turn, or runs its hook
+	PhaseActive            // it runs the release, or is a canary of a later one
+	PhaseHalted            // its rack has stopped activating the release
+	PhaseFailed            // its hook has failed
+	PhaseLost              // it went silent during its activation, of which the release may be the cause
+	PhaseUnavailable       // it is absent, or clear-halt has followed its failure
+	PhaseCordoned
+)
+
+// Node is the status of a server or an origin, relative to one release.
+type Node struct {
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	Rack    string `json:"rack"`
+	Address string `json:"address"`
+	State   State  `json:"state"`
+	Reason  string `json:"reason"` // why the node is not making progress, on any release of the channel
+	// IsReady reports that the node is reachable and has caught up. A ready origin accepts publications.
+	IsReady     bool `json:"is_ready"`
+	IsScheduler bool `json:"is_scheduler"`
+	// IsDuplicate marks a live node whose name belongs to another live node.
+	IsDuplicate bool `json:"is_duplicate"`
+	// IsHalted reports that the node's rack has stopped activating a release of the channel.
+	IsHalted   bool `json:"is_halted"`
+	IsCordoned bool `json:"is_cordoned"`
+
+	// An unreachable node retains the values of its last report in these fields.
+	Channels       []string        `json:"channels"` // subscribed
+	ActiveRelease  string          `json:"active_release"`
+	ActivePosition record.Position `json:"active_position"` // record.Release.Position of the last activation
+	RecordPosition record.Position `json:"record_position"` // of the newest record that the node has acted on
+	HookState      HookState       `json:"hook_state"`
+	// IsReverted reports that the server has returned to ActiveRelease, after the hook of a later one failed.
+	IsReverted bool `json:"is_reverted"`
+
+	VerifiedBytes   int64 `json:"verified_bytes"` // verified and durable bytes of the release
+	TotalBytes      int64 `json:"total_bytes"`
+	DownloadedBytes int64 `json:"downloaded_bytes"` // piece bytes received since the process started
+	// UploadingVerifiedBytes is the progress on Fleet.UploadingRelease.
+	UploadingVerifiedBytes int64 `json:"uploading_verified_bytes"`
+	BytesPerSecond         int64 `json:"bytes_per_second"` // recent growth of the verified bytes
+	FreeBytes              int64 `json:"free_bytes"`
+
+	CertificateSerial    string    `json:"certificate_serial"`
+	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
+
+	Source     *NodeStatus `json:"-"`
+	Phase      Phase       `json:"-"`
+	IsHeld     bool        `json:"-"` // the release is complete on the node
+	IsSwitched bool        `json:"-"` // the release is the node's current one
+	// HasFailed is set while a failure to activate the release counts towards a halt, also during a retry.
+	HasFailed bool `json:"-"`
+	// Delay is the part of Reason that the node itself gives for this release.
+	Delay string `json:"-"`
+	// Explanation is Reason, or else the cause that the other fields show. It is empty unless the node needs attention.
+	Explanation string `json:"-"`
+
+	local *ChannelReport // never nil
+	// isSelected is set if the server is to run the release.
+	isSelected bool
+	// isDeferred is set while the node downloads another release of the channel first.
+	isDeferred bool
+}
+
+// GetFraction returns the verified share of the release, from 0 to 1.
+func (n *Node) GetFraction() float64 { return computeFraction(n.VerifiedBytes, n.TotalBytes) }
+
+// DescribeNode relates source to release, which is nil or one of the releases of the channel called channelName.
+func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release *record.Release) *Node {
+	report, channel := &source.Report, s.State.GetChannel(channelName)
+	local := cmp.Or(report.FindChannel(channelName), &ChannelReport{Name: channelName})
+	node := &Node{
+		Name: source.Name, Site: source.Site, Rack: source.Rack, Address: source.Address, State: StateIdle,
+		IsReady: report.IsReady, IsScheduler: report.IsScheduler, IsCordoned: s.State.IsCordoned(source.Name), Channels: []string{},
+		ActiveRelease: local.ActiveRelease, ActivePosition: local.ActivePosition, RecordPosition: report.RecordPosition, HookState: local.HookState,
+		IsReverted: local.FailedPosition.Compare(local.ActivePosition) > 0, DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes,
+		CertificateSerial: report.CertificateSerial, CertificateExpiresAt: report.CertificateExpiresAt, Source: source, local: local,
+	}
+	for index := range report.Channels {
+		node.Channels = append(node.Channels, report.Channels[index].Name)
+	}
+	var otherReason string // of any release that the record names
+	for _, other := range channel.ListReleases() {
+		replica := local.findReplica(other)
+		node.IsHalted, otherReason = node.IsHalted || replica.IsHalted, cmp.Or(otherReason, replica.Reason)
+		if other != channel.Active && other != channel.Staged {
+			node.UploadingVerifiedBytes = min(replica.VerifiedBytes, other.SizeBytes)
+		}
+	}
+	if release != nil {
+		node.describeDownload(release)
+		if !source.IsOrigin && (release == channel.Active || release == channel.SelectRelease(source.Member)) {
+			s.describeActivation(node, channel, release)
+		}
+	}
+	// No other release hides the failure of the one that the server is to run.
+	if selected := channel.SelectRelease(source.Member); selected != nil && local.hasFailed(selected) {
+		node.State, node.Reason = StateFailed, local.Reason
+	}
+	if node.IsReverted {
+		node.HookState = HookFailed
+	}
+	node.Reason = joinReasons(report.Reason, cmp.Or(node.Reason, local.Reason, otherReason))
+	s.describeAvailability(node)
+	return node
+}
+
+func (n *Node) describeDownload(release *record.Release) {
+	replica := n.local.findReplica(release)
+	n.State, n.Reason, n.Delay = replica.State, replica.Reason, joinReasons(n.Source.Report.Reason, replica.Reason)
+	n.TotalBytes, n.VerifiedBytes = release.SizeBytes, min(replica.VerifiedBytes, release.SizeBytes)
+	if n.IsHeld = replica.State == StateStaged; n.IsHeld {
+		n.Phase = PhaseHeld
+	}
+	if replica.State != StateDownloading {
+		return
+	}
+	firstIndex := slices.IndexFunc(n.local.Releases, func(other ReleaseReport) bool { return other.State == StateDownloading })
+	n.BytesPerSecond, n.isDeferred = replica.BytesPerSecond, firstIndex >= 0 && n.local.Releases[firstIndex] != replica
+	if n.RecordPosition.Compare(release.Position) < 0 {
+		n.Reason = cmp.Or(n.Reason, "has not processed the newest record")
+	}
+}
+
+// describeActivation completes node, which is to run release unless it is a canary of a later one.
+func (s *Snapshot) describeActivation(node *Node, channel record.Channel, release *record.Release) {
+	local, isReachable := node.local, node.Source.IsReachable
+	selected := channel.SelectRelease(node.Source.Member)
+	node.isSelected, node.IsSwitched = selected == release, local.HasSwitchedTo(release)
+	isUnfinished := node.IsSwitched && local.HookState.IsUnfinished()
+	switch {
+	case selected != release && local.HasSwitchedTo(selected):
+		node.State, node.Phase = StateActive, PhaseActive
+		return
+	case !node.IsHeld:
+	case isUnfinished:
+		node.State, node.Phase = StateActive, PhaseActivating
+	case node.IsSwitched:
+		node.State, node.Phase = StateActive, PhaseActive
+	case isReachable && local.findReplica(release).IsHalted:
+		node.Phase = PhaseHalted
+	case local.ActivePosition.Compare(release.Position) >= 0:
+		node.Reason = fmt.Sprintf("release %q was activated here after %q; only a rollback or a new release replaces it", local.ActiveRelease, release.Name)
+		node.Phase = PhaseActivating
+	default:
+		if node.Phase = PhaseActivating; local.Reason == "" && node.IsReady && !node.IsCordoned {
+			node.State = StateVerifying // the switch begins with a check of the files
+		}
+	}
+	if node.IsHeld {
+		node.Delay = joinReasons(node.Delay, cmp.Or(node.Reason, local.Reason))
+	}
+
+	// failedUnder is the position of a record that the server had when it failed. A clear-halt record above it clears the failure.
+	failedUnder, hasFailed := s.Failures[Activation{NodeName: node.Name, Channel: local.Name, ReleasePosition: release.Position}]
+	isHookFailed := local.hasFailed(release)
+	switch {
+	case isHookFailed:
+		failedUnder = cmp.Or(local.FailureRecordPosition, failedUnder, release.Position)
+	case hasFailed && (!isReachable || node.Phase != PhaseActive):
+	case isUnfinished && !isReachable:
+		failedUnder = node.RecordPosition
+	default:
+		return
+	}
+	switch node.HasFailed = failedUnder.Compare(channel.HaltClearedPosition) >= 0; {
+	case isHookFailed && node.HasFailed:
+		node.Phase = PhaseFailed
+	case isHookFailed:
+		node.Phase = PhaseUnavailable
+	case node.HasFailed && s.IsAbsent(node.Source):
+		node.Phase = PhaseLost
+	case !isReachable:
+		node.Phase = PhaseActivating // until it is absent
+	}
+}
+
+// describeAvailability applies what the trackers and the operators know about node, whatever it reports.
+func (s *Snapshot) describeAvailability(node *Node) {
+	source := node.Source
+	switch {
+	case !source.IsReachable:
+		node.State, node.Reason = StateUnreachable, source.UnreachableReason
+		node.IsReady, node.IsScheduler, node.BytesPerSecond = false, false, 0
+	case source.IsDuplicate:
+		node.State, node.IsReady, node.IsDuplicate = StateFailed, false, true
+		node.Reason = fmt.Sprintf("duplicate node name: the node at %s has it; set a unique --node-name", source.ConflictingAddress)
+	case source.ConflictingAddress != "":
+		node.Reason = cmp.Or(node.Reason, fmt.Sprintf("duplicate node name: the node at %s also uses it", source.ConflictingAddress))
+	}
+	if node.IsCordoned {
+		node.Phase, node.HasFailed, node.Reason = PhaseCordoned, false, joinReasons("cordoned", node.Reason)
+	} else if s.IsAbsent(source) && (node.Phase == PhaseDownloading || node.Phase == PhaseActivating) {
+		node.Phase = PhaseUnavailable
+	}
+}
+
+// joinReasons joins two reasons, either of which may be empty.
+func joinReasons(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "; " + second
+}
