@@ -152,6 +152,12 @@ func decodeReport(status *trackerpb.NodeStatus) Report {
 		}
 		report.Channels = append(report.Channels, decoded)
 	}
+	if name := details.GetStoredActiveRelease(); name != "" {
+		report.Channels = []ChannelReport{{
+			Name: record.DefaultChannel, ActiveRelease: name,
+			ActivePosition: record.DecodePosition(details.GetStoredActivePosition()), HookState: HookState(details.GetStoredHookState()),
+		}}
+	}
 	if len(report.Channels) == 0 {
 		for _, name := range status.GetMember().GetChannels() {
 			report.Channels = append(report.Channels, ChannelReport{Name: name})

@@ -39,8 +39,12 @@ type Details struct {
 	Warnings    []*Warning `protobuf:"bytes,14,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The links on which the transfers that the node schedules give way to other traffic. Only kind, from and to are set.
 	YieldingLinks []*LinkCounter `protobuf:"bytes,15,rep,name=yielding_links,json=yieldingLinks,proto3" json:"yielding_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only a report in a version 1 tracker.pb has these instead of channels.
+	StoredActiveRelease  string             `protobuf:"bytes,7,opt,name=stored_active_release,json=storedActiveRelease,proto3" json:"stored_active_release,omitempty"`
+	StoredActivePosition *recordpb.Position `protobuf:"bytes,8,opt,name=stored_active_position,json=storedActivePosition,proto3" json:"stored_active_position,omitempty"`
+	StoredHookState      string             `protobuf:"bytes,9,opt,name=stored_hook_state,json=storedHookState,proto3" json:"stored_hook_state,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
@@ -141,6 +145,27 @@ func (x *Details) GetYieldingLinks() []*LinkCounter {
 		return x.YieldingLinks
 	}
 	return nil
+}
+
+func (x *Details) GetStoredActiveRelease() string {
+	if x != nil {
+		return x.StoredActiveRelease
+	}
+	return ""
+}
+
+func (x *Details) GetStoredActivePosition() *recordpb.Position {
+	if x != nil {
+		return x.StoredActivePosition
+	}
+	return nil
+}
+
+func (x *Details) GetStoredHookState() string {
+	if x != nil {
+		return x.StoredHookState
+	}
+	return ""
 }
 
 // Warning is a fault that needs an operator, although it may stop no rollout.
@@ -710,7 +735,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\x93\x04\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xc8\x05\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -722,8 +747,10 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\bchannels\x18\f \x03(\v2$.rackswarm.tracker.v1.ChannelDetailsR\bchannels\x12!\n" +
 	"\fheld_digests\x18\r \x03(\fR\vheldDigests\x129\n" +
 	"\bwarnings\x18\x0e \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12H\n" +
-	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinksJ\x04\b\x01\x10\x02J\x04\b\x06\x10\n" +
-	"\"1\n" +
+	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinks\x122\n" +
+	"\x15stored_active_release\x18\a \x01(\tR\x13storedActiveRelease\x12S\n" +
+	"\x16stored_active_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x14storedActivePosition\x12*\n" +
+	"\x11stored_hook_state\x18\t \x01(\tR\x0fstoredHookStateJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\"\xab\x04\n" +
@@ -802,20 +829,21 @@ var file_internal_format_trackerpb_report_proto_goTypes = []any{
 	(*recordpb.Position)(nil), // 8: rackswarm.record.v1.Position
 }
 var file_internal_format_trackerpb_report_proto_depIdxs = []int32{
-	8, // 0: rackswarm.tracker.v1.Details.record_position:type_name -> rackswarm.record.v1.Position
-	2, // 1: rackswarm.tracker.v1.Details.channels:type_name -> rackswarm.tracker.v1.ChannelDetails
-	1, // 2: rackswarm.tracker.v1.Details.warnings:type_name -> rackswarm.tracker.v1.Warning
-	6, // 3: rackswarm.tracker.v1.Details.yielding_links:type_name -> rackswarm.tracker.v1.LinkCounter
-	8, // 4: rackswarm.tracker.v1.ChannelDetails.active_position:type_name -> rackswarm.record.v1.Position
-	3, // 5: rackswarm.tracker.v1.ChannelDetails.releases:type_name -> rackswarm.tracker.v1.ReleaseDetails
-	8, // 6: rackswarm.tracker.v1.ChannelDetails.failed_position:type_name -> rackswarm.record.v1.Position
-	8, // 7: rackswarm.tracker.v1.ChannelDetails.failure_record_position:type_name -> rackswarm.record.v1.Position
-	6, // 8: rackswarm.tracker.v1.ReleaseTraffic.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: rackswarm.tracker.v1.Details.record_position:type_name -> rackswarm.record.v1.Position
+	2,  // 1: rackswarm.tracker.v1.Details.channels:type_name -> rackswarm.tracker.v1.ChannelDetails
+	1,  // 2: rackswarm.tracker.v1.Details.warnings:type_name -> rackswarm.tracker.v1.Warning
+	6,  // 3: rackswarm.tracker.v1.Details.yielding_links:type_name -> rackswarm.tracker.v1.LinkCounter
+	8,  // 4: rackswarm.tracker.v1.Details.stored_active_position:type_name -> rackswarm.record.v1.Position
+	8,  // 5: rackswarm.tracker.v1.ChannelDetails.active_position:type_name -> rackswarm.record.v1.Position
+	3,  // 6: rackswarm.tracker.v1.ChannelDetails.releases:type_name -> rackswarm.tracker.v1.ReleaseDetails
+	8,  // 7: rackswarm.tracker.v1.ChannelDetails.failed_position:type_name -> rackswarm.record.v1.Position
+	8,  // 8: rackswarm.tracker.v1.ChannelDetails.failure_record_position:type_name -> rackswarm.record.v1.Position
+	6,  // 9: rackswarm.tracker.v1.ReleaseTraffic.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_report_proto_init() }

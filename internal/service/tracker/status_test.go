@@ -123,15 +123,13 @@ func TestLogNamesNodesThatLeaveAndReturn(t *testing.T) {
 	require.Regexp(t, `^.*"node unreachable" node_name=a location=ams/r1 reason=disconnected\n.*"node returned" node_name=a location=ams/r1 absence=3s\n$`, output.String())
 }
 
-// A version 1 report has no channels, so its server stays in every channel until it reports again.
-func TestVersion1FileKeepsMembersAndLinkTotals(t *testing.T) {
+func TestVersion1FileKeepsMembersActivationsAndLinkTotals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.publish("v1")
+		position := f.publish("v1").State.Position
 		member := trackerpb.NewMember(newFakeNode("a", "192.0.2.1:1").member)
 		member.Generation = 1
-		details := &trackerpb.Details{}
-		details.ProtoReflect().SetUnknown([]byte("\x0a\x06active")) // field 1, the state
+		details := &trackerpb.Details{StoredActiveRelease: "v0", StoredActivePosition: record.EncodePosition(position), StoredHookState: "failed"}
 		require.NoError(t, trackerpb.WriteFile(f.filePath, &trackerpb.TrackerFile{
 			FormatVersion: 1, Membership: &trackerpb.Membership{Members: []*trackerpb.Member{member}},
 			Reports: []*trackerpb.LastReport{{Name: "a", Details: details}},
@@ -139,7 +137,8 @@ func TestVersion1FileKeepsMembersAndLinkTotals(t *testing.T) {
 		}))
 		for range 2 { // the second time from the file that this version wrote
 			f.restart(f.directory)
-			require.Len(t, f.GetSnapshot().ListServers(record.DefaultChannel), 1)
+			server := f.getStatus().Servers[0]
+			require.Equal(t, []any{"v0", position, fleetstatus.HookFailed}, []any{server.ActiveRelease, server.ActivePosition, server.HookState})
 			require.EqualValues(t, 5000, f.getStatus().Links[0].TotalBytes)
 			f.isDirty = true
 			require.NoError(t, f.save())
