@@ -68,7 +68,28 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Activation has halted. Roll back, or repair the failed servers and run rackswarm clear-halt.
+          summary: Activation has halted. Roll back, or run rackswarm retry-hook or cordon for the failed servers.
+
+      - alert: RackswarmHistoryForked
+        expr: max(rackswarm_fleet_warnings{kind="fork"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Parts of the fleet follow different histories. rackswarm status names them.
+
+      - alert: RackswarmNodeWarning
+        expr: max by (kind) (rackswarm_fleet_warnings{kind=~"disk_hung|stray_node|log_dropped"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node reports {{ $labels.kind }}. rackswarm status names it.
+
+      - alert: RackswarmRolloutYielding
+        expr: max by (from, to) (rackswarm_fleet_link_yielding) == 1
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: A rollout has given way to other traffic from {{ $labels.from }} to {{ $labels.to }} for 30 minutes.
 
       - alert: RackswarmDuplicateNodeName
         expr: max(rackswarm_fleet_duplicate_nodes) > 0

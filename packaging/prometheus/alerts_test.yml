@@ -50,3 +50,24 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: A certificate expires in 29d 23h 59m 0s. rackswarm status names its holders.
+
+  - name: a fork that one tracker sees is critical, and a hung disk is a warning
+    interval: 1m
+    input_series:
+      - {series: 'rackswarm_fleet_warnings{instance="a",kind="fork"}', values: 0x10}
+      - {series: 'rackswarm_fleet_warnings{instance="b",kind="fork"}', values: 1x10}
+      - {series: 'rackswarm_fleet_warnings{instance="b",kind="disk_hung"}', values: 2x10}
+      - {series: 'rackswarm_fleet_warnings{instance="b",kind="label_case"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: RackswarmHistoryForked
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Parts of the fleet follow different histories. rackswarm status names them.
+      - eval_time: 6m
+        alertname: RackswarmNodeWarning
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: disk_hung}
+            exp_annotations:
+              summary: A node reports disk_hung. rackswarm status names it.

@@ -74,7 +74,10 @@ dpkg --install rackswarm_1.0.1_*.deb
 [[ $(rackswarm --version) == "rackswarm 1.0.1" && $(get_agent_property MainPID) != "$agent_pid" ]]
 rackswarm publish v2 --name v2 --wait --timeout 1m
 [[ $(systemctl show --value --property MainPID transcriber) == "$transcriber_pid" ]]
-grep --quiet --null-data --line-regexp '8640[0]' /proc/[0-9]*/cmdline # The hook's background process has survived too.
+background_paths=$(grep --files-with-matches --null-data --line-regexp '8640[0]' /proc/[0-9]*/cmdline)
+for path in $background_paths; do # The hooks' background processes have survived too, and so has their /tmp.
+	touch "${path%/*}/root/tmp/probe"
+done
 
 : An invalid configuration fails the restart, but not the upgrade.
 echo 'unknown-key = 1' >>$config

@@ -26,7 +26,7 @@ func TestPackagedConfigAndAlertRulesMatchTheProduct(t *testing.T) {
 	// Flags override every address and path of the example.
 	fleet.StartTracker("--config", config, "--metrics-listen", metricsAddress, "--dashboard-listen", "off")
 	fleet.StartOrigin("ams", "--config", config, "--metrics-listen", ReserveAddress(t))
-	fleet.StartAgent("ams", "r1", "--config", config, "--metrics-listen", ReserveAddress(t), "--advertise=", "--activation-hook", "true")
+	fleet.StartAgent("ams", "r2", "--config", config, "--metrics-listen", ReserveAddress(t), "--advertise=", "--activation-hook", "true")
 	fleet.WaitUntilRegistered()
 	publishEverywhere(t, fleet, "v1", 1)
 
@@ -54,4 +54,17 @@ func TestMaintainerScriptsSucceedWhenUnitsFail(t *testing.T) {
 			require.Regexp(t, "(try-restart|stop) rackswarm-"+role, string(output))
 		}
 	}
+}
+
+func TestUnitsAllowWhatNodesAndHooksNeed(t *testing.T) {
+	t.Parallel()
+	readUnit := func(role string) string {
+		unit, err := os.ReadFile("../../packaging/systemd/rackswarm-" + role + ".service")
+		require.NoError(t, err)
+		return string(unit)
+	}
+	for _, role := range []string{"agent", "origin"} {
+		require.Regexp(t, `(?m)^SystemCallFilter=.* mincore\b`, readUnit(role))
+	}
+	require.NotContains(t, readUnit("agent"), "PrivateTmp=", "a server that a hook has started outlives a private /tmp")
 }

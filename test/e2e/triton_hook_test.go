@@ -23,6 +23,7 @@ import (
 //   - Loading an ensemble loads its steps, and a loaded model is reloaded only if a timestamp grew.
 //   - unload_dependents unloads a step unless it was loaded by name or another ensemble uses it.
 //   - An unload returns at once, and the model holds its GPU memory for a while.
+//   - The index omits a model whose directory is gone.
 //
 // A model is a file NAME/1/model, which lists the steps of an ensemble after "steps:".
 type mockTriton struct {
@@ -40,7 +41,7 @@ type tritonModel struct {
 	steps      []string
 	modifiedAt time.Time
 	isExplicit bool
-	// remainingPollCount is the number of index requests that an unload lasts.
+	// remainingPollCount is the number of index and load requests that an unload lasts.
 	remainingPollCount int
 }
 
@@ -70,7 +71,10 @@ func (m *mockTriton) ServeHTTP(response http.ResponseWriter, request *http.Reque
 	case "POST /v2/repository/models/" + name + "/unload":
 		m.unloadModel(name, body.Parameters.UnloadsDependents)
 	case "POST /v2/repository/models/" + name + "/load":
+		m.advanceUnloads()
 		err = m.loadModel(name, true)
+	case "GET /v2/models/" + name + "/config":
+		err = m.writeConfig(response, name)
 	case "GET /v2/models/" + name + "/ready":
 		if !m.isReady(name) {
 			response.WriteHeader(http.StatusBadRequest)
@@ -87,16 +91,39 @@ func (m *mockTriton) isReady(name string) bool {
 	return m.models[name] != nil && m.models[name].State == "READY"
 }
 
-func (m *mockTriton) listModels() []any {
-	index := []any{map[string]string{"name": "never-loaded"}}
-	for _, name := range slices.Sorted(maps.Keys(m.models)) {
-		model := m.models[name]
+func (m *mockTriton) advanceUnloads() {
+	for _, model := range m.models {
 		if model.remainingPollCount--; model.State == "UNLOADING" && model.remainingPollCount < 0 {
 			model.State, model.Reason = "UNAVAILABLE", "unloaded"
 		}
-		index = append(index, model)
+	}
+}
+
+func (m *mockTriton) isInRepository(name string) bool {
+	_, err := os.Stat(filepath.Join(m.repository, name))
+	return err == nil
+}
+
+func (m *mockTriton) listModels() []any {
+	m.advanceUnloads()
+	index := []any{map[string]string{"name": "never-loaded"}}
+	for _, name := range slices.Sorted(maps.Keys(m.models)) {
+		if m.isInRepository(name) {
+			index = append(index, m.models[name])
+		}
 	}
 	return index
+}
+
+func (m *mockTriton) writeConfig(response http.ResponseWriter, name string) error {
+	if !m.isReady(name) {
+		return fmt.Errorf("request for unknown model: '%s' is not found", name)
+	}
+	var steps []any
+	for _, step := range m.models[name].steps {
+		steps = append(steps, map[string]any{"model_name": step, "model_version": -1})
+	}
+	return json.NewEncoder(response).Encode(map[string]any{"name": name, "ensemble_scheduling": map[string]any{"step": steps}})
 }
 
 func (m *mockTriton) unloadModel(name string, unloadsDependents bool) {
@@ -105,6 +132,9 @@ func (m *mockTriton) unloadModel(name string, unloadsDependents bool) {
 	}
 	model := m.models[name]
 	model.State, model.remainingPollCount = "UNLOADING", 1
+	if !m.isInRepository(name) {
+		model.remainingPollCount = 3 // it outlasts the models that the index shows
+	}
 	for _, step := range model.steps {
 		isShared := false
 		for _, other := range m.models {
@@ -233,5 +263,21 @@ func TestTritonHookRollsBackEveryLoadedModel(t *testing.T) {
 			}
 			require.Equal(t, expected, triton.listServedVersions())
 		})
+	}
+}
+
+func TestTritonHookWaitsForTheMemoryOfRenamedStep(t *testing.T) {
+	t.Parallel()
+	for _, loadedModels := range [][]string{{"translate"}, {"encoder", "translate"}} {
+		triton, url := startTriton(t, WriteFiles(t, buildTritonRelease("v1")))
+		for _, model := range loadedModels {
+			require.NoError(t, triton.loadModel(model, true))
+		}
+		triton.mutex.Lock()
+		triton.repository = WriteFiles(t, map[string][]byte{"translate/1/model": []byte("v2 steps: conformer"), "conformer/1/model": []byte("v2")})
+		triton.mutex.Unlock()
+		output, err := runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + triton.repository}, "translate", url)
+		require.NoError(t, err, output)
+		require.Equal(t, map[string]string{"translate": "v2", "conformer": "v2"}, triton.listServedVersions())
 	}
 }

@@ -54,10 +54,14 @@ type exitError struct {
 
 func (e exitError) Unwrap() error { return e.error }
 
-// Main runs the command in os.Args and returns its exit code. The first SIGINT
-// or SIGTERM cancels the command, and a second one terminates the process.
+// Main runs the command in os.Args and returns its exit code. The first SIGINT,
+// SIGTERM or SIGHUP cancels the command, and a second one terminates the process.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	return runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr)
@@ -80,6 +84,10 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		return exitSuccess
 	}
 	process := &environment{stdout: stdout, stderr: stderr, logger: slog.New(root.newLogHandler(stderr))}
+	if err == nil && !command.Selected().Tag.Has(readOnlyTag) {
+		// A write to a closed stderr then fails with EPIPE. Hooks would inherit signal.Ignore.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	}
 	if err == nil && command.Selected().Tag.Has(nodeTag) {
 		defer process.queueLog(root.logFlags)()
 	}
@@ -100,8 +108,6 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 
 // queueLog makes the process independent of the reader of stderr, and returns the function that flushes the log.
 func (e *environment) queueLog(flags logFlags) (flush func()) {
-	// A write to a closed stderr then fails with EPIPE. Hooks would inherit signal.Ignore.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	queue := monitoring.NewLogQueue(e.stderr)
 	e.stderr, e.logger = queue, queue.NewLogger(flags.newLogHandler(queue))
 	return queue.Close

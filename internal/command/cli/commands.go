@@ -36,10 +36,10 @@ type rootCommand struct {
 	RemoveNode removeNodeCommand `cmd:"" group:"Servers:" help:"Remove a node that no longer reports from the fleet."`
 
 	// Commands that inspect the fleet.
-	Status   statusCommand   `cmd:"" group:"Inspection:" help:"Show the progress of the fleet by site and rack, and the stragglers."`
-	Releases releasesCommand `cmd:"" group:"Inspection:" help:"Show who published, activated or rolled back what, and when."`
-	Report   reportCommand   `cmd:"" group:"Inspection:" help:"Show how the rollout of a release went, and what limited it."`
-	Verify   verifyCommand   `cmd:"" group:"Inspection:" help:"Rehash the active release of a data directory, offline."`
+	Status   statusCommand   `cmd:"" group:"Inspection:" readonly:"" help:"Show the progress of the fleet by site and rack, and the stragglers."`
+	Releases releasesCommand `cmd:"" group:"Inspection:" readonly:"" help:"Show who published, activated or rolled back what, and when."`
+	Report   reportCommand   `cmd:"" group:"Inspection:" readonly:"" help:"Show how the rollout of a release went, and what limited it."`
+	Verify   verifyCommand   `cmd:"" group:"Inspection:" readonly:"" help:"Rehash the active release of a data directory, offline."`
 
 	// Commands that manage the tracker group.
 	Trackers trackersCommand `cmd:"" group:"Trackers:" help:"List, add, remove or recover the members of the tracker group."`
@@ -50,6 +50,6 @@ type rootCommand struct {
 	RotateKey   rotateKeyCommand   `cmd:"" group:"Credentials:" help:"Replace the signing key, and revoke every earlier one."`
 
 	// Other commands.
-	Demo       demoCommand       `cmd:"" group:"Other:" help:"Roll out a release to a small fleet of processes on this machine, and verify it."`
-	Completion completionCommand `cmd:"" group:"Other:" help:"Print the completion script for a shell."`
+	Demo       demoCommand       `cmd:"" group:"Other:" readonly:"" help:"Roll out a release to a small fleet of processes on this machine, and verify it."`
+	Completion completionCommand `cmd:"" group:"Other:" readonly:"" help:"Print the completion script for a shell."`
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +43,7 @@ func (r *rootCommand) BeforeResolve(command *kong.Context) error {
 	configFlag := flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]
 	path, _ := command.FlagValue(configFlag).(string)
 	if path == "" {
-		return nil
+		return checkIgnoredSafeguards(command, nil)
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -54,7 +55,7 @@ func (r *rootCommand) BeforeResolve(command *kong.Context) error {
 		return fmt.Errorf("configuration file %s: %w", path, err)
 	}
 	command.AddResolver(config)
-	return nil
+	return checkIgnoredSafeguards(command, config.tables[command.Model.Node])
 }
 
 func parseConfig(path string, reader io.Reader, application *kong.Node) (*configFile, error) {
@@ -66,6 +67,8 @@ func parseConfig(path string, reader io.Reader, application *kong.Node) (*config
 	if len(text) > maxConfigSize {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", maxConfigSize)
 	}
+	// TOML keeps the line endings of the file in a multi-line string.
+	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
 	var document map[string]any
 	if err := toml.Unmarshal(text, &document); err != nil {
 		if strings.Contains(err.Error(), "tracker") {
@@ -112,13 +115,10 @@ func (c *configFile) addTable(node *kong.Node, table map[string]any) error {
 		if _, isDuplicate := c.tables[node][name]; isDuplicate {
 			return fmt.Errorf("key %q is set twice", name)
 		}
-		switch table[key].(type) {
-		case float64:
-			return fmt.Errorf("key %q is a decimal number, which would make 1.10 equal to 1.1; put it in quotes", key)
-		case time.Time:
-			return fmt.Errorf("key %q is a time, which would be spelled differently; put it in quotes", key)
+		var err error
+		if c.tables[node][name], err = convertToText(table[key]); err != nil {
+			return fmt.Errorf("key %q %w", key, err)
 		}
-		c.tables[node][name] = convertToText(table[key])
 	}
 	return nil
 }
@@ -146,16 +146,29 @@ func checkKey(node *kong.Node, name string) error {
 
 // convertToText makes a TOML value parse exactly as it does on the command
 // line. For example, timeout = 40 is refused instead of meaning 40 nanoseconds.
-func convertToText(value any) any {
-	elements, isArray := value.([]any)
-	if !isArray {
-		return strings.TrimSpace(fmt.Sprint(value))
+func convertToText(value any) (any, error) {
+	switch value := value.(type) {
+	case float64:
+		return nil, errors.New("has a decimal number, which would make 1.10 equal to 1.1; put it in quotes")
+	case time.Time, toml.LocalDateTime:
+		return nil, errors.New("has a time, which would be spelled differently; put it in quotes")
+	case map[string]any:
+		return nil, errors.New("has a list of tables, expected values")
+	case []any:
+		converted := make([]any, len(value))
+		for index, element := range value {
+			if _, isList := element.([]any); isList {
+				return nil, errors.New("has a list of lists, expected values")
+			}
+			var err error
+			if converted[index], err = convertToText(element); err != nil {
+				return nil, err
+			}
+		}
+		return converted, nil
+	default:
+		return strings.TrimSpace(fmt.Sprint(value)), nil
 	}
-	converted := make([]any, len(elements))
-	for index, element := range elements {
-		converted[index] = convertToText(element)
-	}
-	return converted
 }
 
 // Validate implements kong.Resolver. parseConfig has already checked the keys.

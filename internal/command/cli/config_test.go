@@ -97,26 +97,54 @@ func TestNodeSettingsDoNotSelectCanariesOrLimits(t *testing.T) {
 
 func TestConfigErrorsNameTheCause(t *testing.T) {
 	for name, test := range map[string]struct{ content, expected string }{
-		"unknown key":          {"trackers = 'a:1'", `unknown key "trackers" with value "a:1"`},
-		"unknown table":        {"[publsh]\nwait = true", "unknown table [publsh]"},
-		"key of other command": {"[rollback]\npiece-size = '1MiB'", `table [rollback]: unknown key "piece-size"`},
-		"key outside table":    {"percent = 5", `only table [activate] accepts key "percent"`},
-		"two spellings":        {"piece-size = 1024\npiece_size = 2048", `key "piece-size" is set twice`},
-		"key and table":        {"tracker = 'a:1'\n[tracker]", "[tracker-command]"},
-		"no-break space":       {"wait\u00a0= true", `in "wait\u00a0= true"`},
-		"syntax":               {"wait = true\ntimeout = 40m", "line 2"},
-		"missing unit":         {"timeout = 40", `--timeout: invalid duration "40"`},
-		"address without port": {"tracker = 'a'\ncredentials = 'c'", `address "a": expected HOST:PORT`},
-		"decimal number":       {"name = 1.10", `key "name" is a decimal number`},
-		"time":                 {"name = 2026-01-02T03:04:05Z", `key "name" is a time`},
-		"list for one value":   {"timeout = ['1m']", `--timeout: the configuration file has the list ["1m"]`},
-		"oversized":            {strings.Repeat("#", maxConfigSize+1), "exceeds the limit"},
+		"unknown key":              {"trackers = 'a:1'", `unknown key "trackers" with value "a:1"`},
+		"unknown table":            {"[publsh]\nwait = true", "unknown table [publsh]"},
+		"key of other command":     {"[rollback]\npiece-size = '1MiB'", `table [rollback]: unknown key "piece-size"`},
+		"key outside table":        {"percent = 5", `only table [activate] accepts key "percent"`},
+		"two spellings":            {"piece-size = 1024\npiece_size = 2048", `key "piece-size" is set twice`},
+		"key and table":            {"tracker = 'a:1'\n[tracker]", "[tracker-command]"},
+		"no-break space":           {"wait\u00a0= true", `in "wait\u00a0= true"`},
+		"syntax":                   {"wait = true\ntimeout = 40m", "line 2"},
+		"missing unit":             {"timeout = 40", `--timeout: invalid duration "40"`},
+		"address without port":     {"tracker = 'a'\ncredentials = 'c'", `address "a": expected HOST:PORT`},
+		"decimal number":           {"name = 1.10", `key "name" has a decimal number`},
+		"decimal number in a list": {"channel = [1.10]", `key "channel" has a decimal number`},
+		"time":                     {"name = 2026-01-02T03:04:05Z", `key "name" has a time`},
+		"list for one value":       {"timeout = ['1m']", `--timeout: the configuration file has the list ["1m"]`},
+		"oversized":                {strings.Repeat("#", maxConfigSize+1), "exceeds the limit"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := parseWithConfig(t, test.content, publishArgs...)
 			require.ErrorContains(t, err, test.expected)
 		})
 	}
+}
+
+func TestMultilineHookHasNoCarriageReturn(t *testing.T) {
+	root, err := parseWithConfig(t, strings.ReplaceAll(agentConfig+"activation-hook = '''\nunload\nload\n'''\n", "\n", "\r\n"), "agent")
+	require.NoError(t, err)
+	require.Equal(t, "unload\nload", root.Agent.ActivationHook)
+}
+
+func TestCommandRefusesSafeguardThatItWouldIgnore(t *testing.T) {
+	requireRefusals := func(content string) {
+		for _, command := range []string{"activate v1", "rollback v1", "clear-halt", "pause", "cordon a", "retry-hook", "trackers remove a:1"} {
+			_, err := parseWithConfig(t, content, strings.Fields(command)...)
+			require.ErrorContains(t, err, "requests a dry run", command)
+		}
+		for _, command := range []string{"publish source --name v1", "status", "releases", "trackers"} {
+			_, err := parseWithConfig(t, content, strings.Fields(command)...)
+			require.NoError(t, err, command)
+		}
+	}
+	requireRefusals("dry-run = true\n" + sampleConfig)
+	t.Setenv("RACKSWARM_DRY_RUN", "true")
+	requireRefusals(sampleConfig)
+
+	t.Setenv("RACKSWARM_DRY_RUN", "false")
+	t.Setenv("RACKSWARM_PERCENT", "5")
+	_, err := parseWithConfig(t, "dry-run = true\n"+sampleConfig, "activate", "v1")
+	require.ErrorContains(t, err, "only from RACKSWARM_ACTIVATE_PERCENT")
 }
 
 func FuzzConfig(f *testing.F) {

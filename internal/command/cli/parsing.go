@@ -15,13 +15,13 @@ import (
 // variablePrefix starts the name of every flag's environment variable.
 const variablePrefix = "RACKSWARM"
 
-// normalizeEnvironment removes the spaces around each variable's value, as for
+// normalizeEnvironment removes carriage returns and surrounding spaces from each variable's value, as for
 // the configuration file, and unsets the empty ones, which templates leave for absent settings.
 func normalizeEnvironment() {
 	for _, variable := range os.Environ() {
 		name, value, _ := strings.Cut(variable, "=")
 		// Neither call can fail for a name that is already in the environment.
-		switch trimmed := strings.TrimSpace(value); {
+		switch trimmed := strings.TrimSpace(strings.ReplaceAll(value, "\r\n", "\n")); {
 		case !strings.HasPrefix(name, variablePrefix+"_"):
 		case trimmed == "":
 			_ = os.Unsetenv(name)

@@ -27,6 +27,9 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	if err != nil {
 		return err
 	}
+	if problem := snapshot.Group.Problem; problem != "" {
+		environment.warnf("the history may be stale: %s", problem)
+	}
 	reports, err := client.ListReports(ctx, string(c.Channel), "")
 	if err != nil {
 		return err
@@ -35,14 +38,11 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	return environment.printResult(fleetstatus.FormatHistory(history), history)
 }
 
-// readHistorySnapshot returns a snapshot, and warns of what makes the trackers' history doubtful.
+// readHistorySnapshot returns a snapshot, and warns if part of the fleet has another history.
 func readHistorySnapshot(ctx context.Context, environment *environment, client *trackerclient.Client) (*fleetstatus.Snapshot, error) {
 	snapshot, err := client.GetSnapshot(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if problem := snapshot.Group.Problem; problem != "" {
-		environment.warnf("the history may be stale: %s", problem)
 	}
 	for _, warning := range snapshot.ListWarnings(time.Now()) {
 		if warning.Kind == fleetstatus.WarningFork || warning.Kind == fleetstatus.WarningStrayNode {

@@ -66,10 +66,12 @@ func (f rolloutFlags) followRollout(ctx context.Context, environment *environmen
 	startTime := time.Now()
 	rollout, err := start(ctx, operatorClient)
 	if err != nil && ctx.Err() != nil {
-		if !errors.Is(err, operator.ErrUnchanged) {
-			err = operator.ErrOutcomeUnknown
+		if !errors.Is(err, operator.ErrUnchanged) && !errors.Is(err, operator.ErrOutcomeUnknown) {
+			err = fmt.Errorf("%s; %w", err.Error(), operator.ErrOutcomeUnknown)
 		}
-		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		if !strings.Contains(err.Error(), context.Cause(ctx).Error()) {
+			err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		}
 	}
 	if err == nil {
 		err = environment.printResult("", rolloutResult{

@@ -4,11 +4,15 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -127,20 +131,103 @@ func TestBrowserKeepsSelectionFocusAndInputAcrossUpdates(t *testing.T) {
 	tab.waitForText(`Verified\s+20%`)
 	require.Equal(t, "Servers", tab.evaluateText(`document.activeElement.textContent`))
 
-	tab.evaluateText(`getSelection().selectAllChildren(document.querySelector('tr[data-key$="no peer"]'))`)
-	selected := tab.evaluateText(`String(getSelection()).trim()`)
-	require.Contains(t, selected, "30%")
+	tab.evaluateText(`getSelection().selectAllChildren(document.querySelector('tr[data-key$="no peer"] td'))`)
 	source.setSnapshot(buildSnapshot(600_000, 400_000))
-	tab.waitForText(`Verified\s+50%(?s:.*)second(?s:.*)first.*60%`)
-	require.Equal(t, selected, tab.evaluateText(`String(getSelection()).trim()`))
-	tab.evaluateText(`getSelection().removeAllRanges()`)
-	tab.waitForText(`second.*40%`)
+	tab.waitForText(`Verified\s+50%(?s:.*)second.*40%(?s:.*)first.*60%`)
+	require.Equal(t, "second", tab.evaluateText(`String(getSelection()).trim()`))
 
 	tab.runSteps(chromedp.Navigate(url+"servers"), chromedp.SendKeys(chromedp.CSS("[name=search]"), "sec"))
 	source.setSnapshot(buildSnapshot(700_000, 400_000))
 	tab.waitForText(`first.*70%`)
 	tab.runSteps(chromedp.KeyEvent(kb.Enter))
 	tab.waitForText(`Servers 1 of 2`)
+}
+
+// serveBehindProxy returns the URL of a reverse proxy that serves dashboardURL under a path prefix.
+func serveBehindProxy(t *testing.T, dashboardURL string) string {
+	t.Helper()
+	target, err := url.Parse(dashboardURL)
+	require.NoError(t, err)
+	const prefix = "/tools/rackswarm"
+	proxy := httptest.NewServer(http.StripPrefix(prefix, httputil.NewSingleHostReverseProxy(target)))
+	t.Cleanup(proxy.Close)
+	return proxy.URL + prefix + "/"
+}
+
+func TestBrowserKeepsBannerUntilResumedTrackerHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	fleet := e2e.NewFleet(t)
+	paused := fleet.StartTracker("--dashboard-listen", e2e.ReserveAddress(t))
+	fleet.StartTracker()
+	fleet.StartTracker()
+	fleet.StartOrigin("ams")
+	fleet.StartAgent("ams", "r1")
+	proxyURL := serveBehindProxy(t, "http://"+paused.Args[len(paused.Args)-1])
+	tab := startBrowser(t)
+	fleet.MustRun("publish", e2e.WriteRelease(t, 1, 1000), "--name", "v1", "--wait")
+	tab.runSteps(chromedp.Navigate(proxyURL))
+	tab.waitForText(`^rackswarm(?s:.*)Active v1`)
+
+	paused.SendSignal(syscall.SIGSTOP)
+	tab.waitForText(`^Tracker unreachable`)
+	fleet.MustRun("publish", e2e.WriteRelease(t, 2, 1000), "--name", "v2", "--wait")
+	// The nodes can bring the tracker no newer record until they resume too.
+	others := slices.Concat(fleet.Trackers[1:], fleet.Origins, fleet.Agents)
+	for _, node := range others {
+		node.SendSignal(syscall.SIGSTOP)
+	}
+	paused.SendSignal(syscall.SIGCONT)
+	tab.waitForText(`^(Tracker unreachable.*it is catching up|rackswarm)`)
+	require.Contains(t, tab.evaluateText(`document.body.innerText`), "The data below is old")
+	for _, node := range others {
+		node.SendSignal(syscall.SIGCONT)
+	}
+	tab.waitForText(`^rackswarm(?s:.*)Active v2`)
+	tab.evaluateText(`document.querySelector('a[href="servers"]').click()`)
+	tab.waitForText(`Servers 1 of 1`)
+}
+
+func TestBrowserShowsHaltWithEachReasonWhileHeadlineIsSelected(t *testing.T) {
+	tab := startBrowser(t)
+	active := record.Channel{Active: v2}
+	source := newMockSource(fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", runsV1)))
+	tab.runSteps(chromedp.EmulateViewport(desktopWidth, viewportHeight), chromedp.Navigate(serveSource(t, source)))
+	tab.evaluateText(`getSelection().selectAllChildren(document.querySelector(".headline h2"))`)
+
+	downloading := fixture.NewSnapshot(active)
+	for _, name := range []string{"a", "b", "c"} {
+		downloading.Nodes = append(downloading.Nodes, fixture.NewServer(name, runsV1, fixture.WithHook(12*time.Second), fixture.WithDownload(v2, 800_000, 100_000)))
+	}
+	source.setSnapshot(downloading)
+	tab.waitForText(`Downloading v2(?s:.*)Time left\s+39s`)
+
+	failWith := func(status string) fixture.Option {
+		return func(node *fleetstatus.NodeStatus) {
+			fixture.WithActive(v2, fleetstatus.HookFailed)(node)
+			node.Report.Channels[0].Reason = "activation hook failed: HTTP " + status
+		}
+	}
+	active.Publications = fixture.ListPublications(fixture.NewRelease("v3", 3))
+	source.setSnapshot(fixture.NewSnapshot(active,
+		fixture.NewServer("a", failWith("503")), fixture.NewServer("b", failWith("401")), fixture.NewServer("c", runsV1, fixture.WithHalt(v2))))
+	tab.waitForText(`Halted v2(?s:.*)Also v3 .* is uploading(?s:.*)\na\s.*HTTP 503\s+b\s.*HTTP 401`)
+	tab.saveScreenshot("halted.png")
+}
+
+func TestBrowserShowsDeadRackOfOtherChannelAndDeadTrackerOnFirstScreen(t *testing.T) {
+	tab := startBrowser(t)
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", runsV1),
+		fixture.NewServer("fra/r2/voice-1", fixture.WithChannel("tts"), runsV1, fixture.WithSilence(time.Hour)),
+		fixture.NewServer("fra/r3/voice-2", fixture.WithChannel("tts"), runsV1))
+	snapshot.State.Channels["tts"] = record.Channel{Active: v1}
+	snapshot.Group.Members = []fleetstatus.GroupMember{{Address: "a:7070", Role: "leader"}, {Address: "b:7070", Role: "follower"}, {Address: "c:7070", Role: "unreachable"}}
+	pageURL := serveSource(t, newMockSource(snapshot))
+	tab.runSteps(chromedp.EmulateViewport(phoneWidth, viewportHeight), chromedp.Navigate(pageURL))
+	tab.waitForText(`(?s)tracker c:7070 is unreachable.*rack fra/r2 is unreachable.*tts.*1 unreachable.*Active v1`)
+	require.Equal(t, "true", tab.evaluateText(`document.querySelector(".headline").getBoundingClientRect().top < innerHeight`))
+	tab.saveScreenshot("warnings.png")
+	tab.runSteps(chromedp.Navigate(pageURL + "servers?search=voice-1"))
+	tab.waitForText(`(?s)voice-1\s+in tts.*unreachable`)
 }
 
 func TestBrowserShowsUsersTextAsText(t *testing.T) {

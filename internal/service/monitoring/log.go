@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -16,6 +17,8 @@ const (
 	maxQueuedLineCount = 4096
 	// logFlushTimeout bounds the wait for that reader when the process exits.
 	logFlushTimeout = time.Second
+	// logBlockedDuration is how long a write may take before the node reports that its log is blocked.
+	logBlockedDuration = 5 * time.Second
 	// logWarningDuration is how long after its last dropped line a node reports the loss.
 	logWarningDuration = time.Hour
 )
@@ -25,6 +28,8 @@ const (
 type LogQueue struct {
 	lines   chan []byte   // a nil line ends the output
 	flushed chan struct{} // closed once the output has ended
+	// writeStartedAt is nil between writes to the output.
+	writeStartedAt atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	droppedCount int64
@@ -38,9 +43,11 @@ func NewLogQueue(output io.Writer) *LogQueue {
 	go func() {
 		defer close(queue.flushed)
 		for line := <-queue.lines; line != nil; line = <-queue.lines {
+			queue.writeStartedAt.Store(new(time.Now()))
 			if _, err := output.Write(line); err != nil {
 				queue.dropLine(err.Error())
 			}
+			queue.writeStartedAt.Store(nil)
 		}
 	}()
 	return queue
@@ -99,9 +106,12 @@ func findLogQueue(logger *slog.Logger) *LogQueue {
 	return &LogQueue{}
 }
 
-// ListLogWarnings returns a warning if the queue of logger has dropped a line within logWarningDuration.
+// ListLogWarnings returns a warning if the output of logger is blocked, or its queue has dropped a line within logWarningDuration.
 func ListLogWarnings(logger *slog.Logger) []fleetstatus.Warning {
 	queue := findLogQueue(logger)
+	if startedAt := queue.writeStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > logBlockedDuration {
+		return []fleetstatus.Warning{{Kind: fleetstatus.WarningLogDropped, Text: "the log is blocked, because nothing reads stderr; lines are queued, then dropped"}}
+	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if time.Since(queue.droppedAt) > logWarningDuration {

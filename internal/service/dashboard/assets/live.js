@@ -5,6 +5,7 @@ const MIN_POLL_INTERVAL_MS = 1000;
 // A large page costs the tracker more, so it is fetched less often.
 const POLL_INTERVAL_MS_PER_ELEMENT = 0.3;
 const REQUEST_TIMEOUT_MS = 3000;
+const STATUS_SERVER_ERROR = 500;
 const STATUS_NOT_READY = 503;
 
 /**
@@ -27,7 +28,7 @@ function getSelectedRange() {
 }
 
 /**
- * Makes current equal to next, except for text in selectedRange.
+ * Makes current equal to next. Selected text that has changed is replaced too, so that none is ever out of date.
  * @param {Node} current
  * @param {Node} next has the key of current
  * @param {Range | null} selectedRange
@@ -40,7 +41,7 @@ function updateNode(current, next, selectedRange) {
   if (current instanceof Element && next instanceof Element) {
     updateAttributes(current, next);
     updateChildren(current, next, selectedRange);
-  } else if (!selectedRange?.intersectsNode(current)) {
+  } else {
     current.nodeValue = next.nodeValue;
   }
 }
@@ -110,6 +111,9 @@ async function refreshPage() {
     const response = await fetch(location.href, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (response.status === STATUS_NOT_READY) {
       return "it is catching up";
+    }
+    if (response.status >= STATUS_SERVER_ERROR) {
+      return `the response has status ${response.status}`;
     }
     text = await response.text();
   } catch (error) {
