@@ -165,14 +165,21 @@ func (p *rolloutProgress) isBlockedByUnreachable() bool {
 	return doneCount > 0 && doneCount+p.excusableCount == p.serverCount
 }
 
+// isRetrying reports whether a failed server is activating the release again, which may end a halt.
+func (p *rolloutProgress) isRetrying() bool {
+	return slices.ContainsFunc(p.status.Servers, func(server *fleetstatus.Node) bool {
+		return server.HasFailed && server.Source.IsReachable && server.Phase == fleetstatus.PhaseActivating
+	})
+}
+
 // checkCompletion returns an error if the rollout needs another command in order to complete.
-func (p *rolloutProgress) checkCompletion(limit UnavailableLimit) (isComplete bool, err error) {
+func (p *rolloutProgress) checkCompletion(limit UnavailableLimit, isHaltFinal bool) (isComplete bool, err error) {
 	failed, halted, unavailable := p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseHalted], p.servers[fleetstatus.PhaseUnavailable]
 	cleared := slices.DeleteFunc(slices.Clone(unavailable), func(server *fleetstatus.NodeStatus) bool { return !server.IsReachable })
 	switch doneCount, maxCount := len(p.servers[phaseDone]), limit.computeCount(p.serverCount); {
 	case len(failed) > 0:
 		return false, fmt.Errorf("%w: the hook failed on %s", ErrActivationFailed, p.describeServers(failed, errorNameCount))
-	case len(halted) > 0:
+	case len(halted) > 0 && isHaltFinal:
 		return false, fmt.Errorf("%w: it halted before %s", ErrActivationFailed, p.describeServers(halted, statusNameCount))
 	case p.serverCount == 0 && len(p.servers[fleetstatus.PhaseCordoned]) > 0:
 		return false, errors.New("every selected server is cordoned")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/service/trackerclient"
@@ -17,6 +18,9 @@ const (
 	statusNameCount = 5
 	errorNameCount  = 50
 )
+
+// retryPropagationDelay is how long halted servers may take to learn that a retried hook has succeeded, and to report it.
+const retryPropagationDelay = 5 * time.Second
 
 // ErrActivationFailed reports that an activation hook failed, or that a rack halted its activation.
 var ErrActivationFailed = errors.New("activation failed")
@@ -64,6 +68,7 @@ type rolloutWait struct {
 	outage   atomic.Pointer[error]           // set while no tracker answers
 
 	hasPrintedPending, hasPrintedBlock bool
+	retriedAt                          time.Time // when a retry was last seen
 }
 
 func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitResult, error) {
@@ -95,8 +100,11 @@ func (w *rolloutWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone boo
 	if progress == nil {
 		return false, err
 	}
-	w.progress.Store(progress)
-	if isComplete, err := progress.checkCompletion(w.limit); isComplete || err != nil {
+	isRetryCommand := snapshot.State.GetChannel(w.rollout.Channel).HookRetryPosition == w.rollout.position
+	if isFirst := w.progress.Swap(progress) == nil; isFirst && isRetryCommand || progress.isRetrying() {
+		w.retriedAt = time.Now()
+	}
+	if isComplete, err := progress.checkCompletion(w.limit, time.Since(w.retriedAt) > retryPropagationDelay); isComplete || err != nil {
 		return isComplete, err
 	}
 	if !w.hasPrintedPending || !w.hasPrintedBlock && progress.isBlockedByUnreachable() {
