@@ -21,13 +21,14 @@ type rootCommand struct {
 	Agent   agentCommand   `cmd:"" group:"Nodes:" node:"" help:"Run an agent: download, verify, serve and activate releases."`
 
 	// Commands that change the desired state of the fleet.
-	Publish   publishCommand   `cmd:"" group:"Releases:" help:"Sign a directory as a release, upload it and roll it out."`
-	Activate  activateCommand  `cmd:"" group:"Releases:" help:"Switch some or all servers to the staged release."`
-	Rollback  rollbackCommand  `cmd:"" group:"Releases:" help:"Switch every server to an earlier release."`
-	ClearHalt clearHaltCommand `cmd:"" group:"Releases:" help:"Continue a rollout that failed activations have halted."`
-	Limit     limitCommand     `cmd:"" group:"Releases:" help:"Show or change the bandwidth caps of the fleet."`
-	Pause     pauseCommand     `cmd:"" group:"Releases:" help:"Pause the transfers of the fleet."`
-	Resume    resumeCommand    `cmd:"" group:"Releases:" help:"Resume the transfers of the fleet."`
+	Publish       publishCommand       `cmd:"" group:"Releases:" help:"Sign a directory as a release, upload it and roll it out."`
+	Activate      activateCommand      `cmd:"" group:"Releases:" help:"Switch some or all servers to the staged release."`
+	Rollback      rollbackCommand      `cmd:"" group:"Releases:" help:"Switch every server to an earlier release."`
+	ClearHalt     clearHaltCommand     `cmd:"" group:"Releases:" help:"Continue a rollout that failed activations have halted."`
+	Limit         limitCommand         `cmd:"" group:"Releases:" help:"Show or change the bandwidth caps of the fleet."`
+	Pause         pauseCommand         `cmd:"" group:"Releases:" help:"Pause the transfers of the fleet."`
+	Resume        resumeCommand        `cmd:"" group:"Releases:" help:"Resume the transfers of the fleet."`
+	RemoveChannel removeChannelCommand `cmd:"" group:"Releases:" help:"Remove a channel that no server subscribes to, with its releases."`
 
 	// Commands for broken servers.
 	Cordon     cordonCommand     `cmd:"" group:"Servers:" help:"Keep servers on their release, and leave them out of halts and --wait."`

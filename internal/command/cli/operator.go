@@ -60,11 +60,3 @@ func (f operatorFlags) newChannelOperator(environment *environment, channel chan
 	}
 	return client, err
 }
-
-func (f operatorFlags) newTrackerClient(environment *environment) (*trackerclient.Client, error) {
-	operator, err := f.loadOperatorCredentials(environment)
-	if err != nil {
-		return nil, err
-	}
-	return trackerclient.NewClient(f.Tracker, transport.NewDialer(operator, transport.Options{})), nil
-}

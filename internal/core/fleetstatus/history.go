@@ -41,7 +41,7 @@ type HistoryEntry struct {
 }
 
 // stepActions are those of the records that are no command of their own.
-var stepActions = []record.Action{record.ActionFormGroup, record.ActionReserve, record.ActionRenew, record.ActionWithdraw, "confirm"}
+var stepActions = []record.Action{record.ActionFormGroup, record.ActionReserve, record.ActionRenew, record.ActionWithdraw, record.ActionConfirm}
 
 // DescribeHistory describes the records that concern the channel called channelName or the whole fleet. records are in ascending
 // order. It lists an upload only while it runs. findOutcome returns what the trackers have recorded about the rollout of a release.

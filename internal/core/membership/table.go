@@ -20,6 +20,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -103,12 +104,19 @@ func (t *Table) Merge(changes *trackerpb.Membership) error {
 	return nil
 }
 
-// Add makes member the entry of its name, superseding any tombstone or other address.
-func (t *Table) Add(member topology.Member) error {
-	if current, isKnown := t.FindMember(member.Name); isKnown && current == member {
+// HasEntry reports whether Add would change nothing.
+func (t *Table) HasEntry(member topology.Member, channels ...string) bool {
+	current, isKnown := t.FindMember(member.Name)
+	return isKnown && current == member && slices.Equal(t.entries[member.Name].member.GetChannels(), channels)
+}
+
+// Add makes member, a subscriber of channels, the entry of its name, superseding any tombstone or other address.
+func (t *Table) Add(member topology.Member, channels ...string) error {
+	if t.HasEntry(member, channels...) {
 		return nil
 	}
 	added := trackerpb.NewMember(member)
+	added.Channels = channels
 	added.Generation = t.entries[member.Name].member.GetGeneration() + 1
 	return t.mergeEntry(added)
 }
@@ -179,7 +187,8 @@ func compareEntries(a, b entry) int {
 }
 
 // hashEntry hashes a text form, because protobuf encodings are not canonical.
-// Valid fields contain no newline.
+// Valid fields contain no newline. It omits the channels, which change only with the generation,
+// so that a node which does not know that field computes the same digest.
 func hashEntry(member *trackerpb.Member) uint64 {
 	return xxhash.Sum64(fmt.Appendf(nil, "%s\n%s\n%s\n%s\n%t\n%d\n%t", member.GetName(), member.GetSite(), member.GetRack(),
 		member.GetAddress(), member.GetIsOrigin(), member.GetGeneration(), member.GetIsRemoved()))
@@ -191,6 +200,14 @@ func validateEntry(member *trackerpb.Member) error {
 	}
 	if member.GetIsRemoved() {
 		return validateFields(member.ToTopologyMember())
+	}
+	if count := len(member.GetChannels()); count > record.MaxChannelCount {
+		return fmt.Errorf("node %.255q: %d channels exceed the limit of %d", member.GetName(), count, record.MaxChannelCount)
+	}
+	for _, channel := range member.GetChannels() {
+		if err := record.ValidateChannelName(channel); err != nil {
+			return fmt.Errorf("node %.255q: %w", member.GetName(), err)
+		}
 	}
 	return ValidateMember(member.ToTopologyMember())
 }

@@ -383,8 +383,6 @@ type Hello struct {
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// Random, and constant for the life of a process.
 	InstanceId uint64 `protobuf:"fixed64,2,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
-	// The highest version of records that the node reads; 0 means 1.
-	RecordVersion uint32 `protobuf:"varint,3,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	// The address that the node has dialed, and all of its --tracker addresses.
 	TrackerAddress      string   `protobuf:"bytes,4,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
 	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
@@ -432,13 +430,6 @@ func (x *Hello) GetMember() *Member {
 func (x *Hello) GetInstanceId() uint64 {
 	if x != nil {
 		return x.InstanceId
-	}
-	return 0
-}
-
-func (x *Hello) GetRecordVersion() uint32 {
-	if x != nil {
-		return x.RecordVersion
 	}
 	return 0
 }
@@ -1148,14 +1139,13 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x80\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xe1\x01\n" +
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xc0\x01\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
-	"instanceId\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\rR\rrecordVersion\x12'\n" +
+	"instanceId\x12'\n" +
 	"\x0ftracker_address\x18\x04 \x01(\tR\x0etrackerAddress\x121\n" +
-	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\"\xd7\x03\n" +
+	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddressesJ\x04\b\x03\x10\x04\"\xd7\x03\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +

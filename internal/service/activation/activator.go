@@ -62,8 +62,6 @@ type Status struct {
 	HookState    fleetstatus.HookState
 	// Failure is that of this activation, or of the later one from which the server has reverted to it.
 	Failure Failure
-	// HookError is Failure.Cause, until every caller uses that.
-	HookError error
 	// HasHookCrashed is set if an earlier process died during the pending hook, which may have been the cause.
 	HasHookCrashed bool
 	// NeedsRevert is set if the hook has failed, and Activator.Revert applies.
@@ -185,7 +183,7 @@ func (a *Activator) GetStatus() Status {
 	latest, lastGood := a.history.getLatest(), a.history.LastGood
 	status := Status{
 		Name: latest.Name, ManifestDigest: latest.ManifestDigest, ReleaseID: latest.getID(), Position: latest.Position, LinkedDigest: a.linkedDigest,
-		HookState: latest.HookState, Failure: a.history.Failure, HookError: errors.New(a.history.Failure.Cause), HasHookCrashed: a.hasHookCrashed,
+		HookState: latest.HookState, Failure: a.history.Failure, HasHookCrashed: a.hasHookCrashed,
 		NeedsRevert: latest.HookState == fleetstatus.HookFailed && a.canRevert(latest), LastGoodDigest: lastGood.getID(), HookDuration: lastGood.HookDuration,
 	}
 	for _, activated := range append([]entry{latest, lastGood}, a.history.Activations...) {

@@ -98,3 +98,14 @@ func (m *rateMeter) getRate() int64 {
 	}
 	return int64(float64(m.latest.value-m.previous.value) / elapsed.Seconds())
 }
+
+// listSubscriptions returns the channels of the session's last report, or none for an origin.
+func (s *session) listSubscriptions() (names []string) {
+	if s.member.IsOrigin {
+		return nil
+	}
+	for _, channel := range s.report.details.GetChannels() {
+		names = append(names, channel.GetName())
+	}
+	return names
+}
