@@ -20,28 +20,19 @@ type DeltaBase struct {
 
 // Delta holds the bases against which a release can be encoded. It is zero if there are none.
 type Delta struct {
-	BaseDigest manifest.Digest
-	MapDigest  manifest.Digest
-	MapSize    int64
-
-	// fallbacks is an array so that a Release is comparable. Unused elements are zero.
-	fallbacks [MaxDeltaBaseCount - 1]DeltaBase
+	// bases is an array so that a Release is comparable. Unused elements are zero.
+	bases [MaxDeltaBaseCount]DeltaBase
 }
 
 // NewDelta returns the Delta of the first MaxDeltaBaseCount bases, which are ordered closest first.
-func NewDelta(bases ...DeltaBase) Delta {
-	if len(bases) == 0 {
-		return Delta{}
-	}
-	delta := Delta{BaseDigest: bases[0].BaseDigest, MapDigest: bases[0].MapDigest, MapSize: bases[0].MapSize}
-	copy(delta.fallbacks[:], bases[1:])
+func NewDelta(bases ...DeltaBase) (delta Delta) {
+	copy(delta.bases[:], bases)
 	return delta
 }
 
 // ListBases returns the bases, closest first.
 func (d Delta) ListBases() []DeltaBase {
-	bases := append([]DeltaBase{{d.BaseDigest, d.MapDigest, d.MapSize}}, d.fallbacks[:]...)
-	return slices.DeleteFunc(bases, func(base DeltaBase) bool { return base == DeltaBase{} })
+	return slices.DeleteFunc(d.bases[:], func(base DeltaBase) bool { return base == DeltaBase{} })
 }
 
 // ListDeltaBases returns the bases that release has in any channel: those of the newest

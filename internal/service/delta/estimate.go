@@ -45,7 +45,7 @@ func (p *Planner) EstimateDelta(ctx context.Context, pieces []int, base *Candida
 func (p *Planner) EstimatePlain(ctx context.Context, pieces []int) (Estimate, error) {
 	samples := p.target.selectSamples(pieces, maxSampleCount/2, plainSampleSize)
 	encodings := make([]*deltapb.Encoding, len(samples))
-	err := parallel.RunJobs(ctx, maxSampleWorkerCount, len(samples), func(_, index int) error {
+	err := parallel.RunJobs(ctx, readWorkerCount, len(samples), func(_, index int) error {
 		data := make([]byte, samples[index].size)
 		err := p.target.readRange(ctx, int(samples[index].GetFileIndex()), int64(samples[index].GetOffset()), data)
 		encoded, isSmaller := codec.Encode(nil, data)

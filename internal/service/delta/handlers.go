@@ -38,8 +38,8 @@ const (
 	maxMeasureRequestSize = MaxCandidateCount*deltamap.MaxEncodedSize + 2*maxSentSampleBytes
 	maxStoreRequestSize   = record.MaxDeltaBaseCount*deltamap.MaxEncodedSize + maxSmallMessageSize
 
-	// maxSampleWorkerCount bounds the samples that are read or encoded at a time.
-	maxSampleWorkerCount = 16
+	// maxEncodeWorkerCount bounds the samples that an origin encodes at a time.
+	maxEncodeWorkerCount = 16
 )
 
 // RegisterPlanning makes routes answer the requests of a Planner.
@@ -122,7 +122,7 @@ func (s *Service) measureSamples(ctx context.Context, request *deltapb.MeasureRe
 		}
 	}
 	response := &deltapb.MeasureResponse{Encodings: make([]*deltapb.Encoding, len(bases)*len(samples))}
-	buffers := make([]struct{ data, encoded []byte }, min(2*runtime.GOMAXPROCS(0), maxSampleWorkerCount))
+	buffers := make([]struct{ data, encoded []byte }, min(2*runtime.GOMAXPROCS(0), maxEncodeWorkerCount))
 	err := parallel.RunJobs(ctx, len(buffers), len(response.Encodings), func(workerIndex, index int) (err error) {
 		sample, buffer := samples[index%len(samples)], &buffers[workerIndex]
 		data := sample.GetData()

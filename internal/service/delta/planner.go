@@ -25,8 +25,7 @@ const (
 	// whether any part gains. Whole pieces, which alone gain from a low-rank term, rank the candidates.
 	shortSampleCount    = 32
 	shortSampleSize     = 4 << 10
-	piecesPerTrialPiece = 64
-	minTrialPieceCount  = 4
+	piecesPerTrialPiece = 256
 	maxTrialPieceCount  = 12
 )
 
@@ -131,7 +130,7 @@ func (p *Planner) readTrialSamples(ctx context.Context) []*deltapb.Sample {
 	for index := range pieces {
 		pieces[index] = index
 	}
-	pieceCount := min(max(len(pieces)/piecesPerTrialPiece, minTrialPieceCount), maxTrialPieceCount, p.target.getMaxSentPieceCount())
+	pieceCount := min(len(pieces)/piecesPerTrialPiece, maxTrialPieceCount, p.target.getMaxSentPieceCount())
 	samples := append(p.target.selectSamples(pieces, shortSampleCount, shortSampleSize), p.target.selectSamples(pieces, pieceCount, manifest.MaxPieceSize)...)
 	return listMessages(p.target.loadSamples(ctx, samples))
 }

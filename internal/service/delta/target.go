@@ -14,6 +14,9 @@ import (
 	"rackswarm/internal/support/sampling"
 )
 
+// readWorkerCount is the number of samples in flight, which hides the latency of an object store.
+const readWorkerCount = 32
+
 // Source is a release that is being published.
 type Source struct {
 	// Layout has one piece per extent. Tables is in the order of its files, and skips those of Parent.
@@ -144,7 +147,7 @@ func (t *target) selectSamples(pieces []int, sampleCount, sampleSize int) (sampl
 // loadSamples gives each sample its data, or a reference to the origin's copy. It omits
 // what it cannot read, which the upload reports.
 func (t *target) loadSamples(ctx context.Context, samples []sample) []sample {
-	_ = parallel.RunJobs(ctx, maxSampleWorkerCount, len(samples), func(_, index int) error { // fails only when ctx ends
+	_ = parallel.RunJobs(ctx, readWorkerCount, len(samples), func(_, index int) error { // fails only when ctx ends
 		current := samples[index]
 		fileIndex, offset := int(current.GetFileIndex()), int64(current.GetOffset())
 		if current.Stored = t.findStoredRange(fileIndex, offset, current.size); current.Stored == nil {
