@@ -181,3 +181,14 @@ func TestFailedRotationsLeaveNoValidKey(t *testing.T) {
 	f.runCommand(0, "certificate", "renew", current).RequireSuccess(t)
 	f.requireFinal("v1")
 }
+
+func TestFleetIsRecoveredFromABackupOfTheCredentials(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	backup := f.copyCredentials()
+	f.runCommand(0, "rotate-key").RequireSuccess(t)
+	killNodes(f.trackers[1:]...)
+	f.runCommand(0, append([]string{"trackers", "recover", "--rotate-key"}, backup...)...).RequireSuccess(t)
+	f.publish(0, "v2", append(backup, "--wait")...).RequireSuccess(t)
+	f.runCommand(0, "pause", "--tracker", f.trackers[0].address).RequireFailure(t, 1, "key rotation")
+}

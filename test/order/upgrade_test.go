@@ -77,10 +77,17 @@ func TestWriteFirstVersionFixture(t *testing.T) {
 	e2e.WaitUntil(t, "no file holds a real address", func() bool {
 		return exec.CommandContext(t.Context(), "grep", "-rqaE", `127\.0\.0\.1:[1-9]`, f.directory).Run() != nil
 	})
+	f.writeArchive(firstVersionFixture)
+}
+
+// writeArchive stops every node, and archives the fleet's directory.
+func (f *fleet) writeArchive(archive string) {
 	for _, stopped := range slices.Backward(f.listNodes()) {
-		stopped.Stop()
+		if stopped.IsRunning() {
+			stopped.Stop()
+		}
 	}
-	f.runTar("-czf", firstVersionFixture, "-C", f.directory, "--owner=0", "--group=0", "--numeric-owner", "--sort=name", ".")
+	f.runTar("-czf", archive, "-C", f.directory, "--owner=0", "--group=0", "--numeric-owner", "--sort=name", ".")
 }
 
 func TestTwoIndependentTrackersBecomeOneGroup(t *testing.T) {

@@ -9,18 +9,20 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-type rotateKeyCommand struct {
+// rotationFlags are embedded by the commands that can rotate the signing key.
+type rotationFlags struct {
 	operatorFlags
 	authorityFlags
 	lifetimeFlags
 }
 
-func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) error {
-	authority, err := credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
+// runRotation calls rotate, and then prints the new certificate.
+func (f rotationFlags) runRotation(environment *environment, rotate func(*operator.Operator, *operator.KeyRotation) error) error {
+	authority, err := credentials.LoadAuthority(f.Credentials, f.AuthorityKey)
 	if err != nil {
 		return err
 	}
-	loaded, err := credentials.LoadIgnoringExpiry(c.Credentials) // the expired certificate is never presented
+	loaded, err := credentials.LoadIgnoringExpiry(f.Credentials) // the expired certificate is never presented
 	if err != nil {
 		return err
 	}
@@ -28,17 +30,31 @@ func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) er
 	if err != nil {
 		return err
 	}
-	operatorClient, err := operator.NewAuthorityOperator(operator.Config{Trackers: c.Tracker, Progress: environment.stderr}, authority)
+	if err := credentials.CheckReplaceable(f.Credentials); err != nil {
+		return fmt.Errorf("%w: cannot store a new key: %w", operator.ErrUnchanged, err)
+	}
+	operatorClient, err := operator.NewAuthorityOperator(operator.Config{Trackers: f.Tracker, Progress: environment.stderr}, authority)
 	if err != nil {
 		return err
 	}
 	defer operatorClient.Close()
-	issued, err := operatorClient.RotateKey(ctx, authority, key.Identity, c.Credentials, c.LifetimeDays.toDuration())
-	if err != nil {
+	environment.operators = append(environment.operators, operatorClient)
+	rotation := &operator.KeyRotation{Authority: authority, Subject: key.Identity, Directory: f.Credentials, Lifetime: f.LifetimeDays.toDuration()}
+	if err := rotate(operatorClient, rotation); err != nil {
 		return err
 	}
-	certificate := newCertificateResult(c.Credentials, loaded.GetIdentity())
-	if err := environment.printResult(certificate.formatLine(), certificate); err != nil {
+	certificate := newCertificateResult(f.Credentials, loaded.GetIdentity())
+	return environment.printResult(certificate.formatLine(), certificate)
+}
+
+type rotateKeyCommand struct{ rotationFlags }
+
+func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) error {
+	var issued *record.Record
+	if err := c.runRotation(environment, func(operatorClient *operator.Operator, rotation *operator.KeyRotation) (err error) {
+		issued, err = operatorClient.RotateKey(ctx, rotation)
+		return err
+	}); err != nil {
 		return err
 	}
 	fmt.Fprintf(environment.stdout, "Record %s revokes every earlier signing key. Issue new credentials to any other operators.\n", issued.State.Position)

@@ -82,10 +82,11 @@ func (c *trackersRemoveCommand) Run(ctx context.Context, environment *environmen
 }
 
 type trackersRecoverCommand struct {
-	operatorFlags
+	rotationFlags
 
 	Release     []string `env:"-" help:"Release to activate in a channel on which two histories disagree. Repeatable." placeholder:"[CHANNEL=]NAME" scoped:"" sep:"none"`
 	MergeStrays bool     `env:"-" help:"Also merge the history of nodes that are reported as another fleet's. That whole fleet then follows this one." scoped:""`
+	RotateKey   bool     `env:"-" help:"Also replace the signing key, as rotate-key does, if the fleet's current key is lost." scoped:""`
 }
 
 // recoveryResult holds the JSON fields of "trackers recover".
@@ -99,15 +100,25 @@ type recoveryResult struct {
 }
 
 func (c *trackersRecoverCommand) Run(ctx context.Context, environment *environment) error {
+	recoverGroup := func(operatorClient *operator.Operator, rotation *operator.KeyRotation) error {
+		recovery, err := operatorClient.RecoverGroup(ctx, operator.RecoveryOptions{Releases: c.Release, MergesStrays: c.MergeStrays, Rotation: rotation})
+		if err != nil {
+			return err
+		}
+		return printRecovery(environment, recovery)
+	}
+	if c.RotateKey {
+		return c.runRotation(environment, recoverGroup)
+	}
 	operatorClient, err := c.newOperator(environment)
 	if err != nil {
 		return err
 	}
 	defer operatorClient.Close()
-	recovery, err := operatorClient.RecoverGroup(ctx, operator.RecoveryOptions{Releases: c.Release, MergesStrays: c.MergeStrays})
-	if err != nil {
-		return err
-	}
+	return recoverGroup(operatorClient, nil)
+}
+
+func printRecovery(environment *environment, recovery *operator.Recovery) error {
 	state := recovery.Committed.State
 	result := recoveryResult{
 		IsRecovered: state.Action == record.ActionRecoverGroup, WasForked: len(recovery.Parents) > 1,

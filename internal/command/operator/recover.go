@@ -26,6 +26,8 @@ type RecoveryOptions struct {
 	Releases []string
 	// MergesStrays also merges the histories of connected nodes that seem to belong to another fleet.
 	MergesStrays bool
+	// Rotation, if not nil, makes the recovery rotate the key. The Operator must then come from NewAuthorityOperator.
+	Rotation *KeyRotation
 }
 
 // Recovery is the result of RecoverGroup.
@@ -62,7 +64,7 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	recovery := &Recovery{Parents: heads}
-	if headError == nil && len(heads) == 1 && !found.hasBetterAddress() {
+	if headError == nil && len(heads) == 1 && !found.hasBetterAddress() && options.Rotation == nil {
 		recovery.Committed, err = o.issueRecord(ctx, func(next *record.State) error {
 			return errors.Join(keepState(next), checkReleasesActive(*next, options.Releases))
 		})
@@ -72,15 +74,18 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 	for _, tracker := range found.answered {
 		recovery.AbsentServerCount = min(recovery.AbsentServerCount, tracker.Head.ServerCount-tracker.Head.ReachableServerCount)
 	}
-	prepared, err := o.prepareRecovery(ctx, found, recovery.Parents, options.Releases)
+	prepared, err := o.prepareRecovery(ctx, found, recovery.Parents, options)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	recovery.Committed, err = o.commitRecord(ctx, prepared, time.Now().Add(commandTimeout))
+	if options.Rotation != nil {
+		err = options.Rotation.storeKey(recovery.Committed, err)
+	}
 	return recovery, err
 }
 
-func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery, heads []*record.Record, releases []string) (*submission, error) {
+func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery, heads []*record.Record, options RecoveryOptions) (*submission, error) {
 	if unlisted := found.listUnlistedMembers(); len(unlisted) > 0 {
 		return nil, fmt.Errorf("the group's member %s is running; list it in --tracker too, or stop it", strings.Join(unlisted, ", "))
 	}
@@ -88,21 +93,25 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 	if err := found.checkConnections(ctx, addresses, addresses); err != nil {
 		return nil, fmt.Errorf("%w; list only trackers that reach each other", err)
 	}
+	startEpoch := func(next *record.State) error {
+		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
+		next.Action, next.Trackers = record.ActionRecoverGroup, newTrackerGroup(addresses)
+		if len(heads) == 1 {
+			return checkReleasesActive(*next, options.Releases)
+		}
+		return mergeHistories(next, heads, options.Releases)
+	}
+	if options.Rotation != nil {
+		return o.prepareRotation(ctx, options.Rotation, heads[0], nil, startEpoch)
+	}
 	// Two histories may each have rotated to the highest generation.
 	parent := heads[max(0, slices.IndexFunc(heads, func(head *record.Record) bool {
 		return head.Signer.Generation == heads[0].Signer.Generation && head.CheckChildSigner(o.credentials.GetIdentity()) == nil
 	}))]
 	if err := parent.CheckChildSigner(o.credentials.GetIdentity()); err != nil {
-		return nil, fmt.Errorf("%w; use the key of %s, or run `rackswarm rotate-key` first", err, parent.Describe())
+		return nil, fmt.Errorf("%w; use the key of %s, or add --rotate-key", err, parent.Describe())
 	}
-	child, err := o.signChange(ctx, parent, func(next *record.State) error {
-		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
-		next.Action, next.Trackers = record.ActionRecoverGroup, newTrackerGroup(addresses)
-		if len(heads) == 1 {
-			return checkReleasesActive(*next, releases)
-		}
-		return mergeHistories(next, heads, releases)
-	})
+	child, err := o.signChange(ctx, parent, startEpoch)
 	return &submission{parent: parent, child: child, submit: o.trackers.SubmitRecord}, err
 }
 
@@ -122,10 +131,12 @@ func (d *trackerDiscovery) listHeads(includesStrays bool) ([]*record.Record, err
 }
 
 // addPending replaces each of heads with its pending children, which an absent member may have committed.
+// It omits a key rotation, after which no stored key may be valid.
 func (d *trackerDiscovery) addPending(heads []*record.Record) []*record.Record {
 	records := slices.Clone(heads)
 	for _, tracker := range d.answered {
-		if slices.ContainsFunc(heads, func(head *record.Record) bool { return head.Digest == tracker.Pending.GetState().ParentDigest }) {
+		pending := tracker.Pending.GetState()
+		if pending.Action != record.ActionRotateKey && slices.ContainsFunc(heads, func(head *record.Record) bool { return head.Digest == pending.ParentDigest }) {
 			records = append(records, tracker.Pending)
 		}
 	}

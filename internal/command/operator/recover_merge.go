@@ -34,6 +34,9 @@ func mergeHistories(next *record.State, heads []*record.Record, releases []strin
 	selectedNames, err := parseReleaseChoices(*next, releases)
 	problems := []error{err}
 	for _, name := range next.ListChannelNames() {
+		if selectedNames[name] == "" {
+			problems = append(problems, checkSelectedByCurrentKey(heads, name))
+		}
 		problems = append(problems, editChannel(name, func(channel *channelEdit) error {
 			return channel.mergeVersions(versions[name], selectedNames[name])
 		})(next))
@@ -41,6 +44,22 @@ func mergeHistories(next *record.State, heads []*record.Record, releases []strin
 	// The names that mergeVersions has bound take precedence.
 	next.Names, next.Action, next.ActionChannel = next.Names.Merge(names), record.ActionRecoverGroup, ""
 	return errors.Join(problems...)
+}
+
+// checkSelectedByCurrentKey returns an error if only histories with a replaced key, which may be stolen, activate a release in a channel.
+func checkSelectedByCurrentKey(heads []*record.Record, channelName string) error {
+	for _, head := range heads {
+		channel := head.State.GetChannel(channelName)
+		switch release := cmp.Or(channel.Active, getCanaryRelease(channel)); {
+		case release == nil:
+		case head.State.Position.Generation == heads[0].State.Position.Generation:
+			return nil
+		default:
+			return fmt.Errorf("only a replaced key has selected release %q in channel %q; confirm it with --release %s=NAME, or publish another there first",
+				release.Name, channelName, channelName)
+		}
+	}
+	return nil
 }
 
 func selectStricterLimits(a, b record.Limits) record.Limits {

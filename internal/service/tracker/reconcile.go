@@ -83,7 +83,7 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	}
 	// This setting lets a node activate, so the timeouts of hasCaughtUp do not suffice for it.
 	isConfirmed := t.settings.GetIsCaughtUp() || t.isCaughtUp() && (t.group.GetView().WriteError == nil || t.checkAnswers(0) == nil)
-	t.updateSettings(isConfirmed)
+	t.updateSettings(isConfirmed && t.group.GetView().DiskError == nil) // its ledger may lack committed records
 	for _, open := range t.listSessions() {
 		if t.needsMembership(open) || t.needsRecord(open) || open.settings != t.selectSettings(open) {
 			open.wake.Notify()

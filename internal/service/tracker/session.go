@@ -216,6 +216,9 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 		}
 		current.digest, current.isDigestUnknown = inventory.GetMembershipDigest(), true
 	}
+	if current.node == nil && t.classifyRecord(current) == relationUnrelated {
+		message.Traffic = nil // of another fleet's links
+	}
 	if t.updateReport(current, message, now); current.node != nil {
 		t.resolveDigest(current)
 		t.updateWitness(current)

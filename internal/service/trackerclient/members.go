@@ -9,12 +9,12 @@ import (
 	"rackswarm/internal/format/trackerpb"
 )
 
-// runStreams keeps one stream for each of listAddresses until ctx is cancelled.
+// runStreams keeps one stream for each of ListTrackerAddresses until ctx is cancelled.
 func (s *Session) runStreams(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for {
-		changed, addresses := s.config.Ledger.WatchChanges(), s.listAddresses()
+		changed, addresses := s.config.Ledger.WatchChanges(), s.ListTrackerAddresses()
 		var streams []*stream
 		for _, running := range s.listStreams() {
 			if slices.Contains(addresses, running.address) {
@@ -40,9 +40,9 @@ func (s *Session) runStreams(ctx context.Context) {
 	}
 }
 
-// listAddresses returns the configured trackers, and the members that the newest record
+// ListTrackerAddresses returns the configured trackers, and the members that the newest record
 // names. A loopback member counts only on a host that is configured with a loopback tracker.
-func (s *Session) listAddresses() []string {
+func (s *Session) ListTrackerAddresses() []string {
 	members := s.config.Ledger.GetNewest().GetState().Trackers.Addresses
 	if !slices.ContainsFunc(s.config.Addresses, trackerpb.IsLoopbackAddress) {
 		members = slices.DeleteFunc(slices.Clone(members), trackerpb.IsLoopbackAddress)

@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
+)
+
+// KeyRotation replaces every signing key of a fleet with one for Subject, in Directory. That key is issued
+// only after the record is final, and the one that signs the record exists only in memory, so a failure leaves none.
+type KeyRotation struct {
+	Authority *credentials.Authority
+	Subject   credentials.Identity
+	Directory string
+	Lifetime  time.Duration
+}
+
+// RotateKey issues the record of rotation. The Operator must come from NewAuthorityOperator.
+func (o *Operator) RotateKey(ctx context.Context, rotation *KeyRotation) (*record.Record, error) {
+	start, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+	}
+	if start.Newest == nil {
+		return nil, errNoRecord
+	}
+	if !start.HasGroup() { // a version 1 record
+		formGroup := func(signer *Operator) error { return signer.formGroup(ctx, time.Now().Add(commandTimeout)) }
+		if err := o.runWithTemporaryKey(rotation.Authority, start.Newest.Signer, formGroup); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+		}
+	}
+	issued, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
+		return o.prepareRotation(ctx, rotation, head.Newest, head.Forks, func(*record.State) error { return nil })
+	})
+	return issued, rotation.storeKey(issued, err)
+}
+
+// prepareRotation signs the child of parent with change, and with a generation above those of parent, forks and rotation.Subject.
+func (o *Operator) prepareRotation(ctx context.Context, rotation *KeyRotation, parent *record.Record, forks []*record.Record, change stateChange,
+) (*submission, error) {
+	subject := rotation.Subject
+	for _, head := range append([]*record.Record{parent}, forks...) {
+		subject.Generation = max(subject.Generation, head.Signer.Generation)
+	}
+	subject.Generation, subject.KeyID = subject.Generation+1, parent.GetNextKeyID()
+	prepared := &submission{parent: parent, submit: o.trackers.SubmitRecord}
+	return prepared, o.runWithTemporaryKey(rotation.Authority, subject, func(signer *Operator) (err error) {
+		prepared.child, err = signer.signChange(ctx, parent, func(next *record.State) error {
+			next.Action = record.ActionRotateKey
+			if err := change(next); err != nil {
+				return err
+			}
+			return o.addRevocations(next, rotation.Authority, nil)
+		})
+		return err
+	})
+}
+
+// runWithTemporaryKey passes to run an Operator with the same trackers, and a key for subject that is stored nowhere.
+func (o *Operator) runWithTemporaryKey(authority *credentials.Authority, subject credentials.Identity, run func(*Operator) error) error {
+	signer, err := newTemporaryOperator(Config{Trackers: o.trackerAddresses, Progress: io.Discard}, authority, subject)
+	if err != nil {
+		return err
+	}
+	defer signer.Close()
+	return run(signer)
+}
+
+// storeKey completes the rotation whose submission has returned issued and err.
+func (r *KeyRotation) storeKey(issued *record.Record, err error) error {
+	if err == nil {
+		_, err = r.Authority.ReplaceIdentity(r.Directory, issued.Signer, r.Lifetime)
+	} else if !errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	if err != nil {
+		return fmt.Errorf("the key in %s may be revoked, and is not replaced; repeat the command: %w", r.Directory, err)
+	}
+	return nil
+}
