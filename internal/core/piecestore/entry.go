@@ -70,6 +70,19 @@ func (s *Store) removePiece(removed *entry) {
 	}
 }
 
+// withdrawPiece is removePiece for a piece that failed to read or verify. Its bytes stay until
+// recheckWithdrawnRecords finds them wrong or needless.
+func (s *Store) withdrawPiece(damaged *entry) {
+	owner := damaged.location.pack
+	owner.withdrawn = append(owner.withdrawn, damaged.getRecord())
+	s.removePiece(damaged)
+	s.damagedCount++
+}
+
+func (e *entry) getRecord() packRecord {
+	return packRecord{Hash: e.hash, Offset: e.location.offset, Size: int32(e.location.size)}
+}
+
 // setState tells the views of the change. writer, which caused it, is left out of View.TakeChanges.
 func (e *entry) setState(state pieceState, writer reference) {
 	previous := e.state

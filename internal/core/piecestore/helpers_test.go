@@ -1,16 +1,19 @@
 package piecestore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 )
 
@@ -46,10 +49,23 @@ func (r testRelease) writePiece(view *View, index int) error {
 	return view.WritePiece(piece)
 }
 
+func (r testRelease) getDigest() manifest.Digest { return manifest.ComputeDigest(r.Marshal()) }
+
+func (s *Store) openTestView(m *manifest.Manifest) *View {
+	return s.OpenManifestView(manifest.ComputeDigest(m.Marshal()), m, nil)
+}
+
+// deleteCache frees the space of every release that is not open.
+func deleteCache(t *testing.T, store *Store) {
+	t.Helper()
+	store.SetPolicy(retention.Policy{CacheDeadline: time.Now().Add(time.Hour)})
+	require.NoError(t, errors.Join(store.Collect(t.Context()), store.reclaimSpace(t.Context())))
+}
+
 // storeRelease returns a view in which every piece of release is durable.
 func storeRelease(t *testing.T, store *Store, release testRelease) *View {
 	t.Helper()
-	view := store.OpenRelease(release.Manifest, nil)
+	view := store.openTestView(release.Manifest)
 	for index := range release.pieces {
 		require.NoError(t, release.writePiece(view, index))
 	}

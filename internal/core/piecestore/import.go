@@ -35,11 +35,12 @@ func (s *Store) ImportTrees(ctx context.Context, trees []Tree) error {
 	var groups []*fileGroup
 	groupsByContent := map[manifest.Digest]*fileGroup{}
 	for _, tree := range trees {
-		if err := s.SaveDocument(tree.Manifest.Marshal()); err != nil {
+		encoded := tree.Manifest.Marshal()
+		view := s.OpenManifestView(manifest.ComputeDigest(encoded), tree.Manifest, nil)
+		defer view.Close()
+		if err := view.SaveManifest(encoded); err != nil {
 			return err
 		}
-		view := s.OpenRelease(tree.Manifest, nil)
-		defer view.Close()
 		for _, file := range tree.Manifest.Files {
 			key := tree.Manifest.ComputeFileDigest(file)
 			if groupsByContent[key] == nil {
@@ -102,7 +103,8 @@ func (i *treeImporter) importPiece(group *fileGroup, index int, offset int64) er
 		if !isFound {
 			return err
 		}
-		if err := group.view.WritePiece(piece); err != nil {
+		// The import frees what it writes, so it may use the reserve.
+		if err := i.store.appendPiece(piece, reference{}); err != nil {
 			return err
 		}
 	}
@@ -115,7 +117,7 @@ func (g *fileGroup) readPiece(index int, offset int64, buffer []byte) (piece man
 		if err = readFileAt(path, buffer, offset); err == nil {
 			piece, err = g.view.layout.VerifyPiece(index, buffer)
 		}
-		if !isDamage(err) {
+		if !isLost(err) {
 			return piece, err == nil, err
 		}
 	}
@@ -150,7 +152,7 @@ func (g *fileGroup) shrinkFiles(size int64) (err error) {
 	for _, path := range g.paths {
 		info, statErr := os.Lstat(path)
 		switch {
-		case isDamage(statErr), statErr == nil && !info.Mode().IsRegular():
+		case isLost(statErr), statErr == nil && !info.Mode().IsRegular():
 		case statErr != nil:
 			return statErr
 		case size == 0:

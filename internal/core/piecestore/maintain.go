@@ -20,6 +20,8 @@ const (
 	// maintenanceInterval bounds the time for which a piece is not durable, and for
 	// which a change to a pack goes unnoticed.
 	maintenanceInterval = 2 * time.Second
+	// manifestCheckPeriod is the number of maintenance intervals for each check of a stored manifest.
+	manifestCheckPeriod = 5
 	// scrubAge is the time after which a pack is hashed again.
 	scrubAge = time.Hour
 )
@@ -31,8 +33,13 @@ func (s *Store) Run(ctx context.Context, scrubBytesPerSecond int64) {
 	if scrubBytesPerSecond > 0 {
 		workers.Go(func() { s.scrubPacks(ctx, scrubBytesPerSecond) })
 	}
+	reclaimSpace := func() error {
+		s.deletionMutex.Lock()
+		defer s.deletionMutex.Unlock()
+		return s.reclaimSpace(ctx)
+	}
 	// Each task has a goroutine, since trimming a large release takes seconds.
-	for _, task := range []func() error{s.Sync, s.CheckPacks, func() error { return s.trimPacks(ctx) }} {
+	for _, task := range []func() error{s.Sync, s.CheckPacks, s.checkManifests, reclaimSpace} {
 		workers.Go(func() { s.repeatTask(ctx, task) })
 	}
 	workers.Wait()
@@ -90,11 +97,6 @@ func (s *Store) hasPack(target *pack) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.packs[target.id] == target
-}
-
-// ReclaimSpace returns once the space of every removed piece is free. Run does the same within seconds.
-func (s *Store) ReclaimSpace() error {
-	return errors.Join(s.Sync(), s.trimPacks(context.Background()))
 }
 
 // trimPacks returns the first error. It stops early, without one, if ctx ends.

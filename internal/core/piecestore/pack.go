@@ -30,8 +30,9 @@ const (
 // pack is a file of records, each a header and a piece. It is appended to, synced once,
 // and from then on changed only by trimPack.
 type pack struct {
-	id   uint64
-	path string
+	id        uint64
+	path      string
+	writeTime time.Time // of its creation or, for an earlier process's pack, of its last change
 
 	// Owned by the writer that has taken the pack, and then by syncPack.
 	file           *os.File
@@ -48,6 +49,7 @@ type pack struct {
 
 	// Guarded by Store.mutex.
 	entries    map[manifest.Digest]*entry
+	withdrawn  []packRecord
 	hasGarbage bool
 }
 
@@ -63,7 +65,7 @@ func getFileVersion(info fs.FileInfo) fileVersion {
 func (s *Store) newPack(id uint64) *pack {
 	return &pack{
 		id: id, path: filepath.Join(s.directory, fmt.Sprintf("%010d%s", id, packExtension)),
-		synced: make(chan struct{}), entries: map[manifest.Digest]*entry{},
+		writeTime: time.Now(), synced: make(chan struct{}), entries: map[manifest.Digest]*entry{},
 	}
 }
 

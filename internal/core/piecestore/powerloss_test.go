@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ const sectorSize = 512
 type fileImage struct {
 	content          []byte
 	modificationTime time.Time
+	inode            uint64
 }
 
 // crashPoint is the state of a directory just before or after a sync.
@@ -46,9 +48,10 @@ func (r *diskRecorder) syncFile(file *os.File) error {
 	for _, found := range entries {
 		info, statErr := found.Info()
 		if content, readErr := os.ReadFile(filepath.Join(r.directory, found.Name())); statErr == nil && readErr == nil {
-			r.current.live[found.Name()] = fileImage{content, info.ModTime()}
+			r.current.live[found.Name()] = fileImage{content, info.ModTime(), info.Sys().(*syscall.Stat_t).Ino}
 		}
 	}
+	r.followRenames()
 	r.points = append(r.points, r.current)
 	r.current.synced = maps.Clone(r.current.synced)
 	if name := filepath.Base(file.Name()); file.Name() == r.directory {
@@ -62,6 +65,17 @@ func (r *diskRecorder) syncFile(file *os.File) error {
 		r.current.synced[name] = r.current.live[name]
 	}
 	return err
+}
+
+// followRenames gives a manifest the content that was synced under its temporary name.
+func (r *diskRecorder) followRenames() {
+	temporary := r.current.synced[temporaryManifestName]
+	r.current.synced = maps.Clone(r.current.synced)
+	for name, live := range r.current.live {
+		if live.inode == temporary.inode && filepath.Ext(name) == manifestExtension {
+			r.current.synced[name] = temporary
+		}
+	}
 }
 
 // confirmStep records that a call has returned.
@@ -107,10 +121,10 @@ func TestPowerLossKeepsConfirmedPiecesAndClaimsNoOthers(t *testing.T) {
 	first, second := newTestRelease(1, 2, 3, 4, 5), newTestRelease(1, 6, 3, 7, 8, 9)
 	firstView := storeRelease(t, store, first)
 	recorder.confirmStep()
-	storeRelease(t, store, second)
+	require.NoError(t, storeRelease(t, store, second).SaveManifest(second.Marshal()))
 	recorder.confirmStep()
-	firstView.Delete()
-	require.NoError(t, store.ReclaimSpace())
+	firstView.Close()
+	deleteCache(t, store)
 	recorder.confirmStep()
 
 	for index, point := range recorder.points {
@@ -118,8 +132,11 @@ func TestPowerLossKeepsConfirmedPiecesAndClaimsNoOthers(t *testing.T) {
 			t.Run(fmt.Sprintf("point %d, survival %g", index, survivalProbability), func(t *testing.T) {
 				directory := point.restoreAfterCrash(t, survivalProbability, uint64(index*10+seed))
 				restored := openStore(t, directory, Options{syncFile: func(*os.File) error { return nil }})
+				if point.confirmation >= 2 {
+					require.Equal(t, second.Marshal(), restored.LoadManifest(second.getDigest()))
+				}
 				for step, release := range []testRelease{first, second} {
-					view := restored.OpenRelease(release.Manifest, nil)
+					view := restored.openTestView(release.Manifest)
 					requireReadable(t, view, release)
 					if isConfirmed := min(point.confirmation, 2) == step+1; isConfirmed {
 						require.True(t, view.GetProgress().IsDurable(), "release %d", step)

@@ -4,20 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 	"sync"
 	"syscall"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/durable"
 )
 
 // ErrPieceNotHeld reports a read of a piece that is absent or was found damaged.
 var ErrPieceNotHeld = errors.New("piece is not held")
 
 // ReadPiece returns the verified piece at index, in buffer if its capacity suffices.
-// A damaged piece is removed from every view.
+// A damaged piece is withdrawn from every view.
 func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	stored, where, err := v.findPiece(index)
 	if err != nil {
@@ -27,7 +27,7 @@ func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 		return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
 	}
 	data := slices.Grow(buffer[:0], where.size)[:where.size]
-	err = readFileAt(where.pack.path, data, where.offset+int64(recordHeaderSize))
+	err = v.store.readRecord(where, data)
 	if err == nil && !v.store.isIntact(stored, data) {
 		err = manifest.ErrHashMismatch
 	}
@@ -37,8 +37,12 @@ func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	case !isDamage(err):
 		return nil, fmt.Errorf("read piece %d: %w", index, err)
 	}
-	v.store.removeDamaged(stored, where, err)
+	v.store.withdrawDamaged(stored, where, err)
 	return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
+}
+
+func (s *Store) readRecord(where location, data []byte) error {
+	return errors.Join(s.options.injectReadError(), readFileAt(where.pack.path, data, where.offset+int64(recordHeaderSize)))
 }
 
 // readFileAt opens the file for each read, which costs little beside hashing a piece,
@@ -53,23 +57,23 @@ func readFileAt(path string, data []byte, offset int64) error {
 	return err
 }
 
-// isDamage tells an error of the stored bytes from one such as a lack of descriptors.
-func isDamage(err error) bool {
-	// XFS and Btrfs report corrupt metadata as EUCLEAN or EBADMSG.
-	kinds := []error{
-		manifest.ErrHashMismatch, io.EOF, io.ErrUnexpectedEOF, fs.ErrNotExist,
-		syscall.EISDIR, syscall.ENOTDIR, syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG,
-	}
-	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+// isLost reports whether the stored bytes are certainly wrong or gone.
+func isLost(err error) bool {
+	return errors.Is(err, manifest.ErrHashMismatch) || durable.IsDataLoss(err)
 }
 
-// removeDamaged removes damaged, unless it has left where.
-func (s *Store) removeDamaged(damaged *entry, where location, cause error) {
+// isDamage tells an error of the stored bytes, which may be temporary, from one such as a lack
+// of descriptors. XFS and Btrfs report corrupt metadata as EUCLEAN or EBADMSG.
+func isDamage(err error) bool {
+	return isLost(err) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
+}
+
+// withdrawDamaged withdraws damaged, unless it has left where.
+func (s *Store) withdrawDamaged(damaged *entry, where location, cause error) {
 	s.mutex.Lock()
 	isCurrent := damaged.location == where
 	if isCurrent {
-		s.removePiece(damaged)
-		s.damagedCount++
+		s.withdrawPiece(damaged)
 	}
 	s.mutex.Unlock()
 	if isCurrent {

@@ -11,11 +11,13 @@
 //   - A piece is durable only after its pack and the directory were synced, or after it
 //     was read back from the disk. A pack whose sync failed is deleted.
 //   - A pack's index is a cache: losing it costs hashing, never a piece.
+//   - Only package retention decides what is deleted. A read error withdraws a piece, but keeps its bytes.
 //
 // # Concurrency
 //
 // Store and View are safe for concurrent use. Store.mutex is never held during disk I/O.
-// The lock order is Store.writerSlots, pack.maintenanceMutex, Store.mutex.
+// The lock order is Store.deletionMutex, Store.catalogMutex, Store.writerSlots,
+// pack.maintenanceMutex, Store.mutex.
 package piecestore
 
 import (
@@ -29,8 +31,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
+	"rackswarm/internal/core/retention"
+	"rackswarm/internal/core/volume"
 	"rackswarm/internal/format/manifest"
 )
 
@@ -38,28 +41,38 @@ const (
 	directoryMode fs.FileMode = 0o700
 	fileMode      fs.FileMode = 0o600
 
-	// maxReservedBytes, or 1% of a smaller file system, stay free for records and indexes.
-	maxReservedBytes = 16 << 20
+	// reservePercent is below that of a server, since no service runs beside an origin.
+	reservePercent = 1
 )
 
 // Options configures a Store. The zero value is valid.
 type Options struct {
 	// Logger receives reports of damage and disk faults. Nil discards them.
 	Logger *slog.Logger
+	// OnDeletion is called after each deletion. It may be nil, and must not call the store.
+	OnDeletion func(retention.Deletion)
+	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
+	ReserveBytes int64
 
 	// Tests replace these, to model crashes and faults.
-	packSize int64
-	syncFile func(*os.File) error
+	packSize        int64
+	syncFile        func(*os.File) error
+	injectReadError func() error
 }
 
-// Store is a directory of pieces and documents. Only one may be open for a directory.
+// Store is a directory of pieces and manifests. Only one may be open for a directory.
 type Store struct {
 	directory string
 	options   Options
+	volume    volume.Volume
 
-	writerSlots   *semaphore.Weighted // bounds the packs that are being appended to
-	syncSlots     *semaphore.Weighted // bounds the packs that are being synced
-	documentMutex sync.Mutex          // serializes SaveDocument
+	writerSlots *semaphore.Weighted // bounds the packs that are being appended to
+	syncSlots   *semaphore.Weighted // bounds the packs that are being synced
+	// deletionMutex serializes planning, deleting and the wait for the freed space.
+	deletionMutex sync.Mutex
+	// catalogMutex serializes the changes to stored manifests, and guards manifestCheckCount.
+	catalogMutex       sync.Mutex
+	manifestCheckCount int
 
 	mutex        sync.Mutex
 	entries      map[manifest.Digest]*entry // the stored pieces, and those that a view refers to
@@ -68,9 +81,15 @@ type Store struct {
 	lastPackID   uint64
 	storedBytes  int64
 	damagedCount int64
+	openViews    []*View
+	releases     map[manifest.Digest]*View // by manifest digest; nil while the manifest is unreadable
+	policy       *retention.Policy
+	removedBytes int64 // since the last reclaimSpace
+	// evictableBytes and availableBytes are from the last measureUsage.
+	evictableBytes, availableBytes int64
 }
 
-// Open creates directory if necessary, and loads its packs. It hashes those whose
+// Open creates directory if necessary, and loads its packs and manifests. It hashes the packs whose
 // index is absent or out of date.
 func Open(directory string, options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -78,9 +97,14 @@ func Open(directory string, options Options) (*Store, error) {
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
 	}
+	if options.injectReadError == nil {
+		options.injectReadError = func() error { return nil }
+	}
 	s := &Store{
 		directory:   directory,
 		options:     options,
+		volume:      volume.Volume{Directory: directory, ReservePercent: reservePercent, ReserveBytes: options.ReserveBytes},
+		releases:    map[manifest.Digest]*View{},
 		writerSlots: semaphore.NewWeighted(maxWriterCount),
 		syncSlots:   semaphore.NewWeighted(maxWriterCount),
 		entries:     map[manifest.Digest]*entry{},
@@ -88,11 +112,12 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	err := s.createDirectory()
 	if err == nil {
-		err = s.loadPacks()
+		err = errors.Join(s.loadPacks(), s.loadReleases())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open piece store %q: %w", directory, err)
 	}
+	s.measureUsage()
 	return s, nil
 }
 
@@ -116,21 +141,12 @@ func (s *Store) syncPath(path string) error {
 type Usage struct {
 	StoredBytes       int64 // of distinct pieces
 	DamagedPieceCount int64 // since Open
+	AvailableBytes    int64 // for a new upload after evictions, as of the last Collect or MeasureSpace
 }
 
 // GetUsage never waits for the disk.
 func (s *Store) GetUsage() Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Usage{StoredBytes: s.storedBytes, DamagedPieceCount: s.damagedCount}
-}
-
-// GetFreeBytes returns the space that is available for more pieces.
-func (s *Store) GetFreeBytes() (int64, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(s.directory, &status); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: s.directory, Err: err}
-	}
-	reservedBytes := min(int64(status.Blocks)*status.Frsize/100, maxReservedBytes)
-	return max(int64(status.Bavail)*status.Frsize-reservedBytes, 0), nil
+	return Usage{StoredBytes: s.storedBytes, DamagedPieceCount: s.damagedCount, AvailableBytes: s.availableBytes}
 }

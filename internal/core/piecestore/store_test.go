@@ -26,22 +26,22 @@ func TestSpaceFollowsNewPieces(t *testing.T) {
 	directory := t.TempDir()
 	store, first, fix := openStore(t, directory, Options{}), newTestRelease(1, 2, 3, 4, 5, 6), newTestRelease(1, 7, 8, 9, 5, 6)
 	firstView := storeRelease(t, store, first)
-	require.Equal(t, []int{1, 2, 3}, store.OpenRelease(fix.Manifest, nil).ListMissingPieces(0))
+	require.Equal(t, []int{1, 2, 3}, store.openTestView(fix.Manifest).ListMissingPieces(0))
 	fixView := storeRelease(t, store, fix)
 	require.EqualValues(t, 9*testPieceSize, store.GetUsage().StoredBytes)
 
 	allocatedBytes := measureAllocatedBytes(t, directory)
-	firstView.Delete()
-	require.NoError(t, store.ReclaimSpace())
+	firstView.Close()
+	deleteCache(t, store)
 	require.EqualValues(t, 6*testPieceSize, store.GetUsage().StoredBytes)
 	require.Less(t, measureAllocatedBytes(t, directory), allocatedBytes-2*testPieceSize)
 	require.True(t, fixView.GetProgress().IsDurable())
 	requireReadable(t, fixView, fix)
 
 	reopened := openStore(t, directory, Options{})
-	require.Equal(t, []int{1, 2, 3}, reopened.OpenRelease(first.Manifest, nil).ListMissingPieces(0))
-	require.Equal(t, 3, reopened.RemoveUnreferenced())
-	require.NoError(t, reopened.ReclaimSpace())
+	require.Equal(t, []int{1, 2, 3}, reopened.openTestView(first.Manifest).ListMissingPieces(0))
+	deleteCache(t, reopened)
+	require.EqualValues(t, 3*testPieceSize, reopened.GetUsage().StoredBytes)
 	require.Len(t, listFiles(t, directory, packExtension), 1)
 }
 
@@ -52,7 +52,7 @@ func TestDraftFindsPiecesAsHashesArrive(t *testing.T) {
 	for _, piece := range next.Pieces {
 		hashes = append(hashes, piece.Hash)
 	}
-	draft := store.OpenDraft(next.Manifest, nil)
+	draft := store.OpenView(manifest.Digest{1}, next.Manifest, nil)
 	draft.LearnHashes(hashes[:3])
 	acquired, _ := draft.TakeChanges()
 	require.Equal(t, []int{0}, acquired)
@@ -67,14 +67,14 @@ func TestDraftFindsPiecesAsHashesArrive(t *testing.T) {
 
 func TestConcurrentWritersStoreEachPieceOnce(t *testing.T) {
 	store, release := openStore(t, t.TempDir(), Options{packSize: 3 * testPieceSize}), newTestRelease([]byte("abcdefghijklmnopqrstuvwxyz")...)
-	view := store.OpenRelease(release.Manifest, nil)
+	view := store.openTestView(release.Manifest)
 	var writers errgroup.Group
 	for range 8 {
 		writers.Go(func() (err error) {
 			for index := range release.pieces {
 				err = errors.Join(err, release.writePiece(view, index))
 			}
-			return errors.Join(err, store.ReclaimSpace())
+			return errors.Join(err, store.Sync(), store.trimPacks(t.Context()))
 		})
 	}
 	require.NoError(t, writers.Wait())
@@ -114,7 +114,7 @@ func TestChangedPackLosesOnlyDamagedPieces(t *testing.T) {
 			require.Equal(t, testCase.expected, lost)
 			require.EqualValues(t, len(lost), store.GetUsage().DamagedPieceCount)
 			requireReadable(t, storeRelease(t, store, release), release)
-			require.Empty(t, openStore(t, directory, Options{}).OpenRelease(release.Manifest, nil).ListMissingPieces(0))
+			require.Empty(t, openStore(t, directory, Options{}).openTestView(release.Manifest).ListMissingPieces(0))
 		})
 	}
 }
@@ -130,7 +130,7 @@ func openWithBitRot(t *testing.T) (*Store, *View) {
 	require.NoError(t, flipByte(path))
 	require.NoError(t, os.Chtimes(path, time.Time{}, info.ModTime()))
 	store := openStore(t, directory, Options{})
-	view := store.OpenRelease(release.Manifest, nil)
+	view := store.openTestView(release.Manifest)
 	require.Empty(t, view.ListMissingPieces(0), "an intact index spares hashing")
 	return store, view
 }
@@ -157,11 +157,11 @@ func TestLostIndexCostsNoPiece(t *testing.T) {
 	store := openStore(t, directory, Options{})
 	evicted := storeRelease(t, store, newTestRelease(1, 2, 3, 4))
 	storeRelease(t, store, kept)
-	evicted.Delete()
-	require.NoError(t, store.ReclaimSpace())
+	evicted.Close()
+	deleteCache(t, store)
 	for _, damage := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 30) }} {
 		require.NoError(t, damage(listFiles(t, directory, indexExtension)[0]))
-		view := openStore(t, directory, Options{}).OpenRelease(kept.Manifest, nil)
+		view := openStore(t, directory, Options{}).openTestView(kept.Manifest)
 		require.True(t, view.GetProgress().IsDurable())
 		requireReadable(t, view, kept)
 	}
@@ -180,7 +180,7 @@ func TestFailedSyncWithdrawsPieces(t *testing.T) {
 	var isFailing atomic.Bool
 	directory, release := t.TempDir(), newTestRelease(1)
 	store := openStore(t, directory, newFailingSync(&isFailing))
-	view := store.OpenRelease(release.Manifest, nil)
+	view := store.openTestView(release.Manifest)
 	require.NoError(t, release.writePiece(view, 0))
 	isFailing.Store(true)
 	require.ErrorIs(t, store.Sync(), syscall.EIO)
@@ -192,17 +192,6 @@ func TestOpenFileReadsAcrossPieces(t *testing.T) {
 	release := newTestRelease(1, 2, 3)
 	view := storeRelease(t, openStore(t, t.TempDir(), Options{}), release)
 	require.NoError(t, iotest.TestReader(io.NewSectionReader(view.OpenFile(0), 0, release.GetSizeBytes()), bytes.Join(release.pieces, nil)))
-}
-
-func TestDamagedDocumentIsNotLoaded(t *testing.T) {
-	store, digest := openStore(t, t.TempDir(), Options{}), manifest.ComputeDigest([]byte("document"))
-	require.NoError(t, store.SaveDocument([]byte("document")))
-	require.NoError(t, os.Truncate(store.getDocumentPath(digest), 3))
-	_, err := store.LoadDocument(digest)
-	require.ErrorIs(t, err, manifest.ErrHashMismatch)
-	digests, err := store.ListDocuments()
-	require.NoError(t, err)
-	require.Equal(t, []manifest.Digest{digest}, digests)
 }
 
 func writeTree(t *testing.T, release testRelease) string {
@@ -218,7 +207,7 @@ func TestImportTreesSkipsDamageAndKeepsLinkedFile(t *testing.T) {
 	require.NoError(t, os.Link(filepath.Join(tree, "weights"), linkPath))
 	require.NoError(t, store.ImportTrees(t.Context(), []Tree{{tree, release.Manifest}}))
 
-	view := store.OpenRelease(release.Manifest, nil)
+	view := store.openTestView(release.Manifest)
 	require.Equal(t, []int{2}, view.ListMissingPieces(0))
 	requireReadable(t, view, release)
 	require.Empty(t, listFiles(t, tree, ""))
@@ -243,7 +232,7 @@ func TestImportTreesFreesLinkedFilesAsItGoes(t *testing.T) {
 	}})
 	require.NoError(t, store.ImportTrees(t.Context(), []Tree{{first, release.Manifest}, {second, renamed}}))
 	require.Equal(t, release.GetSizeBytes()+2*testPieceSize, peakBytes.Load())
-	require.True(t, store.OpenRelease(renamed, nil).GetProgress().IsDurable())
+	require.True(t, store.openTestView(renamed).GetProgress().IsDurable())
 	require.Empty(t, slices.Concat(listFiles(t, first, ""), listFiles(t, second, "")))
 }
 
@@ -255,7 +244,7 @@ func TestImportTreesKeepsFileAfterFailedSync(t *testing.T) {
 	require.Error(t, store.ImportTrees(t.Context(), []Tree{{tree, release.Manifest}}))
 	isFailing.Store(false)
 	require.NoError(t, store.ImportTrees(t.Context(), []Tree{{tree, release.Manifest}}))
-	require.True(t, store.OpenRelease(release.Manifest, nil).GetProgress().IsDurable())
+	require.True(t, store.openTestView(release.Manifest).GetProgress().IsDurable())
 }
 
 func FuzzParsePack(f *testing.F) {

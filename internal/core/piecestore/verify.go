@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/directio"
 	"rackswarm/internal/support/parallel"
@@ -32,12 +30,18 @@ func (s *Store) loadPacks() error {
 		if id, isValid := parsePackID(found.Name()); isValid {
 			s.packs[id], s.lastPackID = s.newPack(id), max(s.lastPackID, id)
 			close(s.packs[id].synced)
+			if info, err := found.Info(); err == nil {
+				s.packs[id].writeTime = info.ModTime()
+			}
 		}
 	}
 	// Of two copies of a piece the first is kept, and the newer may have replaced a damaged one.
 	unindexed := slices.DeleteFunc(s.listSyncedPacks(), s.loadIndex)
 	return parallel.RunJobs(context.Background(), maxWriterCount, len(unindexed), func(_, index int) error {
-		return s.verifyPack(unindexed[index])
+		if err := s.verifyPack(unindexed[index]); !isDamage(err) {
+			return err
+		}
+		return nil // CheckPacks tries again.
 	})
 }
 
@@ -56,18 +60,53 @@ func (s *Store) loadIndex(loaded *pack) bool {
 	return isValid
 }
 
-// verifyPack hashes a synced pack as the disk holds it, and removes the pieces that are damaged.
+// verifyPack hashes a synced pack as the disk holds it, and withdraws the pieces that are damaged.
 func (s *Store) verifyPack(verified *pack) error {
 	content, version, err := s.readFromDisk(verified.path)
 	if err != nil && !isDamage(err) {
 		return err
 	}
-	verified.version, verified.verifiedTime = version, time.Now()
 	if lostCount := s.replaceRecords(verified, findRecords(content)); lostCount > 0 {
 		s.options.Logger.Warn("stored pieces are damaged", "path", verified.path, "piece_count", lostCount)
 	}
+	// A pack whose records were never all known stays unverified, and so is not trimmed.
+	if err != nil && !isLost(err) && (verified.version == fileVersion{} || version == fileVersion{}) {
+		return err
+	}
+	verified.version, verified.verifiedTime = version, time.Now()
 	s.saveIndex(verified, s.listRecords(verified))
 	return nil
+}
+
+// recheckWithdrawnRecords takes back the pieces of owner that are readable again, and gives up
+// those that are wrong or have another copy.
+func (s *Store) recheckWithdrawnRecords(owner *pack) {
+	s.mutex.Lock()
+	records := owner.withdrawn
+	owner.withdrawn = nil
+	s.mutex.Unlock()
+	for _, record := range records {
+		where, data := location{owner, record.Offset, int(record.Size)}, make([]byte, record.Size)
+		err := s.readRecordFromDisk(where, data)
+		isIntact := err == nil && manifest.ComputeDigest(data) == record.Hash
+		s.mutex.Lock()
+		switch piece := s.entries[record.Hash]; {
+		case isIntact:
+			s.addPiece(record.Hash, where, stateDurable, reference{})
+		case err != nil && !isLost(err) && piece != nil && piece.state != stateDurable:
+			owner.withdrawn = append(owner.withdrawn, record)
+		default:
+			owner.hasGarbage = true
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (s *Store) readRecordFromDisk(where location, data []byte) error {
+	if err := s.options.injectReadError(); err != nil {
+		return err
+	}
+	return readUncached(where.pack.path, data, where.offset+int64(recordHeaderSize))
 }
 
 // replaceRecords makes records the durable pieces of owner, and returns how many it has lost.
@@ -83,16 +122,18 @@ func (s *Store) replaceRecords(owner *pack, records []packRecord) (lostCount int
 		}
 	}
 	for _, damaged := range lost {
-		s.removePiece(damaged)
+		s.withdrawPiece(damaged)
 	}
 	owner.hasGarbage = owner.hasGarbage || len(owner.entries) == 0
-	s.damagedCount += int64(len(lost))
 	return len(lost)
 }
 
 // readFromDisk returns the content of a pack, with zeros for unreadable parts. It bypasses
 // the page cache, where pages whose writeback has failed stay, and count as clean.
 func (s *Store) readFromDisk(path string) ([]byte, fileVersion, error) {
+	if err := s.options.injectReadError(); err != nil {
+		return nil, fileVersion{}, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fileVersion{}, err
@@ -109,42 +150,23 @@ func (s *Store) readFromDisk(path string) ([]byte, fileVersion, error) {
 		return nil, fileVersion{}, err
 	}
 	content := make([]byte, min(info.Size(), maxPackSize))
-	err = readDirectly(path, content)
-	if errors.Is(err, errors.ErrUnsupported) {
-		err = readAfterEviction(file, content)
-	}
-	return content, getFileVersion(info), err
+	return content, getFileVersion(info), readUncached(path, content, 0)
 }
 
-func readDirectly(path string, content []byte) error {
-	file, err := directio.Open(path, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return readChunks(content, func(chunk []byte, offset int64) error { return directio.ReadAt(file, chunk, offset) })
-}
-
-func readAfterEviction(file *os.File, content []byte) error {
-	if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
-		return &fs.PathError{Op: "fadvise", Path: file.Name(), Err: err}
-	}
-	return readChunks(content, func(chunk []byte, offset int64) error {
-		_, err := file.ReadAt(chunk, offset)
-		return err
-	})
-}
-
-func readChunks(content []byte, readAt func(chunk []byte, offset int64) error) error {
-	for offset := 0; offset < len(content); offset += readChunkSize {
-		if err := readAt(content[offset:min(offset+readChunkSize, len(content))], int64(offset)); err != nil && !isDamage(err) {
+// readUncached continues after a damaged chunk, and returns the last error.
+func readUncached(path string, data []byte, offset int64) (lastErr error) {
+	for chunk := range slices.Chunk(data, readChunkSize) {
+		err := directio.ReadFileAt(path, chunk, offset)
+		if err != nil && !isDamage(err) {
 			return err
 		}
+		lastErr, offset = cmp.Or(err, lastErr), offset+readChunkSize
 	}
-	return nil
+	return lastErr
 }
 
-// CheckPacks hashes every pack that another program has changed or deleted. It costs one stat per pack.
+// CheckPacks hashes every pack that another program has changed or deleted, and reads withdrawn
+// pieces again. It costs one stat per pack.
 func (s *Store) CheckPacks() (err error) {
 	if _, err := os.Stat(s.directory); errors.Is(err, fs.ErrNotExist) {
 		if err := s.createDirectory(); err != nil {
@@ -156,6 +178,7 @@ func (s *Store) CheckPacks() (err error) {
 		if checked.maintenanceMutex.TryLock() {
 			if s.hasPack(checked) {
 				err = cmp.Or(err, s.verifyIfChanged(checked))
+				s.recheckWithdrawnRecords(checked)
 			}
 			checked.maintenanceMutex.Unlock()
 		}

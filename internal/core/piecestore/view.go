@@ -10,9 +10,11 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// View is the pieces of one release or draft. They are not removed until it is closed.
+// View is the pieces of one release or draft. Unless it is an upload whose space a higher
+// priority needs, they are not removed until it is closed.
 type View struct {
 	store    *Store
+	id       manifest.Digest
 	layout   *manifest.Manifest
 	weights  []int64 // by piece index: its size times its number of extents
 	onChange func()
@@ -20,10 +22,19 @@ type View struct {
 	getPieceStarts func() [][]int64
 
 	// Guarded by Store.mutex.
-	entries  []*entry // by piece index, for the pieces whose hashes are known
-	changed  *bitset.BitSet
-	progress Progress
-	isClosed bool
+	entries        []*entry // by piece index, for the pieces whose hashes are known
+	changed        *bitset.BitSet
+	progress       Progress
+	isClosed       bool
+	manifestDigest manifest.Digest // zero until SaveManifest
+
+	// Space, also guarded by Store.mutex.
+	isLearned     map[*entry]bool // nil once every hash is known
+	repeated      bitset.BitSet   // the indexes at which a draft has the piece of an earlier index
+	missingBytes  int64           // of the records of the distinct known pieces that are absent
+	reservedCount int             // the leading pieces whose space is reserved
+	isUpload      bool
+	isEvicted     bool // an upload has lost pieces, which its publisher does not send again
 }
 
 // Progress counts the bytes of a view's files, repeated pieces included.
@@ -35,10 +46,22 @@ type Progress struct {
 // IsDurable reports whether every piece is durable.
 func (p Progress) IsDurable() bool { return p.DurableBytes == p.TotalBytes }
 
-// OpenDraft returns a view of layout that knows no hashes yet. onChange, which may be nil,
-// is called when TakeChanges or GetProgress has a new result. It must not block or call the store.
-func (s *Store) OpenDraft(layout *manifest.Manifest, onChange func()) *View {
-	view := &View{store: s, layout: layout, weights: make([]int64, len(layout.Pieces)), onChange: onChange, changed: bitset.New(0)}
+// OpenView returns a view of layout that knows no hashes yet. id names it in the retention policy.
+// onChange, which may be nil, is called when TakeChanges or GetProgress has a new result. It must
+// not block or call the store.
+func (s *Store) OpenView(id manifest.Digest, layout *manifest.Manifest, onChange func()) *View {
+	view := s.newView(id, layout, onChange)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.openViews = append(s.openViews, view)
+	return view
+}
+
+func (s *Store) newView(id manifest.Digest, layout *manifest.Manifest, onChange func()) *View {
+	view := &View{
+		store: s, id: id, layout: layout, weights: make([]int64, len(layout.Pieces)), onChange: onChange,
+		changed: bitset.New(0), isLearned: map[*entry]bool{},
+	}
 	view.getPieceStarts = sync.OnceValue(func() [][]int64 { return listPieceStarts(layout) })
 	for _, file := range layout.Files {
 		for _, index := range file.Pieces {
@@ -49,15 +72,19 @@ func (s *Store) OpenDraft(layout *manifest.Manifest, onChange func()) *View {
 	return view
 }
 
-// OpenRelease is OpenDraft for a manifest, whose hashes are all known.
-func (s *Store) OpenRelease(release *manifest.Manifest, onChange func()) *View {
+// OpenManifestView is OpenView for a manifest, whose hashes are all known.
+func (s *Store) OpenManifestView(id manifest.Digest, release *manifest.Manifest, onChange func()) *View {
+	view := s.OpenView(id, release, onChange)
+	view.LearnHashes(listHashes(release))
+	return view
+}
+
+func listHashes(release *manifest.Manifest) []manifest.Digest {
 	hashes := make([]manifest.Digest, len(release.Pieces))
 	for index, piece := range release.Pieces {
 		hashes[index] = piece.Hash
 	}
-	view := s.OpenDraft(release, onChange)
-	view.LearnHashes(hashes)
-	return view
+	return hashes
 }
 
 // GetLayout returns the manifest or draft layout that the view was opened with.
@@ -73,9 +100,15 @@ func (v *View) LearnHashes(hashes []manifest.Digest) {
 		learned.references = append(learned.references, reference{v, index})
 		v.entries = append(v.entries, learned)
 		v.progress.KnownBytes += v.weights[index]
-		if learned.state != stateAbsent {
+		if v.repeated.SetTo(uint(index), v.isLearned[learned]); !v.isLearned[learned] {
+			v.missingBytes += getRecordSpace(v.layout.Pieces[index].Size).Bytes
+		}
+		if v.isLearned[learned] = true; learned.state != stateAbsent {
 			v.applyChange(index, stateAbsent, learned.state, true)
 		}
+	}
+	if len(v.entries) == len(v.layout.Pieces) {
+		v.isLearned = nil
 	}
 }
 
@@ -84,15 +117,18 @@ func (v *View) applyChange(index int, previous, current pieceState, isReported b
 	computeChange := func(threshold pieceState) int64 {
 		switch {
 		case previous < threshold && current >= threshold:
-			return v.weights[index]
+			return 1
 		case previous >= threshold && current < threshold:
-			return -v.weights[index]
+			return -1
 		}
 		return 0
 	}
 	heldChange := computeChange(stateWritten)
-	v.progress.HeldBytes += heldChange
-	v.progress.DurableBytes += computeChange(stateDurable)
+	v.progress.HeldBytes += heldChange * v.weights[index]
+	v.progress.DurableBytes += computeChange(stateDurable) * v.weights[index]
+	if !v.repeated.Test(uint(index)) {
+		v.missingBytes -= heldChange * getRecordSpace(v.layout.Pieces[index].Size).Bytes
+	}
 	if heldChange != 0 && isReported {
 		v.changed.Set(uint(index))
 	}
@@ -137,27 +173,6 @@ func (v *View) GetProgress() Progress {
 	return v.progress
 }
 
-// MeasureViews returns the sizes of the distinct pieces of views that are stored, and of those that are absent.
-func (s *Store) MeasureViews(views ...*View) (storedBytes, missingBytes int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isCounted := map[*entry]bool{}
-	for _, view := range views {
-		for index, measured := range view.entries {
-			if isCounted[measured] {
-				continue
-			}
-			isCounted[measured] = true
-			if size := int64(view.layout.Pieces[index].Size); measured.state == stateAbsent {
-				missingBytes += size
-			} else {
-				storedBytes += size
-			}
-		}
-	}
-	return storedBytes, missingBytes
-}
-
 // findPiece returns the entry at index, and its location at the time of the call.
 func (v *View) findPiece(index int) (*entry, location, error) {
 	v.store.mutex.Lock()
@@ -168,15 +183,11 @@ func (v *View) findPiece(index int) (*entry, location, error) {
 	return v.entries[index], v.entries[index].location, nil
 }
 
-// Close ends the protection of the view's pieces. They stay until Store.RemoveUnreferenced.
-func (v *View) Close() { v.detachEntries(false) }
-
-// Delete closes the view, and removes the pieces that no other view refers to.
-func (v *View) Delete() { v.detachEntries(true) }
-
-func (v *View) detachEntries(removesPieces bool) {
+// Close ends the view's reservation. Its pieces stay, as cache if no other view has them.
+func (v *View) Close() {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
+	v.store.openViews = slices.DeleteFunc(v.store.openViews, func(open *View) bool { return open == v })
 	isDetached := make(map[*entry]bool, len(v.entries))
 	for _, detached := range v.entries {
 		if isDetached[detached] {
@@ -184,23 +195,10 @@ func (v *View) detachEntries(removesPieces bool) {
 		}
 		isDetached[detached] = true
 		detached.references = slices.DeleteFunc(detached.references, func(user reference) bool { return user.view == v })
-		if len(detached.references) == 0 && (removesPieces || detached.state == stateAbsent) {
+		if len(detached.references) == 0 && detached.state == stateAbsent {
 			v.store.removePiece(detached)
 		}
 	}
 	v.entries, v.progress, v.isClosed = nil, Progress{TotalBytes: v.progress.TotalBytes}, true
 	v.changed.ClearAll()
-}
-
-// RemoveUnreferenced removes every piece that no view refers to.
-func (s *Store) RemoveUnreferenced() (removedCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, candidate := range s.entries {
-		if len(candidate.references) == 0 {
-			s.removePiece(candidate)
-			removedCount++
-		}
-	}
-	return removedCount
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,8 +27,8 @@ const (
 )
 
 // WritePiece stores piece, which is readable at once and durable after Store.Sync or
-// within seconds. It does nothing if the piece is stored. If the disk is full, the error
-// satisfies durable.IsOutOfSpace.
+// within seconds. It does nothing if the piece is stored. It evicts as the policy allows. If the
+// disk is full, the error satisfies durable.IsOutOfSpace, or is retention.ErrUndecided.
 func (v *View) WritePiece(piece manifest.VerifiedPiece) error {
 	target, where, err := v.findPiece(piece.GetIndex())
 	switch {
@@ -39,6 +38,9 @@ func (v *View) WritePiece(piece manifest.VerifiedPiece) error {
 		return fmt.Errorf("piece %d has hash %.12s, expected %.12s", piece.GetIndex(), piece.GetHash(), target.hash)
 	case where.pack != nil:
 		return nil
+	}
+	if err := v.acquireSpace(getRecordSpace(len(piece.GetBytes())).Bytes); err != nil {
+		return err
 	}
 	return describeWriteError(v.store.appendPiece(piece, reference{v, piece.GetIndex()}))
 }
@@ -55,9 +57,6 @@ func describeWriteError(err error) error {
 
 func (s *Store) appendPiece(piece manifest.VerifiedPiece, writer reference) error {
 	data := piece.GetBytes()
-	if err := s.checkSpace(len(data)); err != nil {
-		return err
-	}
 	tag := computeTag(data)
 	_ = s.writerSlots.Acquire(context.Background(), 1) // fails only for a context that ends
 	defer s.writerSlots.Release(1)
@@ -82,14 +81,6 @@ func (s *Store) appendPiece(piece manifest.VerifiedPiece, writer reference) erro
 	s.mutex.Unlock()
 	if isFinished {
 		s.startSync(target)
-	}
-	return err
-}
-
-func (s *Store) checkSpace(sizeBytes int) error {
-	freeBytes, err := s.GetFreeBytes()
-	if err == nil && freeBytes < int64(sizeBytes) {
-		return fmt.Errorf("write %d bytes with %d available: %w", sizeBytes, freeBytes, syscall.ENOSPC)
 	}
 	return err
 }
@@ -199,16 +190,16 @@ func (s *Store) discardPack(failed *pack) {
 	_ = os.Remove(failed.path) // If it stays, Open reads it from the disk.
 }
 
-// listRecords returns the records of the pieces that are stored in owner, by offset.
+// listRecords returns the records that owner must keep, by offset.
 func (s *Store) listRecords(owner *pack) []packRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	records := make([]packRecord, 0, len(owner.entries))
-	for hash, stored := range owner.entries {
-		records = append(records, packRecord{Hash: hash, Offset: stored.location.offset, Size: int32(stored.location.size)})
+	records := slices.Clone(owner.withdrawn)
+	for _, stored := range owner.entries {
+		records = append(records, stored.getRecord())
 	}
 	slices.SortFunc(records, func(a, b packRecord) int { return cmp.Compare(a.Offset, b.Offset) })
-	return records
+	return slices.Compact(records)
 }
 
 // saveIndex is called only when records are on the disk. The index itself needs no sync.

@@ -45,6 +45,9 @@ func PlanEviction(state State, requester int) ([]int, error) {
 	candidates := slices.DeleteFunc(state.listCandidates(priority), func(index int) bool { return index == requester })
 	available := state.computeAvailable(candidates)
 	if !needed.IsWithin(available) {
+		if state.hasUndecidedPredecessor(requester) {
+			return nil, ErrUndecided
+		}
 		return nil, &SpaceError{Needed: needed, Available: available, Reserve: state.Reserve}
 	}
 	// Sparing the most valuable first deletes a release only if all lower ones together do not suffice.
@@ -78,6 +81,16 @@ func (s State) SumReservations(requester int) (reserved, unknown Space) {
 		return Space{}, Space{}
 	}
 	return reserved, unknown
+}
+
+// hasUndecidedPredecessor reports whether a release of higher priority may still be refused, and
+// so leave its space to requester.
+func (s State) hasUndecidedPredecessor(requester int) bool {
+	return slices.ContainsFunc(s.Allocations, func(allocation Allocation) bool {
+		return allocation.Unknown != Space{} && slices.ContainsFunc(allocation.Owners, func(owner int) bool {
+			return s.Releases[owner].Compare(s.Releases[requester].Priority) > 0
+		})
+	})
 }
 
 // ComputeReclaimable returns the space that deletions could free for a new release of the given class.

@@ -49,7 +49,7 @@ func (s *Store) initialize(directory string) (err error) {
 	if s.activated, err = listActive(directory); err != nil {
 		return err
 	}
-	s.volume = volume.Volume{Directory: s.releasesDirectory, ReserveBytes: s.options.ReserveBytes}
+	s.volume = volume.Volume{Directory: s.releasesDirectory, ReservePercent: reservePercent, ReserveBytes: s.options.ReserveBytes}
 	s.seals = openSealTable(s.disk, filepath.Join(s.indexesDirectory, sealLogName), readMountID(s.releasesDirectory))
 	s.watcher = newWatcher(isLocalFileSystem(s.releasesDirectory) && !s.options.isWatchDisabled)
 	return s.loadInventory()

@@ -63,6 +63,9 @@ const (
 	trashPrefix   = ".trash-"  // in releasesName
 )
 
+// reservePercent is the default share of the volume that is left to the service.
+const reservePercent = 5
+
 const formatVersion = "rackswarm data directory 1"
 
 const (
@@ -81,7 +84,7 @@ type Options struct {
 	OnDeletion func(retention.Deletion)
 	// OnDeleted is superseded by OnDeletion.
 	OnDeleted func(Deletion)
-	// ReserveBytes stay free for other programs. Zero selects the default of package volume.
+	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
 	ReserveBytes int64
 
 	intercept       interceptor

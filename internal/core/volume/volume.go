@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// By default, 5% of the bytes and 1% of the inodes stay free for other programs, up to these limits.
+	// By default, Volume.ReservePercent of the bytes and 1% of the inodes stay free for other programs, up to these limits.
 	maxReserveBytes  = 4 << 30
 	maxReserveInodes = 4096
 
@@ -32,8 +32,8 @@ const (
 // Volume is the file system that contains Directory.
 type Volume struct {
 	Directory string
-	// ReserveBytes replaces the default reserve, unless it is zero.
-	ReserveBytes int64
+	// ReservePercent of the volume stay free, or ReserveBytes unless that is zero.
+	ReservePercent, ReserveBytes int64
 }
 
 // Status is the result of statfs(2).
@@ -55,7 +55,7 @@ func (v Volume) ReadStatus() Status {
 	status.BlockSize = max(minBlockSize, int64(raw.Frsize)) //nolint:unconvert // Frsize has 32 bits on some architectures.
 	if raw.Blocks > 0 {
 		status.Free.Bytes = int64(raw.Bavail) * status.BlockSize
-		status.Reserve.Bytes = cmp.Or(v.ReserveBytes, min(maxReserveBytes, int64(raw.Blocks)*status.BlockSize/20))
+		status.Reserve.Bytes = cmp.Or(v.ReserveBytes, min(maxReserveBytes, int64(raw.Blocks)*status.BlockSize*v.ReservePercent/100))
 	}
 	if raw.Files > 0 {
 		status.Free.Inodes = int64(min(raw.Ffree, unlimitedSpace))

@@ -63,6 +63,27 @@ func ReadAt(file *os.File, data []byte, offset int64) error {
 	return nil
 }
 
+// ReadFileAt is ReadAt for the file at path. Without direct I/O, it evicts the file's pages first.
+func ReadFileAt(path string, data []byte, offset int64) error {
+	file, err := Open(path, 0)
+	if err == nil {
+		defer file.Close()
+		err = ReadAt(file, data, offset)
+	}
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	if file, err = os.Open(path); err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		return &fs.PathError{Op: "fadvise", Path: path, Err: err}
+	}
+	_, err = file.ReadAt(data, offset)
+	return err
+}
+
 func convertError(err error) error {
 	if errors.Is(err, syscall.EINVAL) {
 		return errors.Join(err, errors.ErrUnsupported)

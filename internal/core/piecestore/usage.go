@@ -1,0 +1,184 @@
+package piecestore
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/retention"
+	"rackswarm/internal/format/manifest"
+)
+
+// The pieces of no view are two items of a diskUsage: those that were written before the cache
+// deadline, and the others.
+const (
+	oldCacheIndex = iota
+	newCacheIndex
+	cacheItemCount
+)
+
+// deletable is a stored release, the open views with one ID, or pieces of no view.
+type deletable struct {
+	id       manifest.Digest
+	isStored bool
+}
+
+// diskUsage describes a store to the retention planner.
+type diskUsage struct {
+	retention.State
+
+	store         *Store
+	cacheDeadline time.Time
+	items         []deletable   // by index in State.Releases
+	owners        map[*View]int // indexes in State.Releases
+	deleted       []int
+}
+
+// getRecordSpace includes the piece's header and its line in the pack's index.
+func getRecordSpace(pieceSize int) retention.Space {
+	return retention.Space{Bytes: int64(pieceSize + 2*recordHeaderSize)}
+}
+
+// measureUsage visits every piece.
+func (s *Store) measureUsage() *diskUsage {
+	u := &diskUsage{store: s, items: make([]deletable, cacheItemCount), owners: map[*View]int{}}
+	// A write between this reading and the next lines counts as free space, never as needed twice.
+	status := s.volume.ReadStatus()
+	u.Free, u.Reserve = status.Free, status.Reserve
+	s.mutex.Lock()
+	u.listReleasesLocked()
+	u.listAllocationsLocked()
+	s.evictableBytes = u.ComputeReclaimable(retention.ClassUpload).Bytes
+	s.availableBytes = max(0, u.Free.Bytes+s.evictableBytes-u.Reserve.Bytes)
+	s.mutex.Unlock()
+	for index, item := range u.items {
+		if info, err := os.Stat(s.getManifestPath(item.id)); err == nil {
+			u.Releases[index].WriteTime = info.ModTime()
+		}
+	}
+	return u
+}
+
+func (u *diskUsage) listReleasesLocked() {
+	s, policy, now := u.store, u.store.policy, time.Now()
+	for digest, view := range s.releases {
+		if view == nil && policy.GetManifestPriority(digest).Class > retention.ClassCache {
+			policy = nil // Any piece may belong to a manifest that is unreadable for now.
+		}
+	}
+	cache := retention.Priority{Class: retention.ClassPinned}
+	if policy != nil {
+		cache = retention.Priority{Class: retention.ClassCache, Rank: len(policy.Entries)}
+	}
+	u.cacheDeadline = policy.GetCacheDeadline()
+	u.Releases = []retention.Release{oldCacheIndex: {Priority: cache}, newCacheIndex: {Priority: cache, WriteTime: u.cacheDeadline}}
+	addView := func(item deletable, view *View) *retention.Release {
+		if !slices.Contains(u.items, item) {
+			u.items = append(u.items, item)
+			u.Releases = append(u.Releases, retention.Release{Priority: policy.GetManifestPriority(item.id), WriteTime: now})
+		}
+		u.owners[view] = slices.Index(u.items, item)
+		return &u.Releases[u.owners[view]]
+	}
+	for digest, view := range s.releases {
+		addView(deletable{digest, true}, view).IsOpen = s.isOpenLocked(digest)
+	}
+	for _, view := range s.openViews {
+		addView(deletable{id: view.id}, view).IsOpen = true
+	}
+}
+
+func (s *Store) isOpenLocked(manifestDigest manifest.Digest) bool {
+	return slices.ContainsFunc(s.openViews, func(view *View) bool { return view.manifestDigest == manifestDigest })
+}
+
+func (u *diskUsage) listAllocationsLocked() {
+	var allocations retention.AllocationSet
+	var owners []int
+	for _, piece := range u.store.entries {
+		var allocation retention.Allocation
+		owners = owners[:0]
+		for _, user := range piece.references {
+			if owners = append(owners, u.owners[user.view]); piece.state == stateAbsent && user.index < user.view.reservedCount {
+				allocation.Reserved = getRecordSpace(user.view.layout.Pieces[user.index].Size)
+			}
+		}
+		if piece.state != stateAbsent {
+			if allocation.Stored.Bytes = int64(piece.location.size); len(owners) == 0 {
+				owners = append(owners, u.getCacheIndex(piece))
+			}
+		}
+		allocation.Owners = owners
+		allocations.Add(allocation)
+	}
+	for _, view := range u.store.openViews {
+		if view.reservedCount > 0 {
+			unknown := retention.Allocation{Owners: []int{u.owners[view]}}
+			for _, piece := range view.layout.Pieces[view.reservedCount:] {
+				unknown.Unknown = unknown.Unknown.Add(getRecordSpace(piece.Size))
+			}
+			allocations.Add(unknown)
+		}
+	}
+	u.Allocations = allocations.List()
+}
+
+func (u *diskUsage) getCacheIndex(piece *entry) int {
+	if piece.location.pack.writeTime.Before(u.cacheDeadline) {
+		return oldCacheIndex
+	}
+	return newCacheIndex
+}
+
+// deleteItem executes a decision of the planner, unless the release has gained in priority since.
+// An upload stays open, and loses the pieces that no other release has. The caller holds deletionMutex.
+func (u *diskUsage) deleteItem(index int, reason retention.Reason) error {
+	s, item := u.store, u.items[index]
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	s.mutex.Lock()
+	stored := s.releases[item.id]
+	hasGained := index >= cacheItemCount && s.policy.GetManifestPriority(item.id).Class > u.Releases[index].Class
+	isOpen := item.isStored && s.isOpenLocked(item.id)
+	s.mutex.Unlock()
+	if hasGained || isOpen {
+		return nil
+	}
+	if item.isStored {
+		if err := s.removeManifest(item.id); err != nil {
+			return err
+		}
+	}
+	deletion := retention.Deletion{ID: item.id, Reason: reason, FreedBytes: u.removePieces(index)}
+	if item.isStored && stored != nil {
+		stored.Close()
+	}
+	if (item.isStored || deletion.FreedBytes > 0) && s.options.OnDeletion != nil {
+		s.options.OnDeletion(deletion)
+	}
+	return nil
+}
+
+// removePieces removes the pieces that belong only to the items deleted so far, of which index is the last.
+func (u *diskUsage) removePieces(index int) (freedBytes int64) {
+	s := u.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	u.deleted = append(u.deleted, index)
+	isKept := func(user reference) bool {
+		owner, isMeasured := u.owners[user.view]
+		return !isMeasured || !slices.Contains(u.deleted, owner)
+	}
+	for _, piece := range s.entries {
+		if piece.state == stateAbsent || slices.ContainsFunc(piece.references, isKept) || len(piece.references) == 0 && u.getCacheIndex(piece) != index {
+			continue
+		}
+		for _, user := range piece.references {
+			user.view.isEvicted, user.view.reservedCount = user.view.isUpload, 0
+		}
+		freedBytes += int64(piece.location.size)
+		s.removePiece(piece)
+	}
+	s.removedBytes += freedBytes
+	return freedBytes
+}
