@@ -112,3 +112,12 @@ func TestServerReportsItsHungDisk(t *testing.T) {
 	thaw()
 	f.waitUntilActive("v2", f.agents...)
 }
+
+func TestNewFleetWithoutServersTakesItsFirstCommand(t *testing.T) {
+	t.Parallel()
+	for originCount := range 2 {
+		f := newFleet(t, layout{siteCount: 1, trackerCount: 1, originCount: originCount})
+		startNodes(f.listNodes()...)
+		require.Contains(t, f.runCommand(0, "limit", "--site-link", "1Gbit").RequireSuccess(t).Stderr, "starts a new history")
+	}
+}

@@ -30,7 +30,8 @@ func (o *Operator) formGroup(ctx context.Context, deadline time.Time) error {
 	addresses := found.selectAddresses(slices.Concat(found.answered, found.unreachable)...)
 	// Without a server, only an unreachable tracker could tell a new fleet from one that has lost the other disks.
 	requiredCount := len(addresses)
-	if slices.ContainsFunc(found.answered, func(tracker *trackerclient.DiscoveredTracker) bool { return tracker.Head.ServerCount > 0 }) {
+	hasServers := slices.ContainsFunc(found.answered, func(tracker *trackerclient.DiscoveredTracker) bool { return tracker.Head.ServerCount > 0 })
+	if hasServers {
 		requiredCount = len(addresses)/2 + 1
 	}
 	if len(found.answered) < requiredCount {
@@ -44,10 +45,14 @@ func (o *Operator) formGroup(ctx context.Context, deadline time.Time) error {
 		return err
 	}
 	receipt, err := o.trackers.SubmitWithoutQuorum(ctx, found.newest, child, time.Until(deadline)) // the command's own record needs one
-	if err == nil && receipt.IsCommitted {
-		o.progress.printLinef("Formed the tracker group: %s.", strings.Join(addresses, ", "))
+	if err != nil || !receipt.IsCommitted {
+		return err
 	}
-	return err
+	o.progress.printLinef("Formed the tracker group: %s.", strings.Join(addresses, ", "))
+	if !hasServers && found.newest == nil {
+		o.progress.warnf("no server has registered, so this starts a new history; if the fleet has one, start its servers and run `rackswarm trackers recover`")
+	}
+	return nil
 }
 
 // upgradeState completes next, the state of a child of parent, from the trackers' history: with the

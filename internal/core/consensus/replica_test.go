@@ -283,3 +283,13 @@ func TestQuorum(t *testing.T) {
 		require.Equal(t, test.expected, test.copies.CheckQuorum() == nil, name)
 	}
 }
+
+func TestReadConfirmsNoRecordThatTheLogLacks(t *testing.T) {
+	w := newGroupWorld(t, 1, 3)
+	leader := w.findLeader()
+	_, err := leader.ledger.Accept(w.signNext().Envelope) // as from a server that returns
+	require.NoError(t, err)
+	readID := leader.replica.StartRead(w.readClock(leader))
+	w.runFor(time.Second)
+	require.False(t, leader.replica.IsReadFinished(readID))
+}

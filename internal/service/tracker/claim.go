@@ -8,10 +8,11 @@ func (t *Tracker) claimName(known *node, now time.Time) {
 		return
 	}
 	owner := known.owner
-	if member, isKnown := t.replica.FindMember(owner.member.Name); isKnown && member == owner.member || !owner.claimLimiter.AllowN(now, 1) {
+	channels := owner.listSubscriptions()
+	if t.replica.HasEntry(owner.member, channels...) || !owner.claimLimiter.AllowN(now, 1) {
 		return
 	}
-	if err := t.replica.Add(owner.member); err != nil {
+	if err := t.replica.Add(owner.member, channels...); err != nil {
 		t.logger.Warn("membership not updated", "node_name", owner.member.Name, "error", err)
 		return
 	}

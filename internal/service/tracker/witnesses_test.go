@@ -91,3 +91,15 @@ func TestLoopbackMemberDoesNotResumeBesideAnotherTracker(t *testing.T) {
 		require.ErrorContains(t, f.checkWitnessesSince(f.startedAt), `may also denote the tracker at "fra:7070"`)
 	})
 }
+
+func TestWitnessedRecordIsNotConfirmedWithoutALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startFleet(3)
+		committed := f.publish("v1")
+		f.advance(time.Second)
+		require.True(t, f.waitForCopies(t.Context(), committed).IsWitnessed())
+		_, err := f.confirmQuorum(t.Context(), committed)
+		require.ErrorContains(t, err, "no majority")
+	})
+}
