@@ -12,6 +12,7 @@ package retention
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"rackswarm/internal/format/manifest"
@@ -42,6 +43,8 @@ type Entry struct {
 	Class          Class
 	// IsProvisional restricts the release's own requests to deleting expired releases and cache.
 	IsProvisional bool
+	// AllowsHardLinks lets the release share inodes with others instead of taking space for copies.
+	AllowsHardLinks bool
 }
 
 // Policy is what a node's record and its list of retained releases ask it to keep.
@@ -95,6 +98,11 @@ func (p *Policy) findPriority(isMatch func(Entry) bool) Priority {
 		best.Rank = 0 // Pinned releases respect each other's reservations.
 	}
 	return best
+}
+
+// AllowsHardLinks reports whether any entry of the release with the given ID does.
+func (p *Policy) AllowsHardLinks(id manifest.Digest) bool {
+	return p != nil && slices.ContainsFunc(p.Entries, func(entry Entry) bool { return entry.ID == id && entry.AllowsHardLinks })
 }
 
 // GetCacheDeadline returns the zero time for a nil Policy.

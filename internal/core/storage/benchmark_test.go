@@ -22,7 +22,8 @@ import (
 type generatedRelease struct {
 	manifest *manifest.Manifest
 	// seeds determine the bytes of each piece.
-	seeds []uint64
+	seeds      []uint64
+	rehashTime time.Time
 }
 
 func newGeneratedRelease(seed uint64, fileCount, piecesPerFile, pieceSize int) *generatedRelease {
@@ -62,6 +63,7 @@ func (g *generatedRelease) download(tb testing.TB, store *Store) *Release {
 	tb.Helper()
 	r, err := store.OpenRelease(tb.Context(), manifest.ComputeDigest(g.manifest.Marshal()), g.manifest, nil)
 	require.NoError(tb, err)
+	r.RequireRehash(g.rehashTime)
 	buffer, held := generateBytes(0, g.manifest.Pieces[0].Size), r.GetHeldPieces()
 	for index, seed := range g.seeds {
 		if held.Test(uint(index)) {
@@ -181,6 +183,13 @@ func BenchmarkInstalledRelease(b *testing.B) {
 			fix.install(b, store)
 		}
 	}
+	installRehashed := func(g generatedRelease) func(*testing.B, *Store) {
+		return func(b *testing.B, store *Store) {
+			b.Helper()
+			g.rehashTime = time.Now()
+			g.install(b, reopenStore(b, store))
+		}
+	}
 	for _, step := range []struct {
 		name            string
 		hasSpare        bool // a verified release that differs by 2% is garbage
@@ -191,6 +200,8 @@ func BenchmarkInstalledRelease(b *testing.B) {
 		{name: "fix-2-percent-unwatched", isWatchDisabled: true, run: installFix(fix)},
 		{name: "fix-2-percent-with-spare", hasSpare: true, run: installFix(fix)},
 		{name: "fix-one-file", run: installFix(oneFileFix)},
+		{name: "fix-one-file-rehashed", run: installRehashed(*oneFileFix)},
+		{name: "rehash", run: installRehashed(*g)},
 		{name: "restart", run: func(b *testing.B, store *Store) {
 			b.Helper()
 			g.install(b, reopenStore(b, store))

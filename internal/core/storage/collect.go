@@ -127,9 +127,8 @@ func (r *Release) discardFiles(ctx context.Context) error {
 	files := slices.DeleteFunc(r.listAllFiles(), func(file int) bool { return !r.files[file].isPlanned })
 	for _, file := range files {
 		r.setReservationLocked(file, retention.Space{})
+		r.queueCreationLocked(file)
 	}
-	r.copyQueue.allocations = append(r.copyQueue.allocations, files...)
-	r.copySignal.Notify()
 	r.mutex.Unlock()
 	err := r.store.removeFiles(ctx, r.directory, nil)
 	for _, file := range files {

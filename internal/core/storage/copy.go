@@ -15,8 +15,13 @@ const (
 
 // copyQueue is the copier's work. An entry may be repeated, or no longer needed.
 type copyQueue struct {
-	allocations []int // files
-	extents     []int32
+	files   []int // to link or preallocate
+	extents []int32
+}
+
+func (r *Release) queueCreationLocked(file int) {
+	r.copyQueue.files = append(r.copyQueue.files, file)
+	r.copySignal.Notify()
 }
 
 // queueCopyLocked hands an extent to the copier, if it is missing and its piece is held.
@@ -56,7 +61,7 @@ func (r *Release) runCopier() {
 		r.planMutex.Unlock()
 		if err := r.executeCopyQueue(work); err != nil {
 			r.mutex.Lock()
-			r.copyQueue.allocations = append(r.copyQueue.allocations, work.allocations...)
+			r.copyQueue.files = append(r.copyQueue.files, work.files...)
 			r.copyQueue.extents = append(r.copyQueue.extents, work.extents...)
 			r.mutex.Unlock()
 			r.waitForRecovery(err)
@@ -68,7 +73,8 @@ func (r *Release) runCopier() {
 // executeCopyQueue may be repeated after an error.
 func (r *Release) executeCopyQueue(work copyQueue) error {
 	// Creating all files first lets one commit sync their directories.
-	for _, file := range work.allocations {
+	for _, file := range work.files {
+		r.linkFile(file)
 		if err := r.allocateIncompleteFile(file); err != nil {
 			return err
 		}
@@ -82,7 +88,7 @@ func (r *Release) allocateIncompleteFile(file int) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if state.missingCount == 0 {
-		return nil
+		return r.ctx.Err()
 	}
 	state.writeCount++
 	r.mutex.Unlock()

@@ -103,6 +103,7 @@ func (r *Release) recoverFromFault() {
 		select {
 		case <-time.After(r.retryDelay):
 		case <-r.retrySignal:
+			_, _ = r.FindReusablePieces(r.ctx) // The new policy may allow links or takeovers, which need no space.
 		case <-r.ctx.Done():
 			return
 		}

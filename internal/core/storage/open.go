@@ -54,6 +54,7 @@ func (r *Release) openWritable(file int) (*handle, error) {
 	r.store.handles.insert(path, h)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.files[file].isLinkRepaired = h.opened.linkCount > 1
 	r.setReservationLocked(file, retention.Space{Bytes: min(r.files[file].reserved.Bytes, max(0, r.getFileSize(file)-h.allocatedBytes))})
 	return h, nil
 }

@@ -33,11 +33,12 @@ type fileState struct {
 	// during which it changes may have been overwritten by one of them.
 	unverifiedWriteCount uint32
 
-	reserved  retention.Space // what it has yet to allocate
-	isPlanned bool            // false for a draft's file until its first hash is known
-	isSparse  bool            // not preallocated, since it shares blocks with another file
-	isSealed  bool
-	isQueued  bool // in Release.sealQueue
+	reserved       retention.Space // what it has yet to allocate
+	isPlanned      bool            // as a file of its own; false while it may become a link, or has no known hash
+	isSparse       bool            // not preallocated, since it shares blocks with another file
+	isLinkRepaired bool            // it was opened for writing while it had several links
+	isSealed       bool
+	isQueued       bool // in Release.sealQueue
 	// content and verifiedAt are those of the seal while isSealed.
 	content    contentKey
 	verifiedAt int64
@@ -108,7 +109,8 @@ type Release struct {
 	writtenCounts []int32          // by piece: its written extents
 	changed       map[int]struct{} // pieces for TakeChanges
 
-	cachedSourceIDs []manifest.Digest // the releases that planning may still take over
+	links           map[int]sourceFile // the files that are about to become hard links
+	cachedSourceIDs []manifest.Digest  // the releases that planning may still take over
 	copyQueue       copyQueue
 
 	pending                *commitBatch
@@ -184,6 +186,7 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 		missingBytes:          l.manifest.GetSizeBytes(),
 		locations:             make([]location, len(l.manifest.Pieces)),
 		writtenCounts:         make([]int32, len(l.manifest.Pieces)),
+		links:                 make(map[int]sourceFile),
 		changed:               make(map[int]struct{}),
 		piecesByHash:          make(map[manifest.Piece]int32),
 		pending:               newCommitBatch(),
@@ -277,7 +280,7 @@ func (r *Release) isHeldLocked(piece int) bool {
 	return r.locations[r.resolvePieceLocked(piece)].isValid()
 }
 
-// TakeChanges returns, once, the pieces that became readable again after a read error, and
+// TakeChanges returns, once, the pieces that became held without WritePiece or AddHashes, and
 // those that were held and must be downloaded again. Of a draft's equal pieces it names the first.
 func (r *Release) TakeChanges() (acquired, lost []int) {
 	r.mutex.Lock()

@@ -42,7 +42,15 @@ func (r *Release) planAllFiles(ctx context.Context) error {
 		}
 	}
 	r.sources = sources
+	missing := r.selectPieces(listRange(0, r.knownCount), false)
 	r.planFiles(ctx, 0, r.listAllFiles())
+	acquired := r.selectPieces(missing, true)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, piece := range acquired {
+		r.changed[piece] = struct{}{}
+		r.onChange()
+	}
 	return ctx.Err()
 }
 
@@ -60,7 +68,7 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 		}
 	}
 	files = slices.DeleteFunc(slices.Clone(files), func(file int) bool {
-		return r.hasUnknownPiecesLocked(file) && r.getFileRun(file).first >= r.knownCount
+		return r.hasUnknownPiecesLocked(file) && r.getFileRun(file).first >= r.knownCount || r.planLinkLocked(file, firstPiece)
 	})
 	takeovers := r.planTakeoversLocked(files)
 	r.mutex.Unlock()
@@ -101,8 +109,7 @@ func (r *Release) markPlannedLocked(file int) {
 		state.isSparse = state.isSparse || r.canCloneLocked(index)
 	}
 	if state.missingCount > 0 {
-		r.copyQueue.allocations = append(r.copyQueue.allocations, file)
-		r.copySignal.Notify()
+		r.queueCreationLocked(file)
 	}
 	r.queueSealLocked(file)
 }

@@ -111,6 +111,7 @@ func TestRepairOfALinkedFileLeavesBothReleasesIntact(t *testing.T) {
 	flipByte(t, first.getPath("a.bin"), 3*testPieceSize)
 	second.activate()
 	require.Equal(t, 1, second.writtenCount)
+	require.Equal(t, uint64(1), mustStatFile(t, second.getPath("b.bin")).linkCount)
 	first.activate()
 	require.Equal(t, 20, first.writtenCount)
 	requireTree(t, second.directory, second.fixture)

@@ -167,6 +167,9 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 			r.markSealed(&attempt)
 			continue
 		}
+		if err := r.unshareRepairedFile(attempt.file); err != nil {
+			r.logger.Warn("repaired file remains hard-linked", "path", r.manifest.Files[attempt.file].Path, "error", err)
+		}
 		status, isReady, err := r.setFinalMode(attempt.file)
 		if err != nil {
 			return err

@@ -42,9 +42,10 @@ func (f sourceFile) getPath() string { return f.release.getFilePath(f.index) }
 
 // sourceIndex finds the content of the other local releases.
 type sourceIndex struct {
-	releases    []*sourceRelease
-	pieces      map[uint64]location   // by the first bytes of the hash
-	cachedFiles map[string]sourceFile // those that contain data and may be taken over, by relative path
+	releases      []*sourceRelease
+	pieces        map[uint64]location // by the first bytes of the hash
+	linkableFiles map[linkKey]sourceFile
+	cachedFiles   map[string]sourceFile // those that contain data and may be taken over, by relative path
 }
 
 func shortenHash(hash manifest.Digest) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
@@ -82,7 +83,9 @@ func (r *Release) loadSources(ctx context.Context) (*sourceIndex, error) {
 			releases = append(releases, source)
 		}
 	}
-	return newSourceIndex(releases), nil
+	index := newSourceIndex(releases)
+	index.linkableFiles = r.listLinkableFiles(index.releases)
+	return index, nil
 }
 
 func newSourceIndex(releases []*sourceRelease) *sourceIndex {
@@ -147,6 +150,9 @@ func (r *Release) listSourceFiles() map[sourceFile]struct{} {
 		if source.isValid() && source.release != r.self {
 			files[sourceFile{source.release, source.getFile()}] = struct{}{}
 		}
+	}
+	for _, source := range r.links {
+		files[source] = struct{}{}
 	}
 	return files
 }
