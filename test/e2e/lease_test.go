@@ -39,7 +39,9 @@ func TestUploadLapsesUnlessItsPublisherRuns(t *testing.T) {
 	isShown := func(name, channel string) bool {
 		return strings.Contains(fleet.MustRun("status", "--json", "--channel", channel).Stdout, fmt.Sprintf("%q", name))
 	}
-	WaitUntil(t, "the second upload is shown", func() bool { return strings.Contains(fleet.Run("status", "--json", "--channel", "other").Stdout, `"running"`) })
+	WaitUntil(t, "the second upload is shown", func() bool {
+		return strings.Contains(fleet.Run("status", "--json", "--channel", "other").Stdout, `"running"`)
+	})
 	killed.Kill()
 	killTime := time.Now()
 	WaitUntil(t, "the lease has lapsed", func() bool {

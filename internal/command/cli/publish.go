@@ -14,8 +14,12 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// maxPrintedHolderCount limits the nodes that the confirmation of the copies names.
-const maxPrintedHolderCount = 5
+const (
+	// maxPrintedHolderCount limits the nodes that the confirmation of the copies names.
+	maxPrintedHolderCount = 5
+	// maxPrintedPathCount limits each list of paths in the text of a dry run.
+	maxPrintedPathCount = 200
+)
 
 type publishCommand struct {
 	Source     string      `arg:"" help:"Directory with the files of the release, or s3://BUCKET/PREFIX." name:"source-dir"`
@@ -137,22 +141,28 @@ func buildPublishResult(release record.Release, summary operator.Summary) publis
 func (c *publishCommand) printPlan(environment *environment, plan *operator.Plan) error {
 	fields := struct {
 		publishResult
+		chunking.Changes
 
+		ComparedRelease   string                   `json:"compared_release"`
 		Channel           string                   `json:"channel"`
 		IsStaged          bool                     `json:"is_staged"`
 		ExpectedSeconds   *float64                 `json:"expected_seconds"`
 		NodesLackingSpace []operator.SpaceShortage `json:"nodes_lacking_space"`
 	}{publishResult: buildPublishResult(plan.Release, plan.Summary), Channel: string(c.Channel), IsStaged: c.Stage, NodesLackingSpace: plan.Shortages}
-	fields.IsDryRun = true
+	fields.IsDryRun, fields.Changes, fields.ComparedRelease = true, plan.Changes, plan.ComparedName
 
 	var text strings.Builder
 	fmt.Fprintf(&text, "Dry run of release %s (manifest %s); nothing is changed.\n%s.\n%s would be uploaded to the origin.\n",
 		plan.Release.Name, plan.Release.ManifestDigest, plan.Sizes, fleetstatus.FormatSize(plan.UploadBytes))
+	text.WriteString(formatChanges(plan))
 	if plan.RackBytesPerSecond == 0 {
 		text.WriteString("Expected time: unknown, since no rollout has measured the uplinks yet.\n")
 	} else {
 		fields.ExpectedSeconds = new(plan.ExpectedTime.Seconds())
 		fmt.Fprintf(&text, "Expected time: %s, at %s per rack.\n", max(plan.ExpectedTime.Round(time.Second), time.Second), fleetstatus.FormatRate(plan.RackBytesPerSecond))
+	}
+	if plan.Sizes.ReusedBytes > 0 && !c.SkipRehash && !c.Stage {
+		fmt.Fprintf(&text, "Each server also rereads the reused %s from its disk, which may take longer.\n", fleetstatus.FormatSize(plan.Sizes.ReusedBytes))
 	}
 	if plan.Discarded != nil {
 		fmt.Fprintf(&text, "The staged release %s would be discarded.\n", plan.Discarded.Name)
@@ -165,4 +175,25 @@ func (c *publishCommand) printPlan(environment *environment, plan *operator.Plan
 			fleetstatus.EscapeText(node.Name), fleetstatus.FormatSize(node.NeededBytes), fleetstatus.FormatSize(node.FreeBytes))
 	}
 	return environment.printResult(text.String(), fields)
+}
+
+func formatChanges(plan *operator.Plan) string {
+	changes := plan.Changes
+	var text strings.Builder
+	if plan.ComparedName != "" && changes.AddedPaths != nil {
+		fmt.Fprintf(&text, "Against the active release %s: %d added, %d replaced, %d removed.\n",
+			plan.ComparedName, len(changes.AddedPaths), len(changes.ReplacedPaths), len(changes.RemovedPaths))
+	}
+	writePaths := func(change string, paths []string) {
+		for _, path := range paths[:min(len(paths), maxPrintedPathCount)] {
+			fmt.Fprintf(&text, "  %-8s %s\n", change, fleetstatus.EscapeText(path))
+		}
+		if len(paths) > maxPrintedPathCount {
+			fmt.Fprintf(&text, "  %-8s and %d more, which --json lists\n", change, len(paths)-maxPrintedPathCount)
+		}
+	}
+	writePaths("added", changes.AddedPaths)
+	writePaths("replaced", changes.ReplacedPaths)
+	writePaths("removed", changes.RemovedPaths)
+	return text.String()
 }

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 // Plan is what a publication would do.
@@ -15,6 +18,10 @@ type Plan struct {
 	Summary
 
 	Release record.Release
+	// Changes compares the release with the active one, called ComparedName, or with an empty tree
+	// if there is none. Its lists are nil if the origin lacks the active release.
+	Changes      chunking.Changes
+	ComparedName string
 	// RackBytesPerSecond is the rate last measured, or a lower cap. It is zero if
 	// there is neither, and ExpectedTime is then unknown.
 	RackBytesPerSecond int64
@@ -71,7 +78,57 @@ func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.buildPlan(ctx, snapshot, hashTime), nil
+	plan := p.buildPlan(ctx, snapshot, hashTime)
+	return plan, p.listChanges(ctx, plan)
+}
+
+func (p *publisher) listChanges(ctx context.Context, plan *Plan) (err error) {
+	compared := &manifest.Manifest{}
+	if active := p.start.GetChannel(p.operator.channel).Active; active != nil {
+		plan.ComparedName, compared = active.Name, p.inventory.Manifests[active.ManifestDigest]
+	}
+	if compared == nil {
+		p.operator.progress.warnf("the changed paths are unknown, since the origin at %s lacks the manifest of release %q", p.connector.address, plan.ComparedName)
+		return nil
+	}
+	plan.Changes, err = p.source.CompareRelease(ctx, p.manifest, compared)
+	return err
+}
+
+// estimateMissingShare returns the share of the new pieces that the slowest rack has yet to receive.
+// It is below 1 if the release has pieces of one whose rollout is unfinished.
+func (p *publisher) estimateMissingShare(servers []*fleetstatus.NodeStatus) float64 {
+	held := p.listServerManifests()
+	running := getTarget(p.start.GetChannel(p.operator.channel))
+	if running == nil || p.inventory.Manifests[running.ManifestDigest] == nil {
+		return 1
+	}
+	runningManifest, newBytes := p.inventory.Manifests[running.ManifestDigest], measureNewPieces(p.manifest, held)
+	sharedBytes := newBytes - measureNewPieces(p.manifest, append(held, runningManifest))
+	if sharedBytes == 0 {
+		return 1
+	}
+	missingBytes := running.SizeBytes - measureSlowestRack(servers, p.operator.channel, running)
+	receivedShare := max(1-float64(missingBytes)/float64(measureNewPieces(runningManifest, held)), 0)
+	return 1 - receivedShare*float64(sharedBytes)/float64(newBytes)
+}
+
+// measureSlowestRack returns the verified bytes of release on the furthest server of the rack that is furthest behind.
+func measureSlowestRack(servers []*fleetstatus.NodeStatus, channel string, release *record.Release) int64 {
+	bytesByRack := map[topology.Location]int64{}
+	for _, server := range servers {
+		if report := server.Report.FindChannel(channel); server.IsReachable && report != nil {
+			var verifiedBytes int64
+			if index := slices.IndexFunc(report.Releases, func(local fleetstatus.ReleaseReport) bool { return local.ManifestDigest == release.ManifestDigest }); index >= 0 {
+				verifiedBytes = min(report.Releases[index].VerifiedBytes, release.SizeBytes)
+			}
+			bytesByRack[server.Location] = max(bytesByRack[server.Location], verifiedBytes)
+		}
+	}
+	if len(bytesByRack) == 0 {
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(bytesByRack)))
 }
 
 func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapshot, hashTime time.Duration) *Plan {
@@ -84,9 +141,14 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 	rates := []int64{snapshot.RackBytesPerSecond, p.start.Limits.RackIngressBitsPerSecond / 8}
 	if rates = slices.DeleteFunc(rates, func(rate int64) bool { return rate == 0 }); len(rates) > 0 {
 		plan.RackBytesPerSecond = slices.Min(rates)
+		missingBytes := int64(float64(plan.Sizes.WireBytes) * p.estimateMissingShare(snapshot.ListServers(p.operator.channel)))
 		// Reading, uploading and distributing overlap, so the slowest decides.
-		plan.ExpectedTime = max(hashTime, computeTransferTime(plan.Sizes.WireBytes, plan.RackBytesPerSecond),
+		plan.ExpectedTime = max(hashTime, computeTransferTime(missingBytes, plan.RackBytesPerSecond),
 			computeTransferTime(plan.UploadBytes, p.request.MaxUploadBitsPerSecond/8))
+	}
+
+	if p.start.Limits.IsPaused {
+		p.operator.progress.warnf(`transfers are paused, so the expected time starts with "rackswarm resume"`)
 	}
 
 	if plan.UploadBytes > p.inventory.AvailableBytes {

@@ -56,6 +56,10 @@ func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 			return nil
 		})
 	})
+	// With a base release an empty source is valid, but a mistyped prefix must not be taken for one.
+	if err == nil && len(paths) == 0 {
+		return fmt.Errorf("%s is empty: no key has that prefix", b)
+	}
 	if err == nil {
 		err = addObjects(listing, paths, objects)
 	}

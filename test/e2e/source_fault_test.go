@@ -1,0 +1,148 @@
+package e2e
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// remoteFileSystem has the traits of a mount of another machine's files.
+type remoteFileSystem struct {
+	fuse.RawFileSystem
+
+	// generation is added to each inode number, as sshfs renumbers an inode that the kernel has evicted.
+	generation atomic.Uint64
+	// hungOffset, unless it is zero, is an offset whose reads block until unblocked is closed.
+	hungOffset uint64
+	unblocked  chan struct{}
+}
+
+func (f *remoteFileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	status := f.RawFileSystem.GetAttr(cancel, in, out)
+	out.Ino += f.generation.Load() << 32
+	return status
+}
+
+func (f *remoteFileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	if f.hungOffset != 0 && in.Offset <= f.hungOffset && f.hungOffset < in.Offset+uint64(in.Size) {
+		<-f.unblocked
+	}
+	return f.RawFileSystem.Read(cancel, in, buffer)
+}
+
+// mountDirectory returns a mount of directory through remote, or skips the test.
+func mountDirectory(t *testing.T, directory string, remote *remoteFileSystem) string {
+	t.Helper()
+	root, err := fs.NewLoopbackRoot(directory)
+	require.NoError(t, err)
+	options := &fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}}
+	remote.RawFileSystem, remote.unblocked = fs.NewNodeFS(root, options), make(chan struct{})
+	mountPoint := t.TempDir()
+	server, err := fuse.NewServer(remote, mountPoint, &options.MountOptions)
+	if err != nil {
+		t.Skipf("mounting a FUSE file system needs root: %v", err)
+	}
+	go server.Serve()
+	require.NoError(t, server.WaitMount())
+	t.Cleanup(func() {
+		close(remote.unblocked)
+		require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH))
+		server.Wait()
+	})
+	return mountPoint
+}
+
+func TestTimeoutHoldsWhileASourceReadBlocks(t *testing.T) {
+	t.Parallel()
+	for name, hungOffset := range map[string]uint64{"header": 1, "weights": largeSize / 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := mountDirectory(t, WriteRelease(t, 1, largeSize), &remoteFileSystem{hungOffset: hungOffset})
+			fleet := StartFleet(t, 1)
+			fleet.Run("publish", source, "--name", "blocked", "--timeout", "5s").RequireFailure(t, 3, "--timeout of 5s expired")
+			requireAbsentFromStatus(t, fleet, "blocked")
+		})
+	}
+}
+
+func TestUnchangedSourceIsNotCalledModified(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(t *testing.T, directory string) (source string, changeMetadata func() error){
+		"renumbered inode": func(t *testing.T, directory string) (string, func() error) {
+			t.Helper()
+			remote := &remoteFileSystem{}
+			return mountDirectory(t, directory, remote), func() error { remote.generation.Add(1); return nil }
+		},
+		"new hard link": func(t *testing.T, directory string) (string, func() error) {
+			t.Helper()
+			return directory, func() error {
+				return os.Link(filepath.Join(directory, "model.bin"), filepath.Join(t.TempDir(), "backup"))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := WriteRelease(t, 1, largeSize)
+			source, changeMetadata := prepare(t, directory)
+			fleet, openGate := startGatedFleet(t)
+			publish := startGatedPublish(fleet, source, "v1")
+			require.NoError(t, changeMetadata())
+			openGate()
+			publish.Wait().RequireSuccess(t)
+			fleet.RequireActive(directory)
+		})
+	}
+}
+
+func TestWriteThroughDirtyMappingIsRefused(t *testing.T) {
+	t.Parallel()
+	fleet, openGate := startGatedFleet(t)
+	source := WriteRelease(t, 1, largeSize)
+	file, err := os.OpenFile(filepath.Join(source, "model.bin"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapped, err := unix.Mmap(int(file.Fd()), 0, largeSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapped)) }()
+	require.NoError(t, file.Close())
+
+	mapped[0], mapped[largeSize-1] = 1, 1
+	publish := startGatedPublish(fleet, source, "v1")
+	mapped[0], mapped[largeSize-1] = 2, 2
+	openGate()
+	publish.Wait().RequireFailure(t, 1, `"model.bin" changed during publication`)
+}
+
+func TestPublishRefusesSecrets(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	authorityKey, err := os.ReadFile(filepath.Join(fleet.OperatorCredentials, "authority.key"))
+	require.NoError(t, err)
+	var archive bytes.Buffer
+	compressor, err := gzip.NewWriterLevel(&archive, gzip.BestSpeed)
+	require.NoError(t, err)
+	members := tar.NewWriter(compressor)
+	require.NoError(t, members.AddFS(os.DirFS(WriteFiles(t, map[string][]byte{"a": GenerateBytes(1, 17<<20), "b": make([]byte, 1<<20), "z": authorityKey}))))
+	require.NoError(t, members.Close())
+	require.NoError(t, compressor.Close())
+	backup := WriteFiles(t, map[string][]byte{"backup.tgz": archive.Bytes()})
+	fleet.Run("publish", backup, "--name", "v1", "--allow-secret", "*").RequireFailure(t, 1, `"backup.tgz"`, "private key of this fleet")
+
+	withSecret, linked := WriteFiles(t, map[string][]byte{"app/.env": []byte("API_TOKEN=4f9c2b7e1d8a6035\n")}), WriteRelease(t, 2, smallSize)
+	require.NoError(t, os.Symlink(filepath.Join(withSecret, "app", ".env"), filepath.Join(linked, "settings")))
+	fleet.Run("publish", withSecret, "--name", "v1", "--allow-secret", "other").RequireFailure(t, 1, `"app/.env"`, "--allow-secret")
+	fleet.Run("publish", linked, "--name", "v1").RequireFailure(t, 1, `"settings"`, "--allow-secret")
+	require.Empty(t, fleet.GetStatus().TargetRelease)
+
+	fleet.MustRun("publish", linked, "--name", "v1", "--allow-secret", "settings")
+	fleet.MustRun("publish", withSecret, "--name", "v2", "--allow-secret", "app/", "--wait")
+	fleet.RequireActive(withSecret)
+}
