@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"rackswarm/internal/format/record"
@@ -48,8 +49,8 @@ func TestRollbackNeedsAHolderThatServesTheChannel(t *testing.T) {
 	holder.Start()
 	remaining := fleet.StartAgent("ams", "r1")
 	WaitUntil(t, "only the new server is in the channel", func() bool {
-		servers := fleet.GetStatus().Servers
-		return len(servers) == 1 && servers[0].Name == remaining.Name
+		status := fleet.MustRun("status", "--json", "--channel", "default").Stdout
+		return strings.Contains(status, remaining.Name) && !strings.Contains(status, holder.Name)
 	})
 	fleet.Origins[0].Stop()
 	fleet.Origins[0].EraseDataDirectory()

@@ -126,11 +126,6 @@ func (s *Source) appendFile(entry cutFileEntry) {
 	s.Layout.Files, s.Tables = append(s.Layout.Files, file), append(s.Tables, entry.table)
 }
 
-// ReadPiecePart is ReadSample without a context.
-func (s *Source) ReadPiecePart(index, offset int, data []byte) error {
-	return s.ReadSample(context.Background(), index, offset, data)
-}
-
 // ReadSample fills data from offset within the piece at index.
 func (s *Source) ReadSample(ctx context.Context, index, offset int, data []byte) error {
 	start := s.locations[index]

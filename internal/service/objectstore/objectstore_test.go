@@ -1,0 +1,151 @@
+package objectstore
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/chunking"
+)
+
+var (
+	testContent = bytes.Repeat([]byte("0123456789"), 1000)
+	testObject  = chunking.Object{Key: "model", Size: int64(len(testContent)), Version: `"v1"`}
+	testTime    = time.Date(2027, 1, 2, 3, 4, 5, 0, time.UTC)
+)
+
+// openTestBucket returns the bucket s3://models/run of a store on loopback.
+func openTestBucket(t *testing.T, serveListing, serveObject http.HandlerFunc) *Bucket {
+	t.Helper()
+	mux := http.NewServeMux()
+	mux.Handle("GET /models", serveListing)
+	mux.Handle("GET /models/run/model", serveObject)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL": server.URL, "AWS_ACCESS_KEY_ID": "test-key", "AWS_SECRET_ACCESS_KEY": "test-secret",
+		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
+	bucket, err := OpenBucket(t.Context(), "s3://models/run")
+	require.NoError(t, err)
+	return bucket
+}
+
+func newListingHandler(elements string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, "<ListBucketResult>%s</ListBucketResult>", elements)
+	}
+}
+
+// newObjectHandler serves content with entityTag, and disregards ignoredHeader.
+func newObjectHandler(content []byte, entityTag, ignoredHeader string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Del(ignoredHeader)
+		writer.Header().Set("ETag", entityTag)
+		http.ServeContent(writer, request, "", testTime, bytes.NewReader(content))
+	}
+}
+
+// truncatingWriter breaks the connection after part of a response.
+type truncatingWriter struct{ http.ResponseWriter }
+
+func (w truncatingWriter) Write(data []byte) (int, error) {
+	_, _ = w.ResponseWriter.Write(data[:min(len(data), 700)])
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+	panic(http.ErrAbortHandler)
+}
+
+func TestReadObjectReturnsOnlyTheListedVersion(t *testing.T) {
+	var requestCount atomic.Int32
+	serveIntact := newObjectHandler(testContent, `"v1"`, "")
+	for name, test := range map[string]struct {
+		serveObject   http.HandlerFunc
+		expectedError string
+	}{
+		"intact":                      {serveObject: serveIntact},
+		"replaced":                    {newObjectHandler(testContent, `"v2"`, ""), chunking.ErrSourceChanged.Error()},
+		"replaced, If-Match ignored":  {newObjectHandler(testContent, `"v2"`, "If-Match"), chunking.ErrSourceChanged.Error()},
+		"shortened under the old tag": {newObjectHandler(testContent[:9000], `"v1"`, ""), chunking.ErrSourceChanged.Error()},
+		"Range ignored":               {newObjectHandler(testContent, `"v1"`, "Range"), `for bytes 3-5002 with "bytes 0-9999/10000"`},
+		"deleted":                     {http.NotFound, fs.ErrNotExist.Error()},
+		"every response breaks off": {serveObject: func(writer http.ResponseWriter, request *http.Request) {
+			serveIntact(truncatingWriter{writer}, request)
+		}},
+		"throttled once": {serveObject: func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) == 1 {
+				http.Error(writer, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+			} else {
+				serveIntact(writer, request)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			actual := make([]byte, 5000)
+			err := openTestBucket(t, newListingHandler(""), test.serveObject).ReadObject(t.Context(), testObject, 3, actual)
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, testContent[3:5003], actual)
+		})
+	}
+}
+
+func listObjects(t *testing.T, bucket *Bucket) (objects []chunking.Object, err error) {
+	t.Helper()
+	err = bucket.ListObjects(t.Context(), func(object chunking.Object) error {
+		objects = append(objects, object)
+		return nil
+	})
+	return objects, err
+}
+
+func TestModificationTimePinsAnObjectWithoutEntityTag(t *testing.T) {
+	for listedTime, expectedErr := range map[string]error{"2027-01-02T03:04:05.678Z": nil, "2027-01-02T03:04:04Z": chunking.ErrSourceChanged} {
+		listing := newListingHandler("<Contents><Key>run/model</Key><Size>10000</Size><LastModified>" + listedTime + "</LastModified></Contents>")
+		bucket := openTestBucket(t, listing, newObjectHandler(testContent, "", ""))
+		objects, err := listObjects(t, bucket)
+		require.NoError(t, err)
+		require.ErrorIs(t, bucket.ReadObject(t.Context(), objects[0], 0, make([]byte, 1)), expectedErr)
+	}
+}
+
+func TestIncompleteListingIsRefused(t *testing.T) {
+	for expectedError, elements := range map[string]string{
+		"without a continuation token": "<IsTruncated>true</IsTruncated><Contents><Key>run/a</Key></Contents>",
+		`listed key "other/a"`:         "<Contents><Key>other/a</Key></Contents>",
+	} {
+		_, err := listObjects(t, openTestBucket(t, newListingHandler(elements), http.NotFound))
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestClientMovesToTheRegionOfTheBucket(t *testing.T) {
+	objects, err := listObjects(t, openTestBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.Contains(request.Header.Get("Authorization"), "/eu-west-1/") {
+			writer.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
+			http.Error(writer, "<Error><Code>PermanentRedirect</Code></Error>", http.StatusMovedPermanently)
+			return
+		}
+		newListingHandler("<EncodingType>url</EncodingType><Contents><Key>run/a+b%2Bc</Key><ETag>v1</ETag></Contents>")(writer, request)
+	}, http.NotFound))
+	require.NoError(t, err)
+	require.Equal(t, []chunking.Object{{Key: "a b+c", Version: `"v1"`}}, objects)
+}
