@@ -63,7 +63,7 @@ func TestOriginEvictsOldestReleaseForSpace(t *testing.T) {
 		fleet.MustRun("publish", WriteRelease(t, byte(index), largeSize), "--name", fmt.Sprint("v", index))
 	}
 	fleet.Run("publish", WriteRelease(t, 9, 3*largeSize), "--name", "huge").RequireFailure(t, 1, "disk is full", "the release needs")
-	require.Equal(t, 1, strings.Count(origin.ReadStderr(), "deleting release"), "a release that cannot fit evicts nothing")
+	require.Equal(t, 1, strings.Count(origin.ReadStderr(), "release deleted"), "a release that cannot fit evicts nothing")
 
 	fleet.StartAgent("ams", "r1")
 	fleet.WaitUntilRegistered()

@@ -20,12 +20,16 @@ var volumeKinds = []string{"ext4", "xfs", "btrfs"}
 type volume struct {
 	t                    *testing.T
 	imagePath, directory string
+	reservePercent       uint64 // the default of the node's role
 }
 
 // restartOnVolume gives node an empty file system of the given kind, or skips the test.
 func restartOnVolume(t *testing.T, node *Node, kind string) volume {
 	t.Helper()
-	v := volume{t: t, imagePath: filepath.Join(t.TempDir(), "image"), directory: node.DataDirectory}
+	v := volume{t: t, imagePath: filepath.Join(t.TempDir(), "image"), directory: node.DataDirectory, reservePercent: 5}
+	if node.Args[0] == "origin" {
+		v.reservePercent = 1
+	}
 	require.NoError(t, os.WriteFile(v.imagePath, nil, 0o600))
 	require.NoError(t, os.Truncate(v.imagePath, volumeSize))
 	args := []string{"-q", v.imagePath}
@@ -42,7 +46,7 @@ func restartOnVolume(t *testing.T, node *Node, kind string) volume {
 	return v
 }
 
-// limitSpace fills the volume until releases can use sizeBytes of it, beside the default reserve of 5%.
+// limitSpace fills the volume until releases can use sizeBytes of it, beside the default reserve.
 func (v volume) limitSpace(sizeBytes int64) {
 	v.t.Helper()
 	filler, err := os.Create(filepath.Join(v.directory, "filler"))
@@ -50,7 +54,7 @@ func (v volume) limitSpace(sizeBytes int64) {
 	defer filler.Close()
 	var status unix.Statfs_t
 	require.NoError(v.t, unix.Statfs(v.directory, &status))
-	require.NoError(v.t, unix.Fallocate(int(filler.Fd()), 0, 0, int64(status.Bavail-status.Blocks/20)*status.Frsize-sizeBytes))
+	require.NoError(v.t, unix.Fallocate(int(filler.Fd()), 0, 0, int64(status.Bavail-status.Blocks*v.reservePercent/100)*status.Frsize-sizeBytes))
 	require.NoError(v.t, unix.Syncfs(int(filler.Fd())))
 }
 

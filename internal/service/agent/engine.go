@@ -56,7 +56,7 @@ func (p *treePieces) ReadPiece(index int, buffer []byte) ([]byte, error) {
 func (p *treePieces) GetProgress() replica.Progress {
 	return replica.Progress{
 		IsComplete: p.IsSealed(), DurableBytes: p.GetDurableBytes(), DamagedPieceCount: p.GetDamagedPieceCount(),
-		Fault: p.GetFault(), SlowDisk: p.CheckWriteLatency(),
+		Fault: p.GetFault(), Warning: p.CheckWriteLatency(),
 	}
 }
 
@@ -66,8 +66,7 @@ func (p *treePieces) LearnHashes(ctx context.Context, hashes []manifest.Digest) 
 }
 
 func (p *treePieces) FindReusablePieces(ctx context.Context) {
-	reusable, _ := p.Release.FindReusablePieces(ctx) // After a failure, the pieces are downloaded instead.
-	p.acquired = append(p.acquired, reusable...)
+	_, _ = p.Release.FindReusablePieces(ctx) // After a failure, the pieces are downloaded instead.
 }
 
 func (p *treePieces) TakeChanges() (acquired, lost []int) {
@@ -85,7 +84,7 @@ func (p *treePieces) Persist(release *manifest.Manifest) (err error) {
 }
 
 func (r *reconciler) openBase(digest manifest.Digest) (deltacoder.Base, error) {
-	base, err := r.store.OpenBase(digest)
+	base, err := r.store.OpenReader(digest)
 	if err != nil {
 		return deltacoder.Base{}, err
 	}

@@ -213,7 +213,7 @@ func (n *node) checkReadiness() error {
 		return errors.New(n.gossip.explainCatchUp())
 	}
 	if role, isOrigin := n.role.(originRole); isOrigin {
-		return role.origin.CheckReadiness()
+		return role.origin.CheckHealth()
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/piecestore"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/origin"
 )
@@ -14,12 +15,12 @@ type originRole struct{ origin *origin.Origin }
 
 func newOriginRole(n *node) originRole {
 	created := origin.New(origin.Config{
-		DataDirectory: n.config.DataDirectory, Store: n.store, Ledger: n.ledger, Exchange: n.exchange, Deltas: n.deltas, CaughtUp: n.gossip.caughtUp,
-		OnChange: n.session.NotifyStatusChanged, Logger: n.config.Logger,
-		RetainedReleaseCount: n.config.RetainedReleaseCount, ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
+		Config: n.buildReplicaConfig(), DataDirectory: n.config.DataDirectory, Store: n.store, CheckDiskHang: n.disk.CheckHang,
+		StoreOptions:        piecestore.Options{Logger: n.config.Logger, ReserveBytes: n.config.ReserveBytes, OnDeletion: n.config.logDeletion},
+		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
 	})
 	created.Register(n.server)
-	n.deltas.RegisterMatching(n.routes, created.OpenFile)
+	n.deltas.RegisterPlanning(n.routes)
 	return originRole{created}
 }
 

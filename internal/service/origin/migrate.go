@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/piecestore"
-	"rackswarm/internal/core/storage"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/wakeup"
 )
@@ -56,16 +56,18 @@ func (o *Origin) importTrees(ctx context.Context) error {
 	}
 	o.config.Logger.Info("migrating release trees to the piece store", "release_count", len(imported))
 	o.setOpenReason(fmt.Sprintf("migrating %d release trees to the piece store", len(imported)))
-	if err := o.pieces.ImportTrees(ctx, imported); err != nil {
+	if err := o.engine.ImportTrees(ctx, imported); err != nil {
 		return err
 	}
-	trees.SetRetention(storage.Retention{})
+	var policy retention.Policy
+	for _, digest := range digests {
+		policy.Entries = append(policy.Entries, retention.Entry{ID: digest, Class: retention.ClassExpired})
+	}
+	trees.SetPolicy(policy)
 	return trees.Collect(ctx)
 }
 
 func (o *Origin) setOpenReason(reason string) {
-	o.mutex.Lock()
-	o.openReason = reason
-	o.mutex.Unlock()
+	o.openReason.Store(&reason)
 	o.config.OnChange()
 }

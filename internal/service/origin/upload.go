@@ -5,30 +5,34 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/core/deltacoder"
-	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/core/piecestore"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload"
+	"rackswarm/internal/support/wakeup"
 )
 
-// draftUpload writes the pieces of one publication to the store. Replicas find
-// them there, since every view of a piece learns of its arrival.
+// undecidedRetryDelay separates the attempts of a write that needs more hashes to decide on an eviction.
+const undecidedRetryDelay = 100 * time.Millisecond
+
+// draftUpload writes the pieces of one publication to the store.
 type draftUpload struct {
 	upload.OpenRequest
 
 	origin *Origin
 	view   *piecestore.View
-	// completed is set once every hash is known.
-	completed    atomic.Pointer[encodedManifest]
-	saveManifest func() error
-	isFinished   atomic.Bool
+	// completed is zero until every hash is known.
+	completed  atomic.Pointer[encodedManifest]
+	isFinished atomic.Bool
+	// closedPosition is nil until Close, and then that of the newest record. pieceEngine.mutex guards it.
+	closedPosition *record.Position
 }
 
 type encodedManifest struct {
@@ -37,35 +41,26 @@ type encodedManifest struct {
 }
 
 // LoadManifest implements upload.Backend.
-func (o *Origin) LoadManifest(digest manifest.Digest) []byte {
-	encoded, err := o.pieces.LoadDocument(digest)
-	if view := o.catalog.getViews()[digest]; err != nil && view != nil {
-		return view.GetLayout().Marshal() // The stored copy is damaged, and awaits repairManifest.
-	}
-	return encoded
-}
+func (o *Origin) LoadManifest(digest manifest.Digest) []byte { return o.engine.LoadManifest(digest) }
 
-// findView returns the pieces of a retained release.
+// findView returns the pieces of a stored release.
 func (o *Origin) findView(digest manifest.Digest) (*piecestore.View, error) {
-	if err := o.CheckReadiness(); err != nil {
+	if err := o.CheckHealth(); err != nil {
 		return nil, err
 	}
-	if o.catalog.getViews()[digest] == nil {
-		o.catalog.openRetained()
-	}
-	if view := o.catalog.getViews()[digest]; view != nil {
+	if view := o.engine.FindRelease(digest); view != nil {
 		return view, nil
 	}
 	return nil, fmt.Errorf("release %.12s is not retained", digest)
 }
 
-// OpenDeltaBase returns a retained release, of which single pieces may be missing.
+// OpenDeltaBase returns a stored release, of which pieces may be missing.
 func (o *Origin) OpenDeltaBase(digest manifest.Digest) (deltacoder.Base, error) {
 	view, err := o.findView(digest)
 	if err != nil {
 		return deltacoder.Base{}, err
 	}
-	return deltacoder.Base{Manifest: view.GetLayout(), ReadPiece: view.ReadPiece}, nil
+	return deltacoder.Base{Manifest: view.GetLayout(), HeldPieces: view.GetHeldPieces(), ReadPiece: view.ReadPiece, ReadRange: view.ReadRange}, nil
 }
 
 // OpenFile implements upload.Backend.
@@ -82,21 +77,22 @@ func (o *Origin) OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, e
 
 // MeasureSpace implements upload.Backend.
 func (o *Origin) MeasureSpace() upload.Space {
-	freeBytes, _ := o.pieces.GetFreeBytes() // OpenUpload reports the error.
-	return upload.Space{FreeBytes: freeBytes, AvailableBytes: o.catalog.measureAvailableBytes()}
+	freeBytes, availableBytes := o.engine.MeasureSpace()
+	return upload.Space{FreeBytes: freeBytes, AvailableBytes: availableBytes}
 }
 
 // OpenUpload implements upload.Backend.
 func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 	// The source may be deleted after this upload, so a piece that it skips must be intact.
-	if err := o.pieces.CheckPacks(); err != nil {
+	if err := o.engine.CheckPacks(); err != nil {
 		return nil, err
 	}
-	opened := &draftUpload{OpenRequest: request, origin: o, view: o.pieces.OpenDraft(request.Draft.Layout, nil)}
-	opened.saveManifest = sync.OnceValue(func() error { return o.catalog.saveDocument(opened.completed.Load().bytes) })
-	o.mutex.Lock()
-	o.uploads = append(o.uploads, opened)
-	o.mutex.Unlock()
+	opened := &draftUpload{OpenRequest: request, origin: o, view: o.engine.OpenView(request.Draft.GetDigest(), request.Draft.Layout, nil)}
+	opened.completed.Store(&encodedManifest{})
+	o.engine.updatePolicy(func() {
+		o.engine.uploads = slices.Insert(o.engine.uploads, 0, opened)
+		slices.SortStableFunc(o.engine.uploads, func(a, b *draftUpload) int { return b.Publication.Compare(a.Publication) })
+	})
 	if _, err := opened.LearnHashes(0); err != nil { // A release of empty files has no segment.
 		opened.Close()
 		return nil, err
@@ -104,105 +100,69 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 	return opened, nil
 }
 
-func (o *Origin) listUploads() []*draftUpload {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return slices.Clone(o.uploads)
-}
-
-// findUpload returns the last of uploads whose draft or manifest has digest, or nil.
-func findUpload(uploads []*draftUpload, digest manifest.Digest) *draftUpload {
-	for _, candidate := range slices.Backward(uploads) {
-		if candidate.getDocument(digest) != nil {
-			return candidate
-		}
+// listPolicyEntries pins the base until the view refers to all that it takes from it: the publisher cannot send those pieces.
+func (u *draftUpload) listPolicyEntries() []retention.Entry {
+	completed := u.completed.Load()
+	entries := []retention.Entry{{ID: u.Draft.GetDigest(), ManifestDigest: completed.digest, Class: retention.ClassUpload}}
+	if completed.bytes == nil && u.BaseDigest != (manifest.Digest{}) {
+		entries = append(entries, retention.Entry{ID: u.BaseDigest, ManifestDigest: u.BaseDigest, Class: retention.ClassPinned})
 	}
-	return nil
-}
-
-// getDocument returns the upload's draft or manifest, whichever has digest, or nil.
-func (u *draftUpload) getDocument(digest manifest.Digest) []byte {
-	if completed := u.completed.Load(); completed != nil && completed.digest == digest {
-		return completed.bytes
-	}
-	if u.Draft.GetDigest() == digest {
-		return u.EncodedDraft
-	}
-	return nil
+	return entries
 }
 
 func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 	hashes := u.Draft.GetKnownHashes()
 	u.view.LearnHashes(hashes)
 	missing := u.view.ListMissingPieces(start)
-	defer u.origin.wake.Notify()
+	defer u.origin.replicas.NotifyUploadChanged()
 	if len(hashes) == len(u.Draft.Layout.Pieces) {
 		release, err := u.Draft.BuildManifest()
 		if err != nil {
 			return nil, err
 		}
 		encoded := release.Marshal()
-		u.completed.Store(&encodedManifest{digest: manifest.ComputeDigest(encoded), bytes: encoded})
+		completed := &encodedManifest{digest: manifest.ComputeDigest(encoded), bytes: encoded}
+		u.origin.engine.updatePolicy(func() { u.completed.Store(completed) })
 	}
-	return missing, u.checkSpace()
-}
-
-// checkSpace fails if the pieces that are known to be missing would not fit even after
-// every eviction, so that no release is evicted in vain.
-func (u *draftUpload) checkSpace() error {
-	roomBytes, err := u.origin.pieces.GetFreeBytes()
-	progress := u.view.GetProgress()
-	// The exact check visits every piece, so the last measurement spares it until the last segment.
-	if progress.KnownBytes < progress.TotalBytes {
-		roomBytes = max(roomBytes, u.origin.catalog.availableBytes.Load())
-	}
-	if err != nil || progress.KnownBytes-progress.HeldBytes <= roomBytes {
-		return err
-	}
-	if err := u.origin.pieces.ReclaimSpace(); err != nil {
-		return err
-	}
-	// Pieces that are written between the two measurements count as available twice, never as missing twice.
-	availableBytes := u.origin.catalog.measureAvailableBytes(u.view)
-	if _, missingBytes := u.origin.pieces.MeasureViews(u.view); missingBytes > availableBytes {
-		return fmt.Errorf("disk is full: the release needs at least %s (%d bytes) more, and %s is available after evicting every older release: %w",
-			fleetstatus.FormatSize(missingBytes), missingBytes, fleetstatus.FormatSize(availableBytes), syscall.ENOSPC)
-	}
-	return nil
+	return missing, u.view.Reserve()
 }
 
 func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece) error {
-	return u.origin.catalog.writeWithEviction(func() error { return u.view.WritePiece(piece) })
+	for {
+		err := u.view.WritePiece(piece)
+		if !errors.Is(err, retention.ErrUndecided) || wakeup.IsClosed(u.Ended) {
+			return err
+		}
+		time.Sleep(undecidedRetryDelay)
+	}
 }
 
 func (u *draftUpload) Finish() error {
-	if u.completed.Load() == nil {
+	encoded := u.completed.Load().bytes
+	if encoded == nil {
 		return errors.New("the draft lacks hash segments")
 	}
 	if u.view.GetProgress().IsDurable() && u.isFinished.Load() {
 		return nil
 	}
 	var syncs errgroup.Group
-	syncs.Go(u.saveManifest)
-	syncs.Go(u.origin.pieces.Sync)
+	syncs.Go(func() error { return u.view.SaveManifest(encoded) })
+	syncs.Go(u.origin.engine.Sync)
 	if err := syncs.Wait(); err != nil {
 		return err
 	}
 	if progress := u.view.GetProgress(); !progress.IsDurable() {
-		return fmt.Errorf("the origin has %d of %d bytes", progress.DurableBytes, progress.TotalBytes)
+		// A later upload may have evicted this one.
+		return errors.Join(u.view.Reserve(), fmt.Errorf("the origin has %d of %d bytes", progress.DurableBytes, progress.TotalBytes))
 	}
 	u.isFinished.Store(true)
-	u.origin.wake.Notify()
+	u.origin.replicas.NotifyUploadChanged()
 	return nil
 }
 
+// Close leaves the upload in the policy until the record that its publisher has handed over protects the release.
 func (u *draftUpload) Close() {
-	// The record that the publication has handed over protects the pieces from now on.
-	u.origin.catalog.openRetained()
-	u.origin.mutex.Lock()
-	u.origin.uploads = slices.DeleteFunc(u.origin.uploads, func(other *draftUpload) bool { return other == u })
-	u.origin.mutex.Unlock()
+	u.origin.engine.updatePolicy(func() { u.closedPosition = new(u.origin.config.Ledger.GetNewestPosition()) })
 	u.view.Close()
-	u.origin.wake.Notify()
-	u.origin.catalog.wake.Notify()
+	u.origin.replicas.NotifyUploadChanged()
 }

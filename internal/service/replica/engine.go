@@ -80,6 +80,6 @@ type Progress struct {
 	DurableBytes, DamagedPieceCount int64
 	// IsComplete is set while the manifest and every piece are durable and verified.
 	IsComplete bool
-	// Fault suspends the download. SlowDisk only explains its rate.
-	Fault, SlowDisk error
+	// Fault suspends the download. Warning only explains its rate.
+	Fault, Warning error
 }

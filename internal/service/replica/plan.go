@@ -59,7 +59,7 @@ func (p *Plan) describeRelease(release *record.Release, deferralReason string) f
 	status := p.GetStatus(release.GetID())
 	progress := status.GetProgress()
 	report := fleetstatus.ReleaseReport{ManifestDigest: release.ManifestDigest, State: fleetstatus.StateDownloading, VerifiedBytes: progress.DurableBytes}
-	switch diskError := cmp.Or(status.diskError, progress.Fault, progress.SlowDisk); {
+	switch diskError := cmp.Or(status.diskError, progress.Fault, progress.Warning); {
 	case progress.IsComplete:
 		report.State = fleetstatus.StateStaged
 	case status.documentError != nil:

@@ -22,7 +22,7 @@ func (d *decisionInputs) buildPolicy() retention.Policy {
 }
 
 func newPolicyEntry(release record.Release, class retention.Class) retention.Entry {
-	entry := retention.Entry{ID: release.GetID(), Class: class}
+	entry := retention.Entry{ID: release.GetID(), Class: class, AllowsHardLinks: release.SkipsRehash}
 	if !release.IsDraft {
 		entry.ManifestDigest = release.ManifestDigest
 	}

@@ -17,8 +17,8 @@ const (
 	probeInterval = 2 * time.Second
 	// hangTimeout is well above the time that a sync waits behind a download's writeback.
 	hangTimeout = 8 * time.Second
-	// FileName is the file that a Probe keeps in the first of its directories on each file system.
-	FileName = ".disk-probe"
+	// fileName stays in the first directory of a Probe, and is removed from any other after each write.
+	fileName = ".disk-probe"
 )
 
 // Probe writes and syncs one byte periodically. It is safe for concurrent use.
@@ -46,12 +46,15 @@ func (p *Probe) CheckHang() error {
 func (p *Probe) Run(ctx context.Context) {
 	for wakeup.Sleep(ctx, probeInterval) {
 		isProbed := map[any]bool{} // by device number, whose type varies between architectures
-		for _, directory := range p.directories {
+		for index, directory := range p.directories {
 			p.watchCall(directory, func() {
 				var status syscall.Stat_t
 				if syscall.Stat(directory, &status) == nil && !isProbed[status.Dev] {
 					isProbed[status.Dev] = true
-					p.writeFile(filepath.Join(directory, FileName))
+					path := filepath.Join(directory, fileName)
+					if p.writeFile(path); index > 0 {
+						os.Remove(path)
+					}
 				}
 			})
 		}

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -15,8 +16,9 @@ func TestProbeReportsAHangUntilTheWriteReturns(t *testing.T) {
 	first, second := t.TempDir(), t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		var changeCount atomic.Int64
-		probe, resumed := New(func() { changeCount.Add(1) }, filepath.Join(first, "absent"), first, second), make(chan struct{})
+		probe, resumed := New(func() { changeCount.Add(1) }, first, second), make(chan struct{})
 		probe.writeFile = func(path string) {
+			assert.Equal(t, first, filepath.Dir(path), "one file system is probed once")
 			<-resumed
 			writeFile(path)
 		}
@@ -34,6 +36,5 @@ func TestProbeReportsAHangUntilTheWriteReturns(t *testing.T) {
 		require.NoError(t, probe.CheckHang())
 		require.EqualValues(t, 2, changeCount.Load())
 	})
-	require.FileExists(t, filepath.Join(first, FileName))
-	require.NoFileExists(t, filepath.Join(second, FileName), "one file system is probed once")
+	require.FileExists(t, filepath.Join(first, fileName))
 }

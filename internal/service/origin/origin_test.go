@@ -1,0 +1,93 @@
+package origin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/storage"
+	"rackswarm/internal/format/credentials/credentialstest"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/delta"
+	"rackswarm/internal/service/replica"
+	"rackswarm/internal/service/upload"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// startOrigin returns an origin that has caught up with a fleet without records.
+func startOrigin(t *testing.T, directory string, hangError error) (o *Origin, stop func()) {
+	t.Helper()
+	store, err := storage.Open(directory, storage.Options{})
+	require.NoError(t, err)
+	ledger, err := record.OpenLedger(t.TempDir(), credentialstest.NewFleet(t).Node)
+	require.NoError(t, err)
+	logger, caughtUp := slog.New(slog.DiscardHandler), make(chan struct{})
+	close(caughtUp)
+	o = New(Config{
+		DataDirectory: directory, Store: store, CheckDiskHang: func() error { return hangError },
+		Config: replica.Config{
+			StateDirectory: store.GetStateDirectory(), Ledger: ledger, CaughtUp: caughtUp, OnChange: func() {}, Logger: logger, RetainedReleaseCount: 2,
+			Deltas: delta.New(delta.Config{StateDirectory: store.GetStateDirectory(), Logger: logger}),
+		},
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(t, o.Run(ctx)) })
+	stop = sync.OnceFunc(func() {
+		cancel()
+		running.Wait()
+		require.NoError(t, store.Close())
+	})
+	t.Cleanup(stop)
+	return o, stop
+}
+
+func TestFinishedUploadSurvivesARestartWithoutItsRecord(t *testing.T) {
+	directory, data := t.TempDir(), []byte("weights")
+	expected := &manifest.Manifest{
+		Files:  []manifest.File{{Path: "model.bin", Size: int64(len(data)), Pieces: []int32{0}}},
+		Pieces: []manifest.Piece{{Hash: manifest.ComputeDigest(data), Size: len(data)}},
+	}
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	draft, err := manifest.ParseDraft(manifest.MarshalDraft(expected.BuildLayout(), []int{1}, publicKey))
+	require.NoError(t, err)
+	require.NoError(t, draft.AddSegment(0, draft.SignSegment(privateKey, 0, expected.ListExtentHashes())))
+	piece, err := draft.VerifyPiece(0, data)
+	require.NoError(t, err)
+
+	o, stop := startOrigin(t, directory, nil)
+	require.NoError(t, o.WaitReady(t.Context()))
+	opened, err := o.OpenUpload(upload.OpenRequest{Draft: draft, EncodedDraft: draft.Marshal()})
+	require.NoError(t, err)
+	require.ErrorContains(t, opened.Finish(), "0 of 7 bytes")
+	require.NoError(t, opened.WritePiece(piece))
+	require.NoError(t, opened.Finish())
+	opened.Close()
+	stop()
+
+	o, _ = startOrigin(t, directory, nil)
+	require.NoError(t, o.WaitReady(t.Context()))
+	require.NoError(t, o.engine.Collect(t.Context()))
+	var report fleetstatus.Report
+	o.FillReport(&report)
+	require.Equal(t, []manifest.Digest{manifest.ComputeDigest(expected.Marshal())}, report.HeldDigests)
+}
+
+func TestOriginWithAHungDiskRefusesUploads(t *testing.T) {
+	o, _ := startOrigin(t, t.TempDir(), os.ErrDeadlineExceeded)
+	require.ErrorIs(t, o.WaitReady(t.Context()), os.ErrDeadlineExceeded)
+	report := fleetstatus.Report{IsReady: true}
+	o.FillReport(&report)
+	require.False(t, report.IsReady)
+}
