@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -81,7 +82,7 @@ func (p *publisher) planDelta(ctx context.Context, plan *deltaPlan) {
 	}
 }
 
-// fetchServers returns the servers of the channel, or nil if no tracker answers soon.
+// fetchServers returns the servers of the channel that have reported, or nil if no tracker answers soon.
 func (p *publisher) fetchServers(ctx context.Context) []*fleetstatus.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
@@ -89,7 +90,7 @@ func (p *publisher) fetchServers(ctx context.Context) []*fleetstatus.NodeStatus 
 	if err != nil {
 		return nil
 	}
-	return snapshot.ListServers(p.operator.channel)
+	return slices.DeleteFunc(snapshot.ListServers(p.operator.channel), func(server *fleetstatus.NodeStatus) bool { return !server.HasReport })
 }
 
 func (d *deltaPlan) setBases(bases []*delta.Candidate) {
@@ -101,6 +102,10 @@ func (d *deltaPlan) setBases(bases []*delta.Candidate) {
 }
 
 const stagingAdvice = "to get a delta, publish a late checkpoint of the same training run with --stage first"
+
+func describeUnrelatedWeights(baseNames ...string) string {
+	return fmt.Sprintf("those bytes are not close to weights of %s in the same number format; %s", strings.Join(baseNames, " or "), stagingAdvice)
+}
 
 // explainCandidates reports each candidate that has failed, and sets the reason of a plan without bases.
 func (p *publisher) explainCandidates(plan *deltaPlan, compared []*delta.Candidate) {
@@ -119,7 +124,7 @@ func (p *publisher) explainCandidates(plan *deltaPlan, compared []*delta.Candida
 		plan.reason = fmt.Sprintf("the origin at %s cannot use %s as a base; it must hold that release and have free space",
 			plan.planner.Origin.Address, strings.Join(failures, " or "))
 	default:
-		plan.reason = fmt.Sprintf("no sample is close to the weights of %s in the same number format; %s", strings.Join(names, " or "), stagingAdvice)
+		plan.reason = describeUnrelatedWeights(names...)
 	}
 }
 

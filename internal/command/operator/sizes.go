@@ -69,18 +69,30 @@ func (p *publisher) measureSizes(ctx context.Context) SizeReport {
 	report.DeltaBytes, report.WireBytes = int64(estimate.DeltaShare*float64(newBytes)), int64(estimate.WireShare*float64(newBytes))
 	report.PlainBytes -= report.DeltaBytes
 	if report.PlainBytes >= max(minDeltaReleaseBytes, newBytes/10) {
-		report.NoDeltaReason = cmp.Or(p.explainCompression(pieces), plan.reason,
-			fmt.Sprintf("those bytes are close to no weights of %s in the same number format; %s", report.DeltaBase, stagingAdvice))
+		report.NoDeltaReason = cmp.Or(p.explainCompression(pieces), plan.explainPlainBytes())
 	}
 	return report
 }
 
-// findCommonBase returns the closest base that most servers hold, or else the closest, or nil.
+// findCommonBase returns the closest base that most servers hold, or nil. Without any server's report, it returns the closest.
 func (d *deltaPlan) findCommonBase() *delta.Candidate {
-	if len(d.bases) == 0 {
-		return nil
+	for _, base := range d.bases {
+		if len(d.selector.servers) == 0 || d.selector.isHeldByMost(base.BaseDigest) {
+			return base
+		}
 	}
-	return d.bases[max(slices.IndexFunc(d.bases, func(base *delta.Candidate) bool { return d.selector.isHeldByMost(base.BaseDigest) }), 0)]
+	return nil
+}
+
+// explainPlainBytes says why bytes of uncompressed files get no delta.
+func (d *deltaPlan) explainPlainBytes() string {
+	switch base := d.findCommonBase(); {
+	case base != nil:
+		return describeUnrelatedWeights(d.selector.formatName(base.BaseDigest))
+	case len(d.bases) > 0:
+		return fmt.Sprintf("most servers lack a part of %s, and get deltas only against what they hold; wait until it is complete", d.selector.formatName(d.bases[0].BaseDigest))
+	}
+	return d.reason
 }
 
 // explainCompression describes the largest compressed file with one of newPieces, which are

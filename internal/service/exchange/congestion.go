@@ -15,34 +15,43 @@ const (
 	slowBaseReadDuration = 25 * time.Millisecond
 	// congestedReadCount exceeds the 1 MiB pieces in maxDecodedBytes, so one pause of the disk is not enough.
 	congestedReadCount = 24
+	// plainBytesPerSecond is what a 1 Gbit/s uplink delivers of bf16 weights without deltas. A disk
+	// that reads the base faster is worth waiting for, however long its queue.
+	plainBytesPerSecond = 190e6
 )
 
 // baseCongestion is guarded by Exchange.mutex.
 type baseCongestion struct {
-	slowReadExcess   int // slow reads minus fast ones, never below zero
+	slowReadExcess int // slow reads minus fast ones, never below zero
+	// runStartTime and runBytes describe the reads since slowReadExcess was zero.
+	runStartTime     time.Time
+	runBytes         int
 	inRackPlainUntil time.Time
 	isSuspended      bool
 }
 
-// countRead reports whether the read completes a run of mostly slow ones.
-func (c *baseCongestion) countRead(duration time.Duration) (isCongested bool) {
+// countRead reports whether the read completes a run of mostly slow ones, at a low rate.
+func (c *baseCongestion) countRead(now time.Time, duration time.Duration, sizeBytes int) (isCongested bool) {
+	if c.runBytes += sizeBytes; c.slowReadExcess == 0 {
+		c.runStartTime, c.runBytes = now.Add(-duration), sizeBytes
+	}
 	if duration < slowBaseReadDuration {
 		c.slowReadExcess = max(c.slowReadExcess-1, 0)
 		return false
 	}
 	c.slowReadExcess = (c.slowReadExcess + 1) % congestedReadCount
-	return c.slowReadExcess == 0
+	return c.slowReadExcess == 0 && float64(c.runBytes) < plainBytesPerSecond*now.Sub(c.runStartTime).Seconds()
 }
 
 // recordBaseRead reacts to the duration of a read for decoding. The caller does not hold e.mutex.
-func (e *Exchange) recordBaseRead(id swarm.ContentID, base *deltaBase, duration time.Duration) {
+func (e *Exchange) recordBaseRead(id swarm.ContentID, base *deltaBase, duration time.Duration, sizeBytes int) {
+	now := time.Now()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	congestion := base.congestion
-	if congestion.isSuspended || !congestion.countRead(duration) {
+	if congestion.isSuspended || !congestion.countRead(now, duration, sizeBytes) {
 		return
 	}
-	now := time.Now()
 	isRepeated := now.Before(congestion.inRackPlainUntil)
 	congestion.inRackPlainUntil = now.Add(2 * e.limits.baseSuspension)
 	if !isRepeated {

@@ -132,7 +132,7 @@ func (e *Exchange) applyDelta(fetch *fetch, base *deltaBase, data, delta []byte,
 	if err := base.ReadBase(fetch.Piece, data, isBaseVerified); err != nil {
 		return swarm.OutcomeCancelled, fmt.Errorf("read the base: %w", err)
 	}
-	e.recordBaseRead(fetch.content.id, base, time.Since(startTime))
+	e.recordBaseRead(fetch.content.id, base, time.Since(startTime), len(data))
 	if err := deltacodec.Decode(data, delta, data); err != nil {
 		return swarm.OutcomeCorrupt, err
 	}

@@ -213,14 +213,25 @@ func TestSuspendedBaseReturns(t *testing.T) {
 	base := node.deltaBases[testContent]
 	*base.congestion = baseCongestion{slowReadExcess: congestedReadCount - 1, inRackPlainUntil: time.Now().Add(time.Hour)}
 	node.hasBase.Store(false)
-	node.recordBaseRead(testContent, base, time.Second)
+	node.recordBaseRead(testContent, base, time.Second, weightPieceBytes)
 	waitUntil(t, node.hasBase.Load)
 }
 
 func TestOccasionalSlowBaseReadsAreNoCongestion(t *testing.T) {
 	var congestion baseCongestion
 	for index := range 100 * congestedReadCount {
-		require.False(t, congestion.countRead(time.Duration(index/(congestedReadCount-1)%2)*time.Second))
+		require.False(t, congestion.countRead(time.Unix(int64(index), 0), time.Duration(index/(congestedReadCount-1)%2)*time.Second, weightPieceBytes))
+	}
+}
+
+func TestQueuedBaseReadsAreCongestionOnlyBelowRateOfPlainPieces(t *testing.T) {
+	for interval, expected := range map[time.Duration]bool{2 * time.Millisecond: false, 10 * time.Millisecond: true} {
+		var congestion baseCongestion
+		var actual bool
+		for index := range congestedReadCount {
+			actual = congestion.countRead(time.Unix(0, 0).Add(time.Duration(index)*interval), 16*interval, 1<<20)
+		}
+		require.Equal(t, expected, actual, interval)
 	}
 }
 
