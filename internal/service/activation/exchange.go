@@ -205,10 +205,9 @@ func (g *ReloadGroup) canReachTracker() bool {
 }
 
 // listTrackers returns the trackers as members without a name.
-func (g *ReloadGroup) listTrackers() []topology.Member {
-	trackers := make([]topology.Member, len(g.config.TrackerAddresses))
-	for index, address := range g.config.TrackerAddresses {
-		trackers[index].Address = address
+func (g *ReloadGroup) listTrackers() (trackers []topology.Member) {
+	for _, address := range g.config.ListTrackerAddresses() {
+		trackers = append(trackers, topology.Member{Address: address})
 	}
 	return trackers
 }

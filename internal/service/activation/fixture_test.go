@@ -103,6 +103,7 @@ func (f *testFleet) startServer(server *testServer) {
 	config := ReloadGroupConfig{
 		Self: server.member, Channel: record.DefaultChannel, MaxReloadPercent: cmp.Or(f.config.maxReloadPercent, 25), MaxHookFailures: 2,
 		Attempts: server.attempts, GetFleet: func() *topology.Fleet { return f.members }, OnChange: func() {},
+		ListTrackerAddresses: func() []string { return nil },
 		CallNode: func(ctx context.Context, address string, request *activationpb.ReloadMessage) (*activationpb.ReloadMessage, error) {
 			return f.callNode(ctx, server, address, request)
 		},
@@ -111,7 +112,7 @@ func (f *testFleet) startServer(server *testServer) {
 		config.MaxHookFailures = 0
 	}
 	if f.config.hasTracker {
-		config.TrackerAddresses = []string{testTrackerAddress}
+		config.ListTrackerAddresses = func() []string { return []string{testTrackerAddress} }
 	}
 	server.group = NewReloadGroup(config)
 }

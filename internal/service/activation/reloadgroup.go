@@ -39,9 +39,9 @@ type ReloadGroupConfig struct {
 	MaxReloadPercent int
 	// MaxHookFailures is the number of failures in a rack that halts a rollout
 	// there, and the number of racks with a failure that halts it everywhere. Zero never halts.
-	MaxHookFailures  int
-	Attempts         *AttemptLog
-	TrackerAddresses []string
+	MaxHookFailures      int
+	Attempts             *AttemptLog
+	ListTrackerAddresses func() []string
 	// GetFleet returns the current membership, which contains Self.
 	GetFleet func() *topology.Fleet
 	// CallNode calls ReloadGroup.HandleRequest or AttemptLog.HandleTrackerRequest at address.

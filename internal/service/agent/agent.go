@@ -48,7 +48,7 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	if hook.Command != "" {
 		s.group = activation.NewReloadGroup(activation.ReloadGroupConfig{
 			Self: config.Self, Channel: channel, MaxReloadPercent: config.MaxReloadPercent, MaxHookFailures: config.MaxHookFailures,
-			Attempts: a.attempts, TrackerAddresses: config.TrackerAddresses, GetFleet: n.peers.getFleet, OnChange: a.onChange,
+			Attempts: a.attempts, ListTrackerAddresses: n.session.ListTrackerAddresses, GetFleet: n.peers.getFleet, OnChange: a.onChange,
 			CallNode: func(ctx context.Context, address string, request *activationpb.ReloadMessage) (*activationpb.ReloadMessage, error) {
 				response := new(activationpb.ReloadMessage)
 				return response, n.dialer.Call(ctx, address, activation.ReloadPath, request, response, activation.MaxMessageSize)
