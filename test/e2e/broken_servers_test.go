@@ -99,7 +99,7 @@ func TestHaltStaysVisibleDuringUploadAndStaging(t *testing.T) {
 	fleet := startHookedFleet(t, 3)
 	fleet.breakHooks("v1", 1, 2, 3)
 	fleet.publishRelease("v1")
-	waitForHalt(t, fleet.Fleet, "v1")
+	fleet.WaitUntilServers("has failed or halted", func(server ServerStatus) bool { return server.State == "failed" || isHalted(server) })
 	requireHalt := func() {
 		metrics := fetchText(t, "http://"+fleet.metrics+"/metrics")
 		require.Contains(t, metrics, `rackswarm_fleet_rollout_stopped{condition="halted"} 1`)
