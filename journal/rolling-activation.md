@@ -63,3 +63,28 @@ Only a rack peer that still waits counts silence *after* a successful hook. If t
 - A server that only needed to repeat its hook was halted too, so repairing it achieved nothing. It now ignores halts.
 - A report could pair a rollback's record with the halt that this record had ended, until the next poll. The wait is now checked against the ledger when it is read.
 - Rejected: a fixed first server per rack for slow start. It blocks the rack when that server is slow, is not a canary or has a full disk.
+
+## Whom a halt protects
+
+With a few servers always broken, halts stopped what they should not: two new servers with a bad hook kept a third from any release, and two bad servers halted a rollback.
+
+| For a new server | Why not, or why |
+|---|---|
+| Never halt one | A bad first release would reach the whole fleet, where every server is new. |
+| Not after one success | One success and two failures is a halted rollout. |
+| Not once most servers have succeeded | Two old and three new servers have no majority, and messages omit successes. |
+| **Not once a tracker has seen the rollout succeed** | Chosen. It is one bit in the attempt log, merged by OR, so it outlives the tracker. |
+
+A rollback is judged by each server from its own history, so it needs no tracker. Its failures still count for servers that never ran the release.
+
+Failed servers take a fix first, and their failures count. Exempting them was the alternative: permanently broken servers would then halt nothing,
+but every bad fix would break two more healthy servers per rack. `cordon` covers the first case, and nothing would cover the second.
+Order in the queue alone was not enough by construction, since a healthy server that finishes its download first takes the only slot. It now waits up to 3 s.
+
+## Reverting
+
+A bad model left 5 of 11 services dead in a trial, with the last good release on their disks. `--revert-on-hook-failure` is off by default, because servers promise not to go back without an operator.
+
+- The history keeps the failure beside the activation to which the server returned. Its position is the floor for later switches, so the failed release does not become pending again.
+- A restart does not retry it, unlike without the flag. A release that crashes the host would otherwise do so in a loop.
+- A revert takes no slot: the service may be down already, and a halted rack has nobody to wait for.

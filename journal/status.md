@@ -79,3 +79,35 @@ and the list of servers 24 ms (measured), so the script polls a large page less 
 - `overflow-wrap: anywhere` had let tables shrink names to fragments. Browsers also break at hyphens, so each name is an inline block.
   A browser test measures every word at 390 px.
 - The first list of stragglers was ten servers of one slow rack. It now has one row per reason.
+
+## One model for five views
+
+The claim above, that each reader uses the same pure functions, had stopped being true. Three places decided from a report whether a server was done:
+the status document, the wait, and the recorder of reports. The channel's condition also followed only its newest release. So an upload cleared the halt metric,
+the wait ignored `clear-halt` while the canary check honored it, and a report had no notion of a server that died in its hook.
+
+| Option | Why not, or why |
+|---|---|
+| One condition per channel, with exceptions | What existed. It had one exception for a fix that replaces a failed release, and an upload triggered it. |
+| Trackers derive the state and stream it | Not built. Finished documents of two trackers cannot be merged; see above. |
+| Use the protobuf messages as the model, and drop their Go twins | Not built. It would remove about 250 lines, but every caller would compare digests and positions as bytes and pointers. |
+| **One phase per server and release, and one rollout per release** | Chosen. The wait adds only whether a report is recent enough, and the recorder only times. |
+
+I expected several hundred fewer lines. The packages grew from about 5,100 to 5,550 without tests: the two classifiers that went had about 30 lines each,
+and outcomes, cordons, warnings and the estimate of hooks are new. Most of the code renders or encodes, and was never duplicated.
+
+A server's reason in a report was wrong in three ways. The time since the last snapshot went to the reason that ended it, any reason won however short, and a pause was charged to every server.
+Under a cap of 2 Mbit/s with pieces of 1 MiB, 2.9 s of 16 s counted as `network` (measured, one run), because a rate over 3 to 6 s covers one or two pieces. A cap now stays the cause down to 30% of its rate.
+
+The dashboard's script spared selected text from updates, so that it could be copied. A selected headline then said "Active" throughout a halt.
+Marking the page as frozen was the alternative; replacing changed text is simpler, and text that has not changed keeps its selection anyway.
+
+## A dead server's channels
+
+A tracker knew a server's channels only from its reports, so a new tracker counted a dead server in every channel. They are now part of the membership entry, which every node replicates.
+They are left out of the entry's hash. With them in it, nodes of the previous version would compute other digests, and upload their tables without end during an upgrade.
+
+## The log pipe
+
+Go exits on a write to a closed stderr, and a full pipe blocked whichever goroutine logged. Ignoring SIGPIPE would pass to hooks, so the process subscribes to the signal instead.
+`O_NONBLOCK` was rejected, because it changes the pipe for every process that shares it, and does nothing for a file on a hung disk. A bounded queue covers all three, and loses its last lines in a crash.

@@ -35,7 +35,7 @@ groups:
       - alert: RackswarmRolloutStalled
         expr: |
           max by (channel, site, rack) (rackswarm_fleet_servers{state=~"downloading|verifying"}) > 0
-          and max by (channel, site, rack) (changes(rackswarm_fleet_verified_bytes[10m])) == 0
+          and max by (channel, site, rack) (changes(rackswarm_fleet_missing_bytes[10m])) == 0
           unless on () max(rackswarm_fleet_paused) == 1
         for: 5m
         labels: {severity: warning}
@@ -69,6 +69,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Activation has halted. Roll back, or run rackswarm retry-hook or cordon for the failed servers.
+
+      - alert: RackswarmRolloutFailed
+        expr: min by (channel) (rackswarm_fleet_rollout_stopped{condition="failed"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A server has failed its hook, or went silent during it. rackswarm status names it.
 
       - alert: RackswarmHistoryForked
         expr: max(rackswarm_fleet_warnings{kind="fork"}) > 0

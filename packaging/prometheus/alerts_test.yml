@@ -7,10 +7,10 @@ tests:
     input_series:
       - {series: 'rackswarm_fleet_servers{site="ams",rack="r1",state="downloading"}', values: 3x40}
       - {series: 'rackswarm_fleet_servers{site="ams",rack="r2",state="downloading"}', values: 3x40}
-      - {series: 'rackswarm_fleet_verified_bytes{site="ams",rack="r1"}', values: 100x40}
-      - {series: 'rackswarm_fleet_verified_bytes{site="ams",rack="r2"}', values: 0+100x40}
+      - {series: 'rackswarm_fleet_missing_bytes{site="ams",rack="r1"}', values: 100x40}
+      - {series: 'rackswarm_fleet_missing_bytes{site="ams",rack="r2"}', values: 5000-100x40}
       - {series: 'rackswarm_fleet_servers{channel="asr",site="ams",rack="r1",state="downloading"}', values: 3x40}
-      - {series: 'rackswarm_fleet_verified_bytes{channel="asr",site="ams",rack="r1"}', values: 0+100x40}
+      - {series: 'rackswarm_fleet_missing_bytes{channel="asr",site="ams",rack="r1"}', values: 5000-100x40}
       - {series: rackswarm_fleet_paused, values: 0x25 1x15}
     alert_rule_test:
       - eval_time: 20m

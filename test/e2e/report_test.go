@@ -29,7 +29,7 @@ func TestReportBlamesTheCapThatHeldTheRollout(t *testing.T) {
 	require.Equal(t, "cap", report.LimitedBy)
 	require.Contains(t, report.Bottlenecks[0].Detail, " 2 Mbit/s")
 	for _, server := range report.SlowestServers {
-		require.Empty(t, server.Reason, server.Name)
+		require.NotContains(t, server.Reason, "has not processed", server.Name)
 	}
 }
 

@@ -80,7 +80,7 @@ func (f rolloutFlags) followRollout(ctx context.Context, environment *environmen
 		})
 	}
 	if err == nil && rollout.IsPaused {
-		fmt.Fprintln(environment.stderr, `Transfers are paused; run "rackswarm resume" to continue them.`)
+		environment.warnf(`transfers are paused; run "rackswarm resume" to continue them`)
 	}
 	if err == nil && f.Wait {
 		err = f.waitForRollout(ctx, environment, operatorClient, rollout, startTime)

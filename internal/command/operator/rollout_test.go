@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
@@ -208,4 +209,41 @@ func TestWaitResult(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Whatever the servers report, a wait ends as the outcome and the condition of its rollout say, and no upload changes either.
+func TestWaitAgreesWithStatus(t *testing.T) {
+	activations := []fixture.Option{
+		runsAwaited, fixture.WithSealed(awaited), fixture.WithHalt(awaited), fixture.WithDownload(awaited, 1, 1),
+		fixture.WithActive(awaited, fleetstatus.HookRunning), fixture.WithActive(awaited, fleetstatus.HookFailed), fixture.WithActive(earlier, fleetstatus.HookFailed),
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		channel := record.Channel{Active: awaited}
+		if rapid.Bool().Draw(t, "is cleared") {
+			channel.HaltClearedPosition = fixture.NewestPosition
+		}
+		snapshot := fixture.NewSnapshot(channel, fixture.NewServer("done", runsAwaited))
+		for _, name := range []string{"a", "b"} {
+			server := fixture.NewServer(name, rapid.SampledFrom(activations).Draw(t, "activation"))
+			switch rapid.IntRange(0, 2).Draw(t, "availability") {
+			case 1:
+				isAbsent(&server)
+			case 2:
+				snapshot.State.CordonedNames = append(snapshot.State.CordonedNames, name)
+			}
+			snapshot.Nodes = append(snapshot.Nodes, server)
+		}
+		expected := snapshot.DescribeChannel(record.DefaultChannel).Headline
+		channel.Publications = fixture.ListPublications(later)
+		snapshot.State.Channels[record.DefaultChannel] = channel
+		progress, err := newAwaitedRollout(channel).measureProgress(snapshot)
+		require.NoError(t, err)
+		require.Equal(t, expected.Condition, progress.status.Condition)
+
+		isComplete, err := progress.checkCompletion(UnavailableLimit{percent: 100}, true)
+		require.Equal(t, expected.Outcome == fleetstatus.OutcomeSucceeded, isComplete)
+		if err != nil {
+			require.Contains(t, []fleetstatus.ConditionKind{fleetstatus.ConditionFailed, fleetstatus.ConditionHalted}, snapshot.DescribeChannel(record.DefaultChannel).Condition.Kind)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package rolloutreport
 
 import (
 	"fmt"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
 )
@@ -25,8 +26,10 @@ const (
 )
 
 const (
-	// cappedShare is the share of its cap from which a link counts as capped.
-	cappedShare = 0.8
+	// cappedShare is the share of its cap from which a link counts as capped. It stays so down to
+	// stillCappedShare, because under a low cap a rate is measured over few pieces.
+	cappedShare      = 0.8
+	stillCappedShare = 0.3
 	// minUploadLead is the share of the release by which an origin must lead the
 	// servers for the upload not to be what they wait for.
 	minUploadLead = 0.05
@@ -35,27 +38,33 @@ const (
 // findBottleneck returns what the unfinished rollout of view is waiting for at
 // this moment. No link's capacity is known, so the network is the cause that
 // remains when no other applies.
-func findBottleneck(snapshot *fleetstatus.Snapshot, view *fleetstatus.Rollout, counts map[fleetstatus.Phase]int, traffic fleetstatus.ReleaseTraffic) (Cause, string) {
-	downloadingCount := counts[fleetstatus.PhaseDownloading]
+func (p *progress) findBottleneck(snapshot *fleetstatus.Snapshot, view *fleetstatus.Rollout, counts map[fleetstatus.Phase]int) (Cause, string) {
+	downloadingCount, reachedCap := counts[fleetstatus.PhaseDownloading], findReachedCap(snapshot, p.CauseDetail)
 	switch condition := view.Condition; condition.Kind {
 	case fleetstatus.ConditionPaused:
 		return CausePause, "paused" + snapshot.DescribeLimits().PauseChange.Describe()
 	case fleetstatus.ConditionStalled:
-		return CauseStall, condition.Detail
+		if reachedCap == "" {
+			return CauseStall, condition.Detail
+		}
 	case fleetstatus.ConditionFailed, fleetstatus.ConditionHalted:
 		if downloadingCount == 0 {
 			return CauseFailure, condition.Detail
 		}
 	default:
 	}
-	isUploading, reachedCap := view.Role == fleetstatus.RoleUpload, findReachedCap(snapshot)
-	switch {
-	case downloadingCount == 0 && isUploading:
+	lacksBytes := slices.ContainsFunc(view.Servers, func(server *fleetstatus.Node) bool {
+		return server.Phase == fleetstatus.PhaseDownloading && server.GetFraction() < 1
+	})
+	switch isUploading := view.Role == fleetstatus.RoleUpload; {
+	case !lacksBytes && isUploading:
 		return CausePublication, "the servers were waiting for the commit"
 	case downloadingCount == 0:
 		return CauseActivation, "switching, hooks, and waiting for a turn to reload"
+	case !lacksBytes:
+		return CauseLocalCopy, "the servers were verifying the files on their own disks"
 	case reachedCap != "":
-		return CauseCap, "links ran at their cap: " + reachedCap
+		return CauseCap, reachedCap
 	case view.DescribeYielding() != "":
 		return CauseOtherTraffic, view.DescribeYielding()
 	case isUploading && computeOriginFraction(view)-view.GetFraction() < minUploadLead:
@@ -64,19 +73,25 @@ func findBottleneck(snapshot *fleetstatus.Snapshot, view *fleetstatus.Rollout, c
 		return CauseSlowRack, fmt.Sprintf("rack %s was behind the others", view.SlowestRack.Location)
 	case downloadingCount < counts[fleetstatus.PhaseHeld]+counts[fleetstatus.PhaseActivating]+counts[fleetstatus.PhaseActive]:
 		return CauseSlowServers, "most servers had finished their download"
-	case view.VerifiedBytes > 2*traffic.Servers.DecodedBytes:
+	case view.VerifiedBytes > 2*p.Traffic.ServerDecodedBytes:
 		return CauseLocalCopy, "the servers were copying and verifying reused pieces on their own disks"
 	default:
 		return CauseNetwork, "the racks advanced together, at the rate of their uplinks or of the origin's link"
 	}
 }
 
-// findReachedCap describes the cap to which any link is closest, or returns "" if none is close.
-func findReachedCap(snapshot *fleetstatus.Snapshot) (description string) {
+// findReachedCap describes a cap to which a link is close, or returns "". It prefers previousDetail.
+func findReachedCap(snapshot *fleetstatus.Snapshot, previousDetail string) (description string) {
 	limits, highestShare := snapshot.DescribeLimits(), cappedShare
 	for _, link := range snapshot.Links {
-		if share := computeRatio(8*float64(link.BytesPerSecond), float64(limits.GetCap(link.Kind))); share >= highestShare {
-			description, highestShare = limits.DescribeCap(link.Kind), share
+		share := computeRatio(8*float64(link.BytesPerSecond), float64(limits.GetCap(link.Kind)))
+		if share < stillCappedShare {
+			continue
+		}
+		if detail := "links ran at their cap: " + limits.DescribeCap(link.Kind); detail == previousDetail {
+			return detail
+		} else if share >= highestShare {
+			description, highestShare = detail, share
 		}
 	}
 	return description

@@ -57,7 +57,7 @@ func (r *rollout) update(current *step) (isChanged bool) {
 	state.UpdatedAt, state.IsDownloading, state.IsActivating = current.now, counts[fleetstatus.PhaseDownloading] > 0, counts[fleetstatus.PhaseActivating] > 0
 	report.State = selectState(current.role, counts)
 	if state.IsBusy = report.State == StateInProgress; state.IsBusy {
-		state.Cause, state.CauseDetail = findBottleneck(current.snapshot, view, counts, traffic)
+		state.Cause, state.CauseDetail = state.findBottleneck(current.snapshot, view, counts)
 		report.EndedAt = time.Time{}
 	} else if report.State != previousState || report.DoneCount != previousDoneCount {
 		report.EndedAt = current.now

@@ -182,6 +182,8 @@ func (r *rollout) leaveRecord(now time.Time) {
 	switch state := r.Report.State; {
 	case r.Progress.CommittedAt.IsZero():
 		r.Report.State, r.Report.EndedAt = StateAbandoned, now
+	case state == StateInProgress && slices.ContainsFunc(slices.Collect(maps.Values(r.Progress.Servers)), func(server *serverProgress) bool { return server.HasFailed }):
+		r.Report.State, r.Report.EndedAt = StateFailed, now
 	case state == StateInProgress || state == StateStaged:
 		r.Report.State, r.Report.EndedAt = StateSuperseded, now
 	}

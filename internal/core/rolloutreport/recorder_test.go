@@ -169,6 +169,7 @@ func TestStatesOfRollouts(t *testing.T) {
 		"v2 staged []":      {newSnapshot(record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Server: "a"}}}, runsV2, holdsV2)},
 		"v2 superseded [b]": {newSnapshot(record.Channel{Active: v2}, runsV2, holdsV2), newSnapshot(record.Channel{})},
 		"v2 failed [a b]":   {newSnapshot(record.Channel{Active: v2}, fixture.WithActive(v2, fleetstatus.HookFailed), fixture.WithHalt(v2))},
+		"v2 failed [b a]":   {newSnapshot(record.Channel{Active: v2}, holdsV2, fixture.WithActive(v2, fleetstatus.HookFailed)), newSnapshot(record.Channel{})},
 		"v2 completed [b]":  {newSnapshot(record.Channel{Active: v2}, runsV2, dead), newSnapshot(record.Channel{Active: v2}, runsV2, dead, runsV1)},
 		"v2 in_progress [b]": {
 			newSnapshot(record.Channel{Active: v2}, runsV2, dead), newSnapshot(record.Channel{Active: v2}, runsV2, fixture.WithDownload(v2, 1, 1)),

@@ -51,7 +51,7 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 	markEvent(&p.DownloadedAt, node.IsHeld)
 	markEvent(&p.SwitchedAt, node.IsSwitched)
 	markEvent(&p.ActivatedAt, node.Phase == fleetstatus.PhaseActive)
-	p.Location, p.VerifiedBytes, p.HasFailed = node.Source.String(), node.VerifiedBytes, node.HasFailed || node.State == fleetstatus.StateFailed
+	p.Location, p.VerifiedBytes, p.HasFailed = node.Source.String(), node.VerifiedBytes, node.HasFailed
 	p.IsDone = (!p.ActivatedAt.IsZero() || node.Phase == fleetstatus.PhaseHeld && current.role != fleetstatus.RoleUpload) && !node.HasFailed
 	switch {
 	case p.HasFailed && node.HookState == fleetstatus.HookFailed:
@@ -94,7 +94,7 @@ func (p *serverProgress) getFinishTime() time.Time {
 
 func (p *serverProgress) buildServer(name string, startedAt time.Time, busyTime time.Duration) Server {
 	server := Server{
-		Name: name, Location: p.Location, IsDone: p.IsDone, HasFailed: p.HasFailed && !p.IsDone,
+		Name: name, Location: p.Location, IsDone: p.IsDone, HasFailed: p.HasFailed,
 		DownloadedSeconds: computeSeconds(startedAt, p.DownloadedAt), ActivatedSeconds: computeSeconds(startedAt, p.ActivatedAt),
 	}
 	if !p.IsDone {

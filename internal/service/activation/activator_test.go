@@ -2,6 +2,7 @@ package activation
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,9 +26,10 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // testDisk is the disk of a server: its state directory and its symlink.
 type testDisk struct {
-	t            *testing.T
-	directory    string
-	activeDigest manifest.Digest
+	t                *testing.T
+	directory        string
+	activeDigest     manifest.Digest
+	revertsOnFailure bool // for the next openActivator
 }
 
 func newTestDisk(t *testing.T) *testDisk {
@@ -39,7 +41,7 @@ func (s *testDisk) openActivator(hookCommand string) *Activator {
 	activator, err := Open(Config{
 		StateDirectory: s.directory,
 		ActiveDigest:   s.activeDigest,
-		Hook:           Hook{Command: hookCommand, Timeout: time.Minute},
+		Hook:           Hook{Command: hookCommand, Timeout: time.Minute, RevertsOnFailure: s.revertsOnFailure},
 		Channel:        record.DefaultChannel,
 		RetainedCount:  3,
 		Group:          newTestFleet(s.t, testFleetConfig{rackSizes: []int{1}}).servers[0].group,
@@ -162,6 +164,39 @@ func TestOpenMigratesFormat1(t *testing.T) {
 			require.Equal(t, computeDigests(test.expectedLastGood)[0], actual.LastGoodDigest)
 		})
 	}
+}
+
+func TestOpenMigratesFormat2(t *testing.T) {
+	server, digests := newTestDisk(t), computeDigests("v2", "v1")
+	server.activeDigest = digests[0]
+	stored, err := json.Marshal(map[string]any{"format_version": 2, "last_good_digest": digests[1], "activations": []map[string]any{
+		{"name": "v2", "manifest_digest": digests[0], "position": record.Position{Sequence: 2}, "hook_state": "failed"},
+		{"name": "v1", "manifest_digest": digests[1], "position": record.Position{Sequence: 1}, "hook_state": "succeeded"},
+	}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(server.getHistoryPath(), stored, 0o600))
+	server.revertsOnFailure = true
+	activator := server.openActivator("true")
+	require.Equal(t, digests, activator.GetStatus().RetainedDigests)
+	rollback := server.newCandidate("v1", 3)
+	rollback.Release.IsRollback = true
+	require.True(t, activator.newTurn(rollback).ignoresHalt)
+	require.NoError(t, activator.Revert(t.Context(), rollback.Switch))
+	require.Equal(t, "v1", activator.GetStatus().Name)
+}
+
+func TestFailedRevertIsNotRepeatedAndKeepsTheFirstFailure(t *testing.T) {
+	server := newTestDisk(t)
+	server.revertsOnFailure = true
+	good, bad := server.newCandidate("v1", 1), server.newCandidate("v2", 2)
+	require.NoError(t, server.openActivator("true").Activate(t.Context(), good))
+	activator := server.openActivator("false")
+	require.NoError(t, activator.Activate(t.Context(), bad))
+	require.NoError(t, activator.Revert(t.Context(), good.Switch))
+	require.ErrorIs(t, activator.Revert(t.Context(), good.Switch), ErrSuperseded)
+
+	status := server.openActivator("true").GetStatus()
+	require.Equal(t, []any{"v1", fleetstatus.HookPending, "v2", false}, []any{status.Name, status.HookState, status.Failure.ReleaseName, status.IsPending(bad.Release)})
 }
 
 func TestOpenDiscardsADamagedHistoryAndRefusesAnUnknownVersion(t *testing.T) {

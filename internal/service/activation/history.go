@@ -132,13 +132,11 @@ func readHistory(path string, activeDigest manifest.Digest) (history, error) {
 	switch file.FormatVersion {
 	case historyFormatVersion:
 	case 2:
-		stored = history{}
+		stored = history{LastGood: entry{ManifestDigest: file.LastGoodDigest}, ProvenIDs: []uint64{file.LastGoodDigest.GetContentID()}}
 		for _, activation := range slices.Backward(file.Activations) {
 			stored = stored.addEntry(activation)
 		}
-		if stored.Next = file.Next; stored.LastGood.ManifestDigest != file.LastGoodDigest {
-			stored.LastGood = entry{ManifestDigest: file.LastGoodDigest}
-		}
+		stored.Next = file.Next
 	case 1:
 		stored = history{}.addEntry(file.Previous)
 		if stored.Next = file.Latest; file.Previous.ManifestDigest != activeDigest {

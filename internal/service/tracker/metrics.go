@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/monitoring"
 )
 
@@ -98,6 +99,7 @@ func collectChannel(channel *fleetstatus.Channel, sendGauge func(metric *prometh
 		targetMetric   = newChannelMetric("fleet_target_size_bytes", "Size of the target release.", "release")
 		serversMetric  = newChannelMetric("fleet_servers", "Servers by state.", "site", "rack", "state")
 		verifiedMetric = newChannelMetric("fleet_verified_bytes", "Verified bytes of the target release, summed over servers.", "site", "rack")
+		missingMetric  = newChannelMetric("fleet_missing_bytes", "Bytes of all releases of the channel that servers have yet to download, summed over servers.", "site", "rack")
 		hooksMetric    = newChannelMetric("fleet_failed_hooks", "Reachable servers whose last activation hook failed.", "site", "rack")
 		stoppedMetric  = newChannelMetric("fleet_rollout_stopped", "1 while the rollout of any release of the channel is in the condition.", "condition")
 	)
@@ -108,12 +110,19 @@ func collectChannel(channel *fleetstatus.Channel, sendGauge func(metric *prometh
 		isStopped := slices.ContainsFunc(channel.Rollouts, func(rollout *fleetstatus.Rollout) bool { return rollout.Condition.Kind == kind })
 		sendGauge(stoppedMetric, countIf(isStopped), string(kind))
 	}
+	missingBytes := map[topology.Location]int64{}
+	for _, rollout := range channel.Rollouts {
+		for _, server := range rollout.ListServers(func(server *fleetstatus.Node) bool { return server.Phase == fleetstatus.PhaseDownloading }) {
+			missingBytes[server.Source.Location] += server.TotalBytes - server.VerifiedBytes
+		}
+	}
 	for _, rack := range channel.Target.ListRacks() {
 		servers := rack.ListServers(func(server *fleetstatus.Node) bool { return !server.IsCordoned })
 		for _, state := range fleetstatus.States {
 			sendGauge(serversMetric, countMatches(servers, func(server *fleetstatus.Node) bool { return server.State == state }), rack.Site, rack.Rack, string(state))
 		}
 		sendGauge(verifiedMetric, rack.VerifiedBytes, rack.Site, rack.Rack)
+		sendGauge(missingMetric, missingBytes[rack.Location], rack.Site, rack.Rack)
 		hasFailed := func(server *fleetstatus.Node) bool {
 			return server.HookState == fleetstatus.HookFailed && server.Source.IsReachable
 		}

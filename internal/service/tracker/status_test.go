@@ -52,7 +52,7 @@ func TestTrafficIsAttributedToLinksAndReleases(t *testing.T) {
 	draft, v1, other := fleetstatustest.NewRelease("draft", 1), fleetstatustest.NewRelease("v1", 2), fleetstatustest.NewRelease("other", 3)
 	draft.Name = v1.Name
 
-	followChannels(map[string]record.Channel{"asr": {Uploading: draft}, "tts": {Active: other}})
+	followChannels(map[string]record.Channel{"asr": {Publications: fleetstatustest.ListPublications(draft)}, "tts": {Active: other}})
 	addTraffic(draft, topology.Location{Site: "fra", Rack: "r2"}, 500_000)
 	followChannels(map[string]record.Channel{"asr": {Active: v1}, "tts": {Active: other}})
 	addTraffic(draft, topology.Location{Site: "fra", Rack: "r2"}, 200_000)
