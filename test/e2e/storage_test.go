@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -131,35 +130,12 @@ func TestReleasesDirectoryMayLinkToALargerDisk(t *testing.T) {
 	runVerify(t, agent, fleet.NodeCredentials).RequireSuccess(t)
 }
 
-// restartOnFileSystem gives node an empty file system with about freeBytes, or skips the test.
-func restartOnFileSystem(t *testing.T, node *Node, fileSystemName string, freeBytes int64) {
-	t.Helper()
-	imagePath := filepath.Join(t.TempDir(), "image")
-	require.NoError(t, errors.Join(os.WriteFile(imagePath, nil, 0o600), os.Truncate(imagePath, 320<<20))) // XFS needs 300 MiB.
-	if output, err := exec.CommandContext(t.Context(), "mkfs."+fileSystemName, imagePath).CombinedOutput(); err != nil {
-		t.Skipf("needs mkfs.%s: %v: %s", fileSystemName, err, output)
-	}
-	node.Stop()
-	mountAt(t, node.DataDirectory, "-o", "loop", imagePath)
-	filler, err := os.Create(filepath.Join(node.DataDirectory, "filler"))
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(unix.Fallocate(int(filler.Fd()), 0, 0, measureFreeBytes(t, node)-freeBytes), filler.Sync(), filler.Close()))
-	node.Start()
-}
-
-func measureFreeBytes(t *testing.T, node *Node) int64 {
-	t.Helper()
-	var status unix.Statfs_t
-	require.NoError(t, unix.Statfs(node.DataDirectory, &status))
-	return int64(status.Bavail) * status.Bsize
-}
-
 func TestRestartedAgentClonesUnchangedFileWithoutReadingIfRehashIsSkipped(t *testing.T) {
 	t.Parallel()
 	const modelBytes = 4 * largeSize
 	fleet := StartFleet(t, 1)
 	agent, files := fleet.Agents[0], map[string][]byte{"model.bin": GenerateBytes(1, modelBytes), "config.json": []byte("1")}
-	restartOnFileSystem(t, agent, "xfs", 128<<20)
+	restartOnVolume(t, agent, "xfs")
 	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v1", "--wait")
 	agent.Kill()
 	agent.Start()

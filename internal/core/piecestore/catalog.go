@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/support/durable"
 )
 
 // This file keeps the stored manifests. Each has a view of its own, which protects its pieces.
@@ -33,14 +32,7 @@ func (v *View) SaveManifest(encoded []byte) error {
 	s.mutex.Lock()
 	v.manifestDigest = digest
 	s.mutex.Unlock()
-	err := s.addRelease(digest, encoded)
-	if durable.IsOutOfSpace(err) {
-		if err := v.evictReleases(int64(len(encoded)), true); err != nil {
-			return err
-		}
-		err = s.addRelease(digest, encoded)
-	}
-	return err
+	return v.writeWithEviction(int64(len(encoded)), int64(len(encoded)), func() error { return s.addRelease(digest, encoded) })
 }
 
 func (s *Store) addRelease(digest manifest.Digest, encoded []byte) error {

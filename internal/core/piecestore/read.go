@@ -10,8 +10,12 @@ import (
 	"syscall"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/directio"
 	"rackswarm/internal/support/durable"
 )
+
+// minDirectReadSize is the size from which a read does without readahead.
+const minDirectReadSize = 256 << 10
 
 // ErrPieceNotHeld reports a read of a piece that is absent or was found damaged.
 var ErrPieceNotHeld = errors.New("piece is not held")
@@ -53,6 +57,10 @@ func readFileAt(path string, data []byte, offset int64) error {
 		return err
 	}
 	defer file.Close()
+	// Filling the page cache with a delta's base costs more CPU time than hashing it, and evicts the upload.
+	if len(data) >= minDirectReadSize && !directio.IsCached(file, offset, len(data)) {
+		return directio.ReadFileAt(path, data, offset)
+	}
 	_, err = file.ReadAt(data, offset)
 	return err
 }

@@ -9,7 +9,11 @@ import (
 
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/durable"
 )
+
+// maxWriteAttemptCount bounds the evictions for a file system that refuses a write however much is free.
+const maxWriteAttemptCount = 3
 
 var errEvicted = fmt.Errorf("%w: a later publication or a committed release has taken the upload's space: %w", retention.ErrDiskFull, syscall.ENOSPC)
 
@@ -89,41 +93,62 @@ func (v *View) sumPrecedingBytesLocked() (reservedBytes int64) {
 	return reservedBytes
 }
 
-// acquireSpace returns once the view may write sizeBytes.
-func (v *View) acquireSpace(sizeBytes int64) error {
+// readAvailableBytes returns the free space that the view may use without a deletion. It may be negative.
+func (v *View) readAvailableBytes(neededBytes int64) int64 {
+	v.store.mutex.Lock()
+	withheldBytes := v.unusableBytes + v.sumPrecedingBytesLocked()
+	v.store.mutex.Unlock()
+	status := v.store.volume.ReadStatusForRequest(neededBytes + withheldBytes)
+	return status.Free.Bytes - status.Reserve.Bytes - withheldBytes
+}
+
+// writeWithEviction calls write, which allocates sizeBytes, once they fit. extraBytes of them are
+// not part of the view's reservation.
+func (v *View) writeWithEviction(sizeBytes, extraBytes int64, write func() error) error {
 	s := v.store
-	freeBytes := s.volume.ReadStatus().GetAvailable().Bytes
 	s.mutex.Lock()
-	if !v.isUpload {
+	isEvicted := v.isEvicted
+	if !v.isUpload && sizeBytes > extraBytes {
 		v.reservedCount = len(v.entries)
 	}
-	isGranted := !v.isEvicted && sizeBytes+v.sumPrecedingBytesLocked() <= freeBytes
 	s.mutex.Unlock()
-	if isGranted {
-		return nil
+	if isEvicted {
+		return errEvicted
 	}
-	return v.evictReleases(sizeBytes, false)
+	// A manifest may use the reserve.
+	err := error(syscall.ENOSPC)
+	if writingBytes := s.writingBytes.Add(sizeBytes); extraBytes > 0 || writingBytes <= v.readAvailableBytes(writingBytes) {
+		err = write()
+	}
+	if s.writingBytes.Add(-sizeBytes); !durable.IsOutOfSpace(err) {
+		return err
+	}
+	s.deletionMutex.Lock()
+	defer s.deletionMutex.Unlock()
+	for attempt := 0; attempt < maxWriteAttemptCount && durable.IsOutOfSpace(err); attempt++ {
+		if attempt == 1 {
+			s.volume.Sync() // Delayed allocation holds back more than it uses.
+		} else if attempt > 1 {
+			// Btrfs, or a quota, refuses writes while statfs still shows space.
+			availableBytes := max(sizeBytes, v.readAvailableBytes(sizeBytes))
+			s.mutex.Lock()
+			v.unusableBytes += availableBytes
+			s.mutex.Unlock()
+		}
+		if err := v.evictReleases(sizeBytes, extraBytes); err != nil {
+			return err
+		}
+		err = write()
+	}
+	return err
 }
 
 // evictReleases plans for all that the view needs, but deletes only until sizeBytes fit, so that
-// an interrupted upload has evicted as little as possible. isExtra is false for the size of a piece.
-func (v *View) evictReleases(sizeBytes int64, isExtra bool) error {
-	s := v.store
-	s.deletionMutex.Lock()
-	defer s.deletionMutex.Unlock()
-	var extraBytes int64
-	if isExtra {
-		extraBytes = sizeBytes
-	}
+// an interrupted upload has evicted as little as possible. The caller holds deletionMutex.
+func (v *View) evictReleases(sizeBytes, extraBytes int64) error {
 	usage, deleted, err := v.planEviction(extraBytes)
-	s.mutex.Lock()
-	sizeBytes += v.sumPrecedingBytesLocked()
-	s.mutex.Unlock()
-	for _, index := range deleted {
-		if err != nil || sizeBytes <= s.volume.ReadStatus().GetAvailable().Bytes {
-			break
-		}
-		err = errors.Join(usage.deleteItem(index, retention.ReasonSpace), s.reclaimSpace(context.Background()))
+	for ; err == nil && len(deleted) > 0 && sizeBytes > v.readAvailableBytes(sizeBytes); deleted = deleted[1:] {
+		err = errors.Join(usage.deleteItem(deleted[0], retention.ReasonSpace), v.store.reclaimSpace(context.Background()))
 	}
 	return err
 }
@@ -133,7 +158,7 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 	s := v.store
 	_ = s.reclaimSpace(context.Background()) // Run reports a failure.
 	s.mutex.Lock()
-	isEvicted := v.isEvicted
+	isEvicted, unusableBytes := v.isEvicted, v.unusableBytes
 	if !isEvicted {
 		v.reservedCount = len(v.entries)
 	}
@@ -142,6 +167,7 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 		return nil, nil, errEvicted
 	}
 	usage = s.measureUsage()
+	usage.Reserve.Bytes += unusableBytes
 	requester, isOpen := usage.owners[v]
 	if !isOpen {
 		return nil, nil, errors.New("view is closed")
@@ -164,9 +190,5 @@ func (s *Store) reclaimSpace(ctx context.Context) (err error) {
 	if removedBytes > 0 {
 		err = s.Sync() // Only a synced pack is trimmed.
 	}
-	s.volume.ReclaimSpace(ctx, func() int64 {
-		err = errors.Join(err, s.trimPacks(ctx))
-		return removedBytes
-	})
-	return err
+	return errors.Join(err, s.volume.ReclaimSpace(ctx, removedBytes, func() error { return s.trimPacks(ctx) }))
 }

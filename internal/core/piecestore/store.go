@@ -29,6 +29,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -66,8 +67,9 @@ type Store struct {
 	options   Options
 	volume    volume.Volume
 
-	writerSlots *semaphore.Weighted // bounds the packs that are being appended to
-	syncSlots   *semaphore.Weighted // bounds the packs that are being synced
+	writerSlots  *semaphore.Weighted // bounds the packs that are being appended to
+	syncSlots    *semaphore.Weighted // bounds the packs that are being synced
+	writingBytes atomic.Int64        // of the writes in flight, which statfs may not show yet
 	// deletionMutex serializes planning, deleting and the wait for the freed space.
 	deletionMutex sync.Mutex
 	// catalogMutex serializes the changes to stored manifests, and guards manifestCheckCount.

@@ -81,7 +81,11 @@ func (u *diskUsage) listReleasesLocked() {
 		return &u.Releases[u.owners[view]]
 	}
 	for digest, view := range s.releases {
-		addView(deletable{digest, true}, view).IsOpen = s.isOpenLocked(digest)
+		stored := addView(deletable{digest, true}, view)
+		// The publisher of a finished upload may be committing it.
+		if stored.IsOpen = s.isOpenLocked(digest); stored.Class == retention.ClassUpload && view.progress.IsDurable() {
+			stored.Class = retention.ClassPinned
+		}
 	}
 	for _, view := range s.openViews {
 		addView(deletable{id: view.id}, view).IsOpen = true
@@ -141,10 +145,10 @@ func (u *diskUsage) deleteItem(index int, reason retention.Reason) error {
 	hasGained := index >= cacheItemCount && s.policy.GetManifestPriority(item.id).Class > u.Releases[index].Class
 	isOpen := item.isStored && s.isOpenLocked(item.id)
 	s.mutex.Unlock()
-	if hasGained || isOpen {
+	if hasGained || isOpen && u.Releases[index].Class != retention.ClassUpload {
 		return nil
 	}
-	if item.isStored {
+	if item.isStored = item.isStored && !isOpen; item.isStored {
 		if err := s.removeManifest(item.id); err != nil {
 			return err
 		}

@@ -33,6 +33,7 @@ type View struct {
 	repeated      bitset.BitSet   // the indexes at which a draft has the piece of an earlier index
 	missingBytes  int64           // of the records of the distinct known pieces that are absent
 	reservedCount int             // the leading pieces whose space is reserved
+	unusableBytes int64           // that statfs showed as available when a write was refused
 	isUpload      bool
 	isEvicted     bool // an upload has lost pieces, which its publisher does not send again
 }

@@ -39,10 +39,9 @@ func (v *View) WritePiece(piece manifest.VerifiedPiece) error {
 	case where.pack != nil:
 		return nil
 	}
-	if err := v.acquireSpace(getRecordSpace(len(piece.GetBytes())).Bytes); err != nil {
-		return err
-	}
-	return describeWriteError(v.store.appendPiece(piece, reference{v, piece.GetIndex()}))
+	return v.writeWithEviction(getRecordSpace(len(piece.GetBytes())).Bytes, 0, func() error {
+		return describeWriteError(v.store.appendPiece(piece, reference{v, piece.GetIndex()}))
+	})
 }
 
 func describeWriteError(err error) error {
@@ -66,6 +65,7 @@ func (s *Store) appendPiece(piece manifest.VerifiedPiece, writer reference) erro
 	}
 	where := location{pack: target, offset: target.size, size: len(data)}
 	err = target.appendRecord(piece.GetHash(), data)
+	s.volume.RecordAllocation(int64(len(data)))
 
 	s.mutex.Lock()
 	if err == nil {

@@ -72,10 +72,7 @@ func (u *diskUsage) deleteItem(ctx context.Context, index int, reason retention.
 	}
 	defer s.seals.writeLog()
 	deletion := retention.Deletion{ID: item.id, Reason: reason, FreedBytes: u.RemoveOwner(index).Bytes}
-	s.volume.ReclaimSpace(ctx, func() int64 {
-		err = remove()
-		return deletion.FreedBytes
-	})
+	err = s.volume.ReclaimSpace(ctx, deletion.FreedBytes, remove)
 	if statErr != nil || item.isUnusedPart {
 		return err
 	}
@@ -84,9 +81,6 @@ func (u *diskUsage) deleteItem(ctx context.Context, index int, reason retention.
 	}
 	if s.options.OnDeletion != nil {
 		s.options.OnDeletion(deletion)
-	}
-	if s.options.OnDeleted != nil {
-		s.options.OnDeleted(Deletion{Digest: item.id, FreedBytes: deletion.FreedBytes, IsForSpace: reason == retention.ReasonSpace})
 	}
 	return err
 }

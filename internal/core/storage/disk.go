@@ -232,7 +232,9 @@ func isLocalFileSystem(path string) bool {
 }
 
 // getFileSystemType returns the magic number of path's file system, or 0 if it is unknown.
-func getFileSystemType(path string) uint32 { return volume.Volume{Directory: path}.ReadStatus().Type }
+func getFileSystemType(path string) uint32 {
+	return (&volume.Volume{Directory: path}).ReadStatus().Type
+}
 
 func retryInterrupted(call func() error) error {
 	for {

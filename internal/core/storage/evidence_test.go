@@ -145,7 +145,7 @@ func TestReadsAddNothingToThePageCache(t *testing.T) {
 				evictFile(t, d.getPath("model.bin"))
 				return countResidentBytes(t, mapping) == 0
 			})
-			base, err := d.store.OpenBase(f.digest)
+			base, err := d.store.OpenReader(f.digest)
 			require.NoError(t, err)
 			data := make([]byte, 3*unalignedPieceSize)
 			require.NoError(t, base.ReadRange(0, 5, data))

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"rackswarm/internal/core/retention"
-
 	"golang.org/x/sys/unix"
 )
 
@@ -55,7 +53,7 @@ func (r *Release) openWritable(file int) (*handle, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.files[file].isLinkRepaired = h.opened.linkCount > 1
-	r.setReservationLocked(file, retention.Space{Bytes: min(r.files[file].reserved.Bytes, max(0, r.getFileSize(file)-h.allocatedBytes))})
+	r.consumeReservationLocked(file, r.files[file].reserved.Bytes-max(0, r.getFileSize(file)-h.allocatedBytes))
 	return h, nil
 }
 

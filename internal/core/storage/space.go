@@ -15,6 +15,14 @@ func (r *Release) setReservationLocked(file int, reserved retention.Space) {
 	r.reserved, state.reserved = r.reserved.Add(reserved).Subtract(state.reserved), reserved
 }
 
+// consumeReservationLocked records that a file exists, and has allocated sizeBytes more.
+func (r *Release) consumeReservationLocked(file int, sizeBytes int64) {
+	reservedBytes := r.files[file].reserved.Bytes
+	sizeBytes = max(0, min(sizeBytes, reservedBytes))
+	r.store.volume.RecordAllocation(sizeBytes)
+	r.setReservationLocked(file, retention.Space{Bytes: reservedBytes - sizeBytes})
+}
+
 func (r *Release) getReservation() retention.Space {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -72,7 +80,7 @@ func (s *Store) hasSpaceForReservations() bool {
 	for _, r := range s.listRegisteredReleases() {
 		reserved = reserved.Add(r.getReservation())
 	}
-	return reserved.IsWithin(s.volume.ReadStatus().GetAvailable())
+	return reserved.IsWithin(s.volume.ReadStatusForRequest(reserved.Bytes).GetAvailable())
 }
 
 // reserveSpace adds files to the release's reservation, and deletes what the planner chooses to

@@ -82,8 +82,6 @@ type Options struct {
 	Logger *slog.Logger
 	// OnDeletion is called after each deletion of a release. It may be nil.
 	OnDeletion func(retention.Deletion)
-	// OnDeleted is superseded by OnDeletion.
-	OnDeleted func(Deletion)
 	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
 	ReserveBytes int64
 

@@ -3,7 +3,6 @@ package storage
 import (
 	"fmt"
 
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 )
 
@@ -60,6 +59,8 @@ func (r *Release) writeData(extents run, data []byte) error {
 
 func (r *Release) newDataWrite(extents run, data []byte) runWrite {
 	return runWrite{extents: extents, isBuffered: true, store: func(h *handle) (int64, error) {
+		h.writeMutex.Lock()
+		defer h.writeMutex.Unlock()
 		return r.store.seals.getReading(), r.store.disk.writeAt(h.file, data, r.getRunOffset(extents))
 	}}
 }
@@ -138,7 +139,7 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 		}
 	}
 	if write.isBuffered {
-		r.setReservationLocked(file, state.reserved.Subtract(retention.Space{Bytes: r.getRunSize(write.extents)}))
+		r.consumeReservationLocked(file, r.getRunSize(write.extents))
 	}
 	r.requestCommitIfDueLocked()
 	return true, nil

@@ -34,7 +34,7 @@ type sharedRange struct {
 }
 
 // NewMeter returns a Meter for files on v.
-func (v Volume) NewMeter() *Meter {
+func (v *Volume) NewMeter() *Meter {
 	kind := v.ReadStatus().Type
 	return &Meter{hasClones: kind == unix.XFS_SUPER_MAGIC || kind == unix.BTRFS_SUPER_MAGIC, links: make(map[uint64]*linkedFile)}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,9 @@ type Volume struct {
 	Directory string
 	// ReservePercent of the volume stay free, or ReserveBytes unless that is zero.
 	ReservePercent, ReserveBytes int64
+
+	// allocatedBytes is the sum of RecordAllocation, and syncedBytes its value before the last Sync.
+	allocatedBytes, syncedBytes atomic.Int64
 }
 
 // Status is the result of statfs(2).
@@ -48,7 +52,7 @@ func (s Status) GetAvailable() retention.Space { return s.Free.Subtract(s.Reserv
 
 // ReadStatus treats a resource as unlimited if the file system reports no total for it, as
 // Btrfs does for inodes. The writes then decide, as they do if statfs fails.
-func (v Volume) ReadStatus() Status {
+func (v *Volume) ReadStatus() Status {
 	var raw unix.Statfs_t
 	_ = unix.Statfs(v.Directory, &raw)
 	status := Status{Type: uint32(raw.Type), Free: retention.Space{Bytes: unlimitedSpace, Inodes: unlimitedSpace}}
@@ -64,24 +68,44 @@ func (v Volume) ReadStatus() Status {
 	return status
 }
 
+// RecordAllocation is called after each write or preallocation.
+func (v *Volume) RecordAllocation(sizeBytes int64) { v.allocatedBytes.Add(sizeBytes) }
+
+// ReadStatusForRequest is ReadStatus for the decision whether neededBytes fit. Btrfs shows an
+// allocation only after its transaction has committed, so it is synced if that may matter.
+func (v *Volume) ReadStatusForRequest(neededBytes int64) Status {
+	unsyncedBytes := v.allocatedBytes.Load() - v.syncedBytes.Load()
+	status := v.ReadStatus()
+	if status.Type != unix.BTRFS_SUPER_MAGIC || unsyncedBytes <= 0 || neededBytes+unsyncedBytes <= status.GetAvailable().Bytes {
+		return status
+	}
+	v.Sync()
+	return v.ReadStatus()
+}
+
 // ReclaimSpace calls remove, and returns once statfs shows most of the bytes that it has freed.
 // XFS, Btrfs and ZFS free blocks in the background, so a caller that measured earlier would delete more.
-func (v Volume) ReclaimSpace(ctx context.Context, remove func() (freedBytes int64)) {
-	before := v.ReadStatus()
-	expectedBytes := before.Free.Bytes + remove()/10*9
+func (v *Volume) ReclaimSpace(ctx context.Context, freedBytes int64, remove func() error) error {
+	measureCapacity := func() int64 { return v.ReadStatus().Free.Bytes + v.allocatedBytes.Load() }
+	expectedBytes := measureCapacity() + freedBytes/10*9
+	if err := remove(); err != nil || freedBytes == 0 {
+		return err
+	}
 	for attempt := range maxReclaimDelay / reclaimPollInterval {
 		// Blocks become free when the transaction commits. A commit is costly, so the attempts thin out.
-		if before.Type == unix.BTRFS_SUPER_MAGIC && expectedBytes > before.Free.Bytes && attempt&(attempt-1) == 0 {
+		if attempt&(attempt-1) == 0 && v.ReadStatus().Type == unix.BTRFS_SUPER_MAGIC {
 			v.Sync()
 		}
-		if expectedBytes == before.Free.Bytes || v.ReadStatus().Free.Bytes >= expectedBytes || !wakeup.Sleep(ctx, reclaimPollInterval) {
-			return
+		if measureCapacity() >= expectedBytes || !wakeup.Sleep(ctx, reclaimPollInterval) {
+			break
 		}
 	}
+	return nil
 }
 
 // Sync only hastens what the kernel does anyway, so it ignores errors.
-func (v Volume) Sync() {
+func (v *Volume) Sync() {
+	defer v.syncedBytes.Store(v.allocatedBytes.Load())
 	if directory, err := os.Open(v.Directory); err == nil {
 		_ = unix.Syncfs(int(directory.Fd()))
 		_ = directory.Close()
