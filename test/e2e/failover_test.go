@@ -1,9 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
 )
@@ -83,4 +90,44 @@ func TestUnchangedSourceKeepsItsNameWhenItsCutsAreForgotten(t *testing.T) {
 	fleet.Run("publish", WriteFiles(t, files), "--name", "v3", "--stage").RequireFailure(t, 1, "different content;")
 	files["model.bin"][smallSize]--
 	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v3", "--stage")
+}
+
+func TestPublishFailsOverFromHungOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.StartOrigin("fra")
+	disk := restartOnVolume(t, fleet.Origins[0], "ext4")
+	fleet.WaitUntilRegistered()
+	defer disk.freezeWrites()()
+	source := WriteRelease(t, 1, largeSize)
+	require.Contains(t, fleet.MustRun("publish", source, "--name", "v1", "--wait").Stderr, "Retrying after a failure of the origin at "+fleet.Origins[0].Address)
+	fleet.RequireActive(source)
+}
+
+func TestRetainedReleaseIsFoundAfterItsRecordsAreGone(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	fleet.StartOrigin("ams", "--retain-releases", "12")
+	fleet.WaitUntilRegistered()
+	first := WriteRelease(t, 1, smallSize)
+	fleet.MustRun("publish", first, "--name", "v1")
+	for index := range record.MaxRecentCount {
+		fleet.MustRun("publish", WriteRelease(t, byte(10+index), 100), "--name", fmt.Sprint("later-", index))
+	}
+	for _, node := range slices.Concat(fleet.Origins, fleet.Trackers) {
+		node.Stop()
+		require.NoError(t, filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, err error) error {
+			if content, _ := os.ReadFile(path); filepath.Ext(path) == ".record" && bytes.Contains(content, []byte("\x02v1\x12")) {
+				return os.Remove(path)
+			}
+			return err
+		}))
+	}
+	fleet.Trackers[0].Start()
+	fleet.Origins[0].Start()
+	fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("rollback", "v1", "--wait")
+	fleet.RequireActive(first)
 }

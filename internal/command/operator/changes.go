@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -24,10 +25,6 @@ func editChannel(name string, edit func(*channelEdit) error) stateChange {
 		next.ActionChannel = name
 		channel := &channelEdit{Channel: next.GetChannel(name), next: next}
 		err := edit(channel)
-		channel.Uploading, channel.Reservation = nil, nil
-		for _, publication := range channel.Publications {
-			channel.Uploading, channel.Reservation = channel.GetNewestUpload(), &record.Reservation{ReleaseName: publication.ReleaseName, Position: publication.Position}
-		}
 		if next.Channels[name] = channel.Channel; channel.IsEmpty() {
 			delete(next.Channels, name)
 		}
@@ -100,6 +97,7 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 	if err := c.checkName(release, isStaged); err != nil {
 		return err
 	}
+	release.DraftDigest = c.selectDraftDigest(position, release.ManifestDigest)
 	// A repeated command ends no other publication.
 	if isInEffect || isStaged && c.isNameUsed(release.Name) {
 		c.withdrawPublication(position)
@@ -121,6 +119,22 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 		c.replaceActive(release)
 	}
 	return nil
+}
+
+// selectDraftDigest returns the record.Release.DraftDigest with which the manifest with digest keeps its ID: that
+// of a release with the same manifest, so that both share one swarm, or else that of the upload at position.
+func (c *channelEdit) selectDraftDigest(position record.Position, digest manifest.Digest) manifest.Digest {
+	for _, name := range c.next.ListChannelNames() {
+		for _, release := range c.next.GetChannel(name).Recent {
+			if release.ManifestDigest == digest {
+				return release.DraftDigest
+			}
+		}
+	}
+	if publication := c.findPublication(position); publication != nil && publication.Upload != nil && publication.Upload.IsDraft {
+		return publication.Upload.ManifestDigest
+	}
+	return manifest.Digest{}
 }
 
 // supersedeEarlier ends the publication of releaseName at position, and those that rank before it.
@@ -176,7 +190,7 @@ func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
 		isDifferent = !isSameRelease(recent, &release)
 	}
 	switch {
-	case isDifferent && recent == nil && (release.Fingerprint == 0 || binding.GetPieceSize() != 0):
+	case isDifferent && recent == nil && (release.Fingerprint == 0 || binding.Fingerprint == 0):
 		return fmt.Errorf("release name %q already exists with different content, or with cuts that are no longer known; choose another --name", release.Name)
 	case isDifferent:
 		return newNameConflictError(release.Name)

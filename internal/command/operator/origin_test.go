@@ -50,6 +50,7 @@ func startEmptyOrigin(t *testing.T, fleet *credentialstest.Fleet) trackerclient.
 // readyBackend supports only the handshake.
 type readyBackend struct{ upload.Backend }
 
+func (readyBackend) CheckHealth() error              { return nil }
 func (readyBackend) WaitReady(context.Context) error { return nil }
 
 func TestAuthenticationErrorIsFinalOnlyIfEveryOriginHasOne(t *testing.T) {

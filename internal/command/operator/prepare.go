@@ -142,10 +142,6 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 	if baseRelease != nil {
 		p.transfer.BaseDigest = baseRelease.ManifestDigest
 	}
-	// A release that may turn out not to fit must evict no other until that is known.
-	if p.source.ListedBytes > p.inventory.AvailableBytes {
-		p.transfer.MaxEarlyBytes = p.inventory.FreeBytes * 9 / 10 // leaves room for headers and manifests
-	}
 	return nil
 }
 
@@ -161,8 +157,8 @@ func (p *publisher) selectPieceSize() int {
 		}
 		return existing.PieceSize
 	}
-	if binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name); isBound {
-		return cmp.Or(binding.GetPieceSize(), p.request.PieceSize)
+	if binding, isBound := p.start.Names.FindBinding(p.operator.channel, p.request.Name); isBound && binding.Fingerprint == 0 {
+		return cmp.Or(binding.PieceSize, p.request.PieceSize)
 	}
 	if p.inventory.NamedRelease != nil {
 		return p.inventory.NamedRelease.PieceSize

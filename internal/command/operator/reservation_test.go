@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -165,4 +166,18 @@ func TestEachSelectingCommandRestartsTheRehash(t *testing.T) {
 
 	require.NoError(t, model.applyChange(func(channel *channelEdit) error { return channel.rollBackTo(*findRecent(channel.Channel, "v1"), false) }))
 	requireSelected(model.getChannel().Active, model.state.Position, false)
+}
+
+func TestCommitKeepsTheIDOfTheContent(t *testing.T) {
+	var model fleetModel
+	publishDraft := func(name string, draftDigest manifest.Digest) manifest.Digest {
+		started := model.startPublication(name, false)
+		started.release.ManifestDigest, started.release.IsDraft = draftDigest, true
+		require.NoError(t, model.applyChange(started.announceUpload))
+		started.release.ManifestDigest, started.release.IsDraft = manifest.Digest{9}, false
+		require.NoError(t, model.applyChange(started.commitRelease))
+		return model.getChannel().Active.GetID()
+	}
+	require.Equal(t, manifest.Digest{1}, publishDraft("v1", manifest.Digest{1}))
+	require.Equal(t, manifest.Digest{1}, publishDraft("same content", manifest.Digest{2}))
 }

@@ -76,7 +76,7 @@ func (o *Operator) findRelease(ctx context.Context, name string) (*record.Releas
 	return o.findReleaseIn(ctx, head.Newest.GetState().GetChannel(o.channel), name)
 }
 
-// findReleaseIn searches channel, and then the trackers' history.
+// findReleaseIn searches channel, then the trackers' history, and then the origins, which may retain a release for longer.
 func (o *Operator) findReleaseIn(ctx context.Context, channel record.Channel, name string) (*record.Release, error) {
 	if release := findRecent(channel, name); release != nil {
 		return new(*release), nil
@@ -93,9 +93,37 @@ func (o *Operator) findReleaseIn(ctx context.Context, channel record.Channel, na
 			return release, nil
 		}
 	}
+	if release := o.findRetainedRelease(ctx, name); release != nil {
+		return release, nil
+	}
 	var names []string
 	for _, release := range channel.Recent {
 		names = append(names, fmt.Sprintf("%q", release.Name))
 	}
 	return nil, fmt.Errorf("unknown release %q: the recent releases are %s", name, strings.Join(names, ", "))
+}
+
+// findRetainedRelease returns the release called name from the first origin that retains it, or nil. An origin
+// cannot sign, so its answer counts only if the signed name binding has the release's manifest digest.
+func (o *Operator) findRetainedRelease(ctx context.Context, name string) *record.Release {
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil {
+		return nil
+	}
+	binding, isBound := head.Newest.GetState().Names.FindBinding(o.channel, name)
+	if !isBound {
+		return nil
+	}
+	for _, origin := range head.Origins {
+		client, err := o.dialOrigin(ctx, origin.Address)
+		if err != nil {
+			continue
+		}
+		release, _ := client.FindRelease(ctx, o.channel, name) // Another origin may answer.
+		client.Close()
+		if isNamed(release, name) && binding.HasDigest(release.ManifestDigest) {
+			return release
+		}
+	}
+	return nil
 }

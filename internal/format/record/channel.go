@@ -27,13 +27,6 @@ const (
 	ActionRemoveChannel Action = "remove-channel"
 )
 
-// Reservation is the rank of a publication in the order of its channel.
-type Reservation struct {
-	ReleaseName string
-	// Position is that of the record which the publication wrote before it read its source.
-	Position Position
-}
-
 // Channel is the state of one independent sequence of releases.
 type Channel struct {
 	// Active is the release on which every subscribed server converges.
@@ -43,16 +36,9 @@ type Channel struct {
 	Canaries []Selector
 	// Publications are those that may still commit, in ascending order of Position.
 	Publications []Publication
-	// Uploading mirrors GetNewestUpload, until every caller uses that.
-	Uploading *Release
 	// Recent holds the last MaxRecentCount releases, newest first.
 	Recent []Release
 
-	// Reservation is that of the latest publication, until it ends. It blocks nothing.
-	Reservation *Reservation
-	// MinReservation is the position of the last rollback, or of the reservation of the
-	// last committed publication. A publication with a lower reservation is superseded.
-	MinReservation Position
 	// HaltClearedPosition is the position of the last record of ActionClearHalt. A failed
 	// activation that began under a lower record no longer counts towards a halt.
 	HaltClearedPosition Position
@@ -76,8 +62,7 @@ func (c Channel) ListReleases() []*Release {
 }
 
 func (c Channel) clone() Channel {
-	c.Active, c.Staged, c.Uploading = clonePointer(c.Active), clonePointer(c.Staged), clonePointer(c.Uploading)
-	c.Canaries, c.Recent, c.Reservation = slices.Clone(c.Canaries), slices.Clone(c.Recent), clonePointer(c.Reservation)
+	c.Active, c.Staged, c.Canaries, c.Recent = clonePointer(c.Active), clonePointer(c.Staged), slices.Clone(c.Canaries), slices.Clone(c.Recent)
 	c.Publications, c.HookRetrySelectors = slices.Clone(c.Publications), slices.Clone(c.HookRetrySelectors)
 	for index := range c.Publications {
 		c.Publications[index].Upload = clonePointer(c.Publications[index].Upload)
@@ -97,8 +82,6 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 		Name:                name,
 		Active:              EncodeRelease(channel.Active),
 		Staged:              EncodeRelease(channel.Staged),
-		Uploading:           EncodeRelease(channel.Uploading),
-		MinReservation:      EncodePosition(channel.MinReservation),
 		HaltClearedPosition: EncodePosition(channel.HaltClearedPosition),
 		Canaries:            encodeSelectors(channel.Canaries),
 		HookRetryPosition:   EncodePosition(channel.HookRetryPosition),
@@ -113,9 +96,6 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 	for _, release := range channel.Recent {
 		message.Recent = append(message.Recent, EncodeRelease(&release))
 	}
-	if reservation := channel.Reservation; reservation != nil {
-		message.Reservation = &recordpb.Publication{ReleaseName: reservation.ReleaseName, Position: EncodePosition(reservation.Position)}
-	}
 	return message
 }
 
@@ -129,8 +109,6 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 	channel := Channel{
 		Active:              decodeRelease(message.GetActive()),
 		Staged:              decodeRelease(message.GetStaged()),
-		Uploading:           decodeRelease(message.GetUploading()),
-		MinReservation:      DecodePosition(message.GetMinReservation()),
 		HaltClearedPosition: DecodePosition(message.GetHaltClearedPosition()),
 		Canaries:            decodeSelectors(message.GetCanaries()),
 		HookRetryPosition:   DecodePosition(message.GetHookRetryPosition()),
@@ -147,8 +125,9 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 			channel.Recent = append(channel.Recent, *release)
 		}
 	}
-	if reservation := message.GetReservation(); reservation != nil {
-		channel.Reservation = &Reservation{ReleaseName: reservation.GetReleaseName(), Position: DecodePosition(reservation.GetPosition())}
+	// Before version 3, a channel had one upload, which was never renewed.
+	if upload := decodeRelease(message.GetUploading()); upload != nil && len(channel.Publications) == 0 {
+		channel.Publications = []Publication{{ReleaseName: upload.Name, Position: upload.Position, RenewedPosition: upload.Position, Upload: upload}}
 	}
 	return channel, errors.Join(problems...)
 }
@@ -167,10 +146,10 @@ func (c Channel) validate(recordPosition Position) error {
 		return fmt.Errorf("hook retry %s is above its record's position %s", c.HookRetryPosition, recordPosition)
 	case c.Active != nil && c.Active.IsDraft, c.Staged != nil && c.Staged.IsDraft:
 		return errors.New("the active or the staged release is a draft")
-	case c.MinReservation.Compare(recordPosition) > 0 || c.HaltClearedPosition.Compare(recordPosition) > 0:
-		return fmt.Errorf("minimum reservation %s or cleared halt %s is above its record's position %s", c.MinReservation, c.HaltClearedPosition, recordPosition)
+	case c.HaltClearedPosition.Compare(recordPosition) > 0:
+		return fmt.Errorf("cleared halt %s is above its record's position %s", c.HaltClearedPosition, recordPosition)
 	}
-	problems := []error{c.Active.validate(recordPosition), c.Staged.validate(recordPosition), c.Uploading.validate(recordPosition)}
+	problems := []error{c.Active.validate(recordPosition), c.Staged.validate(recordPosition)}
 	for _, release := range c.Recent {
 		problems = append(problems, release.validate(recordPosition))
 	}
@@ -179,9 +158,6 @@ func (c Channel) validate(recordPosition Position) error {
 	}
 	for _, publication := range c.Publications {
 		problems = append(problems, publication.validate(recordPosition))
-	}
-	if c.Reservation != nil {
-		problems = append(problems, ValidateReleaseName(c.Reservation.ReleaseName))
 	}
 	return errors.Join(problems...)
 }

@@ -7,83 +7,102 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"rackswarm/internal/format/manifest"
 )
 
-// An entry of a NameTable is a prefix of the SHA-256 of channel and name, a value of the same
-// size, and a big-endian tag. Unless the tag is one of those below, it is the piece size, and the
-// value is a prefix of the manifest digest.
+// An entry of a NameTable is a key, which is a prefix of the SHA-256 of channel and name, and a value of two fields.
+// A name has one entry with a prefix of the manifest digest and the piece size, or with zero and supersededTag.
+// A second one, whose key also covers that prefix, may have Release.Fingerprint and the next bytes of the digest.
 const (
 	namePrefixSize = 8
-	nameEntrySize  = 2*namePrefixSize + 4
+	nameTagSize    = 4
+	nameEntrySize  = 2*namePrefixSize + nameTagSize
 
-	fingerprintTag = math.MaxUint32     // the value is Release.Fingerprint
-	supersededTag  = math.MaxUint32 - 1 // the value is zero
+	supersededTag = math.MaxUint32
+	// fingerprintKeySeparator is part of no release name.
+	fingerprintKeySeparator = "\x00"
 )
 
-// NameTable binds the names of the last MaxNameCount releases to their content, oldest first.
+// NameTable binds the names of releases to their content, in up to MaxNameCount entries, oldest first.
 // Each record carries it, so it survives whenever any record does.
-// It guards against an operator's mistakes, for which 64-bit prefixes suffice.
 type NameTable []byte
 
 // NameBinding is what a NameTable holds about one name.
 type NameBinding struct {
-	value uint64
-	tag   uint32
+	// PieceSize is that of the release's largest pieces.
+	PieceSize int
+	// Fingerprint is Release.Fingerprint.
+	Fingerprint  uint64
+	digestPrefix []byte
 }
 
 // HasContent is false for the name of a publication that was superseded before its commit.
-func (b NameBinding) HasContent() bool { return b.tag != supersededTag }
+func (b NameBinding) HasContent() bool { return len(b.digestPrefix) > 0 }
 
-// GetPieceSize returns the largest piece size of a release that is known only by its manifest digest, or else 0.
-func (b NameBinding) GetPieceSize() int {
-	if b.tag == fingerprintTag || b.tag == supersededTag {
-		return 0
-	}
-	return int(b.tag)
+// HasDigest reports whether the name is bound to the manifest with digest.
+func (b NameBinding) HasDigest(digest manifest.Digest) bool {
+	return b.HasContent() && bytes.HasPrefix(digest[:], b.digestPrefix)
 }
 
-// Matches reports whether the name is bound to the content of release.
+// Matches reports whether the name is bound to the files of release, however those are cut.
 func (b NameBinding) Matches(release Release) bool {
-	if b.tag == fingerprintTag {
-		return b.value == release.Fingerprint
-	}
-	return b.HasContent() && b.value == binary.BigEndian.Uint64(release.ManifestDigest[:])
+	return b.HasDigest(release.ManifestDigest) || b.Fingerprint != 0 && b.Fingerprint == release.Fingerprint
 }
 
 // FindBinding returns the binding of name in channel.
 func (t NameTable) FindBinding(channel, name string) (binding NameBinding, isBound bool) {
-	if offset := t.findEntry(computeNameKey(channel, name)); offset >= 0 {
-		return decodeBinding(t[offset:]), true
+	value := t.findValue(computeNameKey(channel, name))
+	if value == nil || isSupersededValue(value) {
+		return NameBinding{}, value != nil
 	}
-	return NameBinding{}, false
+	binding = NameBinding{PieceSize: int(binary.BigEndian.Uint32(value[namePrefixSize:])), digestPrefix: value[:namePrefixSize]}
+	if value := t.findValue(computeNameKey(channel, name+fingerprintKeySeparator+string(binding.digestPrefix))); value != nil {
+		binding.Fingerprint, binding.digestPrefix = binary.BigEndian.Uint64(value), slices.Concat(binding.digestPrefix, value[namePrefixSize:])
+	}
+	return binding, true
 }
 
 // Bind returns t with the name of release bound to its content, unless the name has content already.
 func (t NameTable) Bind(channel string, release Release) NameTable {
-	binding := NameBinding{value: release.Fingerprint, tag: fingerprintTag}
-	if release.Fingerprint == 0 {
-		binding = NameBinding{value: binary.BigEndian.Uint64(release.ManifestDigest[:]), tag: uint32(release.PieceSize)}
+	if binding, _ := t.FindBinding(channel, release.Name); binding.HasContent() {
+		return t
 	}
-	return t.Merge(binding.encodeEntry(channel, release.Name))
+	digest := release.ManifestDigest[:]
+	entries := binary.BigEndian.AppendUint32(slices.Concat(computeNameKey(channel, release.Name), digest[:namePrefixSize]), uint32(release.PieceSize))
+	if release.Fingerprint != 0 {
+		fingerprint := binary.BigEndian.AppendUint64(nil, release.Fingerprint)
+		entries = slices.Concat(entries, computeNameKey(channel, release.Name+fingerprintKeySeparator+string(digest[:namePrefixSize])), fingerprint, digest[namePrefixSize:][:nameTagSize])
+	}
+	return t.Merge(entries)
 }
 
 // MarkSuperseded returns t with name bound to no content, unless it is bound already.
 func (t NameTable) MarkSuperseded(channel, name string) NameTable {
-	return t.Merge(NameBinding{tag: supersededTag}.encodeEntry(channel, name))
+	return t.Merge(binary.BigEndian.AppendUint32(slices.Concat(computeNameKey(channel, name), make([]byte, namePrefixSize)), supersededTag))
 }
 
 // Merge returns t with the bindings of other whose names have no content in t.
 // Beyond MaxNameCount, it drops the oldest.
 func (t NameTable) Merge(other NameTable) NameTable {
-	merged, offsets := slices.Clone(t), map[[namePrefixSize]byte]int{}
-	for offset := 0; offset < len(t); offset += nameEntrySize {
-		offsets[[namePrefixSize]byte(t[offset:])] = offset
+	indexKeys := func(table NameTable) map[string]bool {
+		hasContent := make(map[string]bool, len(table)/nameEntrySize)
+		for entry := range slices.Chunk(table, nameEntrySize) {
+			hasContent[string(entry[:namePrefixSize])] = !isSupersededValue(entry[namePrefixSize:])
+		}
+		return hasContent
+	}
+	own, added := indexKeys(t), indexKeys(other)
+	isReplaced := func(key string) bool { return added[key] && !own[key] }
+	var merged NameTable
+	for entry := range slices.Chunk(t, nameEntrySize) {
+		if !isReplaced(string(entry[:namePrefixSize])) {
+			merged = append(merged, entry...)
+		}
 	}
 	for entry := range slices.Chunk(other, nameEntrySize) {
-		if offset, isBound := offsets[[namePrefixSize]byte(entry)]; !isBound {
+		if _, isBound := own[string(entry[:namePrefixSize])]; !isBound || isReplaced(string(entry[:namePrefixSize])) {
 			merged = append(merged, entry...)
-		} else if !decodeBinding(merged[offset:]).HasContent() {
-			copy(merged[offset:], entry)
 		}
 	}
 	return merged[max(len(merged)-MaxNameCount*nameEntrySize, 0):]
@@ -99,12 +118,16 @@ func (t NameTable) findEntry(key []byte) int {
 	return -1
 }
 
-func (b NameBinding) encodeEntry(channel, name string) NameTable {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(computeNameKey(channel, name), b.value), b.tag)
+// findValue returns the value of the entry with key, or nil.
+func (t NameTable) findValue(key []byte) []byte {
+	if offset := t.findEntry(key); offset >= 0 {
+		return t[offset+namePrefixSize : offset+nameEntrySize]
+	}
+	return nil
 }
 
-func decodeBinding(entry []byte) NameBinding {
-	return NameBinding{value: binary.BigEndian.Uint64(entry[namePrefixSize:]), tag: binary.BigEndian.Uint32(entry[2*namePrefixSize:])}
+func isSupersededValue(value []byte) bool {
+	return binary.BigEndian.Uint32(value[namePrefixSize:]) == supersededTag
 }
 
 func computeNameKey(channel, name string) []byte {

@@ -36,5 +36,6 @@ func TestNameKeepsItsFirstContent(t *testing.T) {
 	binding, _ = names.FindBinding(DefaultChannel, "v1")
 	require.True(t, binding.Matches(recut))
 	require.False(t, binding.Matches(altered))
-	require.Len(t, names, nameEntrySize)
+	require.Len(t, names, 2*nameEntrySize)
+	require.False(t, binding.HasDigest(manifest.Digest{1, 11: 1}), "the binding has 12 bytes of the digest")
 }

@@ -26,9 +26,6 @@ type Publication struct {
 // ListUploads returns the announced uploads, oldest first. Of those with one name, which
 // repeat one command, it returns only the newest.
 func (c Channel) ListUploads() (uploads []*Release) {
-	if len(c.Publications) == 0 && c.Uploading != nil {
-		return []*Release{c.Uploading}
-	}
 	for _, publication := range c.Publications {
 		if publication.Upload != nil {
 			uploads = slices.DeleteFunc(uploads, func(earlier *Release) bool { return earlier.Name == publication.Upload.Name })
@@ -61,8 +58,6 @@ func (s State) OmitPublications(positions []Position) State {
 		channel.Publications = slices.DeleteFunc(channel.Publications, func(publication Publication) bool {
 			return slices.Contains(positions, publication.Position)
 		})
-		channel.Uploading, channel.Reservation = nil, nil
-		channel.Uploading = channel.GetNewestUpload()
 		if s.Channels[name] = channel; channel.IsEmpty() {
 			delete(s.Channels, name)
 		}

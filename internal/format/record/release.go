@@ -21,14 +21,14 @@ type Release struct {
 	Position Position
 	// IsRollback is set if the record at Position is a rollback.
 	IsRollback bool
-	// IsDraft is set if ManifestDigest and ManifestSize name a draft, which only Channel.Uploading may do.
+	// IsDraft is set if ManifestDigest and ManifestSize name a draft, which only Publication.Upload may do.
 	IsDraft bool
 	// DraftDigest is that of the draft under which a committed release's content was
 	// announced, or zero if there was none.
 	DraftDigest manifest.Digest
 	// SelectedPosition is that of the first record of the last command that selected the release.
 	// Before it switches, a server rereads the pieces that it last verified before it
-	// stored that record, unless SkipsRehash is set.
+	// stored that record, unless SkipsRehash is set. Before version 3 it is zero, and Position applies.
 	SelectedPosition Position
 	SkipsRehash      bool
 	// Fingerprint is a checksum of the files that does not depend on their cuts, or zero if it is unknown.

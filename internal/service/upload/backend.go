@@ -18,7 +18,11 @@ import (
 type Backend interface {
 	// WaitReady returns nil once the origin has opened its store and learned the fleet's newest record.
 	WaitReady(ctx context.Context) error
+	// CheckHealth returns an error while the origin's disk hangs. It does not block.
+	CheckHealth() error
 
+	// ListRetainedReleases returns the releases of channel that the origin keeps for rollbacks.
+	ListRetainedReleases(channel string) []record.Release
 	// LoadManifest returns the encoded manifest of a retained release, or nil.
 	LoadManifest(digest manifest.Digest) []byte
 	// OpenFile returns a reader of a file of a retained release.

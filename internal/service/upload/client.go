@@ -100,6 +100,16 @@ func (c *Client) GetInventory(ctx context.Context, digests []manifest.Digest, re
 	return inventory, err
 }
 
+// FindRelease returns the retained release of channel called name, or nil.
+func (c *Client) FindRelease(ctx context.Context, channel, name string) (*record.Release, error) {
+	request := &uploadpb.FindRelease{Channel: channel, Name: name}
+	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_FindRelease{FindRelease: request}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return record.DecodeRelease(response.GetNamedRelease())
+}
+
 // OpenFile returns a reader of a file of a retained release, valid until ctx ends. Each read costs a round trip.
 func (c *Client) OpenFile(ctx context.Context, digest manifest.Digest, fileIndex int) io.ReaderAt {
 	return readerAtFunc(func(buffer []byte, offset int64) (readCount int, err error) {

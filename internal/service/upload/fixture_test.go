@@ -31,6 +31,9 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type memoryBackend struct {
 	hashes    sync.Map
 	openCount atomic.Int32
+	isHung    atomic.Bool
+	// hasAllHashes, if set, is closed by the last segment.
+	hasAllHashes chan struct{}
 	// onWrite, if set, is called before each piece is stored, and may refuse it.
 	onWrite func(index int) error
 	// manifest and file are returned for any digest.
@@ -43,9 +46,17 @@ type memoryUpload struct {
 	draft *manifest.Draft
 }
 
-func (*memoryBackend) WaitReady(context.Context) error       { return nil }
-func (*memoryBackend) MeasureSpace() Space                   { return Space{} }
-func (b *memoryBackend) LoadManifest(manifest.Digest) []byte { return b.manifest }
+func (*memoryBackend) WaitReady(context.Context) error              { return nil }
+func (*memoryBackend) ListRetainedReleases(string) []record.Release { return nil }
+func (*memoryBackend) MeasureSpace() Space                          { return Space{} }
+func (b *memoryBackend) LoadManifest(manifest.Digest) []byte        { return b.manifest }
+
+func (b *memoryBackend) CheckHealth() error {
+	if b.isHung.Load() {
+		return errors.New("the disk hangs")
+	}
+	return nil
+}
 
 func (b *memoryBackend) OpenFile(manifest.Digest, int) (io.ReaderAt, error) {
 	return bytes.NewReader(b.file), nil
@@ -57,6 +68,9 @@ func (b *memoryBackend) OpenUpload(request OpenRequest) (Upload, error) {
 }
 
 func (u memoryUpload) LearnHashes(start int) (missing []int, err error) {
+	if u.hasAllHashes != nil && start > 0 && u.draft.GetKnownSegmentCount() == u.draft.GetSegmentCount() {
+		close(u.hasAllHashes)
+	}
 	for index, hash := range u.draft.GetKnownHashes()[start:] {
 		if _, isHeld := u.hashes.Load(hash); !isHeld {
 			missing = append(missing, start+index)

@@ -1,16 +1,14 @@
 package upload
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
-	"math"
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +76,11 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
+			// A heartbeat promises progress, which an origin with a hung disk cannot make.
+			if err := s.server.config.Backend.CheckHealth(); err != nil {
+				_ = s.sendResponse(encodeFailure(transientError{err})) // The client otherwise notices the silence.
+				return
+			}
 			writeTime := s.earlyWriteTime.Load()
 			needsHashes := writeTime != nil && time.Since(*writeTime) > heartbeatInterval
 			if s.sendResponse(&uploadpb.Response{IsHeartbeat: true, NeedsHashes: needsHashes}) != nil {
@@ -99,11 +102,14 @@ func (s *session) sendResponse(response *uploadpb.Response) error {
 // closing a socket with unread input resets it and may discard the report.
 func (s *session) sendFailure(err error) {
 	s.server.config.Logger.Warn("publication request failed", "remote_address", s.conn.RemoteAddr().String(), "error", err)
-	_, isTransient := errors.AsType[transientError](err)
-	failure := &uploadpb.Failure{Message: string(bytes.ToValidUTF8([]byte(err.Error()), []byte("?"))), IsTransient: isTransient}
-	if s.conn.SetDeadline(time.Now().Add(silenceTimeout)) == nil && s.conn.WriteMessage(&uploadpb.Response{Failure: failure}) == nil {
+	if s.conn.SetDeadline(time.Now().Add(silenceTimeout)) == nil && s.sendResponse(encodeFailure(err)) == nil {
 		_, _ = io.Copy(io.Discard, s.conn) // ends with the connection
 	}
+}
+
+func encodeFailure(err error) *uploadpb.Response {
+	_, isTransient := errors.AsType[transientError](err)
+	return &uploadpb.Response{Failure: &uploadpb.Failure{Message: strings.ToValidUTF8(err.Error(), "?"), IsTransient: isTransient}}
 }
 
 // handleRequests returns the first error, which is io.EOF after a clean disconnect.
@@ -133,6 +139,8 @@ func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) 
 	switch kind := request.GetKind().(type) {
 	case *uploadpb.Request_GetManifests:
 		return s.sendManifests(kind.GetManifests)
+	case *uploadpb.Request_FindRelease:
+		return s.sendRelease(kind.FindRelease)
 	case *uploadpb.Request_ReadFile:
 		return s.sendFileRange(kind.ReadFile)
 	case *uploadpb.Request_ChecksumFile:
@@ -157,61 +165,6 @@ func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) 
 	default:
 		return errors.New("unknown request kind; the origin may be older than the command")
 	}
-}
-
-func (s *session) sendManifests(request *uploadpb.GetManifests) error {
-	backend := s.server.config.Backend
-	space := backend.MeasureSpace()
-	response := &uploadpb.Response{FreeBytes: space.FreeBytes, AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
-	totalSize := 0
-	for _, encodedDigest := range request.GetDigests() {
-		digest, err := decodeDigest(encodedDigest)
-		if err != nil {
-			return err
-		}
-		encoded := backend.LoadManifest(digest)
-		if totalSize += len(encoded); totalSize > maxManifestsSize {
-			return fmt.Errorf("the requested manifests exceed the limit of %d bytes", maxManifestsSize)
-		}
-		response.Manifests = append(response.Manifests, encoded)
-	}
-	return s.sendResponse(response)
-}
-
-func (s *session) openFile(encodedDigest []byte, fileIndex uint32) (io.ReaderAt, error) {
-	digest, err := decodeDigest(encodedDigest)
-	if err != nil {
-		return nil, err
-	}
-	return s.server.config.Backend.OpenFile(digest, int(fileIndex))
-}
-
-func (s *session) sendChecksum(request *uploadpb.ChecksumFile) error {
-	file, err := s.openFile(request.GetManifestDigest(), request.GetFileIndex())
-	if err != nil {
-		return err
-	}
-	checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	if _, err := io.CopyBuffer(checksum, io.NewSectionReader(file, 0, math.MaxInt64), make([]byte, manifest.MaxPieceSize)); err != nil {
-		return err
-	}
-	return s.sendResponse(&uploadpb.Response{Checksum: checksum.Sum32()})
-}
-
-func (s *session) sendFileRange(request *uploadpb.ReadFile) error {
-	if request.GetSize() > maxBatchSize {
-		return fmt.Errorf("range of %d bytes exceeds the limit of %d", request.GetSize(), maxBatchSize)
-	}
-	file, err := s.openFile(request.GetManifestDigest(), request.GetFileIndex())
-	if err != nil {
-		return err
-	}
-	data := make([]byte, request.GetSize())
-	readCount, err := file.ReadAt(data, int64(request.GetOffset()))
-	if err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read file %d of release %.6x: %w", request.GetFileIndex(), request.GetManifestDigest(), err)
-	}
-	return s.sendResponse(&uploadpb.Response{Data: data[:readCount]})
 }
 
 func decodeDigest(encoded []byte) (manifest.Digest, error) {

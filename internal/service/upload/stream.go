@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,9 +29,6 @@ type Transfer struct {
 	BaseDigest  manifest.Digest
 	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
 	MaxBitsPerSecond int64
-	// MaxEarlyBytes limits what is sent before the origin has accepted every hash, and with
-	// them the release's size. The other pieces are then read again. It is unlimited at first.
-	MaxEarlyBytes int64
 	// Progress describes the current attempt.
 	Progress Progress
 
@@ -63,7 +59,7 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 	if err != nil {
 		return nil, err
 	}
-	transfer := &Transfer{Reader: source.NewReader(), MaxEarlyBytes: math.MaxInt64, privateKey: privateKey}
+	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey}
 	transfer.EncodedDraft = manifest.MarshalDraft(source.Layout, transfer.Reader.ListSegmentPieceCounts(), publicKey)
 	transfer.Draft, err = manifest.ParseDraft(transfer.EncodedDraft)
 	return transfer, err
@@ -187,15 +183,11 @@ func (p *pass) addPending(segmentIndex, count int) {
 func (p *pass) takePiece(piece queuedPiece, buffer []byte) (isCopied bool) {
 	defer p.addPending(piece.segmentIndex, -1)
 	if isCopied = p.reader.CopyPiece(piece.index, buffer); !isCopied {
-		p.deferPiece(piece.index)
+		p.deferredMutex.Lock()
+		defer p.deferredMutex.Unlock()
+		p.deferred = append(p.deferred, piece.index)
 	}
 	return isCopied
-}
-
-func (p *pass) deferPiece(index int) {
-	p.deferredMutex.Lock()
-	defer p.deferredMutex.Unlock()
-	p.deferred = append(p.deferred, index)
 }
 
 // stream is the first pass of an attempt, which offers the hashes.
@@ -264,12 +256,8 @@ func (s *stream) queuePieces(segmentIndex int, missing []uint32) []uint32 {
 		size := int64(s.Draft.Layout.Pieces[index].Size)
 		if len(missing) > 0 && int(missing[0]) == index {
 			if missing = missing[1:]; !s.isQueued[hash] {
-				s.isQueued[hash] = true
-				if s.Progress.NewBytes.Add(size) > s.MaxEarlyBytes {
-					s.deferPiece(index)
-				} else {
-					indexes = append(indexes, index)
-				}
+				s.isQueued[hash], indexes = true, append(indexes, index)
+				s.Progress.NewBytes.Add(size)
 			}
 		}
 		s.Progress.OfferedBytes.Add(size)

@@ -87,28 +87,32 @@ func TestRepeatedTransferSendsOnlyWhatIsMissing(t *testing.T) {
 	require.EqualValues(t, 400*testPieceSize, transfer.Progress.SentBytes.Load(), "released pieces are read again")
 }
 
-func TestPiecesBeyondEarlyLimitWaitForEveryHash(t *testing.T) {
-	const pieceCount, earlyCount = 400, 3
-	var writtenCount atomic.Int64
-	earlyWritten := make(chan struct{})
-	origin := startOrigin(t, &memoryBackend{onWrite: func(int) error {
-		if writtenCount.Add(1) == earlyCount {
-			close(earlyWritten)
+func TestHashesContinueWhileTheOriginHoldsPiecesBack(t *testing.T) {
+	const pieceSize = 1 << 20
+	// Beyond the window the pieces repeat, so that few are sent.
+	seeds := append(listSeeds(40), make([]int, chunking.WindowSize/pieceSize)...)
+	backend := &memoryBackend{hasAllHashes: make(chan struct{})}
+	backend.onWrite = func(index int) error {
+		if index > 2 {
+			<-backend.hasAllHashes
 		}
 		return nil
-	}}, t.TempDir())
-	var countBeforeLastRead int64
-	transfer := startTransfer(t, writeSource(t, testPieceSize, listSeeds(pieceCount), chunking.ListOptions{CheckRead: func(_ string, _ io.ReaderAt, offset int64, data []byte) error {
-		if offset+int64(len(data)) == pieceCount*testPieceSize && len(data) > testPieceSize {
-			<-earlyWritten
-			countBeforeLastRead = writtenCount.Load()
-		}
+	}
+	transfer := startTransfer(t, writeSource(t, pieceSize, seeds, chunking.ListOptions{}))
+	require.NoError(t, uploadRelease(t.Context(), startOrigin(t, backend, t.TempDir()).dialClient(t), transfer))
+	require.EqualValues(t, 40*pieceSize, transfer.Progress.SentBytes.Load())
+}
+
+func TestHungDiskFailsTheUploadWithoutRefusingIt(t *testing.T) {
+	backend := &memoryBackend{}
+	backend.onWrite = func(int) error {
+		backend.isHung.Store(true)
+		<-t.Context().Done()
 		return nil
-	}}))
-	transfer.MaxEarlyBytes = earlyCount * testPieceSize
-	require.NoError(t, uploadRelease(t.Context(), origin.dialClient(t), transfer))
-	require.EqualValues(t, earlyCount, countBeforeLastRead)
-	require.EqualValues(t, pieceCount, writtenCount.Load())
+	}
+	err := uploadRelease(t.Context(), startOrigin(t, backend, t.TempDir()).dialClient(t), startSimpleTransfer(t, listSeeds(2)))
+	require.EqualError(t, err, "the disk hangs")
+	require.NotErrorAs(t, err, new(*RefusedError))
 }
 
 // openSender returns a sender that has joined an upload of one piece, and that piece.

@@ -19,8 +19,8 @@ func (p *peer) claimReleases(ctx context.Context) error {
 	for {
 		changed := p.ledger.WatchChanges()
 		if newest := p.ledger.GetNewest(); newest != nil {
-			for _, release := range []*record.Release{newest.State.GetChannel(record.DefaultChannel).Active, newest.State.GetChannel(record.DefaultChannel).Staged, newest.State.GetChannel(record.DefaultChannel).Uploading} {
-				if release != nil && !isKnown[release.ManifestDigest] {
+			for _, release := range newest.State.GetChannel(record.DefaultChannel).ListReleases() {
+				if !isKnown[release.ManifestDigest] {
 					isKnown[release.ManifestDigest] = true
 					manifestID := content.GetDocumentID(release.ManifestDigest)
 					p.exchange.AddContent(manifestID, &manifestContent{peer: p, release: release}, bitset.New(1), true)

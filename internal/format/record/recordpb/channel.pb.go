@@ -34,7 +34,7 @@ type Release struct {
 	Position *Position `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	// That record is a rollback.
 	IsRollback bool `protobuf:"varint,7,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
-	// The manifest fields name a draft. Only in Channel.uploading.
+	// The manifest fields name a draft. Only in an upload.
 	IsDraft bool   `protobuf:"varint,8,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
 	Delta   *Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
 	// SHA-256 of the encoded draft under which the release was announced, if it was.
@@ -313,16 +313,15 @@ func (x *Publication) GetUpload() *Release {
 
 // Channel is the state of one sequence of releases.
 type Channel struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Active              *Release               `protobuf:"bytes,2,opt,name=active,proto3" json:"active,omitempty"`
-	Staged              *Release               `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
-	Canaries            []*Selector            `protobuf:"bytes,4,rep,name=canaries,proto3" json:"canaries,omitempty"`
-	Uploading           *Release               `protobuf:"bytes,5,opt,name=uploading,proto3" json:"uploading,omitempty"`
-	Recent              []*Release             `protobuf:"bytes,6,rep,name=recent,proto3" json:"recent,omitempty"`
-	Reservation         *Publication           `protobuf:"bytes,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
-	MinReservation      *Position              `protobuf:"bytes,8,opt,name=min_reservation,json=minReservation,proto3" json:"min_reservation,omitempty"`
-	HaltClearedPosition *Position              `protobuf:"bytes,9,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Active   *Release               `protobuf:"bytes,2,opt,name=active,proto3" json:"active,omitempty"`
+	Staged   *Release               `protobuf:"bytes,3,opt,name=staged,proto3" json:"staged,omitempty"`
+	Canaries []*Selector            `protobuf:"bytes,4,rep,name=canaries,proto3" json:"canaries,omitempty"`
+	// Only before version 3, where it is the one publication.
+	Uploading           *Release   `protobuf:"bytes,5,opt,name=uploading,proto3" json:"uploading,omitempty"`
+	Recent              []*Release `protobuf:"bytes,6,rep,name=recent,proto3" json:"recent,omitempty"`
+	HaltClearedPosition *Position  `protobuf:"bytes,9,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
 	// In ascending order of position.
 	Publications       []*Publication `protobuf:"bytes,10,rep,name=publications,proto3" json:"publications,omitempty"`
 	HookRetryPosition  *Position      `protobuf:"bytes,11,opt,name=hook_retry_position,json=hookRetryPosition,proto3" json:"hook_retry_position,omitempty"`
@@ -403,20 +402,6 @@ func (x *Channel) GetRecent() []*Release {
 	return nil
 }
 
-func (x *Channel) GetReservation() *Publication {
-	if x != nil {
-		return x.Reservation
-	}
-	return nil
-}
-
-func (x *Channel) GetMinReservation() *Position {
-	if x != nil {
-		return x.MinReservation
-	}
-	return nil
-}
-
 func (x *Channel) GetHaltClearedPosition() *Position {
 	if x != nil {
 		return x.HaltClearedPosition
@@ -477,21 +462,19 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\frelease_name\x18\x01 \x01(\tR\vreleaseName\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12H\n" +
 	"\x10renewed_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0frenewedPosition\x124\n" +
-	"\x06upload\x18\x04 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06upload\"\xfb\x05\n" +
+	"\x06upload\x18\x04 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06upload\"\xfb\x04\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
 	"\x06staged\x18\x03 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06staged\x129\n" +
 	"\bcanaries\x18\x04 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\bcanaries\x12:\n" +
 	"\tuploading\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\tuploading\x124\n" +
-	"\x06recent\x18\x06 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\x06recent\x12B\n" +
-	"\vreservation\x18\a \x01(\v2 .rackswarm.record.v1.PublicationR\vreservation\x12F\n" +
-	"\x0fmin_reservation\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0eminReservation\x12Q\n" +
+	"\x06recent\x18\x06 \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\x06recent\x12Q\n" +
 	"\x15halt_cleared_position\x18\t \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12D\n" +
 	"\fpublications\x18\n" +
 	" \x03(\v2 .rackswarm.record.v1.PublicationR\fpublications\x12M\n" +
 	"\x13hook_retry_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11hookRetryPosition\x12O\n" +
-	"\x14hook_retry_selectors\x18\f \x03(\v2\x1d.rackswarm.record.v1.SelectorR\x12hookRetrySelectorsB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\x14hook_retry_selectors\x18\f \x03(\v2\x1d.rackswarm.record.v1.SelectorR\x12hookRetrySelectorsJ\x04\b\a\x10\bJ\x04\b\b\x10\tB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_channel_proto_rawDescOnce sync.Once
@@ -526,17 +509,15 @@ var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	1,  // 8: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
 	0,  // 9: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
 	0,  // 10: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
-	2,  // 11: rackswarm.record.v1.Channel.reservation:type_name -> rackswarm.record.v1.Publication
-	4,  // 12: rackswarm.record.v1.Channel.min_reservation:type_name -> rackswarm.record.v1.Position
-	4,  // 13: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	2,  // 14: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
-	4,  // 15: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
-	1,  // 16: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 11: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	2,  // 12: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
+	4,  // 13: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
+	1,  // 14: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }

@@ -40,6 +40,7 @@ type Request struct {
 	//	*Request_Finish
 	//	*Request_AddRecord
 	//	*Request_ChecksumFile
+	//	*Request_FindRelease
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -172,6 +173,15 @@ func (x *Request) GetChecksumFile() *ChecksumFile {
 	return nil
 }
 
+func (x *Request) GetFindRelease() *FindRelease {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_FindRelease); ok {
+			return x.FindRelease
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -216,6 +226,10 @@ type Request_ChecksumFile struct {
 	ChecksumFile *ChecksumFile `protobuf:"bytes,10,opt,name=checksum_file,json=checksumFile,proto3,oneof"`
 }
 
+type Request_FindRelease struct {
+	FindRelease *FindRelease `protobuf:"bytes,11,opt,name=find_release,json=findRelease,proto3,oneof"`
+}
+
 func (*Request_GetManifests) isRequest_Kind() {}
 
 func (*Request_ReadFile) isRequest_Kind() {}
@@ -235,6 +249,8 @@ func (*Request_Finish) isRequest_Kind() {}
 func (*Request_AddRecord) isRequest_Kind() {}
 
 func (*Request_ChecksumFile) isRequest_Kind() {}
+
+func (*Request_FindRelease) isRequest_Kind() {}
 
 // GetManifests asks for the manifests of retained releases, and for what else a
 // publication must know before it cuts its source.
@@ -291,6 +307,59 @@ func (x *GetManifests) GetReleaseName() string {
 	return ""
 }
 
+// FindRelease asks for a retained release by its name.
+type FindRelease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRelease) Reset() {
+	*x = FindRelease{}
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRelease) ProtoMessage() {}
+
+func (x *FindRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRelease.ProtoReflect.Descriptor instead.
+func (*FindRelease) Descriptor() ([]byte, []int) {
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindRelease) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *FindRelease) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // ReadFile asks for a range of a file of a retained release.
 type ReadFile struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +373,7 @@ type ReadFile struct {
 
 func (x *ReadFile) Reset() {
 	*x = ReadFile{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[2]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +385,7 @@ func (x *ReadFile) String() string {
 func (*ReadFile) ProtoMessage() {}
 
 func (x *ReadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[2]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +398,7 @@ func (x *ReadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFile.ProtoReflect.Descriptor instead.
 func (*ReadFile) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{2}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadFile) GetManifestDigest() []byte {
@@ -371,7 +440,7 @@ type ChecksumFile struct {
 
 func (x *ChecksumFile) Reset() {
 	*x = ChecksumFile{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +452,7 @@ func (x *ChecksumFile) String() string {
 func (*ChecksumFile) ProtoMessage() {}
 
 func (x *ChecksumFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[3]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +465,7 @@ func (x *ChecksumFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumFile.ProtoReflect.Descriptor instead.
 func (*ChecksumFile) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{3}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChecksumFile) GetManifestDigest() []byte {
@@ -427,7 +496,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +508,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[4]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +521,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{4}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Open) GetDraftSize() uint32 {
@@ -486,7 +555,7 @@ type AddHashes struct {
 
 func (x *AddHashes) Reset() {
 	*x = AddHashes{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +567,7 @@ func (x *AddHashes) String() string {
 func (*AddHashes) ProtoMessage() {}
 
 func (x *AddHashes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[5]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +580,7 @@ func (x *AddHashes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHashes.ProtoReflect.Descriptor instead.
 func (*AddHashes) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{5}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddHashes) GetSegments() [][]byte {
@@ -531,7 +600,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +612,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[6]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +625,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{6}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Join) GetUploadId() uint64 {
@@ -579,7 +648,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +660,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +673,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Piece) GetIndex() uint32 {
@@ -630,7 +699,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +711,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +724,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
 }
 
 // Finish is answered once the manifest and every piece are durable. It may be repeated.
@@ -667,7 +736,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +748,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +761,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
 }
 
 // AddRecord hands the origin a committed record.
@@ -705,7 +774,7 @@ type AddRecord struct {
 
 func (x *AddRecord) Reset() {
 	*x = AddRecord{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +786,7 @@ func (x *AddRecord) String() string {
 func (*AddRecord) ProtoMessage() {}
 
 func (x *AddRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +799,7 @@ func (x *AddRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRecord.ProtoReflect.Descriptor instead.
 func (*AddRecord) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddRecord) GetEnvelope() []byte {
@@ -755,7 +824,7 @@ type Response struct {
 	AvailableBytes int64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// For GetManifests: the part of available_bytes that needs no eviction.
 	FreeBytes int64 `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	// For GetManifests; absent if NameIndex lacks the name.
+	// For GetManifests and FindRelease; absent if the name is unknown.
 	NamedRelease *recordpb.Release `protobuf:"bytes,5,opt,name=named_release,json=namedRelease,proto3" json:"named_release,omitempty"`
 	// For ReadFile.
 	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
@@ -771,7 +840,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +852,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +865,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetIsHeartbeat() bool {
@@ -887,7 +956,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +968,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +981,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failure) GetMessage() string {
@@ -941,7 +1010,7 @@ type NameIndex struct {
 
 func (x *NameIndex) Reset() {
 	*x = NameIndex{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1022,7 @@ func (x *NameIndex) String() string {
 func (*NameIndex) ProtoMessage() {}
 
 func (x *NameIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1035,7 @@ func (x *NameIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameIndex.ProtoReflect.Descriptor instead.
 func (*NameIndex) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NameIndex) GetFormatVersion() uint32 {
@@ -987,7 +1056,7 @@ var File_internal_service_upload_uploadpb_upload_proto protoreflect.FileDescript
 
 const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
-	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xe6\x04\n" +
+	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xad\x05\n" +
 	"\aRequest\x12H\n" +
 	"\rget_manifests\x18\x01 \x01(\v2!.rackswarm.upload.v2.GetManifestsH\x00R\fgetManifests\x12<\n" +
 	"\tread_file\x18\x02 \x01(\v2\x1d.rackswarm.upload.v2.ReadFileH\x00R\breadFile\x12/\n" +
@@ -1001,11 +1070,15 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
 	"add_record\x18\t \x01(\v2\x1e.rackswarm.upload.v2.AddRecordH\x00R\taddRecord\x12H\n" +
 	"\rchecksum_file\x18\n" +
-	" \x01(\v2!.rackswarm.upload.v2.ChecksumFileH\x00R\fchecksumFileB\x06\n" +
+	" \x01(\v2!.rackswarm.upload.v2.ChecksumFileH\x00R\fchecksumFile\x12E\n" +
+	"\ffind_release\x18\v \x01(\v2 .rackswarm.upload.v2.FindReleaseH\x00R\vfindReleaseB\x06\n" +
 	"\x04kind\"K\n" +
 	"\fGetManifests\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12!\n" +
-	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\"~\n" +
+	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\";\n" +
+	"\vFindRelease\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"~\n" +
 	"\bReadFile\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1d\n" +
 	"\n" +
@@ -1066,45 +1139,47 @@ func file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP() []byte {
 	return file_internal_service_upload_uploadpb_upload_proto_rawDescData
 }
 
-var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_service_upload_uploadpb_upload_proto_goTypes = []any{
 	(*Request)(nil),           // 0: rackswarm.upload.v2.Request
 	(*GetManifests)(nil),      // 1: rackswarm.upload.v2.GetManifests
-	(*ReadFile)(nil),          // 2: rackswarm.upload.v2.ReadFile
-	(*ChecksumFile)(nil),      // 3: rackswarm.upload.v2.ChecksumFile
-	(*Open)(nil),              // 4: rackswarm.upload.v2.Open
-	(*AddHashes)(nil),         // 5: rackswarm.upload.v2.AddHashes
-	(*Join)(nil),              // 6: rackswarm.upload.v2.Join
-	(*Piece)(nil),             // 7: rackswarm.upload.v2.Piece
-	(*Flush)(nil),             // 8: rackswarm.upload.v2.Flush
-	(*Finish)(nil),            // 9: rackswarm.upload.v2.Finish
-	(*AddRecord)(nil),         // 10: rackswarm.upload.v2.AddRecord
-	(*Response)(nil),          // 11: rackswarm.upload.v2.Response
-	(*Failure)(nil),           // 12: rackswarm.upload.v2.Failure
-	(*NameIndex)(nil),         // 13: rackswarm.upload.v2.NameIndex
-	(*recordpb.Position)(nil), // 14: rackswarm.record.v1.Position
-	(*recordpb.Release)(nil),  // 15: rackswarm.record.v1.Release
+	(*FindRelease)(nil),       // 2: rackswarm.upload.v2.FindRelease
+	(*ReadFile)(nil),          // 3: rackswarm.upload.v2.ReadFile
+	(*ChecksumFile)(nil),      // 4: rackswarm.upload.v2.ChecksumFile
+	(*Open)(nil),              // 5: rackswarm.upload.v2.Open
+	(*AddHashes)(nil),         // 6: rackswarm.upload.v2.AddHashes
+	(*Join)(nil),              // 7: rackswarm.upload.v2.Join
+	(*Piece)(nil),             // 8: rackswarm.upload.v2.Piece
+	(*Flush)(nil),             // 9: rackswarm.upload.v2.Flush
+	(*Finish)(nil),            // 10: rackswarm.upload.v2.Finish
+	(*AddRecord)(nil),         // 11: rackswarm.upload.v2.AddRecord
+	(*Response)(nil),          // 12: rackswarm.upload.v2.Response
+	(*Failure)(nil),           // 13: rackswarm.upload.v2.Failure
+	(*NameIndex)(nil),         // 14: rackswarm.upload.v2.NameIndex
+	(*recordpb.Position)(nil), // 15: rackswarm.record.v1.Position
+	(*recordpb.Release)(nil),  // 16: rackswarm.record.v1.Release
 }
 var file_internal_service_upload_uploadpb_upload_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.upload.v2.Request.get_manifests:type_name -> rackswarm.upload.v2.GetManifests
-	2,  // 1: rackswarm.upload.v2.Request.read_file:type_name -> rackswarm.upload.v2.ReadFile
-	4,  // 2: rackswarm.upload.v2.Request.open:type_name -> rackswarm.upload.v2.Open
-	5,  // 3: rackswarm.upload.v2.Request.add_hashes:type_name -> rackswarm.upload.v2.AddHashes
-	6,  // 4: rackswarm.upload.v2.Request.join:type_name -> rackswarm.upload.v2.Join
-	7,  // 5: rackswarm.upload.v2.Request.piece:type_name -> rackswarm.upload.v2.Piece
-	8,  // 6: rackswarm.upload.v2.Request.flush:type_name -> rackswarm.upload.v2.Flush
-	9,  // 7: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
-	10, // 8: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
-	3,  // 9: rackswarm.upload.v2.Request.checksum_file:type_name -> rackswarm.upload.v2.ChecksumFile
-	14, // 10: rackswarm.upload.v2.Open.publication:type_name -> rackswarm.record.v1.Position
-	12, // 11: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
-	15, // 12: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
-	15, // 13: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 1: rackswarm.upload.v2.Request.read_file:type_name -> rackswarm.upload.v2.ReadFile
+	5,  // 2: rackswarm.upload.v2.Request.open:type_name -> rackswarm.upload.v2.Open
+	6,  // 3: rackswarm.upload.v2.Request.add_hashes:type_name -> rackswarm.upload.v2.AddHashes
+	7,  // 4: rackswarm.upload.v2.Request.join:type_name -> rackswarm.upload.v2.Join
+	8,  // 5: rackswarm.upload.v2.Request.piece:type_name -> rackswarm.upload.v2.Piece
+	9,  // 6: rackswarm.upload.v2.Request.flush:type_name -> rackswarm.upload.v2.Flush
+	10, // 7: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
+	11, // 8: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
+	4,  // 9: rackswarm.upload.v2.Request.checksum_file:type_name -> rackswarm.upload.v2.ChecksumFile
+	2,  // 10: rackswarm.upload.v2.Request.find_release:type_name -> rackswarm.upload.v2.FindRelease
+	15, // 11: rackswarm.upload.v2.Open.publication:type_name -> rackswarm.record.v1.Position
+	13, // 12: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
+	16, // 13: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
+	16, // 14: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_upload_uploadpb_upload_proto_init() }
@@ -1123,6 +1198,7 @@ func file_internal_service_upload_uploadpb_upload_proto_init() {
 		(*Request_Finish)(nil),
 		(*Request_AddRecord)(nil),
 		(*Request_ChecksumFile)(nil),
+		(*Request_FindRelease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1130,7 +1206,7 @@ func file_internal_service_upload_uploadpb_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_upload_uploadpb_upload_proto_rawDesc), len(file_internal_service_upload_uploadpb_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,77 @@
+package upload
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/upload/uploadpb"
+)
+
+func (s *session) sendRelease(request *uploadpb.FindRelease) error {
+	for _, release := range s.server.config.Backend.ListRetainedReleases(request.GetChannel()) {
+		if release.Name == request.GetName() {
+			return s.sendResponse(&uploadpb.Response{NamedRelease: record.EncodeRelease(&release)})
+		}
+	}
+	return s.sendResponse(&uploadpb.Response{})
+}
+
+func (s *session) sendManifests(request *uploadpb.GetManifests) error {
+	backend := s.server.config.Backend
+	space := backend.MeasureSpace()
+	response := &uploadpb.Response{FreeBytes: space.FreeBytes, AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
+	totalSize := 0
+	for _, encodedDigest := range request.GetDigests() {
+		digest, err := decodeDigest(encodedDigest)
+		if err != nil {
+			return err
+		}
+		encoded := backend.LoadManifest(digest)
+		if totalSize += len(encoded); totalSize > maxManifestsSize {
+			return fmt.Errorf("the requested manifests exceed the limit of %d bytes", maxManifestsSize)
+		}
+		response.Manifests = append(response.Manifests, encoded)
+	}
+	return s.sendResponse(response)
+}
+
+func (s *session) openFile(encodedDigest []byte, fileIndex uint32) (io.ReaderAt, error) {
+	digest, err := decodeDigest(encodedDigest)
+	if err != nil {
+		return nil, err
+	}
+	return s.server.config.Backend.OpenFile(digest, int(fileIndex))
+}
+
+func (s *session) sendChecksum(request *uploadpb.ChecksumFile) error {
+	file, err := s.openFile(request.GetManifestDigest(), request.GetFileIndex())
+	if err != nil {
+		return err
+	}
+	checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	if _, err := io.CopyBuffer(checksum, io.NewSectionReader(file, 0, math.MaxInt64), make([]byte, manifest.MaxPieceSize)); err != nil {
+		return err
+	}
+	return s.sendResponse(&uploadpb.Response{Checksum: checksum.Sum32()})
+}
+
+func (s *session) sendFileRange(request *uploadpb.ReadFile) error {
+	if request.GetSize() > maxBatchSize {
+		return fmt.Errorf("range of %d bytes exceeds the limit of %d", request.GetSize(), maxBatchSize)
+	}
+	file, err := s.openFile(request.GetManifestDigest(), request.GetFileIndex())
+	if err != nil {
+		return err
+	}
+	data := make([]byte, request.GetSize())
+	readCount, err := file.ReadAt(data, int64(request.GetOffset()))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("read file %d of release %.6x: %w", request.GetFileIndex(), request.GetManifestDigest(), err)
+	}
+	return s.sendResponse(&uploadpb.Response{Data: data[:readCount]})
+}
