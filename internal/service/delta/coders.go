@@ -17,6 +17,8 @@ type releaseCoders struct {
 	release  Release
 	bases    []baseCoder // in the order of release.Bases
 	openTime time.Time   // of the last attempt to open the bases
+	// hasChanged is set until the exchange has the coders.
+	hasChanged bool
 }
 
 // baseCoder is the progress towards the coder of one base.
@@ -29,15 +31,16 @@ type baseCoder struct {
 
 func (s *Service) updateCoders(releases map[manifest.Digest]Release, layouts map[manifest.Digest]*attachedLayout) {
 	for id, state := range s.coders {
-		if state.attached != layouts[id] || !slices.Equal(state.release.Bases, releases[id].Bases) {
+		if state.attached != layouts[id] {
 			s.config.Exchange.SetDeltaCoders(content.GetFilesID(id), nil)
 			delete(s.coders, id)
 		}
 	}
 	for id, attached := range layouts {
 		release, isKnown := releases[id]
-		if s.coders[id] == nil {
-			s.coders[id] = &releaseCoders{attached: attached, bases: make([]baseCoder, len(release.Bases))}
+		// The exchange keeps the coders of a former list until installCoders replaces them.
+		if s.coders[id] == nil || !slices.Equal(s.coders[id].release.Bases, release.Bases) {
+			s.coders[id] = &releaseCoders{attached: attached, hasChanged: true, bases: make([]baseCoder, len(release.Bases))}
 		}
 		state := s.coders[id]
 		s.openBases(state, release)
@@ -73,12 +76,11 @@ func (s *Service) openBases(state *releaseCoders, release Release) {
 // installCoders gives the exchange a coder for each open base whose map has arrived.
 func (s *Service) installCoders(id manifest.Digest, state *releaseCoders) {
 	var coders []exchange.DeltaCoder
-	hasChanged := false
 	for index, named := range state.release.Bases {
 		current := &state.bases[index]
 		if encoded := s.sharedMaps[named.MapDigest].document.GetBytes(); current.needsCoder && encoded != nil {
-			current.needsCoder, hasChanged = false, true
-			logger := s.config.Logger.With("release_digest", id.String(), "base_digest", named.BaseDigest.String())
+			current.needsCoder, state.hasChanged = false, true
+			logger := s.config.Logger.With("release_id", id.String(), "base_digest", named.BaseDigest.String())
 			if coder, err := state.buildCoder(index, encoded); err != nil {
 				logger.Warn("signed delta map is invalid; not using its base", "error", err)
 			} else {
@@ -90,7 +92,8 @@ func (s *Service) installCoders(id manifest.Digest, state *releaseCoders) {
 			coders = append(coders, current.coder)
 		}
 	}
-	if hasChanged {
+	if state.hasChanged {
+		state.hasChanged = false
 		s.config.Exchange.SetDeltaCoders(content.GetFilesID(id), coders)
 	}
 }

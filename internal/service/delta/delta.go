@@ -43,7 +43,6 @@ type Config struct {
 
 // Release is what a node's plan says about a manifest or draft.
 type Release struct {
-	Delta record.Delta
 	// Bases is the result of record.State.ListDeltaBases.
 	Bases []record.DeltaBase
 	// IsDownloading is set while the node fetches pieces of the release, and so needs its map.
@@ -88,16 +87,10 @@ func New(config Config) *Service {
 	}
 }
 
-// SetReleases replaces the releases that the node shares, by the digest of their manifest or draft.
+// SetReleases replaces the releases that the node shares, by their ID.
 func (s *Service) SetReleases(releases map[manifest.Digest]Release) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for digest, release := range releases {
-		if len(release.Bases) == 0 {
-			release.Bases = release.Delta.ListBases()
-			releases[digest] = release
-		}
-	}
 	s.releases = releases
 	s.wake.Notify()
 }

@@ -3,7 +3,6 @@ package delta
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"runtime"
 	"slices"
@@ -161,24 +160,4 @@ func (s *Service) storeMaps(_ context.Context, request *deltapb.StoreRequest) (*
 		err = errors.Join(err, s.mapStore.saveFile(manifest.ComputeDigest(encoded), encoded))
 	}
 	return new(deltapb.StoreResponse), err
-}
-
-// RegisterMatching is RegisterPlanning for an origin whose bases have no ReadRange.
-func (s *Service) RegisterMatching(routes *http.ServeMux, openFile func(manifest.Digest, int) (io.ReaderAt, error)) {
-	openBase := s.config.OpenBase
-	s.config.OpenBase = func(digest manifest.Digest) (deltacoder.Base, error) {
-		base, err := openBase(digest)
-		if base.ReadRange == nil {
-			base.ReadRange = func(fileIndex int, offset int64, data []byte) error {
-				file, err := openFile(digest, fileIndex)
-				if err == nil {
-					_, err = file.ReadAt(data, offset)
-				}
-				return err
-			}
-		}
-		return base, err
-	}
-	s.indexer.config = s.config
-	s.RegisterPlanning(routes)
 }
