@@ -26,7 +26,7 @@ func TestNameKeepsItsFirstContent(t *testing.T) {
 	release := Release{Name: "v1", ManifestDigest: manifest.Digest{1}, Fingerprint: 7}
 	recut, altered := release, release
 	recut.ManifestDigest[0]++
-	altered.Fingerprint++
+	altered.ManifestDigest, altered.Fingerprint = manifest.Digest{3}, 8
 
 	names := NameTable{}.MarkSuperseded(DefaultChannel, "v1")
 	binding, _ := names.FindBinding(DefaultChannel, "v1")
