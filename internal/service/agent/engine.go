@@ -66,7 +66,7 @@ func (p *treePieces) LearnHashes(ctx context.Context, hashes []manifest.Digest) 
 }
 
 func (p *treePieces) FindReusablePieces(ctx context.Context) {
-	_, _ = p.Release.FindReusablePieces(ctx) // After a failure, the pieces are downloaded instead.
+	p.Release.FindReusablePieces(ctx)
 }
 
 func (p *treePieces) TakeChanges() (acquired, lost []int) {

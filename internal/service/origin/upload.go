@@ -77,8 +77,8 @@ func (o *Origin) OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, e
 
 // MeasureSpace implements upload.Backend.
 func (o *Origin) MeasureSpace() upload.Space {
-	freeBytes, availableBytes := o.engine.MeasureSpace()
-	return upload.Space{FreeBytes: freeBytes, AvailableBytes: availableBytes}
+	_, availableBytes := o.engine.MeasureSpace()
+	return upload.Space{AvailableBytes: availableBytes}
 }
 
 // OpenUpload implements upload.Backend.
