@@ -18,7 +18,7 @@ type rolloutFlags struct {
 	channelFlags
 
 	Wait           bool                      `help:"Return only once every known server has completed the rollout."`
-	MaxUnavailable operator.UnavailableLimit `help:"With --wait, succeed although this many servers, or this share such as 1%, are unreachable. Default: 0." placeholder:"N"`
+	MaxUnavailable operator.UnavailableLimit `help:"With --wait, succeed although this many servers, or this share such as 1%, are unreachable or failed before clear-halt. Default: 0." placeholder:"N"`
 	Timeout        duration                  `help:"Exit with code 3 if the command has not finished after this time, such as 40m. Default: no limit." placeholder:"DURATION"`
 }
 
@@ -109,7 +109,7 @@ func formatWaitResult(rollout *operator.Rollout, result *operator.WaitResult, el
 	}
 	text := fmt.Sprintf("Release %s is %s on %s after %s.\n", rollout.Release.Name, state, fleetstatus.FormatCount(result.DoneCount, "server"), elapsed)
 	if result.UnavailableCount > 0 {
-		text += fmt.Sprintf("Unreachable, within --max-unavailable: %s.\n", fleetstatus.EscapeText(strings.Join(result.UnavailableServers, ", ")))
+		text += fmt.Sprintf("Unavailable, within --max-unavailable: %s.\n", fleetstatus.EscapeText(strings.Join(result.UnavailableServers, ", ")))
 	}
 	if len(result.CordonedServers) > 0 {
 		text += fmt.Sprintf("Cordoned: %s.\n", fleetstatus.EscapeText(strings.Join(result.CordonedServers, ", ")))

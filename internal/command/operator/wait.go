@@ -34,7 +34,7 @@ type WaitResult struct {
 	UnavailableCount int `json:"unavailable_count"`
 	// UnfinishedServers names every server that is not done, which includes the two lists below.
 	UnfinishedServers []string `json:"unfinished_servers"`
-	// FailedServers have a failed hook, or went silent before it ended.
+	// FailedServers have a failed hook, or went silent before it ended. clear-halt makes them unavailable instead.
 	FailedServers      []string `json:"failed_servers"`
 	UnavailableServers []string `json:"unavailable_servers"`
 	// CordonedServers are in none of the counts or other lists.

@@ -98,3 +98,15 @@ func TestReplacedNodesDoNotAccumulate(t *testing.T) {
 	require.Len(t, tracker.ListChanges(0).GetMembers(), maxTombstoneCount)
 	require.Equal(t, tracker.GetDigest(), node.GetDigest())
 }
+
+func TestChannelsReplicateWithTheirEntry(t *testing.T) {
+	var first, second Table
+	member := topology.Member{Location: topology.Location{Site: "ams"}, Name: "a", Address: "a:1"}
+	for _, channel := range []string{"asr", "tts"} {
+		require.NoError(t, first.Add(member, channel))
+		require.NotEqual(t, first.GetDigest(), second.GetDigest())
+		require.NoError(t, second.Merge(first.ListChanges(0)))
+		require.True(t, second.HasEntry(member, channel))
+	}
+	require.Error(t, first.Add(member, "no/channel"))
+}

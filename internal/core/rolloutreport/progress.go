@@ -56,6 +56,12 @@ func (r *rollout) update(current *step) (isChanged bool) {
 
 	state.UpdatedAt, state.IsDownloading, state.IsActivating = current.now, counts[fleetstatus.PhaseDownloading] > 0, counts[fleetstatus.PhaseActivating] > 0
 	report.State = selectState(current.role, counts)
+	// The time since a failure is part of the rollout only if that continues.
+	if previousState == StateFailed && report.State != StateFailed {
+		report.addBottleneck(CauseFailure, state.CauseDetail, current.now.Sub(report.EndedAt))
+	} else if report.State == StateFailed {
+		state.CauseDetail = view.Condition.Detail
+	}
 	if state.IsBusy = report.State == StateInProgress; state.IsBusy {
 		state.Cause, state.CauseDetail = state.findBottleneck(current.snapshot, view, counts)
 		report.EndedAt = time.Time{}

@@ -252,6 +252,14 @@ func TestFailedServersLeadTheReportOfHaltedRollout(t *testing.T) {
 	require.Equal(t, []any{true, "activation hook failed: exit status 1"}, []any{first.HasFailed, first.Reason})
 }
 
+func TestHaltThatEndedIsTheCauseOfItsInterval(t *testing.T) {
+	tracker, active := newTestTracker(t), record.Channel{Active: v2}
+	tracker.observe(5, newSnapshot(active, fixture.WithDownload(v2, 1, 1), fixture.WithDownload(v2, 1, 1)))
+	tracker.observe(60, newSnapshot(active, fixture.WithActive(v2, fleetstatus.HookFailed), fixture.WithHalt(v2)))
+	tracker.observe(1, newSnapshot(active, runsV2, runsV2))
+	require.Equal(t, Bottleneck{CauseFailure, 60, "1 of 2 servers: rolling activation halted"}, tracker.listAll()[0].Bottlenecks[0])
+}
+
 func TestReportsAreBounded(t *testing.T) {
 	tracker := newTestTracker(t)
 	slow := addTraffic(fixture.NewSnapshot(record.Channel{Active: v2}), 1)

@@ -49,7 +49,8 @@ type testFleet struct {
 	members *topology.Fleet
 	servers []*testServer
 	tracker *testServer
-	// haltClearedPosition is the only field of the record that the groups see.
+	// These are the only fields of the record that the groups see.
+	activeRelease       *record.Release
 	haltClearedPosition atomic.Pointer[record.Position]
 	callCount           atomic.Int64
 
@@ -95,7 +96,7 @@ func (f *testFleet) startServer(server *testServer) {
 		require.NoError(f.t, server.attempts.save())
 	}
 	getState := func() record.State {
-		return record.State{Channels: map[string]record.Channel{record.DefaultChannel: {HaltClearedPosition: *f.haltClearedPosition.Load()}}}
+		return record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: f.activeRelease, HaltClearedPosition: *f.haltClearedPosition.Load()}}}
 	}
 	var err error
 	server.attempts, err = OpenAttemptLog(server.directory, getState, slog.New(slog.DiscardHandler))

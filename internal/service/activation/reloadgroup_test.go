@@ -257,3 +257,23 @@ func TestRolloutDuration(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedServersReloadFirstButDelayTheRackOnlyBriefly(t *testing.T) {
+	for expectedFirstIndex, downloadTime := range map[int]time.Duration{7: 2 * time.Second, 0: time.Minute} {
+		runInVirtualTime(t, downloadTime.String(), testFleetConfig{rackSizes: []int{8}}, func(t *testing.T, fleet *testFleet) {
+			t.Helper()
+			fleet.activeRelease = &record.Release{Position: record.Position{Sequence: 2}}
+			fleet.servers[7].group.setFailedPosition(record.Position{Sequence: 1})
+			indexes := make(chan int, len(fleet.servers))
+			actual := fleet.runRollout(testRollout{
+				sequence:        2,
+				getDownloadTime: func(index int) time.Duration { return max(time.Second, downloadTime*time.Duration(index/7)) },
+				getBehavior: func(index int) hookBehavior {
+					indexes <- index
+					return hookSucceeds
+				},
+			})
+			require.Equal(t, []int{expectedFirstIndex, 8, 2}, []int{<-indexes, actual.switchCount, actual.maxConcurrentCount})
+		})
+	}
+}

@@ -84,6 +84,8 @@ func (m *rateMeter) addSample(now time.Time, value int64) {
 	switch {
 	case m.current.at.IsZero() || value < m.latest.value:
 		m.previous, m.current = sample, sample
+	case m.latest.value == m.previous.value: // the idle time before a transfer is no part of its rate
+		m.previous, m.current = m.latest, m.latest
 	case now.Sub(m.current.at) >= rateWindow:
 		m.previous, m.current = m.current, sample
 	}

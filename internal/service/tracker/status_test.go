@@ -32,6 +32,8 @@ func TestRateFollowsProgressAndStall(t *testing.T) {
 		meter.addSample(now, 4500)
 	}
 	require.Zero(t, meter.getRate())
+	meter.addSample(now.Add(time.Second), 5200)
+	require.EqualValues(t, 700, meter.getRate(), "after an idle time")
 }
 
 func TestTrafficIsAttributedToLinksAndReleases(t *testing.T) {
