@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,9 @@ func TestTrackerThatMissedCommandsAttributesEachToItsRecord(t *testing.T) {
 	fleet.MustRun("rollback", "v1")
 	fleet.MustRun("pause")
 	fleet.MustRun("limit", "--rack-uplink", "2Mbit")
+	WaitUntil(t, "status warns of the tracker", func() bool {
+		return strings.Contains(fleet.MustRun("status").Stdout, "Warning: tracker "+absent.Address+" is unreachable")
+	})
 	absent.Start()
 
 	type change struct{ Action string }

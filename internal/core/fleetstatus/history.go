@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -51,22 +52,10 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 		FormatVersion: FormatVersion, Channel: channelName, ActiveRelease: channel.ActiveRelease, StagedRelease: channel.StagedRelease, Entries: []HistoryEntry{},
 		OtherChannels: slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return name == channelName }),
 	}
-	outcomes := map[string]Outcome{} // by rollout ID
-	for _, rollout := range slices.Backward(channel.Rollouts) {
-		// A server that joins later does not reopen a rollout.
-		if rollout.Outcome != OutcomeInProgress || findOutcome(rollout.Release) != OutcomeSucceeded {
-			outcomes[GetRolloutID(rollout.Release)] = rollout.Outcome
-		}
-	}
-	uploads := s.State.GetChannel(channelName).ListUploads()
-	var successor *record.Release // the active release of the next record
+	outcomes := listKnownOutcomes(channel, records, findOutcome)
+	uploads, holderCounts := s.State.GetChannel(channelName).ListUploads(), map[manifest.Digest]int{}
 	for _, signed := range slices.Backward(records) {
 		state := &signed.State
-		active := state.GetChannel(channelName).Active
-		if active != nil && successor != nil && successor.IsRollback && successor.Name != active.Name && findOutcome(active) != OutcomeFailed {
-			outcomes[GetRolloutID(active)] = cmp.Or(outcomes[GetRolloutID(active)], OutcomeRolledBack)
-		}
-		successor = active
 		release := findActionRelease(state)
 		isEndedUpload := state.Action == record.ActionUpload &&
 			!slices.ContainsFunc(uploads, func(upload *record.Release) bool { return release != nil && upload.Position == release.Position })
@@ -83,12 +72,35 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 		if state.Action == record.ActionUpload {
 			uploads = slices.DeleteFunc(uploads, func(upload *record.Release) bool { return upload.Position == release.Position })
 		} else if release != nil {
-			entry.HolderCount = len(s.ListHolders(release.ManifestDigest))
+			if _, isCounted := holderCounts[release.ManifestDigest]; !isCounted {
+				holderCounts[release.ManifestDigest] = len(s.ListHolders(release.ManifestDigest))
+			}
+			entry.HolderCount = holderCounts[release.ManifestDigest]
 			entry.CanRollBack = entry.HolderCount > 0 || entry.Name == channel.ActiveRelease
 		}
 		history.Entries = append(history.Entries, entry)
 	}
 	return history
+}
+
+// listKnownOutcomes returns, by rollout ID, the outcomes that the fleet's state and the records show better than findOutcome.
+func listKnownOutcomes(channel *Channel, records []*record.Record, findOutcome func(*record.Release) Outcome) map[string]Outcome {
+	outcomes := map[string]Outcome{}
+	var previous *record.Release
+	for _, signed := range records {
+		active := signed.State.GetChannel(channel.Name).Active
+		if previous != nil && active != nil && active.IsRollback && active.Name != previous.Name && findOutcome(previous) != OutcomeFailed {
+			outcomes[GetRolloutID(previous)] = OutcomeRolledBack
+		}
+		previous = active
+	}
+	for _, rollout := range slices.Backward(channel.Rollouts) { // a committed release hides its repeated upload
+		// A server that joins later does not reopen a rollout.
+		if rollout.Outcome != OutcomeInProgress || findOutcome(rollout.Release) != OutcomeSucceeded {
+			outcomes[GetRolloutID(rollout.Release)] = rollout.Outcome
+		}
+	}
+	return outcomes
 }
 
 // findActionRelease returns the release that the action of state concerns, or nil.

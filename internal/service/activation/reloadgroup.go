@@ -310,6 +310,7 @@ func (g *ReloadGroup) recordOutcome(position record.Position, outcome activation
 func (g *ReloadGroup) restoreOutcome(position record.Position, outcome activationpb.Outcome) {
 	g.setOwnAttempt(g.getKey(position), outcome, record.Position{}, probationDuration)
 	g.Announce(position)
+	time.AfterFunc(probationDuration, func() { g.Announce(position) }) // no peer calls once the rollout has ended
 }
 
 func (g *ReloadGroup) setOwnAttempt(key rolloutKey, outcome activationpb.Outcome, haltClearedPosition record.Position, probation time.Duration) {
