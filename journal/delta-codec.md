@@ -71,8 +71,12 @@ Measured on that delta of a speech model, in MB/s: the median (range) of three a
 | **AVX-512 with `VPGATHERDD`** | 1,007 (973 to 1,012) | 1,414 (1,214 to 1,446) |
 | AVX-512 with 16 scalar loads | 971 (964 to 978) | 1,351 (1,233 to 1,410) |
 
-The arithmetic passes did halve, but the table look-ups did not: they are now 52% of decoding and 26% of encoding. The format has 32 states, so wider vectors shorten no chain of dependent steps.
-A search of tables in registers was estimated at 50 to 60 cycles per step against 90, and not built. A further large gain needs a format with more states, or one that codes runs of unchanged values.
+The arithmetic passes did halve, but the table look-ups did not: they were then 52% of decoding and 26% of encoding. The format has 32 states, so wider vectors shorten no chain of dependent steps.
+
+A group uses only 12 tables, which are symmetric, so the slots of the differences from −15 to 15 fit in ten registers. The kernels now search those, and gather only for 32 values among which one lies outside.
+Alone on a core, that decodes no faster (1,598 against 1,619 MB/s) and encodes 15% faster, because the chain of dependent steps is as long. It has fewer operations, which counts on a busy server:
+with 12 copies on saturated hyperthreads, decoding took 1.19 (1.18 to 1.29) CPU s/GB instead of 1.59 (1.57 to 1.68), and encoding 1.45 (1.45 to 1.47) instead of 1.65 (1.63 to 1.81).
+A further large gain needs a format with more states, or one that codes runs of unchanged values.
 
 ## A first trial of a low-rank predictor
 

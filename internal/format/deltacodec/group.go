@@ -115,7 +115,7 @@ func (g *group) encodeElements(s *stream, tables *tableSet, elements, base []byt
 	g.loadElements(&g.base, base)
 	g.kernels.predictBins(g)
 	g.exceptions = [len(g.exceptions)]byte{}
-	g.kernels.computeCodes(g, &tables.encode)
+	g.kernels.computeCodes(g, tables)
 	for start := groupSize - 64; start >= 0; start -= 64 {
 		for word := binary.LittleEndian.Uint64(g.exceptions[start/8:]); word != 0; {
 			bit := bits.Len64(word) - 1
@@ -133,7 +133,7 @@ func (g *group) encodeElements(s *stream, tables *tableSet, elements, base []byt
 func (g *group) decodeElements(s *stream, tables *tableSet, elements, base []byte) {
 	g.loadElements(&g.base, base)
 	g.kernels.predictBins(g)
-	g.kernels.popSymbols(g, s, &tables.decode)
+	g.kernels.popSymbols(g, s, tables)
 	g.exceptions = [len(g.exceptions)]byte{}
 	g.kernels.invertBins(g)
 	for pass := range g.countRawPasses() {

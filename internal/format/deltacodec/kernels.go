@@ -14,10 +14,10 @@ type kernelSet struct {
 	sumDifferences func(g *group, exponentOffset int32)
 	addDifferences func(g *group)
 	predictBins    func(g *group)
-	computeCodes   func(g *group, tables *encodeTables)
+	computeCodes   func(g *group, tables *tableSet)
 	invertBins     func(g *group)
 	pushSymbols    func(g *group, s *stream)
-	popSymbols     func(g *group, s *stream, tables *decodeTables)
+	popSymbols     func(g *group, s *stream, tables *tableSet)
 	pushRawBits    func(g *group, s *stream, firstBit uint32)
 	popRawBits     func(g *group, s *stream, firstBit uint32)
 }
@@ -151,11 +151,11 @@ func (g *group) markException(index int) {
 }
 
 // computeCodes sets symbols, rawBitCounts and exceptions for the encoder.
-func computeCodes(g *group, tables *encodeTables) {
+func computeCodes(g *group, tables *tableSet) {
 	mantissaBits, floorExponent := g.format.mantissaBits&31, g.floorExponent
 	for index, value := range g.values[:g.count] {
 		bin, rawBitCount, _ := computeBin(value, mantissaBits, floorExponent)
-		code := tables.findCode(g.tables[index], int32(bin^spreadSign(value)-g.baseBins[index]))
+		code := tables.encode.findCode(g.tables[index], int32(bin^spreadSign(value)-g.baseBins[index]))
 		g.symbols[index], g.rawBitCounts[index] = code, rawBitCount
 		if code&signBit != 0 || bin == g.exceptionBin {
 			g.markException(index)
@@ -193,11 +193,11 @@ func pushSymbols(g *group, s *stream) {
 	s.position = position
 }
 
-func popSymbols(g *group, s *stream, tables *decodeTables) {
+func popSymbols(g *group, s *stream, tables *tableSet) {
 	data, position := s.data, s.position
 	for index, table := range g.tables[:g.count] {
 		lane := uint(index) % laneCount
-		symbol, state := decodeSymbol(tables, table, s.states[lane])
+		symbol, state := decodeSymbol(&tables.decode, table, s.states[lane])
 		g.symbols[uint8(index)] = uint32(symbol)
 		s.states[lane], position = refillState(data, position, state)
 	}

@@ -30,6 +30,14 @@ var (
 	spillShuffles  [256][8]uint16
 )
 
+// evenWordIndexes selects the low halves of 32 doublewords.
+var evenWordIndexes = func() (indexes [laneCount]uint16) {
+	for lane := range indexes {
+		indexes[lane] = uint16(2 * lane)
+	}
+	return indexes
+}()
+
 func fillShuffles() {
 	const zeroBytes = 0x80808080
 	selectWord := func(word int) uint16 { return uint16(2*word | (2*word+1)<<8) }
@@ -53,10 +61,10 @@ func storeValuesAVX2(current *group, elements []byte)
 func sumDifferencesAVX2(current *group, exponentOffset int32)
 func addDifferencesAVX2(current *group)
 func predictBinsAVX2(current *group)
-func computeCodesAVX2(current *group, tables *encodeTables)
+func computeCodesAVX2(current *group, tables *tableSet)
 func invertBinsAVX2(current *group)
 func pushSymbolsAVX2(current *group, s *stream)
-func popSymbolsAVX2(current *group, s *stream, tables *decodeTables)
+func popSymbolsAVX2(current *group, s *stream, tables *tableSet)
 func pushRawBitsAVX2(current *group, s *stream, firstBit uint32)
 func popRawBitsAVX2(current *group, s *stream, firstBit uint32)
 
@@ -65,9 +73,9 @@ func storeValuesAVX512(current *group, elements []byte)
 func sumDifferencesAVX512(current *group, exponentOffset int32)
 func addDifferencesAVX512(current *group)
 func predictBinsAVX512(current *group)
-func computeCodesAVX512(current *group, tables *encodeTables)
+func computeCodesAVX512(current *group, tables *tableSet)
 func invertBinsAVX512(current *group)
 func pushSymbolsAVX512(current *group, s *stream)
-func popSymbolsAVX512(current *group, s *stream, tables *decodeTables)
+func popSymbolsAVX512(current *group, s *stream, tables *tableSet)
 func pushRawBitsAVX512(current *group, s *stream, firstBit uint32)
 func popRawBitsAVX512(current *group, s *stream, firstBit uint32)

@@ -290,10 +290,11 @@ loop:
 	VMOVDQU  Y2, FIELD(group_tables)
 	REPEAT(8, loop)
 
-// func computeCodesAVX2(current *group, tables *encodeTables)
+// func computeCodesAVX2(current *group, tables *tableSet)
 TEXT ·computeCodesAVX2(SB), NOSPLIT, $32-16
 	START_BINS
 	MOVQ tables+8(FP), R8
+	ADDQ $tableSet_encode, R8
 	LEAQ group_exceptions(AX), DI
 	BROADCAST($const_escapeSymbol, X10, Y10)
 	BROADCAST($(const_symbolCount-1), X9, Y9)
@@ -443,7 +444,7 @@ loop:              \
 	REFILL(states);                                 \
 	ADDQ    $8, CX
 
-// func popSymbolsAVX2(current *group, s *stream, tables *decodeTables)
+// func popSymbolsAVX2(current *group, s *stream, tables *tableSet)
 TEXT ·popSymbolsAVX2(SB), NOSPLIT, $32-24
 	MOVQ s+8(FP), DI
 	START_STREAM(·refillShuffles)

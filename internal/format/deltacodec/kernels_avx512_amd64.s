@@ -239,6 +239,45 @@ loop:
 	VPXORD     Z3, Z3, Z3; \
 	VPGATHERDD (R8)(Z0*4), K1, Z3
 
+// START_SEARCH loads the searchTables of the group from the tableSet at R8. It puts their address
+// in R9 and their edges in Z20 to Z29. The words of Z19, Z18 and Z17 are 3, 4 and groupTableCount.
+#define START_SEARCH \
+	MOVL         group_topTable(AX), R9;          \
+	ANDL         $(const_stepsPerOctave-1), R9;   \
+	IMUL3Q       $searchTables__size, R9, R9;     \
+	LEAQ         tableSet_search(R8)(R9*1), R9;   \
+	LOAD_EDGES(0, Z20, Z21);                      \
+	LOAD_EDGES(128, Z22, Z23);                    \
+	LOAD_EDGES(256, Z24, Z25);                    \
+	LOAD_EDGES(384, Z26, Z27);                    \
+	LOAD_EDGES(512, Z28, Z29);                    \
+	BROADCAST($(3*0x10001), Z19);                 \
+	BROADCAST($(4*0x10001), Z18);                 \
+	BROADCAST($(const_groupTableCount*0x10001), Z17); \
+	VMOVDQU32    ·evenWordIndexes(SB), Z16
+
+#define LOAD_EDGES(offset, low, high) \
+	VMOVDQU32 (searchTables_edges+offset)(R9), low; \
+	VMOVDQU32 (searchTables_edges+offset+64)(R9), high
+
+// SELECT_WORDS sets result to the words of low and high at indexes.
+#define SELECT_WORDS(indexes, low, high, result) \
+	VMOVDQA32 indexes, result; \
+	VPERMI2W  high, low, result
+
+// LOAD_TABLE_INDEXES sets the words of Z6 to the indexes in searchTables of 32 values.
+#define LOAD_TABLE_INDEXES \
+	VMOVDQU32 FIELD(group_tables), Z6;              \
+	VPERMT2W  (group_tables+64)(AX)(CX*4), Z16, Z6; \
+	VPADDW    Z19, Z6, Z6;                          \
+	VPSRLW    $2, Z6, Z6
+
+// WIDEN_WORDS extends the words of z, whose low half is y, into low and Z0.
+#define WIDEN_WORDS(instruction, z, y, low) \
+	VEXTRACTI32X8 $1, z, Y0; \
+	instruction   y, low;    \
+	instruction   Y0, Z0
+
 // func predictBinsAVX512(current *group)
 TEXT ·predictBinsAVX512(SB), NOSPLIT, $0-8
 	START_BINS
@@ -252,26 +291,104 @@ loop:
 	VMOVDQU32 Z2, FIELD(group_tables)
 	REPEAT(loop)
 
-// func computeCodesAVX512(current *group, tables *encodeTables)
+// SUBTRACT_BINS sets differences to those of the bins, and marks the values of exceptionBin.
+#define SUBTRACT_BINS(differences) \
+	COMPUTE_BINS(group_values);                     \
+	VPSUBD  FIELD(group_baseBins), Z0, differences; \
+	VPCMPUD $4, Z11, Z1, K1;                        \
+	MARK_EXCEPTIONS;                                \
+	ADDQ    $16, CX
+
+// GATHER_CODES stores the codes of differences, and also marks the escapes.
+#define GATHER_CODES(differences) \
+	VPSUBD    Z10, differences, Z0;                       \
+	VPMINUD   Z9, Z0, Z0;                                 \
+	VPSLLD    $const_symbolBits, FIELD(group_tables), Z2; \
+	VPADDD    Z2, Z0, Z0;                                 \
+	GATHER;                                               \
+	VMOVDQU32 Z3, FIELD(group_symbols);                   \
+	VPCMPUD   $2, Z30, Z3, K1;                            \
+	KMOVW     (DI), K2;                                   \
+	KANDNW    K1, K2, K1;                                 \
+	VMOVDQU32 FIELD(group_rawBitCounts), Z4;              \
+	MARK_EXCEPTIONS;                                      \
+	ADDQ      $16, CX
+
+// STEP_EDGES moves the words of Z2 and Z3 that K1 selects one difference further from 0.
+#define STEP_EDGES(low, high) \
+	SELECT_WORDS(Z6, low, high, Z0); \
+	VMOVDQU16 Z3, K1, Z2;            \
+	VMOVDQU16 Z0, K1, Z3
+
+// func computeCodesAVX512(current *group, tables *tableSet)
 TEXT ·computeCodesAVX512(SB), NOSPLIT, $0-16
 	START_BINS
 	MOVQ tables+8(FP), R8
+	START_SEARCH
+	ADDQ $tableSet_encode, R8
 	BROADCAST($const_escapeSymbol, Z10)
 	BROADCAST($(const_symbolCount-1), Z9)
+	BROADCAST($15, Z14)
 
 loop:
-	COMPUTE_BINS(group_values)
-	VPSUBD    FIELD(group_baseBins), Z0, Z0
-	VPSUBD    Z10, Z0, Z0
-	VPMINUD   Z9, Z0, Z0
-	VPSLLD    $const_symbolBits, FIELD(group_tables), Z2
-	VPADDD    Z2, Z0, Z0
-	GATHER
-	VMOVDQU32 Z3, FIELD(group_symbols)
-	VPCMPUD   $2, Z30, Z3, K1                            // no signBit
-	VPCMPUD   $4, Z11, Z1, K1, K1                        // and not exceptionBin
-	MARK_EXCEPTIONS
-	REPEAT(loop)
+	LOAD_TABLE_INDEXES
+	SUBTRACT_BINS(Z7)
+	SUBTRACT_BINS(Z8)
+	VPERMW searchTables_lastSlots(R9), Z6, Z15
+
+	// Z2 becomes the slot after those of the negated magnitude, and Z3 the first.
+	SELECT_WORDS(Z16, Z7, Z8, Z5)
+	VPABSW    Z5, Z1
+	VPSRLW    $2, Z1, Z0
+	VPMULLW   Z17, Z0, Z0
+	VPADDW    Z0, Z6, Z6
+	VPANDD    Z19, Z1, Z1
+	SELECT_WORDS(Z6, Z20, Z21, Z2)
+	SELECT_WORDS(Z6, Z22, Z23, Z3)
+	VPTESTMW  Z1, Z1, K1
+	STEP_EDGES(Z24, Z25)
+	VPADDW    Z1, Z1, Z0
+	VPTESTMW  Z18, Z0, K1
+	STEP_EDGES(Z26, Z27)
+	VPCMPEQW  Z19, Z1, K1
+	STEP_EDGES(Z28, Z29)
+
+	VPABSD   Z7, Z0
+	VPABSD   Z8, Z1
+	VPMAXUD  Z0, Z1, Z0
+	VPCMPUD  $6, Z14, Z0, K1 // above 15
+	VPCMPEQW Z2, Z3, K2      // an escape
+	KORTESTD K1, K2
+	JNZ      gather
+
+	// The slots of a positive difference mirror those of the negative one.
+	VPSUBW     Z3, Z2, Z1
+	VPTERNLOGD $0x55, Z15, Z15, Z15
+	VPADDW     Z15, Z2, Z2
+	VPABSW     Z2, Z2
+	VPMOVW2M   Z5, K1
+	VMOVDQU16  Z3, K1, Z2
+	WIDEN_WORDS(VPMOVZXWD, Z2, Y2, Z2)
+	VPSLLD     $16, Z2, Z2
+	VPSLLD     $16, Z0, Z3
+	WIDEN_WORDS(VPMOVZXWD, Z1, Y1, Z1)
+	VPORD      Z1, Z2, Z2
+	VPORD      Z0, Z3, Z3
+	VMOVDQU32  Z2, (group_symbols-128)(AX)(CX*4)
+	VMOVDQU32  Z3, (group_symbols-64)(AX)(CX*4)
+
+next:
+	CMPQ CX, DX
+	JB   loop
+	VZEROUPPER
+	RET
+
+gather:
+	SUBQ $32, CX
+	SUBQ $4, DI
+	GATHER_CODES(Z7)
+	GATHER_CODES(Z8)
+	JMP  next
 
 // func invertBinsAVX512(current *group)
 TEXT ·invertBinsAVX512(SB), NOSPLIT, $0-8
@@ -377,14 +494,91 @@ loop:             \
 	REFILL(states);                                             \
 	ADDQ       $16, CX
 
-// func popSymbolsAVX512(current *group, s *stream, tables *decodeTables)
+// PASS_PIVOT moves Z6 to the next quarter of the edges, and the differences in Z7 by
+// -4, where the mirrored slots in Z1 are below the pivots at offset. Z9 is the first Z6.
+#define PASS_PIVOT(offset) \
+	VPERMW   (searchTables_pivots+offset)(R9), Z9, Z0; \
+	VPCMPGTW Z1, Z0, K1;                               \
+	VPADDW   Z17, Z6, K1, Z6;                          \
+	VPSUBW   Z18, Z7, K1, Z7
+
+#define SUBTRACT_EDGE(low, high, distances) \
+	SELECT_WORDS(Z6, low, high, distances); \
+	VPSUBW distances, Z1, distances
+
+// PASS_EDGE keeps the distances from the nearest edges below and above Z1 in Z3 and Z2.
+// Those from above are negative, and so the largest as unsigned words.
+#define PASS_EDGE(low, high) \
+	SUBTRACT_EDGE(low, high, Z0); \
+	VPMINUW Z0, Z3, Z3;           \
+	VPMAXUW Z0, Z2, Z2;           \
+	VPSRAW  $15, Z0, Z0;          \
+	VPADDW  Z0, Z7, Z7
+
+#define ADVANCE_STATES(frequencies, offsets, states) \
+	VPSRLD  $const_probabilityBits, states, states; \
+	VPMULLD frequencies, states, states;            \
+	VPADDD  offsets, states, states;                \
+	REFILL(states)
+
+// func popSymbolsAVX512(current *group, s *stream, tables *tableSet)
 TEXT ·popSymbolsAVX512(SB), NOSPLIT, $0-24
 	MOVQ s+8(FP), DI
 	START_STREAM
 	MOVQ tables+16(FP), R8
 	BROADCAST($const_minState, Z13)
 	BROADCAST($(const_slotCount-1), Z12)
-	POP_ALL(POP_SYMBOLS)
+	BROADCAST($((const_slotCount-1)*0x10001), Z11)
+	START_SEARCH
+
+loop:
+	LOAD_TABLE_INDEXES
+	VMOVDQA32 Z6, Z9
+
+	// Z1 becomes the slots of the negative differences, and K3 selects those that were mirrored.
+	SELECT_WORDS(Z16, Z4, Z5, Z1)
+	VPANDD   Z11, Z1, Z1
+	VPERMW   searchTables_lastSlots(R9), Z9, Z0
+	VPSUBW   Z1, Z0, Z0
+	VPCMPGTW Z0, Z1, K3
+	VPMINSW  Z0, Z1, Z1
+
+	VPXORD   Z7, Z7, Z7
+	PASS_PIVOT(0)
+	PASS_PIVOT(64)
+	PASS_PIVOT(128)
+	SUBTRACT_EDGE(Z28, Z29, Z3)
+	VPMOVW2M Z3, K1
+	KORTESTD K1, K1
+	JNZ      gather
+	SUBTRACT_EDGE(Z20, Z21, Z2)
+	PASS_EDGE(Z22, Z23)
+	PASS_EDGE(Z24, Z25)
+	PASS_EDGE(Z26, Z27)
+
+	VPSUBW     Z2, Z3, Z8
+	VPTERNLOGD $0x55, Z2, Z2, Z2
+	VMOVDQU16  Z2, K3, Z3
+	VPABSW     Z7, K3, Z7
+	WIDEN_WORDS(VPMOVSXWD, Z7, Y7, Z7)
+	VMOVDQU32  Z7, FIELD(group_symbols)
+	VMOVDQU32  Z0, (group_symbols+64)(AX)(CX*4)
+	WIDEN_WORDS(VPMOVZXWD, Z8, Y8, Z8)
+	VMOVDQA32  Z0, Z9
+	WIDEN_WORDS(VPMOVZXWD, Z3, Y3, Z3)
+	ADVANCE_STATES(Z8, Z3, Z4)
+	ADVANCE_STATES(Z9, Z0, Z5)
+	ADDQ       $32, CX
+
+next:
+	CMPQ CX, DX
+	JB   loop
+	FINISH_STREAM
+
+gather:
+	POP_SYMBOLS(Z4)
+	POP_SYMBOLS(Z5)
+	JMP next
 
 // Z13 is the mask of a word, and Z12 that of a slot. The division is that of pushSymbolsAVX2.
 #define PUSH_SYMBOLS(states) \

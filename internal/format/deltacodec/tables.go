@@ -1,6 +1,9 @@
 package deltacodec
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 //go:generate go run generate_frequencies.go
 
@@ -35,8 +38,40 @@ type encodeTables [tableCount << symbolBits]uint32
 
 // tableSet holds the rANS tables of one shape.
 type tableSet struct {
-	decode decodeTables
+	decode decodeTables // The assembly kernels expect it first.
 	encode encodeTables
+	// search is indexed by topTable modulo stepsPerOctave.
+	search [stepsPerOctave]searchTables
+}
+
+// groupTableCount is the number of tables that a group can use: table 0, and every fourth from topTable down.
+const groupTableCount = 1 + tableCount/stepsPerOctave
+
+// searchTables lets the AVX-512 kernels code the differences from -15 to 15 without a load per value.
+// A table t has the index (t+3)/4. Its slots are symmetric, so only negative differences are listed.
+type searchTables struct {
+	// lastSlots precede those of the escape.
+	lastSlots [32]uint16
+	// pivots are the first slots of -3, -7 and -11.
+	pivots [3][32]uint16
+	// edges[i][index+q×groupTableCount] is the first slot of 1-i-4q, or 0 if the table lacks it.
+	edges [5][64]uint16
+}
+
+func (t *searchTables) fillTable(index int, row []uint16) {
+	firstSlots := make([]uint16, 1+symbolCount/2) // of 1, 0, -1 and so on
+	for magnitude, frequency := range slices.Backward(row) {
+		firstSlots[magnitude] = firstSlots[magnitude+1] + frequency
+	}
+	t.lastSlots[index] = firstSlots[0] + firstSlots[1] - 1
+	for quarter := range 4 {
+		if quarter > 0 {
+			t.pivots[quarter-1][index] = firstSlots[4*quarter]
+		}
+		for edge := range t.edges {
+			t.edges[edge][index+quarter*groupTableCount] = firstSlots[4*quarter+edge]
+		}
+	}
 }
 
 var tableSets [shapeCount]struct {
@@ -51,6 +86,11 @@ func getTables(shape int) *tableSet {
 		set.tables = new(tableSet)
 		for table, row := range frequencies[shape] {
 			set.tables.fillTable(table, row)
+			for residue := range stepsPerOctave {
+				if table == 0 || table%stepsPerOctave == residue {
+					set.tables.search[residue].fillTable((table+stepsPerOctave-1)/stepsPerOctave, row)
+				}
+			}
 		}
 	})
 	return set.tables
