@@ -232,7 +232,7 @@ func FuzzParse(f *testing.F) {
 func FuzzBuild(f *testing.F) {
 	seed := buildIndex(f, layouttest.Formats[2].EncodeFiles("", generateTensors(1, 6))).Marshal()
 	weights := generateTensors(1, 6)[3].Data
-	readWeights := func(_ context.Context, _ int, offset int64, data []byte) error {
+	var readWeights ReadFunc = func(_ context.Context, _ int, offset int64, data []byte) error {
 		for index := range data {
 			data[index] = weights[(int(offset)+index)%len(weights)]
 		}

@@ -37,7 +37,7 @@ type memoryCoder struct {
 }
 
 func (c *memoryCoder) GetID() uint32  { return c.id }
-func (*memoryCoder) GetRank() int { return 1 }
+func (*memoryCoder) GetRank() int     { return 1 }
 func (*memoryCoder) HasBase(int) bool { return true }
 
 func (c *memoryCoder) EncodePiece(index int, dst, piece []byte) ([]byte, bool, error) {
