@@ -124,6 +124,9 @@ func (c *filesContent) offerChanges(ctx context.Context, described *documents) {
 	previousCount := c.knownCount
 	repeated := c.learnHashes(ctx, described)
 	acquired, lost := c.takeChanges()
+	if c.pieces.GetProgress().Fault != nil {
+		c.setDownloading(false) // The swarm would otherwise request new or lost pieces that cannot be stored.
+	}
 	if acquired = append(acquired, repeated...); len(acquired) > 0 {
 		slices.Sort(acquired)
 		c.exchange.AddPieces(c.id, slices.Compact(acquired))
