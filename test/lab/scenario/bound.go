@@ -23,7 +23,21 @@ func (t Topology) ComputeBound(sizeBytes int64) time.Duration {
 //
 //   - Every cut between the origin and a server carries it.
 //   - Every rack and every set of sites can be supplied by its own hosts' ports and its inward links.
-func (t Topology) ComputeMaxRate() Rate {
+func (t Topology) ComputeMaxRate() Rate { return t.searchMaxRate(Layout.canSupplySites) }
+
+// ComputeSingleCopyBound is ComputeBound for a distributor that sends one copy into each site, transit included.
+func (t Topology) ComputeSingleCopyBound(sizeBytes int64) time.Duration {
+	return t.ComputeMaxSingleCopyRate().computeDuration(sizeBytes)
+}
+
+// ComputeMaxSingleCopyRate is ComputeMaxRate without transit: each site is supplied by the hosts of its linked sites.
+func (t Topology) ComputeMaxSingleCopyRate() Rate {
+	return min(t.ComputeMaxRate(), t.searchMaxRate(Layout.canSupplyFromLinkedSites))
+}
+
+// searchMaxRate returns the highest rate that the racks and canSupplySites accept. A site's
+// surplus is the most by which the egress of its racks and its core can exceed their ingress.
+func (t Topology) searchMaxRate(canSupplySites func(layout Layout, rate Rate, surpluses []Rate, originSiteIndex int) bool) Rate {
 	layout := t.BuildLayout()
 	originRate, _ := t.GetPortRate(OriginName)
 	limit := originRate
@@ -59,7 +73,7 @@ func (t Topology) ComputeMaxRate() Rate {
 			}
 			surpluses[rack.SiteIndex] += surplus
 		}
-		return layout.canSupplySites(rate, surpluses, originSiteIndex)
+		return canSupplySites(layout, rate, surpluses, originSiteIndex)
 	}
 	return Rate(sort.Search(int(limit), func(rate int) bool { return !isFeasible(Rate(rate + 1)) }))
 }
@@ -102,6 +116,53 @@ func (l Layout) canSupplySites(rate Rate, surpluses []Rate, originSiteIndex int)
 		}
 	}
 	return true
+}
+
+// canSupplyFromLinkedSites reports whether, for each set of sites, the hosts of their
+// linked sites can export what the set must import, and those outside it one copy to each of its parts.
+func (l Layout) canSupplyFromLinkedSites(rate Rate, surpluses []Rate, originSiteIndex int) bool {
+	for _, set := range listSiteSets(len(l.Sites)) {
+		linkRates := make([]Rate, len(l.Sites)) // from each site to those of the set
+		for _, link := range l.SiteLinks {
+			linkRates[link.A] += link.Rate * Rate(set>>link.B&1)
+			linkRates[link.B] += link.Rate * Rate(set>>link.A&1)
+		}
+		var balance, outsideRate Rate
+		for index, surplus := range surpluses {
+			importRate := max(-surplus, 0)
+			if index != originSiteIndex {
+				if importRate > rate {
+					return false
+				}
+				importRate = rate
+			}
+			exportRate := min(surplus+importRate, linkRates[index])
+			if balance += exportRate; set&(1<<index) != 0 {
+				balance -= importRate
+			} else {
+				outsideRate += exportRate
+			}
+		}
+		if balance < 0 || (set&(1<<originSiteIndex) == 0 && outsideRate < rate*Rate(l.countComponents(set))) {
+			return false
+		}
+	}
+	return true
+}
+
+// countComponents returns the number of connected components among the sites of set.
+func (l Layout) countComponents(set uint64) (componentCount int) {
+	for ; set != 0; componentCount++ {
+		for previous, component := uint64(0), set&-set; previous != component; set &^= component {
+			previous = component
+			for _, link := range l.SiteLinks {
+				if ends := uint64(1)<<link.A | 1<<link.B; ends&component != 0 {
+					component |= ends & set
+				}
+			}
+		}
+	}
+	return componentCount
 }
 
 // listSiteSets returns non-empty sets of site indexes as bit masks.

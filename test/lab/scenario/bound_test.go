@@ -29,6 +29,25 @@ func TestComputeMaxRate(t *testing.T) {
 	}
 }
 
+func TestComputeMaxSingleCopyRate(t *testing.T) {
+	for name, test := range map[string]struct {
+		topology string
+		expected float64 // in uplinks
+	}{
+		"chain":                  {`site_graph = "chain"`, 1},
+		"origin at the hub":      {`site_graph = "star"`, 1},
+		"origin at a leaf":       {"site_graph = \"star\"\norigin = \"s2\"", 3.0 / 4}, // 3 racks send 2 copies to each other and 2 to leaves
+		"origin in a hub's rack": {"site_graph = \"star\"\nracks_per_site = 1\norigin = \"s1-r1\"", 1.0 / 3},
+		"branches of two sites":  {"sites = 5\nsite_graph = \"chain\"\norigin = \"s3-r1\"", 3.0 / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loaded, err := Load("wide", "", "[topology]\n"+test.topology)
+			require.NoError(t, err)
+			require.InEpsilon(t, test.expected, float64(loaded.Topology.ComputeMaxSingleCopyRate())/float64(loaded.Topology.UplinkRate), 1e-3)
+		})
+	}
+}
+
 func TestGeneratedNetworksAreConnectedAndReproducible(t *testing.T) {
 	for seed := range 50 {
 		name := RandomPrefix + strconv.Itoa(seed)
@@ -37,6 +56,6 @@ func TestGeneratedNetworksAreConnectedAndReproducible(t *testing.T) {
 		second, err := Load(name, "")
 		require.NoError(t, err)
 		require.Equal(t, first, second)
-		require.InEpsilon(t, randomRolloutSeconds, first.Topology.ComputeBound(int64(first.Release.Size)).Seconds(), 1e-3)
+		require.InEpsilon(t, randomRolloutSeconds, first.Topology.ComputeSingleCopyBound(int64(first.Release.Size)).Seconds(), 1e-3)
 	}
 }
