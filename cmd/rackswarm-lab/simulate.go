@@ -19,6 +19,8 @@ type simulateCommand struct {
 
 	Seed            uint64        `help:"Seed of every random choice." default:"1"`
 	HashingDuration time.Duration `help:"Stream each publication over this time."`
+	PairQueues      bool          `help:"Queue at topology.host_pair_share instead of dropping."`
+	DecodeRate      float64       `help:"Piece bytes per second that one server can import."`
 	JSON            bool          `help:"Print the measurements as one line of JSON."`
 }
 
@@ -31,7 +33,9 @@ func (c *simulateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	measurements, err := simulator.Run(description, simulator.Options{Seed: c.Seed, Tuning: parameters, HashingDuration: c.HashingDuration})
+	measurements, err := simulator.Run(description, simulator.Options{
+		Seed: c.Seed, Tuning: parameters, HashingDuration: c.HashingDuration, HasPairQueues: c.PairQueues, DecodeBytesPerSecond: c.DecodeRate,
+	})
 	if err != nil {
 		return err
 	}

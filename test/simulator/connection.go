@@ -59,7 +59,7 @@ func (c *connection) sendHandshake(flightIndex int) {
 // connection if no process runs there.
 func (c *connection) transmit(end, byteCount int, deliver func()) {
 	receiver := c.ends[1-end]
-	c.forwardPacket(&packet{path: c.paths[end], byteCount: byteCount, isMessage: true, onTimeout: c.close, onArrival: func(bool) {
+	c.forwardPacket(&packet{path: c.paths[end], byteCount: byteCount, isMessage: true, onTimeout: c.close, onArrival: func(*packet) {
 		if receiver.node == nil {
 			c.close()
 		}

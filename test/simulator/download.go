@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/core/swarm/tuning"
 )
 
 const (
@@ -16,12 +18,20 @@ const (
 	initialWindow  = 2
 	windowDecrease = 0.7
 	minWindow      = 0.05 // below 1, the one segment in flight is shorter
+	// queueScale enlarges the queue budgets, since a segment is about that many times
+	// longer than a real burst. Receivers report their queueing delay divided by it.
+	queueScale = 10
+	// minQueueBudgetBytes is the least receive window: two real segments.
+	minQueueBudgetBytes = 2 * minSegmentBytes
+	// minDistantRoundTrip is the round trip from which a receive window needs a gain to grow.
+	minDistantRoundTrip = 10 * time.Millisecond
 	// abandonTimeout closes a connection on which every request is cancelled.
 	abandonTimeout = 1500 * time.Millisecond
 )
 
 // A download is a data connection: pipelined requests from the dialler, and
-// pieces from the acceptor in request order, under a congestion window.
+// pieces from the acceptor in request order, under a congestion window and,
+// between racks, a receive window.
 type download struct {
 	*connection
 
@@ -32,10 +42,22 @@ type download struct {
 	window      float64
 	inFlight    int
 	decreasedAt time.Duration // zero during slow start
+
+	baseRoundTrip time.Duration
+	inFlightBytes int
+	transitBytes  int // the part of the receive window that covers the round trip without queues
+}
+
+// A segment is a part of one response.
+type segment struct {
+	request       *request
+	byteCount     int
+	sentAt        time.Duration
+	inFlightBytes int // of the connection when the segment was sent, itself included
 }
 
 type request struct {
-	swarm.Transfer
+	swarm.FetchPiece
 
 	outcome       swarm.Outcome
 	payloadBytes  int
@@ -60,15 +82,18 @@ func (s *server) openDownload(source *server) *download {
 			}
 		})
 	})
+	for _, l := range d.paths[0] {
+		d.baseRoundTrip += 2 * l.delay
+	}
 	s.downloads = append(s.downloads, d)
 	return d
 }
 
-func (d *download) requestPiece(transfer swarm.Transfer) {
-	r := &request{Transfer: transfer}
+func (d *download) requestPiece(action swarm.FetchPiece) {
+	r := &request{FetchPiece: action}
 	d.requests = append(d.requests, r)
 	d.send(d.ends[0], frameHeaderBytes, func() {
-		r.outcome, r.payloadBytes = d.ends[1].readPiece(transfer, d.ends[0])
+		r.outcome, r.payloadBytes = d.ends[1].readPiece(r.Transfer, d.ends[0])
 		d.unsent = append(d.unsent, r)
 		d.sendSegments()
 	})
@@ -96,65 +121,103 @@ func (d *download) cancelRequest(transfer swarm.Transfer) bool {
 	return true
 }
 
-func (d *download) hasRoom() bool { return d.inFlight < max(int(d.window), 1) }
+func (d *download) hasCongestionRoom() bool { return d.inFlight < max(int(d.window), 1) }
+
+// computeReceiveWindow returns the bytes that may be in flight.
+func (d *download) computeReceiveWindow() int {
+	if d.ends[0].rack == d.ends[1].rack {
+		return math.MaxInt
+	}
+	budgetBytes := 0
+	for _, r := range d.requests {
+		budgetBytes += r.QueueBudgetBytes
+	}
+	return d.transitBytes + queueScale*max(budgetBytes, minQueueBudgetBytes)
+}
 
 func (d *download) computeSegmentBytes() int {
 	bitsPerSecond := d.paths[1][0].bitsPerSecond
 	for _, l := range d.paths[1] {
-		bitsPerSecond = min(bitsPerSecond, l.bitsPerSecond*l.share)
+		bitsPerSecond = min(bitsPerSecond, l.getSpareRate())
 	}
 	return max(int(min(d.window, 1)*bitsPerSecond/8*segmentDuration.Seconds()), minSegmentBytes)
 }
 
 func (d *download) sendSegments() {
-	for !d.isClosed && len(d.unsent) > 0 && d.hasRoom() {
-		r, sentAt := d.unsent[0], d.now
-		byteCount := min(frameHeaderBytes+r.payloadBytes-r.sentBytes, d.computeSegmentBytes())
-		if d.ends[1].misbehavior == misbehaviorStall && r.sentBytes+byteCount > r.payloadBytes/2 {
+	for receiveWindow := d.computeReceiveWindow(); !d.isClosed && len(d.unsent) > 0 && d.hasCongestionRoom(); {
+		r := d.unsent[0]
+		byteCount := min(frameHeaderBytes+r.payloadBytes-r.sentBytes, d.computeSegmentBytes(), receiveWindow/2)
+		isStalled := d.ends[1].misbehavior == misbehaviorStall && r.sentBytes+byteCount > r.payloadBytes/2
+		if isStalled || d.inFlightBytes+byteCount/2 > receiveWindow {
 			return
 		}
 		if r.sentBytes += byteCount; r.sentBytes == frameHeaderBytes+r.payloadBytes {
 			d.unsent = d.unsent[1:]
 		}
-		d.inFlight++
-		d.forwardPacket(&packet{path: d.paths[1], byteCount: byteCount, onTimeout: d.close, onArrival: func(isCongested bool) {
-			d.ends[0].execute(func() { d.receiveSegment(r, byteCount, isCongested, sentAt) })
+		d.inFlight, d.inFlightBytes = d.inFlight+1, d.inFlightBytes+byteCount
+		sent := segment{request: r, byteCount: byteCount, sentAt: d.now, inFlightBytes: d.inFlightBytes}
+		d.forwardPacket(&packet{path: d.paths[1], byteCount: byteCount, onTimeout: d.close, onArrival: func(arrived *packet) {
+			d.ends[0].execute(func() { d.receiveSegment(sent, arrived) })
 		}})
 	}
 }
 
-func (d *download) receiveSegment(r *request, byteCount int, isCongested bool, sentAt time.Duration) {
+func (d *download) receiveSegment(received segment, arrived *packet) {
 	if d.isClosed {
 		return
 	}
-	// The acknowledgement waits in the queues of the reverse path.
-	var delay time.Duration
-	for _, l := range d.paths[0] {
-		delay += l.delay + max(l.busyUntil-d.now, 0)
+	// A receive window covers the queues of the reverse path, so between racks they cost no rate.
+	delay := d.baseRoundTrip / 2
+	if !received.request.IsCrossRack {
+		for _, l := range d.paths[0] {
+			delay += l.getQueueDelay(d.now)
+		}
 	}
-	d.runAfter(delay, func() { d.ends[1].execute(func() { d.acknowledgeSegment(isCongested, sentAt) }) })
+	d.runAfter(delay, func() { d.ends[1].execute(func() { d.acknowledgeSegment(received, arrived) }) })
 
-	d.receivedBytes += byteCount
-	r.receivedBytes += byteCount
+	d.receivedBytes += received.byteCount
+	received.request.receivedBytes += received.byteCount
 	for len(d.requests) > 0 && d.requests[0].receivedBytes == frameHeaderBytes+d.requests[0].payloadBytes {
 		answered := d.requests[0]
 		d.requests = d.requests[1:]
 		if !answered.isCancelled {
-			d.ends[0].finishFetch(swarm.FetchFinished{Transfer: answered.Transfer, Outcome: answered.outcome, WireBytes: answered.payloadBytes})
+			d.ends[0].decodePiece(answered, arrived.queueDelay/queueScale)
 		}
 	}
 }
 
-func (d *download) acknowledgeSegment(isCongested bool, sentAt time.Duration) {
+// decodePiece finishes the fetch of r, once an import has had its turn in the decoder.
+func (s *server) decodePiece(r *request, queueDelay time.Duration) {
+	event := swarm.FetchFinished{Transfer: r.Transfer, Outcome: r.outcome, WireBytes: r.payloadBytes, QueueDelay: queueDelay}
+	c, node := s.findShared(r.Content), s.node
+	if c == nil || !r.IsCrossRack || s.options.DecodeBytesPerSecond == 0 {
+		s.finishFetch(event)
+		return
+	}
+	s.decoderBusyUntil = max(s.decoderBusyUntil, s.now) + tuning.ScaleDuration(time.Second, float64(c.pieceBytes)/s.options.DecodeBytesPerSecond)
+	s.runAfter(s.decoderBusyUntil-s.now, func() {
+		if s.node == node {
+			s.execute(func() { s.finishFetch(event) })
+		}
+	})
+}
+
+func (d *download) acknowledgeSegment(acknowledged segment, arrived *packet) {
 	switch {
-	case isCongested && sentAt > d.decreasedAt:
+	case arrived.isCongested && acknowledged.sentAt > d.decreasedAt:
 		d.window, d.decreasedAt = max(d.window*windowDecrease, minWindow), d.now
-	case isCongested || d.hasRoom():
+	case arrived.isCongested || d.hasCongestionRoom():
 	case d.decreasedAt == 0:
 		d.window++
 	default:
 		d.window += min(1/d.window, d.window)
 	}
-	d.inFlight--
+	roundTrip, transitTime := d.now-acknowledged.sentAt, float64(d.baseRoundTrip)
+	if d.baseRoundTrip >= minDistantRoundTrip { // the window doubles while the segments meet no queue
+		gain := max(2-float64(arrived.queueDelay)/float64(queueScale*d.options.Tuning.QueueDelayTarget), 1)
+		transitTime = gain * float64(roundTrip-arrived.queueDelay)
+	}
+	d.transitBytes = int(float64(acknowledged.inFlightBytes) * transitTime / float64(roundTrip))
+	d.inFlight, d.inFlightBytes = d.inFlight-1, d.inFlightBytes-acknowledged.byteCount
 	d.sendSegments()
 }

@@ -9,9 +9,11 @@ import (
 // Measurement is the outcome of one wait or hold step. The fields have the
 // meaning of the lab's metrics, and cover the step's servers.
 type Measurement struct {
-	Seconds            float64 `json:"seconds"`
-	Floors             float64 `json:"floors"`
-	Bounds             float64 `json:"bounds"`
+	Seconds float64 `json:"seconds"`
+	Floors  float64 `json:"floors"`
+	Bounds  float64 `json:"bounds"`
+	// SingleCopyBounds is relative to the bound that allows no transit through a site.
+	SingleCopyBounds   float64 `json:"single_copy_bounds"`
 	OriginEgressCopies float64 `json:"origin_egress_copies"`
 	RackIngressCopies  float64 `json:"rack_ingress_copies"`
 	RackEgressCopies   float64 `json:"rack_egress_copies"`
@@ -56,6 +58,7 @@ func (s *simulation) recordMeasurement(servers []*server, duration time.Duration
 	m := Measurement{
 		Seconds: duration.Seconds(), Floors: duration.Seconds() / s.computeFloor().Seconds(),
 		Bounds:             duration.Seconds() / s.Topology.ComputeBound(int64(s.Release.Size)).Seconds(),
+		SingleCopyBounds:   duration.Seconds() / s.Topology.ComputeSingleCopyBound(int64(s.Release.Size)).Seconds(),
 		OriginEgressCopies: s.countCopies(s.getOrigin().port.out),
 	}
 	for _, machine := range servers {

@@ -28,7 +28,14 @@ type link struct {
 	delay         time.Duration
 	busyUntil     time.Duration
 	payloadBytes  int64
+
+	isPolicer bool // drops instead of queueing, so a receiver sees no delay
+	competingLoad
 }
+
+func (l *link) getSpareRate() float64 { return l.bitsPerSecond * l.share * (1 - l.streamShare) }
+
+func (l *link) getQueueDelay(now time.Duration) time.Duration { return max(l.busyUntil-now, 0) }
 
 // A duplex is both directions of a link. For a port or an uplink, in is toward the servers.
 type duplex struct{ in, out *link }
@@ -77,9 +84,18 @@ func findPath(from, to *server) []*link {
 	if from.rack != to.rack {
 		path = append(path, from.rack.uplink.out)
 		path = append(path, from.rack.site.routes[to.rack.site]...)
-		path = append(path, to.rack.uplink.in)
+		path = append(path, from.getPairLimit(to), to.rack.uplink.in)
 	}
 	return slices.DeleteFunc(append(path, to.port.in), func(l *link) bool { return l == nil })
+}
+
+// getPairLimit returns the link that limits what s sends to receiver, or nil.
+func (s *server) getPairLimit(receiver *server) *link {
+	pair := [2]*server{s, receiver}
+	if s.Topology.HostPairShare > 0 && s.pairLimits[pair] == nil {
+		s.pairLimits[pair] = &link{bitsPerSecond: s.Topology.HostPairShare * float64(s.Topology.UplinkRate), share: 1, isPolicer: !s.options.HasPairQueues}
+	}
+	return s.pairLimits[pair]
 }
 
 // A packet is a message or a segment of a piece, on its way along a path.
@@ -87,16 +103,17 @@ type packet struct {
 	path      []*link
 	byteCount int
 	isMessage bool
-	onArrival func(isCongested bool)
+	onArrival func(*packet)
 	onTimeout func()
 
 	isCongested bool
+	queueDelay  time.Duration // of a segment, times queueScale
 	stalledFor  time.Duration
 }
 
 func (s *simulation) forwardPacket(p *packet) {
 	if len(p.path) == 0 {
-		p.onArrival(p.isCongested)
+		p.onArrival(p)
 		return
 	}
 	l := p.path[0]
@@ -110,15 +127,18 @@ func (s *simulation) forwardPacket(p *packet) {
 	}
 	wireBytes, delay := float64(p.byteCount)*wireOverhead, l.delay
 	if p.isMessage {
-		wireBytes += messageOverhead
+		wireBytes, delay = wireBytes+messageOverhead, delay+l.competingDelay
+	} else if !l.isPolicer {
+		delay += queueScale * l.competingDelay
+		p.queueDelay += l.getQueueDelay(s.now) + queueScale*l.competingDelay
 	}
-	if l.busyUntil-s.now > s.Topology.Queue.Duration {
+	if l.getQueueDelay(s.now) > s.Topology.Queue.Duration {
 		p.isCongested = true
 		if p.isMessage && s.random.Float64() < lossProbability {
 			delay += retransmissionTimeout
 		}
 	}
-	l.busyUntil = max(l.busyUntil, s.now) + time.Duration(8*wireBytes/(l.bitsPerSecond*l.share)*float64(time.Second))
+	l.busyUntil = max(l.busyUntil, s.now) + time.Duration(8*wireBytes/l.getSpareRate()*float64(time.Second))
 	l.payloadBytes += int64(p.byteCount)
 	p.path = p.path[1:]
 	s.runAfter(l.busyUntil-s.now+delay, func() { s.forwardPacket(p) })

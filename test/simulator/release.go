@@ -27,6 +27,7 @@ var (
 	encodedRatios = map[string]float64{"bf16": 0.67, "fp16": 0.85, "fp32": 0.84}
 	deltaRatios   = map[synthetic.Change]float64{
 		synthetic.ChangeLight: 0.30, synthetic.ChangeHeavy: 0.49, synthetic.ChangeContinued: 0.55, synthetic.ChangeRetrained: 0.67,
+		synthetic.ChangeCheckpoint: 0.08,
 	}
 )
 

@@ -28,8 +28,12 @@ func getFirstBounds(measurements []Measurement) float64 { return measurements[0]
 func getLastBounds(measurements []Measurement) float64 {
 	return measurements[len(measurements)-1].Bounds
 }
-func getSecondBounds(measurements []Measurement) float64 { return measurements[1].Bounds }
-func getRackCopies(measurements []Measurement) float64   { return measurements[0].RackIngressCopies }
+func getSecondBounds(measurements []Measurement) float64     { return measurements[1].Bounds }
+func getSingleCopyBounds(measurements []Measurement) float64 { return measurements[0].SingleCopyBounds }
+func getLastFloors(measurements []Measurement) float64 {
+	return measurements[len(measurements)-1].Floors
+}
+func getRackCopies(measurements []Measurement) float64 { return measurements[0].RackIngressCopies }
 
 func getSiteCopies(measurements []Measurement) float64 { return measurements[0].SiteIngressCopies }
 func getLastRackCopies(measurements []Measurement) float64 {
@@ -58,27 +62,20 @@ var (
 )
 
 var ruleCases = map[string]ruleCase{
-	"rarest piece first":                     {"LookaheadWordCount=0", "network/origin-one-uplink", nil, getFirstBounds, 1.3},
-	"port and site link windows":             {"PathGain=100", "network/origin-two-uplinks", nil, getFirstBounds, 1.25},
-	"egress windows":                         {"EgressGain=100", "topology/chain", nil, getFirstBounds, 1.35},
-	"ingress keeps its peak":                 {"IngressTimeConstant=500ms", "network/rate-change", []string{largeRelease}, getFirstBounds, 1.15},
-	"queue follows the remaining time":       {"QueueTimeShare=0", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"queue and timeouts follow stalls":       {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
-	"scarce rack is not the site's copy":     {"ScarcePieceCount=1000000", "network/sole-holder", nil, getLastBounds, 1.55},
-	"racks share the new pieces":             {"ImportShare=0", "network/slow-uplinks", []string{`release.size = "25MB"`}, getFirstBounds, 1.3},
-	"offers are requested early":             {"OfferLeadTime=0s", "wide", []string{longLinks}, getFirstBounds, 1.19},
-	"sources are paired with importers":      {"PairingBias=1", "wide", []string{largeRelease}, getFirstBounds, 1.1},
-	"congested racks add importers":          {"MaxImporterCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"slow ports keep requests in flight":     {"MinRequestCount=2", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"overloaded sites are bypassed":          {"OverloadRatio=100", "network/star-leaf", nil, getFirstBounds, 1.36},
-	"distant sites compete on latency":       {"DistanceBias=1e9", "network/star-leaf", []string{largeRelease}, getFirstBounds, 1.25},
-	"duplicates wait":                        {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
-	"late transfers are replaced":            {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
-	"the last transfers are replaced sooner": {"EndgameLateFactor=4", "faults/senders-throttled", []string{"topology.servers_per_rack = 6"}, getFirstBounds, 1.35},
-	"standbys take over":                     {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},
-	"large content yields":                   {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease}, getFirstBounds, 0.07},
-	"plain receivers yield":                  {"PlainShare=100", "delta/missing-base", nil, getSecondBounds, 0.385},
-	"last pieces are announced at once":      {"EndgamePieceCount=0", "reuse/fix", []string{twoSites, wideRacks}, getLastBounds, 0.05},
+	"rarest piece first":                 {"LookaheadWordCount=0", "network/origin-one-uplink", nil, getFirstBounds, 1.3},
+	"site link windows":                  {"PathGain=100", "wide", []string{`topology.relative_rates = { "s1:s2" = 0.1, "s1:s3" = 0.3 }`}, getFirstBounds, 1.25},
+	"queue follows the remaining time":   {"QueueTimeShare=0", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"queue and timeouts follow stalls":   {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
+	"scarce rack is not the site's copy": {"ScarcePieceCount=1000000", "network/sole-holder", nil, getLastBounds, 1.55},
+	"racks share the new pieces":         {"ImportShare=0", "network/slow-uplinks", []string{`release.size = "25MB"`}, getFirstBounds, 1.3},
+	"congested racks add importers":      {"MaxFlowCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"slow ports keep requests in flight": {"MinRequestCount=2", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"duplicates wait":                    {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
+	"late transfers are replaced":        {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
+	"standbys take over":                 {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},
+	"large content yields":               {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease}, getFirstBounds, 0.07},
+	"plain receivers yield":              {"SharedQuotaShare=1", "delta/missing-base", nil, getSecondBounds, 0.385},
+	"last pieces are announced at once":  {"EndgamePieceCount=0", "reuse/fix", []string{twoSites, wideRacks}, getLastBounds, 0.05},
 }
 
 // runSmallScenario simulates the named scenario with 4 servers per rack and about 600 pieces, unless settings differ.
@@ -100,17 +97,31 @@ func TestScenariosMeetLimits(t *testing.T) {
 		getMetric       func([]Measurement) float64
 		limit           float64
 	}{
-		"a slow rack brings in no new pieces":   {"faults/uplink-tenth", []string{largeRelease}, 0, getFirstBounds, 1.105},
-		"a distant site shares the first link":  {"network/star-leaf", slowHubLinks, 0, getFirstBounds, 1.22},
-		"a slow hub is bypassed":                {"network/star-leaf", slowHub, 0, getFirstBounds, 1.3},
-		"suspected sources are avoided":         {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
-		"mistaken suspicion imports nothing":    {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
-		"a chain imports each piece once":       {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
-		"a finished content delays no other":    {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
-		"busy sites do not overload each other": {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
-		"two channels share the links":          {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
-		"a stream keeps the links full":         {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
-		"a stream imports no reused piece":      {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
+		"a slow rack brings in no new pieces":     {"faults/uplink-tenth", []string{largeRelease}, 0, getFirstBounds, 1.105},
+		"slow links of a star are kept busy":      {"network/star-leaf", slowHubLinks, 0, getSingleCopyBounds, 1.22},
+		"suspected sources are avoided":           {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
+		"mistaken suspicion imports nothing":      {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
+		"a chain keeps its uplinks busy":          {"topology/chain", nil, 0, getFirstBounds, 1.35},
+		"racks turn from an origin that slows":    {"network/rate-change", []string{largeRelease}, 0, getFirstBounds, 1.15},
+		"a mesh fills its uplinks":                {"wide", []string{largeRelease}, 0, getFirstBounds, 1.1},
+		"throttled senders do not delay the end":  {"faults/senders-throttled", []string{"topology.servers_per_rack = 6"}, 0, getFirstBounds, 1.35},
+		"a star imports each piece once":          {"network/star-leaf", nil, 0, getSiteCopies, 1.05},
+		"a star keeps its hub busy":               {"network/star-leaf", []string{largeRelease}, 0, getSingleCopyBounds, 1.1},
+		"a slow hub is not bypassed":              {"network/star-leaf", slowHub, 0, getSiteCopies, 1.05},
+		"a slow hub is kept busy":                 {"network/star-leaf", slowHub, 0, getSingleCopyBounds, 1.15},
+		"a hub with the origin is not bypassed":   {"topology/star", []string{"topology.racks_per_site = 1", `topology.origin = "s1-r1"`}, 0, getSiteCopies, 1.05},
+		"an uneven chain imports each piece once": {"topology/uneven-chain", nil, 0, getSiteCopies, 1.05},
+		"an uneven chain keeps its uplinks busy":  {"topology/uneven-chain", []string{largeRelease}, 0, getFirstBounds, 1.18},
+		"a slow publisher causes no transit":      {"topology/chain", []string{`release.size = "10MB"`}, 3 * time.Minute, getSiteCopies, 1.1},
+		"late sites avoid a slow origin":          {"network/late-sites", []string{`release.size = "200MB"`, `release.piece_size = "256KiB"`}, 0, getLastFloors, 1.2},
+		"a slow origin is kept busy":              {"network/origin-two-uplinks", nil, 0, getFirstBounds, 1.25},
+		"long links are kept busy":                {"wide", []string{longLinks}, 0, getFirstBounds, 1.19},
+		"a chain imports each piece once":         {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
+		"a finished content delays no other":      {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
+		"busy sites do not overload each other":   {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
+		"two channels share the links":            {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
+		"a stream keeps the links full":           {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
+		"a stream imports no reused piece":        {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -30,11 +30,12 @@ type server struct {
 	port duplex
 	disk
 
-	node        *swarm.Node // nil while no process runs
-	misbehavior string
-	isPaused    bool
-	backlog     []func() // deferred until the process resumes
-	timerAt     time.Duration
+	node             *swarm.Node // nil while no process runs
+	misbehavior      string
+	isPaused         bool
+	backlog          []func() // deferred until the process resumes
+	timerAt          time.Duration
+	decoderBusyUntil time.Duration
 
 	connections []*connection
 	sessions    map[*server]*connection
@@ -105,7 +106,7 @@ func (s *server) handleEvent(event swarm.Event) {
 			s.sendMessage(action)
 		case swarm.FetchPiece:
 			s.fetches[action.Transfer] = true
-			s.openDownload(s.serversByName[action.Peer]).requestPiece(action.Transfer)
+			s.openDownload(s.serversByName[action.Peer]).requestPiece(action)
 		case swarm.CancelFetch:
 			if slices.ContainsFunc(s.downloads, func(d *download) bool { return d.cancelRequest(action.Transfer) }) {
 				cancelled = append(cancelled, action.Transfer)

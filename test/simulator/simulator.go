@@ -1,13 +1,14 @@
 // Package simulator runs lab scenarios against the real scheduling code
 // (package swarm) in virtual time.
 //
-// It models FIFO links, congestion windows, handshakes, the loss of small
-// messages, wire sizes, and process and disk faults. It models no CPU time, disk
-// time or tracker. A run uses one goroutine, and is determined by its
-// scenario and options.
+// It models FIFO links, congestion and receive windows, handshakes, the loss of
+// small messages, competing traffic, wire sizes, and process and disk faults. It
+// models no tracker, and no CPU or disk time but that of decoding imports. A run
+// uses one goroutine, and is determined by its scenario and options.
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,10 @@ type Options struct {
 	Tuning *tuning.Parameters // the defaults if nil
 	// HashingDuration streams each publication over that time. At zero, the origin starts with every piece.
 	HashingDuration time.Duration
+	// HasPairQueues makes the scenario's limit on a pair of hosts queue, as a tunnel does, instead of dropping.
+	HasPairQueues bool
+	// DecodeBytesPerSecond limits the piece bytes that a server can import. At zero there is no limit.
+	DecodeBytesPerSecond float64
 }
 
 type simulation struct {
@@ -42,7 +47,8 @@ type simulation struct {
 	racks         []*rack
 	servers       []*server // the origin last
 	serversByName map[string]*server
-	links         map[string]duplex // uplinks and site links
+	links         map[string]duplex    // uplinks and site links
+	pairLimits    map[[2]*server]*link // by sender and receiver
 
 	releases        map[string]*release
 	contentCount    int
@@ -65,12 +71,14 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 }
 
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
+	options.Tuning = cmp.Or(options.Tuning, tuning.GetDefaults())
 	s := &simulation{
 		Scenario: description, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		serversByName: map[string]*server{}, links: map[string]duplex{},
-		releases: map[string]*release{},
+		releases: map[string]*release{}, pairLimits: map[[2]*server]*link{},
 	}
 	s.buildFleet(s.Topology.BuildLayout())
+	s.addServiceLoad()
 	for _, machine := range s.servers {
 		if !s.selector.MatchNode(s.Fleet.Offline, machine) {
 			s.runAfter(time.Duration(s.random.Int64N(int64(time.Second))), machine.start)

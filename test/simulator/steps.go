@@ -56,6 +56,8 @@ func (s *simulation) executeStep(step scenario.Step) error {
 		return s.executeCommand(step)
 	case step.Action == "hold":
 		s.recordMeasurement(servers, s.now-s.startedAt)
+	case step.Action == "add-load":
+		s.addServiceLoad()
 	case step.Action == "reset-clock":
 		s.resetClock()
 	case step.Action == "set-rate" && len(step.Links) > 0:

@@ -11,6 +11,7 @@ import (
 
 	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/core/swarm/tuning"
 )
 
 // stallThreshold is how long a download must be idle before it needs an explanation.
@@ -49,7 +50,7 @@ func (n *Node) addContent(event ContentAdded) {
 	c := &content{
 		Holding: pieceset.Holding{
 			Pieces: held, SizeBytes: uint64(event.SizeBytes), KnownCount: uint(max(event.PieceCount-event.UnknownPieceCount, 0)),
-			IsDownloading: event.IsDownloading, BaseRank: convertBaseRank(event.BaseRank, event.HasBase),
+			IsDownloading: event.IsDownloading, BaseRank: event.BaseRank,
 		},
 		id: event.Content, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
 	}
@@ -71,13 +72,6 @@ func (n *Node) setDownloading(id ContentID, isDownloading bool) {
 		c.IsDownloading = isDownloading
 		n.announceContent(c)
 	}
-}
-
-func convertBaseRank(baseRank int, hasBase bool) int {
-	if hasBase {
-		return max(baseRank, 1)
-	}
-	return baseRank
 }
 
 func (n *Node) setBaseRank(id ContentID, baseRank int) {
@@ -236,5 +230,20 @@ func (n *Node) ExplainStall(now time.Time, id ContentID) string {
 	if !n.isSchedulerResponsive(now) {
 		return fmt.Sprintf("no scheduler of site %q is reachable", n.Self.Site)
 	}
+	if now.Sub(c.progressAt) < n.computeCapDelay(c) {
+		return "waiting for its turn under the bandwidth cap"
+	}
 	return fmt.Sprintf("no reachable peer holds the %d missing pieces", c.missingCount)
+}
+
+// computeCapDelay returns the longest time between two pieces of c that the operator's caps
+// explain. Every rack of the site may have its turn at one capped link, and then a relay.
+func (n *Node) computeCapDelay(c *content) (delay time.Duration) {
+	turnBits := float64(8 * c.getPieceBytes() * int64(2+len(n.fleet.ListRacks(n.Self.Site))))
+	for _, bitsPerSecond := range []int64{n.limits.RackIngressBitsPerSecond, n.limits.RackEgressBitsPerSecond, n.limits.SiteLinkBitsPerSecond} {
+		if bitsPerSecond > 0 {
+			delay = max(delay, tuning.ScaleDuration(time.Second, turnBits/float64(bitsPerSecond)))
+		}
+	}
+	return delay
 }

@@ -50,8 +50,6 @@ type ContentAdded struct {
 	// BaseRank identifies the closest delta base that the node holds: 0 for none, and
 	// higher for a base that gives smaller deltas. Every node ranks the bases alike.
 	BaseRank int
-	// HasBase is a BaseRank of 1.
-	HasBase bool
 }
 
 // HashesLearned reports that the node knows the hashes of the first
@@ -66,7 +64,6 @@ type HashesLearned struct {
 type BaseChanged struct {
 	Content  ContentID
 	BaseRank int
-	HasBase  bool
 }
 
 // ContentRemoved stops sharing a content and cancels its fetches.

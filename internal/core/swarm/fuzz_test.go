@@ -124,7 +124,7 @@ func (n *fuzzedNode) deliverLocalEvent(t *rapid.T) {
 		LimitsChanged{Limits: Limits{RackIngressBitsPerSecond: 1e6, SiteLinkBitsPerSecond: 1e6}},
 		FleetChanged{Fleet: buildFleet(append(rapid.SliceOfDistinct(rapid.SampledFrom(fuzzPeers), rapid.ID).Draw(t, "members"), "a1-self")...)},
 		ContentRemoved{Content: testContent},
-		BaseChanged{Content: testContent, HasBase: flag},
+		BaseChanged{Content: testContent, BaseRank: rapid.IntRange(0, 2).Draw(t, "base rank")},
 		HashesLearned{Content: testContent, KnownPieceCount: len(drawPieces(t))},
 		ContentAdded{Content: testContent, PieceCount: testPieceCount, UnknownPieceCount: testPieceCount, IsDownloading: true},
 		ContentAdded{Content: testContent, PieceCount: testPieceCount, IsDownloading: true},

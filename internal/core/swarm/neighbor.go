@@ -162,9 +162,7 @@ func (n *Node) flushHaves() {
 	if !n.forSubscribers.isPending() || n.now.Before(n.haveAt) {
 		return
 	}
-	if n.haveAt = n.now.Add(n.Tuning.HaveInterval); n.isCongested() {
-		n.haveAt = n.now.Add(n.Tuning.HaveInterval / 3)
-	}
+	n.haveAt = n.now.Add(n.Tuning.HaveInterval)
 	message := &swarmpb.Message{Kind: &swarmpb.Message_Have{Have: n.drainChanges(&n.forSubscribers)}}
 	for _, subscriber := range n.subscribers {
 		n.sendMessage(subscriber, message)

@@ -126,7 +126,7 @@ func (n *Node) applyEvent(event Event) {
 	case HashesLearned:
 		n.learnHashes(event.Content, event.KnownPieceCount)
 	case BaseChanged:
-		n.setBaseRank(event.Content, convertBaseRank(event.BaseRank, event.HasBase))
+		n.setBaseRank(event.Content, event.BaseRank)
 	case PiecesAcquired:
 		n.acquirePieces(event.Content, event.Pieces)
 	case PiecesLost:

@@ -9,11 +9,8 @@ import (
 	"rackswarm/internal/core/swarm/pieceset"
 )
 
-// The bounds of the requests in flight to one neighbor.
-const (
-	minPipelineDepth = 3
-	maxPipelineDepth = 32
-)
+// maxExtraRequestCount bounds the requests in flight to all neighbors.
+const maxExtraRequestCount = 56
 
 // picker is the part of a Node that chooses the pieces to fetch from its neighbors.
 type picker struct {
@@ -42,7 +39,7 @@ func (n *Node) observeNeighborLatency(latency time.Duration) {
 	}
 	n.typicalLatency += (latency - n.typicalLatency) / 8
 	if latency < n.Tuning.CongestedLatency {
-		n.extraRequestCount = min(n.extraRequestCount+1, n.Tuning.NeighborCount*maxPipelineDepth)
+		n.extraRequestCount = min(n.extraRequestCount+1, maxExtraRequestCount)
 	} else {
 		n.extraRequestCount = n.extraRequestCount * 3 / 4
 	}
@@ -54,12 +51,16 @@ func (n *Node) isCongested() bool {
 	return isSlow && !slices.ContainsFunc(n.neighbors, func(r *neighbor) bool { return r.failureCount > 0 })
 }
 
+// getRequestLimit returns how many requests may be in flight to all neighbors. It follows
+// their latency, and so the wire size of the pieces and the time to decode them.
+func (n *Node) getRequestLimit() int { return n.Tuning.MinRequestCount + n.extraRequestCount }
+
 func (n *Node) pickPieces() {
 	if !n.needsPick || n.now.Before(n.suspendedUntil) {
 		return
 	}
 	n.needsPick = false
-	freeCount := n.Tuning.MinRequestCount + n.extraRequestCount
+	freeCount := n.getRequestLimit()
 	for _, f := range n.fetches {
 		if f.neighbor != nil && !f.isLate {
 			freeCount--
@@ -82,7 +83,7 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 	}
 	n.pickCount++
 	c.firstMissing, _ = c.Pieces.NextClear(c.firstMissing)
-	depth := int(min(max(n.Tuning.PipelineBytes/c.getPieceBytes(), minPipelineDepth), maxPipelineDepth))
+	depth := n.getRequestLimit()/n.Tuning.NeighborCount + 1
 	for freeCount > 0 {
 		var next *supplier
 		for index := range suppliers {

@@ -24,8 +24,8 @@ type Holding struct {
 	KnownCount    uint // length of the prefix whose hashes are known
 	OfferLimit    int
 	IsDownloading bool
+	HasSeed       bool
 	BaseRank      int // of the closest delta base; 0 for none
-	IsOverloaded  bool
 }
 
 // An Inventory is what one peer has announced. The zero value is empty.
@@ -76,7 +76,7 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 		i.pieceCount += count
 		i.holdings[id] = &Holding{
 			Pieces: bitset.New(count), SizeBytes: entry.GetSizeBytes(),
-			IsDownloading: entry.GetIsDownloading(), BaseRank: int(entry.GetBaseRank()), IsOverloaded: entry.GetIsOverloaded(),
+			IsDownloading: entry.GetIsDownloading(), BaseRank: int(entry.GetBaseRank()), HasSeed: entry.GetHasSeed(),
 		}
 	}
 	holding := i.holdings[id]
@@ -102,7 +102,7 @@ func (i *Inventory) removeHolding(id uint64) {
 func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
 	entry := EncodeDelta(content, h, Encode(h.Pieces.EachSet()))
 	entry.PieceCount, entry.SizeBytes = uint32(h.Pieces.Len()), h.SizeBytes
-	entry.IsDownloading, entry.BaseRank, entry.IsOverloaded = h.IsDownloading, uint32(h.BaseRank), h.IsOverloaded
+	entry.IsDownloading, entry.BaseRank, entry.HasSeed = h.IsDownloading, uint32(h.BaseRank), h.HasSeed
 	return entry
 }
 

@@ -34,17 +34,26 @@ type receiver struct {
 	expectedSize float64        // moving average of the wire bytes of a piece
 	latency      time.Duration  // moving average
 
+	// hasOtherSources is set once a remote site has had pieces that this site lacked.
+	hasOtherSources bool
+
 	// Computed in each pass.
 	coveredCount uint // of Pieces and pending
 	firstMissing uint
+	isIdle       bool // pending is empty
 }
 
 func newReceiver(c *content, holding *pieceset.Holding) receiver {
 	return receiver{Holding: holding, pending: bitset.New(c.pieceCount), expectedSize: c.pieceBytes}
 }
 
+func (r *receiver) getCoveredWord(index int) uint64 {
+	return r.Pieces.Words()[index] | r.pending.Words()[index]
+}
+
 func (r *receiver) updateProgress() {
 	r.coveredCount = r.Pieces.UnionCardinality(r.pending)
+	r.isIdle = r.pending.None()
 	r.firstMissing, _ = r.Pieces.NextClear(0)
 }
 

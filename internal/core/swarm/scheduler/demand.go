@@ -10,8 +10,8 @@ import (
 	"rackswarm/internal/core/swarm/pieceset"
 )
 
-// maxOwedShare bounds the overdue exports that count as load, relative to the completed ones.
-const maxOwedShare = 0.25
+// maxDuplicateShare bounds the pieces that a site imports again for speed alone.
+const maxDuplicateShare = 0.03
 
 // demand is what a site tells the others about one content.
 type demand struct {
@@ -20,13 +20,13 @@ type demand struct {
 	version    int // increases whenever advertised may have changed
 
 	covered *bitset.BitSet // held or being imported by a rack that counts as the site's copy
-	unique  *bitset.BitSet // covered by exactly one such rack
+	unique  *bitset.BitSet // covered by exactly one such rack, and needed by another rack or site
 
 	// samples are what the racks held at two times, OverdueTime apart. The older is first.
 	samples   [2]*bitset.BitSet
 	sampledAt time.Time
 
-	sentCount, receivedCount int // transfers out of the racks without a seed, and into any
+	duplicateCount uint // imports of pieces that the site had already
 
 	expectedAt    time.Time // of the next import, if the site is not stalled
 	fallbackUntil time.Time // until then, every site and source is acceptable
@@ -45,6 +45,7 @@ func (s *Scheduler) updateDemand(c *content) {
 	c.version++
 	advertised := &c.advertised
 	advertised.KnownCount, advertised.IsDownloading, advertised.BaseRank = 0, false, 0
+	advertised.HasSeed = slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.isScarce })
 	downloadingRank := 0
 	for _, state := range c.racks {
 		advertised.KnownCount, advertised.BaseRank = max(advertised.KnownCount, state.KnownCount), max(advertised.BaseRank, state.BaseRank)
@@ -61,6 +62,7 @@ func (s *Scheduler) updateDemand(c *content) {
 
 	// The site needs what a rack lacks, unless another rack will pass it on in time.
 	isExhausted := !slices.ContainsFunc(c.sites, func(state *siteContent) bool { return state.isNearest && !c.covered.IsSuperSet(state.Pieces) })
+	canDuplicate := float64(c.duplicateCount) < maxDuplicateShare*float64(c.pieceCount) || s.now.Before(c.fallbackUntil)
 	unneeded := c.covered
 	if advertised.IsDownloading {
 		unneeded = c.scratch.SetAll()
@@ -68,7 +70,7 @@ func (s *Scheduler) updateDemand(c *content) {
 	unneeded.Copy(advertised.Pieces)
 	for _, state := range c.racks {
 		if state.IsDownloading {
-			acceptsOverdue := isExhausted && state.rack.isIdle() && s.canUseMoreSources(c, state)
+			acceptsOverdue := isExhausted && canDuplicate && state.rack.isIdle(s.now) && c.hasBestBase(&state.receiver)
 			c.requestMissingPieces(state, acceptsOverdue)
 		}
 	}
@@ -82,14 +84,22 @@ func (s *Scheduler) updateDemand(c *content) {
 func (c *content) updateCoverage() {
 	covered, unique := c.covered.Words(), c.unique.Words()
 	for index := range covered {
-		var once, twice uint64
+		var once, twice, needed uint64
 		for _, state := range c.racks {
+			word := state.getCoveredWord(index)
 			if !state.isScarce && c.hasBestBase(&state.receiver) {
-				word := state.Pieces.Words()[index] | state.pending.Words()[index]
 				once, twice = once|word, twice|once&word
 			}
+			if !state.isScarce && state.IsDownloading {
+				needed |= ^word
+			}
 		}
-		covered[index], unique[index] = once, once&^twice
+		for _, state := range c.sites {
+			if state.OfferLimit > 0 {
+				needed |= ^state.getCoveredWord(index)
+			}
+		}
+		covered[index], unique[index] = once, once&^twice&needed
 	}
 }
 
@@ -109,14 +119,9 @@ func (d *demand) hasBestBase(r *receiver) bool {
 	return !d.advertised.IsDownloading || r.BaseRank >= d.advertised.BaseRank
 }
 
-// canUseMoreSources is false for a rack that its own ports limit, or that yields to the racks with the delta base.
-func (s *Scheduler) canUseMoreSources(c *content, state *rackContent) bool {
-	return !s.isCongested(state.rack) && c.hasBestBase(&state.receiver)
-}
-
 // checkDemand samples what the racks hold, and widens the search for sources if the site is stalled.
 func (s *Scheduler) checkDemand(c *content) {
-	if !c.advertised.IsDownloading {
+	if !slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.IsDownloading && state.firstMissing < state.KnownCount }) {
 		c.expectedAt = s.now
 	}
 	if s.now.Sub(c.expectedAt) > s.Tuning.StallTimeout {
@@ -125,7 +130,7 @@ func (s *Scheduler) checkDemand(c *content) {
 	if s.now.Sub(c.sampledAt) < max(s.Tuning.OverdueTime, 2*s.timeout) {
 		return
 	}
-	c.sampledAt, c.advertised.IsOverloaded = s.now, c.advertised.IsOverloaded || s.isOverloaded(c)
+	c.sampledAt = s.now
 	slices.Reverse(c.samples[:])
 	local := c.samples[1].ClearAll()
 	for _, state := range c.racks {
@@ -133,19 +138,6 @@ func (s *Scheduler) checkDemand(c *content) {
 			local.InPlaceUnion(state.Pieces)
 		}
 	}
-}
-
-// isOverloaded reports whether the site must send more than it receives, as the hub of a star does.
-// What other sites wait for counts only in part, since their own links may be the cause.
-func (s *Scheduler) isOverloaded(c *content) bool {
-	var owedCount uint
-	for _, state := range c.sites {
-		if state.OfferLimit > 0 {
-			owedCount += c.samples[0].DifferenceCardinality(state.Pieces)
-		}
-	}
-	demandCount := float64(c.sentCount) + min(float64(owedCount), float64(c.sentCount)*maxOwedShare)
-	return demandCount > s.Tuning.OverloadRatio*float64(c.receivedCount)+s.Tuning.InitialWindow*float64(len(c.racks))
 }
 
 // listNearestSites returns the sites that share c and are linked to this one
@@ -187,18 +179,12 @@ func (s *Scheduler) requestOffers(c *content) {
 		}
 	}
 	nearest := s.listNearestSites(c)
-	// No scheduler paces the links that a route passes through, so under a cap only a stall justifies one.
-	needsDistantSites := s.now.Before(c.fallbackUntil) ||
-		(s.Limits.SiteLinkBitsPerSecond == 0 && slices.ContainsFunc(nearest, func(state *siteContent) bool { return state.IsOverloaded }))
 	for _, state := range c.sites {
 		site := state.site
 		state.isNearest, state.requestedCount = slices.Contains(nearest, state), 0
-		if c.advertised.IsDownloading && (state.isNearest || needsDistantSites) {
+		if c.advertised.IsDownloading && (state.isNearest || s.now.Before(c.fallbackUntil)) {
 			leadBytes := site.link.getRate(s.now) * s.computeLeadTime(site).Seconds()
 			state.requestedCount = min(int(math.Round(leadBytes/max(site.link.lastBytes, 1)))+min(freeCount, site.countFreeSlots(s.now)), MaxWindow)
-			if !state.isNearest { // a probe of its latency
-				state.requestedCount = max(state.requestedCount, 1)
-			}
 		}
 	}
 }

@@ -20,6 +20,7 @@ type member struct {
 	rank             uint64
 	inventory        pieceset.Inventory
 	imports, uploads port
+	importCounts     map[string]int // transfers in the imports window, by source
 
 	isResponsive bool
 	silentAt     time.Time // when it stops being responsive
@@ -61,10 +62,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 	}
 	s.updateHealth(m, true, report.GetFailingPeers())
 	if report.GetIsCongested() && m.hasTransfers() && m.isHealthy() {
-		if !s.isCongested(m.rack) {
-			s.invalidateRack(m.rack)
-		}
-		m.rack.congestedUntil = now.Add(s.Tuning.FallbackPeriod)
+		m.rack.congestedUntil = now.Add(congestionPeriod)
 	}
 	for _, entry := range entries {
 		s.applyHoldings(m, entry)

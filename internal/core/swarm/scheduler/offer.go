@@ -10,10 +10,9 @@ import (
 
 // A waitingOffer is an offer of another site that no rack has had room for yet.
 type waitingOffer struct {
-	piece       uint
-	sourceName  string
-	isPreferred bool
-	receivedAt  time.Time
+	piece      uint
+	sourceName string
+	receivedAt time.Time
 }
 
 // makeOffer offers one piece to a remote site.
@@ -28,7 +27,7 @@ func (p *pass) makeOffer(state *siteContent) bool {
 			p.startTransfer(t)
 			state.waitingCount++
 			update := state.site.getUpdate()
-			update.Offers = append(update.Offers, &swarmpb.Offer{Lease: t.encodeLease(), IsPreferred: src.isPreferred()})
+			update.Offers = append(update.Offers, &swarmpb.Offer{Lease: t.encodeLease()})
 			p.sortSources()
 			return true
 		}
@@ -42,7 +41,7 @@ func (s *Scheduler) queueOffer(site *remoteSite, offer *swarmpb.Offer) {
 	if c := s.contentsByID[lease.GetContent()]; c != nil && uint(lease.GetPiece()) < c.pieceCount {
 		if state := c.findSite(site); state != nil && len(state.offers) < MaxWindow && s.findRemoteSite(lease.GetSource()) == site {
 			state.offers = append(state.offers, waitingOffer{
-				piece: uint(lease.GetPiece()), sourceName: lease.GetSource(), isPreferred: offer.GetIsPreferred(), receivedAt: s.now,
+				piece: uint(lease.GetPiece()), sourceName: lease.GetSource(), receivedAt: s.now,
 			})
 			c.isChanged = true
 			return
@@ -66,8 +65,7 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 			isNeeded := offer.piece < state.KnownCount && !p.advertised.Pieces.Test(offer.piece) &&
 				!state.Pieces.Test(offer.piece) && !state.pending.Test(offer.piece)
 			if isNeeded && (best == nil || cmp.Or(
-				p.compareDistances(remote, best),
-				compareTrueFirst(offer.isPreferred, best.offers[bestIndex].isPreferred),
+				compareTrueFirst(remote.isNearest, best.isNearest),
 				cmp.Compare(remote.site.link.estimateWait(state.expectedSize), best.site.link.estimateWait(state.expectedSize)),
 			) < 0) {
 				best, bestIndex = remote, index
@@ -83,19 +81,6 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 		best.offers = slices.Delete(best.offers, bestIndex, bestIndex+1)
 	}
 	return isLeased
-}
-
-// compareDistances prefers a nearest site, unless its transfers take far longer:
-// then its uplinks are the bottleneck, and not the links that both routes share.
-func (s *Scheduler) compareDistances(a, b *siteContent) int {
-	switch {
-	case a.isNearest == b.isNearest:
-		return 0
-	case b.isNearest:
-		return -s.compareDistances(b, a)
-	default:
-		return cmp.Compare(float64(a.site.latency), s.Tuning.DistanceBias*float64(b.site.latency))
-	}
 }
 
 // declineOffers returns the offers that the site no longer needs, or has had no room for.

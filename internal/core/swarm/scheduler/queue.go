@@ -19,6 +19,7 @@ type YieldingLink struct {
 
 // A queueMeter measures the capacity of a link and the delay in its queue.
 type queueMeter struct {
+	totalBytes      float64
 	sustainedRate   float64 // bytes per second over capacityTimeConstant, as of sustainedRateAt
 	sustainedRateAt time.Time
 	capacity        float64       // maximum of sustainedRate
@@ -28,13 +29,16 @@ type queueMeter struct {
 func (m *queueMeter) addQueueSample(now time.Time, wireBytes float64, queueDelay time.Duration) {
 	decay := math.Exp(-now.Sub(m.sustainedRateAt).Seconds() / capacityTimeConstant.Seconds())
 	m.sustainedRate, m.sustainedRateAt = m.sustainedRate*decay+wireBytes/capacityTimeConstant.Seconds(), now
+	m.totalBytes += wireBytes
 	m.capacity, m.queueDelay = max(m.capacity, m.sustainedRate), addLatencySample(m.queueDelay, queueDelay)
 }
 
-// computeQueueBudget returns one transfer's share of the bytes that w's link carries in QueueDelayTarget.
-func (w *window) computeQueueBudget() uint32 {
-	return uint32(max(w.tuning.QueueDelayTarget.Seconds()*w.capacity/max(float64(w.transferCount), w.tuning.InitialWindow), 1))
+// isUnderused reports whether transfers wait although the queue of w's link is empty.
+func (w *window) isUnderused() bool {
+	return w.transferCount > 0 && w.latency > w.tuning.MinQueueTime && w.hasEmptyQueue()
 }
+
+func (w *window) hasEmptyQueue() bool { return w.queueDelay < w.tuning.QueueDelayTarget/2 }
 
 // ListYieldingLinks returns the links into this site and its racks whose queues exceed the budget.
 func (s *Scheduler) ListYieldingLinks() []YieldingLink {

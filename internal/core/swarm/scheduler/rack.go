@@ -6,16 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/swarm/tuning"
 	"rackswarm/internal/format/topology"
 )
 
-const (
-	// idleSampleWeight is the weight of one check in a rack's idle share.
-	idleSampleWeight = 0.1
-	// initialRackCount is how many racks a source's port and a site link are first assumed to feed.
-	initialRackCount = 4
-)
+// initialRackCount is how many racks a core and a site link are first assumed to feed.
+const initialRackCount = 4
 
 // A rack is the members behind one uplink, or those at the core.
 type rack struct {
@@ -23,47 +18,38 @@ type rack struct {
 
 	members         []*member // most preferred as importer, source and standby first
 	ingress, egress window
-	idleShare       float64
+	flowCount       float64 // pairs of servers over which it spreads its imports
+	budget          queueBudget
 	congestedUntil  time.Time     // until then, the ports of its members count as slow
 	baseLatency     time.Duration // lowest of a transfer from another rack of the site
 }
 
-func (r *rack) isIdle() bool { return r.idleShare > 0.5 }
-
-func (s *Scheduler) isCongested(r *rack) bool { return s.now.Before(r.congestedUntil) }
-
-// exceedsEgressShare reports whether the uploads in flight need more than share of r's uplink.
-func (r *rack) exceedsEgressShare(share float64) bool {
-	return r.egress.byteCount > share*r.getPeakRate()*r.ingress.targetLatency.Seconds()
+// isIdle reports whether r's ingress has room, and carries much less than it can.
+func (r *rack) isIdle(now time.Time) bool {
+	return r.ingress.hasRoom(now) && r.ingress.getRate(now) <= r.ingress.peakRate/2
 }
 
-// getPeakRate returns the highest rate that r's uplink has been seen to carry.
-func (r *rack) getPeakRate() float64 { return max(r.ingress.peakRate, r.egress.peakRate) }
+// computeExportLoad returns the share of r's export quota that is in use. The quota is what the uplink
+// carries in the latency that its receivers allow for, so the scheduler and not TCP decides who gets a busy uplink.
+// The rate is that of the faster direction, since the egress alone shows only what it was assigned.
+func (r *rack) computeExportLoad() float64 {
+	return float64(r.egress.transferCount) / r.egress.computeSizeAtRate(max(r.ingress.peakRate, r.egress.peakRate))
+}
 
 // sampleWindows is called after the pass of each check, when no window that could be filled has room.
 func (s *Scheduler) sampleWindows() {
 	for _, r := range s.racks {
-		var sample float64
-		if r.ingress.hasRoom(s.now) && r.ingress.getRate(s.now) <= s.Tuning.IdleRateShare*r.ingress.peakRate {
-			sample = 1
-		}
-		r.idleShare += idleSampleWeight * (sample - r.idleShare)
+		r.budget.update(s.now, &r.ingress)
+		s.updateFlowCount(r)
 		r.ingress.decayIngress(s.now)
 		r.egress.decayIfCongested(s.now)
 		// An uplink can receive what it sends, even while slow sources keep it from showing that.
-		r.ingress.peakRate = max(r.ingress.peakRate, r.egress.getRate(s.now))
-		for _, m := range r.members {
-			if m.hasTransfers() {
-				m.imports.decayIfCongested(s.now)
-				m.uploads.decayIfCongested(s.now)
-			}
+		if !r.IsCore() {
+			r.ingress.peakRate = max(r.ingress.peakRate, r.egress.getRate(s.now))
 		}
 	}
 	for _, site := range s.remoteSites {
 		site.link.decayIfCongested(s.now)
-		if site.link.transferCount == 0 { // so that it is tried again
-			site.latency -= tuning.ScaleDuration(site.latency, s.Tuning.CheckInterval.Seconds()/s.Tuning.FallbackPeriod.Seconds())
-		}
 	}
 }
 
@@ -85,15 +71,17 @@ func (s *Scheduler) rebuildRacks() {
 	}
 	s.members, s.racks = map[string]*member{}, nil
 	for _, location := range s.Fleet.ListRacks(s.Self.Site) {
-		r := &rack{Location: location, ingress: s.newWindow(1), egress: s.newWindow(s.Tuning.EgressGain)}
+		r := &rack{Location: location, flowCount: s.Tuning.MinFlowCount, budget: queueBudget{raisedBytes: initialBudgetBytes}, ingress: s.newWindow(1, 1), egress: s.newWindow(1, s.Tuning.PathGain)}
+		if location.IsCore() {
+			r.egress = s.newWindow(initialRackCount, s.Tuning.PathGain)
+		}
 		if index := slices.IndexFunc(previousRacks, func(r *rack) bool { return r.Location == location }); index >= 0 {
 			r = previousRacks[index]
 		}
 		for _, node := range s.Fleet.ListRackMembers(location) {
 			m := previousMembers[node.Name]
 			if m == nil || m.rack != r {
-				m = &member{rack: r, rank: ComputeRank(node.Name), silentAt: s.now.Add(s.Tuning.ReadyTimeout)}
-				m.imports.window, m.uploads.window = s.newWindow(1), s.newWindow(initialRackCount)
+				m = &member{rack: r, importCounts: map[string]int{}, rank: ComputeRank(node.Name), silentAt: s.now.Add(s.Tuning.ReadyTimeout)}
 			}
 			m.Member, s.members[node.Name], r.members = node, m, append(r.members, m)
 		}

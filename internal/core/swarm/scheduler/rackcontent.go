@@ -59,8 +59,7 @@ func (s *Scheduler) computeDuplicateDelay(state *rackContent) time.Duration {
 // computeQueueTime returns how much of its own transfer time a rack keeps requested. A long queue
 // covers delayed messages and a stalled scheduler, and a short one lets the racks finish together.
 func (s *Scheduler) computeQueueTime(state *rackContent) time.Duration {
-	maxQueueTime := s.Tuning.MaxQueueTime + tuning.ScaleDuration(s.timeout-s.Tuning.MinTimeout, s.Tuning.StallQueueShare)
-	return max(min(tuning.ScaleDuration(state.estimateRemainingTime(), s.Tuning.QueueTimeShare), maxQueueTime), s.Tuning.MinQueueTime)
+	return max(min(tuning.ScaleDuration(state.estimateRemainingTime(), s.Tuning.QueueTimeShare), s.Tuning.MaxQueueTime), s.Tuning.MinQueueTime)
 }
 
 // estimateRemainingTime returns how long the pieces would take that no member has and no lease covers.
@@ -95,13 +94,6 @@ func (s *Scheduler) refreshRack(c *content, state *rackContent) {
 	s.collectPieces(c, state, holders)
 }
 
-func (s *Scheduler) countImporters(r *rack) int {
-	if s.isCongested(r) {
-		return s.Tuning.MaxImporterCount
-	}
-	return s.Tuning.ImporterCount
-}
-
 // chooseImporters takes the downloading members that are like the most preferred one.
 // A suspected member imports alone, since it may be unable to share with another.
 func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
@@ -115,7 +107,7 @@ func (s *Scheduler) chooseImporters(state *rackContent, holders []holder) {
 		}
 		if len(state.importers) == 0 {
 			state.BaseRank = h.BaseRank
-		} else if !h.isHealthy() || h.BaseRank != state.BaseRank || len(state.importers) == s.countImporters(state.rack) {
+		} else if !h.isHealthy() || h.BaseRank != state.BaseRank || len(state.importers) == state.rack.getGatewayCount() {
 			return
 		}
 		state.importers = append(state.importers, h)
@@ -127,7 +119,7 @@ func (s *Scheduler) chooseSources(c *content, state *rackContent, holders []hold
 	state.sources = state.sources[:0]
 	supplied := c.scratch.ClearAll()
 	for _, h := range holders {
-		isPreferred := h.isHealthy() && h.BaseRank == holders[0].BaseRank && (len(state.sources) < s.countImporters(state.rack))
+		isPreferred := h.isHealthy() && h.BaseRank == holders[0].BaseRank && (len(state.sources) < state.rack.getGatewayCount())
 		if h.isResponsive && (isPreferred || h.member == state.seed || !supplied.IsSuperSet(h.Pieces)) {
 			state.sources = append(state.sources, h)
 			supplied.InPlaceUnion(h.Pieces)

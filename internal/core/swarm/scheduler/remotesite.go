@@ -17,7 +17,6 @@ type remoteSite struct {
 	name        string
 	link        window        // from it
 	baseLatency time.Duration // lowest of a transfer from it
-	latency     time.Duration // moving average, without the transfers that only pass through it
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
 	firstHop *remoteSite
 
@@ -53,7 +52,9 @@ type siteContent struct {
 }
 
 // isSuspended reports whether the site neither has nor downloads the whole content.
-func (state *siteContent) isSuspended() bool { return !state.IsDownloading && !state.Pieces.All() }
+func (state *siteContent) isSuspended() bool {
+	return !state.IsDownloading && !state.HasSeed && !state.Pieces.All()
+}
 
 func (c *content) findSite(site *remoteSite) *siteContent {
 	for _, state := range c.sites {
@@ -85,7 +86,7 @@ func (s *Scheduler) rebuildRemoteSites() {
 		if index := slices.IndexFunc(previous, func(site *remoteSite) bool { return site.name == name }); index >= 0 {
 			s.remoteSites, previous = append(s.remoteSites, previous[index]), slices.Delete(previous, index, index+1)
 		} else if name != s.Self.Site {
-			s.remoteSites = append(s.remoteSites, &remoteSite{name: name, link: s.newWindow(initialRackCount)})
+			s.remoteSites = append(s.remoteSites, &remoteSite{name: name, link: s.newWindow(initialRackCount, s.Tuning.PathGain)})
 		}
 	}
 	for _, site := range previous {
@@ -303,7 +304,7 @@ func (site *remoteSite) advertiseContent(c *content) {
 	}
 	current := c.advertised
 	current.OfferLimit = site.getRequestedCount(c)
-	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.IsOverloaded != current.IsOverloaded {
+	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.HasSeed != current.HasSeed {
 		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
 	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount {
 		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))

@@ -41,7 +41,9 @@ func (t *transfer) hasSuspectedEnd() bool {
 // startTransfer charges t to the resources of this site on its path.
 func (s *Scheduler) startTransfer(t *transfer) {
 	if t.importer != nil {
-		t.windows = append(t.windows, &t.importer.rack.ingress, &t.importer.imports.window)
+		t.windows = append(t.windows, &t.importer.rack.ingress)
+		t.importer.imports.transferCount++
+		t.importer.importCounts[t.sourceName]++
 		if t.site != nil {
 			t.windows = append(t.windows, &t.site.link)
 			if t.site.firstHop != nil {
@@ -50,10 +52,8 @@ func (s *Scheduler) startTransfer(t *transfer) {
 		}
 	}
 	if t.source != nil {
-		t.windows = append(t.windows, &t.source.uploads.window)
-		if !t.source.IsCore() {
-			t.windows = append(t.windows, &t.source.rack.egress)
-		}
+		t.windows = append(t.windows, &t.source.rack.egress)
+		t.source.uploads.transferCount++
 	}
 	t.startedAt, t.expectedSize = s.now, t.receiver.expectedSize
 	for _, w := range t.windows {
@@ -65,7 +65,7 @@ func (s *Scheduler) startTransfer(t *transfer) {
 		}
 	}
 	t.receiver.pending.Set(t.piece)
-	t.receiver.coveredCount++
+	t.receiver.coveredCount, t.receiver.isIdle = t.receiver.coveredCount+1, false
 	s.transfers = append(s.transfers, t)
 }
 
@@ -98,7 +98,7 @@ func (s *Scheduler) handleResult(result *swarmpb.Result, isOwner func(*transfer)
 	}
 	t := s.transfers[index]
 	s.transfers = slices.Delete(s.transfers, index, index+1)
-	answer := &swarmpb.Result{Lease: lease, Status: result.GetStatus(), WireBytes: result.GetWireBytes()}
+	answer := &swarmpb.Result{Lease: lease, Status: result.GetStatus(), WireBytes: result.GetWireBytes(), QueueDelayUs: result.GetQueueDelayUs()}
 	if result.GetStatus() == swarmpb.Status_STATUS_STORED {
 		answer.TargetLatencyMs = EncodeDuration(s.recordCompletion(t, result))
 	}
@@ -129,17 +129,10 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 		w.addQueueSample(s.now, wireBytes, time.Duration(result.GetQueueDelayUs())*time.Microsecond)
 	}
 	for _, w := range windows {
-		gain := s.Tuning.PathGain
-		if t.source != nil && w == &t.source.rack.egress {
-			gain = s.Tuning.EgressGain
-		}
-		w.addCompletion(s.now, wireBytes, latency, tuning.ScaleDuration(targetLatency, gain))
+		w.addCompletion(s.now, wireBytes, latency, targetLatency)
 	}
 	if t.source != nil {
 		t.source.uploads.recordSuccess(t.startedAt)
-		if state := t.content.findRack(t.source.rack); state != nil && !state.hasSeed {
-			t.content.sentCount++
-		}
 	} else if t.site != nil { // the exporter also counts the time until an offer is accepted
 		targetLatency += s.computeLeadTime(t.site) / 2
 	}
@@ -150,10 +143,13 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Duration) time.Duration {
 	c, r := t.content, t.importer.rack
 	t.importer.imports.recordSuccess(t.startedAt)
-	c.receivedCount, c.expectedAt = c.receivedCount+1, s.now.Add(latency)
+	c.expectedAt = s.now.Add(latency)
+	if remote := c.findSite(t.site); remote != nil && remote.isNearest {
+		c.fallbackUntil = time.Time{}
+	}
 	baseLatency := &r.baseLatency
 	if t.site != nil {
-		baseLatency, t.site.latency = &t.site.baseLatency, addLatencySample(t.site.latency, latency)
+		baseLatency = &t.site.baseLatency
 	}
 	*baseLatency = min(cmp.Or(*baseLatency, latency), latency)
 	targetLatency := *baseLatency + s.computeBatchInterval() + s.computeQueueTime(c.findRack(r))
@@ -170,6 +166,15 @@ func (s *Scheduler) releaseTransfer(t *transfer, result *swarmpb.Result) {
 	}
 	for _, w := range t.windows {
 		w.removeTransfer(t.expectedSize)
+	}
+	if t.source != nil {
+		t.source.uploads.transferCount--
+	}
+	if t.importer != nil {
+		t.importer.imports.transferCount--
+		if t.importer.importCounts[t.sourceName]--; t.importer.importCounts[t.sourceName] == 0 {
+			delete(t.importer.importCounts, t.sourceName)
+		}
 	}
 	status := result.GetStatus()
 	// An end that has completed a later transfer works, so the other end is at fault.
@@ -226,9 +231,6 @@ func (s *Scheduler) computeTimeout(t *transfer) time.Duration {
 		latency = max(latency, cmp.Or(t.site.link.latency, s.Tuning.InitialLatency))
 	} else if t.source != nil {
 		latency = max(latency, t.source.rack.egress.latency)
-	}
-	if t.receiver.coveredCount >= t.content.pieceCount && t.receiver.latency > 0 {
-		return tuning.ScaleDuration(latency, s.Tuning.EndgameLateFactor)
 	}
 	return tuning.ScaleDuration(latency, s.Tuning.LateFactor)
 }

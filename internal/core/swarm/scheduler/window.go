@@ -19,13 +19,14 @@ const (
 	sampleWeight = 1.0 / 8
 )
 
-// A window admits transfers to one direction of one port or link.
+// A window admits transfers to one direction of one link.
 //
 // It holds the bytes that the resource has been seen to carry in its target
 // latency, plus a reserve. By Little's law it grows while transfers take less than
 // that latency, and stops once they queue. They queue in their senders, not on the link.
 type window struct {
 	tuning *tuning.Parameters
+	gain   float64 // multiplies targetLatency
 	queueMeter
 
 	transferCount int
@@ -44,17 +45,19 @@ type window struct {
 }
 
 // newWindow returns a window that initially feeds rackCount racks.
-func (s *Scheduler) newWindow(rackCount float64) window {
-	return window{tuning: s.Tuning, initialCount: rackCount * s.Tuning.InitialWindow}
+func (s *Scheduler) newWindow(rackCount, gain float64) window {
+	return window{tuning: s.Tuning, gain: gain, initialCount: rackCount * s.Tuning.InitialWindow}
 }
 
 // computeSize returns the number of transfers that w admits.
-func (w *window) computeSize() float64 {
+func (w *window) computeSize() float64 { return w.computeSizeAtRate(w.gain * w.peakRate) }
+
+func (w *window) computeSizeAtRate(bytesPerSecond float64) float64 {
 	meanBytes := w.lastBytes
 	if w.transferCount > 0 {
 		meanBytes = w.byteCount / float64(w.transferCount)
 	}
-	size := w.tuning.WindowReserve + w.peakRate*w.targetLatency.Seconds()/max(meanBytes, 1)
+	size := w.tuning.WindowReserve + bytesPerSecond*w.targetLatency.Seconds()/max(meanBytes, 1)
 	return min(max(size, w.initialCount), MaxWindow)
 }
 
@@ -129,8 +132,8 @@ func (w *window) exceedsShare(share float64) bool {
 
 func (w *window) isFull() bool { return float64(w.transferCount+1) > w.computeSize() }
 
-func (w *window) decayPeak(now time.Time, timeConstant time.Duration) {
-	weight := w.tuning.CheckInterval.Seconds() / timeConstant.Seconds()
+func (w *window) decayPeak(now time.Time) {
+	weight := w.tuning.CheckInterval.Seconds() / w.tuning.PeakTimeConstant.Seconds()
 	w.peakRate += weight * (w.getRate(now) - w.peakRate)
 	w.initialCount += weight * (1 - w.initialCount)
 }
@@ -138,15 +141,15 @@ func (w *window) decayPeak(now time.Time, timeConstant time.Duration) {
 // decayIfCongested is called once per CheckInterval. Only the rate of a congested window
 // shows its resource's capacity, so any other keeps its size.
 func (w *window) decayIfCongested(now time.Time) {
-	if w.isFull() || (w.transferCount > 0 && w.latency > w.targetLatency) {
-		w.decayPeak(now, w.tuning.PeakTimeConstant)
+	if w.isFull() || (w.transferCount > 0 && w.latency > tuning.ScaleDuration(w.targetLatency, w.gain)) {
+		w.decayPeak(now)
 	}
 }
 
 // decayIngress ignores the latency, which a slow source raises too.
 func (w *window) decayIngress(now time.Time) {
 	if w.isFull() {
-		w.decayPeak(now, w.tuning.IngressTimeConstant)
+		w.decayPeak(now)
 	}
 }
 
@@ -160,17 +163,16 @@ func addLatencySample(average, sample time.Duration) time.Duration {
 
 // A port is one direction of a member's network port, with the member's health in that role.
 type port struct {
-	window
-
-	succeededAt  time.Time // latest start of a transfer that completed
-	failedAt     time.Time
-	failureCount int // consecutive
-	retryAt      time.Time
+	transferCount int
+	succeededAt   time.Time // latest start of a transfer that completed
+	failedAt      time.Time
+	failureCount  int // consecutive
+	retryAt       time.Time
 }
 
 // hasRoom admits one transfer at a time after a failure.
 func (p *port) hasRoom(now time.Time) bool {
-	return !now.Before(p.retryAt) && (p.failureCount == 0 || p.transferCount == 0) && p.window.hasRoom(now)
+	return !now.Before(p.retryAt) && (p.failureCount == 0 || p.transferCount == 0)
 }
 
 func (p *port) recordSuccess(startedAt time.Time) {

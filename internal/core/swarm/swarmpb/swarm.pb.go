@@ -366,8 +366,8 @@ type Holdings struct {
 	RemovedRuns []uint32 `protobuf:"varint,9,rep,packed,name=removed_runs,json=removedRuns,proto3" json:"removed_runs,omitempty"`
 	// Sites only: how many offers may wait at the sender.
 	OfferLimit uint32 `protobuf:"varint,10,opt,name=offer_limit,json=offerLimit,proto3" json:"offer_limit,omitempty"`
-	// Sites only, set with piece_count. The site's racks send more than they receive.
-	IsOverloaded  bool `protobuf:"varint,11,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// Sites only, set with piece_count. A member of the site can supply every piece that the site needs.
+	HasSeed       bool `protobuf:"varint,12,opt,name=has_seed,json=hasSeed,proto3" json:"has_seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,9 +472,9 @@ func (x *Holdings) GetOfferLimit() uint32 {
 	return 0
 }
 
-func (x *Holdings) GetIsOverloaded() bool {
+func (x *Holdings) GetHasSeed() bool {
 	if x != nil {
-		return x.IsOverloaded
+		return x.HasSeed
 	}
 	return false
 }
@@ -996,10 +996,8 @@ func (x *SiteUpdate) GetTimeoutMs() uint32 {
 
 // Offer permits one import of one piece into another site.
 type Offer struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The source is scarce, or at its site's core.
-	IsPreferred   bool `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,13 +1039,6 @@ func (x *Offer) GetLease() *Lease {
 	return nil
 }
 
-func (x *Offer) GetIsPreferred() bool {
-	if x != nil {
-		return x.IsPreferred
-	}
-	return false
-}
-
 var File_internal_core_swarm_swarmpb_swarm_proto protoreflect.FileDescriptor
 
 const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
@@ -1068,7 +1059,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xf4\x02\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xf0\x02\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1084,8 +1075,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\fremoved_runs\x18\t \x03(\rR\vremovedRuns\x12\x1f\n" +
 	"\voffer_limit\x18\n" +
 	" \x01(\rR\n" +
-	"offerLimit\x12#\n" +
-	"\ris_overloaded\x18\v \x01(\bR\fisOverloaded\"\xa9\x02\n" +
+	"offerLimit\x12\x19\n" +
+	"\bhas_seed\x18\f \x01(\bR\ahasSeedJ\x04\b\v\x10\f\"\xa9\x02\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
@@ -1127,10 +1118,9 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x06offers\x18\x03 \x03(\v2\x19.rackswarm.swarm.v1.OfferR\x06offers\x124\n" +
 	"\aresults\x18\x04 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"[\n" +
+	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\">\n" +
 	"\x05Offer\x12/\n" +
-	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12!\n" +
-	"\fis_preferred\x18\x02 \x01(\bR\visPreferred*s\n" +
+	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05leaseJ\x04\b\x02\x10\x03*s\n" +
 	"\x06Status\x12\x11\n" +
 	"\rSTATUS_STORED\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x01\x12\x0f\n" +

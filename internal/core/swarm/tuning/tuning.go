@@ -14,15 +14,13 @@ type Parameters struct {
 	// QueueTimeShare is the share of its remaining download time that a rack keeps
 	// requested, beyond the base latency of the path.
 	QueueTimeShare float64
-	// MinQueueTime and MaxQueueTime bound that time. Stalls of the scheduler raise the latter.
+	// MinQueueTime and MaxQueueTime bound that time.
 	MinQueueTime, MaxQueueTime time.Duration
-	// StallQueueShare is the share of the scheduler's extra timeout that is added to MaxQueueTime.
-	StallQueueShare float64
-	// EgressGain is the size of an uplink's egress window relative to the ingress windows
-	// that it feeds. Near 1, the scheduler and not TCP decides who gets a busy uplink.
-	EgressGain float64
-	// PathGain is the same for a port or a site link, which should be full only if it is the bottleneck.
+	// PathGain is the size of an egress or site link window relative to the ingress windows
+	// that it feeds, so that it is full only if its link is far slower.
 	PathGain float64
+	// SharedQuotaShare is the share of a rack's export quota that receivers with other sources may fill.
+	SharedQuotaShare float64
 	// WindowReserve is the number of transfers that a window admits beyond its measured rate.
 	WindowReserve float64
 	// InitialWindow is the number of transfers that a rack imports before its rate is known.
@@ -31,9 +29,6 @@ type Parameters struct {
 	RateTimeConstant time.Duration
 	// PeakTimeConstant is how fast a congested window converges from its peak rate to its current one.
 	PeakTimeConstant time.Duration
-	// IngressTimeConstant is the same for a rack's ingress. It is longer, so that
-	// the window of a source that becomes slow shrinks first and the rack turns to others.
-	IngressTimeConstant time.Duration
 
 	// Choice of pieces and servers.
 
@@ -48,24 +43,12 @@ type Parameters struct {
 	UrgentRatio float64
 	// YieldShare is the share of an uplink's window that a yielding content gets.
 	YieldShare float64
-	// PlainShare is the share of an uplink's egress up to which it serves receivers
-	// without the delta base, while racks with it are downloading.
-	PlainShare float64
-	// ImporterCount is how many servers of a rack import.
-	ImporterCount int
-	// MaxImporterCount replaces it in a rack whose ports are congested.
-	MaxImporterCount int
-	// PairingBias is how much slower than another importer the one paired with a source may be.
-	PairingBias float64
+	// MinFlowCount and MaxFlowCount bound the pairs of servers over which a rack spreads its imports.
+	MinFlowCount, MaxFlowCount float64
+	// FlowBudgetBytes is the part of a rack's queue budget that justifies one flow.
+	FlowBudgetBytes float64
 	// OfferLeadTime is how early a site requests the offers that it will need.
 	OfferLeadTime time.Duration
-	// IdleRateShare is the share of its peak rate below which a rack's ingress is idle.
-	IdleRateShare float64
-	// OverloadRatio is how much more than it receives a site must have to send, for
-	// its linked sites to ask distant ones too.
-	OverloadRatio float64
-	// DistanceBias is how many times longer the transfers from a linked site must take for a distant site to be preferred.
-	DistanceBias float64
 	// OverdueTime is how long an idle rack waits for a piece that its
 	// site has, before the site imports it again.
 	OverdueTime time.Duration
@@ -81,8 +64,6 @@ type Parameters struct {
 
 	// LateFactor times the typical latency is the age at which a transfer is late.
 	LateFactor float64
-	// EndgameLateFactor replaces it once a rack has requested all of its pieces.
-	EndgameLateFactor float64
 	// InitialLatency stands in for the typical latency until a transfer completes.
 	InitialLatency time.Duration
 	// DuplicateDelayShare is the share of a rack's remaining download time for which it
@@ -128,12 +109,10 @@ type Parameters struct {
 	// NeighborCount is how many working rack peers a node subscribes to.
 	NeighborCount int
 	// HaveInterval spaces a node's announcements, unless they reach HaveBytes or
-	// fewer than EndgamePieceCount pieces are missing. A congested node uses a third of it.
+	// fewer than EndgamePieceCount pieces are missing.
 	HaveInterval      time.Duration
 	HaveBytes         int64
 	EndgamePieceCount int
-	// PipelineBytes is how much a node requests from one neighbor at a time.
-	PipelineBytes int64
 	// MinRequestCount is how many requests a node keeps in flight however slow they are.
 	MinRequestCount int
 	// CongestedLatency is the latency above which a node sends fewer requests.
@@ -143,32 +122,26 @@ type Parameters struct {
 // GetDefaults returns the parameters of the product.
 func GetDefaults() *Parameters {
 	return &Parameters{
-		QueueDelayTarget:    2 * time.Millisecond,
-		QueueTimeShare:      0.1,
-		MaxQueueTime:        500 * time.Millisecond,
-		MinQueueTime:        250 * time.Millisecond,
-		StallQueueShare:     0.5,
-		EgressGain:          1.1,
-		PathGain:            1.6,
-		WindowReserve:       2,
-		InitialWindow:       6,
-		RateTimeConstant:    300 * time.Millisecond,
-		PeakTimeConstant:    time.Second,
-		IngressTimeConstant: 4 * time.Second,
+		QueueDelayTarget: 2 * time.Millisecond,
+		QueueTimeShare:   0.1,
+		MaxQueueTime:     500 * time.Millisecond,
+		MinQueueTime:     250 * time.Millisecond,
+		SharedQuotaShare: 0.8,
+		PathGain:         1.6,
+		WindowReserve:    2,
+		InitialWindow:    6,
+		RateTimeConstant: 300 * time.Millisecond,
+		PeakTimeConstant: 2 * time.Second,
 
 		LookaheadWordCount: 32,
 		ScarcePieceCount:   4,
 		ImportShare:        1,
 		UrgentRatio:        10,
 		YieldShare:         0.4,
-		PlainShare:         0.9,
-		ImporterCount:      3,
-		MaxImporterCount:   12,
-		PairingBias:        4,
+		MinFlowCount:       3,
+		MaxFlowCount:       16,
+		FlowBudgetBytes:    32 << 10,
 		OfferLeadTime:      250 * time.Millisecond,
-		IdleRateShare:      0.5,
-		DistanceBias:       1.5,
-		OverloadRatio:      1.1,
 		OverdueTime:        time.Second,
 		StallTimeout:       3 * time.Second,
 		FallbackPeriod:     10 * time.Second,
@@ -176,7 +149,6 @@ func GetDefaults() *Parameters {
 		ReadyTimeout:       600 * time.Millisecond,
 
 		LateFactor:          4,
-		EndgameLateFactor:   2,
 		InitialLatency:      2 * time.Second,
 		DuplicateDelayShare: 0.25,
 		MaxDuplicateDelay:   10 * time.Second,
@@ -202,7 +174,6 @@ func GetDefaults() *Parameters {
 		HaveInterval:      150 * time.Millisecond,
 		HaveBytes:         2 << 20,
 		EndgamePieceCount: 48,
-		PipelineBytes:     1 << 20,
 		MinRequestCount:   8,
 		CongestedLatency:  120 * time.Millisecond,
 	}
