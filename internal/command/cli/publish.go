@@ -125,7 +125,11 @@ func printPublication(environment *environment, publication *operator.Publicatio
 	if publication.Discarded != nil {
 		text += fmt.Sprintf("The staged release %s is discarded.\n", publication.Discarded.Name)
 	}
-	return environment.printResult(text, buildPublishResult(release, publication.Summary))
+	return environment.printResult(text, struct {
+		publishResult
+
+		UploadWireBytes int64 `json:"upload_wire_bytes"`
+	}{buildPublishResult(release, publication.Summary), publication.UploadWireBytes})
 }
 
 func buildPublishResult(release record.Release, summary operator.Summary) publishResult {

@@ -124,12 +124,8 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 // selectDraftDigest returns the record.Release.DraftDigest with which the manifest with digest keeps its ID: that
 // of a release with the same manifest, so that both share one swarm, or else that of the upload at position.
 func (c *channelEdit) selectDraftDigest(position record.Position, digest manifest.Digest) manifest.Digest {
-	for _, name := range c.next.ListChannelNames() {
-		for _, release := range c.next.GetChannel(name).Recent {
-			if release.ManifestDigest == digest {
-				return release.DraftDigest
-			}
-		}
+	if existing := findManifest(*c.next, digest); existing != nil {
+		return existing.DraftDigest
 	}
 	if publication := c.findPublication(position); publication != nil && publication.Upload != nil && publication.Upload.IsDraft {
 		return publication.Upload.ManifestDigest
@@ -301,6 +297,18 @@ func (c *channelEdit) addRecent(release record.Release) {
 func findRecent(channel record.Channel, name string) *record.Release {
 	if index := slices.IndexFunc(channel.Recent, func(release record.Release) bool { return release.Name == name }); index >= 0 {
 		return &channel.Recent[index]
+	}
+	return nil
+}
+
+// findManifest returns a recent release of any channel whose manifest has digest, or nil.
+func findManifest(state record.State, digest manifest.Digest) *record.Release {
+	for _, name := range state.ListChannelNames() {
+		for _, release := range state.GetChannel(name).Recent {
+			if release.ManifestDigest == digest {
+				return &release
+			}
+		}
 	}
 	return nil
 }

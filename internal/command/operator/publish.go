@@ -47,6 +47,8 @@ type Publication struct {
 	Summary
 
 	Rollout *Rollout
+	// UploadWireBytes is Summary.UploadBytes after encoding.
+	UploadWireBytes int64
 
 	publisher *publisher
 	// confirmation receives the name of the origin that holds the release under the committed record, or is closed if none does.
@@ -79,9 +81,9 @@ type publisher struct {
 	release  record.Release
 
 	// latest is the last record of the publication, which each origin receives before any piece.
-	latest        *record.Record
-	workers       sync.WaitGroup // end with the context of runPublisher
-	uploadedBytes int64          // over all attempts
+	latest                         *record.Record
+	workers                        sync.WaitGroup // end with the context of runPublisher
+	uploadedBytes, uploadWireBytes int64          // over all attempts
 }
 
 func (o *Operator) newPublisher(request PublishRequest) *publisher {
@@ -133,6 +135,7 @@ func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelC
 	if err != nil {
 		return err
 	}
+	p.workers.Go(func() { p.findUploadBase(ctx) })
 	return p.uploadRelease(ctx)
 }
 
@@ -148,9 +151,9 @@ func (p *publisher) commitPublication(ctx context.Context) (*Publication, error)
 	_ = p.connector.client.AddRecord(handoverCtx, committed)
 
 	publication := &Publication{
-		Rollout:   newRollout(committed.State, p.operator.channel, p.request.Name, nil),
-		Summary:   Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: p.uploadedBytes, Discarded: discarded},
-		publisher: p, confirmation: make(chan string, 1),
+		Rollout:         newRollout(committed.State, p.operator.channel, p.request.Name, nil),
+		Summary:         Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: p.uploadedBytes, Discarded: discarded},
+		UploadWireBytes: p.uploadWireBytes, publisher: p, confirmation: make(chan string, 1),
 	}
 	repairCtx, cancel := context.WithCancel(ctx)
 	publication.cancel = cancel
@@ -187,6 +190,6 @@ func (p *publisher) describeRelease(document []byte) record.Release {
 	return record.Release{
 		Name: p.request.Name, ManifestDigest: manifest.ComputeDigest(document), ManifestSize: int64(len(document)),
 		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize, SkipsRehash: p.request.SkipsRehash,
-		Delta: p.getDeltaPlan().Delta,
+		Source: p.describeSource(), Delta: p.getDeltaPlan().Delta,
 	}
 }

@@ -147,6 +147,7 @@ func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
 		preparedClient, preparedAddress = client, address
 		err = client.SendRelease(ctx, p.transfer)
 		p.uploadedBytes += progress.SentBytes.Load()
+		p.uploadWireBytes += progress.WireBytes.Load()
 		hasProgressed, maxStoredBytes[address] = progress.GetStoredBytes() > maxStoredBytes[address], max(progress.GetStoredBytes(), maxStoredBytes[address])
 		if errors.Is(err, chunking.ErrBasePiece) {
 			err = p.explainMissingBase()

@@ -43,6 +43,7 @@ type bucketTree struct{ bucket Bucket }
 func (b bucketTree) String() string { return fmt.Sprintf("source %q", b.bucket) }
 
 func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
+	listing.Location = b.bucket.String()
 	paths, objects := pathSet{}, map[string]Object{}
 	err := callBlocking(ctx, func(restartTimeout func()) error {
 		return b.bucket.ListObjects(ctx, func(object Object) error {

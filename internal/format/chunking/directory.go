@@ -45,6 +45,8 @@ func (d directoryTree) listEntries(ctx context.Context, listing *Listing) error 
 		case !info.IsDir():
 			return fmt.Errorf("source %q is not a directory", string(d))
 		}
+		absolutePath, _ := filepath.Abs(string(d))
+		listing.Location, _ = filepath.EvalSymlinks(absolutePath)
 		walk := &directoryWalk{Listing: listing, root: d, restartTimeout: restartTimeout, storageByDevice: map[uint64]storageKind{}}
 		if err := walk.addDirectory(ctx, "", listAncestors(string(d)), false); err != nil {
 			return fmt.Errorf("read %s: %w", d, err)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -168,6 +169,33 @@ func (l *Listing) readFile(ctx context.Context, fileIndex int, read func(io.Read
 		reader := &bufferedReader{buffered: fileRange{file: file}}
 		return cmp.Or(read(reader), reader.err)
 	})
+}
+
+// NewRangeReader returns a function that fills data from the listed file at path, until ctx ends. It applies
+// no check, and refuses the files of a mount, where a random read costs many times its size.
+func (l *Listing) NewRangeReader(ctx context.Context) func(path string, offset int64, data []byte) error {
+	indexByPath := make(map[string]int, len(l.files))
+	for index, file := range l.files {
+		if file.storage != storageMount {
+			indexByPath[file.path] = index
+		}
+	}
+	// An abandoned read may still write to its buffer, so that is never the caller's.
+	buffers := sync.Pool{New: func() any { return new([]byte) }}
+	return func(path string, offset int64, data []byte) error {
+		index, isListed := indexByPath[path]
+		if !isListed {
+			return fmt.Errorf("%s has no file %q that can be read in any order", l.tree, path)
+		}
+		buffer := buffers.Get().(*[]byte)
+		*buffer = slices.Grow((*buffer)[:0], len(data))[:len(data)]
+		if err := l.useFile(ctx, index, func(file *openFile) error { return file.readFull(*buffer, offset) }); err != nil {
+			return err
+		}
+		copy(data, *buffer)
+		buffers.Put(buffer)
+		return nil
+	}
 }
 
 // bufferedReader applies ListOptions.CheckRead, and keeps the last range that it has read.

@@ -42,6 +42,8 @@ type fileTree interface {
 
 // Listing is the metadata of a source at one time.
 type Listing struct {
+	// Location is the URL of a bucket, or the absolute path of a directory, without symbolic links. It may be empty.
+	Location string
 	// FollowedSymlinks lists the files and directories that are symbolic links.
 	FollowedSymlinks []string
 	// SkippedPaths lists the version-control directories and lost+found, and after OpenSource those of the base too.

@@ -44,6 +44,8 @@ type Source struct {
 	PieceSize int
 	// ListedBytes is the amount that must be read from the directory.
 	ListedBytes int64
+	// Location is Listing.Location.
+	Location string
 	// IsBasePath has the paths of the files that the base release supplies.
 	IsBasePath map[string]bool
 
@@ -94,7 +96,7 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 
 	source := &Source{
 		Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes,
-		IsBasePath: map[string]bool{}, listing: l, windowSize: WindowSize,
+		Location: l.Location, IsBasePath: map[string]bool{}, listing: l, windowSize: WindowSize,
 	}
 	for _, entry := range entries {
 		source.appendFile(entry)

@@ -23,12 +23,12 @@ type Publication struct {
 	Upload *Release
 }
 
-// ListUploads returns the announced uploads, oldest first. Of those with one name, which
-// repeat one command, it returns only the newest.
+// ListUploads returns the announced uploads, oldest first. Of the publications with one
+// name, which repeat one command, only the newest counts.
 func (c Channel) ListUploads() (uploads []*Release) {
 	for _, publication := range c.Publications {
+		uploads = slices.DeleteFunc(uploads, func(earlier *Release) bool { return earlier.Name == publication.ReleaseName })
 		if publication.Upload != nil {
-			uploads = slices.DeleteFunc(uploads, func(earlier *Release) bool { return earlier.Name == publication.Upload.Name })
 			uploads = append(uploads, publication.Upload)
 		}
 	}

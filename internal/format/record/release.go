@@ -33,7 +33,9 @@ type Release struct {
 	SkipsRehash      bool
 	// Fingerprint is a checksum of the files that does not depend on their cuts, or zero if it is unknown.
 	Fingerprint uint64
-	Delta       Delta
+	// Source is the directory or the URL from which the whole release was read, or empty.
+	Source string
+	Delta  Delta
 }
 
 // GetID returns the digest of the first document that a record named for the content: its draft, or else
@@ -57,6 +59,7 @@ func EncodeRelease(release *Release) *recordpb.Release {
 		SelectedPosition: EncodePosition(release.SelectedPosition),
 		SkipsRehash:      release.SkipsRehash,
 		Fingerprint:      release.Fingerprint,
+		Source:           release.Source,
 		Delta:            encodeDelta(release.Delta),
 	}
 	if release.DraftDigest != (manifest.Digest{}) {
@@ -89,6 +92,7 @@ func DecodeRelease(message *recordpb.Release) (*Release, error) {
 		SelectedPosition: DecodePosition(message.GetSelectedPosition()),
 		SkipsRehash:      message.GetSkipsRehash(),
 		Fingerprint:      message.GetFingerprint(),
+		Source:           message.GetSource(),
 		Delta:            delta,
 	}, nil
 }
@@ -117,6 +121,9 @@ func (r *Release) validate(recordPosition Position) error {
 		// Otherwise a stolen key could activate a release that no later one can follow.
 		return fmt.Errorf("release %q has position %s, above its record's position %s", r.Name, r.Position, recordPosition)
 	default:
-		return ValidateReleaseName(r.Name)
+		return cmp.Or(ValidateReleaseName(r.Name), ValidateSource(r.Source))
 	}
 }
+
+// ValidateSource returns an error unless source can be a Release.Source.
+func ValidateSource(source string) error { return validateText("source", source) }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"io"
 
+	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -27,6 +28,8 @@ type Backend interface {
 	LoadManifest(digest manifest.Digest) []byte
 	// OpenFile returns a reader of a file of a retained release.
 	OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, error)
+	// OpenDeltaBase returns a retained release, of which pieces may be missing.
+	OpenDeltaBase(digest manifest.Digest) (deltacoder.Base, error)
 	MeasureSpace() Space
 
 	// OpenUpload starts the upload of draft, to which the Server adds the segments. Several
@@ -36,8 +39,7 @@ type Backend interface {
 
 // Space is an origin's room for new pieces.
 type Space struct {
-	FreeBytes int64
-	// AvailableBytes also counts the releases that would be evicted.
+	// AvailableBytes counts the free space and the releases that would be evicted.
 	AvailableBytes int64
 }
 

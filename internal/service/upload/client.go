@@ -22,9 +22,8 @@ const DataConnectionCount = 4
 // Client is a session with one origin. It is safe for concurrent use, but sends only one
 // release. After any error, only Close is valid.
 type Client struct {
-	control  *connection
-	data     []*connection
-	uploadID uint64
+	control *connection
+	data    []*connection
 	// needsHashes is notified while the origin holds a piece back until it has more hashes.
 	needsHashes wakeup.Signal
 	keepalives  sync.WaitGroup
@@ -86,7 +85,7 @@ func (c *Client) GetInventory(ctx context.Context, digests []manifest.Digest, re
 		return nil, err
 	}
 	inventory := &Inventory{
-		Space: Space{FreeBytes: response.GetFreeBytes(), AvailableBytes: response.GetAvailableBytes()}, Manifests: map[manifest.Digest]*manifest.Manifest{},
+		Space: Space{AvailableBytes: response.GetAvailableBytes()}, Manifests: map[manifest.Digest]*manifest.Manifest{},
 	}
 	for _, encoded := range response.GetManifests() {
 		// The origin is not trusted with the content of a base release.

@@ -18,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/manifest"
@@ -50,6 +51,10 @@ func (*memoryBackend) WaitReady(context.Context) error              { return nil
 func (*memoryBackend) ListRetainedReleases(string) []record.Release { return nil }
 func (*memoryBackend) MeasureSpace() Space                          { return Space{} }
 func (b *memoryBackend) LoadManifest(manifest.Digest) []byte        { return b.manifest }
+
+func (*memoryBackend) OpenDeltaBase(manifest.Digest) (deltacoder.Base, error) {
+	return deltacoder.Base{Manifest: &manifest.Manifest{}}, nil
+}
 
 func (b *memoryBackend) CheckHealth() error {
 	if b.isHung.Load() {

@@ -24,7 +24,7 @@ func (s *session) sendRelease(request *uploadpb.FindRelease) error {
 func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 	backend := s.server.config.Backend
 	space := backend.MeasureSpace()
-	response := &uploadpb.Response{FreeBytes: space.FreeBytes, AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
+	response := &uploadpb.Response{AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
 	totalSize := 0
 	for _, encodedDigest := range request.GetDigests() {
 		digest, err := decodeDigest(encodedDigest)

@@ -3,8 +3,10 @@ package upload
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"rackswarm/internal/format/codec"
@@ -13,9 +15,18 @@ import (
 )
 
 const (
-	// compressionThreshold is the rate of one connection, in bytes per second, below
-	// which the link is slower than the encoder, so that compression saves time.
+	// Below these rates of one connection, in bytes per second, the link is slower than the
+	// encoder and the origin's decoder, so that compression or a delta saves time.
 	compressionThreshold = 64e6
+	deltaThreshold       = 128e6
+	// rateDecay is the weight that the earlier writes keep in the rate after each piece.
+	rateDecay = 0.98
+
+	// Up to maxWorkerCount pieces, of maxWorkerBytes together, are encoded or wait for a connection.
+	// That many cover the latency of a delta base in an object store.
+	maxWorkerCount = 32
+	maxWorkerBytes = 64 << 20
+
 	// A capped upload is written in chunks of cappedChunkSize bytes, and may
 	// make up for cappedBurstDuration of delay.
 	cappedChunkSize     = 16 << 10
@@ -31,65 +42,140 @@ func newLimiter(maxBitsPerSecond int64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), max(cappedChunkSize, int(bytesPerSecond*cappedBurstDuration.Seconds())))
 }
 
-// pieceSender sends pieces on one data connection without waiting for responses.
+// pieceSender encodes the pieces of one attempt, and writes each to an idle data connection
+// without waiting for a response. It is safe for concurrent use.
 type pieceSender struct {
-	connection *connection
-	limiter    *rate.Limiter // shared by the connections; nil without a cap
+	client   *Client
+	transfer *Transfer
+	limiter  *rate.Limiter // nil without a cap
+	idle     chan *connection
+	deltas   deltaEncoder
 
-	pieceBuffer      []byte
-	compressedBuffer []byte
-	writtenBytes     int
-	writeDuration    time.Duration
+	rateMutex sync.Mutex
+	// writtenBytes and writeSeconds are decaying sums over the writes of pieces.
+	writtenBytes, writeSeconds float64
 }
 
-// sendQueue returns once the origin has written the pieces that this sender took from the queue of source.
-func (s *pieceSender) sendQueue(ctx context.Context, source *pass, uploadID uint64) error {
-	defer s.connection.closeOnCancel(ctx)()
-	if s.connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: uploadID}}}, nil) != nil {
-		return s.connection.explainFailure(ctx)
+// newSender attaches the data connections to the upload with uploadID.
+func (c *Client) newSender(ctx context.Context, transfer *Transfer, uploadID uint64) (*pieceSender, error) {
+	sender := &pieceSender{client: c, transfer: transfer, limiter: newLimiter(transfer.MaxBitsPerSecond), idle: make(chan *connection, len(c.data))}
+	for _, connection := range c.data {
+		if connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: uploadID}}}, nil) != nil {
+			return nil, connection.explainFailure(ctx)
+		}
+		sender.idle <- connection
 	}
+	return sender, nil
+}
+
+// sendPass sends the pieces that fillQueue queues, and returns once the origin has written them.
+func (s *pieceSender) sendPass(ctx context.Context, source *pass, fillQueue func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := fillQueue(ctx); err != nil {
+			return err
+		}
+		close(source.queue)
+		return nil
+	})
+	sent := make(chan struct{})
+	group.Go(func() error {
+		workers, ctx := errgroup.WithContext(ctx)
+		for range min(maxWorkerBytes/s.transfer.pieceSize, maxWorkerCount) {
+			workers.Go(func() error { return s.sendQueue(ctx, source) })
+		}
+		if err := workers.Wait(); err != nil {
+			return err
+		}
+		close(sent)
+		return nil
+	})
+	for _, connection := range append(slices.Clone(s.client.data), s.client.control) {
+		group.Go(func() error {
+			select {
+			case <-sent:
+				return connection.flushPieces(ctx)
+			case <-connection.closed:
+			case <-ctx.Done():
+			}
+			return connection.explainFailure(ctx)
+		})
+	}
+	return group.Wait()
+}
+
+// sendQueue returns once the queue of source is closed and empty.
+func (s *pieceSender) sendQueue(ctx context.Context, source *pass) error {
+	var piece, encodedBuffer []byte
 	for {
 		var next queuedPiece
 		var isOpen bool
 		select {
 		case next, isOpen = <-source.queue:
-		case <-s.connection.closed:
-			return s.connection.explainFailure(ctx)
+		case <-ctx.Done():
 		}
 		if !isOpen {
-			return s.connection.flushPieces(ctx)
+			return context.Cause(ctx)
 		}
-		s.pieceBuffer = resizeBuffer(s.pieceBuffer, source.Draft.Layout.Pieces[next.index].Size)
-		if !source.takePiece(next, s.pieceBuffer) {
+		if piece = resizeBuffer(piece, source.Draft.Layout.Pieces[next.index].Size); !source.takePiece(next, piece) {
 			continue
 		}
-		if s.sendPiece(ctx, next.index, s.pieceBuffer) != nil {
-			return s.connection.explainFailure(ctx)
+		data := s.encodePiece(ctx, next.index, piece, &encodedBuffer)
+		if err := s.sendPiece(ctx, next.index, data); err != nil {
+			return err
 		}
-		source.Progress.SentBytes.Add(int64(len(s.pieceBuffer)))
+		source.Progress.SentBytes.Add(int64(len(piece)))
+		source.Progress.WireBytes.Add(int64(len(data)))
 	}
 }
 
+// encodePiece returns piece, or a smaller encoding of it in buffer if the link is slow enough for that to save time.
+// Writes to a link with spare capacity take no time, so a slow encoder leaves some pieces to that link.
+func (s *pieceSender) encodePiece(ctx context.Context, index int, piece []byte, buffer *[]byte) []byte {
+	if !s.isSlowerThan(deltaThreshold) {
+		return piece
+	}
+	*buffer = resizeBuffer(*buffer, len(piece))
+	encoded, isSmaller := s.deltas.encodePiece(ctx, s.client, s.transfer.DeltaBase.Load(), index, *buffer, piece)
+	if !isSmaller && s.isSlowerThan(compressionThreshold) {
+		encoded, isSmaller = codec.Encode(*buffer, piece)
+	}
+	if !isSmaller {
+		return piece
+	}
+	return encoded
+}
+
+// isSlowerThan compares the recent rate of one connection. It is true before the first write.
+func (s *pieceSender) isSlowerThan(bytesPerSecond float64) bool {
+	s.rateMutex.Lock()
+	defer s.rateMutex.Unlock()
+	return s.writtenBytes <= bytesPerSecond*s.writeSeconds
+}
+
+// sendPiece sends data, which is the piece at index or a smaller encoding of it.
 func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte) error {
 	header := &uploadpb.Piece{Index: uint32(index)}
-	if float64(s.writtenBytes) < compressionThreshold*s.writeDuration.Seconds() {
-		s.compressedBuffer = resizeBuffer(s.compressedBuffer, len(data))
-		if compressed, isSmaller := codec.Encode(s.compressedBuffer, data); isSmaller {
-			data, header.CompressedSize = compressed, uint32(len(compressed))
-		}
+	if len(data) < s.transfer.Draft.Layout.Pieces[index].Size {
+		header.EncodedSize = uint32(len(data))
 	}
+	connection := <-s.idle
+	defer func() { s.idle <- connection }()
 	startTime := time.Now()
-	err := s.writePiece(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}}, data)
-	s.writtenBytes += len(data)
-	s.writeDuration += time.Since(startTime)
-	return err
+	if s.writePiece(ctx, connection, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}}, data) != nil {
+		return connection.explainFailure(ctx)
+	}
+	s.rateMutex.Lock()
+	defer s.rateMutex.Unlock()
+	s.writtenBytes, s.writeSeconds = rateDecay*s.writtenBytes+float64(len(data)), rateDecay*s.writeSeconds+time.Since(startTime).Seconds()
+	return nil
 }
 
-func (s *pieceSender) writePiece(ctx context.Context, request *uploadpb.Request, data []byte) error {
+func (s *pieceSender) writePiece(ctx context.Context, connection *connection, request *uploadpb.Request, data []byte) error {
 	if s.limiter == nil {
-		return s.connection.sendRequest(request, data)
+		return connection.sendRequest(request, data)
 	}
-	if err := s.connection.sendRequest(request, nil); err != nil {
+	if err := connection.sendRequest(request, nil); err != nil {
 		return err
 	}
 	for chunk := range slices.Chunk(data, cappedChunkSize) {
@@ -97,7 +183,7 @@ func (s *pieceSender) writePiece(ctx context.Context, request *uploadpb.Request,
 		if !wakeup.Sleep(ctx, s.limiter.ReserveN(time.Now(), len(chunk)).Delay()) {
 			return ctx.Err()
 		}
-		if err := s.connection.conn.WriteBuffers(chunk); err != nil {
+		if err := connection.conn.WriteBuffers(chunk); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -39,6 +40,7 @@ type sharedUpload struct {
 	id              uint64
 	draft           *manifest.Draft
 	connectionCount int // guarded by Server.uploadsMutex
+	deltaBase       atomic.Pointer[DeltaBase]
 	ended           <-chan struct{}
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rackswarm/internal/format/codec"
+	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
@@ -28,9 +29,9 @@ type session struct {
 	server *Server
 	conn   *transport.Conn
 
-	upload           *sharedUpload
-	pieceBuffer      []byte
-	compressedBuffer []byte
+	upload        *sharedUpload
+	pieceBuffer   []byte
+	encodedBuffer []byte
 
 	sendMutex sync.Mutex
 	watchers  sync.WaitGroup
@@ -149,10 +150,12 @@ func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) 
 		return s.openUpload(ctx, kind.Open)
 	case *uploadpb.Request_AddHashes:
 		return s.addHashes(kind.AddHashes.GetSegments())
+	case *uploadpb.Request_SetDeltaBase:
+		return s.setDeltaBase(kind.SetDeltaBase)
 	case *uploadpb.Request_Join:
 		return s.joinUpload(ctx, kind.Join.GetUploadId())
 	case *uploadpb.Request_Piece:
-		return s.receivePiece(int(kind.Piece.GetIndex()), int(kind.Piece.GetCompressedSize()))
+		return s.receivePiece(int(kind.Piece.GetIndex()), int(kind.Piece.GetEncodedSize()))
 	case *uploadpb.Request_Flush:
 		return s.sendResponse(&uploadpb.Response{})
 	case *uploadpb.Request_Finish:
@@ -238,7 +241,7 @@ func (s *session) addHashes(segments [][]byte) error {
 	return s.sendResponse(response)
 }
 
-func (s *session) receivePiece(index, compressedSize int) error {
+func (s *session) receivePiece(index, encodedSize int) error {
 	if s.upload == nil {
 		return errNoUpload
 	}
@@ -246,12 +249,9 @@ func (s *session) receivePiece(index, compressedSize int) error {
 	if index >= len(pieces) {
 		return fmt.Errorf("piece index %d is out of range for %d pieces", index, len(pieces))
 	}
-	if err := s.readPiece(pieces[index].Size, compressedSize); err != nil {
-		return fmt.Errorf("read piece %d: %w", index, err)
-	}
-	verified, err := s.upload.draft.VerifyPiece(index, s.pieceBuffer)
+	verified, err := s.readPiece(index, pieces[index].Size, encodedSize)
 	if err != nil {
-		return err
+		return fmt.Errorf("read piece %d: %w", index, err)
 	}
 	if len(s.upload.draft.GetKnownHashes()) < len(pieces) {
 		s.earlyWriteTime.Store(new(time.Now()))
@@ -260,21 +260,33 @@ func (s *session) receivePiece(index, compressedSize int) error {
 	return s.upload.WritePiece(verified)
 }
 
-// readPiece fills pieceBuffer with size bytes.
-func (s *session) readPiece(size, compressedSize int) error {
-	s.pieceBuffer = resizeBuffer(s.pieceBuffer, size)
-	if compressedSize == 0 {
-		_, err := io.ReadFull(s.conn, s.pieceBuffer)
-		return err
+// readPiece returns the piece at index, of size bytes, in pieceBuffer.
+func (s *session) readPiece(index, size, encodedSize int) (verified manifest.VerifiedPiece, err error) {
+	if encodedSize >= size {
+		return verified, fmt.Errorf("encoded size %d is not below the piece size %d", encodedSize, size)
 	}
-	if compressedSize >= size {
-		return fmt.Errorf("compressed size %d is not below the piece size %d", compressedSize, size)
+	s.pieceBuffer, s.encodedBuffer = resizeBuffer(s.pieceBuffer, size), resizeBuffer(s.encodedBuffer, encodedSize)
+	received := s.pieceBuffer
+	if encodedSize > 0 {
+		received = s.encodedBuffer
 	}
-	s.compressedBuffer = resizeBuffer(s.compressedBuffer, compressedSize)
-	if _, err := io.ReadFull(s.conn, s.compressedBuffer); err != nil {
-		return err
+	if _, err := io.ReadFull(s.conn, received); err != nil {
+		return verified, err
 	}
-	return codec.Decode(s.pieceBuffer, s.compressedBuffer)
+	isDelta := encodedSize > 0 && deltacodec.IsDelta(received)
+	if isDelta {
+		err = s.upload.deltaBase.Load().decodePiece(index, s.pieceBuffer, received)
+	} else if encodedSize > 0 {
+		err = codec.Decode(s.pieceBuffer, received)
+	}
+	if err == nil {
+		verified, err = s.upload.draft.VerifyPiece(index, s.pieceBuffer)
+	}
+	if err != nil && isDelta {
+		// The base may be damaged or evicted here, and the next attempt sends no delta.
+		err = transientError{fmt.Errorf("decode delta: %w", err)}
+	}
+	return verified, err
 }
 
 func (s *session) finishUpload() error {

@@ -29,17 +29,22 @@ type Transfer struct {
 	BaseDigest  manifest.Digest
 	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
 	MaxBitsPerSecond int64
+	// DeltaBase may be set at any time. A failed attempt clears it.
+	DeltaBase atomic.Pointer[DeltaBase]
 	// Progress describes the current attempt.
 	Progress Progress
 
 	privateKey ed25519.PrivateKey
+	pieceSize  int // of the largest piece
 }
 
-// Progress counts raw piece bytes.
+// Progress counts piece bytes.
 type Progress struct {
 	// OfferedBytes have been compared with the origin's pieces, NewBytes of them are
 	// distinct and were missing there, and SentBytes of those have been sent.
 	OfferedBytes, NewBytes, SentBytes atomic.Int64
+	// WireBytes is SentBytes after encoding.
+	WireBytes atomic.Int64
 }
 
 // GetStoredBytes returns how much of the release the origin had, or has been sent.
@@ -51,6 +56,7 @@ func (p *Progress) resetCounts() {
 	p.OfferedBytes.Store(0)
 	p.NewBytes.Store(0)
 	p.SentBytes.Store(0)
+	p.WireBytes.Store(0)
 }
 
 // NewTransfer returns the transfer of source, with a draft that is signed by a new key.
@@ -59,7 +65,7 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 	if err != nil {
 		return nil, err
 	}
-	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey}
+	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey, pieceSize: source.PieceSize}
 	transfer.EncodedDraft = manifest.MarshalDraft(source.Layout, transfer.Reader.ListSegmentPieceCounts(), publicKey)
 	transfer.Draft, err = manifest.ParseDraft(transfer.EncodedDraft)
 	return transfer, err
@@ -68,17 +74,26 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 // SendRelease sends the pieces that the origin lacks, in order and as they are hashed,
 // and returns once the origin has written them. A failure of the source is a *SourceError,
 // and an origin that lacks part of the base release causes chunking.ErrBasePiece.
-func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) error {
+func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error) {
+	defer func() {
+		if err != nil {
+			transfer.DeltaBase.Store(nil)
+		}
+	}()
 	transfer.Progress.resetCounts()
 	source, err := c.openStream(ctx, transfer)
 	if err != nil {
 		return err
 	}
-	if err := c.sendPass(ctx, source.pass, source.offerSegments); err != nil {
+	sender, err := c.newSender(ctx, transfer, source.uploadID)
+	if err != nil {
+		return err
+	}
+	if err := sender.sendPass(ctx, source.pass, source.offerSegments); err != nil {
 		return err
 	}
 	if len(source.deferred) > 0 {
-		if err := c.resendPieces(ctx, transfer, slices.Sorted(slices.Values(source.deferred))); err != nil {
+		if err := sender.resendPieces(ctx, slices.Sorted(slices.Values(source.deferred))); err != nil {
 			return err
 		}
 	}
@@ -88,32 +103,14 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) error {
 	return nil
 }
 
-// sendPass sends the pieces that fillQueue queues, and returns once the origin has written them.
-func (c *Client) sendPass(ctx context.Context, source *pass, fillQueue func(context.Context) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if err := fillQueue(ctx); err != nil {
-			return err
-		}
-		close(source.queue)
-		return nil
-	})
-	limiter := newLimiter(source.MaxBitsPerSecond)
-	for _, connection := range c.data {
-		sender := &pieceSender{connection: connection, limiter: limiter}
-		group.Go(func() error { return sender.sendQueue(ctx, source, c.uploadID) })
-	}
-	return group.Wait()
-}
-
 // resendPieces reads the pieces at the ascending indexes again, in order, and sends them.
-func (c *Client) resendPieces(ctx context.Context, transfer *Transfer, indexes []int) error {
-	reader, err := transfer.Reader.NewRereader(indexes)
+func (s *pieceSender) resendPieces(ctx context.Context, indexes []int) error {
+	reader, err := s.transfer.Reader.NewRereader(indexes)
 	if err != nil {
 		return err
 	}
-	source := transfer.newPass(reader)
-	return c.sendPass(ctx, source, func(ctx context.Context) error {
+	source := s.transfer.newPass(reader)
+	return s.sendPass(ctx, source, func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return reader.Run(ctx) })
 		group.Go(func() error { return source.queueWhenRead(ctx, indexes) })
@@ -195,6 +192,7 @@ type stream struct {
 	*pass
 
 	client   *Client
+	uploadID uint64
 	isQueued map[manifest.Digest]bool
 }
 
@@ -204,8 +202,7 @@ func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, e
 	if err != nil {
 		return nil, err
 	}
-	c.uploadID = response.GetUploadId()
-	return &stream{pass: transfer.newPass(transfer.Reader), client: c, isQueued: map[manifest.Digest]bool{}}, nil
+	return &stream{pass: transfer.newPass(transfer.Reader), client: c, uploadID: response.GetUploadId(), isQueued: map[manifest.Digest]bool{}}, nil
 }
 
 // offerSegments sends each segment once it is hashed, and queues its missing pieces.

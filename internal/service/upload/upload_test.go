@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -124,14 +123,19 @@ func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
 	require.NoError(t, source.offerSegments(t.Context()))
 	piece := make([]byte, testPieceSize)
 	require.True(t, transfer.Reader.CopyPiece(0, piece))
-	return client, &pieceSender{connection: client.control}, piece
+	sender := &pieceSender{client: client, transfer: transfer, idle: make(chan *connection, 1)}
+	sender.idle <- client.control
+	return client, sender, piece
 }
 
-func TestSlowLinkEnablesCompression(t *testing.T) {
+func TestOnlyASlowLinkEnablesCompression(t *testing.T) {
 	client, sender, piece := openSender(t)
-	sender.writeDuration = time.Minute
-	require.NoError(t, sender.sendPiece(t.Context(), 0, piece))
-	require.Less(t, sender.writtenBytes, testPieceSize)
+	sender.writtenBytes, sender.writeSeconds = 1e9, 1
+	require.Equal(t, piece, sender.encodePiece(t.Context(), 0, piece, new([]byte)))
+	sender.writeSeconds = 60
+	encoded := sender.encodePiece(t.Context(), 0, piece, new([]byte))
+	require.Less(t, len(encoded), testPieceSize)
+	require.NoError(t, sender.sendPiece(t.Context(), 0, encoded))
 	require.NoError(t, client.Finish(t.Context()))
 }
 
@@ -204,9 +208,11 @@ func FuzzSession(f *testing.F) {
 	for _, request := range []*uploadpb.Request{
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 1}}},
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 2}}},
-		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{CompressedSize: 9}}},
+		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{EncodedSize: 9}}},
 		{Kind: &uploadpb.Request_Open{Open: &uploadpb.Open{DraftSize: 1 << 31}}},
 		{Kind: &uploadpb.Request_AddHashes{AddHashes: &uploadpb.AddHashes{Segments: [][]byte{{1}, {2}}}}},
+		{Kind: &uploadpb.Request_SetDeltaBase{SetDeltaBase: &uploadpb.SetDeltaBase{ManifestDigest: make([]byte, 32), MapSize: 9}}},
+		{Kind: &uploadpb.Request_ChecksumFile{ChecksumFile: &uploadpb.ChecksumFile{ManifestDigest: make([]byte, 32)}}},
 		{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: 1 << 40}}},
 		{Kind: &uploadpb.Request_ReadFile{ReadFile: &uploadpb.ReadFile{ManifestDigest: make([]byte, 32), Offset: 1 << 63, Size: 1}}},
 		{Kind: &uploadpb.Request_GetManifests{GetManifests: &uploadpb.GetManifests{Digests: [][]byte{{1}}}}},

@@ -41,6 +41,7 @@ type Request struct {
 	//	*Request_AddRecord
 	//	*Request_ChecksumFile
 	//	*Request_FindRelease
+	//	*Request_SetDeltaBase
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -182,6 +183,15 @@ func (x *Request) GetFindRelease() *FindRelease {
 	return nil
 }
 
+func (x *Request) GetSetDeltaBase() *SetDeltaBase {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SetDeltaBase); ok {
+			return x.SetDeltaBase
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -230,6 +240,10 @@ type Request_FindRelease struct {
 	FindRelease *FindRelease `protobuf:"bytes,11,opt,name=find_release,json=findRelease,proto3,oneof"`
 }
 
+type Request_SetDeltaBase struct {
+	SetDeltaBase *SetDeltaBase `protobuf:"bytes,12,opt,name=set_delta_base,json=setDeltaBase,proto3,oneof"`
+}
+
 func (*Request_GetManifests) isRequest_Kind() {}
 
 func (*Request_ReadFile) isRequest_Kind() {}
@@ -251,6 +265,8 @@ func (*Request_AddRecord) isRequest_Kind() {}
 func (*Request_ChecksumFile) isRequest_Kind() {}
 
 func (*Request_FindRelease) isRequest_Kind() {}
+
+func (*Request_SetDeltaBase) isRequest_Kind() {}
 
 // GetManifests asks for the manifests of retained releases, and for what else a
 // publication must know before it cuts its source.
@@ -590,6 +606,59 @@ func (x *AddHashes) GetSegments() [][]byte {
 	return nil
 }
 
+// SetDeltaBase names the retained release that the upload's deltas refer to. The delta map follows the message.
+type SetDeltaBase struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ManifestDigest []byte                 `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	MapSize        uint32                 `protobuf:"varint,2,opt,name=map_size,json=mapSize,proto3" json:"map_size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SetDeltaBase) Reset() {
+	*x = SetDeltaBase{}
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDeltaBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDeltaBase) ProtoMessage() {}
+
+func (x *SetDeltaBase) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDeltaBase.ProtoReflect.Descriptor instead.
+func (*SetDeltaBase) Descriptor() ([]byte, []int) {
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetDeltaBase) GetManifestDigest() []byte {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return nil
+}
+
+func (x *SetDeltaBase) GetMapSize() uint32 {
+	if x != nil {
+		return x.MapSize
+	}
+	return 0
+}
+
 // Join attaches the connection to an upload of another connection. It has no response.
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -600,7 +669,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +681,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[7]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +694,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{7}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Join) GetUploadId() uint64 {
@@ -640,15 +709,15 @@ type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the draft.
 	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// Zero if the raw piece follows, else the size of the compressed piece.
-	CompressedSize uint32 `protobuf:"varint,2,opt,name=compressed_size,json=compressedSize,proto3" json:"compressed_size,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Zero if the raw piece follows, else the size of the compressed piece or the delta.
+	EncodedSize   uint32 `protobuf:"varint,2,opt,name=encoded_size,json=encodedSize,proto3" json:"encoded_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +729,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[8]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +742,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{8}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Piece) GetIndex() uint32 {
@@ -683,9 +752,9 @@ func (x *Piece) GetIndex() uint32 {
 	return 0
 }
 
-func (x *Piece) GetCompressedSize() uint32 {
+func (x *Piece) GetEncodedSize() uint32 {
 	if x != nil {
-		return x.CompressedSize
+		return x.EncodedSize
 	}
 	return 0
 }
@@ -699,7 +768,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +780,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[9]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +793,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{9}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
 }
 
 // Finish is answered once the manifest and every piece are durable. It may be repeated.
@@ -736,7 +805,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +817,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[10]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +830,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{10}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
 }
 
 // AddRecord hands the origin a committed record.
@@ -774,7 +843,7 @@ type AddRecord struct {
 
 func (x *AddRecord) Reset() {
 	*x = AddRecord{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +855,7 @@ func (x *AddRecord) String() string {
 func (*AddRecord) ProtoMessage() {}
 
 func (x *AddRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[11]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +868,7 @@ func (x *AddRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRecord.ProtoReflect.Descriptor instead.
 func (*AddRecord) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{11}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddRecord) GetEnvelope() []byte {
@@ -822,8 +891,8 @@ type Response struct {
 	Manifests [][]byte `protobuf:"bytes,3,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	// For GetManifests: the space for new pieces, counting the releases that would be evicted.
 	AvailableBytes int64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	// For GetManifests: the part of available_bytes that needs no eviction.
-	FreeBytes int64 `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// For SetDeltaBase: the origin holds all of the base.
+	HasDeltaBase bool `protobuf:"varint,9,opt,name=has_delta_base,json=hasDeltaBase,proto3" json:"has_delta_base,omitempty"`
 	// For GetManifests and FindRelease; absent if the name is unknown.
 	NamedRelease *recordpb.Release `protobuf:"bytes,5,opt,name=named_release,json=namedRelease,proto3" json:"named_release,omitempty"`
 	// For ReadFile.
@@ -840,7 +909,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +921,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[12]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +934,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{12}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Response) GetIsHeartbeat() bool {
@@ -903,11 +972,11 @@ func (x *Response) GetAvailableBytes() int64 {
 	return 0
 }
 
-func (x *Response) GetFreeBytes() int64 {
+func (x *Response) GetHasDeltaBase() bool {
 	if x != nil {
-		return x.FreeBytes
+		return x.HasDeltaBase
 	}
-	return 0
+	return false
 }
 
 func (x *Response) GetNamedRelease() *recordpb.Release {
@@ -956,7 +1025,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1037,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[13]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1050,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{13}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Failure) GetMessage() string {
@@ -1010,7 +1079,7 @@ type NameIndex struct {
 
 func (x *NameIndex) Reset() {
 	*x = NameIndex{}
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1091,7 @@ func (x *NameIndex) String() string {
 func (*NameIndex) ProtoMessage() {}
 
 func (x *NameIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[14]
+	mi := &file_internal_service_upload_uploadpb_upload_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1104,7 @@ func (x *NameIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameIndex.ProtoReflect.Descriptor instead.
 func (*NameIndex) Descriptor() ([]byte, []int) {
-	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{14}
+	return file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NameIndex) GetFormatVersion() uint32 {
@@ -1056,7 +1125,7 @@ var File_internal_service_upload_uploadpb_upload_proto protoreflect.FileDescript
 
 const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
-	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xad\x05\n" +
+	"-internal/service/upload/uploadpb/upload.proto\x12\x13rackswarm.upload.v2\x1a-internal/format/record/recordpb/channel.proto\x1a.internal/format/record/recordpb/position.proto\"\xf8\x05\n" +
 	"\aRequest\x12H\n" +
 	"\rget_manifests\x18\x01 \x01(\v2!.rackswarm.upload.v2.GetManifestsH\x00R\fgetManifests\x12<\n" +
 	"\tread_file\x18\x02 \x01(\v2\x1d.rackswarm.upload.v2.ReadFileH\x00R\breadFile\x12/\n" +
@@ -1071,7 +1140,8 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"add_record\x18\t \x01(\v2\x1e.rackswarm.upload.v2.AddRecordH\x00R\taddRecord\x12H\n" +
 	"\rchecksum_file\x18\n" +
 	" \x01(\v2!.rackswarm.upload.v2.ChecksumFileH\x00R\fchecksumFile\x12E\n" +
-	"\ffind_release\x18\v \x01(\v2 .rackswarm.upload.v2.FindReleaseH\x00R\vfindReleaseB\x06\n" +
+	"\ffind_release\x18\v \x01(\v2 .rackswarm.upload.v2.FindReleaseH\x00R\vfindRelease\x12I\n" +
+	"\x0eset_delta_base\x18\f \x01(\v2!.rackswarm.upload.v2.SetDeltaBaseH\x00R\fsetDeltaBaseB\x06\n" +
 	"\x04kind\"K\n" +
 	"\fGetManifests\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12!\n" +
@@ -1096,25 +1166,27 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\vbase_digest\x18\x03 \x01(\fR\n" +
 	"baseDigest\"'\n" +
 	"\tAddHashes\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\fR\bsegments\"#\n" +
+	"\bsegments\x18\x01 \x03(\fR\bsegments\"R\n" +
+	"\fSetDeltaBase\x12'\n" +
+	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x19\n" +
+	"\bmap_size\x18\x02 \x01(\rR\amapSize\"#\n" +
 	"\x04Join\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\x04R\buploadId\"F\n" +
+	"\tupload_id\x18\x01 \x01(\x04R\buploadId\"@\n" +
 	"\x05Piece\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\rR\x05index\x12'\n" +
-	"\x0fcompressed_size\x18\x02 \x01(\rR\x0ecompressedSize\"\a\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
+	"\fencoded_size\x18\x02 \x01(\rR\vencodedSize\"\a\n" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xa5\x03\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xac\x03\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fneeds_hashes\x18\n" +
 	" \x01(\bR\vneedsHashes\x126\n" +
 	"\afailure\x18\x02 \x01(\v2\x1c.rackswarm.upload.v2.FailureR\afailure\x12\x1c\n" +
 	"\tmanifests\x18\x03 \x03(\fR\tmanifests\x12'\n" +
-	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12\x1d\n" +
-	"\n" +
-	"free_bytes\x18\t \x01(\x03R\tfreeBytes\x12A\n" +
+	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12$\n" +
+	"\x0ehas_delta_base\x18\t \x01(\bR\fhasDeltaBase\x12A\n" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\v \x01(\aR\bchecksum\x12\x1b\n" +
@@ -1139,7 +1211,7 @@ func file_internal_service_upload_uploadpb_upload_proto_rawDescGZIP() []byte {
 	return file_internal_service_upload_uploadpb_upload_proto_rawDescData
 }
 
-var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_service_upload_uploadpb_upload_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_service_upload_uploadpb_upload_proto_goTypes = []any{
 	(*Request)(nil),           // 0: rackswarm.upload.v2.Request
 	(*GetManifests)(nil),      // 1: rackswarm.upload.v2.GetManifests
@@ -1148,38 +1220,40 @@ var file_internal_service_upload_uploadpb_upload_proto_goTypes = []any{
 	(*ChecksumFile)(nil),      // 4: rackswarm.upload.v2.ChecksumFile
 	(*Open)(nil),              // 5: rackswarm.upload.v2.Open
 	(*AddHashes)(nil),         // 6: rackswarm.upload.v2.AddHashes
-	(*Join)(nil),              // 7: rackswarm.upload.v2.Join
-	(*Piece)(nil),             // 8: rackswarm.upload.v2.Piece
-	(*Flush)(nil),             // 9: rackswarm.upload.v2.Flush
-	(*Finish)(nil),            // 10: rackswarm.upload.v2.Finish
-	(*AddRecord)(nil),         // 11: rackswarm.upload.v2.AddRecord
-	(*Response)(nil),          // 12: rackswarm.upload.v2.Response
-	(*Failure)(nil),           // 13: rackswarm.upload.v2.Failure
-	(*NameIndex)(nil),         // 14: rackswarm.upload.v2.NameIndex
-	(*recordpb.Position)(nil), // 15: rackswarm.record.v1.Position
-	(*recordpb.Release)(nil),  // 16: rackswarm.record.v1.Release
+	(*SetDeltaBase)(nil),      // 7: rackswarm.upload.v2.SetDeltaBase
+	(*Join)(nil),              // 8: rackswarm.upload.v2.Join
+	(*Piece)(nil),             // 9: rackswarm.upload.v2.Piece
+	(*Flush)(nil),             // 10: rackswarm.upload.v2.Flush
+	(*Finish)(nil),            // 11: rackswarm.upload.v2.Finish
+	(*AddRecord)(nil),         // 12: rackswarm.upload.v2.AddRecord
+	(*Response)(nil),          // 13: rackswarm.upload.v2.Response
+	(*Failure)(nil),           // 14: rackswarm.upload.v2.Failure
+	(*NameIndex)(nil),         // 15: rackswarm.upload.v2.NameIndex
+	(*recordpb.Position)(nil), // 16: rackswarm.record.v1.Position
+	(*recordpb.Release)(nil),  // 17: rackswarm.record.v1.Release
 }
 var file_internal_service_upload_uploadpb_upload_proto_depIdxs = []int32{
 	1,  // 0: rackswarm.upload.v2.Request.get_manifests:type_name -> rackswarm.upload.v2.GetManifests
 	3,  // 1: rackswarm.upload.v2.Request.read_file:type_name -> rackswarm.upload.v2.ReadFile
 	5,  // 2: rackswarm.upload.v2.Request.open:type_name -> rackswarm.upload.v2.Open
 	6,  // 3: rackswarm.upload.v2.Request.add_hashes:type_name -> rackswarm.upload.v2.AddHashes
-	7,  // 4: rackswarm.upload.v2.Request.join:type_name -> rackswarm.upload.v2.Join
-	8,  // 5: rackswarm.upload.v2.Request.piece:type_name -> rackswarm.upload.v2.Piece
-	9,  // 6: rackswarm.upload.v2.Request.flush:type_name -> rackswarm.upload.v2.Flush
-	10, // 7: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
-	11, // 8: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
+	8,  // 4: rackswarm.upload.v2.Request.join:type_name -> rackswarm.upload.v2.Join
+	9,  // 5: rackswarm.upload.v2.Request.piece:type_name -> rackswarm.upload.v2.Piece
+	10, // 6: rackswarm.upload.v2.Request.flush:type_name -> rackswarm.upload.v2.Flush
+	11, // 7: rackswarm.upload.v2.Request.finish:type_name -> rackswarm.upload.v2.Finish
+	12, // 8: rackswarm.upload.v2.Request.add_record:type_name -> rackswarm.upload.v2.AddRecord
 	4,  // 9: rackswarm.upload.v2.Request.checksum_file:type_name -> rackswarm.upload.v2.ChecksumFile
 	2,  // 10: rackswarm.upload.v2.Request.find_release:type_name -> rackswarm.upload.v2.FindRelease
-	15, // 11: rackswarm.upload.v2.Open.publication:type_name -> rackswarm.record.v1.Position
-	13, // 12: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
-	16, // 13: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
-	16, // 14: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 11: rackswarm.upload.v2.Request.set_delta_base:type_name -> rackswarm.upload.v2.SetDeltaBase
+	16, // 12: rackswarm.upload.v2.Open.publication:type_name -> rackswarm.record.v1.Position
+	14, // 13: rackswarm.upload.v2.Response.failure:type_name -> rackswarm.upload.v2.Failure
+	17, // 14: rackswarm.upload.v2.Response.named_release:type_name -> rackswarm.record.v1.Release
+	17, // 15: rackswarm.upload.v2.NameIndex.releases:type_name -> rackswarm.record.v1.Release
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_service_upload_uploadpb_upload_proto_init() }
@@ -1199,6 +1273,7 @@ func file_internal_service_upload_uploadpb_upload_proto_init() {
 		(*Request_AddRecord)(nil),
 		(*Request_ChecksumFile)(nil),
 		(*Request_FindRelease)(nil),
+		(*Request_SetDeltaBase)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1206,7 +1281,7 @@ func file_internal_service_upload_uploadpb_upload_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_service_upload_uploadpb_upload_proto_rawDesc), len(file_internal_service_upload_uploadpb_upload_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

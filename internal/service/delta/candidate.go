@@ -1,0 +1,4 @@
+package delta
+
+// GetEncodedMap returns the map that MapDigest names.
+func (c *Candidate) GetEncodedMap() []byte { return c.encodedMap }
