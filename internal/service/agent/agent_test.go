@@ -105,7 +105,7 @@ func (a *testAgent) getReplicaStatus(name string) replica.Status {
 // supplyManifest stores encoded, where the replica that lacks it looks again.
 func (a *testAgent) supplyManifest(encoded []byte) {
 	require.NoError(a.t, os.WriteFile(filepath.Join(a.config.DataDirectory, "manifests", manifest.ComputeDigest(encoded).String()), encoded, 0o600))
-	a.role.(*agentRole).replicas.NotifyUploadChanged()
+	a.role.(*agentRole).replicas.Wake()
 }
 
 // supplyRelease returns once the release called name, which must not be deferred, is sealed.

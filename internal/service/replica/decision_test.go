@@ -154,6 +154,9 @@ func TestRehashFollowsTheCommandThatSelectsTheRelease(t *testing.T) {
 	staged.SkipsRehash = true
 	require.Zero(t, getRehashTime("v2"))
 
+	f.stageRelease("a", "v2")
+	require.Equal(t, f.now, getRehashTime("v2"), "a complete release is staged again")
+
 	clear(f.statuses)
 	require.Zero(t, getRehashTime("v1"), "a restart does not read the running release")
 }

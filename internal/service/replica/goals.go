@@ -88,7 +88,8 @@ func (d *decisionInputs) selectMode(release *record.Release, isDeferred bool) Mo
 // the node reports it complete or activates it. It is zero if any earlier verification suffices.
 func (d *decisionInputs) selectRehashTime(channel *Channel, release *record.Release) time.Time {
 	isReported := d.statuses[release.GetID()].wasComplete() || slices.Contains(channel.RunningIDs, release.GetID())
-	if release.SkipsRehash || isReported && release != channel.Pending {
+	isForActivation := release == d.state.GetChannel(channel.Name).Active || release.SelectedPosition.Compare(release.Position) > 0
+	if release.SkipsRehash || isReported && isForActivation && release != channel.Pending {
 		return time.Time{}
 	}
 	if selectedAt, isKnown := d.list.findSelectionTime(release); isKnown {

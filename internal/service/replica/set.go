@@ -234,7 +234,8 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 		if replicas[id] = s.replicas[id]; replicas[id] == nil {
 			replicas[id] = s.startReplica(ctx, id, goal)
 		}
-		if replicas[id].setGoal(goal); hasUploadChanged {
+		// A replica without its manifest reads the disk again, since an error may have ended.
+		if replicas[id].setGoal(goal); hasUploadChanged || !inputs.statuses[id].hasLayout {
 			replicas[id].wake.Notify()
 		}
 	}
