@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
 )
 
 func TestPublishFailsOverFromFullOrigin(t *testing.T) {
@@ -130,4 +132,19 @@ func TestRetainedReleaseIsFoundAfterItsRecordsAreGone(t *testing.T) {
 	fleet.WaitUntilRegistered()
 	fleet.MustRun("rollback", "v1", "--wait")
 	fleet.RequireActive(first)
+}
+
+func TestUploadOutlastsAnOutageWithinItsTimeout(t *testing.T) {
+	t.Parallel()
+	fleet, openGate := startGatedFleet(t)
+	source := WriteRelease(t, 1, largeSize)
+	publish := fleet.StartCommand("publish", source, "--name", "v1", "--wait", "--timeout", "10m")
+	fleet.WaitUntilServers("has received a piece", func(server ServerStatus) bool { return server.DownloadedBytes > smallSize })
+	fleet.Origins[0].Kill()
+	openGate()
+	publish.WaitForStderr("Retrying")
+	time.Sleep(trackerclient.RetryTimeout + 2*time.Second)
+	fleet.Origins[0].Start()
+	publish.Wait().RequireSuccess(t)
+	fleet.RequireActive(source)
 }

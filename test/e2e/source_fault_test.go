@@ -68,7 +68,7 @@ func TestTimeoutHoldsWhileASourceReadBlocks(t *testing.T) {
 			t.Parallel()
 			source := mountDirectory(t, WriteRelease(t, 1, largeSize), &remoteFileSystem{hungOffset: hungOffset})
 			fleet := StartFleet(t, 1)
-			fleet.Run("publish", source, "--name", "blocked", "--timeout", "5s").RequireFailure(t, 3, "--timeout of 5s expired")
+			fleet.Run("publish", source, "--name", "blocked", "--timeout", "15s").RequireFailure(t, 3, "--timeout of 15s expired", "has not answered")
 			requireAbsentFromStatus(t, fleet, "blocked")
 		})
 	}

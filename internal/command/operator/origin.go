@@ -50,6 +50,7 @@ type originConnector struct {
 	failures      map[string]error // the last error of each origin, by address
 	// firstFailureTime is that of the first reported failure since the last progress, or zero.
 	firstFailureTime time.Time
+	hasProgressed    bool
 }
 
 // callWithRetries repeats attempt on a new connection after each failure of the origin.
@@ -69,6 +70,7 @@ func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upl
 		if isSourceError(err) || ctx.Err() != nil {
 			return err
 		}
+		c.hasProgressed = c.hasProgressed || hasProgressed
 		isFirstFailure := c.failures[c.address] == nil
 		c.failures[c.address] = fmt.Errorf("origin at %s: %w", c.address, err)
 		if len(c.listUsableOrigins()) == 0 {
@@ -83,16 +85,18 @@ func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upl
 	}
 }
 
-// connect sets client, unless it is set. It retries for RetryTimeout.
+// connect sets client, unless it is set. It retries for RetryTimeout, or until
+// the deadline of ctx if an upload has made progress, since that is the operator's limit.
 func (c *originConnector) connect(ctx context.Context) error {
 	deadline := cmp.Or(c.firstFailureTime, time.Now()).Add(trackerclient.RetryTimeout)
+	_, hasDeadline := ctx.Deadline()
 	for c.client == nil {
-		if time.Now().After(deadline) {
+		if time.Now().After(deadline) && (!hasDeadline || !c.hasProgressed) {
 			return c.explainTimeout()
 		}
 		if len(c.failures) > 0 || len(c.origins) == 0 {
 			if err := c.refreshOrigins(ctx); err != nil {
-				return err
+				return errors.Join(err, c.joinFailures())
 			}
 		}
 		if err := c.dialFirstOrigin(ctx); err != nil {

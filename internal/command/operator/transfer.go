@@ -46,11 +46,12 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	// A known name may be refused, so nothing is announced or sent before the content is known.
 	needsHashesFirst := p.isNameKnown()
 	defer p.operator.progress.showStatus(func() string { return p.describeProgress(startTime, needsHashesFirst && !wakeup.IsClosed(hashed)) })()
+	var readErr error
 	group.Go(func() error {
-		err := p.readSource(ctx, announced, needsHashesFirst)
-		if err == nil {
-			err = p.completeRelease(time.Since(startTime))
+		if readErr = p.readSource(ctx, announced, needsHashesFirst); readErr != nil {
+			return readErr
 		}
+		err := p.completeRelease(time.Since(startTime))
 		if err == nil {
 			close(hashed)
 		}
@@ -74,7 +75,9 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 		}
 		return p.sendRelease(ctx)
 	})
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); errors.Is(readErr, chunking.ErrStalled) {
+		return readErr // It wraps the cause of any other error, and names the file.
+	} else if err != nil {
 		return err
 	}
 	p.operator.progress.printLinef("Uploaded %s of %s in %s.",

@@ -1,7 +1,9 @@
 package chunking
 
 import (
+	"archive/zip"
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -11,6 +13,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/credentials/credentialstest"
+	"rackswarm/internal/format/secretscan"
 )
 
 // memoryBucket maps keys to their content.
@@ -137,5 +142,27 @@ func TestStalledSourceFailsWithoutATimeout(t *testing.T) {
 		source := openBucketSource(t, bucket, ListOptions{})
 		bucket.onRead = func(context.Context, int) { <-t.Context().Done() }
 		require.ErrorContains(t, source.NewReader().Run(t.Context()), `"model": the storage of the source has not answered for 2m0s`)
+	})
+}
+
+func TestHeadersOfACheckpointCostFewRoundTrips(t *testing.T) {
+	var encoded strings.Builder
+	archive := zip.NewWriter(&encoded)
+	for index := range 200 {
+		member, err := archive.CreateHeader(&zip.FileHeader{Name: fmt.Sprint("model/data/", index)})
+		require.NoError(t, err)
+		_, err = member.Write(make([]byte, []int{300_000, 100, 5000}[index%3]))
+		require.NoError(t, err)
+	}
+	require.NoError(t, archive.Close())
+	contents := map[string]string{"model.pt": encoded.String()}
+	expected := scanDirectory(t, writeTree(t, contents), Options{})
+	scanner, err := secretscan.New(credentialstest.NewFleet(t).OperatorDirectory)
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		actual := openBucketSource(t, &memoryBucket{contents: contents, onRead: func(context.Context, int) { time.Sleep(time.Second) }}, ListOptions{CheckFile: scanner.CheckFile})
+		require.Equal(t, expected.Tables, actual.Tables)
+		require.LessOrEqual(t, time.Since(startTime), 10*time.Second)
 	})
 }

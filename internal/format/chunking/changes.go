@@ -62,7 +62,7 @@ func (s *Source) hasContent(ctx context.Context, fileIndex int, actual, expected
 	if s.IsBasePath[file.Path] || slices.EqualFunc(actual, expected, func(a, b manifest.Piece) bool { return a.Size == b.Size }) {
 		return slices.Equal(actual, expected), nil
 	}
-	err = s.listing.readFile(ctx, s.locations[file.Pieces[0]].fileIndex, func(reader io.ReaderAt) error {
+	err = s.listing.readFile(ctx, s.locations[file.Pieces[0]].fileIndex, func(reader *bufferedReader) error {
 		content, buffer := io.NewSectionReader(reader, 0, file.Size), make([]byte, getLargestSize(expected))
 		for _, piece := range expected {
 			if _, err := io.ReadFull(content, buffer[:piece.Size]); err != nil || manifest.ComputeDigest(buffer[:piece.Size]) != piece.Hash {

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
 
 	"rackswarm/internal/format/chunking/layout"
@@ -94,7 +93,7 @@ func (l *Listing) cutFiles(ctx context.Context, tables []layout.Table, selector 
 		candidates, defaultIndex := selector.listCandidates(&tables[fileIndex])
 		filePieces[fileIndex] = candidates[defaultIndex].pieces
 		if len(candidates) > 1 {
-			err = l.readFile(ctx, fileIndex, func(file io.ReaderAt) (err error) {
+			err = l.readFile(ctx, fileIndex, func(file *bufferedReader) (err error) {
 				filePieces[fileIndex], err = selector.selectCuts(file, tables[fileIndex].Size, candidates, defaultIndex)
 				return err
 			})

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,30 +19,42 @@ const (
 
 	// stallTimeout fails a source whose file system or store has stopped answering.
 	stallTimeout = 2 * time.Minute
+	// minReportedStall is how long a call must have blocked to be named as a cause when its context ends.
+	minReportedStall = time.Second
 
 	// A request to a bucket reads at least minReadahead bytes, and up to maxReadahead while reads are sequential.
 	minReadahead = 64 << 10
 	maxReadahead = 16 << 20
 )
 
-// callBlocking returns the result of call, unless ctx ends or stallTimeout expires first. A system call on a
-// hung file system cannot be interrupted, so call then keeps running, and the caller must abandon what it uses.
+// callBlocking returns the result of call, unless ctx ends first, or has no deadline and stallTimeout expires. A system
+// call on a hung file system cannot be interrupted, so call then keeps running, and the caller must abandon what it uses.
 func callBlocking(ctx context.Context, call func(restartTimeout func()) error) error {
-	timeout := time.NewTimer(stallTimeout)
-	defer timeout.Stop()
+	var progressTime atomic.Pointer[time.Time]
+	progressTime.Store(new(time.Now()))
 	result := make(chan error, 1)
-	go func() { result <- call(func() { timeout.Reset(stallTimeout) }) }()
-	select {
-	case err := <-result:
-		return err
-	case <-timeout.C:
-		return errStalled
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	go func() { result <- call(func() { progressTime.Store(new(time.Now())) }) }()
+	for {
+		var timeout <-chan time.Time
+		if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+			timeout = time.After(stallTimeout - time.Since(*progressTime.Load()))
+		}
+		select {
+		case err := <-result:
+			return err
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		switch blockedTime := time.Since(*progressTime.Load()); {
+		case ctx.Err() != nil && blockedTime >= minReportedStall:
+			return fmt.Errorf("%w for %s: %w", ErrStalled, blockedTime.Round(time.Second), context.Cause(ctx))
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case blockedTime >= stallTimeout:
+			return fmt.Errorf("%w for %s", ErrStalled, stallTimeout)
+		}
 	}
 }
-
-var errStalled = fmt.Errorf("the storage of the source has not answered for %s", stallTimeout)
 
 // fileHandle is an open file of a fileTree. Close returns ErrSourceChanged if it is no longer the listed version.
 type fileHandle interface {
@@ -78,7 +91,7 @@ func (l *Listing) useFile(ctx context.Context, fileIndex int, use func(*openFile
 		}})
 		closeCtx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if errors.Is(err, errStalled) {
+		if errors.Is(err, ErrStalled) {
 			cancel()
 		}
 		closeErr := callBlocking(closeCtx, func(func()) error { return handle.Close() })
@@ -164,10 +177,11 @@ func (r fileRange) getChecked(offset int64, size int) ([]byte, error) {
 }
 
 // readFile is useFile for reads of headers and samples. The reader is not safe for concurrent use.
-func (l *Listing) readFile(ctx context.Context, fileIndex int, read func(io.ReaderAt) error) error {
+func (l *Listing) readFile(ctx context.Context, fileIndex int, read func(*bufferedReader) error) error {
 	return l.useFile(ctx, fileIndex, func(file *openFile) error {
 		reader := &bufferedReader{buffered: fileRange{file: file}}
-		return cmp.Or(read(reader), reader.err)
+		err := read(reader)
+		return cmp.Or(reader.err, err)
 	})
 }
 
@@ -200,8 +214,9 @@ func (l *Listing) NewRangeReader(ctx context.Context) func(path string, offset i
 
 // bufferedReader applies ListOptions.CheckRead, and keeps the last range that it has read.
 type bufferedReader struct {
-	buffered fileRange
-	err      error // of the first failed read, which may still be writing to buffered
+	buffered   fileRange
+	prefetched []fileRange // in ascending order
+	err        error       // of the first failed read, which may still be writing to buffered
 }
 
 func (r *bufferedReader) ReadAt(data []byte, offset int64) (int, error) {
@@ -213,7 +228,12 @@ func (r *bufferedReader) ReadAt(data []byte, offset int64) (int, error) {
 	if len(data) == 0 {
 		return 0, eof
 	}
-	if !r.buffered.containsRange(max(offset-ReadMargin, 0), min(offset+int64(len(data))+ReadMargin, file.version.size)) {
+	start, end, source := max(offset-ReadMargin, 0), min(offset+int64(len(data))+ReadMargin, file.version.size), &r.buffered
+	if next, _ := slices.BinarySearchFunc(r.prefetched, start+1, func(candidate fileRange, offset int64) int {
+		return cmp.Compare(candidate.offset, offset)
+	}); next > 0 && r.prefetched[next-1].containsRange(start, end) {
+		source = &r.prefetched[next-1]
+	} else if !r.buffered.containsRange(start, end) {
 		size := max(len(data), prefixSize)
 		if file.storage == storageBucket {
 			size = max(size, minReadahead)
@@ -225,6 +245,6 @@ func (r *bufferedReader) ReadAt(data []byte, offset int64) (int, error) {
 			return 0, r.err
 		}
 	}
-	checked, err := r.buffered.getChecked(offset, len(data))
+	checked, err := source.getChecked(offset, len(data))
 	return copy(data, checked), cmp.Or(err, eof)
 }

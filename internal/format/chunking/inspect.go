@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/support/parallel"
 )
@@ -35,9 +37,15 @@ type inspection struct {
 func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layout.Table, error) {
 	tables := make([]layout.Table, len(l.files)+len(options.BaseFiles))
 	inspections := make([]inspection, len(tables))
+	requestSlots := semaphore.NewWeighted(2 * maxReadCount)
 	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(l.files), func(_, index int) error {
-		return l.readFile(ctx, index, func(reader io.ReaderAt) (err error) {
+		return l.readFile(ctx, index, func(reader *bufferedReader) (err error) {
 			source := &l.files[index]
+			if source.storage == storageBucket {
+				if err := reader.prefetchZipHeaders(ctx, requestSlots); err != nil {
+					return err
+				}
+			}
 			if l.options.CheckFile != nil {
 				if err := l.options.CheckFile(ctx, source.path, io.NewSectionReader(reader, 0, source.version.size)); err != nil {
 					return err

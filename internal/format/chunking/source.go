@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -30,6 +29,8 @@ const minWorkerCount = 8
 var (
 	// ErrSourceChanged reports a file that was modified, added or removed after it was listed.
 	ErrSourceChanged = errors.New("changed during publication")
+	// ErrStalled reports a read or a listing that has blocked.
+	ErrStalled = errors.New("the storage of the source has not answered")
 	// ErrBasePiece reports a read of a piece that only the base release has.
 	ErrBasePiece = errors.New("belongs to a file of the base release")
 )
@@ -134,7 +135,7 @@ func (s *Source) ReadSample(ctx context.Context, index, offset int, data []byte)
 	if start.fileIndex == baseFileIndex {
 		return fmt.Errorf("piece %d %w", index, ErrBasePiece)
 	}
-	return s.listing.readFile(ctx, start.fileIndex, func(file io.ReaderAt) error {
+	return s.listing.readFile(ctx, start.fileIndex, func(file *bufferedReader) error {
 		_, err := file.ReadAt(data, start.offset+int64(offset))
 		return err
 	})
