@@ -103,9 +103,6 @@ func readDirectory(directory string) (*Credentials, error) {
 	return credentials, nil
 }
 
-// GetDirectory returns the credentials directory.
-func (c *Credentials) GetDirectory() string { return c.directory }
-
 func computeFleetID(authority *x509.Certificate) string {
 	digest := sha256.Sum256(authority.RawSubjectPublicKeyInfo)
 	return hex.EncodeToString(digest[:fleetIDSizeBytes])
