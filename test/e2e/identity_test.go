@@ -93,3 +93,21 @@ func TestInterruptedUploadDoesNotDisturbAnEarlierOne(t *testing.T) {
 		})
 	}
 }
+
+// The archive has the stores of a server and an origin from before releases had IDs, without their
+// records. Both hold v1, and the small file and 5 of 12 pieces of a draft whose publisher was killed.
+func TestUnfinishedDownloadOfAnEarlierVersionIsResumed(t *testing.T) {
+	t.Parallel()
+	const pieceSize, missingBytes = 4 << 10, 7 * 4 << 10
+	fleet := NewFleet(t)
+	runTar(t, "-xzf", "testdata/unfinished-draft-v2.tar.gz", "-C", fleet.directory, "--no-same-owner")
+	fleet.StartTracker()
+	fleet.StartOrigin("ams")
+	agent, source := fleet.StartAgent("ams", "r1"), WriteRelease(t, 2, 12*pieceSize)
+	fleet.WaitUntilRegistered()
+	agent.RequireActive(WriteRelease(t, 1, 4*pieceSize))
+
+	require.EqualValues(t, missingBytes, mustPublish(t, fleet, source, "--name", "v2", "--piece-size", "4KiB", "--wait").UploadBytes)
+	agent.RequireActive(source)
+	require.Less(t, fleet.GetStatus().Servers[0].DownloadedBytes, int64(missingBytes+pieceSize))
+}

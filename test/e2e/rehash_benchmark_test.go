@@ -23,6 +23,7 @@ func BenchmarkRehash(b *testing.B) {
 	publish := fleet.StartCommand("publish", writeSyncedFiles(b, fileCount, *rehashSize/fileCount, false), "--name", "v1", "--stage", "--wait")
 	<-publish.exited // It may take longer than DefaultTimeout.
 	publish.Wait().RequireSuccess(b)
+	b.ReportMetric(float64(readIOCounter(fleet.Agents[0].Process, "read_bytes")), "download-read-bytes")
 	timeCommand := func(unit string, args ...string) {
 		start := time.Now()
 		fleet.MustRun(append(args, "--wait")...)
