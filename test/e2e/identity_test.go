@@ -95,10 +95,10 @@ func TestInterruptedUploadDoesNotDisturbAnEarlierOne(t *testing.T) {
 }
 
 // The archive has the stores of a server and an origin from before releases had IDs, without their
-// records. Both hold v1, and the small file and 5 of 12 pieces of a draft whose publisher was killed.
+// records. Both hold v1, and 6 of the 13 pieces of a draft whose publisher was killed.
 func TestUnfinishedDownloadOfAnEarlierVersionIsResumed(t *testing.T) {
 	t.Parallel()
-	const pieceSize, missingBytes = 4 << 10, 7 * 4 << 10
+	const pieceSize, missingBytes = 4 << 10, 6*4<<10 + len(`{"seed": 2}`)
 	fleet := NewFleet(t)
 	runTar(t, "-xzf", "testdata/unfinished-draft-v2.tar.gz", "-C", fleet.directory, "--no-same-owner")
 	fleet.StartTracker()
