@@ -3,9 +3,11 @@ package e2e
 import (
 	"crypto/sha256"
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +64,12 @@ func timeDirectRead(b *testing.B, pattern string) time.Duration {
 		require.NoError(b, file.Close())
 	}
 	return time.Since(start)
+}
+
+// readIOCounter returns a line of /proc/PID/io, or 0 once process has exited.
+func readIOCounter(process *Process, name string) (byteCount int) {
+	counters, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", process.command.Process.Pid))
+	_, value, _ := strings.Cut(string(counters), name+":")
+	_, _ = fmt.Sscan(value, &byteCount)
+	return byteCount
 }

@@ -67,15 +67,8 @@ func listPackSizes(t *testing.T, origin *Node) map[string]int64 {
 // startPartialUpload returns a stopped publisher, of whose source the origin has stored at least storedBytes.
 func startPartialUpload(t *testing.T, fleet *Fleet, storedBytes int64, args ...string) *Process {
 	t.Helper()
-	return startPartialUploadWith(t, fleet, storedBytes, func(*Process) {}, args...)
-}
-
-// startPartialUploadWith is startPartialUpload that passes the publisher to onStart first.
-func startPartialUploadWith(t *testing.T, fleet *Fleet, storedBytes int64, onStart func(*Process), args ...string) *Process {
-	t.Helper()
 	rate, earlierSizes := fmt.Sprint(8*storedBytes, "bit"), listPackSizes(t, fleet.Origins[0])
 	publish := fleet.StartCommand(slices.Concat([]string{"publish"}, args, []string{"--upload-rate", rate})...)
-	onStart(publish)
 	WaitUntil(t, "the origin has part of the upload", func() bool {
 		require.True(t, publish.IsRunning(), publish.ReadStderr())
 		missingBytes := storedBytes
