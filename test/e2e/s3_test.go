@@ -16,18 +16,19 @@ import (
 
 // startObjectStore serves each subdirectory of directory as a bucket, or skips the test. It
 // returns the variables that lead a client to it, and to no other endpoint or credentials.
-func startObjectStore(t *testing.T, directory string) (environment []string) {
-	t.Helper()
-	if help, _ := exec.CommandContext(t.Context(), "rclone", "serve", "s3", "--help").Output(); !strings.Contains(string(help), "--auth-key") {
-		t.Skip("needs rclone 1.65 or later")
+func startObjectStore(tb testing.TB, directory string, args ...string) (environment []string) {
+	tb.Helper()
+	if help, _ := exec.CommandContext(tb.Context(), "rclone", "serve", "s3", "--help").Output(); !strings.Contains(string(help), "--auth-key") {
+		tb.Skip("needs rclone 1.65 or later")
 	}
-	address := ReserveAddress(t)
-	server := exec.CommandContext(t.Context(), "rclone", "serve", "s3", directory, "--addr", address, "--auth-key", "test-key,test-secret",
-		"--config", "", "--dir-cache-time", "0", "--cache-dir", t.TempDir())
+	address := ReserveAddress(tb)
+	server := exec.CommandContext(tb.Context(), "rclone", "serve", "s3", directory, "--addr", address, "--auth-key", "test-key,test-secret",
+		"--config", "", "--dir-cache-time", "0", "--cache-dir", tb.TempDir())
+	server.Args = append(server.Args, args...)
 	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() }) // The test's context has killed it.
-	WaitUntil(t, "the object store listens", func() bool {
+	require.NoError(tb, server.Start())
+	tb.Cleanup(func() { _ = server.Wait() }) // The test's context has killed it.
+	WaitUntil(tb, "the object store listens", func() bool {
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
@@ -38,9 +39,9 @@ func startObjectStore(t *testing.T, directory string) (environment []string) {
 	}
 }
 
-func startPublishWith(t *testing.T, fleet *Fleet, environment []string, args ...string) *Process {
-	t.Helper()
-	return StartWith(t, StartOptions{BinaryPath: GetBinaryPath(t), Environment: environment},
+func startPublishWith(tb testing.TB, fleet *Fleet, environment []string, args ...string) *Process {
+	tb.Helper()
+	return StartWith(tb, StartOptions{BinaryPath: GetBinaryPath(tb), Environment: environment},
 		slices.Concat([]string{"publish", "--credentials", fleet.OperatorCredentials}, fleet.listTrackerArgs(), args)...)
 }
 

@@ -12,16 +12,23 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
+	"rackswarm/internal/support/parallel"
 	"rackswarm/internal/support/wakeup"
 )
 
-// DataConnectionCount is the number of connections that a publication sends
-// pieces on. Each adds a TCP window, and a core on either side.
-const DataConnectionCount = 4
+const (
+	// DataConnectionCount is the number of connections that a publication sends
+	// pieces on. Each adds a TCP window, and a core on either side.
+	DataConnectionCount = 4
+	// A source of largeSourceBytes or more gets twice as many, since one core of an origin receives only 350 MB/s.
+	largeSourceBytes = 1 << 30
+)
 
 // Client is a session with one origin. It is safe for concurrent use, but sends only one
 // release. After any error, only Close is valid.
 type Client struct {
+	dialer  *transport.Dialer
+	address string
 	control *connection
 	data    []*connection
 	// needsHashes is notified while the origin holds a piece back until it has more hashes.
@@ -31,7 +38,7 @@ type Client struct {
 
 // Dial opens a control connection and dataConnectionCount connections for pieces.
 func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataConnectionCount int) (*Client, error) {
-	client := &Client{data: make([]*connection, dataConnectionCount), needsHashes: wakeup.NewSignal()}
+	client := &Client{dialer: dialer, address: address, needsHashes: wakeup.NewSignal()}
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		if client.control, err = dialConnection(ctx, dialer, address, client.needsHashes); err == nil {
@@ -40,18 +47,23 @@ func Dial(ctx context.Context, dialer *transport.Dialer, address string, dataCon
 		}
 		return err
 	})
-	for index := range client.data {
-		group.Go(func() (err error) {
-			client.data[index], err = dialConnection(ctx, dialer, address, client.needsHashes)
-			return err
-		})
-	}
+	group.Go(func() error { return client.addDataConnections(ctx, dataConnectionCount) })
 	if err := group.Wait(); err != nil {
 		client.Close()
 		return nil, err
 	}
 	client.keepalives.Go(client.control.sendKeepalives)
 	return client, nil
+}
+
+func (c *Client) addDataConnections(ctx context.Context, count int) error {
+	added := make([]*connection, count)
+	err := parallel.RunJobs(ctx, count, count, func(_, index int) (err error) {
+		added[index], err = dialConnection(ctx, c.dialer, c.address, c.needsHashes)
+		return err
+	})
+	c.data = append(c.data, added...)
+	return err
 }
 
 // Close closes the connections, which ends the upload.

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// Below these rates of one connection, in bytes per second, the link is slower than the
+	// Below these rates of the link, in bytes per second, it is slower than the
 	// encoder and the origin's decoder, so that compression or a delta saves time.
-	compressionThreshold = 64e6
-	deltaThreshold       = 128e6
+	compressionThreshold = 256e6
+	deltaThreshold       = 512e6
 	// rateDecay is the weight that the earlier writes keep in the rate after each piece.
 	rateDecay = 0.98
 
@@ -146,11 +146,11 @@ func (s *pieceSender) encodePiece(ctx context.Context, index int, piece []byte, 
 	return encoded
 }
 
-// isSlowerThan compares the recent rate of one connection. It is true before the first write.
+// isSlowerThan compares the recent rate of the link. It is true before the first write.
 func (s *pieceSender) isSlowerThan(bytesPerSecond float64) bool {
 	s.rateMutex.Lock()
 	defer s.rateMutex.Unlock()
-	return s.writtenBytes <= bytesPerSecond*s.writeSeconds
+	return float64(cap(s.idle))*s.writtenBytes <= bytesPerSecond*s.writeSeconds
 }
 
 // sendPiece sends data, which is the piece at index or a smaller encoding of it.

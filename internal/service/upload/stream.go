@@ -34,8 +34,9 @@ type Transfer struct {
 	// Progress describes the current attempt.
 	Progress Progress
 
-	privateKey ed25519.PrivateKey
-	pieceSize  int // of the largest piece
+	privateKey  ed25519.PrivateKey
+	pieceSize   int // of the largest piece
+	listedBytes int64
 }
 
 // Progress counts piece bytes.
@@ -65,7 +66,7 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 	if err != nil {
 		return nil, err
 	}
-	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey, pieceSize: source.PieceSize}
+	transfer := &Transfer{Reader: source.NewReader(), privateKey: privateKey, pieceSize: source.PieceSize, listedBytes: source.ListedBytes}
 	transfer.EncodedDraft = manifest.MarshalDraft(source.Layout, transfer.Reader.ListSegmentPieceCounts(), publicKey)
 	transfer.Draft, err = manifest.ParseDraft(transfer.EncodedDraft)
 	return transfer, err
@@ -84,6 +85,11 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error
 	source, err := c.openStream(ctx, transfer)
 	if err != nil {
 		return err
+	}
+	if transfer.listedBytes >= largeSourceBytes {
+		if err := c.addDataConnections(ctx, DataConnectionCount); err != nil {
+			return err
+		}
 	}
 	sender, err := c.newSender(ctx, transfer, source.uploadID)
 	if err != nil {
