@@ -18,6 +18,8 @@ type Measurement struct {
 	RackIngressCopies  float64 `json:"rack_ingress_copies"`
 	RackEgressCopies   float64 `json:"rack_egress_copies"`
 	SiteIngressCopies  float64 `json:"site_ingress_copies"`
+	// HostPairCount is the most pairs of source and importer that one rack has used.
+	HostPairCount int `json:"host_pair_count"`
 }
 
 func (m Measurement) String() string {
@@ -61,7 +63,14 @@ func (s *simulation) recordMeasurement(servers []*server, duration time.Duration
 		SingleCopyBounds:   duration.Seconds() / s.Topology.ComputeSingleCopyBound(int64(s.Release.Size)).Seconds(),
 		OriginEgressCopies: s.countCopies(s.getOrigin().port.out),
 	}
+	pairCounts := map[*rack]int{}
 	for _, machine := range servers {
+		for _, d := range machine.downloads {
+			if d.ends[1].rack != machine.rack {
+				pairCounts[machine.rack]++
+			}
+		}
+		m.HostPairCount = max(m.HostPairCount, pairCounts[machine.rack])
 		m.RackIngressCopies = max(m.RackIngressCopies, s.countCopies(machine.rack.uplink.in))
 		m.RackEgressCopies = max(m.RackEgressCopies, s.countCopies(machine.rack.uplink.out))
 		m.SiteIngressCopies = max(m.SiteIngressCopies, s.countCopies(machine.rack.site.ingress...))

@@ -14,9 +14,8 @@ type pass struct {
 	*Scheduler
 	*content
 
-	isUrgent  bool     // a far larger content is active too
-	mustYield bool     // a far smaller one has at least the bytes of one piece in flight
-	sources   []source // with room, the shortest wait first
+	isUrgent  bool // a far larger content is active too
+	mustYield bool // a far smaller one has at least the bytes of one piece in flight
 	// piecesAboveRank caches getPiecesAboveRank.
 	piecesAboveRank map[int]*bitset.BitSet
 }
@@ -40,7 +39,6 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 // the other racks have, and takes further new pieces only if it still has room.
 func (p *pass) assignTransfers() {
 	s, c := p.Scheduler, p.content
-	p.collectSources()
 	var racks []*rackContent
 	var receivers []destination
 	var downloadingCount float64
@@ -48,7 +46,7 @@ func (p *pass) assignTransfers() {
 		if state.IsDownloading {
 			downloadingCount++
 			if p.hasIngressRoom(state) {
-				state.backlog = int(c.unique.IntersectionCardinality(state.Pieces) + c.unique.IntersectionCardinality(state.pending))
+				state.backlogPieceCount = int(c.unique.IntersectionCardinality(state.Pieces) + c.unique.IntersectionCardinality(state.pending))
 				racks = append(racks, state)
 				receivers = append(receivers, destination{&state.receiver, func() bool { return p.leaseFromRack(state, false) }})
 			}
@@ -61,7 +59,9 @@ func (p *pass) assignTransfers() {
 			receivers = append(receivers, destination{&state.receiver, func() bool { return p.makeOffer(state) }})
 		}
 	}
-	computeBacklogShare := func(state *rackContent) float64 { return float64(state.backlog) / state.rack.ingress.computeSize() }
+	computeBacklogShare := func(state *rackContent) float64 {
+		return float64(state.backlogPieceCount) / state.rack.ingress.computeSize()
+	}
 	compareBacklogs := func(a, b *rackContent) int { return cmp.Compare(computeBacklogShare(a), computeBacklogShare(b)) }
 
 	serveInTurn(racks, compareBacklogs, func(state *rackContent) bool {
@@ -112,7 +112,7 @@ func (p *pass) isBehind(state *rackContent) bool {
 func (p *pass) leaseNewPiece(state *rackContent) bool {
 	isLeased := p.hasBestBase(&state.receiver) && (p.leaseFromRack(state, true) || p.acceptOffer(state))
 	if isLeased {
-		state.backlog++
+		state.backlogPieceCount++
 	}
 	return isLeased
 }
@@ -122,23 +122,14 @@ func (p *pass) leaseFromRack(state *rackContent, isScarce bool) bool {
 	if !p.hasIngressRoom(state) {
 		return false
 	}
-	for index := range p.sources {
-		src := &p.sources[index]
-		if src.state == state || src.state.isScarce != isScarce {
-			continue
-		}
-		if piece, isFound := p.choosePiece(src, &state.receiver, false); isFound {
-			return p.leasePiece(state, &transfer{piece: piece, sourceName: src.Name, source: src.member})
-		}
-	}
-	return false
+	t := p.chooseSource(&state.receiver, func(other *rackContent) bool { return other.isScarce == isScarce })
+	return t != nil && p.leasePiece(state, t)
 }
 
 func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	if t.importer = p.chooseImporter(state, t); t.importer == nil {
 		return false
 	}
-	t.content, t.receiver = p.content, &state.receiver
 	p.startTransfer(t)
 	directive := p.getDirective(t.importer)
 	lease := t.encodeLease()
@@ -151,9 +142,6 @@ func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 		p.covered.Set(t.piece)
 	}
 	p.advertised.Pieces.Set(t.piece)
-	if t.source != nil {
-		p.sortSources()
-	}
 	return true
 }
 

@@ -31,8 +31,9 @@ type receiver struct {
 	*pieceset.Holding
 
 	pending      *bitset.BitSet // leased or offered
-	expectedSize float64        // moving average of the wire bytes of a piece
-	latency      time.Duration  // moving average
+	sourceCounts flowCounts
+	expectedSize float64       // moving average of the wire bytes of a piece
+	latency      time.Duration // moving average
 
 	// hasOtherSources is set once a remote site has had pieces that this site lacked.
 	hasOtherSources bool
@@ -44,7 +45,7 @@ type receiver struct {
 }
 
 func newReceiver(c *content, holding *pieceset.Holding) receiver {
-	return receiver{Holding: holding, pending: bitset.New(c.pieceCount), expectedSize: c.pieceBytes}
+	return receiver{Holding: holding, sourceCounts: flowCounts{}, pending: bitset.New(c.pieceCount), expectedSize: c.pieceBytes}
 }
 
 func (r *receiver) getCoveredWord(index int) uint64 {

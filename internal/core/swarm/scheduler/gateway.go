@@ -15,8 +15,8 @@ const (
 // congestionPeriod is how long a member's report of slow ports counts.
 const congestionPeriod = 2 * time.Second
 
-// importerShareSlack lets an importer exceed an equal share of the window, so that a source seldom changes its importer.
-const importerShareSlack = 1.25
+// gatewayShareGain lets a gateway exceed an equal share of its rack's transfers, so that flows seldom move.
+const gatewayShareGain = 1.5
 
 // getGatewayCount returns how many members of r import, and how many supply other racks.
 func (r *rack) getGatewayCount() int { return int(r.flowCount) }
@@ -37,34 +37,48 @@ func (s *Scheduler) updateFlowCount(r *rack) {
 	}
 }
 
-// An importerCost orders the importers of one piece by its fields, the first of them deciding.
-type importerCost struct {
-	flowExcess     int // transfers from the piece's source beyond one flow's share
-	importerExcess int // transfers from any source beyond one importer's share
+// flowCounts holds the running transfers of one receiver or importer, by source.
+// A source stays listed at zero, since its connection stays open.
+type flowCounts map[string]int
+
+// A gatewayCost orders the members that could be one end of a transfer. Earlier fields take precedence.
+type gatewayCost struct {
+	excessCount   int  // transfers beyond its share, or its flow's
+	isIdleFlow    bool // no transfer runs between the two ends
+	isNewFlow     bool // the two ends need a handshake
+	transferCount int
 }
 
-func (c importerCost) compare(other importerCost) int {
-	return cmp.Or(cmp.Compare(c.flowExcess, other.flowExcess), cmp.Compare(c.importerExcess, other.importerExcess))
+// computeGatewayCost returns the cost of p for a further transfer from sourceName.
+// gatewayShare and flowShare are the most transfers that it should have in all, and in that flow.
+func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewayShare, flowShare float64) gatewayCost {
+	flowCount, isKnown := flows[sourceName]
+	return gatewayCost{
+		excessCount: max(p.transferCount+1-int(math.Ceil(gatewayShare)), flowCount+1-int(math.Ceil(flowShare)), 0),
+		isIdleFlow:  flowCount == 0, isNewFlow: !isKnown, transferCount: p.transferCount,
+	}
 }
 
-// chooseImporter returns the importer with the lowest cost for t, or nil if none has room. Each source
-// tries the importers in its own fixed order, so that its pieces use few connections, which stay warm.
+func (c gatewayCost) compare(other gatewayCost) int {
+	return cmp.Or(
+		cmp.Compare(c.excessCount, other.excessCount),
+		compareTrueFirst(!c.isIdleFlow, !other.isIdleFlow),
+		compareTrueFirst(!c.isNewFlow, !other.isNewFlow),
+		cmp.Compare(c.transferCount, other.transferCount),
+	)
+}
+
+// chooseImporter returns the importer with the lowest cost for t, or nil if none has room.
 func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	windowSize := state.rack.ingress.computeSize()
-	flowShare := int(math.Ceil(windowSize / state.rack.flowCount))
-	importerShare := int(math.Ceil(importerShareSlack * windowSize / float64(len(state.importers))))
+	flowShare := windowSize / state.rack.flowCount
 	if p.isUrgent { // a connection delivers in order
 		flowShare = 1
 	}
 	var best *member
-	var lowestCost importerCost
-	firstIndex := int(ComputeRank(t.sourceName) >> 32 % uint64(len(state.importers)))
-	for offset := range state.importers {
-		h := state.importers[(firstIndex+offset)%len(state.importers)]
-		cost := importerCost{
-			flowExcess:     max(h.importCounts[t.sourceName]+1-flowShare, 0),
-			importerExcess: max(h.imports.transferCount+1-importerShare, 0),
-		}
+	var lowestCost gatewayCost
+	for _, h := range state.importers {
+		cost := computeGatewayCost(&h.imports, h.importCounts, t.sourceName, gatewayShareGain*windowSize/float64(len(state.importers)), flowShare)
 		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
 			best, lowestCost = h.member, cost
 		}

@@ -20,7 +20,7 @@ type member struct {
 	rank             uint64
 	inventory        pieceset.Inventory
 	imports, uploads port
-	importCounts     map[string]int // transfers in the imports window, by source
+	importCounts     flowCounts
 
 	isResponsive bool
 	silentAt     time.Time // when it stops being responsive
@@ -37,6 +37,13 @@ type member struct {
 }
 
 func (m *member) isHealthy() bool { return m.isResponsive && m.suspectedAt.IsZero() }
+
+func (m *member) isReliableSource() bool { return m.isHealthy() && m.uploads.failureCount == 0 }
+
+// hasUploadRoom admits one transfer at a time from a suspected member.
+func (m *member) hasUploadRoom(now time.Time) bool {
+	return m.uploads.hasRoom(now) && (m.isHealthy() || m.uploads.transferCount == 0)
+}
 
 func (m *member) hasTransfers() bool { return m.imports.transferCount+m.uploads.transferCount > 0 }
 

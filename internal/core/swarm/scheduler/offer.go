@@ -20,19 +20,16 @@ func (p *pass) makeOffer(state *siteContent) bool {
 	if state.waitingCount >= min(state.OfferLimit, MaxWindow) {
 		return false
 	}
-	for index := range p.sources {
-		src := &p.sources[index]
-		if piece, isFound := p.choosePiece(src, &state.receiver, true); isFound {
-			t := &transfer{content: p.content, receiver: &state.receiver, piece: piece, sourceName: src.Name, source: src.member, site: state.site}
-			p.startTransfer(t)
-			state.waitingCount++
-			update := state.site.getUpdate()
-			update.Offers = append(update.Offers, &swarmpb.Offer{Lease: t.encodeLease()})
-			p.sortSources()
-			return true
-		}
+	t := p.chooseSource(&state.receiver, func(*rackContent) bool { return true })
+	if t == nil {
+		return false
 	}
-	return false
+	t.site = state.site
+	p.startTransfer(t)
+	state.waitingCount++
+	update := state.site.getUpdate()
+	update.Offers = append(update.Offers, &swarmpb.Offer{Lease: t.encodeLease()})
+	return true
 }
 
 // queueOffer keeps an offer of site until a rack has room.
@@ -66,6 +63,7 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 				!state.Pieces.Test(offer.piece) && !state.pending.Test(offer.piece)
 			if isNeeded && (best == nil || cmp.Or(
 				compareTrueFirst(remote.isNearest, best.isNearest),
+				compareTrueFirst(state.sourceCounts[offer.sourceName] > 0, state.sourceCounts[best.offers[bestIndex].sourceName] > 0),
 				cmp.Compare(remote.site.link.estimateWait(state.expectedSize), best.site.link.estimateWait(state.expectedSize)),
 			) < 0) {
 				best, bestIndex = remote, index
@@ -76,7 +74,7 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 		return false
 	}
 	offer := best.offers[bestIndex]
-	isLeased := p.leasePiece(state, &transfer{piece: offer.piece, sourceName: offer.sourceName, site: best.site})
+	isLeased := p.leasePiece(state, &transfer{content: p.content, receiver: &state.receiver, piece: offer.piece, sourceName: offer.sourceName, site: best.site})
 	if isLeased {
 		best.offers = slices.Delete(best.offers, bestIndex, bestIndex+1)
 	}

@@ -33,7 +33,11 @@ func (r *rack) isIdle(now time.Time) bool {
 // carries in the latency that its receivers allow for, so the scheduler and not TCP decides who gets a busy uplink.
 // The rate is that of the faster direction, since the egress alone shows only what it was assigned.
 func (r *rack) computeExportLoad() float64 {
-	return float64(r.egress.transferCount) / r.egress.computeSizeAtRate(max(r.ingress.peakRate, r.egress.peakRate))
+	return float64(r.egress.transferCount) / r.computeExportQuota()
+}
+
+func (r *rack) computeExportQuota() float64 {
+	return r.egress.computeSizeAtRate(max(r.ingress.peakRate, r.egress.peakRate))
 }
 
 // sampleWindows is called after the pass of each check, when no window that could be filled has room.
@@ -81,7 +85,7 @@ func (s *Scheduler) rebuildRacks() {
 		for _, node := range s.Fleet.ListRackMembers(location) {
 			m := previousMembers[node.Name]
 			if m == nil || m.rack != r {
-				m = &member{rack: r, importCounts: map[string]int{}, rank: ComputeRank(node.Name), silentAt: s.now.Add(s.Tuning.ReadyTimeout)}
+				m = &member{rack: r, importCounts: flowCounts{}, rank: ComputeRank(node.Name), silentAt: s.now.Add(s.Tuning.ReadyTimeout)}
 			}
 			m.Member, s.members[node.Name], r.members = node, m, append(r.members, m)
 		}

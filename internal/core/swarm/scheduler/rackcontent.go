@@ -36,7 +36,9 @@ type rackContent struct {
 	nextKnownAt    time.Time
 	reportedAt     time.Time // latest report of a count above KnownCount
 
-	backlog int // pieces that no other rack of the site has or imports; computed in each pass
+	// Computed during a pass.
+	backlogPieceCount int     // that it alone has or imports, and must pass on
+	sourceCost        float64 // for the receiver of the latest chooseSource
 }
 
 // A holder is a member, with what it holds of one content.

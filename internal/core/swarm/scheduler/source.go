@@ -7,85 +7,86 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
-// A source is a member that can send pieces of one content out of its rack.
-type source struct {
-	holder
+// idleRackCost is added to the load of a rack that sends nothing to a receiver, so that few racks supply each.
+const idleRackCost = 0.25
 
-	state *rackContent
-	end   uint    // above its highest piece
-	load  float64 // share of its rack's export quota in use
-}
-
-func (src *source) isReliable() bool { return src.isHealthy() && src.uploads.failureCount == 0 }
-
-func (p *pass) collectSources() {
-	for _, state := range p.content.racks {
-		for _, h := range state.sources {
-			if last, isFound := h.Pieces.PreviousSet(p.pieceCount - 1); isFound {
-				p.sources = append(p.sources, source{holder: h, state: state, end: last + 1})
+// chooseSource returns a transfer to r from a rack that isEligible accepts, or nil if none has room and a piece.
+// It prefers a reliable member, then the least loaded rack, then the member with the lowest gatewayCost.
+func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *transfer {
+	racks := slices.DeleteFunc(slices.Clone(p.content.racks), func(state *rackContent) bool {
+		return &state.receiver == r || !isEligible(state) || !state.rack.egress.hasRoom(p.now) ||
+			state.rack.computeExportLoad() >= p.getQuotaShare(state, r)
+	})
+	for _, state := range racks {
+		state.sourceCost = state.rack.computeExportLoad()
+		if !slices.ContainsFunc(state.sources, func(h holder) bool { return r.sourceCounts[h.Name] > 0 }) {
+			state.sourceCost += idleRackCost
+		}
+	}
+	slices.SortStableFunc(racks, func(a, b *rackContent) int { return cmp.Compare(a.sourceCost, b.sourceCost) })
+	for _, isReliable := range []bool{true, false} {
+		for _, state := range racks {
+			if t := p.chooseSourceInRack(state, r, isReliable); t != nil {
+				return t
 			}
 		}
 	}
-	p.sortSources()
+	return nil
 }
 
-// sortSources drops the sources without room, and puts first the reliable ones,
-// then those of the least loaded rack, then those with the fewest uploads.
-func (p *pass) sortSources() {
-	p.sources = slices.DeleteFunc(p.sources, func(src source) bool { return !p.hasEgressRoom(&src) })
-	for index := range p.sources {
-		src := &p.sources[index]
-		src.load = src.rack.computeExportLoad()
-	}
-	slices.SortStableFunc(p.sources, func(a, b source) int {
-		return cmp.Or(
-			compareTrueFirst(a.isReliable(), b.isReliable()),
-			cmp.Compare(a.load, b.load),
-			cmp.Compare(a.uploads.transferCount, b.uploads.transferCount),
-		)
-	})
-}
-
-// hasEgressRoom admits one transfer at a time from a suspected member.
-func (p *pass) hasEgressRoom(src *source) bool {
-	return src.uploads.hasRoom(p.now) && (src.isHealthy() || src.uploads.transferCount == 0) &&
-		src.rack.egress.hasRoom(p.now) && src.rack.computeExportLoad() < 1
-}
-
-// getQuotaShare returns the share of the export quota of src's rack that transfers
-// to r may fill. The rest is reserved for the transfers that matter more.
-func (p *pass) getQuotaShare(src *source, r *receiver) float64 {
+// getQuotaShare returns the share of the export quota of state's rack that transfers
+// to r may fill. The rest is reserved for the transfers that have no alternative.
+func (p *pass) getQuotaShare(state *rackContent, r *receiver) float64 {
 	switch {
 	case p.mustYield:
 		return p.Tuning.YieldShare
-	case r.hasOtherSources, !p.hasBestBase(r), src.state.isScarce:
+	case r.hasOtherSources, !p.hasBestBase(r), state.isScarce:
 		return p.Tuning.SharedQuotaShare
 	default:
 		return 1
 	}
 }
 
-// choosePiece returns the rarest piece that src can send to r. A piece that no other
-// rack or site has comes first, so a slow source spends its capacity on first copies.
-func (p *pass) choosePiece(src *source, r *receiver, isRemote bool) (piece uint, isFound bool) {
-	if src.rack.computeExportLoad() >= p.getQuotaShare(src, r) {
-		return 0, false
+func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bool) *transfer {
+	var best *holder
+	var lowestCost gatewayCost
+	share := gatewayShareGain * state.rack.computeExportQuota() / state.rack.flowCount
+	for index, h := range state.sources {
+		if h.isReliableSource() != isReliable || !h.hasUploadRoom(p.now) {
+			continue
+		}
+		cost := computeGatewayCost(&h.uploads, r.sourceCounts, h.Name, share, share)
+		if (best == nil || cost.compare(lowestCost) < 0) && p.collectCandidates(h, r, 0) {
+			best, lowestCost = &state.sources[index], cost
+		}
 	}
-	// A source without the base of r sends only what no better source has.
-	excluded := []*bitset.BitSet{r.Pieces, r.pending}
-	if r.BaseRank > src.BaseRank && (isRemote || p.advertised.BaseRank > 0) {
-		excluded = append(excluded, p.getPiecesAboveRank(src.BaseRank))
+	if best == nil {
+		return nil
 	}
-	if !p.candidates.Collect(src.Pieces, r.firstMissing, min(src.end, r.KnownCount), p.Tuning.LookaheadWordCount, excluded...) {
-		return 0, false
+	return &transfer{content: p.content, receiver: r, piece: p.choosePiece(state, *best, r), sourceName: best.Name, source: best.member}
+}
+
+// collectCandidates reports whether source has any piece for r. A source without the
+// delta base of r sends only what no holder of a closer base has.
+func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool {
+	excluded := append(make([]*bitset.BitSet, 0, 3), r.Pieces, r.pending)
+	if r.BaseRank > source.BaseRank && !p.now.Before(p.fallbackUntil) {
+		excluded = append(excluded, p.getPiecesAboveRank(source.BaseRank))
 	}
-	for _, other := range p.listOtherReceivers(r, &src.state.receiver) {
+	return p.candidates.Collect(source.Pieces, r.firstMissing, r.KnownCount, wordCount, excluded...)
+}
+
+// choosePiece returns the rarest piece that source, in state's rack, can send to r. A piece that
+// no other rack or site has comes first, so a slow source spends its capacity on first copies.
+func (p *pass) choosePiece(state *rackContent, source holder, r *receiver) uint {
+	p.collectCandidates(source, r, p.Tuning.LookaheadWordCount)
+	for _, other := range p.listOtherReceivers(r, &state.receiver) {
 		p.candidates.Avoid(other.Pieces, other.pending)
 	}
-	if src.member == src.state.seed {
-		p.candidates.Avoid(src.state.Pieces)
+	if source.member == state.seed {
+		p.candidates.Avoid(state.Pieces)
 	}
-	return p.candidates.GetFirst(), true
+	return p.candidates.GetFirst()
 }
 
 // getPiecesAboveRank returns the pieces that some holder with a closer base than baseRank can supply.

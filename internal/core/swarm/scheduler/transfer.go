@@ -64,6 +64,7 @@ func (s *Scheduler) startTransfer(t *transfer) {
 			s.markActive(m)
 		}
 	}
+	t.receiver.sourceCounts[t.sourceName]++
 	t.receiver.pending.Set(t.piece)
 	t.receiver.coveredCount, t.receiver.isIdle = t.receiver.coveredCount+1, false
 	s.transfers = append(s.transfers, t)
@@ -167,14 +168,13 @@ func (s *Scheduler) releaseTransfer(t *transfer, result *swarmpb.Result) {
 	for _, w := range t.windows {
 		w.removeTransfer(t.expectedSize)
 	}
+	t.receiver.sourceCounts[t.sourceName]--
 	if t.source != nil {
 		t.source.uploads.transferCount--
 	}
 	if t.importer != nil {
 		t.importer.imports.transferCount--
-		if t.importer.importCounts[t.sourceName]--; t.importer.importCounts[t.sourceName] == 0 {
-			delete(t.importer.importCounts, t.sourceName)
-		}
+		t.importer.importCounts[t.sourceName]--
 	}
 	status := result.GetStatus()
 	// An end that has completed a later transfer works, so the other end is at fault.
