@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
-
 	"rackswarm/internal/core/swarm/pieceset"
 )
 
@@ -28,8 +26,8 @@ type picker struct {
 // A supplier is a neighbor that shares one content.
 type supplier struct {
 	*neighbor
+	*pieceset.Holding
 
-	pieces      *bitset.BitSet
 	isExhausted bool
 }
 
@@ -78,7 +76,7 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 		// Of equally busy suppliers the first is chosen, so each takes its turn at the front.
 		r := n.neighbors[(index+n.pickCount)%len(n.neighbors)]
 		if holding := r.findHolding(c); holding != nil && !n.now.Before(r.retryAt) {
-			suppliers = append(suppliers, supplier{neighbor: r, pieces: holding.Pieces})
+			suppliers = append(suppliers, supplier{neighbor: r, Holding: holding})
 		}
 	}
 	n.pickCount++
@@ -108,13 +106,13 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 
 // choosePiece returns the rarest piece of from. A failing supplier gets only pieces that no working one holds.
 func (n *Node) choosePiece(c *content, from *supplier, suppliers []supplier) (piece int, isFound bool) {
-	if !n.candidates.Collect(from.pieces, c.firstMissing, c.KnownCount, n.Tuning.LookaheadWordCount, c.unneeded) {
+	if !n.candidates.Collect(from.Pieces, c.firstMissing, min(c.KnownCount, from.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
 		return 0, false
 	}
 	isSoleHolder := true
 	for _, other := range suppliers {
 		if other.neighbor != from.neighbor && other.failureCount == 0 {
-			isSoleHolder = n.candidates.Avoid(other.pieces) && isSoleHolder
+			isSoleHolder = n.candidates.Avoid(other.Pieces) && isSoleHolder
 		}
 	}
 	// The other subscribers of a sole holder must choose other pieces, or its port would send each several times.

@@ -20,6 +20,7 @@ const (
 // A Holding is what one node or site has of one content.
 type Holding struct {
 	Pieces        *bitset.BitSet
+	EndPiece      uint // above the highest of Pieces; set by an Inventory only
 	SizeBytes     uint64
 	KnownCount    uint // length of the prefix whose hashes are known
 	OfferLimit    int
@@ -88,6 +89,7 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 	if errors.Join(Apply(holding.Pieces, entry.GetRuns(), true), Apply(holding.Pieces, entry.GetRemovedRuns(), false)) != nil {
 		i.removeHolding(id)
 	}
+	holding.EndPiece = max(holding.EndPiece, uint(sumRuns(entry.GetRuns())))
 	return holding
 }
 

@@ -15,7 +15,7 @@ func applyEntries(inventory *Inventory, isSnapshot bool, entries ...*swarmpb.Hol
 
 func TestInventoryFollowsSnapshotsAndDeltas(t *testing.T) {
 	var inventory Inventory
-	expected := &Holding{Pieces: bitset.New(10).Set(1), SizeBytes: 100, KnownCount: 4, OfferLimit: 3, IsDownloading: true, BaseRank: 2}
+	expected := &Holding{Pieces: bitset.New(10).Set(1), EndPiece: 2, SizeBytes: 100, HasSeed: true, KnownCount: 4, OfferLimit: 3, IsDownloading: true, BaseRank: 2}
 	applyEntries(&inventory, false, EncodeHolding(7, expected))
 	require.Nil(t, inventory.FindHolding(7, 10), "a delta before the first snapshot")
 

@@ -31,17 +31,21 @@ func Encode[Index int | uint](pieces iter.Seq[Index]) []uint32 {
 
 // Apply sets every piece in runs to value. Invalid runs leave set unchanged.
 func Apply(set *bitset.BitSet, runs []uint32, value bool) error {
-	var total uint64
-	for _, length := range runs {
-		total += uint64(length)
-	}
-	if len(runs)%2 != 0 || total > uint64(set.Len()) {
+	if len(runs)%2 != 0 || sumRuns(runs) > uint64(set.Len()) {
 		return ErrInvalidRuns
 	}
 	for piece := range EachPiece(runs) {
 		set.SetTo(piece, value)
 	}
 	return nil
+}
+
+// sumRuns returns the index after the last run.
+func sumRuns(runs []uint32) (total uint64) {
+	for _, length := range runs {
+		total += uint64(length)
+	}
+	return total
 }
 
 // EachPiece yields the pieces of runs in ascending order.

@@ -73,7 +73,7 @@ func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool
 	if r.BaseRank > source.BaseRank && !p.now.Before(p.fallbackUntil) {
 		excluded = append(excluded, p.getPiecesAboveRank(source.BaseRank))
 	}
-	return p.candidates.Collect(source.Pieces, r.firstMissing, r.KnownCount, wordCount, excluded...)
+	return p.candidates.Collect(source.Pieces, r.firstMissing, min(r.KnownCount, source.EndPiece), wordCount, excluded...)
 }
 
 // choosePiece returns the rarest piece that source, in state's rack, can send to r. A piece that
