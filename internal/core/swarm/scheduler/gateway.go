@@ -12,11 +12,8 @@ const (
 	flowDecreaseInterval = 10 * time.Second
 )
 
-// congestionPeriod is how long a member's report of slow ports counts.
-const congestionPeriod = 2 * time.Second
-
 // gatewayShareGain lets a gateway exceed an equal share of its rack's transfers, so that flows seldom move.
-const gatewayShareGain = 1.5
+const gatewayShareGain = 1.25
 
 // getGatewayCount returns how many members of r import, and how many supply other racks.
 func (r *rack) getGatewayCount() int { return int(r.flowCount) }
@@ -26,9 +23,14 @@ func (r *rack) getGatewayCount() int { return int(r.flowCount) }
 // also queue as the uplink would, so a rack always uses as many flows as its budget can fill.
 func (s *Scheduler) updateFlowCount(r *rack) {
 	step := -s.Tuning.CheckInterval.Seconds() / flowDecreaseInterval.Seconds()
-	if r.ingress.isUnderused() || r.egress.isUnderused() || s.now.Before(r.congestedUntil) {
+	if r.ingress.isUnderused() || r.egress.isUnderused() {
 		step = s.Tuning.CheckInterval.Seconds() / flowIncreaseInterval.Seconds()
 	}
+	s.addFlows(r, step)
+}
+
+// addFlows changes the flow count of r by step, within its bounds.
+func (s *Scheduler) addFlows(r *rack, step float64) {
 	previousCount := r.getGatewayCount()
 	budgetBytes := s.Tuning.QueueDelayTarget.Seconds() * max(r.ingress.capacity, r.egress.capacity)
 	r.flowCount = min(max(r.flowCount+step, budgetBytes/s.Tuning.FlowBudgetBytes, s.Tuning.MinFlowCount), s.Tuning.MaxFlowCount)

@@ -69,7 +69,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 	}
 	s.updateHealth(m, true, report.GetFailingPeers())
 	if report.GetIsCongested() && m.hasTransfers() && m.isHealthy() {
-		m.rack.congestedUntil = now.Add(congestionPeriod)
+		s.addFlows(m.rack, 1) // the queue that its imports meet is that of a port
 	}
 	for _, entry := range entries {
 		s.applyHoldings(m, entry)

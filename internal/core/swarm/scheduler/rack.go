@@ -20,7 +20,6 @@ type rack struct {
 	ingress, egress window
 	flowCount       float64 // pairs of servers over which it spreads its imports
 	budget          queueBudget
-	congestedUntil  time.Time     // until then, the ports of its members count as slow
 	baseLatency     time.Duration // lowest of a transfer from another rack of the site
 }
 

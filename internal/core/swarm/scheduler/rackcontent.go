@@ -61,7 +61,8 @@ func (s *Scheduler) computeDuplicateDelay(state *rackContent) time.Duration {
 // computeQueueTime returns how much of its own transfer time a rack keeps requested. A long queue
 // covers delayed messages and a stalled scheduler, and a short one lets the racks finish together.
 func (s *Scheduler) computeQueueTime(state *rackContent) time.Duration {
-	return max(min(tuning.ScaleDuration(state.estimateRemainingTime(), s.Tuning.QueueTimeShare), s.Tuning.MaxQueueTime), s.Tuning.MinQueueTime)
+	maxQueueTime := s.Tuning.MaxQueueTime + tuning.ScaleDuration(s.timeout-s.Tuning.MinTimeout, s.Tuning.StallQueueShare)
+	return max(min(tuning.ScaleDuration(state.estimateRemainingTime(), s.Tuning.QueueTimeShare), maxQueueTime), s.Tuning.MinQueueTime)
 }
 
 // estimateRemainingTime returns how long the pieces would take that no member has and no lease covers.

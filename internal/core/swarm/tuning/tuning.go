@@ -16,6 +16,8 @@ type Parameters struct {
 	QueueTimeShare float64
 	// MinQueueTime and MaxQueueTime bound that time.
 	MinQueueTime, MaxQueueTime time.Duration
+	// StallQueueShare is the share of the scheduler's extra timeout that is added to MaxQueueTime.
+	StallQueueShare float64
 	// PathGain is the size of an egress or site link window relative to the ingress windows
 	// that it feeds, so that it is full only if its link is far slower.
 	PathGain float64
@@ -126,6 +128,7 @@ func GetDefaults() *Parameters {
 		QueueTimeShare:   0.1,
 		MaxQueueTime:     500 * time.Millisecond,
 		MinQueueTime:     250 * time.Millisecond,
+		StallQueueShare:  0.25,
 		SharedQuotaShare: 0.8,
 		PathGain:         1.6,
 		WindowReserve:    2,
