@@ -28,6 +28,7 @@ func TestInventoryFollowsSnapshotsAndDeltas(t *testing.T) {
 	delta := EncodeDelta(7, expected, []uint32{5, 1})
 	delta.RemovedRuns = []uint32{1, 1}
 	applyEntries(&inventory, false, delta)
+	expected.EndPiece = 6
 	require.Equal(t, expected, inventory.FindHolding(7, 10))
 
 	applyEntries(&inventory, false, &swarmpb.Holdings{Content: 7, IsRemoved: true})
