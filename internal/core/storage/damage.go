@@ -22,7 +22,7 @@ func (r *Release) withdrawLocation(piece int, source location, cause error) {
 	}
 	r.mutex.Unlock()
 	if isCurrent {
-		r.logger.Warn("reusable piece is damaged", "piece_index", piece, "source_digest", source.release.id.String(), "error", cause)
+		r.logger.Warn("reusable piece is damaged", "piece_index", piece, "source_id", source.release.id.String(), "error", cause)
 		// No release may inherit the seal of that file any more.
 		r.store.forgetFile(source.getPath())
 	}

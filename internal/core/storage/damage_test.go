@@ -298,3 +298,22 @@ func TestRepairReplacesARunningExecutable(t *testing.T) {
 	requireCurrent(t, d.store.directory, f)
 	require.NoError(t, errors.Join(input.Close(), command.Wait()))
 }
+
+func TestPiecesReturnAfterATemporaryReadError(t *testing.T) {
+	f := newWatchedFixture()
+	d := installRelease(t, openTemporaryStore(t), f)
+	// A cyclic symlink makes every access fail with an error that, like EIO, does not show that the bytes are gone.
+	movedPath := filepath.Join(d.store.directory, "moved")
+	require.NoError(t, errors.Join(os.Rename(d.directory, movedPath), os.Symlink(d.directory, d.directory)))
+	_, err := d.ReadPiece(3, nil)
+	require.ErrorIs(t, err, ErrPieceNotHeld)
+	d.recheckUnreadableExtents(t.Context())
+	require.True(t, d.GetHeldPieces().None())
+
+	require.NoError(t, errors.Join(os.Remove(d.directory), os.Rename(movedPath, d.directory)))
+	d.recheckUnreadableExtents(t.Context())
+	acquired, _ := d.TakeChanges()
+	require.Len(t, acquired, len(f.pieces))
+	d.activate()
+	require.Equal(t, len(f.pieces), d.writtenCount)
+}

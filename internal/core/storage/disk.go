@@ -119,6 +119,16 @@ func (d disk) writeAt(file *os.File, data []byte, offset int64) error {
 	})
 }
 
+// writeToHandle is writeAt for a file with concurrent writers.
+func (d disk) writeToHandle(h *handle, data []byte, offset int64) error {
+	return d.execute(operationWrite, h.file.Name(), func() error {
+		h.writeMutex.Lock()
+		defer h.writeMutex.Unlock()
+		_, err := h.file.WriteAt(data, offset)
+		return err
+	})
+}
+
 // overwriteFile replaces the content of path in place, without syncing. A crash may
 // tear the file, so its reader must validate it.
 func (d disk) overwriteFile(path string, data []byte) error {

@@ -50,7 +50,7 @@ func (r *Release) AddHashes(ctx context.Context, hashes []manifest.Digest) (held
 	r.mutex.Unlock()
 	r.planFiles(ctx, learned.first, unplanned)
 	if r.GetFault() == nil {
-		if err := r.reserveSpace(ctx, files); err != nil {
+		if err := r.reserveSpace(ctx, files); err != nil && ctx.Err() == nil {
 			r.recordFault(err)
 		}
 	}

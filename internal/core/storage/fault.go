@@ -71,7 +71,7 @@ func (r *Release) recordFault(cause error) {
 
 // recordFaultLocked starts a fault, from which the committer recovers.
 func (r *Release) recordFaultLocked(cause error) {
-	if r.fault == nil {
+	if r.faultCount++; r.fault == nil {
 		r.fault = newDiskError(cause)
 		r.dirtySignal.Notify()
 		r.urgentSignal.Notify()
@@ -103,18 +103,22 @@ func (r *Release) recoverFromFault() {
 		select {
 		case <-time.After(r.retryDelay):
 		case <-r.retrySignal:
-			_, _ = r.FindReusablePieces(r.ctx) // The new policy may allow links or takeovers, which need no space.
+			r.FindReusablePieces(r.ctx) // The new policy may allow links or takeovers, which need no space.
 		case <-r.ctx.Done():
 			return
 		}
-		if fault = r.attemptRecovery(); fault != nil {
-			fault = newDiskError(fault)
-		}
 		r.mutex.Lock()
-		if r.fault = fault; fault == nil {
-			r.failedWrite = nil
+		faultCount := r.faultCount
+		r.mutex.Unlock()
+		err := r.attemptRecovery()
+		r.mutex.Lock()
+		if err != nil {
+			r.fault = newDiskError(err)
+		} else if r.faultCount == faultCount {
+			r.fault, r.failedWrite = nil, nil
 			r.broadcastProgressLocked()
 		}
+		fault = r.fault
 		r.mutex.Unlock()
 		r.onChange()
 	}
@@ -122,6 +126,11 @@ func (r *Release) recoverFromFault() {
 }
 
 func (r *Release) attemptRecovery() error {
+	// An eviction in progress may be removing the files that are about to be measured.
+	if err := r.store.deletionSlot.Acquire(r.ctx, 1); err != nil {
+		return err
+	}
+	r.store.deletionSlot.Release(1)
 	r.mutex.Lock()
 	write, isIncomplete := r.failedWrite, r.missingBytes > 0
 	r.mutex.Unlock()

@@ -28,7 +28,6 @@ const noExtent = -1
 // becomes an occurrence of that one's piece.
 type layout struct {
 	id               manifest.Digest
-	digest           manifest.Digest // superseded by id
 	manifestDigest   manifest.Digest // zero for a draft
 	manifest         *manifest.Manifest
 	draft            *manifest.Draft // nil unless manifest is a copy of a draft's layout
@@ -42,7 +41,6 @@ type layout struct {
 func newLayout(directory string, id, manifestDigest manifest.Digest, m *manifest.Manifest) *layout {
 	l := &layout{
 		id:             id,
-		digest:         id,
 		manifestDigest: manifestDigest,
 		manifest:       m,
 		directory:      directory,

@@ -40,7 +40,7 @@ func (r *Release) listLinkableFiles(sources []*sourceRelease) map[linkKey]source
 	}
 	files := make(map[linkKey]sourceFile)
 	for _, source := range sources {
-		if source.cloneBlockSize > 0 || source.isCache() || !source.toleratesHardLinks() {
+		if source.cloneBlockSize > 0 || source.isCache || !source.toleratesHardLinks() {
 			continue
 		}
 		for file := range source.manifest.Files {

@@ -123,6 +123,7 @@ type Release struct {
 	sealedCount int
 
 	fault       error
+	faultCount  int // the calls of recordFaultLocked
 	failedWrite *failedWrite
 	isSlow      bool
 }
@@ -167,7 +168,7 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 	r := &Release{
 		layout:                l,
 		store:                 s,
-		logger:                s.logger.With("release_digest", l.id.String()),
+		logger:                s.logger.With("release_id", l.id.String()),
 		onChange:              onChange,
 		self:                  &sourceRelease{layout: l},
 		sizeBytes:             l.manifest.GetSizeBytes(),
@@ -208,7 +209,7 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 func (r *Release) prepare(ctx context.Context) error {
 	r.planMutex.Lock()
 	defer r.planMutex.Unlock()
-	if err := r.planAllFiles(ctx); err != nil {
+	if err := r.planAllFiles(ctx, manifest.Digest{}); err != nil {
 		return err
 	}
 	if err := r.reserveSpace(ctx, r.listAllFiles()); err != nil {

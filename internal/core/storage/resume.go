@@ -69,7 +69,7 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 	}
 	stored = indexed.Clone()
 	if indexErr != nil {
-		s.logger.Warn("piece index is unusable; hashing the stored files", "release_digest", l.id.String(), "error", indexErr)
+		s.logger.Warn("piece index is unusable; hashing the stored files", "release_id", l.id.String(), "error", indexErr)
 	} else if s.getClosedState(l.id).isIndexExact {
 		return stored, indexed, nil
 	}

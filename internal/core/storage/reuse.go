@@ -2,24 +2,23 @@ package storage
 
 import (
 	"context"
-	"fmt"
 	"slices"
+
+	"rackswarm/internal/format/manifest"
 )
 
 // FindReusablePieces looks again for missing pieces in the other local releases, which
-// may have gained some since OpenRelease. It returns the pieces that became held.
-func (r *Release) FindReusablePieces(ctx context.Context) ([]int, error) {
+// may have gained some since OpenRelease. TakeChanges returns those that it finds.
+func (r *Release) FindReusablePieces(ctx context.Context) {
 	if !r.beginCall() {
-		return nil, ErrClosed
+		return
 	}
 	defer r.calls.Done()
 	r.planMutex.Lock()
 	defer r.planMutex.Unlock()
-	missing := r.selectPieces(listRange(0, r.knownCount), false)
-	if err := r.planAllFiles(ctx); err != nil {
-		return nil, fmt.Errorf("find reusable pieces for release %s: %w", r.id, err)
+	if err := r.planAllFiles(ctx, manifest.Digest{}); err != nil {
+		r.logger.Debug("search for reusable pieces failed; they are downloaded instead", "error", err)
 	}
-	return r.selectPieces(missing, true), nil
 }
 
 // selectPieces keeps the pieces that are held, or those that are not.
@@ -29,15 +28,16 @@ func (r *Release) selectPieces(pieces []int, isHeld bool) []int {
 	return slices.DeleteFunc(pieces, func(piece int) bool { return r.isHeldLocked(piece) != isHeld })
 }
 
-// planAllFiles plans the whole release from a new snapshot of the others. The caller holds planMutex.
-func (r *Release) planAllFiles(ctx context.Context) error {
+// planAllFiles plans the whole release from a new snapshot of the others. It may take over the
+// release evictedID, which is about to be deleted, like cache. The caller holds planMutex.
+func (r *Release) planAllFiles(ctx context.Context, evictedID manifest.Digest) error {
 	r.mutex.Lock()
 	isIncomplete := r.missingBytes > 0
 	r.mutex.Unlock()
 	sources := newSourceIndex(nil)
 	if isIncomplete {
 		var err error
-		if sources, err = r.loadSources(ctx); err != nil {
+		if sources, err = r.loadSources(ctx, evictedID); err != nil {
 			return err
 		}
 	}

@@ -60,8 +60,8 @@ func TestUnfinishedReleaseSuppliesPieces(t *testing.T) {
 	require.Equal(t, uint(9), fix.GetHeldPieces().Count())
 
 	parent.writePieces(10, 12)
-	adopted, err := fix.FindReusablePieces(t.Context())
-	require.NoError(t, err)
+	fix.FindReusablePieces(t.Context())
+	adopted, _ := fix.TakeChanges()
 	require.Equal(t, []int{10, 11}, adopted)
 	fix.activate()
 	require.Equal(t, 9, fix.writtenCount)

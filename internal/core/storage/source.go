@@ -25,12 +25,10 @@ type sourceRelease struct {
 
 	// Guarded by the planMutex of the release that made the snapshot.
 	class    retention.Class
+	isCache  bool // its files may be taken over
 	stored   *bitset.BitSet
 	supplied map[int]int // by extent: the piece whose location it became
 }
-
-// isCache reports whether the release's files may be taken over.
-func (s *sourceRelease) isCache() bool { return s.class <= retention.ClassCache }
 
 // sourceFile is a file of some local release.
 type sourceFile struct {
@@ -56,7 +54,7 @@ func (i *sourceIndex) findPiece(hash manifest.Digest) (location, bool) {
 }
 
 // loadSources indexes every other local release.
-func (r *Release) loadSources(ctx context.Context) (*sourceIndex, error) {
+func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*sourceIndex, error) {
 	ids, err := r.store.ListReleases()
 	if err != nil {
 		return nil, err
@@ -77,9 +75,9 @@ func (r *Release) loadSources(ctx context.Context) (*sourceIndex, error) {
 		case ctx.Err() != nil || isTransientReadError(err):
 			return nil, cmp.Or(ctx.Err(), err)
 		case err != nil:
-			r.logger.Warn("local release is unusable as a source of pieces", "source_digest", id.String(), "error", err)
+			r.logger.Warn("local release is unusable as a source of pieces", "source_id", id.String(), "error", err)
 		default:
-			source.cloneBlockSize = cloneBlockSize
+			source.cloneBlockSize, source.isCache = cloneBlockSize, source.class <= retention.ClassCache || id == evictedID
 			releases = append(releases, source)
 		}
 	}
@@ -93,7 +91,7 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 	// Later entries replace earlier ones. A piece is best taken from cache, whose file can be
 	// taken over, and otherwise from the release that is kept longest.
 	getRank := func(source *sourceRelease) retention.Class {
-		if source.isCache() {
+		if source.isCache {
 			return retention.ClassPinned + 1
 		}
 		return source.class
@@ -103,7 +101,7 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 	})
 	for _, source := range releases {
 		for file, description := range source.manifest.Files {
-			if source.isCache() && source.countFileExtents(source.stored, file) > 0 {
+			if source.isCache && source.countFileExtents(source.stored, file) > 0 {
 				i.cachedFiles[description.Path] = sourceFile{source, file}
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/core/retention"
+	"rackswarm/internal/format/manifest"
 )
 
 // setReservationLocked records what a file has yet to allocate.
@@ -130,11 +131,17 @@ func (r *Release) evictReleases(ctx context.Context) error {
 			usage.suspendDisplacedReleases(requester)
 			return nil
 		}
-		attempted = append(attempted, usage.items[deleted[0]])
+		evicted := usage.items[deleted[0]]
+		if attempted = append(attempted, evicted); usage.Releases[deleted[0]].IsSource {
+			r.forgetSource(evicted.id)
+			if err := r.planAllFiles(ctx, evicted.id); err != nil {
+				return err
+			}
+		}
 		if err := usage.deleteItem(ctx, deleted[0], retention.ReasonSpace); err != nil && ctx.Err() == nil {
 			r.logger.Warn("deletion for space failed", "error", err)
 		}
-		if err := r.planAllFiles(ctx); err != nil {
+		if err := r.planAllFiles(ctx, manifest.Digest{}); err != nil {
 			return err
 		}
 		r.measureReservations(r.listAllFiles())

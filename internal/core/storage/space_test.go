@@ -106,3 +106,14 @@ func TestEvictionDeletesOnlyWhatFreesTheSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestEvictedReleaseHandsItsFilesToTheRequester(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	disk := newSmallDisk(t, 2.5)
+	files := disk.evictable.fixture.content
+	fix := newFixture(content{"a.bin": replacePiece(files["a.bin"], 3), "b.bin": files["b.bin"]})
+	disk.setEntries(retention.Entry{ID: fix.digest, Class: retention.ClassPinned})
+	require.Equal(t, 1, installRelease(t, disk.Store, fix).writtenCount)
+}

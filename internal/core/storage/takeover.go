@@ -53,7 +53,7 @@ func (r *Release) findCachedFileLocked(file int) (sourceFile, bool) {
 	pieceCounts := make(map[sourceFile]int)
 	for index := range r.listFileExtents(file) {
 		source := r.locations[r.getExtentPiece(index)]
-		if !source.isValid() || source.release == r.self || !source.release.isCache() {
+		if !source.isValid() || source.release == r.self || !source.release.isCache {
 			continue
 		}
 		candidate := sourceFile{source.release, source.getFile()}
@@ -102,7 +102,7 @@ func (r *Release) takeOverFiles(ctx context.Context, takeovers []takeover) {
 		if _, isAttempted := isClaimed[source]; isAttempted {
 			continue
 		}
-		state, isGranted := r.store.claimRelease(source.id, retention.ClassCache)
+		state, isGranted := r.store.claimRelease(source.id, max(source.class, retention.ClassCache))
 		if isGranted {
 			defer r.store.endClaim(source.id)
 		}

@@ -59,9 +59,7 @@ func (r *Release) writeData(extents run, data []byte) error {
 
 func (r *Release) newDataWrite(extents run, data []byte) runWrite {
 	return runWrite{extents: extents, isBuffered: true, store: func(h *handle) (int64, error) {
-		h.writeMutex.Lock()
-		defer h.writeMutex.Unlock()
-		return r.store.seals.getReading(), r.store.disk.writeAt(h.file, data, r.getRunOffset(extents))
+		return r.store.seals.getReading(), r.store.disk.writeToHandle(h, data, r.getRunOffset(extents))
 	}}
 }
 

@@ -28,6 +28,8 @@ const (
 	// another process has the deleted files open or allocates the space itself.
 	maxReclaimDelay     = 2 * time.Second
 	reclaimPollInterval = 50 * time.Millisecond
+	// metadataSlackBytes is what the file system may allocate for a deletion itself.
+	metadataSlackBytes = 64 << 10
 )
 
 // Volume is the file system that contains Directory.
@@ -86,9 +88,13 @@ func (v *Volume) ReadStatusForRequest(neededBytes int64) Status {
 // ReclaimSpace calls remove, and returns once statfs shows most of the bytes that it has freed.
 // XFS, Btrfs and ZFS free blocks in the background, so a caller that measured earlier would delete more.
 func (v *Volume) ReclaimSpace(ctx context.Context, freedBytes int64, remove func() error) error {
+	visibleBytes := freedBytes/10*9 - metadataSlackBytes
+	if visibleBytes <= 0 {
+		return remove()
+	}
 	measureCapacity := func() int64 { return v.ReadStatus().Free.Bytes + v.allocatedBytes.Load() }
-	expectedBytes := measureCapacity() + freedBytes/10*9
-	if err := remove(); err != nil || freedBytes == 0 {
+	expectedBytes := v.allocatedBytes.Load() + v.ReadStatusForRequest(unlimitedSpace).Free.Bytes + visibleBytes
+	if err := remove(); err != nil {
 		return err
 	}
 	for attempt := range maxReclaimDelay / reclaimPollInterval {
