@@ -30,7 +30,7 @@ func TestReportBlamesTheCapThatHeldTheRollout(t *testing.T) {
 	require.Equal(t, "cap", report.LimitedBy)
 	require.Contains(t, report.Bottlenecks[0].Detail, " 2 Mbit/s")
 	for _, server := range report.SlowestServers {
-		require.NotContains(t, server.Reason, "has not processed", server.Name)
+		require.NotRegexp(t, "has not processed|no reachable peer", server.Reason, server.Name)
 	}
 }
 

@@ -103,7 +103,10 @@ func (n *Node) GetFraction() float64 { return computeFraction(n.VerifiedBytes, n
 // DescribeNode relates source to release, which is nil or one of the releases of the channel called channelName.
 func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release *record.Release) *Node {
 	report, channel := &source.Report, s.State.GetChannel(channelName)
-	local := cmp.Or(report.FindChannel(channelName), &ChannelReport{Name: channelName})
+	local := report.FindChannel(channelName)
+	if local == nil {
+		local = &ChannelReport{Name: channelName}
+	}
 	node := &Node{
 		Name: source.Name, Site: source.Site, Rack: source.Rack, Address: source.Address, State: StateIdle,
 		IsReady: report.IsReady, IsScheduler: report.IsScheduler, IsCordoned: s.State.IsCordoned(source.Name), Channels: []string{},

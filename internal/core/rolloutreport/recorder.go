@@ -202,6 +202,14 @@ func (r *Recorder) ListReports(isSelected func(*Report) bool) []Report {
 	return reports
 }
 
+// IsInProgress reports whether the last Update found the rollout of release in channel unfinished.
+func (r *Recorder) IsInProgress(channel string, release *record.Release) bool {
+	key := rolloutKey{Channel: channel, RolloutID: fleetstatus.GetRolloutID(release)}
+	return slices.ContainsFunc(r.rollouts, func(known *rollout) bool {
+		return known.IsInRecord && known.Key == key && known.Report.State == StateInProgress
+	})
+}
+
 // GetRackRate returns the peak rate, in bytes per second, of the slowest rack in
 // the last rollout that was large enough to measure it, or 0.
 func (r *Recorder) GetRackRate() int64 {

@@ -46,9 +46,10 @@ func (t *Tracker) isUnreachableDuringActivation(nodeName, channel string, positi
 }
 
 // markSucceededRollouts lets servers that join later activate the releases that run on every reachable server of snapshot.
+// It requires t.reports.mutex, and derives no rollout again that the recorder has just found unfinished.
 func (t *Tracker) markSucceededRollouts(snapshot *fleetstatus.Snapshot) {
 	for name, channel := range snapshot.State.Channels {
-		if channel.Active != nil && !t.attempts.HasSucceeded(name, channel.Active.Position) &&
+		if channel.Active != nil && !t.attempts.HasSucceeded(name, channel.Active.Position) && !t.reports.recorder.IsInProgress(name, channel.Active) &&
 			snapshot.DescribeRollout(name, channel.Active).Outcome == fleetstatus.OutcomeSucceeded {
 			t.attempts.MarkSucceeded(name, channel.Active.Position)
 		}
