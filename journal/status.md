@@ -96,6 +96,10 @@ the wait ignored `clear-halt` while the canary check honored it, and a report ha
 I expected several hundred fewer lines. The packages grew from about 5,100 to 5,550 without tests: the two classifiers that went had about 30 lines each,
 and outcomes, cordons, warnings and the estimate of hooks are new. Most of the code renders or encodes, and was never duplicated.
 
+With 1,000 nodes whose details change constantly, the tracker used 0.064, 0.070 and 0.064 cores at `677a807`, and 0.099, 0.090 and 0.090 afterwards
+(measured with `BenchmarkTrackerLoad`, alternating, on a loaded machine; the later runs include other changes to the tracker). It derived each unfinished rollout twice for each snapshot.
+Once only, it used 0.079 (one run).
+
 A server's reason in a report was wrong in three ways. The time since the last snapshot went to the reason that ended it, any reason won however short, and a pause was charged to every server.
 Under a cap of 2 Mbit/s with pieces of 1 MiB, 2.9 s of 16 s counted as `network` (measured, one run), because a rate over 3 to 6 s covers one or two pieces. A cap now stays the cause down to 30% of its rate.
 
