@@ -78,7 +78,9 @@ func (r *reservation) announceUpload(ctx context.Context, release record.Release
 // withdrawLease ends a publication that has failed with cause, also if ctx has ended.
 // If the trackers do not answer in time, the lease lapses instead.
 func (r *reservation) withdrawLease(ctx context.Context, cause error) {
-	if r == nil || r.position == (record.Position{}) {
+	// Another command to the trackers would only delay the report of their failure.
+	isTrackerFailure := ctx.Err() == nil && (errors.Is(cause, ErrOutcomeUnknown) || errors.Is(cause, ErrUnchanged))
+	if r == nil || r.position == (record.Position{}) || isTrackerFailure {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)

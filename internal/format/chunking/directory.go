@@ -12,11 +12,15 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/manifest"
 )
+
+// maxTimeGranularity covers file systems that keep whole seconds, as sshfs does, and some skew of their clocks.
+const maxTimeGranularity = 3 * time.Second
 
 // ListDirectory lists the files below directory, following symbolic links.
 func ListDirectory(ctx context.Context, directory string, options ListOptions) (*Listing, error) {
@@ -141,6 +145,7 @@ func (w *directoryWalk) describeFile(relativePath string, info fs.FileInfo) sour
 		w.storageByDevice[stat.Dev] = detectStorageKind(w.root.resolvePath(relativePath))
 	}
 	file := sourceFile{path: relativePath, version: getFileVersion(info), storage: w.storageByDevice[stat.Dev]}
+	file.isTimeAmbiguous = stat.Mtim.Nsec == 0 && time.Since(info.ModTime()).Abs() < maxTimeGranularity
 	// FUSE and SMB may number an inode anew after the kernel has evicted it.
 	if file.inode.changeTimeNanoseconds = stat.Ctim.Nano(); file.storage != storageMount {
 		file.inode.number = stat.Ino

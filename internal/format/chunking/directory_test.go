@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +93,15 @@ func TestMountIsReadInOrderThroughOneHandle(t *testing.T) {
 	require.Equal(t, expected.hashes, reader.hashes)
 	require.EqualValues(t, 3, tree.openCount.Load())
 	require.Zero(t, tree.seekCount.Load())
+}
+
+func TestOnlyARecentTimeInWholeSecondsNeedsASecondRead(t *testing.T) {
+	directory := writeTree(t, map[string]string{"model": "content"})
+	synctest.Test(t, func(t *testing.T) {
+		for age, expected := range map[time.Duration]bool{time.Second: true, time.Millisecond: false, time.Minute: false} {
+			require.NoError(t, os.Chtimes(directory+"/model", time.Time{}, time.Now().Add(-age)))
+			listing, _ := listPaths(t, directory, ListOptions{})
+			require.Equal(t, expected, listing.files[0].isTimeAmbiguous, age)
+		}
+	})
 }

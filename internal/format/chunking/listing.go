@@ -63,6 +63,8 @@ type sourceFile struct {
 	version fileVersion
 	inode   inodeVersion
 	storage storageKind
+	// isTimeAmbiguous is set if a write after the listing could repeat the modification time.
+	isTimeAmbiguous bool
 }
 
 // fileVersion changes when a file is written or replaced.
@@ -147,7 +149,7 @@ func (l *Listing) listUncertainFiles(ctx context.Context) (isUncertain []bool, e
 	}
 	isUncertain = make([]bool, len(l.files))
 	for index, file := range l.files {
-		isUncertain[index] = file.storage == storageUntracked || found[file.path].inode != file.inode
+		isUncertain[index] = file.storage == storageUntracked || file.isTimeAmbiguous || found[file.path].inode != file.inode
 	}
 	return isUncertain, nil
 }
