@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// A process cannot exit while a FUSE server leaves one of its requests unanswered, and closing a file is such a
+// request. So that --timeout and signals hold, publish leaves a source on FUSE to a worker: a child process with
+// the same arguments, whose exit it does not await. They share a socket, on which the worker sends its exit
+// code, and whose end interrupts the worker.
+const (
+	// workerVariable is set in the environment of a worker. It has no flag's prefix.
+	workerVariable   = "_RACKSWARM_WORKER"
+	workerDescriptor = 3
+)
+
+// needsWorker reports whether this process is no worker, and directory is on a FUSE mount or contains one.
+func needsWorker(directory, configPath string) bool {
+	if info, err := os.Stat(configPath); err == nil && !info.Mode().IsRegular() {
+		return false // A worker could not read a pipe again.
+	}
+	mounts, _ := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+		return mount.FSType != "fuse" && mount.FSType != "fuseblk" && !strings.HasPrefix(mount.FSType, "fuse."), false
+	})
+	overlapsMount := func(path string) bool {
+		path = strings.TrimSuffix(path, "/") + "/"
+		for _, mount := range mounts {
+			if strings.HasPrefix(path, mount.Mountpoint+"/") || strings.HasPrefix(mount.Mountpoint, path) {
+				return true
+			}
+		}
+		return false
+	}
+	path, err := filepath.Abs(directory)
+	if err != nil || len(mounts) == 0 || os.Getenv(workerVariable) != "" {
+		return false
+	}
+	// Resolving links would already ask the FUSE server.
+	if !overlapsMount(path) {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	return err == nil && overlapsMount(path)
+}
+
+// runWorker runs the command in a worker, and returns its exit code.
+func runWorker(ctx context.Context) (exitCode int, err error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("create the socket of the worker process: %w", err)
+	}
+	socket, workerSocket := os.NewFile(uintptr(descriptors[0]), "worker"), os.NewFile(uintptr(descriptors[1]), "parent")
+	defer socket.Close()
+	worker := &exec.Cmd{
+		Path: "/proc/self/exe", Args: os.Args, Env: append(os.Environ(), workerVariable+"=1"),
+		Stdout: os.Stdout, Stderr: os.Stderr, ExtraFiles: []*os.File{workerSocket},
+	}
+	err = worker.Start()
+	if workerSocket.Close(); err != nil {
+		return 0, fmt.Errorf("start the worker process: %w", err)
+	}
+	defer context.AfterFunc(ctx, func() { _ = unix.Shutdown(descriptors[0], unix.SHUT_WR) })() // It fails only if the worker has ended.
+	var reported [1]byte
+	if _, err := socket.Read(reported[:]); err != nil {
+		return 0, fmt.Errorf("the worker process has failed: %w", worker.Wait())
+	}
+	return int(reported[0]), nil
+}
+
+// runAsWorker returns the result of run. In a worker, it also lets the parent interrupt run, and reports that result.
+func runAsWorker(ctx context.Context, run func(context.Context) (exitCode int)) int {
+	if os.Getenv(workerVariable) == "" {
+		return run(ctx)
+	}
+	socket := os.NewFile(workerDescriptor, "parent")
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		_, _ = socket.Read(make([]byte, 1)) // It ends with the socket or the process.
+	}()
+	exitCode := run(ctx)
+	// The caller may wait for the end of the output, although this process cannot exit.
+	os.Stdout.Close()
+	os.Stderr.Close()
+	_, _ = socket.Write([]byte{byte(exitCode)}) // It fails only if the parent has ended.
+	return exitCode
+}
