@@ -51,17 +51,14 @@ func (p *publisher) measureSizes(ctx context.Context) SizeReport {
 	}
 	ctx, cancel := context.WithTimeout(ctx, deltaCallTimeout)
 	defer cancel()
-	var estimate delta.Estimate
-	var err error
-	if base := plan.findCommonBase(); base != nil {
-		if plan.planner.Origin.Address = p.connector.address; p.reservation != nil {
-			plan.planner.SetUploaded(p.release.ManifestDigest)
-		}
-		estimate, err = plan.planner.EstimateDelta(ctx, pieces, base)
+	base := plan.findCommonBase()
+	if base != nil {
 		report.DeltaBase = plan.selector.formatName(base.BaseDigest)
-	} else {
-		estimate, err = plan.planner.EstimatePlain(ctx, pieces)
 	}
+	if plan.planner.Origin.Address = p.connector.address; p.reservation != nil {
+		plan.planner.SetUploaded(p.release.ManifestDigest)
+	}
+	estimate, err := plan.planner.EstimateSize(ctx, pieces, base)
 	if err != nil {
 		p.operator.progress.printLinef("Reporting sizes before encoding, since sampling failed: %v", err)
 		return report

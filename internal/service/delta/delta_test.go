@@ -105,7 +105,7 @@ func TestPlannerEstimatesDeltaAndStoresMapOnRequest(t *testing.T) {
 	compared := planner.CompareCandidates(t.Context(), []manifest.Digest{{1}, testBaseDigest})
 	require.True(t, compared[0].HasGain)
 	require.True(t, transport.HasStatus(compared[1].Err, http.StatusNotFound), compared[1].Err)
-	estimate, err := planner.EstimateDelta(t.Context(), []int{0}, compared[0])
+	estimate, err := planner.EstimateSize(t.Context(), []int{0}, compared[0])
 	require.NoError(t, err)
 	require.InDelta(t, 0.3, estimate.WireShare, 0.08)
 	require.Nil(t, origin.loadMap(compared[0].MapDigest))

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/service/delta/deltapb"
-	"rackswarm/internal/support/parallel"
 )
 
 // plainSampleSize is enough for the plain codec, whose ratio hardly depends on the length.
@@ -27,40 +24,23 @@ func (p *Planner) SetUploaded(digest manifest.Digest) {
 	}
 }
 
-// EstimateDelta has the origin encode samples of pieces, which are indexes into the layout, against base.
-func (p *Planner) EstimateDelta(ctx context.Context, pieces []int, base *Candidate) (Estimate, error) {
-	sampleCount := maxSampleCount
-	if len(p.target.storedFiles) < len(p.target.Layout.Files) {
-		sampleCount = min(sampleCount, p.target.getMaxSentPieceCount())
+// EstimateSize has the origin encode samples of pieces, which are indexes into the layout, against base, which may be nil.
+func (p *Planner) EstimateSize(ctx context.Context, pieces []int, base *Candidate) (Estimate, error) {
+	var bases []*Candidate
+	sampleCount, sampleSize := maxSampleCount, plainSampleSize
+	if base != nil {
+		bases, sampleSize = append(bases, base), manifest.MaxPieceSize
+		if len(p.target.storedFiles) < len(p.target.Layout.Files) {
+			sampleCount = min(sampleCount, p.target.getMaxSentPieceCount())
+		}
 	}
-	samples := p.target.loadSamples(ctx, p.target.selectSamples(pieces, sampleCount, manifest.MaxPieceSize))
-	encodings, err := p.Origin.measureSamples(ctx, []*Candidate{base}, listMessages(samples))
-	if err != nil {
-		return Estimate{}, err
-	}
-	return computeEstimate(samples, encodings)
-}
-
-// EstimatePlain encodes samples of pieces without a base.
-func (p *Planner) EstimatePlain(ctx context.Context, pieces []int) (Estimate, error) {
-	samples := p.target.selectSamples(pieces, maxSampleCount/2, plainSampleSize)
-	encodings := make([]*deltapb.Encoding, len(samples))
-	err := parallel.RunJobs(ctx, readWorkerCount, len(samples), func(_, index int) error {
-		data := make([]byte, samples[index].size)
-		err := p.target.readRange(ctx, int(samples[index].GetFileIndex()), int64(samples[index].GetOffset()), data)
-		encoded, isSmaller := codec.Encode(nil, data)
-		encodings[index] = describeEncoding(data, encoded, isSmaller)
-		return err
-	})
-	if err != nil {
-		return Estimate{}, err
-	}
-	return computeEstimate(samples, encodings)
-}
-
-func computeEstimate(samples []sample, encodings []*deltapb.Encoding) (Estimate, error) {
+	samples := p.target.loadSamples(ctx, p.target.selectSamples(pieces, sampleCount, sampleSize))
 	if len(samples) == 0 {
 		return Estimate{}, errors.New("no sample could be read")
+	}
+	encodings, err := p.Origin.measureSamples(ctx, bases, listMessages(samples))
+	if err != nil {
+		return Estimate{}, err
 	}
 	var totalWeight, deltaWeight, wireWeight float64
 	for index, current := range samples {

@@ -113,14 +113,14 @@ func (s *Service) measureSamples(ctx context.Context, request *deltapb.MeasureRe
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%d bases and %d samples exceed the limits of %d, %d and %d bytes per sample",
 			len(bases), len(samples), MaxCandidateCount, maxSampleCount, manifest.MaxPieceSize)
 	}
-	coders := make([]*deltacoder.RangeCoder, len(bases))
+	coders := make([]*deltacoder.RangeCoder, max(len(bases), 1))
 	for index, base := range bases {
 		var err error
 		if coders[index], err = s.openRangeCoder(base); err != nil {
 			return nil, err
 		}
 	}
-	response := &deltapb.MeasureResponse{Encodings: make([]*deltapb.Encoding, len(bases)*len(samples))}
+	response := &deltapb.MeasureResponse{Encodings: make([]*deltapb.Encoding, len(coders)*len(samples))}
 	buffers := make([]struct{ data, encoded []byte }, min(2*runtime.GOMAXPROCS(0), maxEncodeWorkerCount))
 	err := parallel.RunJobs(ctx, len(buffers), len(response.Encodings), func(workerIndex, index int) (err error) {
 		sample, buffer := samples[index%len(samples)], &buffers[workerIndex]
@@ -133,17 +133,23 @@ func (s *Service) measureSamples(ctx context.Context, request *deltapb.MeasureRe
 		}
 		buffer.encoded = slices.Grow(buffer.encoded, len(data))
 		start := deltacoder.Extent{FileIndex: int(sample.GetFileIndex()), Offset: int64(sample.GetOffset())}
-		encoded, isSmaller, err := coders[index/len(samples)].EncodeRange(start, buffer.encoded, data)
-		if err != nil { // A damaged part of the base makes this sample plain, as it does a piece.
-			encoded, isSmaller = codec.Encode(buffer.encoded, data)
-		}
-		response.Encodings[index] = describeEncoding(data, encoded, isSmaller)
+		response.Encodings[index] = encodeSample(coders[index/len(samples)], start, data, buffer.encoded)
 		return nil
 	})
 	return response, err
 }
 
-func describeEncoding(data, encoded []byte, isSmaller bool) *deltapb.Encoding {
+// encodeSample uses the plain form if coder is nil or its base is damaged, as the exchange does for a piece.
+func encodeSample(coder *deltacoder.RangeCoder, start deltacoder.Extent, data, buffer []byte) *deltapb.Encoding {
+	var encoded []byte
+	var isSmaller bool
+	var err error
+	if coder != nil {
+		encoded, isSmaller, err = coder.EncodeRange(start, buffer, data)
+	}
+	if coder == nil || err != nil {
+		encoded, isSmaller = codec.Encode(buffer, data)
+	}
 	if !isSmaller {
 		return &deltapb.Encoding{Size: uint32(len(data))}
 	}

@@ -73,7 +73,7 @@ func (o *Origin) fetchIndex(ctx context.Context, digest manifest.Digest) (*delta
 	return deltamap.ParseIndex(response.GetData())
 }
 
-// measureSamples returns, for each of bases, the encoding of each sample.
+// measureSamples returns, for each of bases, the encoding of each sample. Without bases, it returns the plain ones.
 func (o *Origin) measureSamples(ctx context.Context, bases []*Candidate, samples []*deltapb.Sample) ([]*deltapb.Encoding, error) {
 	request := &deltapb.MeasureRequest{Samples: samples}
 	for _, base := range bases {
@@ -83,7 +83,7 @@ func (o *Origin) measureSamples(ctx context.Context, bases []*Candidate, samples
 	if err := o.Dialer.Call(ctx, o.Address, measurePath, request, &response, maxSmallMessageSize); err != nil {
 		return nil, err
 	}
-	if actual, expected := len(response.GetEncodings()), len(bases)*len(samples); actual != expected {
+	if actual, expected := len(response.GetEncodings()), max(len(bases), 1)*len(samples); actual != expected {
 		return nil, fmt.Errorf("origin at %s measured %d samples, expected %d", o.Address, actual, expected)
 	}
 	return response.GetEncodings(), nil

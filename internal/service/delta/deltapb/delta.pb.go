@@ -361,7 +361,7 @@ func (x *MeasureRequest) GetSamples() []*Sample {
 
 type MeasureResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each base, the encoding of each sample.
+	// For each base, the encoding of each sample. Without bases, the plain encodings.
 	Encodings     []*Encoding `protobuf:"bytes,1,rep,name=encodings,proto3" json:"encodings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
