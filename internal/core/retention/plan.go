@@ -52,7 +52,7 @@ func PlanEviction(state State, requester int) ([]int, error) {
 	}
 	// Sparing the most valuable first deletes a release only if all lower ones together do not suffice.
 	deleted := candidates
-	for position := len(deleted) - 1; position >= 0; position-- {
+	for position := range slices.Backward(candidates) {
 		if remaining := slices.Delete(slices.Clone(deleted), position, position+1); needed.IsWithin(state.computeAvailable(remaining)) {
 			deleted = remaining
 		}

@@ -3,12 +3,17 @@ package storage
 import (
 	"errors"
 	"slices"
+
+	"rackswarm/internal/support/directio"
+	"rackswarm/internal/support/parallel"
 )
 
 const (
 	// maxCopyWorkers is below maxHashWorkers because writers to one file spin on its inode
 	// lock. See journal/local-reuse.md.
 	maxCopyWorkers = 8
+	// creationBatchSize keeps workers in different directories, whose locks serialize the creation of files.
+	creationBatchSize = 1024
 	// maxCloneBytes bounds the time for which one clone keeps both files locked.
 	maxCloneBytes = 256 << 20
 )
@@ -73,11 +78,18 @@ func (r *Release) runCopier() {
 // executeCopyQueue may be repeated after an error.
 func (r *Release) executeCopyQueue(work copyQueue) error {
 	// Creating all files first lets one commit sync their directories.
-	for _, file := range work.files {
-		r.linkFile(file)
-		if err := r.allocateIncompleteFile(file); err != nil {
-			return err
+	batches := slices.Collect(slices.Chunk(work.files, creationBatchSize))
+	err := parallel.RunJobs(r.ctx, min(maxCopyWorkers, r.store.handles.limit), len(batches), func(_, job int) error {
+		for _, file := range batches[job] {
+			r.linkFile(file)
+			if err := r.allocateIncompleteFile(file); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	return r.copyExtents(work.extents)
 }
@@ -143,7 +155,7 @@ func (r *Release) copyExtents(extents []int32) error {
 		}
 	}
 	jobs := r.planCopyJobs(extents, false)
-	return r.runBufferedJobs(r.ctx, min(maxCopyWorkers, r.store.handles.limit), len(jobs), func(job int, buffer *[]byte) error {
+	return r.runBufferedJobs(r.ctx, min(maxCopyWorkers, r.store.handles.limit), len(jobs), func(job int, buffer *directio.Buffer) error {
 		return r.copyRun(jobs[job], buffer)
 	})
 }
@@ -180,8 +192,8 @@ func (r *Release) planCopyJobs(extents []int32, isClone bool) []copyJob {
 }
 
 // copyRun reads, hashes and writes the pieces of job. It withdraws those that are damaged.
-func (r *Release) copyRun(job copyJob, buffer *[]byte) error {
-	data, distinct := resizeBuffer(buffer, r.getRunSize(job.extents)), job.extents
+func (r *Release) copyRun(job copyJob, buffer *directio.Buffer) error {
+	data, distinct := buffer.Resize(int(r.getRunSize(job.extents))), job.extents
 	if job.isRepeated {
 		distinct = newSingleRun(job.extents.first)
 	}

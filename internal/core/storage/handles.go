@@ -74,7 +74,7 @@ func (h *handle) release() {
 func (h *handle) read(data []byte, offset int64) error {
 	if len(data) == 0 || directio.IsCached(h.file, offset, len(data)) {
 		_, err := h.file.ReadAt(data, offset)
-		return wrapReadError(err, data, offset)
+		return wrapReadError(err, len(data), offset)
 	}
 	return h.readFromDisk(data, offset)
 }
@@ -89,14 +89,27 @@ func (h *handle) readFromDisk(data []byte, offset int64) error {
 	if errors.Is(err, errors.ErrUnsupported) {
 		_, err = h.file.ReadAt(data, offset)
 	}
-	return wrapReadError(err, data, offset)
+	return wrapReadError(err, len(data), offset)
 }
 
-func wrapReadError(err error, data []byte, offset int64) error {
+// readIntoBuffer is readFromDisk without a copy.
+func (h *handle) readIntoBuffer(buffer *directio.Buffer, offset int64, size int) (data []byte, err error) {
+	direct, err := h.openDirect()
+	if err == nil {
+		data, err = buffer.Read(direct, offset, size)
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		data = buffer.Resize(size)
+		_, err = h.file.ReadAt(data, offset)
+	}
+	return data, wrapReadError(err, size, offset)
+}
+
+func wrapReadError(err error, size int, offset int64) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("read %d bytes at offset %d: %w", len(data), offset, err)
+	return fmt.Errorf("read %d bytes at offset %d: %w", size, offset, err)
 }
 
 func (h *handle) openDirect() (*os.File, error) {

@@ -43,7 +43,7 @@ func (s *Store) initialize(directory string) (err error) {
 			return err
 		}
 	}
-	if err := s.recordAnchors(); err != nil {
+	if err := s.recordPathIdentities(); err != nil {
 		return err
 	}
 	if s.activated, err = listActive(directory); err != nil {
@@ -87,19 +87,19 @@ func checkFormat(directory string) error {
 	return nil
 }
 
-func (s *Store) recordAnchors() (err error) {
+func (s *Store) recordPathIdentities() (err error) {
 	paths := []string{s.lock.Path(), s.GetStateDirectory()}
 	if path := filepath.Join(s.directory, releasesName); path != s.releasesDirectory {
 		paths = append(paths, path)
 	}
-	s.anchors, err = durable.NewAnchors(paths...)
+	s.identities, err = durable.ReadPathIdentities(paths...)
 	return err
 }
 
 // checkDirectory returns an error unless the data directory is the one that Open locked. It
 // restores what a running process can: the other subdirectories, and the open manifests.
 func (s *Store) checkDirectory() error {
-	if err := s.anchors.CheckUnchanged(); err != nil {
+	if err := s.identities.CheckUnchanged(); err != nil {
 		return err
 	}
 	_ = s.createSubdirectories(s.directory) // The next write reports a failure.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/directio"
 )
 
 // ReadPiece reads a piece into buffer, which it replaces if the capacity is too small,
@@ -49,17 +50,18 @@ type extentCheck struct {
 // several goroutines. It fails only for a reason that says nothing about the stored bytes.
 func (c *handleCache) checkExtents(ctx context.Context, l *layout, extents []int32, report func(extentCheck)) error {
 	runs := l.groupRuns(extents, maxRunBytes, nil)
-	return l.runBufferedJobs(ctx, min(maxHashWorkers, c.limit), len(runs), func(job int, buffer *[]byte) error {
+	return l.runBufferedJobs(ctx, min(maxHashWorkers, c.limit), len(runs), func(job int, buffer *directio.Buffer) error {
 		return c.checkRun(l, runs[job], buffer, report)
 	})
 }
 
-func (c *handleCache) checkRun(l *layout, extents run, buffer *[]byte, report func(extentCheck)) error {
-	data := resizeBuffer(buffer, l.getRunSize(extents))
+func (c *handleCache) checkRun(l *layout, extents run, buffer *directio.Buffer, report func(extentCheck)) error {
+	var data []byte
 	var inode uint64
 	h, readErr := c.acquire(l.getFilePath(l.getExtentFile(extents.first)))
 	if readErr == nil {
-		inode, readErr = h.opened.inode, h.readFromDisk(data, l.getRunOffset(extents))
+		inode = h.opened.inode
+		data, readErr = h.readIntoBuffer(buffer, l.getRunOffset(extents), int(l.getRunSize(extents)))
 		h.release()
 	}
 	if isTransientReadError(readErr) {

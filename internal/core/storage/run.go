@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 
+	"rackswarm/internal/support/directio"
 	"rackswarm/internal/support/parallel"
 )
 
@@ -66,10 +67,10 @@ func (l *layout) groupRuns(extents []int32, maxBytes int64, canJoin func(positio
 
 // runBufferedJobs calls runJob for each job on at most workerLimit goroutines, with a buffer
 // that can hold any run of up to maxRunBytes. It stops at the first error.
-func (l *layout) runBufferedJobs(ctx context.Context, workerLimit, jobCount int, runJob func(job int, buffer *[]byte) error) error {
+func (l *layout) runBufferedJobs(ctx context.Context, workerLimit, jobCount int, runJob func(job int, buffer *directio.Buffer) error) error {
 	bufferLimit := max(2, maxBufferBytes/max(maxRunBytes, l.largestPieceSize))
 	workerCount := min(workerLimit, bufferLimit, max(minWorkerCount, runtime.GOMAXPROCS(0)))
-	buffers := make([][]byte, workerCount)
+	buffers := make([]directio.Buffer, workerCount)
 	return parallel.RunJobs(ctx, workerCount, jobCount, func(worker, job int) error { return runJob(job, &buffers[worker]) })
 }
 

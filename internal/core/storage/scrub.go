@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/directio"
 )
 
 const (
@@ -97,7 +98,7 @@ func (r *Release) scrubContent(ctx context.Context, cursor *scrubCursor, budgetB
 			cursor.startSeal, cursor.hashedCount = current, 0
 		}
 		if isIntact && r.store.seals.getAge(current) >= minAge {
-			var buffer []byte
+			var buffer directio.Buffer
 			for extents := r.getFileRun(file); isIntact && cursor.hashedCount < extents.getLength(); cursor.hashedCount++ {
 				if readBytes >= budgetBytes || ctx.Err() != nil || r.ctx.Err() != nil {
 					return readBytes

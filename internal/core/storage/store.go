@@ -101,8 +101,8 @@ type Store struct {
 	handles *handleCache
 	seals   *sealTable
 	watcher *watcher
-	// anchors are the entries whose loss checkDirectory detects.
-	anchors durable.Anchors
+	// identities are the entries whose loss checkDirectory detects.
+	identities durable.PathIdentities
 
 	activationMutex sync.Mutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.

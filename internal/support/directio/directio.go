@@ -18,19 +18,49 @@ import (
 const (
 	// alignment is a multiple of the logical block size of common devices.
 	alignment = 4 << 10
-	// bufferSize holds 1 MiB at any offset.
-	bufferSize = 1<<20 + alignment
+	// maxCopySize bounds the buffers of ReadAt.
+	maxCopySize = 1 << 20
 )
 
-var alignedBuffers = sync.Pool{New: func() any {
-	buffer := make([]byte, bufferSize+alignment)
-	// Btrfs falls back to the page cache if the buffer's pages are not mapped yet.
-	for offset := 0; offset < len(buffer); offset += alignment {
-		buffer[offset] = 1
+var buffers = sync.Pool{New: func() any { return new(Buffer) }}
+
+// Buffer is aligned memory that receives direct reads without a copy. The zero value is empty.
+type Buffer struct{ aligned []byte }
+
+// Resize returns size bytes of the buffer, with arbitrary content.
+func (b *Buffer) Resize(size int) []byte {
+	if len(b.aligned) < size {
+		memory := make([]byte, size+3*alignment) // The slack lets the offset vary without another allocation.
+		// Btrfs falls back to the page cache if the buffer's pages are not mapped yet.
+		for offset := 0; offset < len(memory); offset += alignment {
+			memory[offset] = 1
+		}
+		b.aligned = memory[-uintptr(unsafe.Pointer(&memory[0]))%alignment:]
 	}
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % alignment)
-	return (*[bufferSize]byte)(buffer[start:])
-}}
+	return b.aligned[:size]
+}
+
+// Read returns size bytes of a file that Open returned. They are valid until the buffer's next use. The
+// offset needs no alignment. The error matches errors.ErrUnsupported if the device needs larger blocks.
+func (b *Buffer) Read(file *os.File, offset int64, size int) ([]byte, error) {
+	skippedCount := int(offset % alignment)
+	blocks := b.Resize((skippedCount + size + alignment - 1) / alignment * alignment)
+	for filledCount := 0; filledCount < skippedCount+size; {
+		// File.ReadAt would continue a short read at an unaligned offset.
+		start := filledCount - filledCount%alignment
+		readCount, err := unix.Pread(int(file.Fd()), blocks[start:], offset+int64(start-skippedCount))
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case err != nil:
+			return nil, convertError(&fs.PathError{Op: "read", Path: file.Name(), Err: err})
+		case start+readCount <= filledCount:
+			return nil, io.ErrUnexpectedEOF
+		default:
+			filledCount = start + readCount
+		}
+	}
+	return blocks[skippedCount:][:size], nil
+}
 
 // Open opens path for ReadAt, with additional flags for open(2). The error matches
 // errors.ErrUnsupported if the file system has no direct I/O.
@@ -39,26 +69,16 @@ func Open(path string, flags int) (*os.File, error) {
 	return file, convertError(err)
 }
 
-// ReadAt fills data from a file that Open returned. Neither data nor offset needs any
-// alignment. The error matches errors.ErrUnsupported if the device needs larger blocks.
+// ReadAt is Buffer.Read into the caller's memory.
 func ReadAt(file *os.File, data []byte, offset int64) error {
-	buffer := alignedBuffers.Get().(*[bufferSize]byte)
-	defer alignedBuffers.Put(buffer)
-	for len(data) > 0 {
-		skippedCount := int(offset % alignment)
-		size := min(bufferSize, (skippedCount+len(data)+alignment-1)/alignment*alignment)
-		// File.ReadAt would continue a short read at an unaligned offset.
-		readCount, err := unix.Pread(int(file.Fd()), buffer[:size], offset-int64(skippedCount))
-		switch {
-		case errors.Is(err, syscall.EINTR):
-			continue
-		case err != nil:
-			return convertError(&fs.PathError{Op: "read", Path: file.Name(), Err: err})
-		case readCount <= skippedCount:
-			return io.ErrUnexpectedEOF
+	buffer := buffers.Get().(*Buffer)
+	defer buffers.Put(buffer)
+	for chunk := range slices.Chunk(data, maxCopySize) {
+		read, err := buffer.Read(file, offset, len(chunk))
+		if err != nil {
+			return err
 		}
-		copiedCount := copy(data, buffer[skippedCount:readCount])
-		data, offset = data[copiedCount:], offset+int64(copiedCount)
+		offset += int64(copy(chunk, read))
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestReadAtAcceptsAnyAlignment(t *testing.T) {
-	path, expected := filepath.Join(t.TempDir(), "file"), make([]byte, 2*bufferSize+17)
+	path, expected := filepath.Join(t.TempDir(), "file"), make([]byte, 2*maxCopySize+17)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 	require.NoError(t, os.WriteFile(path, expected, 0o600))
 	file, err := Open(path, 0)
@@ -21,8 +21,8 @@ func TestReadAtAcceptsAnyAlignment(t *testing.T) {
 	}
 	require.NoError(t, err)
 	defer file.Close()
-	for _, start := range []int{0, 1, alignment - 1, alignment, bufferSize, len(expected) - 1} {
-		for _, end := range []int{start, start + 1, min(len(expected), start+bufferSize), len(expected)} {
+	for _, start := range []int{0, 1, alignment - 1, alignment, maxCopySize, len(expected) - 1} {
+		for _, end := range []int{start, start + 1, min(len(expected), start+maxCopySize), len(expected)} {
 			actual := make([]byte, end-start)
 			require.NoError(t, ReadAt(file, actual, int64(start)))
 			require.Equal(t, expected[start:end], actual)
