@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -87,7 +88,7 @@ func (s *Store) registerRelease(digest manifest.Digest, encoded []byte) error {
 	view.LearnHashes(listHashes(parsed))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.releases[digest] = view
+	s.releases[digest], s.collectionTime = view, time.Time{}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
@@ -21,11 +22,21 @@ var errEvicted = fmt.Errorf("%w: a later publication or a committed release has 
 func (s *Store) SetPolicy(policy retention.Policy) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.policy = &policy
+	s.policy, s.collectionTime = &policy, time.Time{}
 }
 
-// Collect deletes what has expired under the policy. Run frees the space within seconds.
+// Collect deletes what has expired under the policy. Run frees the space within seconds. Since it
+// visits every piece, it does nothing if it has just run with the same policy and releases.
 func (s *Store) Collect(ctx context.Context) (err error) {
+	s.mutex.Lock()
+	isDue := time.Since(s.collectionTime) >= maintenanceInterval
+	if isDue {
+		s.collectionTime = time.Now()
+	}
+	s.mutex.Unlock()
+	if !isDue {
+		return nil
+	}
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	usage := s.measureUsage()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -188,6 +189,7 @@ func (v *View) findPiece(index int) (*entry, location, error) {
 func (v *View) Close() {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
+	v.store.collectionTime = time.Time{}
 	v.store.openViews = slices.DeleteFunc(v.store.openViews, func(open *View) bool { return open == v })
 	isDetached := make(map[*entry]bool, len(v.entries))
 	for _, detached := range v.entries {

@@ -20,8 +20,8 @@ func (s *Store) Collect(ctx context.Context) error {
 	if err := s.deletionSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.deletionSlot.Release(1)
 	defer s.refreshSpaceReport(ctx)
+	defer s.deletionSlot.Release(1)
 	if err := errors.Join(s.emptyTrash(ctx), s.deleteExpiredReleases(ctx)); err != nil {
 		return fmt.Errorf("collect releases: %w", newDiskError(err))
 	}
