@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,6 +63,7 @@ type Set struct {
 	isCaughtUp        bool
 	replicas, closing map[manifest.Digest]*replica
 	policy            *retention.Policy // nil until the node has caught up
+	collectedAt       time.Time         // of the last request; zero if another is due
 }
 
 // NewSet returns a Set that does nothing until Run.
@@ -208,7 +208,12 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 		state: s.state, channels: channels, list: *s.list.Load(), statuses: map[manifest.Digest]Status{},
 		now: time.Now(), basePinDuration: s.config.BasePinDuration,
 	}
-	maps.DeleteFunc(s.closing, func(_ manifest.Digest, closing *replica) bool { return wakeup.IsClosed(closing.done) })
+	for id, closing := range s.closing {
+		if wakeup.IsClosed(closing.done) {
+			delete(s.closing, id)
+			s.collectedAt = time.Time{}
+		}
+	}
 	needed := inputs.selectGoals()
 	for id, running := range s.replicas {
 		if _, isNeeded := needed[id]; isNeeded {
@@ -221,6 +226,7 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 	inputs.isAnyClosing = len(s.closing) > 0
 	if s.isCaughtUp && s.isListLoaded.Load() {
 		s.setPolicy(inputs.buildPolicy())
+		s.requestCollection(&inputs)
 	}
 
 	goals, deltas, replicas := inputs.selectGoals(), map[manifest.Digest]delta.Release{}, map[manifest.Digest]*replica{}
@@ -245,14 +251,25 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 
 // setPolicy lets the releases that did not fit try again if the policy has changed.
 func (s *Set) setPolicy(policy retention.Policy) {
-	defer s.collection.Notify()
 	if s.policy != nil && slices.Equal(policy.Entries, s.policy.Entries) && policy.CacheDeadline.Equal(s.policy.CacheDeadline) {
 		return
 	}
-	s.policy = &policy
+	s.policy, s.collectedAt = &policy, time.Time{}
 	s.config.Engine.SetPolicy(policy)
 	for _, running := range s.replicas {
 		running.retry.Notify()
+	}
+}
+
+// requestCollection does so only if it may delete more than the last one, since a collection visits every stored piece.
+func (s *Set) requestCollection(inputs *decisionInputs) {
+	isDue := inputs.now.Sub(s.collectedAt) >= passInterval
+	for _, status := range inputs.statuses {
+		isDue = isDue || status.completedAt.After(s.collectedAt) // It no longer copies from another release.
+	}
+	if isDue {
+		s.collectedAt = inputs.now
+		s.collection.Notify()
 	}
 }
 

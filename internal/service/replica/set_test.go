@@ -306,3 +306,15 @@ func TestListOfReleasesOutlastsTheLedgerAndAReadError(t *testing.T) {
 	require.Len(t, retained, 12)
 	require.Equal(t, []string{"v13", "v2"}, []string{retained[0].Name, retained[11].Name})
 }
+
+func TestProgressOfAnUploadStartsNoCollection(t *testing.T) {
+	f, startedAt := startSetFixture(t), time.Now()
+	f.announceDraft([]manifest.Digest{{1}, {2}}, 1)
+	close(f.caughtUp)
+	for range 100 {
+		previous := f.plan.Load()
+		f.set.NotifyUploadChanged()
+		f.waitUntil("a pass has run", func() bool { return f.plan.Load() != previous })
+	}
+	require.LessOrEqual(t, f.engine.collectionCount.Load(), 1+int64(time.Since(startedAt)/passInterval))
+}
