@@ -28,6 +28,7 @@ type connection struct {
 	closed      chan struct{}           // closed once the reader has set err and exited
 	err         error
 	needsHashes wakeup.Signal
+	networkTime time.Duration // at the last readNetworkTime
 }
 
 func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, needsHashes wakeup.Signal) (*connection, error) {

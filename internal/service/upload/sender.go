@@ -3,7 +3,6 @@ package upload
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +18,6 @@ const (
 	// encoder and the origin's decoder, so that compression or a delta saves time.
 	compressionThreshold = 256e6
 	deltaThreshold       = 512e6
-	// rateDecay is the weight that the earlier writes keep in the rate after each piece.
-	rateDecay = 0.98
 
 	// Up to maxWorkerCount pieces, of maxWorkerBytes together, are encoded or wait for a connection.
 	// That many cover the latency of a delta base in an object store.
@@ -50,15 +47,13 @@ type pieceSender struct {
 	limiter  *rate.Limiter // nil without a cap
 	idle     chan *connection
 	deltas   deltaEncoder
-
-	rateMutex sync.Mutex
-	// writtenBytes and writeSeconds are decaying sums over the writes of pieces.
-	writtenBytes, writeSeconds float64
+	link     linkMeter
 }
 
 // newSender attaches the data connections to the upload with uploadID.
 func (c *Client) newSender(ctx context.Context, transfer *Transfer, uploadID uint64) (*pieceSender, error) {
 	sender := &pieceSender{client: c, transfer: transfer, limiter: newLimiter(transfer.MaxBitsPerSecond), idle: make(chan *connection, len(c.data))}
+	sender.link.maxBytesPerSecond, sender.link.connectionCount = float64(transfer.MaxBitsPerSecond)/8, len(c.data)
 	for _, connection := range c.data {
 		if connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: uploadID}}}, nil) != nil {
 			return nil, connection.explainFailure(ctx)
@@ -132,25 +127,18 @@ func (s *pieceSender) sendQueue(ctx context.Context, source *pass) error {
 // encodePiece returns piece, or a smaller encoding of it in buffer if the link is slow enough for that to save time.
 // Writes to a link with spare capacity take no time, so a slow encoder leaves some pieces to that link.
 func (s *pieceSender) encodePiece(ctx context.Context, index int, piece []byte, buffer *[]byte) []byte {
-	if !s.isSlowerThan(deltaThreshold) {
+	if !s.link.isSlowerThan(deltaThreshold) {
 		return piece
 	}
 	*buffer = resizeBuffer(*buffer, len(piece))
 	encoded, isSmaller := s.deltas.encodePiece(ctx, s.client, s.transfer.DeltaBase.Load(), index, *buffer, piece)
-	if !isSmaller && s.isSlowerThan(compressionThreshold) {
+	if !isSmaller && s.link.isSlowerThan(compressionThreshold) {
 		encoded, isSmaller = codec.Encode(*buffer, piece)
 	}
 	if !isSmaller {
 		return piece
 	}
 	return encoded
-}
-
-// isSlowerThan compares the recent rate of the link. It is true before the first write.
-func (s *pieceSender) isSlowerThan(bytesPerSecond float64) bool {
-	s.rateMutex.Lock()
-	defer s.rateMutex.Unlock()
-	return float64(cap(s.idle))*s.writtenBytes <= bytesPerSecond*s.writeSeconds
 }
 
 // sendPiece sends data, which is the piece at index or a smaller encoding of it.
@@ -165,9 +153,7 @@ func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte) err
 	if s.writePiece(ctx, connection, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}}, data) != nil {
 		return connection.explainFailure(ctx)
 	}
-	s.rateMutex.Lock()
-	defer s.rateMutex.Unlock()
-	s.writtenBytes, s.writeSeconds = rateDecay*s.writtenBytes+float64(len(data)), rateDecay*s.writeSeconds+time.Since(startTime).Seconds()
+	s.link.addWrite(len(data), time.Since(startTime), connection.readNetworkTime())
 	return nil
 }
 

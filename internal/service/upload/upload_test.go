@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -130,13 +131,28 @@ func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
 
 func TestOnlyASlowLinkEnablesCompression(t *testing.T) {
 	client, sender, piece := openSender(t)
-	sender.writtenBytes, sender.writeSeconds = 1e9, 1
 	require.Equal(t, piece, sender.encodePiece(t.Context(), 0, piece, new([]byte)))
-	sender.writeSeconds = 60
+	sender.link.maxBytesPerSecond = 1e6
 	encoded := sender.encodePiece(t.Context(), 0, piece, new([]byte))
 	require.Less(t, len(encoded), testPieceSize)
 	require.NoError(t, sender.sendPiece(t.Context(), 0, encoded))
 	require.NoError(t, client.Finish(t.Context()))
+}
+
+func TestBusyHostIsNoSlowLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		writeTime, networkTime time.Duration
+		expected               bool
+	}{
+		"slow link":                  {time.Second, time.Second, true},
+		"slow link behind a proxy":   {10 * time.Second, 0, true},
+		"busy origin or publisher":   {time.Second, time.Millisecond, false},
+		"slow source on a long path": {time.Millisecond, time.Second, false},
+	} {
+		meter := linkMeter{connectionCount: 4}
+		meter.addWrite(50e6, test.writeTime, test.networkTime)
+		require.Equal(t, test.expected, meter.isSlowerThan(compressionThreshold), name)
+	}
 }
 
 func TestWrongBytesAreRefused(t *testing.T) {
