@@ -3,7 +3,9 @@ package network
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,8 +15,13 @@ import (
 const (
 	// maxTapFrameBytes holds an offloaded batch of segments and its virtio header.
 	maxTapFrameBytes = 66 << 10
-	// maxDelayedFrameCount bounds the frames in flight in one direction, and the queue of a tap device.
+	// maxDelayedFrameCount bounds the frames in one queue, and the queue of a tap device.
 	maxDelayedFrameCount = 1 << 14
+	// delayQueueCount is the number of writers in one direction. A write runs the rest of the frame's path,
+	// which saturates one thread at a few hundred Mbit/s. Each pair of hosts keeps to one writer.
+	delayQueueCount = 7
+	// The IPv4 addresses of a frame follow the virtio header, the Ethernet header and 12 bytes.
+	addressesOffset, addressesBytes = 10 + ethernetHeaderBytes + 12, 8
 )
 
 // delayLine joins two tap devices and holds each frame for a fixed time. It
@@ -77,21 +84,27 @@ func openTap(namespace *Namespace, name string) (tap *os.File, err error) {
 
 // forwardFrames starts the goroutines of one direction, which end when source is closed.
 func (l *delayLine) forwardFrames(source, destination *os.File, delay time.Duration) {
-	frames := make(chan delayedFrame, maxDelayedFrameCount)
+	var queues [delayQueueCount]chan delayedFrame
+	for index := range queues {
+		queues[index] = make(chan delayedFrame, maxDelayedFrameCount)
+		l.workers.Go(func() {
+			for frame := range queues[index] {
+				time.Sleep(time.Until(frame.dueAt))
+				_, _ = destination.Write(frame.data) // A refused frame is a lost packet.
+			}
+		})
+	}
 	l.workers.Go(func() {
-		defer close(frames)
 		for buffer := make([]byte, maxTapFrameBytes); ; {
 			size, err := source.Read(buffer)
 			if err != nil {
-				return
+				break
 			}
-			frames <- delayedFrame{data: append([]byte(nil), buffer[:size]...), dueAt: time.Now().Add(delay)}
+			queue := queues[crc32.ChecksumIEEE(buffer[addressesOffset:][:addressesBytes])%delayQueueCount]
+			queue <- delayedFrame{data: slices.Clone(buffer[:size]), dueAt: time.Now().Add(delay)}
 		}
-	})
-	l.workers.Go(func() {
-		for frame := range frames {
-			time.Sleep(time.Until(frame.dueAt))
-			_, _ = destination.Write(frame.data) // A refused frame is a lost packet.
+		for _, queue := range &queues {
+			close(queue)
 		}
 	})
 }
