@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/service/exchange/exchangepb"
 	"rackswarm/internal/service/transport"
 )
@@ -19,6 +20,7 @@ import (
 const (
 	controlProtocol = "rackswarm-control/1"
 	dataProtocol    = "rackswarm-data/2"
+	probeProtocol   = "rackswarm-probe/1"
 	protocolVersion = 2
 )
 
@@ -26,7 +28,7 @@ const (
 // larger reads bypass the buffer.
 const readBufferBytes = 512
 
-// connection is a control or data connection to one peer.
+// connection is a control, data or probe connection to one peer.
 type connection struct {
 	*transport.Conn
 
@@ -142,8 +144,8 @@ func (e *Exchange) acceptHello(conn *transport.Conn) (peer string, _ *connection
 		return "", nil, fmt.Errorf("recipient is %q, expected %q", hello.GetRecipient(), self)
 	case hello.GetSender() == "" || hello.GetSender() == self:
 		return "", nil, fmt.Errorf("sender %q is not the name of a peer", hello.GetSender())
-	case hello.GetStripe() >= maxStripeCount:
-		return "", nil, fmt.Errorf("stripe is %d, expected less than %d", hello.GetStripe(), maxStripeCount)
+	case hello.GetStripe() >= flowcontrol.MaxStripeCount:
+		return "", nil, fmt.Errorf("stripe is %d, expected less than %d", hello.GetStripe(), flowcontrol.MaxStripeCount)
 	}
 	connection.hello = &hello
 	if err := conn.GetPeer().CheckNodeName(hello.GetSender()); err != nil {

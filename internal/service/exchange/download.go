@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/core/swarm"
 )
 
@@ -26,6 +28,9 @@ type fetch struct {
 	content   *sharedContent
 	base      *deltaBase // set if the request accepts a delta
 	sizeBytes int
+	// budgetBytes is its share of the connection's receive window, and queueDelay what the connection measured when it arrived.
+	budgetBytes int
+	queueDelay  time.Duration
 
 	// isFinished is set with FetchFinished. A cancelled fetch finishes at once,
 	// but stays listed until the peer answers it.
@@ -39,13 +44,15 @@ type downloader struct {
 	stripeKey
 
 	exchange *Exchange
+	path     *peerPath
 	cancel   context.CancelFunc
 	outbox   outbox
 
-	waiting   []*fetch // not sent, since the pipeline is full
-	sent      []*fetch // unanswered, oldest first
-	sentBytes int
-	roundTrip time.Duration // without queueing; zero if unknown
+	waiting     []*fetch // not sent, since the pipeline is full
+	sent        []*fetch // unanswered, oldest first
+	budgetBytes int      // sum over waiting and sent
+	window      flowcontrol.Window
+	updater     windowUpdater
 
 	unreportedBytes atomic.Int64 // piece bytes since the last BytesReceived
 	hasProgressed   atomic.Bool  // bytes arrived since the last maintenance run
@@ -59,9 +66,10 @@ type downloader struct {
 
 func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	fetch := &fetch{
-		Transfer: action.Transfer,
-		request:  header{kind: kindRequestInRack, key: pieceKey{action.Content, action.Piece}},
-		content:  e.contents[action.Content],
+		Transfer:    action.Transfer,
+		request:     header{kind: kindRequestInRack, key: pieceKey{action.Content, action.Piece}},
+		content:     e.contents[action.Content],
+		budgetBytes: action.QueueBudgetBytes,
 	}
 	if fetch.content == nil {
 		e.finishFetch(fetch, swarm.OutcomeCancelled, 0)
@@ -73,9 +81,13 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	}
 	e.selectRequestEncodings(now, fetch)
 
-	d := e.selectStripe(action.Peer)
+	d := e.selectStripe(now, action.Peer)
 	if len(d.sent) == 0 {
 		d.lastActiveTime = now
+		d.window.MarkIdle()
+	}
+	if d.budgetBytes += fetch.budgetBytes; fetch.budgetBytes > 0 {
+		e.ensureProber(now, d.peer, &d.path.prober)
 	}
 	d.wasOnlyCancelled = false
 	d.waiting = append(d.waiting, fetch)
@@ -85,7 +97,7 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 // cancelFetch finishes the fetch of transfer at once, whatever the state of the
 // peer. A piece that has arrived already finishes with the result of its write.
 func (e *Exchange) cancelFetch(transfer swarm.Transfer) {
-	for index := range maxStripeCount {
+	for index := range flowcontrol.MaxStripeCount {
 		if d := e.downloaders[stripeKey{transfer.Peer, index}]; d != nil {
 			d.cancelFetch(transfer)
 		}
@@ -101,6 +113,7 @@ func (d *downloader) cancelFetch(transfer swarm.Transfer) {
 	} else if index := slices.IndexFunc(d.waiting, isMatch); index >= 0 {
 		fetch := d.waiting[index]
 		d.waiting = slices.Delete(d.waiting, index, index+1)
+		d.budgetBytes -= fetch.budgetBytes
 		e.finishFetch(fetch, swarm.OutcomeCancelled, 0)
 	}
 }
@@ -109,7 +122,7 @@ func (d *downloader) cancelFetch(transfer swarm.Transfer) {
 func (e *Exchange) finishFetch(fetch *fetch, outcome swarm.Outcome, wireBytes int) {
 	if !fetch.isFinished {
 		fetch.isFinished = true
-		e.dispatchEvent(swarm.FetchFinished{Transfer: fetch.Transfer, Outcome: outcome, WireBytes: wireBytes})
+		e.dispatchEvent(swarm.FetchFinished{Transfer: fetch.Transfer, Outcome: outcome, WireBytes: wireBytes, QueueDelay: fetch.queueDelay})
 	}
 }
 
@@ -118,13 +131,12 @@ func (d *downloader) sendHeader(h header) {
 	d.outbox.wakeups.Notify()
 }
 
-// fillPipeline sends waiting requests up to the limits of the pipeline.
+// fillPipeline sends waiting requests up to the limit of the pipeline.
 func (d *downloader) fillPipeline() {
-	for len(d.waiting) > 0 && len(d.sent) < maxPipelinedRequests && d.sentBytes < maxPipelinedBytes {
+	for len(d.waiting) > 0 && len(d.sent) < maxPipelinedRequests {
 		fetch := d.waiting[0]
 		d.waiting = slices.Delete(d.waiting, 0, 1)
 		d.sent = append(d.sent, fetch)
-		d.sentBytes += fetch.sizeBytes
 		d.sendHeader(fetch.request)
 	}
 }
@@ -135,7 +147,8 @@ func (d *downloader) removeAnswered() bool {
 	if len(d.sent) == 0 {
 		return false
 	}
-	d.sentBytes -= d.sent[0].sizeBytes
+	d.budgetBytes -= d.sent[0].budgetBytes
+	d.sent[0].queueDelay = d.path.prober.GetDelay().Queue
 	d.sent = slices.Delete(d.sent, 0, 1)
 	d.fillPipeline()
 	return true
@@ -167,8 +180,7 @@ func (d *downloader) closeConnection(cause error) {
 	if e.downloaders[d.stripeKey] != d {
 		return
 	}
-	delete(e.downloaders, d.stripeKey)
-	d.cancel()
+	e.removeDownloader(d)
 	e.config.Logger.Debug("download connection closed", "peer", d.peer, "error", cause)
 	unanswered := slices.Concat(d.sent, d.waiting)
 	d.sent, d.waiting = nil, nil
@@ -191,11 +203,10 @@ func (d *downloader) runConnection(ctx context.Context) {
 		return
 	}
 	d.hasProgressed.Store(true)
-	roundTrip := conn.GetMinRoundTrip()
+	state := conn.GetTCPState()
+	d.updater = windowUpdater{conn: conn, segmentBytes: state.SegmentBytes}
 	e.mutex.Lock()
-	if d.roundTrip == 0 || roundTrip < d.roundTrip {
-		d.roundTrip = roundTrip
-	}
+	e.hostRoundTrip = cmp.Or(min(e.hostRoundTrip, state.MinRoundTrip), e.hostRoundTrip, state.MinRoundTrip)
 	hello := e.buildHello(d.peer)
 	hello.Stripe = uint32(d.index)
 	err = d.outbox.prependMessage(hello)

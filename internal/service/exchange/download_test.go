@@ -14,6 +14,7 @@ import (
 const (
 	smallPieceBytes = 4000
 	largePieceBytes = 1 << 20
+	hugePieceBytes  = 8 << 20
 )
 
 func TestEveryPipelinedFetchIsStored(t *testing.T) {
@@ -21,7 +22,7 @@ func TestEveryPipelinedFetchIsStored(t *testing.T) {
 		{5 * maxPipelinedRequests, 1},
 		{5 * maxPipelinedRequests, smallPieceBytes},
 		{20, largePieceBytes},
-		{2, maxPipelinedBytes + 1},
+		{2, hugePieceBytes + 1},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			fleet := newTestFleet(t)

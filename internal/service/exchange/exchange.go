@@ -3,7 +3,9 @@
 //
 // Two nodes talk over a control connection, which carries swarm messages in
 // both directions, and over data connections for each direction, which carry
-// pieces. docs/formats/peer-protocol.md specifies both.
+// pieces. A node that imports across an uplink also measures the queueing delay
+// over a probe connection, and applies the receive windows and connection counts
+// of package flowcontrol. docs/formats/peer-protocol.md specifies all three.
 //
 // # Invariants
 //
@@ -26,10 +28,12 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/transport"
@@ -71,6 +75,7 @@ type Exchange struct {
 	downloadMemory   *semaphore.Weighted
 	decodeMemory     *semaphore.Weighted
 	loadSlots        chan struct{}
+	probeServerCount atomic.Int64
 	nodeTimer        *time.Timer
 	maintenanceTimer *time.Timer
 
@@ -85,6 +90,9 @@ type Exchange struct {
 	sessions               map[string]*controlSession
 	redialTimes            map[string]time.Time
 	downloaders            map[stripeKey]*downloader
+	paths                  map[string]*peerPath // by peer
+	siteDelays             map[string]*flowcontrol.SiteDelay
+	hostRoundTrip          time.Duration // the lowest to any peer; zero if unknown
 	uploaders              map[stripeKey]*uploader
 	inRackUploads          uploadQuota
 	crossRackUploads       uploadQuota
@@ -121,9 +129,11 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		sessions:         map[string]*controlSession{},
 		redialTimes:      map[string]time.Time{},
 		downloaders:      map[stripeKey]*downloader{},
+		paths:            map[string]*peerPath{},
+		siteDelays:       map[string]*flowcontrol.SiteDelay{},
 		uploaders:        map[stripeKey]*uploader{},
 		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
-		crossRackUploads: uploadQuota{maxBytes: maxCrossRackUploadBytes},
+		crossRackUploads: uploadQuota{maxBytes: cacheScale * maxCrossRackUploadBytes},
 		cache:            newPieceCache(cacheScale),
 		statistics:       Statistics{Traffic: map[topology.Location]Traffic{}},
 	}
@@ -138,6 +148,7 @@ func newStoppedTimer() *time.Timer {
 // Register makes server accept the control and data connections of peers.
 func (e *Exchange) Register(server *transport.Server) {
 	server.HandleStream(controlProtocol, e.buildHandler(e.serveControl))
+	server.HandleStream(probeProtocol, e.buildHandler(e.serveProbes))
 	server.HandleStream(dataProtocol, e.buildHandler(e.serveData))
 }
 

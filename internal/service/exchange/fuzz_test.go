@@ -31,7 +31,7 @@ func FuzzReceiveResponses(f *testing.F) {
 	f.Add(append(header{kindEncodedPiece, pieceKey{testContent, 0}, 3, encodingPlain}.appendTo(nil), 1, 2, 3))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		node, content := newOfflineNode(t, pieces)
-		d := &downloader{exchange: node.Exchange, stripeKey: stripeKey{peer: "mock"}, cancel: func() {}, outbox: newOutbox()}
+		d := &downloader{exchange: node.Exchange, path: new(peerPath), stripeKey: stripeKey{peer: "mock"}, cancel: func() {}, outbox: newOutbox()}
 		node.downloaders[d.stripeKey] = d
 		node.injectActions(buildFetch(d.peer, 0, true), buildFetch(d.peer, 1, false))
 

@@ -18,18 +18,13 @@ const (
 // Limits on pieces in memory. A byte limit admits a piece while any of it is
 // free, so a piece larger than the limit still moves.
 const (
-	// maxPipelinedRequests and maxPipelinedBytes bound the unanswered requests
-	// of one data connection.
+	// maxPipelinedRequests bounds the unanswered requests of one data connection.
 	maxPipelinedRequests = 64
-	maxPipelinedBytes    = 8 << 20
 
 	// In-rack and cross-rack uploads have separate quotas, so neither starves the other.
 	maxUploadSlots          = 512
 	maxInRackUploadBytes    = 32 << 20
 	maxCrossRackUploadBytes = 64 << 20
-
-	// readAheadCount is how many queued pieces of a connection are read before their turn.
-	readAheadCount = 2
 
 	// maxDownloadBytes bounds the pieces that are being received or written.
 	// It is a strict limit, which the largest manifest fits.
@@ -39,14 +34,15 @@ const (
 	// their decoded size. The others wait in their smaller form.
 	maxDecodedBytes = 16 << 20
 
-	// maxConcurrentLoads bounds the pieces that are being read and encoded for uploads.
+	// maxConcurrentLoads bounds the pieces that are being read and encoded for uploads, and how
+	// many queued pieces of a connection are read before their turn.
 	// An origin encodes every piece, and runs no service that needs its cores.
 	maxConcurrentLoads       = 4
 	maxConcurrentOriginLoads = 16
 
 	maxCachedPieces = 96
 	maxCachedBytes  = 48 << 20
-	// originCacheScale multiplies both at an origin, so that it encodes a piece once
+	// originCacheScale multiplies both, and maxCrossRackUploadBytes, at an origin, so that it encodes a piece once
 	// for receivers that are up to 1.5 s apart at 1 Gbit/s.
 	originCacheScale = 4
 
@@ -77,6 +73,8 @@ type connectionLimits struct {
 	stallTimeout time.Duration
 	// redialDelay is the least time from a lost control connection to the next dial.
 	redialDelay time.Duration
+	// probeRedialDelay is the same for a probe connection.
+	probeRedialDelay time.Duration
 	// idleTimeout is how long a data connection without requests stays open.
 	idleTimeout time.Duration
 	// maintenanceInterval is the period of the stall and idle checks. They run
@@ -93,6 +91,7 @@ var defaultLimits = connectionLimits{
 	maxUploadConnections: 2048,
 	stallTimeout:         4 * time.Second,
 	redialDelay:          200 * time.Millisecond,
+	probeRedialDelay:     time.Second,
 	idleTimeout:          time.Minute,
 	maintenanceInterval:  time.Second,
 	baseSuspension:       10 * time.Second,

@@ -38,7 +38,7 @@ func (d *downloader) receiveResponse(ctx context.Context, reader *bufio.Reader) 
 		return fmt.Errorf("wait for download memory: %w", err)
 	}
 	frame := allocateFrame(response)
-	err = d.readPayload(reader, frame.getPayload())
+	err = d.readPayload(reader, frame.getPayload(), fetch.budgetBytes > 0)
 	if err != nil || !d.beginWrite(fetch, response) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)
@@ -82,7 +82,7 @@ func (d *downloader) matchResponse(response header) (*fetch, error) {
 }
 
 // readPayload fills payload, and counts the bytes as they arrive.
-func (d *downloader) readPayload(reader io.Reader, payload []byte) error {
+func (d *downloader) readPayload(reader io.Reader, payload []byte, hasBudget bool) error {
 	for len(payload) > 0 {
 		byteCount, err := reader.Read(payload)
 		payload = payload[byteCount:]
@@ -91,6 +91,9 @@ func (d *downloader) readPayload(reader io.Reader, payload []byte) error {
 		}
 		d.unreportedBytes.Add(int64(byteCount))
 		d.hasProgressed.Store(true)
+		if hasBudget {
+			d.updateWindow(byteCount)
+		}
 	}
 	return nil
 }

@@ -2,71 +2,85 @@ package exchange
 
 import (
 	"context"
-	"math"
 	"time"
+
+	"rackswarm/internal/core/flowcontrol"
 )
 
-// With Linux's default socket buffers, a TCP connection has at most about
-// connectionWindowBytes in flight, which is 210 Mbit/s at 80 ms. Requests to a
-// distant peer therefore spread over several data connections, called stripes.
-const (
-	connectionWindowBytes = 2 << 20
-	// maxStripeBacklog is how long requests may wait for a stripe's window before the next stripe is used.
-	maxStripeBacklog = 25 * time.Millisecond
-	maxStripeCount   = 32
-)
-
-// stripeKey identifies a data connection in one direction.
+// stripeKey identifies a data connection in one direction. Where loss, a policer or the
+// socket buffers limit one connection, the requests to a peer spread over several, called stripes.
 type stripeKey struct {
 	peer  string
 	index int
 }
 
-// computeStripeCapacity returns the unanswered bytes that saturate a connection whose
-// round trip without queueing is roundTrip. An unknown round trip is zero.
-func computeStripeCapacity(roundTrip time.Duration) float64 {
-	if roundTrip <= 0 {
-		return math.Inf(1)
-	}
-	return connectionWindowBytes * (1 + maxStripeBacklog.Seconds()/roundTrip.Seconds())
+// peerPath is what the downloaders of one peer share. It is guarded by Exchange.mutex.
+type peerPath struct {
+	prober          prober
+	stripes         flowcontrol.StripeController
+	receivedBytes   int64 // of fetches with a queue budget
+	downloaderCount int
 }
 
-// selectStripe returns the first stripe to peer that has capacity left, and dials it if
-// needed. The low stripes thus stay busy and keep their congestion windows.
-// The caller holds e.mutex.
-func (e *Exchange) selectStripe(peer string) *downloader {
-	var roundTrip time.Duration
+// The functions of this file are called under Exchange.mutex.
+
+// selectStripe returns the stripe to peer that has the fewest unanswered requests, and dials it
+// if needed. The lowest index wins a tie, so the low stripes keep their congestion windows.
+func (e *Exchange) selectStripe(now time.Time, peer string) *downloader {
+	path := e.paths[peer]
+	if path == nil {
+		path = new(peerPath)
+		e.paths[peer] = path
+	}
+	path.stripes.UpdateStripeCount(now, e.measureStripeUsage(peer, path))
 	var leastLoaded *downloader
-	for index := range maxStripeCount {
-		key := stripeKey{peer, index}
-		d := e.downloaders[key]
-		if d == nil {
-			return e.startDownloader(key, roundTrip)
-		}
-		if roundTrip = d.roundTrip; float64(d.countUnansweredBytes()) < computeStripeCapacity(roundTrip) {
+	for index := range path.stripes.GetStripeCount() {
+		switch d := e.downloaders[stripeKey{peer, index}]; {
+		case d == nil:
+			return e.startDownloader(stripeKey{peer, index}, path)
+		case d.countUnanswered() == 0:
 			return d
-		}
-		if leastLoaded == nil || d.countUnansweredBytes() < leastLoaded.countUnansweredBytes() {
+		case leastLoaded == nil || d.countUnanswered() < leastLoaded.countUnanswered():
 			leastLoaded = d
 		}
 	}
 	return leastLoaded
 }
 
-func (e *Exchange) startDownloader(key stripeKey, roundTrip time.Duration) *downloader {
+func (e *Exchange) measureStripeUsage(peer string, path *peerPath) flowcontrol.StripeUsage {
+	usage := flowcontrol.StripeUsage{ReceivedBytes: path.receivedBytes, BaseRoundTrip: path.prober.GetDelay().BaseRoundTrip}
+	for index := range path.stripes.GetStripeCount() {
+		if d := e.downloaders[stripeKey{peer, index}]; d != nil && d.countUnanswered() > 0 {
+			usage.BusyCount++
+			if d.window.IsSaturated() {
+				usage.SaturatedCount++
+			}
+		}
+	}
+	return usage
+}
+
+func (e *Exchange) startDownloader(key stripeKey, path *peerPath) *downloader {
 	ctx, cancel := context.WithCancel(e.lifetime)
-	d := &downloader{exchange: e, stripeKey: key, cancel: cancel, outbox: newOutbox(), roundTrip: roundTrip}
+	d := &downloader{exchange: e, stripeKey: key, path: path, cancel: cancel, outbox: newOutbox()}
 	e.downloaders[key] = d
+	path.downloaderCount++
 	e.scheduleMaintenance()
 	e.goroutines.Go(func() { d.runConnection(ctx) })
 	return d
 }
 
-// countUnansweredBytes returns the size of the requested pieces, before encoding.
-func (d *downloader) countUnansweredBytes() int {
-	byteCount := d.sentBytes
-	for _, fetch := range d.waiting {
-		byteCount += fetch.sizeBytes
+// removeDownloader closes the connection of d, and the peer's probe connection with its last stripe.
+func (e *Exchange) removeDownloader(d *downloader) {
+	delete(e.downloaders, d.stripeKey)
+	d.cancel()
+	if d.path.downloaderCount--; d.path.downloaderCount > 0 {
+		return
 	}
-	return byteCount
+	delete(e.paths, d.peer)
+	if cancel := d.path.prober.cancel; cancel != nil {
+		cancel()
+	}
 }
+
+func (d *downloader) countUnanswered() int { return len(d.sent) + len(d.waiting) }

@@ -12,29 +12,24 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
-func TestRequestsSpreadOverStripesByRoundTrip(t *testing.T) {
-	const pieceCount, pieceBytes = 12, 1 << 20
-	for roundTrip, expectedStripeCount := range map[time.Duration]int{time.Millisecond: 1, 80 * time.Millisecond: 4} {
-		t.Run(roundTrip.String(), func(t *testing.T) {
-			fleet, pieces := newTestFleet(t), generatePieces(pieceCount+1, pieceBytes, 0xff)
-			source, sink := fleet.startNode("source"), fleet.startNode("sink")
-			source.shareContent(pieces, true)
-			sink.shareContent(pieces, false)
-			require.Equal(t, swarm.OutcomeStored, sink.fetchPiece("source", pieceCount, true).Outcome)
-			sink.mutex.Lock()
-			sink.downloaders[stripeKey{peer: "source"}].roundTrip = roundTrip
-			sink.mutex.Unlock()
+// A source that takes 5 ms per piece on each connection is what a policer looks like to its receiver.
+func TestRequestsSpreadOverStripesWhileOneConnectionIsTheLimit(t *testing.T) {
+	const pieceCount, requestCount, expectedStripeCount = 2 * maxCachedPieces, 32, 4
+	fleet, pieces := newTestFleet(t), generatePieces(pieceCount, smallPieceBytes, 0xff)
+	source, sink := fleet.startNode("source"), fleet.startNode("sink")
+	source.shareContent(pieces, true).beforeRead = func(int) error {
+		time.Sleep(5 * time.Millisecond)
+		return nil
+	}
+	sink.shareContent(pieces, false)
 
-			var actions []swarm.Action
-			for piece := range pieceCount {
-				actions = append(actions, buildFetch("source", piece, true))
-			}
-			sink.injectActions(actions...)
-			for range pieceCount {
-				require.Equal(t, swarm.OutcomeStored, receiveValue(t, sink.fetches).Outcome)
-			}
-			require.Equal(t, expectedStripeCount, source.GetStatistics().DataConnections)
-		})
+	deadline := time.Now().Add(testTimeout)
+	for index := 0; source.GetStatistics().DataConnections < expectedStripeCount; index++ {
+		require.True(t, time.Now().Before(deadline), "fewer than %d stripes", expectedStripeCount)
+		sink.injectActions(buildLeasedFetch("source", index%pieceCount))
+		if index >= requestCount {
+			require.Equal(t, swarm.OutcomeStored, receiveValue(t, sink.fetches).Outcome)
+		}
 	}
 }
 

@@ -149,7 +149,7 @@ func (u *uploader) handleRequest(request header) error {
 // readAhead reads and encodes the next large pieces while an earlier one is on the wire.
 func (u *uploader) readAhead() {
 	e := u.exchange
-	for index := range min(len(u.queue), readAheadCount) {
+	for index := range min(len(u.queue), cap(e.loadSlots)) {
 		next := &u.queue[index]
 		content := e.findHolder(next.request.key)
 		if next.isAdmitted() || content == nil || content.GetPieceSize(next.request.key.index) <= maxInlineBytes ||

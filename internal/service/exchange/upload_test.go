@@ -77,11 +77,11 @@ func TestCancelDropsQueuedRequest(t *testing.T) {
 }
 
 func TestQueuedRequestsBeyondTheQuotaAreServed(t *testing.T) {
-	const pieceBytes, requestCount = 1 << 20, maxPipelinedBytes >> 20
+	const pieceBytes, requestCount = 1 << 20, hugePieceBytes >> 20
 	fleet := newTestFleet(t)
 	node := fleet.startNode("node")
 	node.shareContent(generatePieces(1, pieceBytes, 0xff), true)
-	conns := make([]*mockConn, 2*maxInRackUploadBytes/maxPipelinedBytes)
+	conns := make([]*mockConn, 2*maxInRackUploadBytes/hugePieceBytes)
 	for index := range conns {
 		conns[index] = fleet.dialNode(fmt.Sprint("mock", index), node, dataProtocol)
 		for range requestCount {
@@ -98,9 +98,9 @@ func TestQueuedRequestsBeyondTheQuotaAreServed(t *testing.T) {
 
 // startStalledReceivers exhausts the in-rack quota of node with peers that never read.
 func startStalledReceivers(fleet *testFleet, node *testNode) {
-	pieces := slices.Repeat(generatePieces(1, maxPipelinedBytes, 0xff), 2)
+	pieces := slices.Repeat(generatePieces(1, hugePieceBytes, 0xff), 2)
 	node.shareContent(pieces, true)
-	const receiverCount = maxInRackUploadBytes / maxPipelinedBytes
+	const receiverCount = maxInRackUploadBytes / hugePieceBytes
 	for index := range receiverCount {
 		fleet.dialNode(fmt.Sprint("stalled", index), node, dataProtocol).sendFrame(kindRequestInRack, 0, 0, nil)
 	}

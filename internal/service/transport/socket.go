@@ -70,16 +70,28 @@ func (c *Conn) EnablePacing() error {
 	return c.setOption(unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, math.MaxInt32)
 }
 
-// GetMinRoundTrip returns the shortest round trip that TCP has measured, or 0 if it is unknown.
-func (c *Conn) GetMinRoundTrip() (roundTrip time.Duration) {
+// SetWindowClamp bounds the receive window that TCP advertises (TCP_WINDOW_CLAMP). The kernel
+// replaces the bound whenever autotuning enlarges the receive buffer, so the caller must repeat it.
+func (c *Conn) SetWindowClamp(sizeBytes int) error {
+	return c.setOption(unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, sizeBytes)
+}
+
+// TCPState is part of the kernel's TCP_INFO.
+type TCPState struct {
+	MinRoundTrip time.Duration
+	SegmentBytes int // the largest payload that the peer may send in one packet
+}
+
+// GetTCPState returns the zero TCPState if the socket is closed.
+func (c *Conn) GetTCPState() (state TCPState) {
 	if raw, err := c.getRawSocket(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+				state = TCPState{MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, SegmentBytes: int(info.Advmss)}
 			}
 		})
 	}
-	return roundTrip
+	return state
 }
 
 func (c *Conn) getRawSocket() (syscall.RawConn, error) {

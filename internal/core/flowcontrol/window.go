@@ -1,0 +1,145 @@
+// Package flowcontrol decides how many bytes a node keeps in flight from a peer in
+// another rack, and on how many connections. It performs no I/O, and no type is
+// safe for concurrent use. journal/receive-windows.md has the measurements.
+//
+// A receive window holds what the path carries without any queue, plus the queue
+// budgets of the connection's leases. The budgets of a rack sum to a few milliseconds
+// of its uplink. When other traffic builds a queue, the round trip grows and the
+// rate falls at once, without any message.
+//
+// While the queue is empty, a window grows. Once it is too large to be the limit,
+// the number of connections does.
+package flowcontrol
+
+import "time"
+
+const (
+	// UpdateInterval is the least time between two samples of a connection.
+	UpdateInterval = 10 * time.Millisecond
+	// MaxWindowBytes exceeds Linux's largest default receive buffer.
+	MaxWindowBytes = 32 << 20
+
+	// minRateInterval is the shortest period over which a rate is measured.
+	minRateInterval = 20 * time.Millisecond
+	// A window covers at most maxRoundTripCount round trips, which loss recovery
+	// needs, plus maxHostStall, for which a busy host may delay packets.
+	maxRoundTripCount = 3
+	maxHostStall      = 10 * time.Millisecond
+	// initialSegmentCount is TCP's initial congestion window.
+	initialSegmentCount = 10
+	// minSegmentCount leaves room for the kernel's rounding of a window of one segment.
+	minSegmentCount = 1.125
+
+	// On an empty queue a window doubles each round trip, or each minDoublingTime. After a queue it
+	// starts at minGrowth of its rate per period and accelerates over rampPeriodCount periods, so it overshoots little.
+	minGrowth       = 2 * time.Millisecond
+	minDoublingTime = 40 * time.Millisecond
+	rampPeriodCount = 12
+
+	// A queue beyond ownQueueDelay is other traffic's, and shrinks the budget down to minBudgetShare.
+	ownQueueDelay  = 2 * time.Millisecond
+	minBudgetShare = 0.25
+
+	// drainDuration is for how long all windows empty the queues at the start of each
+	// baseInterval of the wall clock. Otherwise a rollout's own queue would pass for the base delay.
+	drainDuration = 50 * time.Millisecond
+)
+
+// Sample describes a connection that is receiving.
+type Sample struct {
+	Time          time.Time
+	ReceivedBytes int // since the previous sample
+	BudgetBytes   int // sum over the unanswered requests
+	SegmentBytes  int
+	Delay         Delay
+}
+
+// Window is the receive window of one connection. The zero value is ready for use.
+type Window struct {
+	rate      float64 // bytes per second, while requests were waiting
+	rateStart time.Time
+	rateBytes int
+
+	pathBytes             float64   // the part of the window that is not queued
+	measuredAt            time.Time // of the latest Delay
+	queuedAt, saturatedAt time.Time
+	isSaturated           bool
+}
+
+// MarkIdle records that the connection has run out of requests, so the window was not its limit.
+func (w *Window) MarkIdle() {
+	w.rateStart = time.Time{}
+	w.pathBytes /= 2
+}
+
+// IsSaturated reports whether something other than the window and the link limits
+// the connection, such as loss, a policer or the socket buffers.
+func (w *Window) IsSaturated() bool { return w.isSaturated }
+
+// AddSample returns the new size of the window.
+func (w *Window) AddSample(sample Sample) (sizeBytes int) {
+	w.updateRate(sample)
+	delay, minBytes := sample.Delay, minSegmentCount*float64(sample.SegmentBytes)
+	share := ownQueueDelay.Seconds() / max(delay.Queue, ownQueueDelay).Seconds()
+	budgetBytes := max(share*share, minBudgetShare) * float64(sample.BudgetBytes)
+	w.followQueue(sample, max(w.pathBytes+budgetBytes, minBytes))
+
+	lowest, highest := w.computePathBounds(sample)
+	if delay.Queue == 0 && w.rate > 0 && w.pathBytes >= highest {
+		w.saturatedAt = sample.Time
+	}
+	w.isSaturated = sample.Time.Sub(w.saturatedAt) <= maxRoundTripCount*delay.BaseRoundTrip
+	w.pathBytes = min(max(w.pathBytes, lowest), highest)
+
+	windowBytes := w.pathBytes + budgetBytes
+	if time.Duration(sample.Time.UnixNano())%baseInterval < drainDuration && !w.isSaturated {
+		windowBytes = lowest / 2
+	}
+	return int(min(max(windowBytes, minBytes), MaxWindowBytes))
+}
+
+// updateRate follows a higher rate at once, and a lower one halfway.
+func (w *Window) updateRate(sample Sample) {
+	if w.rateStart.IsZero() {
+		w.rateStart, w.rateBytes = sample.Time, 0
+		return
+	}
+	w.rateBytes += sample.ReceivedBytes
+	if elapsed := sample.Time.Sub(w.rateStart); elapsed >= max(sample.Delay.BaseRoundTrip, minRateInterval) {
+		rate := float64(w.rateBytes) / elapsed.Seconds()
+		w.rate, w.rateStart, w.rateBytes = max(rate, (w.rate+rate)/2), sample.Time, 0
+	}
+}
+
+// followQueue changes pathBytes once for each new measurement of the queue. windowBytes is the current size.
+func (w *Window) followQueue(sample Sample, windowBytes float64) {
+	delay := sample.Delay
+	if !delay.MeasuredAt.After(w.measuredAt) {
+		return
+	}
+	doublingSeconds := max(delay.RoundTrip, minDoublingTime).Seconds()
+	step := min(delay.MeasuredAt.Sub(w.measuredAt).Seconds()/doublingSeconds, 1)
+	if delay.Queue > 0 {
+		// The measurement lags, so removing the whole excess in one period would empty the link.
+		excessBytes := max(w.rate*delay.Queue.Seconds()-(windowBytes-w.pathBytes), 0)
+		w.pathBytes, w.queuedAt = w.pathBytes-step*excessBytes/2, sample.Time
+	} else {
+		pace := min(sample.Time.Sub(w.queuedAt).Seconds()/doublingSeconds/rampPeriodCount, 1)
+		w.pathBytes += step * max(pace*pace*windowBytes, w.rate*minGrowth.Seconds())
+	}
+	w.measuredAt = delay.MeasuredAt
+}
+
+// computePathBounds returns the range of pathBytes. Its lower end is the bandwidth-delay product.
+func (w *Window) computePathBounds(sample Sample) (lowest, highest float64) {
+	delay := sample.Delay
+	// This includes the queues that the acknowledgements meet, for which the data need not yield.
+	roundTrip := max(delay.RoundTrip-delay.Queue, delay.BaseRoundTrip)
+	lowest, highest = w.rate*delay.BaseRoundTrip.Seconds(), w.rate*(maxRoundTripCount*roundTrip+maxHostStall).Seconds()
+	if delay.BaseRoundTrip > maxHostStall { // A long path starts no slower than plain TCP.
+		if highest += float64(initialSegmentCount * sample.SegmentBytes); w.rate == 0 {
+			lowest = highest
+		}
+	}
+	return lowest, highest
+}
