@@ -27,6 +27,7 @@ func TestSelectBases(t *testing.T) {
 		// serverCounts maps the releases that a server holds to the number of such servers.
 		serverCounts           map[string]int
 		stagedName, parentName string
+		isOnlyReused           bool
 		expected               string
 	}{
 		"no reports":                   {expected: "active"},
@@ -35,6 +36,7 @@ func TestSelectBases(t *testing.T) {
 		"rollout has begun":            {serverCounts: map[string]int{"previous": 20}, expected: "active previous"},
 		"most servers have nothing":    {serverCounts: map[string]int{"active": 5, "": 15}, expected: "active"},
 		"staged, with fallback":        {serverCounts: map[string]int{"staged checkpoint active": 20}, stagedName: "staged", expected: "staged active"},
+		"staged, only reused":          {serverCounts: map[string]int{"staged active": 20}, stagedName: "staged", isOnlyReused: true, expected: "active"},
 		"unfinished chain":             {serverCounts: map[string]int{"checkpoint active": 20}, stagedName: "staged", expected: "staged checkpoint active"},
 		"other channel":                {serverCounts: map[string]int{"other-channel active": 10, "active": 10}, expected: "other-channel active"},
 		"other channel on few servers": {serverCounts: map[string]int{"other-channel active": 1, "active": 19}, expected: "active"},
@@ -60,7 +62,7 @@ func TestSelectBases(t *testing.T) {
 			var compared []*delta.Candidate
 			for _, release := range recent {
 				if slices.Contains(selector.listCandidates(), release.ManifestDigest) {
-					compared = append(compared, &delta.Candidate{DeltaBase: record.DeltaBase{BaseDigest: release.ManifestDigest}, HasGain: release.Name != "unrelated"})
+					compared = append(compared, &delta.Candidate{DeltaBase: record.DeltaBase{BaseDigest: release.ManifestDigest}, HasGain: release.Name != "unrelated", HasGainBeyondReuse: !test.isOnlyReused})
 				}
 			}
 			var actual []string

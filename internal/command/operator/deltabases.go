@@ -18,14 +18,21 @@ type baseSelector struct {
 	// expected lists the releases that servers are taken to hold whatever they last reported:
 	// the channel's active and staged ones, and the bases of the release that a fix extends.
 	expected []manifest.Digest
+	// replaced lists the staged release, and the active one if its rollout is unfinished. Servers turn
+	// their files into the new release's without a copy, unless they must keep them as a base.
+	replaced []manifest.Digest
 }
 
 // newBaseSelector accepts a nil parent, which is the release of `publish --base`.
 func newBaseSelector(state record.State, channelName string, parent *record.Release, servers []*fleetstatus.NodeStatus) baseSelector {
 	s, channel := baseSelector{state: state, servers: servers}, state.GetChannel(channelName)
 	for _, release := range []*record.Release{channel.Active, channel.Staged} {
-		if release != nil {
-			s.expected = append(s.expected, release.ManifestDigest)
+		if release == nil {
+			continue
+		}
+		s.expected = append(s.expected, release.ManifestDigest)
+		if release == channel.Staged || len(servers) > 0 && !s.isHeldByMost(release.ManifestDigest) {
+			s.replaced = append(s.replaced, release.ManifestDigest)
 		}
 	}
 	if parent != nil && s.isExpected(parent.ManifestDigest) {
@@ -101,7 +108,7 @@ func (s baseSelector) selectBases(compared []*delta.Candidate) (bases []*delta.C
 		digest := candidate.BaseDigest
 		// Racks with the first base are served first, so a few servers must not set it.
 		isRare := len(bases) == 0 && 10*s.countHolders(digest) < len(s.servers)
-		if !candidate.HasGain || isRare && !s.isExpected(digest) {
+		if !candidate.HasGain || isRare && !s.isExpected(digest) || !candidate.HasGainBeyondReuse && slices.Contains(s.replaced, digest) {
 			continue
 		}
 		previousCount := len(unserved)

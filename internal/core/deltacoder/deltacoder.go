@@ -5,6 +5,7 @@
 package deltacoder
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -196,10 +197,29 @@ func (c *RangeCoder) EncodeRange(start Extent, dst, data []byte) (encoded []byte
 
 // ReadBase fills base with the counterpart of the piece at index. Unmapped bytes
 // are zero, so that every node decodes any delta to the same bytes.
-func (c *Coder) ReadBase(index int, base []byte, isVerified bool) (err error) {
+func (c *Coder) ReadBase(index int, base []byte, isVerified bool) error {
+	return c.readCounterpart(c.extents[index], base, isVerified)
+}
+
+// IsReused reports whether data, at start and at pieceOffset within its piece, is at the same offset
+// within a piece of the base. The two pieces are then probably equal, and need no delta.
+func (c *RangeCoder) IsReused(start Extent, pieceOffset int64, data []byte) bool {
+	ranges, counterpart := c.findRanges(start, len(data)), make([]byte, len(data))
+	if len(ranges) == 0 || c.readCounterpart(start, counterpart, false) != nil {
+		return false
+	}
+	first := ranges[0]
+	_, isAligned := slices.BinarySearch(c.basePieceStarts[first.BaseFileIndex], first.BaseOffset-(first.Offset-start.Offset)-pieceOffset)
+	return isAligned && !slices.ContainsFunc(ranges, func(matched deltamap.Range) bool {
+		offset := matched.Offset - start.Offset
+		return !bytes.Equal(data[offset:][:matched.Size], counterpart[offset:][:matched.Size])
+	})
+}
+
+func (c *RangeCoder) readCounterpart(start Extent, base []byte, isVerified bool) (err error) {
 	w := getWorkspace()
 	defer workspacePool.Put(w)
-	start, filledSize := c.extents[index], int64(0)
+	var filledSize int64
 	for _, matched := range c.findRanges(start, len(base)) {
 		offset := matched.Offset - start.Offset
 		clear(base[filledSize:offset])

@@ -82,11 +82,11 @@ func startTestOrigin(t *testing.T) *testOrigin {
 }
 
 // newPlanner returns a Planner for a successor of the base, in one piece.
-func (o *testOrigin) newPlanner(t *testing.T, change synthetic.Change) *Planner {
+func (o *testOrigin) newPlanner(t *testing.T, changes ...synthetic.Change) *Planner {
 	t.Helper()
 	dialer := transport.NewDialer(o.fleet.Operator, transport.Options{})
 	t.Cleanup(dialer.Close)
-	model := synthetic.GenerateWeights(synthetic.KindBF16, modelSize, 1, change)
+	model := synthetic.GenerateWeights(synthetic.KindBF16, modelSize, 1, changes...)
 	table, err := layout.ReadTable(t.Context(), layout.File{Path: "renamed.safetensors", Size: modelSize, Reader: bytes.NewReader(model)})
 	require.NoError(t, err)
 	return NewPlanner(Origin{Dialer: dialer, Address: o.address}, Source{
@@ -118,6 +118,15 @@ func TestPlannerFindsNoGainInRetrainedModel(t *testing.T) {
 	compared := startTestOrigin(t).newPlanner(t, synthetic.ChangeRetrained).CompareCandidates(t.Context(), []manifest.Digest{testBaseDigest})
 	require.NoError(t, compared[0].Err)
 	require.False(t, compared[0].HasGain)
+}
+
+func TestPlannerTellsReuseFromGain(t *testing.T) {
+	origin := startTestOrigin(t)
+	for expected, changes := range map[bool][]synthetic.Change{false: nil, true: {synthetic.ChangeCheckpoint}} {
+		compared := origin.newPlanner(t, changes...).CompareCandidates(t.Context(), []manifest.Digest{testBaseDigest})
+		require.True(t, compared[0].HasGain, changes)
+		require.Equal(t, expected, compared[0].HasGainBeyondReuse, changes)
+	}
 }
 
 func TestIndexIsBuiltOnceAndAgainAfterDamage(t *testing.T) {

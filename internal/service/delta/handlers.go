@@ -132,15 +132,15 @@ func (s *Service) measureSamples(ctx context.Context, request *deltapb.MeasureRe
 			data = buffer.data
 		}
 		buffer.encoded = slices.Grow(buffer.encoded, len(data))
-		start := deltacoder.Extent{FileIndex: int(sample.GetFileIndex()), Offset: int64(sample.GetOffset())}
-		response.Encodings[index] = encodeSample(coders[index/len(samples)], start, data, buffer.encoded)
+		response.Encodings[index] = encodeSample(coders[index/len(samples)], sample, data, buffer.encoded)
 		return nil
 	})
 	return response, err
 }
 
 // encodeSample uses the plain form if coder is nil or its base is damaged, as the exchange does for a piece.
-func encodeSample(coder *deltacoder.RangeCoder, start deltacoder.Extent, data, buffer []byte) *deltapb.Encoding {
+func encodeSample(coder *deltacoder.RangeCoder, sample *deltapb.Sample, data, buffer []byte) *deltapb.Encoding {
+	start := deltacoder.Extent{FileIndex: int(sample.GetFileIndex()), Offset: int64(sample.GetOffset())}
 	var encoded []byte
 	var isSmaller bool
 	var err error
@@ -153,7 +153,11 @@ func encodeSample(coder *deltacoder.RangeCoder, start deltacoder.Extent, data, b
 	if !isSmaller {
 		return &deltapb.Encoding{Size: uint32(len(data))}
 	}
-	return &deltapb.Encoding{Size: uint32(len(encoded)), IsDelta: deltacodec.IsDelta(encoded)}
+	isDelta := deltacodec.IsDelta(encoded)
+	return &deltapb.Encoding{
+		Size: uint32(len(encoded)), IsDelta: isDelta,
+		IsReused: isDelta && coder.IsReused(start, int64(sample.GetPieceOffset()), data[:min(len(data), shortSampleSize)]),
+	}
 }
 
 func (s *Service) storeMaps(_ context.Context, request *deltapb.StoreRequest) (*deltapb.StoreResponse, error) {

@@ -43,6 +43,8 @@ type Candidate struct {
 	Err error
 	// HasGain is set if some sample is smaller as a delta against the candidate.
 	HasGain bool
+	// HasGainBeyondReuse is set if such a sample is in a piece that the candidate lacks.
+	HasGainBeyondReuse bool
 
 	encodedMap []byte
 	// sampleBytes is the encoded size of the samples, which are the same for all candidates.
@@ -145,6 +147,7 @@ func (p *Planner) rankCandidates(ctx context.Context, candidates []*Candidate, s
 		candidate := candidates[index/len(samples)]
 		candidate.sampleBytes += int64(encoding.GetSize())
 		candidate.HasGain = candidate.HasGain || encoding.GetIsDelta()
+		candidate.HasGainBeyondReuse = candidate.HasGainBeyondReuse || encoding.GetIsDelta() && !encoding.GetIsReused()
 	}
 	slices.SortStableFunc(candidates, func(a, b *Candidate) int { return cmp.Compare(a.sampleBytes, b.sampleBytes) })
 }

@@ -129,8 +129,9 @@ func (t *target) getMaxSentPieceCount() int {
 func (t *target) selectSamples(pieces []int, sampleCount, sampleSize int) (samples []sample) {
 	addSample := func(index int, offset int64, weight float64) {
 		size := min(int64(sampleSize), t.getPieceSize(index))
-		offset = t.extents[index].Offset + min(offset-offset%size, t.getPieceSize(index)-size)
-		samples = append(samples, sample{&deltapb.Sample{FileIndex: uint32(t.extents[index].FileIndex), Offset: uint64(offset)}, int(size), weight})
+		start, pieceOffset := t.extents[index], min(offset-offset%size, t.getPieceSize(index)-size)
+		message := &deltapb.Sample{FileIndex: uint32(start.FileIndex), Offset: uint64(start.Offset + pieceOffset), PieceOffset: uint32(pieceOffset)}
+		samples = append(samples, sample{message, int(size), weight})
 	}
 	if len(pieces) <= sampleCount {
 		for _, index := range pieces {

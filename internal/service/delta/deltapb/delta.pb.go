@@ -244,7 +244,9 @@ type Sample struct {
 	Offset    uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data      []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// Replaces data if the origin has those bytes.
-	Stored        *StoredRange `protobuf:"bytes,4,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored *StoredRange `protobuf:"bytes,4,opt,name=stored,proto3" json:"stored,omitempty"`
+	// The offset within the sample's piece.
+	PieceOffset   uint32 `protobuf:"varint,5,opt,name=piece_offset,json=pieceOffset,proto3" json:"piece_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *Sample) GetStored() *StoredRange {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *Sample) GetPieceOffset() uint32 {
+	if x != nil {
+		return x.PieceOffset
+	}
+	return 0
 }
 
 type MeasureRequest struct {
@@ -406,9 +415,11 @@ func (x *MeasureResponse) GetEncodings() []*Encoding {
 
 // Encoding is the smallest form of a sample.
 type Encoding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Size          uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	IsDelta       bool                   `protobuf:"varint,2,opt,name=is_delta,json=isDelta,proto3" json:"is_delta,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Size    uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	IsDelta bool                   `protobuf:"varint,2,opt,name=is_delta,json=isDelta,proto3" json:"is_delta,omitempty"`
+	// The base has equal bytes at the same offset within a piece.
+	IsReused      bool `protobuf:"varint,3,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +464,13 @@ func (x *Encoding) GetSize() uint32 {
 func (x *Encoding) GetIsDelta() bool {
 	if x != nil {
 		return x.IsDelta
+	}
+	return false
+}
+
+func (x *Encoding) GetIsReused() bool {
+	if x != nil {
+		return x.IsReused
 	}
 	return false
 }
@@ -555,21 +573,23 @@ const file_internal_service_delta_deltapb_delta_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"A\n" +
 	"\x04Base\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x10\n" +
-	"\x03map\x18\x02 \x01(\fR\x03map\"\x8c\x01\n" +
+	"\x03map\x18\x02 \x01(\fR\x03map\"\xaf\x01\n" +
 	"\x06Sample\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x01 \x01(\rR\tfileIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x127\n" +
-	"\x06stored\x18\x04 \x01(\v2\x1f.rackswarm.delta.v2.StoredRangeR\x06stored\"v\n" +
+	"\x06stored\x18\x04 \x01(\v2\x1f.rackswarm.delta.v2.StoredRangeR\x06stored\x12!\n" +
+	"\fpiece_offset\x18\x05 \x01(\rR\vpieceOffset\"v\n" +
 	"\x0eMeasureRequest\x12.\n" +
 	"\x05bases\x18\x01 \x03(\v2\x18.rackswarm.delta.v2.BaseR\x05bases\x124\n" +
 	"\asamples\x18\x02 \x03(\v2\x1a.rackswarm.delta.v2.SampleR\asamples\"M\n" +
 	"\x0fMeasureResponse\x12:\n" +
-	"\tencodings\x18\x01 \x03(\v2\x1c.rackswarm.delta.v2.EncodingR\tencodings\"9\n" +
+	"\tencodings\x18\x01 \x03(\v2\x1c.rackswarm.delta.v2.EncodingR\tencodings\"V\n" +
 	"\bEncoding\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x19\n" +
-	"\bis_delta\x18\x02 \x01(\bR\aisDelta\"\"\n" +
+	"\bis_delta\x18\x02 \x01(\bR\aisDelta\x12\x1b\n" +
+	"\tis_reused\x18\x03 \x01(\bR\bisReused\"\"\n" +
 	"\fStoreRequest\x12\x12\n" +
 	"\x04maps\x18\x01 \x03(\fR\x04maps\"\x0f\n" +
 	"\rStoreResponseB*Z(rackswarm/internal/service/delta/deltapbb\x06proto3"
