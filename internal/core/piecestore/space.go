@@ -39,7 +39,7 @@ func (s *Store) Collect(ctx context.Context) (err error) {
 	}
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
-	usage := s.measureUsage()
+	usage := s.measureUsage(0)
 	usage.Releases[oldCacheIndex].IsSource = s.isManifestMissing()
 	for _, index := range retention.PlanCollection(usage.Releases, usage.cacheDeadline) {
 		if ctx.Err() != nil {
@@ -61,7 +61,7 @@ func (s *Store) isManifestMissing() bool {
 
 // MeasureSpace returns the free space beyond the reserve, and what a new upload could use after evictions.
 func (s *Store) MeasureSpace() (freeBytes, availableBytes int64) {
-	usage := s.measureUsage()
+	usage := s.measureUsage(0)
 	return usage.Free.Subtract(usage.Reserve).Bytes, s.GetUsage().AvailableBytes
 }
 
@@ -169,7 +169,7 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 	s := v.store
 	_ = s.reclaimSpace(context.Background()) // Run reports a failure.
 	s.mutex.Lock()
-	isEvicted, unusableBytes := v.isEvicted, v.unusableBytes
+	isEvicted, unusableBytes, neededBytes := v.isEvicted, v.unusableBytes, v.missingBytes+v.sumPrecedingBytesLocked()
 	if !isEvicted {
 		v.reservedCount = len(v.entries)
 	}
@@ -177,7 +177,7 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 	if isEvicted {
 		return nil, nil, errEvicted
 	}
-	usage = s.measureUsage()
+	usage = s.measureUsage(neededBytes)
 	usage.Reserve.Bytes += unusableBytes
 	requester, isOpen := usage.owners[v]
 	if !isOpen {

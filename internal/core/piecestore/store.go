@@ -121,7 +121,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open piece store %q: %w", directory, err)
 	}
-	s.measureUsage()
+	s.measureUsage(0)
 	return s, nil
 }
 

@@ -39,11 +39,11 @@ func getRecordSpace(pieceSize int) retention.Space {
 	return retention.Space{Bytes: int64(pieceSize + 2*recordHeaderSize)}
 }
 
-// measureUsage visits every piece.
-func (s *Store) measureUsage() *diskUsage {
+// measureUsage visits every piece. neededBytes is the size of the request to be planned, if any.
+func (s *Store) measureUsage(neededBytes int64) *diskUsage {
 	u := &diskUsage{store: s, items: make([]deletable, cacheItemCount), owners: map[*View]int{}}
 	// A write between this reading and the next lines counts as free space, never as needed twice.
-	status := s.volume.ReadStatus()
+	status := s.volume.ReadStatusForRequest(neededBytes)
 	u.Free, u.Reserve = status.Free, status.Reserve
 	s.mutex.Lock()
 	u.listReleasesLocked()

@@ -40,6 +40,8 @@ func (r *Release) openWritable(file int) (*handle, error) {
 	isSparse := r.files[file].isSparse
 	r.mutex.Unlock()
 	if size, storedSize := r.getFileSize(file), getStoredSize(path); storedSize != size {
+		r.store.allocationMutex.RLock()
+		defer r.store.allocationMutex.RUnlock()
 		if err := r.store.disk.allocate(opened, size, isSparse); err != nil {
 			// A failed fallocate keeps the blocks that it got, and would leave the disk full.
 			return nil, errors.Join(err, opened.Truncate(storedSize), opened.Close())

@@ -77,7 +77,7 @@ func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*
 		case err != nil:
 			r.logger.Warn("local release is unusable as a source of pieces", "source_id", id.String(), "error", err)
 		default:
-			source.cloneBlockSize, source.isCache = cloneBlockSize, source.class <= retention.ClassCache || id == evictedID
+			source.cloneBlockSize, source.isCache = cloneBlockSize, source.class <= retention.ClassCache || id == evictedID && source.class < retention.ClassPinned
 			releases = append(releases, source)
 		}
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,33 +35,38 @@ func (r *Release) getReservation() retention.Space {
 func (r *Release) measureReservations(files []int) {
 	blockSize, directories := r.store.volume.ReadStatus().BlockSize, make(pathSet)
 	for _, file := range files {
-		if !r.needsSpace(file) {
-			continue
-		}
-		needed := retention.Space{Bytes: roundUp(r.getFileSize(file), blockSize)}
-		if info, err := os.Lstat(r.getFilePath(file)); err == nil {
-			needed.Bytes -= getAllocatedBytes(info)
-		} else {
-			directoryCount := len(directories)
-			directories.addWithParents(filepath.Dir(r.getFilePath(file)), r.directory)
-			needed.Inodes = int64(1 + len(directories) - directoryCount)
-		}
-		r.mutex.Lock()
-		needed = needed.Subtract(retention.Space{Bytes: r.countSharedBytesLocked(file)})
-		if write := r.failedWrite; write != nil && r.getExtentFile(write.extents.first) == file {
-			needed.Bytes += int64(len(write.data)) // It may have failed on a block that is shared.
-		}
-		if !r.files[file].isSealed {
-			r.setReservationLocked(file, needed)
-		}
-		r.mutex.Unlock()
+		r.measureReservation(file, blockSize, directories)
 	}
 }
 
-func (r *Release) needsSpace(file int) bool {
+// measureReservation counts the inodes of the file's directories, unless they are in directories already.
+func (r *Release) measureReservation(file int, blockSize int64, directories pathSet) {
+	state := &r.files[file]
+	r.mutex.Lock()
+	needsSpace := state.isPlanned && (state.missingCount > 0 || r.getFileSize(file) == 0)
+	r.mutex.Unlock()
+	if !needsSpace {
+		return
+	}
+	state.openMutex.Lock()
+	defer state.openMutex.Unlock()
+	needed := retention.Space{Bytes: roundUp(r.getFileSize(file), blockSize)}
+	if info, err := os.Lstat(r.getFilePath(file)); err == nil {
+		needed.Bytes -= getAllocatedBytes(info)
+	} else {
+		directoryCount := len(directories)
+		directories.addWithParents(filepath.Dir(r.getFilePath(file)), r.directory)
+		needed.Inodes = int64(1 + len(directories) - directoryCount)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.files[file].isPlanned && (r.files[file].missingCount > 0 || r.getFileSize(file) == 0)
+	needed = needed.Subtract(retention.Space{Bytes: r.countSharedBytesLocked(file)})
+	if write := r.failedWrite; write != nil && r.getExtentFile(write.extents.first) == file {
+		needed.Bytes += int64(len(write.data)) // It may have failed on a block that is shared.
+	}
+	if !state.isSealed {
+		r.setReservationLocked(file, needed)
+	}
 }
 
 // countSharedBytesLocked returns how much of a sparse file is expected to be cloned still.
@@ -75,12 +81,16 @@ func (r *Release) countSharedBytesLocked(file int) (sharedBytes int64) {
 	return sharedBytes
 }
 
-// hasSpaceForReservations reports whether all open releases fit without a deletion.
-func (s *Store) hasSpaceForReservations() bool {
-	var reserved retention.Space
+func (s *Store) sumReservations() (reserved retention.Space) {
 	for _, r := range s.listRegisteredReleases() {
 		reserved = reserved.Add(r.getReservation())
 	}
+	return reserved
+}
+
+// hasSpaceForReservations reports whether all open releases fit without a deletion.
+func (s *Store) hasSpaceForReservations() bool {
+	reserved := s.sumReservations()
 	return reserved.IsWithin(s.volume.ReadStatusForRequest(reserved.Bytes).GetAvailable())
 }
 
@@ -121,6 +131,9 @@ func (r *Release) evictReleases(ctx context.Context) error {
 			if slices.Contains(attempted, item) {
 				usage.Releases[index].Class = retention.ClassPinned // What remains of it cannot be deleted.
 			}
+		}
+		if slices.Contains(slices.Collect(maps.Values(s.listActivated())), r.id) {
+			usage.Reserve = retention.Space{} // The service needs its model repaired more than it needs free space.
 		}
 		requester := slices.Index(usage.items, deletable{id: r.id})
 		deleted, err := retention.PlanEviction(usage.State, requester)

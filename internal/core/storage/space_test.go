@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -116,4 +118,12 @@ func TestEvictedReleaseHandsItsFilesToTheRequester(t *testing.T) {
 	fix := newFixture(content{"a.bin": replacePiece(files["a.bin"], 3), "b.bin": files["b.bin"]})
 	disk.setEntries(retention.Entry{ID: fix.digest, Class: retention.ClassPinned})
 	require.Equal(t, 1, installRelease(t, disk.Store, fix).writtenCount)
+}
+
+func TestRepairOfTheActiveReleaseMayUseTheReserve(t *testing.T) {
+	store := openTemporaryStore(t)
+	d := installRelease(t, store, newModelFixture(1))
+	require.NoError(t, errors.Join(store.Close(), os.Remove(d.getPath("a.bin"))))
+	store.options.ReserveBytes = 1 << 60
+	installRelease(t, reopenStore(t, store), d.fixture)
 }

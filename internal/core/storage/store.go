@@ -24,7 +24,8 @@
 // Store and Release are safe for concurrent use. An open Release owns three goroutines
 // (copier, committer, sealer), which sleep while there is no work and which Close awaits.
 // Store.mutex and Release.mutex guard memory only, and are never held together or during
-// I/O. Release.planMutex and Store.activationMutex precede fileState.openMutex.
+// I/O. Release.planMutex and Store.activationMutex precede fileState.openMutex, which precedes
+// Store.allocationMutex.
 package storage
 
 import (
@@ -105,6 +106,8 @@ type Store struct {
 	identities durable.PathIdentities
 
 	activationMutex sync.Mutex
+	// allocationMutex hides from the planner the moment in which a file is both preallocated and reserved.
+	allocationMutex sync.RWMutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.
 	deletionSlot  *semaphore.Weighted
 	reportedTrash map[string]bool

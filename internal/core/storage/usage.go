@@ -93,14 +93,15 @@ func (s *Store) measureUsage(ctx context.Context) (*diskUsage, error) {
 		}
 	}
 	u.Allocations = meter.ListAllocations()
-	// An allocation between these two readings counts as free space, never as needed twice.
-	status := s.volume.ReadStatus()
-	u.Free, u.Reserve = status.Free, status.Reserve
+	s.allocationMutex.Lock()
+	defer s.allocationMutex.Unlock()
 	for _, r := range s.listRegisteredReleases() {
 		if index := slices.Index(u.items, deletable{id: r.id}); index >= 0 {
 			u.Allocations = append(u.Allocations, retention.Allocation{Owners: []int{index}, Reserved: r.getReservation()})
 		}
 	}
+	status := s.volume.ReadStatusForRequest(s.sumReservations().Bytes)
+	u.Free, u.Reserve = status.Free, status.Reserve
 	return u, nil
 }
 
