@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -59,8 +58,13 @@ func (p *publisher) planDelta(ctx context.Context, plan *deltaPlan) {
 	if p.source.Layout.GetSizeBytes() < minDeltaReleaseBytes {
 		return
 	}
+	var servers []*fleetstatus.NodeStatus
 	if len(plan.selector.listRecordedReleases()) > 0 {
-		plan.selector.servers = p.fetchServers(ctx)
+		servers = p.fetchServers(ctx)
+	}
+	plan.selector = newBaseSelector(p.start, p.operator.channel, p.baseRelease, servers)
+	if p.source.ListedBytes < minDeltaReleaseBytes && len(servers) > 0 && plan.selector.countHolders(p.baseRelease.ManifestDigest) == len(servers) {
+		return // Every server has all but a small fix.
 	}
 	candidates := plan.selector.listCandidates()
 	if len(candidates) == 0 {
@@ -82,7 +86,7 @@ func (p *publisher) planDelta(ctx context.Context, plan *deltaPlan) {
 	}
 }
 
-// fetchServers returns the servers of the channel that have reported, or nil if no tracker answers soon.
+// fetchServers returns the servers of the channel, or nil if no tracker answers soon.
 func (p *publisher) fetchServers(ctx context.Context) []*fleetstatus.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
@@ -90,7 +94,7 @@ func (p *publisher) fetchServers(ctx context.Context) []*fleetstatus.NodeStatus 
 	if err != nil {
 		return nil
 	}
-	return slices.DeleteFunc(snapshot.ListServers(p.operator.channel), func(server *fleetstatus.NodeStatus) bool { return !server.HasReport })
+	return snapshot.ListServers(p.operator.channel)
 }
 
 func (d *deltaPlan) setBases(bases []*delta.Candidate) {

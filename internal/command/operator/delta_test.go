@@ -49,7 +49,7 @@ func TestSelectBases(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var servers []*fleetstatus.NodeStatus
 			for heldNames, count := range test.serverCounts {
-				server := new(fleetstatus.NodeStatus)
+				server := &fleetstatus.NodeStatus{HasReport: true}
 				for heldName := range strings.FieldsSeq(heldNames) {
 					server.Report.HeldDigests = append(server.Report.HeldDigests, releases[heldName].ManifestDigest)
 				}

@@ -13,7 +13,7 @@ import (
 // baseSelector decides which releases become the bases of a publication.
 type baseSelector struct {
 	state record.State
-	// servers are those of the publication's channel. An unreachable one counts with its last report.
+	// servers are those of the publication's channel that have reported. An unreachable one counts with its last report.
 	servers []*fleetstatus.NodeStatus
 	// expected lists the releases that servers are taken to hold whatever they last reported:
 	// the channel's active and staged ones, and the bases of the release that a fix extends.
@@ -25,6 +25,7 @@ type baseSelector struct {
 
 // newBaseSelector accepts a nil parent, which is the release of `publish --base`.
 func newBaseSelector(state record.State, channelName string, parent *record.Release, servers []*fleetstatus.NodeStatus) baseSelector {
+	servers = slices.DeleteFunc(slices.Clone(servers), func(server *fleetstatus.NodeStatus) bool { return !server.HasReport })
 	s, channel := baseSelector{state: state, servers: servers}, state.GetChannel(channelName)
 	for _, release := range []*record.Release{channel.Active, channel.Staged} {
 		if release == nil {

@@ -75,8 +75,9 @@ type attachedLayout struct {
 
 type sharedMap struct {
 	document *content.Document
-	isStored bool
-	stop     context.CancelFunc
+	// encoded is nil until the map has been loaded or received.
+	encoded []byte
+	stop    context.CancelFunc
 }
 
 // New returns a Service that does nothing until Run.
@@ -128,6 +129,10 @@ func (s *Service) Run(ctx context.Context) {
 		s.mutex.Unlock()
 		s.updateMaps(ctx, releases, &watchers)
 		s.updateCoders(releases, layouts)
+		// A peer requests deltas once it has the map, so this node offers a stored one only now.
+		for _, shared := range s.sharedMaps {
+			shared.document.Supply(shared.encoded)
+		}
 	}
 }
 
@@ -151,21 +156,20 @@ func (s *Service) updateMaps(ctx context.Context, releases map[manifest.Digest]R
 			continue
 		}
 		shared.document.SetDownloading(isDownloading[digest])
-		if shared.document.GetBytes() == nil {
-			shared.document.Supply(s.loadMap(digest))
+		if shared.encoded != nil {
+			continue
 		}
-		if encoded := shared.document.GetBytes(); encoded != nil && !shared.isStored {
-			shared.isStored = true
-			if err := s.mapStore.saveFile(digest, encoded); err != nil {
-				s.config.Logger.Debug("delta map is not stored, and is fetched again after a restart", "error", err)
-			}
+		if shared.encoded = shared.document.GetBytes(); shared.encoded == nil {
+			shared.encoded = s.loadMap(digest)
+		} else if err := s.mapStore.saveFile(digest, shared.encoded); err != nil {
+			s.config.Logger.Debug("delta map is not stored, and is fetched again after a restart", "error", err)
 		}
 	}
 }
 
 func (s *Service) shareMap(ctx context.Context, base record.DeltaBase, watchers *sync.WaitGroup) *sharedMap {
 	ctx, stop := context.WithCancel(ctx)
-	document := content.ShareDocument(s.config.Exchange, base.MapDigest, int(base.MapSize), s.loadMap(base.MapDigest))
+	document := content.ShareDocument(s.config.Exchange, base.MapDigest, int(base.MapSize), nil)
 	watchers.Go(func() {
 		select {
 		case <-document.WatchReceipt():
