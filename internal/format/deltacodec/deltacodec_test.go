@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,6 +18,14 @@ import (
 	"rackswarm/internal/format/codec"
 	"rackswarm/test/synthetic"
 )
+
+func TestMain(m *testing.M) {
+	// A fixed default, which -rapid.seed overrides.
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 const generatedName = "model.safetensors"
 

@@ -143,15 +143,30 @@ func (e *pieceEncoder) encodeSpan(span Span, base []byte) {
 	}
 	if header, start, isFound := findMatrix(shaped); isFound {
 		matrixEnd := start + header.getMatrixSize()
-		if e.fitPrediction(header, e.piece[start:matrixEnd], base[start:matrixEnd]) {
+		if maxSize, isFitted := e.fitPrediction(header, e.piece[start:matrixEnd], base[start:matrixEnd]); isFitted {
 			e.encodeBlocks(matrixEnd, base[matrixEnd:end], span.Type)
-			e.encodeBlocks(start, e.predicted, shaped.Type)
-			e.prependPlainBlock(start)
-			e.prependPrediction()
-			end = start
+			end = matrixEnd
+			if e.encodePredictedMatrix(start, shaped.Type, int(maxSize)) {
+				end = start
+			}
 		}
 	}
 	e.encodeBlocks(span.Offset, base[span.Offset:end], span.Type)
+}
+
+// encodePredictedMatrix prepends e.prediction and its blocks, unless they exceed
+// maxSize. An outlier that the sample missed can spoil the prediction of its row.
+func (e *pieceEncoder) encodePredictedMatrix(start int, elementType layout.ElementType, maxSize int) bool {
+	position, encodedStart, states := e.position, e.encodedStart, e.stream.states
+	e.encodeBlocks(start, e.predicted, elementType)
+	e.prependPlainBlock(start)
+	e.prependPrediction()
+	// The plain bytes after the matrix were still pending.
+	if position-e.position > maxSize+max(encodedStart-start-len(e.predicted), 0) {
+		e.position, e.encodedStart, e.stream.states = position, encodedStart, states
+		return false
+	}
+	return true
 }
 
 // prependPrediction prepends e.prediction, whose matrix starts at encodedStart.

@@ -32,11 +32,11 @@ func findMatrix(span Span) (_ predictionHeader, offset int, isFound bool) {
 }
 
 // fitPrediction sets e.prediction and e.predicted, and reports whether matrix
-// is smaller with that term than without.
-func (e *pieceEncoder) fitPrediction(header predictionHeader, matrix, base []byte) bool {
+// is expected to need less than maxSize bytes with that term, which is less than without.
+func (e *pieceEncoder) fitPrediction(header predictionHeader, matrix, base []byte) (maxSize float64, isFitted bool) {
 	format := &elementFormats[header.element.formatIndex]
 	if format.exponentBits > 0 && hasManyZeros(base, format.size) {
-		return false // A term would fill the zeros, which cost nothing.
+		return 0, false // A term would fill the zeros, which cost nothing.
 	}
 	if format.elementType == layout.FP32 {
 		header.element.droppedBits = countDroppedBits(matrix)
@@ -53,15 +53,29 @@ func (e *pieceEncoder) fitPrediction(header predictionHeader, matrix, base []byt
 		}
 	}
 	if best.savedSize <= (1-maxPredictedShare)*plainSize {
-		return false
+		return 0, false
 	}
 
 	header.rank = best.rank
 	e.quantizeFactors(header, best.step)
 	e.predicted = slices.Grow(e.predicted[:0], len(base))[:len(base)]
 	e.prediction.predictMatrix(&e.group, e.predicted, base)
+	maxSize = maxPredictedShare * plainSize
 	// selectRank assumes a normal residual, which that of a small change, mostly rounding, is not.
-	return e.estimateDifferenceSize(header.element.formatIndex, matrix, e.predicted)+best.factorSize < maxPredictedShare*plainSize
+	return maxSize, e.estimateDifferenceSize(header.element.formatIndex, matrix, e.predicted)+e.measurePredictionSize() < maxSize
+}
+
+// measurePredictionSize returns the bytes that e.prediction adds to a piece.
+func (e *pieceEncoder) measurePredictionSize() float64 {
+	// headerSize covers the term, and the blocks into which it splits its span.
+	const headerSize = 32
+	size, states := headerSize+4*e.prediction.rank, e.stream.states
+	for codes := range slices.Chunk(e.prediction.codes, maxBlockSize) {
+		_, codesSize := e.encodeDifferences(findFormatIndex(layout.FP32), codes, factorBase[:len(codes)])
+		size += codesSize
+	}
+	e.stream.states = states
+	return float64(size)
 }
 
 // estimateDifferenceSize extrapolates the encoded size of block from a sample.
@@ -97,8 +111,8 @@ func (e *pieceEncoder) loadDifferences(header predictionHeader, matrix, base []b
 type rankEstimate struct {
 	rank int
 	step float64
-	// savedSize is the gain in bytes, with factorSize deducted.
-	savedSize, factorSize float64
+	// savedSize is the gain in bytes, with the size of the factors deducted.
+	savedSize float64
 }
 
 // selectRank returns the rank that saves most. Halving the residual's standard deviation saves a bit per element.
@@ -115,10 +129,10 @@ func (e *pieceEncoder) selectRank(header predictionHeader) (best rankEstimate) {
 		rank := float64(index + 1)
 		variance := max(squaredNorm/((rowCount-rank)*(columnCount-rank)), plainVariance*minRelativeStep*minRelativeStep/6)
 		estimate := rankEstimate{rank: index + 1, step: stepFactor * math.Sqrt(variance)}
+		estimate.savedSize = rowCount * columnCount * math.Log2(plainVariance/variance) / 16
 		for _, included := range components[:index+1] {
-			estimate.factorSize += estimateVectorSize(included.SquaredNorm, rowCount, estimate.step) + estimateVectorSize(included.SquaredNorm, columnCount, estimate.step)
+			estimate.savedSize -= estimateVectorSize(included.SquaredNorm, rowCount, estimate.step) + estimateVectorSize(included.SquaredNorm, columnCount, estimate.step)
 		}
-		estimate.savedSize = rowCount*columnCount*math.Log2(plainVariance/variance)/16 - estimate.factorSize
 		if estimate.savedSize > best.savedSize { // False for the NaN of a matrix without differences.
 			best = estimate
 		}

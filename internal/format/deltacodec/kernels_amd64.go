@@ -31,6 +31,8 @@ var (
 )
 
 // evenWordIndexes selects the low halves of 32 doublewords.
+//
+//nolint:unused // The assembly kernels read it.
 var evenWordIndexes = func() (indexes [laneCount]uint16) {
 	for lane := range indexes {
 		indexes[lane] = uint16(2 * lane)
