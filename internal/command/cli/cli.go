@@ -64,7 +64,7 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	return runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	return runAsWorker(ctx, func(ctx context.Context) int { return runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr) })
 }
 
 // runCommand runs one command and returns its exit code. A command that runs a
