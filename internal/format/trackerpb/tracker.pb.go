@@ -386,8 +386,10 @@ type Hello struct {
 	// The address that the node has dialed, and all of its --tracker addresses.
 	TrackerAddress      string   `protobuf:"bytes,4,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
 	ConfiguredAddresses []string `protobuf:"bytes,5,rep,name=configured_addresses,json=configuredAddresses,proto3" json:"configured_addresses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The nodes in its membership table, without the removed ones.
+	KnownNodeCount uint32 `protobuf:"varint,6,opt,name=known_node_count,json=knownNodeCount,proto3" json:"known_node_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -446,6 +448,13 @@ func (x *Hello) GetConfiguredAddresses() []string {
 		return x.ConfiguredAddresses
 	}
 	return nil
+}
+
+func (x *Hello) GetKnownNodeCount() uint32 {
+	if x != nil {
+		return x.KnownNodeCount
+	}
+	return 0
 }
 
 // NodeMessage travels from a node to a tracker. An absent field is unchanged,
@@ -1139,13 +1148,14 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x80\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xc0\x01\n" +
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xea\x01\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
 	"instanceId\x12'\n" +
 	"\x0ftracker_address\x18\x04 \x01(\tR\x0etrackerAddress\x121\n" +
-	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddressesJ\x04\b\x03\x10\x04\"\xd7\x03\n" +
+	"\x14configured_addresses\x18\x05 \x03(\tR\x13configuredAddresses\x12(\n" +
+	"\x10known_node_count\x18\x06 \x01(\rR\x0eknownNodeCountJ\x04\b\x03\x10\x04\"\xd7\x03\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
