@@ -241,17 +241,22 @@ func (c *RangeCoder) readCounterpart(start Extent, base []byte, isVerified bool)
 func (c *RangeCoder) readVerifiedRange(w *workspace, matched deltamap.Range, data []byte, maxReadCount int) (size int, err error) {
 	pieces, starts := c.base.Manifest.Files[matched.BaseFileIndex].Pieces, c.basePieceStarts[matched.BaseFileIndex]
 	for position := c.findBasePiece(matched.BaseFileIndex, matched.BaseOffset); size < len(data); position++ {
-		if index := int(pieces[position]); index != w.pieceIndex {
+		index, pieceOffset, piece := int(pieces[position]), matched.BaseOffset+int64(size)-starts[position], w.piece
+		if index != w.pieceIndex {
 			if w.readCount++; w.readCount > maxReadCount {
 				break
 			}
-			piece, err := c.base.ReadPiece(index, w.piece)
+			if end := size + c.base.Manifest.Pieces[index].Size; pieceOffset == 0 && end <= len(data) {
+				piece, err = c.base.ReadPiece(index, data[size:end:end]) // The copy below then moves nothing.
+			} else {
+				piece, err = c.base.ReadPiece(index, w.piece)
+				w.piece, w.pieceIndex = piece, index
+			}
 			if err != nil {
 				return 0, err
 			}
-			w.piece, w.pieceIndex = piece, index
 		}
-		size += copy(data[size:], w.piece[matched.BaseOffset+int64(size)-starts[position]:])
+		size += copy(data[size:], piece[pieceOffset:])
 	}
 	return size, nil
 }
