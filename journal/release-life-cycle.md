@@ -29,12 +29,22 @@ So a commit adopts the ID under which the record already knows its manifest. Onl
 The swarm keeps the draft's numbering after the commit, with one piece for each extent. Renumbering by distinct hash is possible from any prefix of the hashes, but the count and the sizes
 of the pieces would then be unknown until the last segment. Instead every node declares a repeated extent held as soon as it learns its hash. Nobody requests it, and the scheduler has no new rule.
 
+Bytes that one server received (measured on loopback, three runs each):
+
+| Streamed release of 285.2 MB | Two identities | One |
+|---|---|---|
+| Eight identical files | 285.4, 259.2 and 278.6 MB | 35.8 MB each time |
+| Distinct bytes under a cap of 800 Mbit, beyond the release | 157, 551 and 157 kB | 159 kB each time, which is the draft and its hashes |
+
 ## Retention
 
 The old rule was that whatever nothing refers to is garbage. Each fault was a moment in which a reference was missing: a deferred replica, a failed open, a record that had left the ledger.
 The rule is now inverted. An unlisted release is cache, and expiry needs a listed release, a record that displaces it, and an open successor. Losing the list therefore costs space for a day, not data at once.
 
 The list is bounded by count, not by what is on the disk. Asking the engine would make it exact, but an entry could then be dropped just before its directory appears.
+
+**A mistake:** every pass requested a collection, as the agent's always had. On the origin each hash segment causes a pass, and a collection visits every piece under the store's lock.
+An upload of 10 GB held that lock 23% of the time. A collection now follows only a new policy, a completed or closed replica, or ten seconds.
 
 ## Order of uploads
 
@@ -44,12 +54,27 @@ The list is bounded by count, not by what is on the disk. Asking the engine woul
 | All at once | A fix of a running upload sends their common pieces through each uplink twice, and both need space |
 | **Oldest first** | After a killed publisher, an upload under another name waits for the lease, 45 s at most, or for its own commit |
 
-These costs are reasoned, not measured.
+These costs are reasoned, not measured. A random test then found two sources of repeated pieces (measured on releases of 6.3 MB):
+
+- After a killed publisher, the origin served the retry's first pieces under the dead upload's ID. Those in flight at the retry's announcement were fetched again: 1.25 copies. A retry now hides its predecessor from its reservation on.
+  A publication under another name still repeats the pieces in flight when it supersedes a download.
+- A draft that did not fit told the swarm of its hashes before it suspended the download, and dropped the 0.5 MB that arrived.
 
 ## Rereading
 
 A server needs a local time that is after the start of the selecting command. The record's own time is from another clock. The modification time of the stored record is rounded down,
 by a second on some file systems, and is lost when the ledger is pruned. So the list stores the time at which the node first saw each selection. If that is lost, the time is now, which only reads more.
+
+Seconds from the command to its exit with `--wait` (measured with `BenchmarkRehash`: 4 GB, one server and the origin on one ext4 disk, 32 cores, three alternating runs).
+One direct read of the files took 1.38 to 1.96 s, and a quarter of their hashing 0.65 s.
+
+| Command | Before | Rereading | `--skip-rehash` |
+|---|---|---|---|
+| `activate` | 0.06–0.07 | 1.63–1.75 | not measured |
+| `rollback` | 0.07–0.32 | 1.65–1.81 | 0.06–0.07 |
+| One small file with `--base` | 0.13–0.40 | **7.8–8.1** | 0.55–0.61 |
+
+The last row is not the cost of rereading. Unchanged files are no longer hard links, and ext4 cannot clone, so the server writes them again. A new release read less than 0.1 MB from the disk.
 
 ## Closing
 

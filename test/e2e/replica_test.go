@@ -117,9 +117,13 @@ func TestSupersededDownloadKeepsItsPieces(t *testing.T) {
 	fleet, openGate := startGatedFleet(t)
 	model := GenerateBytes(1, largeSize)
 	startGatedPublish(fleet, WriteFiles(t, map[string][]byte{"model.bin": model}), "v1").Kill()
+	// Servers open v2 only after its commit, and so by its manifest, however long hashing takes.
+	fleet.MustRun("pause")
 	openGate()
 	source := WriteFiles(t, map[string][]byte{"renamed.bin": model})
-	fleet.MustRun("publish", source, "--name", "v2", "--wait")
+	fleet.MustRun("publish", source, "--name", "v2", "--copies", "1")
+	fleet.MustRun("resume")
+	waitForRelease("v2", source, fleet.Agents...)
 	fleet.RequireActive(source)
 	for _, agent := range fleet.Agents {
 		lastOpen := agent.ReadStderr()[strings.LastIndex(agent.ReadStderr(), "release opened"):]
