@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -24,6 +25,8 @@ type sweepCommand struct {
 	MaxServers int      `help:"Skip the networks that have more servers. Default: skip none."`
 	Parallel   int      `help:"Simulations at a time. Default: one per core."`
 	Worst      int      `help:"Number of networks to list."                                   default:"10"`
+	MaxBounds  float64  `help:"Fail if a rollout takes more single-copy bounds." default:"1.25"`
+	MaxCopies  float64  `help:"Fail if more copies enter a rack or a site, transit included." default:"1.1"`
 	Set        []string `help:"A scenario setting in TOML. Repeatable."                       sep:"none"`
 }
 
@@ -71,19 +74,35 @@ func (c *sweepCommand) Run(ctx context.Context) error {
 	if err := group.Wait(); err != nil || len(results) == 0 {
 		return err
 	}
-	return c.printSummary(results)
+	return errors.Join(c.printSummary(results), c.checkLimits(results))
+}
+
+// checkLimits returns one error for each limit that a network exceeds.
+func (c *sweepCommand) checkLimits(results []*sweepResult) error {
+	var problems []error
+	for _, result := range results {
+		checkMetric := func(name string, value, limit float64) {
+			if value > limit {
+				problems = append(problems, fmt.Errorf("%s: %s is %.3f: expected at most %v", result.description.Name, name, value, limit))
+			}
+		}
+		checkMetric("single_copy_bounds", result.SingleCopyBounds, c.MaxBounds)
+		checkMetric("rack_ingress_copies", result.RackIngressCopies, c.MaxCopies)
+		checkMetric("site_ingress_copies", result.SiteIngressCopies, c.MaxCopies)
+	}
+	return errors.Join(problems...)
 }
 
 func (c *sweepCommand) printSummary(results []*sweepResult) error {
-	slices.SortFunc(results, func(a, b *sweepResult) int { return cmp.Compare(b.Bounds, a.Bounds) })
+	slices.SortFunc(results, func(a, b *sweepResult) int { return cmp.Compare(b.SingleCopyBounds, a.SingleCopyBounds) })
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SCENARIO\tSITES\tRACKS\tSERVERS\tORIGIN\tMAX RATE\tBOUNDS\tCOPIES INTO A RACK\tINTO A SITE")
 	for _, result := range results[:min(max(c.Worst, 0), len(results))] {
 		t := result.description.Topology
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%.3f\t%.3f\t%.3f\n", result.description.Name, t.Sites, len(t.RackSizes),
-			result.serverCount, t.Origin, t.ComputeMaxRate(), result.Bounds, result.RackIngressCopies, result.SiteIngressCopies)
+			result.serverCount, t.Origin, t.ComputeMaxSingleCopyRate(), result.SingleCopyBounds, result.RackIngressCopies, result.SiteIngressCopies)
 	}
 	fmt.Fprintf(table, "%d networks, simulated: median %.3f, 95th percentile %.3f, maximum %.3f bounds\n",
-		len(results), results[len(results)/2].Bounds, results[len(results)/20].Bounds, results[0].Bounds)
+		len(results), results[len(results)/2].SingleCopyBounds, results[len(results)/20].SingleCopyBounds, results[0].SingleCopyBounds)
 	return table.Flush()
 }

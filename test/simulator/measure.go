@@ -23,8 +23,8 @@ type Measurement struct {
 }
 
 func (m Measurement) String() string {
-	return fmt.Sprintf("%.2f s = %.3f floors = %.3f bounds; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site, %.3f out of the origin",
-		m.Seconds, m.Floors, m.Bounds, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies, m.OriginEgressCopies)
+	return fmt.Sprintf("%.2f s = %.3f floors = %.3f bounds = %.3f single-copy bounds; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site, %.3f out of the origin",
+		m.Seconds, m.Floors, m.Bounds, m.SingleCopyBounds, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies, m.OriginEgressCopies)
 }
 
 func (s *simulation) resetClock() {

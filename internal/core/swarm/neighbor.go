@@ -14,6 +14,9 @@ import (
 // maxSubscriberCount bounds the Have messages that one change causes, and a node's neighbors.
 const maxSubscriberCount = 256
 
+// maxUnannouncedBytes is how much a node acquires before it sends a Have without waiting for HaveInterval.
+const maxUnannouncedBytes = 2 << 20
+
 // neighborhood is the part of a Node that exchanges holdings with its rack peers.
 type neighborhood struct {
 	neighbors      []*neighbor
@@ -153,7 +156,7 @@ func (n *Node) handleHave(sender string, have *swarmpb.Have) {
 // queueHave announces the last pieces of a download at once, since they decide when the rack finishes.
 func (n *Node) queueHave(c *content, piece int) {
 	n.forSubscribers.addPiece(c, piece)
-	if c.missingCount < n.Tuning.EndgamePieceCount || n.forSubscribers.byteCount >= n.Tuning.HaveBytes {
+	if c.missingCount < n.Tuning.EndgamePieceCount || n.forSubscribers.byteCount >= maxUnannouncedBytes {
 		n.haveAt = n.now
 	}
 }

@@ -43,8 +43,10 @@ func (p *pass) assignTransfers() {
 	var receivers []destination
 	var downloadingCount float64
 	for _, state := range c.racks {
-		if state.IsDownloading {
+		if state.IsDownloading || state.isBlocked {
 			downloadingCount++
+		}
+		if state.IsDownloading {
 			if p.hasIngressRoom(state) {
 				state.backlogPieceCount = int(c.unique.IntersectionCardinality(state.Pieces) + c.unique.IntersectionCardinality(state.pending))
 				racks = append(racks, state)
@@ -68,7 +70,7 @@ func (p *pass) assignTransfers() {
 		return computeBacklogShare(state) < s.Tuning.ImportShare/downloadingCount && !p.isBehind(state) && p.leaseNewPiece(state)
 	})
 	serveInTurn(receivers, func(a, b destination) int {
-		return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), compareTrueFirst(!a.HasSeed, !b.HasSeed), cmp.Compare(a.coveredCount, b.coveredCount))
+		return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount, b.coveredCount))
 	}, func(d destination) bool { return d.serve() })
 	serveInTurn(racks, compareBacklogs, p.leaseNewPiece)
 }
@@ -110,7 +112,7 @@ func (p *pass) isBehind(state *rackContent) bool {
 
 // leaseNewPiece leases to a rack a piece from a scarce rack or from another site.
 func (p *pass) leaseNewPiece(state *rackContent) bool {
-	isLeased := p.hasBestBase(&state.receiver) && (p.leaseFromRack(state, true) || p.acceptOffer(state))
+	isLeased := (p.canRelay(state) || p.isStalled) && (p.leaseFromRack(state, true) || p.acceptOffer(state))
 	if isLeased {
 		state.backlogPieceCount++
 	}
@@ -122,7 +124,10 @@ func (p *pass) leaseFromRack(state *rackContent, isScarce bool) bool {
 	if !p.hasIngressRoom(state) {
 		return false
 	}
-	t := p.chooseSource(&state.receiver, func(other *rackContent) bool { return other.isScarce == isScarce })
+	t := p.chooseSource(&state.receiver, func(other *rackContent) bool {
+		// The slow transfers of a blocked rack must leave room for other sources.
+		return other.isScarce == isScarce && (!other.isBlocked || other.countTransfersTo(&state.receiver) < max(int(state.rack.ingress.computeSize()/3), 1))
+	})
 	return t != nil && p.leasePiece(state, t)
 }
 
@@ -135,8 +140,8 @@ func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	lease := t.encodeLease()
 	lease.QueueBudgetBytes = state.rack.computeLeaseBudget()
 	directive.Leases = append(directive.Leases, lease)
-	if t.site != nil && p.covered.Test(t.piece) {
-		p.duplicateCount++
+	if t.site != nil && slices.ContainsFunc(p.content.racks, func(other *rackContent) bool { return other.isBlocked }) {
+		p.probePieceCount++
 	}
 	if !state.isScarce {
 		p.covered.Set(t.piece)

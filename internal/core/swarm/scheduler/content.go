@@ -186,6 +186,8 @@ func (s *Scheduler) checkContents() {
 				state.isStale = state.isStale || state.hasUnresolvedSuspect
 			}
 			s.checkDemand(c)
+		} else {
+			c.checkStall(s.now, false, s.Tuning.StallTimeout)
 		}
 	}
 }

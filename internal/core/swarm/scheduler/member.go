@@ -12,6 +12,9 @@ import (
 // failureQuorum is how many rack peers must report that a member does not deliver.
 const failureQuorum = 2
 
+// activePeriod is how long a member reports often after the start of its latest transfer.
+const activePeriod = 2 * time.Second
+
 // A member is a node of this site.
 type member struct {
 	topology.Member
@@ -186,7 +189,7 @@ func (s *Scheduler) recordFailure(m *member, p *port, startedAt time.Time) {
 
 // markActive makes m report often, so that its failure is noticed quickly.
 func (s *Scheduler) markActive(m *member) {
-	m.activeUntil = s.now.Add(s.Tuning.ElectionTimeout)
+	m.activeUntil = s.now.Add(activePeriod)
 	s.activeUntil = m.activeUntil
 	if m.reportInterval != s.chooseReportInterval(m) {
 		s.getDirective(m)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -85,7 +86,8 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 func (s *Scheduler) declineOffers(c *content) {
 	for _, state := range c.sites {
 		state.declineOffers(c, func(offer waitingOffer) bool {
-			return !c.advertised.IsDownloading || c.advertised.Pieces.Test(offer.piece) || s.now.Sub(offer.receivedAt) > 2*s.computeLeadTime(state.site)
+			isNeeded := c.advertised.IsDownloading && !c.advertised.Pieces.Test(offer.piece) && (state.isNearest || c.isStalled)
+			return !isNeeded || s.now.Sub(offer.receivedAt) > 2*s.computeLeadTime(state.site)
 		})
 	}
 }
@@ -99,4 +101,28 @@ func (state *siteContent) declineOffers(c *content, shouldDecline func(waitingOf
 		}
 		return isDeclined
 	})
+}
+
+// requestOffers sets how many offers each site may keep waiting here: what this
+// site will accept from it within the lead time, and what it has room for now.
+func (s *Scheduler) requestOffers(c *content) {
+	freeCount := 0
+	for _, state := range c.racks {
+		if state.IsDownloading && state.coveredCount < state.KnownCount {
+			freeCount += state.rack.ingress.countFreeSlots(s.now)
+		}
+	}
+	nearest := s.listNearestSites(c)
+	for _, state := range c.sites {
+		site := state.site
+		state.isNearest, state.requestedCount = slices.Contains(nearest, state), 0
+		if c.advertised.IsDownloading && (state.isNearest || c.isStalled) {
+			leadBytes := site.link.getRate(s.now) * s.computeLeadTime(site).Seconds()
+			state.requestedCount = min(int(math.Round(leadBytes/max(site.link.lastBytes, 1)))+min(freeCount, site.countFreeSlots(s.now)), MaxWindow)
+		}
+	}
+}
+
+func (s *Scheduler) computeLeadTime(site *remoteSite) time.Duration {
+	return s.Tuning.OfferLeadTime + site.baseLatency + 2*(s.computeBatchInterval()-s.Tuning.BatchInterval)
 }

@@ -30,6 +30,8 @@ type rackContent struct {
 
 	// isScarce is set while the rack holds first copies that no other rack or site has.
 	isScarce bool
+	// isBlocked is set while the rack fails to pass its pieces on, so that the site imports them again.
+	isBlocked bool
 
 	// KnownCount rises to nextKnownCount, which a member first reported at nextKnownAt.
 	nextKnownCount uint
@@ -161,7 +163,7 @@ func (s *Scheduler) collectPieces(c *content, state *rackContent, holders []hold
 // its site's copy, so that the site's other racks get its pieces from whoever received them first.
 func (s *Scheduler) updateScarcity(c *content, state *rackContent) {
 	isScarce := state.hasSeed && (state.isScarce || state.hasOrigin)
-	if state.hasSeed && !isScarce {
+	if state.hasSeed && !isScarce && !slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed }) {
 		unsent := c.scratch.ClearAll()
 		for _, h := range state.sources {
 			unsent.InPlaceUnion(h.Pieces)

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,11 +19,12 @@ type remoteSite struct {
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
 	firstHop *remoteSite
 
-	scheduler  string // "" if unknown
-	inventory  pieceset.Inventory
-	silentAt   time.Time
-	queryAt    time.Time
-	queryCount int
+	scheduler   string // "" if unknown
+	inventory   pieceset.Inventory
+	silentAt    time.Time
+	connectedAt time.Time // latest check that found a session, or when the site became known
+	queryAt     time.Time
+	queryCount  int
 
 	advertised map[uint64]*advertisement // by content
 	update     *swarmpb.SiteUpdate       // pending, or nil
@@ -86,7 +86,7 @@ func (s *Scheduler) rebuildRemoteSites() {
 		if index := slices.IndexFunc(previous, func(site *remoteSite) bool { return site.name == name }); index >= 0 {
 			s.remoteSites, previous = append(s.remoteSites, previous[index]), slices.Delete(previous, index, index+1)
 		} else if name != s.Self.Site {
-			s.remoteSites = append(s.remoteSites, &remoteSite{name: name, link: s.newWindow(initialRackCount, s.Tuning.PathGain)})
+			s.remoteSites = append(s.remoteSites, &remoteSite{name: name, connectedAt: s.now, link: s.newWindow(initialRackCount, s.Tuning.PathGain)})
 		}
 	}
 	for _, site := range previous {
@@ -99,22 +99,6 @@ func (s *Scheduler) rebuildRemoteSites() {
 			site.firstHop = s.findSiteByName(name)
 		}
 	}
-}
-
-// searchSites returns the sites that are reachable through those for which
-// canPass is true, each with the first site on a shortest route to it.
-func (s *Scheduler) searchSites(canPass func(name string) bool) map[string]string {
-	firstHops := map[string]string{s.Self.Site: ""}
-	for queue := []string{s.Self.Site}; len(queue) > 0; queue = queue[1:] {
-		for _, name := range s.listLinkedSites(queue[0]) {
-			if _, isReached := firstHops[name]; !isReached {
-				if firstHops[name] = cmp.Or(firstHops[queue[0]], name); canPass(name) {
-					queue = append(queue, name)
-				}
-			}
-		}
-	}
-	return firstHops
 }
 
 // countFreeSlots returns how many more transfers the route from site admits.
@@ -161,7 +145,7 @@ func (s *Scheduler) HandleRedirect(now time.Time, peer, scheduler string) {
 		return
 	}
 	s.resetSession(site, scheduler)
-	site.silentAt = now.Add(s.Tuning.ElectionTimeout)
+	site.silentAt = now.Add(s.Tuning.SessionTimeout)
 	s.sendSnapshot(site, true)
 }
 
@@ -203,6 +187,9 @@ func (s *Scheduler) checkRemoteSites() {
 		s.isolatedAt = s.now
 	}
 	for _, site := range s.remoteSites {
+		if site.inventory.HasSnapshot() {
+			site.connectedAt = s.now
+		}
 		if site.scheduler != "" && s.now.After(site.silentAt) {
 			s.resetSession(site, "")
 		}
@@ -274,7 +261,7 @@ func (s *Scheduler) flushSiteUpdates() (isPending bool) {
 			site.advertiseContent(c)
 		}
 		update := site.getUpdate()
-		update.TimeoutMs = EncodeDuration(interval + s.Tuning.ElectionTimeout + s.timeout)
+		update.TimeoutMs = EncodeDuration(interval + s.Tuning.SessionTimeout + s.timeout)
 		site.update, site.updatedAt, site.interval = nil, s.now, interval
 		site.pacer.AddMessage(s.now, s.computeBatchInterval())
 		s.sendMessage(site.scheduler, &swarmpb.Message{Kind: &swarmpb.Message_SiteUpdate{SiteUpdate: update}})

@@ -201,8 +201,8 @@ func (s *Scheduler) runPass() {
 		if !s.isAwaitingLeader() {
 			s.newPass(c, active).assignTransfers()
 		}
-		s.declineOffers(c)
 		s.requestOffers(c)
+		s.declineOffers(c)
 	}
 }
 

@@ -19,7 +19,7 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 	})
 	for _, state := range racks {
 		state.sourceCost = state.rack.computeExportLoad()
-		if !slices.ContainsFunc(state.sources, func(h holder) bool { return r.sourceCounts[h.Name] > 0 }) {
+		if state.countTransfersTo(r) == 0 {
 			state.sourceCost += idleRackCost
 		}
 	}
@@ -32,6 +32,13 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 		}
 	}
 	return nil
+}
+
+func (state *rackContent) countTransfersTo(r *receiver) (transferCount int) {
+	for _, h := range state.sources {
+		transferCount += r.sourceCounts[h.Name]
+	}
+	return transferCount
 }
 
 // getQuotaShare returns the share of the export quota of state's rack that transfers
@@ -70,7 +77,7 @@ func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bo
 // delta base of r sends only what no holder of a closer base has.
 func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool {
 	excluded := append(make([]*bitset.BitSet, 0, 3), r.Pieces, r.pending)
-	if r.BaseRank > source.BaseRank && !p.now.Before(p.fallbackUntil) {
+	if r.BaseRank > source.BaseRank && !p.isStalled {
 		excluded = append(excluded, p.getPiecesAboveRank(source.BaseRank))
 	}
 	return p.candidates.Collect(source.Pieces, r.firstMissing, min(r.KnownCount, source.EndPiece), wordCount, excluded...)

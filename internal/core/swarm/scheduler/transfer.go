@@ -144,10 +144,8 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Duration) time.Duration {
 	c, r := t.content, t.importer.rack
 	t.importer.imports.recordSuccess(t.startedAt)
-	c.expectedAt = s.now.Add(latency)
-	if remote := c.findSite(t.site); remote != nil && remote.isNearest {
-		c.fallbackUntil = time.Time{}
-	}
+	remote := c.findSite(t.site)
+	c.recordProgress(s.now.Add(latency), (remote != nil && remote.isNearest) || (t.source != nil && t.source.IsOrigin))
 	baseLatency := &r.baseLatency
 	if t.site != nil {
 		baseLatency = &t.site.baseLatency

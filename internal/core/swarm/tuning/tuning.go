@@ -51,13 +51,11 @@ type Parameters struct {
 	FlowBudgetBytes float64
 	// OfferLeadTime is how early a site requests the offers that it will need.
 	OfferLeadTime time.Duration
-	// OverdueTime is how long an idle rack waits for a piece that its
-	// site has, before the site imports it again.
+	// OverdueTime is how long a rack waits for a piece that a blocked rack
+	// of its site has, before the site imports it again.
 	OverdueTime time.Duration
-	// StallTimeout is how long a site waits without any import before it asks every site.
+	// StallTimeout is how long a site at first waits without any import before it asks every site.
 	StallTimeout time.Duration
-	// FallbackPeriod is how long a site then keeps asking every site.
-	FallbackPeriod time.Duration
 	// QuietPeriod and ReadyTimeout bound how long a rack waits for its members to
 	// report local pieces: after the latest report of a majority, and in total.
 	QuietPeriod, ReadyTimeout time.Duration
@@ -96,6 +94,8 @@ type Parameters struct {
 	// PeerInterval times a scheduler's racks and remote sites replaces BatchInterval
 	// if it is longer, which bounds the messages on that scheduler's uplink.
 	PeerInterval time.Duration
+	// SessionTimeout is how long the scheduler of another site may be silent beyond its heartbeat, or unknown.
+	SessionTimeout time.Duration
 	// RetryInterval spaces the attempts to reach a scheduler, a member or a neighbor.
 	RetryInterval time.Duration
 
@@ -110,10 +110,8 @@ type Parameters struct {
 
 	// NeighborCount is how many working rack peers a node subscribes to.
 	NeighborCount int
-	// HaveInterval spaces a node's announcements, unless they reach HaveBytes or
-	// fewer than EndgamePieceCount pieces are missing.
+	// HaveInterval spaces a node's announcements, unless fewer than EndgamePieceCount pieces are missing.
 	HaveInterval      time.Duration
-	HaveBytes         int64
 	EndgamePieceCount int
 	// MinRequestCount is how many requests a node keeps in flight however slow they are.
 	MinRequestCount int
@@ -147,7 +145,6 @@ func GetDefaults() *Parameters {
 		OfferLeadTime:      250 * time.Millisecond,
 		OverdueTime:        time.Second,
 		StallTimeout:       3 * time.Second,
-		FallbackPeriod:     10 * time.Second,
 		QuietPeriod:        100 * time.Millisecond,
 		ReadyTimeout:       600 * time.Millisecond,
 
@@ -168,6 +165,7 @@ func GetDefaults() *Parameters {
 		IdleInterval:      5 * time.Second,
 		BatchInterval:     50 * time.Millisecond,
 		PeerInterval:      4 * time.Millisecond,
+		SessionTimeout:    2 * time.Second,
 		RetryInterval:     500 * time.Millisecond,
 
 		StandbyCount:    3,
@@ -175,7 +173,6 @@ func GetDefaults() *Parameters {
 
 		NeighborCount:     4,
 		HaveInterval:      150 * time.Millisecond,
-		HaveBytes:         2 << 20,
 		EndgamePieceCount: 48,
 		MinRequestCount:   8,
 		CongestedLatency:  120 * time.Millisecond,

@@ -1,0 +1,57 @@
+package scheduler
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// blockedRateShare is the share of a waiting rack's rate below which its suppliers count as blocked.
+	blockedRateShare = 0.1
+	// maxProbeShare bounds the pieces that a site imports again only to learn that rate.
+	maxProbeShare = 0.02
+)
+
+// checkBlockedRacks samples what the racks hold, and decides which of them are blocked.
+func (s *Scheduler) checkBlockedRacks(c *content) {
+	isSampleDue := s.now.Sub(c.sampledAt) >= max(s.Tuning.OverdueTime, 2*s.timeout)
+	if isSampleDue {
+		slices.Reverse(c.samples[:])
+		c.sampledAt = s.now
+		c.samples[1].ClearAll()
+	}
+	hasOtherCopy := slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed || remote.Pieces.IsSuperSet(c.samples[0]) })
+	for _, state := range c.racks {
+		if isSampleDue && !state.isScarce && c.advertised.IsDownloading {
+			c.samples[1].InPlaceUnion(state.Pieces)
+		}
+		state.isBlocked = (isSampleDue || state.isBlocked) && hasOtherCopy && !state.isScarce &&
+			slices.ContainsFunc(c.racks, func(waiter *rackContent) bool { return s.blocksRack(c, state, waiter) })
+	}
+}
+
+// blocksRack reports whether waiter has long lacked pieces of supplier, and their holders send next to
+// nothing. A waiter that never had a fast source is assumed to be as fast as supplier was, until a probe has shown otherwise.
+func (s *Scheduler) blocksRack(c *content, supplier, waiter *rackContent) bool {
+	expectedRate := waiter.rack.ingress.peakRate
+	if float64(c.probePieceCount) < maxProbeShare*float64(c.pieceCount) {
+		expectedRate = max(expectedRate, cmp.Or(supplier.rack.ingress.capacity, math.Inf(1)))
+	}
+	if !waiter.IsDownloading || supplier.rack.egress.getRate(s.now) > blockedRateShare*expectedRate {
+		return false
+	}
+	overdue := c.scratch
+	c.samples[0].Copy(overdue)
+	overdue.InPlaceIntersection(supplier.Pieces)
+	if overdue.InPlaceDifference(waiter.Pieces); overdue.None() {
+		return false
+	}
+	supplyRate := 0.0
+	for _, state := range c.racks {
+		if state.Pieces.IsSuperSet(overdue) {
+			supplyRate += state.rack.egress.getRate(s.now)
+		}
+	}
+	return supplyRate <= blockedRateShare*expectedRate
+}

@@ -1,0 +1,90 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// maxStallDoublingCount bounds the backoff of StallTimeout.
+const maxStallDoublingCount = 4
+
+// A stallDetector decides when a site's nearest sites have failed to supply a content.
+type stallDetector struct {
+	importExpectedAt time.Time
+	// isStalled makes every site and source acceptable, although pieces then cross other sites.
+	isStalled bool
+	// recoveryCount is how often a nearest site has ended a stall. Each doubles the timeout, since that site was merely slow.
+	recoveryCount int
+}
+
+func (d *stallDetector) checkStall(now time.Time, needsPieces bool, timeout time.Duration) {
+	if !needsPieces {
+		d.importExpectedAt, d.isStalled = now, false
+	}
+	d.isStalled = d.isStalled || now.Sub(d.importExpectedAt) > timeout<<min(d.recoveryCount, maxStallDoublingCount)
+}
+
+func (d *stallDetector) recordProgress(nextExpectedAt time.Time, isFromNearestSite bool) {
+	d.importExpectedAt = nextExpectedAt
+	if d.isStalled && isFromNearestSite {
+		d.isStalled = false
+		d.recoveryCount++
+	}
+}
+
+// listNearestSites returns the sites that share c and are linked to this one
+// directly, or through sites that cannot relay it.
+func (s *Scheduler) listNearestSites(c *content) []*siteContent {
+	if len(s.Fleet.ListSiteLinks()) == 0 {
+		return c.sites
+	}
+	canRelay := func(name string) bool {
+		site := s.findSiteByName(name)
+		if site != nil && !site.inventory.HasSnapshot() { // it may be electing a scheduler
+			return s.now.Sub(site.connectedAt) < s.Tuning.SessionTimeout+s.timeout
+		}
+		state := c.findSite(site)
+		return state != nil && !state.isSuspended()
+	}
+	isLinked := func(name string) bool { return s.Fleet.AreLinked(s.Self.Site, name) }
+	throughRelays := s.searchSites(canRelay)
+	throughOthers := s.searchSites(func(name string) bool { return !canRelay(name) })
+	// A route around a cut link crosses the relays, so a site behind them is never nearest.
+	return slices.DeleteFunc(slices.Clone(c.sites), func(state *siteContent) bool {
+		name := state.site.name
+		return !isLinked(name) && (throughOthers[name] == "" || throughRelays[name] != "")
+	})
+}
+
+// listLinkedSites includes the sites without members.
+func (s *Scheduler) listLinkedSites(name string) []string {
+	if len(s.Fleet.ListSiteLinks()) == 0 {
+		return s.Fleet.ListSites()
+	}
+	var names []string
+	for _, link := range s.Fleet.ListSiteLinks() {
+		if link.A == name {
+			names = append(names, link.B)
+		} else if link.B == name {
+			names = append(names, link.A)
+		}
+	}
+	return names
+}
+
+// searchSites returns the sites that are reachable through those for which
+// canPass is true, each with the first site on a shortest route to it.
+func (s *Scheduler) searchSites(canPass func(name string) bool) map[string]string {
+	firstHops := map[string]string{s.Self.Site: ""}
+	for queue := []string{s.Self.Site}; len(queue) > 0; queue = queue[1:] {
+		for _, name := range s.listLinkedSites(queue[0]) {
+			if _, isReached := firstHops[name]; !isReached {
+				if firstHops[name] = cmp.Or(firstHops[queue[0]], name); canPass(name) {
+					queue = append(queue, name)
+				}
+			}
+		}
+	}
+	return firstHops
+}
