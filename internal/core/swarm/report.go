@@ -15,6 +15,7 @@ type follower struct {
 	unansweredSince time.Time // first report without a reply, or zero
 	isDisconnected  bool
 
+	uplinkState   *swarmpb.UplinkState // for the next scheduler
 	standbyOrder  int
 	candidacyRank int // how many members of the site are preferred as scheduler
 
@@ -68,7 +69,7 @@ func (n *Node) flushReport() {
 		}
 	}
 	if n.needsSnapshot {
-		report.Have = n.buildSnapshot()
+		report.Have, report.UplinkState = n.buildSnapshot(), n.uplinkState
 		for _, f := range n.fetches {
 			if f.needsResult {
 				report.Leases = append(report.Leases, encodeLease(f.Transfer))
@@ -95,6 +96,9 @@ func (n *Node) applyDirective(directive *swarmpb.Directive) {
 		n.observeDelay(n.now.Sub(n.unansweredSince))
 	}
 	n.heardAt, n.unansweredSince, n.isDisconnected = n.now, time.Time{}, false
+	if !directive.GetNeedsSnapshot() {
+		n.uplinkState = directive.GetUplinkState()
+	}
 	n.standbyOrder = int(directive.GetStandbyOrder())
 	n.batchInterval = scheduler.DecodeDuration(directive.GetBatchIntervalMs(), n.Tuning.IdleInterval)
 	interval := max(scheduler.DecodeDuration(directive.GetReportIntervalMs(), n.Tuning.IdleInterval), n.Tuning.HeartbeatInterval)

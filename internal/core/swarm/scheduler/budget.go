@@ -1,6 +1,9 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// initialBudgetBytes is the budget of a rack whose rate is unknown.
@@ -12,6 +15,8 @@ const (
 	minProbeRateGain = 1.2
 	// probeBackoff is the time from a failed probe to the next.
 	probeBackoff = 4 * time.Second
+	// maxCapacityAge is for how long of downloading a rate counts as the capacity, unless it is nearly reached again.
+	maxCapacityAge = 5 * time.Minute
 	// Beside a flow that takes whatever it is left, a rack keeps between minRateShare and maxRateShare of its capacity.
 	minRateShare = 0.3
 	maxRateShare = 0.4
@@ -34,6 +39,7 @@ type queueBudget struct {
 	rateBeforeProbe float64 // zero unless this round is a probe
 	probeAt         time.Time
 	highestRate     float64 // of any round
+	capacityAge     time.Duration
 }
 
 func (b *queueBudget) getBytes(ingress *window) float64 {
@@ -52,6 +58,11 @@ func (b *queueBudget) update(now time.Time, ingress *window) {
 		b.isMeasuring = true
 		return
 	}
+	if b.capacityAge += elapsed; minProbeRateGain*rate > ingress.capacity {
+		b.capacityAge = 0
+	} else if b.capacityAge > maxCapacityAge {
+		ingress.capacity, b.highestRate = rate, 0
+	}
 	budgetBytes, rateBeforeProbe := b.getBytes(ingress), b.rateBeforeProbe
 	needsProbe := rate > minProbeRateGain*b.highestRate || rate < minRateShare*ingress.capacity
 	b.rateBeforeProbe, b.highestRate = 0, max(b.highestRate, rate)
@@ -68,5 +79,5 @@ func (b *queueBudget) update(now time.Time, ingress *window) {
 
 // computeLeaseBudget returns one transfer's share of r's queue budget.
 func (r *rack) computeLeaseBudget() uint32 {
-	return uint32(max(r.budget.getBytes(&r.ingress)/r.ingress.computeSize(), 1))
+	return uint32(min(max(r.budget.getBytes(&r.ingress)/r.ingress.computeSize(), 1), math.MaxInt32))
 }

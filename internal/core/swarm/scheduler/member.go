@@ -81,6 +81,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 		s.handleResult(result, func(t *transfer) bool { return t.importer == m })
 	}
 	if have.GetIsSnapshot() {
+		s.adoptUplinkState(m.rack, report.GetUplinkState())
 		s.adoptLeases(m, report.GetLeases())
 	}
 	if report.GetNeedsReply() {
@@ -221,7 +222,7 @@ func (s *Scheduler) flushDirectives() {
 		}
 		m.directive, m.reportInterval = nil, interval
 		directive.ReportIntervalMs, directive.BatchIntervalMs = EncodeDuration(interval), EncodeDuration(s.computeBatchInterval())
-		directive.StandbyOrder = uint32(m.standbyOrder)
+		directive.StandbyOrder, directive.UplinkState = uint32(m.standbyOrder), m.rack.encodeUplinkState()
 		if directive.GetNeedsSnapshot() {
 			if followerCount < 0 {
 				followerCount = s.CountFollowers()
