@@ -15,9 +15,9 @@ type follower struct {
 	unansweredSince time.Time // first report without a reply, or zero
 	isDisconnected  bool
 
-	uplinkState   *swarmpb.UplinkState // for the next scheduler
-	standbyOrder  int
-	candidacyRank int // how many members of the site are preferred as scheduler
+	uplinkCapacity uint64 // bytes per second, for the next scheduler
+	standbyOrder   int
+	candidacyRank  int // how many members of the site are preferred as scheduler
 
 	needsSnapshot                 bool
 	isReportRequested             bool
@@ -69,7 +69,7 @@ func (n *Node) flushReport() {
 		}
 	}
 	if n.needsSnapshot {
-		report.Have, report.UplinkState = n.buildSnapshot(), n.uplinkState
+		report.Have, report.CapacityBytesPerSecond = n.buildSnapshot(), n.uplinkCapacity
 		for _, f := range n.fetches {
 			if f.needsResult {
 				report.Leases = append(report.Leases, encodeLease(f.Transfer))
@@ -97,7 +97,7 @@ func (n *Node) applyDirective(directive *swarmpb.Directive) {
 	}
 	n.heardAt, n.unansweredSince, n.isDisconnected = n.now, time.Time{}, false
 	if !directive.GetNeedsSnapshot() {
-		n.uplinkState = directive.GetUplinkState()
+		n.uplinkCapacity = directive.GetCapacityBytesPerSecond()
 	}
 	n.standbyOrder = int(directive.GetStandbyOrder())
 	n.batchInterval = scheduler.DecodeDuration(directive.GetBatchIntervalMs(), n.Tuning.IdleInterval)

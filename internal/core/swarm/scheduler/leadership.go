@@ -1,10 +1,6 @@
 package scheduler
 
-import (
-	"slices"
-
-	"rackswarm/internal/core/swarm/swarmpb"
-)
+import "slices"
 
 // CountFollowers returns the number of members that report to this scheduler.
 func (s *Scheduler) CountFollowers() int {
@@ -62,23 +58,6 @@ func (s *Scheduler) appointStandbys() {
 		}
 	}
 	s.standbys = standbys
-}
-
-func (r *rack) encodeUplinkState() *swarmpb.UplinkState {
-	return &swarmpb.UplinkState{CapacityBytesPerSecond: uint64(r.ingress.capacity), TransferCount: uint32(r.ingress.transferCount)}
-}
-
-// adoptUplinkState starts the windows of r where a previous scheduler left them, unless this one has measured them.
-func (s *Scheduler) adoptUplinkState(r *rack, state *swarmpb.UplinkState) {
-	if r.ingress.totalBytes > 0 {
-		return
-	}
-	r.ingress.capacity = max(r.ingress.capacity, float64(state.GetCapacityBytesPerSecond()))
-	transferCount := float64(min(state.GetTransferCount(), MaxWindow))
-	r.ingress.initialCount, r.egress.initialCount = max(r.ingress.initialCount, transferCount), max(r.egress.initialCount, transferCount)
-	for _, site := range s.remoteSites {
-		site.link.initialCount = max(site.link.initialCount, transferCount)
-	}
 }
 
 func compareTrueFirst(a, b bool) int {

@@ -81,7 +81,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 		s.handleResult(result, func(t *transfer) bool { return t.importer == m })
 	}
 	if have.GetIsSnapshot() {
-		s.adoptUplinkState(m.rack, report.GetUplinkState())
+		m.rack.ingress.adoptCapacity(float64(report.GetCapacityBytesPerSecond()))
 		s.adoptLeases(m, report.GetLeases())
 	}
 	if report.GetNeedsReply() {
@@ -222,7 +222,7 @@ func (s *Scheduler) flushDirectives() {
 		}
 		m.directive, m.reportInterval = nil, interval
 		directive.ReportIntervalMs, directive.BatchIntervalMs = EncodeDuration(interval), EncodeDuration(s.computeBatchInterval())
-		directive.StandbyOrder, directive.UplinkState = uint32(m.standbyOrder), m.rack.encodeUplinkState()
+		directive.StandbyOrder, directive.CapacityBytesPerSecond = uint32(m.standbyOrder), uint64(m.rack.ingress.capacity)
 		if directive.GetNeedsSnapshot() {
 			if followerCount < 0 {
 				followerCount = s.CountFollowers()

@@ -494,9 +494,9 @@ type Report struct {
 	// Fetches from neighbors queue, so the ports of the rack are slow.
 	IsCongested bool `protobuf:"varint,7,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	// In a snapshot: that of the member's latest Directive.
-	UplinkState   *UplinkState `protobuf:"bytes,8,opt,name=uplink_state,json=uplinkState,proto3" json:"uplink_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CapacityBytesPerSecond uint64 `protobuf:"varint,8,opt,name=capacity_bytes_per_second,json=capacityBytesPerSecond,proto3" json:"capacity_bytes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -578,63 +578,9 @@ func (x *Report) GetIsCongested() bool {
 	return false
 }
 
-func (x *Report) GetUplinkState() *UplinkState {
-	if x != nil {
-		return x.UplinkState
-	}
-	return nil
-}
-
-// UplinkState is what a scheduler has measured of a rack's ingress. Members
-// keep it for the scheduler's successor, which then needs no slow start.
-type UplinkState struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	CapacityBytesPerSecond uint64                 `protobuf:"varint,1,opt,name=capacity_bytes_per_second,json=capacityBytesPerSecond,proto3" json:"capacity_bytes_per_second,omitempty"`
-	TransferCount          uint32                 `protobuf:"varint,2,opt,name=transfer_count,json=transferCount,proto3" json:"transfer_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
-}
-
-func (x *UplinkState) Reset() {
-	*x = UplinkState{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UplinkState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UplinkState) ProtoMessage() {}
-
-func (x *UplinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UplinkState.ProtoReflect.Descriptor instead.
-func (*UplinkState) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *UplinkState) GetCapacityBytesPerSecond() uint64 {
+func (x *Report) GetCapacityBytesPerSecond() uint64 {
 	if x != nil {
 		return x.CapacityBytesPerSecond
-	}
-	return 0
-}
-
-func (x *UplinkState) GetTransferCount() uint32 {
-	if x != nil {
-		return x.TransferCount
 	}
 	return 0
 }
@@ -653,7 +599,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[6]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +611,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[6]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +624,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetContent() uint64 {
@@ -725,7 +671,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[7]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +683,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[7]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +696,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetLease() *Lease {
@@ -803,15 +749,16 @@ type Directive struct {
 	// With needs_snapshot: the members that report to the sender.
 	FollowerCount uint32 `protobuf:"varint,7,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
 	// The least time between two reports of results.
-	BatchIntervalMs uint32       `protobuf:"varint,8,opt,name=batch_interval_ms,json=batchIntervalMs,proto3" json:"batch_interval_ms,omitempty"`
-	UplinkState     *UplinkState `protobuf:"bytes,9,opt,name=uplink_state,json=uplinkState,proto3" json:"uplink_state,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	BatchIntervalMs uint32 `protobuf:"varint,8,opt,name=batch_interval_ms,json=batchIntervalMs,proto3" json:"batch_interval_ms,omitempty"`
+	// Of the member's uplink. The member keeps it for the next scheduler, from which other traffic may hide it.
+	CapacityBytesPerSecond uint64 `protobuf:"varint,9,opt,name=capacity_bytes_per_second,json=capacityBytesPerSecond,proto3" json:"capacity_bytes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[8]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +770,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[8]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +783,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Directive) GetLeases() []*Lease {
@@ -895,11 +842,11 @@ func (x *Directive) GetBatchIntervalMs() uint32 {
 	return 0
 }
 
-func (x *Directive) GetUplinkState() *UplinkState {
+func (x *Directive) GetCapacityBytesPerSecond() uint64 {
 	if x != nil {
-		return x.UplinkState
+		return x.CapacityBytesPerSecond
 	}
-	return nil
+	return 0
 }
 
 // Query asks which scheduler the receiver follows.
@@ -911,7 +858,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[9]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +870,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[9]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +883,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{8}
 }
 
 // Redirect names the scheduler of the sender's site.
@@ -949,7 +896,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[10]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +908,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[10]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +921,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Redirect) GetScheduler() string {
@@ -1002,7 +949,7 @@ type SiteUpdate struct {
 
 func (x *SiteUpdate) Reset() {
 	*x = SiteUpdate{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +961,7 @@ func (x *SiteUpdate) String() string {
 func (*SiteUpdate) ProtoMessage() {}
 
 func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +974,7 @@ func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
 func (*SiteUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteUpdate) GetHave() *Have {
@@ -1075,7 +1022,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[12]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1034,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[12]
+	mi := &file_internal_core_swarm_swarmpb_swarm_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1047,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetLease() *Lease {
@@ -1147,7 +1094,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\voffer_limit\x18\n" +
 	" \x01(\rR\n" +
 	"offerLimit\x12\x19\n" +
-	"\bhas_seed\x18\f \x01(\bR\ahasSeedJ\x04\b\v\x10\f\"\xed\x02\n" +
+	"\bhas_seed\x18\f \x01(\bR\ahasSeedJ\x04\b\v\x10\f\"\xe4\x02\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
@@ -1157,11 +1104,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\vneeds_reply\x18\x05 \x01(\bR\n" +
 	"needsReply\x12#\n" +
 	"\rfailing_peers\x18\x06 \x03(\tR\ffailingPeers\x12!\n" +
-	"\fis_congested\x18\a \x01(\bR\visCongested\x12B\n" +
-	"\fuplink_state\x18\b \x01(\v2\x1f.rackswarm.swarm.v1.UplinkStateR\vuplinkState\"o\n" +
-	"\vUplinkState\x129\n" +
-	"\x19capacity_bytes_per_second\x18\x01 \x01(\x04R\x16capacityBytesPerSecond\x12%\n" +
-	"\x0etransfer_count\x18\x02 \x01(\rR\rtransferCount\"}\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\x129\n" +
+	"\x19capacity_bytes_per_second\x18\b \x01(\x04R\x16capacityBytesPerSecond\"}\n" +
 	"\x05Lease\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\rR\x05piece\x12\x16\n" +
@@ -1173,7 +1117,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\n" +
 	"wire_bytes\x18\x03 \x01(\rR\twireBytes\x12*\n" +
 	"\x11target_latency_ms\x18\x04 \x01(\rR\x0ftargetLatencyMs\x12$\n" +
-	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\"\xb7\x03\n" +
+	"\x0equeue_delay_us\x18\x05 \x01(\rR\fqueueDelayUs\"\xae\x03\n" +
 	"\tDirective\x121\n" +
 	"\x06leases\x18\x01 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x06leases\x12D\n" +
 	"\x10cancelled_leases\x18\x02 \x03(\v2\x19.rackswarm.swarm.v1.LeaseR\x0fcancelledLeases\x12,\n" +
@@ -1182,8 +1126,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x05 \x01(\bR\rneedsSnapshot\x12 \n" +
 	"\vpredecessor\x18\x06 \x01(\tR\vpredecessor\x12%\n" +
 	"\x0efollower_count\x18\a \x01(\rR\rfollowerCount\x12*\n" +
-	"\x11batch_interval_ms\x18\b \x01(\rR\x0fbatchIntervalMs\x12B\n" +
-	"\fuplink_state\x18\t \x01(\v2\x1f.rackswarm.swarm.v1.UplinkStateR\vuplinkState\"\a\n" +
+	"\x11batch_interval_ms\x18\b \x01(\rR\x0fbatchIntervalMs\x129\n" +
+	"\x19capacity_bytes_per_second\x18\t \x01(\x04R\x16capacityBytesPerSecond\"\a\n" +
 	"\x05Query\"(\n" +
 	"\bRedirect\x12\x1c\n" +
 	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xe9\x01\n" +
@@ -1217,50 +1161,47 @@ func file_internal_core_swarm_swarmpb_swarm_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_swarm_swarmpb_swarm_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_swarm_swarmpb_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_core_swarm_swarmpb_swarm_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_core_swarm_swarmpb_swarm_proto_goTypes = []any{
-	(Status)(0),         // 0: rackswarm.swarm.v1.Status
-	(*Message)(nil),     // 1: rackswarm.swarm.v1.Message
-	(*Subscribe)(nil),   // 2: rackswarm.swarm.v1.Subscribe
-	(*Have)(nil),        // 3: rackswarm.swarm.v1.Have
-	(*Holdings)(nil),    // 4: rackswarm.swarm.v1.Holdings
-	(*Report)(nil),      // 5: rackswarm.swarm.v1.Report
-	(*UplinkState)(nil), // 6: rackswarm.swarm.v1.UplinkState
-	(*Lease)(nil),       // 7: rackswarm.swarm.v1.Lease
-	(*Result)(nil),      // 8: rackswarm.swarm.v1.Result
-	(*Directive)(nil),   // 9: rackswarm.swarm.v1.Directive
-	(*Query)(nil),       // 10: rackswarm.swarm.v1.Query
-	(*Redirect)(nil),    // 11: rackswarm.swarm.v1.Redirect
-	(*SiteUpdate)(nil),  // 12: rackswarm.swarm.v1.SiteUpdate
-	(*Offer)(nil),       // 13: rackswarm.swarm.v1.Offer
+	(Status)(0),        // 0: rackswarm.swarm.v1.Status
+	(*Message)(nil),    // 1: rackswarm.swarm.v1.Message
+	(*Subscribe)(nil),  // 2: rackswarm.swarm.v1.Subscribe
+	(*Have)(nil),       // 3: rackswarm.swarm.v1.Have
+	(*Holdings)(nil),   // 4: rackswarm.swarm.v1.Holdings
+	(*Report)(nil),     // 5: rackswarm.swarm.v1.Report
+	(*Lease)(nil),      // 6: rackswarm.swarm.v1.Lease
+	(*Result)(nil),     // 7: rackswarm.swarm.v1.Result
+	(*Directive)(nil),  // 8: rackswarm.swarm.v1.Directive
+	(*Query)(nil),      // 9: rackswarm.swarm.v1.Query
+	(*Redirect)(nil),   // 10: rackswarm.swarm.v1.Redirect
+	(*SiteUpdate)(nil), // 11: rackswarm.swarm.v1.SiteUpdate
+	(*Offer)(nil),      // 12: rackswarm.swarm.v1.Offer
 }
 var file_internal_core_swarm_swarmpb_swarm_proto_depIdxs = []int32{
 	2,  // 0: rackswarm.swarm.v1.Message.subscribe:type_name -> rackswarm.swarm.v1.Subscribe
 	3,  // 1: rackswarm.swarm.v1.Message.have:type_name -> rackswarm.swarm.v1.Have
 	5,  // 2: rackswarm.swarm.v1.Message.report:type_name -> rackswarm.swarm.v1.Report
-	9,  // 3: rackswarm.swarm.v1.Message.directive:type_name -> rackswarm.swarm.v1.Directive
-	10, // 4: rackswarm.swarm.v1.Message.query:type_name -> rackswarm.swarm.v1.Query
-	11, // 5: rackswarm.swarm.v1.Message.redirect:type_name -> rackswarm.swarm.v1.Redirect
-	12, // 6: rackswarm.swarm.v1.Message.site_update:type_name -> rackswarm.swarm.v1.SiteUpdate
+	8,  // 3: rackswarm.swarm.v1.Message.directive:type_name -> rackswarm.swarm.v1.Directive
+	9,  // 4: rackswarm.swarm.v1.Message.query:type_name -> rackswarm.swarm.v1.Query
+	10, // 5: rackswarm.swarm.v1.Message.redirect:type_name -> rackswarm.swarm.v1.Redirect
+	11, // 6: rackswarm.swarm.v1.Message.site_update:type_name -> rackswarm.swarm.v1.SiteUpdate
 	4,  // 7: rackswarm.swarm.v1.Have.holdings:type_name -> rackswarm.swarm.v1.Holdings
 	3,  // 8: rackswarm.swarm.v1.Report.have:type_name -> rackswarm.swarm.v1.Have
-	8,  // 9: rackswarm.swarm.v1.Report.results:type_name -> rackswarm.swarm.v1.Result
-	7,  // 10: rackswarm.swarm.v1.Report.leases:type_name -> rackswarm.swarm.v1.Lease
-	6,  // 11: rackswarm.swarm.v1.Report.uplink_state:type_name -> rackswarm.swarm.v1.UplinkState
-	7,  // 12: rackswarm.swarm.v1.Result.lease:type_name -> rackswarm.swarm.v1.Lease
-	0,  // 13: rackswarm.swarm.v1.Result.status:type_name -> rackswarm.swarm.v1.Status
-	7,  // 14: rackswarm.swarm.v1.Directive.leases:type_name -> rackswarm.swarm.v1.Lease
-	7,  // 15: rackswarm.swarm.v1.Directive.cancelled_leases:type_name -> rackswarm.swarm.v1.Lease
-	6,  // 16: rackswarm.swarm.v1.Directive.uplink_state:type_name -> rackswarm.swarm.v1.UplinkState
-	3,  // 17: rackswarm.swarm.v1.SiteUpdate.have:type_name -> rackswarm.swarm.v1.Have
-	13, // 18: rackswarm.swarm.v1.SiteUpdate.offers:type_name -> rackswarm.swarm.v1.Offer
-	8,  // 19: rackswarm.swarm.v1.SiteUpdate.results:type_name -> rackswarm.swarm.v1.Result
-	7,  // 20: rackswarm.swarm.v1.Offer.lease:type_name -> rackswarm.swarm.v1.Lease
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 9: rackswarm.swarm.v1.Report.results:type_name -> rackswarm.swarm.v1.Result
+	6,  // 10: rackswarm.swarm.v1.Report.leases:type_name -> rackswarm.swarm.v1.Lease
+	6,  // 11: rackswarm.swarm.v1.Result.lease:type_name -> rackswarm.swarm.v1.Lease
+	0,  // 12: rackswarm.swarm.v1.Result.status:type_name -> rackswarm.swarm.v1.Status
+	6,  // 13: rackswarm.swarm.v1.Directive.leases:type_name -> rackswarm.swarm.v1.Lease
+	6,  // 14: rackswarm.swarm.v1.Directive.cancelled_leases:type_name -> rackswarm.swarm.v1.Lease
+	3,  // 15: rackswarm.swarm.v1.SiteUpdate.have:type_name -> rackswarm.swarm.v1.Have
+	12, // 16: rackswarm.swarm.v1.SiteUpdate.offers:type_name -> rackswarm.swarm.v1.Offer
+	7,  // 17: rackswarm.swarm.v1.SiteUpdate.results:type_name -> rackswarm.swarm.v1.Result
+	6,  // 18: rackswarm.swarm.v1.Offer.lease:type_name -> rackswarm.swarm.v1.Lease
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_swarm_swarmpb_swarm_proto_init() }
@@ -1283,7 +1224,7 @@ func file_internal_core_swarm_swarmpb_swarm_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_swarm_swarmpb_swarm_proto_rawDesc), len(file_internal_core_swarm_swarmpb_swarm_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
