@@ -7,8 +7,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
-const maxLagWindowCount = 4
-
 // A pass assigns the transfers of one content.
 type pass struct {
 	*Scheduler
@@ -99,15 +97,6 @@ func serveInTurn[Item any](items []Item, compare func(a, b Item) int, serve func
 
 func (p *pass) hasIngressRoom(state *rackContent) bool {
 	return state.rack.ingress.hasRoom(p.now) && (!p.mustYield || !state.rack.ingress.exceedsShare(p.Tuning.YieldShare))
-}
-
-// isBehind reports whether state's rack lags another of its site by more than maxLagWindowCount
-// windows. The other racks would wait for any new piece that it brought in.
-func (p *pass) isBehind(state *rackContent) bool {
-	maxCount := float64(state.coveredCount) + maxLagWindowCount*state.rack.ingress.computeSize()
-	return slices.ContainsFunc(p.content.racks, func(other *rackContent) bool {
-		return other.IsDownloading && !other.isScarce && float64(other.coveredCount) > maxCount
-	})
 }
 
 // leaseNewPiece leases to a rack a piece from a scarce rack or from another site.

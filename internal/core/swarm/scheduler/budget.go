@@ -13,6 +13,8 @@ const (
 	// A probe multiplies the budget by probeGain, and succeeds if the rate rises by minProbeRateGain.
 	probeGain        = 2
 	minProbeRateGain = 1.2
+	// minQueuedShare is the share of a budget that must be queued for a probe. With less, the budget is not the limit.
+	minQueuedShare = 1.0 / 8
 	// probeBackoff is the time from a failed probe to the next.
 	probeBackoff = 4 * time.Second
 	// maxCapacityAge is for how long of downloading a rate counts as the capacity, unless it is nearly reached again.
@@ -69,7 +71,7 @@ func (b *queueBudget) update(now time.Time, ingress *window) {
 	switch {
 	case rate < minProbeRateGain*rateBeforeProbe:
 		b.raisedBytes, b.probeAt = b.raisedBytes/probeGain, now.Add(probeBackoff)
-	case needsProbe && rate*ingress.queueDelay.Seconds() > budgetBytes/2 && now.After(b.probeAt):
+	case needsProbe && rate*ingress.queueDelay.Seconds() > minQueuedShare*budgetBytes && now.After(b.probeAt):
 		b.raisedBytes, b.rateBeforeProbe = probeGain*budgetBytes, rate
 	case rate > maxRateShare*ingress.capacity:
 		b.raisedBytes *= maxRateShare * ingress.capacity / rate

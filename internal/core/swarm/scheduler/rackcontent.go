@@ -53,6 +53,15 @@ func newRackContent(c *content, r *rack) *rackContent {
 	return &rackContent{receiver: newReceiver(c, &pieceset.Holding{Pieces: bitset.New(c.pieceCount)}), rack: r, isStale: true}
 }
 
+// isBehind reports whether state's rack lags another of its site by more than maxLagWindowCount windows.
+func (c *content) isBehind(state *rackContent) bool {
+	const maxLagWindowCount = 2
+	maxCount := float64(state.coveredCount) + maxLagWindowCount*state.rack.ingress.computeSizeAtRate(state.rack.ingress.peakRate)
+	return slices.ContainsFunc(c.racks, func(other *rackContent) bool {
+		return other.IsDownloading && !other.isScarce && float64(other.coveredCount) > maxCount
+	})
+}
+
 // computeDuplicateDelay returns how long state waits for pieces that are late or
 // held by a suspected member. Other pieces keep its uplink busy meanwhile, so the
 // wait costs nothing until the download nears its end.

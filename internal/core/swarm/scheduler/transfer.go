@@ -152,6 +152,10 @@ func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Du
 	}
 	*baseLatency = min(cmp.Or(*baseLatency, latency), latency)
 	targetLatency := *baseLatency + s.computeBatchInterval() + s.computeQueueTime(c.findRack(r))
+	// A window follows the rate that it gets, so only a larger one wins more of a busy source.
+	if r.ingress.gain = 1; c.isBehind(c.findRack(r)) {
+		r.ingress.gain = s.Tuning.CatchUpGain
+	}
 	r.ingress.addCompletion(s.now, wireBytes, latency, targetLatency)
 	return targetLatency + tuning.ScaleDuration(time.Second, s.Tuning.WindowReserve*wireBytes/r.ingress.peakRate)
 }

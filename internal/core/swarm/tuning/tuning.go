@@ -21,6 +21,8 @@ type Parameters struct {
 	// PathGain is the size of an egress or site link window relative to the ingress windows
 	// that it feeds, so that it is full only if its link is far slower.
 	PathGain float64
+	// CatchUpGain multiplies the ingress window of a rack that is behind the others of its site.
+	CatchUpGain float64
 	// SharedQuotaShare is the share of a rack's export quota that receivers with other sources may fill.
 	SharedQuotaShare float64
 	// WindowReserve is the number of transfers that a window admits beyond its measured rate.
@@ -127,6 +129,7 @@ func GetDefaults() *Parameters {
 		MaxQueueTime:     500 * time.Millisecond,
 		MinQueueTime:     250 * time.Millisecond,
 		StallQueueShare:  0.25,
+		CatchUpGain:      1.4,
 		SharedQuotaShare: 0.8,
 		PathGain:         1.6,
 		WindowReserve:    2,
