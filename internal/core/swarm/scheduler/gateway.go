@@ -45,6 +45,7 @@ type flowCounts map[string]int
 
 // A gatewayCost orders the members that could be one end of a transfer. Earlier fields take precedence.
 type gatewayCost struct {
+	failureCount  int  // consecutive
 	excessCount   int  // transfers beyond its share, or its flow's
 	isIdleFlow    bool // no transfer runs between the two ends
 	isNewFlow     bool // the two ends need a handshake
@@ -56,13 +57,15 @@ type gatewayCost struct {
 func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewayShare, flowShare float64) gatewayCost {
 	flowCount, isKnown := flows[sourceName]
 	return gatewayCost{
-		excessCount: max(p.transferCount+1-int(math.Ceil(gatewayShare)), flowCount+1-int(math.Ceil(flowShare)), 0),
-		isIdleFlow:  flowCount == 0, isNewFlow: !isKnown, transferCount: p.transferCount,
+		failureCount: p.failureCount,
+		excessCount:  max(p.transferCount+1-int(math.Ceil(gatewayShare)), flowCount+1-int(math.Ceil(flowShare)), 0),
+		isIdleFlow:   flowCount == 0, isNewFlow: !isKnown, transferCount: p.transferCount,
 	}
 }
 
 func (c gatewayCost) compare(other gatewayCost) int {
 	return cmp.Or(
+		cmp.Compare(c.failureCount, other.failureCount),
 		cmp.Compare(c.excessCount, other.excessCount),
 		compareTrueFirst(!c.isIdleFlow, !other.isIdleFlow),
 		compareTrueFirst(!c.isNewFlow, !other.isNewFlow),

@@ -234,6 +234,9 @@ func (s *Scheduler) computeTimeout(t *transfer) time.Duration {
 	} else if t.source != nil {
 		latency = max(latency, t.source.rack.egress.latency)
 	}
+	if t.receiver.coveredCount >= t.content.pieceCount && t.receiver.latency > 0 { // the rack has nothing else to request
+		latency /= 2
+	}
 	return tuning.ScaleDuration(latency, s.Tuning.LateFactor)
 }
 
