@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -24,6 +25,7 @@ type remoteFileSystem struct {
 	// hungOffset, unless it is zero, is an offset whose reads block until unblocked is closed.
 	hungOffset uint64
 	unblocked  chan struct{}
+	isHung     atomic.Bool
 }
 
 func (f *remoteFileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -34,9 +36,18 @@ func (f *remoteFileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, o
 
 func (f *remoteFileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	if f.hungOffset != 0 && in.Offset <= f.hungOffset && f.hungOffset < in.Offset+uint64(in.Size) {
+		f.isHung.Store(true)
 		<-f.unblocked
 	}
 	return f.RawFileSystem.Read(cancel, in, buffer)
+}
+
+// Flush is part of closing a file, and the kernel waits for it even in a process that exits.
+func (f *remoteFileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if f.isHung.Load() {
+		<-f.unblocked
+	}
+	return f.RawFileSystem.Flush(cancel, in)
 }
 
 // mountDirectory returns a mount of directory through remote, or skips the test.
@@ -72,6 +83,20 @@ func TestTimeoutHoldsWhileASourceReadBlocks(t *testing.T) {
 			requireAbsentFromStatus(t, fleet, "blocked")
 		})
 	}
+}
+
+func TestSignalEndsAPublicationWhoseSourceBlocks(t *testing.T) {
+	t.Parallel()
+	remote := &remoteFileSystem{hungOffset: largeSize / 2}
+	source := mountDirectory(t, WriteRelease(t, 1, largeSize), remote)
+	fleet := StartFleet(t, 1)
+	publish := fleet.StartCommand("publish", source, "--name", "blocked", "--json")
+	WaitUntil(t, "a read blocks", remote.isHung.Load)
+	publish.SendSignal(unix.SIGTERM)
+	result := publish.Wait()
+	result.RequireFailure(t, 130)
+	require.True(t, json.Valid([]byte(result.Stdout)), result.Stdout)
+	requireAbsentFromStatus(t, fleet, "blocked")
 }
 
 func TestUnchangedSourceIsNotCalledModified(t *testing.T) {

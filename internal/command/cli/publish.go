@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/objectstore"
 )
 
 const (
@@ -75,7 +77,14 @@ func (c *publishCommand) buildRequest() (request operator.PublishRequest, err er
 	return request, err
 }
 
-func (c *publishCommand) Run(ctx context.Context, environment *environment) error {
+func (c *publishCommand) Run(ctx context.Context, environment *environment, root *rootCommand) error {
+	if !objectstore.IsURL(c.Source) && needsWorker(c.Source, root.Config) {
+		exitCode, err := runWorker(ctx)
+		if err != nil {
+			return err
+		}
+		os.Exit(exitCode) // The worker has printed the result.
+	}
 	return c.runOperator(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) error {
 		request, err := c.buildRequest()
 		if err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -69,7 +70,7 @@ func runWorker(ctx context.Context) (exitCode int, err error) {
 	defer context.AfterFunc(ctx, func() { _ = unix.Shutdown(descriptors[0], unix.SHUT_WR) })() // It fails only if the worker has ended.
 	var reported [1]byte
 	if _, err := socket.Read(reported[:]); err != nil {
-		return 0, fmt.Errorf("the worker process has failed: %w", worker.Wait())
+		return 0, errors.Join(errors.New("the worker process has ended without a result"), worker.Wait())
 	}
 	return int(reported[0]), nil
 }
