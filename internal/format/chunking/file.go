@@ -83,8 +83,11 @@ func (l *Listing) useFile(ctx context.Context, fileIndex int, use func(*openFile
 		return err
 	})
 	if err == nil {
+		var handleMutex sync.RWMutex // keeps the handle open during an abandoned read
 		err = use(&openFile{sourceFile: listed, checkRead: l.options.CheckRead, readFull: func(data []byte, offset int64) error {
 			return callBlocking(ctx, func(func()) error {
+				handleMutex.RLock()
+				defer handleMutex.RUnlock()
 				_, err := handle.ReadAt(data, offset)
 				return err
 			})
@@ -94,7 +97,11 @@ func (l *Listing) useFile(ctx context.Context, fileIndex int, use func(*openFile
 		if errors.Is(err, ErrStalled) {
 			cancel()
 		}
-		closeErr := callBlocking(closeCtx, func(func()) error { return handle.Close() })
+		closeErr := callBlocking(closeCtx, func(func()) error {
+			handleMutex.Lock()
+			defer handleMutex.Unlock()
+			return handle.Close()
+		})
 		if err = cmp.Or(err, closeErr); errors.Is(closeErr, ErrSourceChanged) {
 			err = closeErr
 		}
