@@ -110,12 +110,10 @@ func TestSupersededPublicationStaysSuperseded(t *testing.T) {
 			fleet.MustRun("publish", fix, "--name", "fix", "--wait")
 			slow.Wait()
 			openGate()
-			require.Contains(t, fleet.Run("publish", source, "--name", "v2", "--wait", "--json").Stdout, `"outcome": "superseded"`)
+			for _, flag := range []string{"--wait", "--stage"} {
+				require.Contains(t, fleet.Run("publish", source, "--name", "v2", flag, "--json").Stdout, `"outcome": "superseded"`)
+			}
 			fleet.RequireActive(fix)
-
-			fleet.MustRun("publish", source, "--name", "v2", "--stage")
-			fleet.MustRun("activate", "v2", "--wait")
-			fleet.RequireActive(source)
 		})
 	}
 }

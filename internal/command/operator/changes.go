@@ -180,8 +180,8 @@ func (c *channelEdit) isNameUsed(name string) bool {
 // a superseded release, so that a repeated publish never moves the fleet backwards.
 func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
 	binding, isBound := c.next.Names.FindBinding(c.next.ActionChannel, release.Name)
-	isDifferent := isBound && binding.HasContent() && !binding.Matches(release)
-	recent := findRecent(c.Channel, release.Name)
+	isDifferent := binding.HasContent() && !binding.Matches(release)
+	isUncommitted, recent := isBound && !binding.HasContent(), findRecent(c.Channel, release.Name)
 	if recent != nil {
 		isDifferent = !isSameRelease(recent, &release)
 	}
@@ -193,11 +193,10 @@ func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
 	case recent != nil && c.isTargetName(release.Name) && recent.ManifestDigest != release.ManifestDigest:
 		return fmt.Errorf("release %q has these files, but the origin lacks its manifest and so its cuts; "+
 			"repeat the command once the origin has fetched it from a server, or choose another --name", release.Name)
-	case isStaged || c.isTargetName(release.Name) || !c.isNameUsed(release.Name) || getTarget(c.Channel) == nil:
+	case isStaged && !isUncommitted || c.isTargetName(release.Name) || !c.isNameUsed(release.Name) || getTarget(c.Channel) == nil:
 		return nil
-	case !binding.HasContent():
-		return fmt.Errorf("release %q was %w by %s before it was published; use another --name, or publish --stage and activate",
-			release.Name, ErrSuperseded, describeTarget(c.Channel))
+	case isUncommitted:
+		return fmt.Errorf("release %q was %w by %s before it was published; use another --name to publish it after all", release.Name, ErrSuperseded, describeTarget(c.Channel))
 	default:
 		return fmt.Errorf("release %q is already published and was %w by %s; use rollback to return to it, or publish --stage to distribute it again",
 			release.Name, ErrSuperseded, describeTarget(c.Channel))
