@@ -56,11 +56,14 @@ func TestGroupOutlastsEachLeaderAndItsDisk(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, threeTrackers)
 	killNodes(f.agents...) // only the members can supply the records
+	for _, agent := range f.agents {
+		f.runCommand(0, "remove-node", agent.name).RequireSuccess(t)
+	}
 	for round := range 3 {
 		leader := f.waitForMembers(f.trackers...)
 		leader.Kill()
 		leader.eraseDisk()
-		f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+round, "Mbit")).RequireFailure(t, 1, "is committed", "outcome is unknown")
+		f.runCommand(0, "limit", "--site-link", fmt.Sprint(100+round, "Mbit")).RequireSuccess(t)
 		startNodes(leader)
 		f.waitForMembers(f.trackers...)
 		e2e.WaitUntil(t, "the new member has the whole history", func() bool {

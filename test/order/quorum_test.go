@@ -1,9 +1,11 @@
 package order
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -50,7 +52,63 @@ func TestChangeOfOwnerDoesNotInvalidateADisk(t *testing.T) {
 	f.runCommand(0, "pause").RequireSuccess(t)
 }
 
+// leavePendingRollback stops every tracker, and returns the only one that has accepted a rollback to v1.
+func (f *fleet) leavePendingRollback() (leader *node) {
+	e2e.WaitUntil(f.tb, "the rollback reaches the leader before it misses its followers", func() bool {
+		leader = f.waitForMembers(f.trackers...)
+		followers := slices.DeleteFunc(slices.Clone(f.trackers), func(tracker *node) bool { return tracker == leader })
+		for _, follower := range followers {
+			follower.SendSignal(syscall.SIGSTOP)
+		}
+		result := f.runCommand(0, "rollback", "v1", "--json", "--tracker", leader.address)
+		killNodes(f.trackers...)
+		acceptorState, _ := os.ReadFile(f.getPath(leader.name, "ballot.pb"))
+		isPending := strings.Contains(result.Stdout, `"outcome": "unknown"`) && bytes.Contains(acceptorState, []byte("rollback"))
+		if !isPending {
+			startNodes(f.trackers...)
+		}
+		return isPending
+	})
+	return leader
+}
+
 func TestCommandWithoutEffectEndsAnEarlierOneOfUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	for expected, laterCommand := range map[string][]string{"v1": nil, "v2": {"activate", "v2"}} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, threeTrackers)
+			f.publish(0, "v2", "--wait").RequireSuccess(t)
+			holder := f.leavePendingRollback()
+			if laterCommand != nil {
+				others := slices.Delete(slices.Clone(f.trackers), holder.site, holder.site+1)
+				startNodes(others...)
+				f.runCommand(0, laterCommand...).RequireSuccess(t)
+				killNodes(others...)
+			}
+			startNodes(holder, f.trackers[(holder.site+1)%3]) // a majority that must include holder
+			f.requireFinal(expected)
+		})
+	}
+}
+
+func TestCommandThatReachesNoServerCausesNoFork(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	f.waitForMembers(f.trackers...)
+	killNodes(append(slices.Concat(f.agents, f.origins), f.trackers[2])...)
+	f.waitForStatus(f.trackers[2].address + " is unreachable")
+	requireUnknown(t, f.runCommand(0, "pause", "--json"))
+	killNodes(f.trackers[:2]...)
+	f.trackers[1].eraseDisk()
+	startNodes(slices.Concat(f.trackers[1:], f.origins, f.agents)...)
+	f.runCommand(0, "resume").RequireSuccess(t)
+	startNodes(f.trackers[0])
+	f.waitForMembers(f.trackers...)
+	require.NotContains(t, f.publish(0, "v2", "--wait").RequireSuccess(t).Stderr, "two histories")
+}
+
+func TestEveryCommandWithoutEffectWritesARecord(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
 	killNodes(f.agents[0])
@@ -120,4 +178,21 @@ func TestNewFleetWithoutServersTakesItsFirstCommand(t *testing.T) {
 		startNodes(f.listNodes()...)
 		require.Contains(t, f.runCommand(0, "limit", "--site-link", "1Gbit").RequireSuccess(t).Stderr, "starts a new history")
 	}
+}
+
+func TestEmptiedMemberDoesNotTakeTheFleetForOneWithoutServers(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	emptied := f.trackers[0]
+	killNodes(append(slices.Concat(f.agents, f.origins), emptied)...)
+	emptied.eraseDisk()
+	startNodes(emptied)
+	f.waitForMembers(f.trackers...)
+	requireUnknown(t, f.runCommand(0, "pause", "--json"), "no server or origin has stored it")
+
+	for _, tracker := range f.trackers {
+		tracker.Stop()
+	}
+	startNodes(f.trackers...)
+	requireRefused(t, f.runCommand(0, "pause"), "only 0 of 3 servers have answered")
 }

@@ -31,41 +31,13 @@ func TestRecoveryAndRotationNeverStartFromNothing(t *testing.T) {
 	requireRefused(t, f.runCommand(0, "rotate-key"), "no record to continue from")
 
 	restartWith(f.trackers, f.agents[0]) // the others learn of the new tracker from the record
+	f.waitForStatus(f.agents[0].name)
+	requireRefused(t, f.runCommand(0, "pause"))
 	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
 	f.waitUntilRegistered()
 	require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "limit").Stdout).siteLink)
 	f.publish(0, "v1").RequireFailure(t, 1, "superseded")
 	f.requireFinal("v2")
-}
-
-func TestStrayNodeOfAnotherFleetChangesNothing(t *testing.T) {
-	t.Parallel()
-	production, staging := startFleet(t, oneSite), newFleet(t, layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 4})
-	e2e.CopyTree(t, production.getPath("credentials", "node"), staging.getPath("credentials", "node"))
-	e2e.CopyTree(t, production.copyCredentials()[1], staging.getPath("credentials", "operator"))
-	staging.startWithFirstRelease()
-	killNodes(staging.trackers...)
-	staging.replaceTracker(0)
-	restartWith(staging.trackers, slices.Concat(staging.origins, staging.agents)...)
-	staging.runCommand(0, "trackers", "recover").RequireSuccess(t)
-	staging.runCommand(0, "rotate-key").RequireSuccess(t)
-	staging.publish(0, "untested", "--wait").RequireSuccess(t)
-
-	strays := []*node{staging.agents[0], staging.agents[3]} // production also has a server with the first one's name
-	restartWith(production.trackers, strays...)
-	production.waitForStatus(`ignoring nodes ["agent-0" "agent-3"]`)
-	strays[0].WaitForStderr("two fleets with the same credentials")
-	production.requireFinal("v1")
-	require.Contains(t, production.publish(0, "v2", "--wait").RequireSuccess(t).Stderr, "another fleet")
-	require.Contains(t, production.runCommand(0, "trackers", "recover").RequireSuccess(t).Stdout, "needs no recovery")
-	bothFleets := listTrackerArgs(production.trackers[0], staging.trackers[0])
-	requireRefused(t, staging.runCommand(0, append([]string{"trackers", "recover"}, bothFleets...)...), "two fleets")
-
-	killNodes(production.trackers...)
-	production.trackers[0].eraseDisk()
-	startNodes(production.trackers...)
-	production.requireFinal("v2")
-	staging.requireFinal("untested")
 }
 
 func TestRecoveryMergesTheHistoryOfRebuiltTrackers(t *testing.T) {
@@ -155,10 +127,61 @@ func TestRotationDoesNotOverrideALaterRecovery(t *testing.T) {
 	require.Equal(t, "v2", f.getStatus().TargetRelease)
 
 	requireRefused(t, f.runCommand(1, "trackers", "recover", "--release", "v2"), "rotate-key")
-	f.runCommand(1, "rotate-key").RequireSuccess(t)
-	f.runCommand(1, "trackers", "recover", "--release", "v2").RequireSuccess(t)
+	f.runCommand(1, "trackers", "recover", "--release", "v2", "--rotate-key").RequireSuccess(t)
 	f.requireFinal("v2")
 	f.runCommand(1, append([]string{"pause"}, rotated...)...).RequireFailure(t, 1, "key rotation")
+}
+
+func TestEarlierKeyCannotMergeAwayALaterRotation(t *testing.T) {
+	t.Parallel()
+	var earlier []string
+	f, isolated := splitFleet(t, func(f *fleet) {
+		earlier = f.copyCredentials()
+		for range 2 {
+			f.runCommand(0, append([]string{"rotate-key"}, earlier...)...).RequireSuccess(t)
+		}
+	})
+	f.runCommand(1, "rotate-key").RequireSuccess(t)
+	startNodes(isolated...)
+	f.waitForStatus("the fleet has two histories")
+	requireRefused(t, f.runCommand(1, append([]string{"trackers", "recover"}, earlier...)...), "--rotate-key")
+	f.runCommand(1, "trackers", "recover", "--rotate-key").RequireSuccess(t)
+	f.requireFinal("v1")
+	f.runCommand(1, append([]string{"pause"}, earlier...)...).RequireFailure(t, 1, "key rotation")
+}
+
+func TestCommandWithTheTrackersOfTwoHistoriesIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, layout{siteCount: 2, trackerCount: 1, originCount: 1, agentsPerSite: 1})
+	first := f.trackers[0]
+	f.agents[1].Kill()
+	f.runCommand(0, "remove-node", f.agents[1].name).RequireSuccess(t)
+	killNodes(first, f.origins[0], f.agents[0])
+	f.replaceTracker(1)
+	restartWith(f.trackers, f.agents[1])
+	f.runCommand(1, "trackers", "recover").RequireSuccess(t)
+	f.agents[1].Kill()
+	startNodes(first, f.origins[0], f.agents[0])
+	f.waitForMembers(first)
+
+	f.trackers = append(f.trackers, first)
+	requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "two histories")
+	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
+	startNodes(f.agents[1])
+	f.requireFinal("v1")
+}
+
+func TestUploadOnAnIsolatedSiteCausesNoFork(t *testing.T) {
+	t.Parallel()
+	f, isolated := splitFleet(t, func(f *fleet) {
+		publish := f.startCommand(0, 0, "publish", e2e.WriteRelease(t, 1, 4<<20), "--name", "unfinished", "--upload-rate", "1Mbit")
+		e2e.WaitUntil(t, "a server downloads", func() bool { return f.getStatus().Servers[0].DownloadedBytes > 100<<10 })
+		publish.Kill()
+	})
+	startNodes(isolated...)
+	f.waitUntilRegistered()
+	require.NotContains(t, f.publish(1, "v2").RequireSuccess(t).Stderr, "two histories")
+	f.requireFinal("v2")
 }
 
 func TestFailedRotationsLeaveNoValidKey(t *testing.T) {

@@ -24,6 +24,10 @@ func (o *Operator) formGroup(ctx context.Context, deadline time.Time) error {
 	if err != nil || found.newest.HasGroup() {
 		return err
 	}
+	if abandoned := found.listAbandonedStrays(ctx); len(abandoned) > 0 {
+		return fmt.Errorf("a node has the history of the trackers %q, which do not answer; if that is this fleet's, run `rackswarm trackers recover`, "+
+			"and otherwise correct the node's --tracker flags", abandoned[0].State.Trackers.Addresses)
+	}
 	if unlisted := found.listUnlisted(func(tracker *trackerclient.DiscoveredTracker) []string { return tracker.ConfiguredAddresses }); len(unlisted) > 0 {
 		return fmt.Errorf("the nodes also list %s; give the first command every tracker, or correct the nodes' --tracker flags", strings.Join(unlisted, ", "))
 	}

@@ -75,6 +75,15 @@ func (d *trackerDiscovery) listUnlistedMembers() []string {
 	return d.listUnlisted(func(tracker *trackerclient.DiscoveredTracker) []string { return tracker.ReachedMembers })
 }
 
+// listAbandonedStrays returns the heads of the histories that the trackers ignore, and whose own trackers do not answer.
+func (d *trackerDiscovery) listAbandonedStrays(ctx context.Context) []*record.Record {
+	var strays []*record.Record
+	for _, tracker := range d.answered {
+		strays = append(strays, tracker.Head.Strays...)
+	}
+	return slices.DeleteFunc(record.ListHeads(strays...), func(head *record.Record) bool { return d.client.HasUnlistedMember(ctx, d.answered, head) })
+}
+
 // selectAddresses returns one address for each of trackers, in ascending order. It
 // prefers an address that other hosts can dial, and then one that is a member's already.
 func (d *trackerDiscovery) selectAddresses(trackers ...*trackerclient.DiscoveredTracker) []string {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/format/record"
@@ -23,9 +23,6 @@ const (
 
 // errConflict reports that another record has taken the position of a submitted one.
 var errConflict = errors.New("another command has committed a record first")
-
-// intermediateActions need no quorum, since a command that succeeds commits another record after them.
-var intermediateActions = []record.Action{record.ActionReserve, record.ActionUpload, record.ActionRenew}
 
 // stateChange turns next, a copy of the newest state at the next position, into the
 // desired state, and sets its Action. It is called again after each conflict.
@@ -47,12 +44,9 @@ func (o *Operator) readChannel(state record.State) *channelEdit {
 // It commits a record even if change has no effect, which ends every earlier command of unknown outcome.
 func (o *Operator) issueRecord(ctx context.Context, change stateChange) (*record.Record, error) {
 	return o.extendHistory(ctx, trackerclient.HeadOptions{}, func(head *trackerclient.Head) (*submission, error) {
-		if head.IsMinority && len(head.Forks) > 0 {
-			return nil, fmt.Errorf("%w: most servers would ignore the command, since %w", ErrUnchanged, record.NewForkError(head.Newest, head.Forks[0]))
-		}
 		child, err := o.signChange(ctx, head.Newest, change)
 		prepared := &submission{parent: head.Newest, child: child, submit: o.trackers.SubmitRecord}
-		if slices.Contains(intermediateActions, child.GetState().Action) {
+		if child.IsProvisional() {
 			prepared.submit = o.trackers.SubmitWithoutQuorum
 		}
 		return prepared, err
@@ -70,7 +64,7 @@ type submission struct {
 func (o *Operator) extendHistory(ctx context.Context, options trackerclient.HeadOptions, prepare func(head *trackerclient.Head) (*submission, error),
 ) (*record.Record, error) {
 	deadline := time.Now().Add(commandTimeout)
-	if err := o.checkTrackerNames(ctx); err != nil {
+	if err := runCheckOnce(&o.areTrackerNamesChecked, func() error { return o.trackers.CheckNamesUnambiguous(ctx) }); err != nil {
 		return nil, err
 	}
 	var competitor *record.Record
@@ -85,6 +79,9 @@ func (o *Operator) extendHistory(ctx context.Context, options trackerclient.Head
 			}
 			options.NeedsGroup = true
 			continue
+		}
+		if err := runCheckOnce(&o.isHistoryChecked, func() error { return o.trackers.CheckSingleHistory(ctx, head) }); err != nil {
+			return nil, err
 		}
 		if competitor.Includes(head.Newest) {
 			head.Newest = competitor
@@ -107,15 +104,15 @@ func (o *Operator) extendHistory(ctx context.Context, options trackerclient.Head
 	}
 }
 
-// checkTrackerNames refuses a host name that leads to several trackers. It looks only once for each Operator.
-func (o *Operator) checkTrackerNames(ctx context.Context) error {
-	if o.areTrackerNamesChecked.Load() {
+// runCheckOnce runs check unless it has passed before. Its error wraps ErrUnchanged.
+func runCheckOnce(hasPassed *atomic.Bool, check func() error) error {
+	if hasPassed.Load() {
 		return nil
 	}
-	if err := o.trackers.CheckNamesUnambiguous(ctx); err != nil {
+	if err := check(); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
-	o.areTrackerNamesChecked.Store(true)
+	hasPassed.Store(true)
 	return nil
 }
 

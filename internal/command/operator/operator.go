@@ -48,7 +48,7 @@ type Operator struct {
 	channel          string
 	progress         *progressPrinter
 
-	areTrackerNamesChecked, hasWarnedOfConflicts, hasWarnedOfFewCopies atomic.Bool
+	areTrackerNamesChecked, isHistoryChecked, hasWarnedOfConflicts, hasWarnedOfFewCopies atomic.Bool
 }
 
 // New returns an Operator, or an error if the credentials cannot sign.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
 )
@@ -57,9 +59,9 @@ func (o *Operator) tryRecovery(ctx context.Context, options RecoveryOptions) (*R
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
 	if found.newest == nil {
-		return nil, errNoRecord
+		return nil, cmp.Or(found.adoptAbandonedHistory(ctx), errConflict)
 	}
-	heads, err := found.listHeads(options.MergesStrays)
+	heads, err := found.listHeads(ctx, options.MergesStrays)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 	}
@@ -104,30 +106,64 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 	if options.Rotation != nil {
 		return o.prepareRotation(ctx, options.Rotation, heads[0], nil, startEpoch)
 	}
-	// Two histories may each have rotated to the highest generation.
-	parent := heads[max(0, slices.IndexFunc(heads, func(head *record.Record) bool {
-		return head.Signer.Generation == heads[0].Signer.Generation && head.CheckChildSigner(o.credentials.GetIdentity()) == nil
-	}))]
-	if err := parent.CheckChildSigner(o.credentials.GetIdentity()); err != nil {
-		return nil, fmt.Errorf("%w; use the key of %s, or add --rotate-key", err, parent.Describe())
+	parent, err := selectRecoveryParent(heads, o.credentials.GetIdentity())
+	if err != nil {
+		return nil, err
 	}
 	child, err := o.signChange(ctx, parent, startEpoch)
 	return &submission{parent: parent, child: child, submit: o.trackers.SubmitRecord}, err
 }
 
+// selectRecoveryParent returns the one of heads whose child signer can sign. The rotations of two
+// histories have no order, so signer must be valid in each history that has one, or else be replaced.
+func selectRecoveryParent(heads []*record.Record, signer credentials.Identity) (*record.Record, error) {
+	parent := heads[max(0, slices.IndexFunc(heads, func(head *record.Record) bool {
+		return head.Signer.Generation == heads[0].Signer.Generation && head.Signer.KeyID != ""
+	}))]
+	for _, head := range heads {
+		if (head == parent || head.Signer.KeyID != "") && head.CheckChildSigner(signer) != nil {
+			return nil, fmt.Errorf("%w: the signing key is not from the last key rotation before %s; add --rotate-key", credentials.ErrRevoked, head.Describe())
+		}
+	}
+	return parent, nil
+}
+
+// adoptAbandonedHistory gives trackers without a record that of their nodes, if these belong to one fleet that has lost its trackers.
+func (d *trackerDiscovery) adoptAbandonedHistory(ctx context.Context) error {
+	heads := d.listAbandonedStrays(ctx)
+	if len(heads) == 0 {
+		return errNoRecord
+	}
+	if index := slices.IndexFunc(heads, func(head *record.Record) bool { return !head.HasFleetOf(heads[0]) }); index >= 0 {
+		return fmt.Errorf("%w: the nodes belong to two fleets, whose groups were %q and %q; stop those of one",
+			ErrUnchanged, heads[0].State.Trackers.Addresses, heads[index].State.Trackers.Addresses)
+	}
+	for _, tracker := range d.answered {
+		if err := d.client.AdoptRecord(ctx, tracker, heads[0]); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnchanged, err)
+		}
+	}
+	return nil
+}
+
 // listHeads returns the last committed record of each history of the fleet, in descending order.
-func (d *trackerDiscovery) listHeads(includesStrays bool) ([]*record.Record, error) {
+func (d *trackerDiscovery) listHeads(ctx context.Context, includesStrays bool) ([]*record.Record, error) {
 	var records []*record.Record
 	for _, tracker := range d.answered {
 		newest := tracker.Head.Newest
 		if records = append(append(records, newest), tracker.Head.Forks...); includesStrays {
 			records = append(records, tracker.Head.Strays...)
-		} else if errors.Is(record.CheckConflict(newest, d.newest), record.ErrOtherFleet) {
-			return nil, fmt.Errorf("the trackers belong to two fleets, whose groups are %q and %q; list only those of one, or use --merge-strays",
-				newest.State.Trackers.Addresses, d.newest.State.Trackers.Addresses)
+		} else if err := trackerclient.CheckSameFleet(newest, d.newest); err != nil {
+			return nil, fmt.Errorf("%w, or use --merge-strays", err)
 		}
 	}
-	return record.ListHeads(records...), nil
+	heads := record.ListHeads(records...)
+	for _, head := range heads {
+		if !includesStrays && trackerclient.CheckSameFleet(head, d.newest) != nil && d.client.HasUnlistedMember(ctx, d.answered, head) {
+			return nil, fmt.Errorf("most servers follow the trackers %q, which are running; correct the servers' --tracker flags, or use --merge-strays", head.State.Trackers.Addresses)
+		}
+	}
+	return heads, nil
 }
 
 // addPending replaces each of heads with its pending children, which an absent member may have committed.

@@ -38,11 +38,12 @@ func mergeHistories(next *record.State, heads []*record.Record, releases []strin
 			problems = append(problems, checkSelectedByCurrentKey(heads, name))
 		}
 		problems = append(problems, editChannel(name, func(channel *channelEdit) error {
+			defer channel.unstageSuperseded(heads)
 			return channel.mergeVersions(versions[name], selectedNames[name])
 		})(next))
 	}
-	// The names that mergeVersions has bound take precedence.
-	next.Names, next.Action, next.ActionChannel = next.Names.Merge(names), record.ActionRecoverGroup, ""
+	// The names that mergeVersions has bound take precedence. Cordons depend on the order of publication.
+	next.Names, next.Action, next.ActionChannel = next.Names.Merge(names).SortLike(names), record.ActionRecoverGroup, ""
 	return errors.Join(problems...)
 }
 
@@ -132,6 +133,18 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 	}
 	c.rebuildRecent(releases)
 	return nil
+}
+
+// unstageSuperseded unstages a release without canaries that one of heads has published and no
+// longer stages. Otherwise a repetition of its publish command would activate it.
+func (c *channelEdit) unstageSuperseded(heads []*record.Record) {
+	hasSuperseded := func(head *record.Record) bool {
+		_, isBound := head.State.Names.FindBinding(c.next.ActionChannel, c.Staged.Name)
+		return isBound && !isNamed(head.State.GetChannel(c.next.ActionChannel).Staged, c.Staged.Name)
+	}
+	if c.Active != nil && c.Staged != nil && len(c.Canaries) == 0 && slices.ContainsFunc(heads, hasSuperseded) {
+		c.Staged = nil // it stays among the recent releases
+	}
 }
 
 // listMergedReleases returns the releases of versions: the active and staged ones first, and otherwise the highest position first.

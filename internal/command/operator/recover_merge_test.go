@@ -96,6 +96,24 @@ func TestMergeActivatesNoReleaseOfAReplacedKeyWithoutAChoice(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestMergeDoesNotStageASupersededReleaseAgain(t *testing.T) {
+	common := new(testHistory).publishRelease("v1", "1").commitRelease(record.DefaultChannel, "v2", "2", true)
+	actual, err := mergeTestHistories(common.fork(), common.fork().publishRelease("fix", "f"), "fix")
+	require.NoError(t, err)
+	repeated := *common.GetChannel(record.DefaultChannel).Staged
+	require.ErrorIs(t, (&Operator{channel: record.DefaultChannel}).readChannel(actual).checkName(repeated, false), ErrSuperseded)
+}
+
+func TestCordonedServerFollowsOnlyARollbackToAnOlderReleaseAfterAMerge(t *testing.T) {
+	common := new(testHistory).publishRelease("v1", "1").publishRelease("v2", "2").publishRelease("v3", "3")
+	common.CordonedNames = []string{"server"}
+	actual, err := mergeTestHistories(common.fork(), common.fork())
+	require.NoError(t, err)
+	for name, expected := range map[string]bool{"v1": false, "v3": true} {
+		require.Equal(t, expected, actual.IsBlockedByCordon("server", record.DefaultChannel, "v2", &record.Release{Name: name, IsRollback: true}), name)
+	}
+}
+
 func TestMergeMovesServersOnlyToTheChosenRelease(t *testing.T) {
 	servers := []topology.Member{{Name: "canary"}, {Name: "other"}}
 	rapid.Check(t, func(t *rapid.T) {

@@ -196,7 +196,7 @@ func (r *Replica) checkQuorumIntersection(participants []bootstrapMember, member
 	}
 	// A command is confirmed by a majority of a cluster after the servers have stored
 	// its record. One of that majority has left the cluster, before since, to be a participant.
-	witnessCount, err := r.config.CheckWitnesses(since)
+	witnessCount, err := r.config.CheckWitnesses(since, r.GetPeerWitnessCount())
 	if err != nil {
 		return fmt.Errorf("the trackers have restarted, and cannot confirm that their newest record is the fleet's: %w", err)
 	}

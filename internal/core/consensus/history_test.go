@@ -111,6 +111,8 @@ func (h *history) runCommand() {
 		action := record.ActionPublish
 		if h.random.IntN(20) == 0 {
 			action = record.ActionRotateKey
+		} else if h.mayFork && h.random.IntN(2) == 0 {
+			action = record.ActionRenew
 		}
 		current.signed = h.signRecord(current.parent, action, h.drawMembers(current.parent))
 		for _, receiver := range []*simulatedTracker{tracker, pickRandom(h.world, h.trackers)} {
@@ -135,7 +137,7 @@ func (h *history) submitAt(tracker *simulatedTracker, issued *command, deadline 
 	propose := func() { tracker.replica.Propose(h.readClock(tracker), signed) }
 	h.waitAt(tracker, deadline, propose, func() bool { return getOutcome() != OutcomeUndecided }, func() {
 		if getOutcome() == OutcomeRejected {
-			require.True(h.t, h.mayFork || !slices.Contains(h.committed, signed), "a committed record is reported as rejected")
+			require.True(h.t, !slices.Contains(h.committed, signed) || h.canLose(tracker.ledger.GetNewest(), signed) || h.canLose(signed, tracker.ledger.GetNewest()), "a committed record is reported as rejected")
 			endCommand(false)
 			return
 		}
@@ -283,12 +285,17 @@ func (h *history) partitionAtRandom() {
 // loseDisks wipes or restores trackers, within either condition of the guarantee: a majority of
 // the servers hold every record that the trackers hold, or most members keep their disks.
 func (h *history) loseDisks(downtime time.Duration, trackers ...*simulatedTracker) {
-	isWitnessed := h.isEverythingWitnessed()
-	if !isWitnessed && !h.keepsMostDisks(trackers) {
+	if !h.isEverythingWitnessed() && !h.keepsMostDisks(trackers) {
 		return
 	}
 	// A record without a quorum may now remain on one absent tracker, while the others continue without it.
-	h.mayFork = h.mayFork || !isWitnessed
+	for _, tracker := range trackers {
+		for _, held := range append(slices.Clone(tracker.ledger.history), h.records[string(tracker.acceptorState.GetPendingEnvelope())]) {
+			if !h.isServerMajority(func(server *simulatedServer) bool { return server.ledger.GetNewest().Includes(held) }) {
+				h.forgotten = append(h.forgotten, held)
+			}
+		}
+	}
 	h.replaceDisks(downtime, trackers...)
 }
 
@@ -328,20 +335,28 @@ func (h *history) keepsMostDisks(victims []*simulatedTracker) bool {
 	return 2*lostCount < len(newest.State.Trackers.Addresses)
 }
 
-// checkLinearizable keeps a command without a result only if last descends from its record. It
-// keeps no read of such a record either: a read is the basis of a refusal, and never of a success.
-func (h *history) checkLinearizable(last *record.Record) (succeededCount int) {
-	var operations []porcupine.Operation
+// listOperations keeps a command without a result only if last descends from its record. It
+// keeps every read, except that of a record which a lost disk has cost the history of last.
+func (h *history) listOperations(last *record.Record) (operations []porcupine.Operation, succeededCount int) {
 	for _, issued := range h.commands {
 		operation := porcupine.Operation{Input: issued, Call: int64(issued.startedAt), Return: int64(issued.endedAt)}
-		if issued.isSucceeded && (!issued.isRead || !h.mayFork || h.isDescendant(last, issued.parent)) {
+		if issued.isSucceeded && (!issued.isRead || !h.canLose(last, issued.parent)) {
 			succeededCount++
 		} else if operation.Return = math.MaxInt64; issued.signed == nil || !h.isDescendant(last, issued.signed) {
 			continue
 		}
 		operations = append(operations, operation)
 	}
-	require.True(h.t, porcupine.CheckOperations(registerModel, operations), "the history is not linearizable")
+	return operations, succeededCount
+}
+
+// requireLinearizable requires that one chain of committed records explains every result.
+func (h *history) requireLinearizable() (succeededCount int) {
+	require.True(h.t, slices.ContainsFunc(record.ListHeads(h.committed...), func(last *record.Record) bool {
+		var operations []porcupine.Operation
+		operations, succeededCount = h.listOperations(last)
+		return porcupine.CheckOperations(registerModel, operations)
+	}), "the history is not linearizable")
 	return succeededCount
 }
 
@@ -378,13 +393,7 @@ func runHistory(t *testing.T, seed uint64) (succeededCount int, isForked bool) {
 	h.runFor(faultDuration)
 	h.stopFaults()
 	if h.isForked() {
-		var last *record.Record
-		for _, issued := range h.commands {
-			if issued.isSucceeded {
-				last = record.SelectNewer(last, issued.signed)
-			}
-		}
-		succeededCount = h.checkLinearizable(last)
+		succeededCount = h.requireLinearizable()
 		h.requireLosslessRecovery()
 		return succeededCount, true
 	}
@@ -398,7 +407,7 @@ func runHistory(t *testing.T, seed uint64) (succeededCount int, isForked bool) {
 	require.True(t, h.commitRecord(last.signed, 5*time.Second, members...), "the group does not resume unaided")
 	last.endedAt, h.commands = h.now, append(h.commands, last)
 	h.requireConverged(last.signed)
-	return h.checkLinearizable(last.signed), false
+	return h.requireLinearizable(), false
 }
 
 func (h *history) requireConverged(expected *record.Record) {

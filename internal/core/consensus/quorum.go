@@ -39,6 +39,17 @@ func (c Copies) CheckQuorum() error {
 	}
 }
 
+// GetPeerWitnessCount returns the most witnesses that another running member knows. Only nodes carry
+// the membership between trackers, so one with an empty or old disk may know too few for a quorum.
+func (r *Replica) GetPeerWitnessCount() (count int) {
+	for _, address := range r.ListAddresses() {
+		if known := r.findPeer(address); known != nil && !r.hasConflictWith(known) {
+			count = max(count, int(known.status.GetWitnessCount()))
+		}
+	}
+	return count
+}
+
 // ListLagging returns the addresses of the members that are not known to have stored committed or a descendant.
 func (r *Replica) ListLagging(committed *record.Record) []string {
 	return slices.DeleteFunc(slices.Clone(r.ListAddresses()), func(address string) bool {

@@ -21,7 +21,7 @@ func (h *history) isForked() bool {
 		held = append(held, server.ledger.GetNewest())
 	}
 	highest := slices.MaxFunc(held, record.ComparePositions)
-	return slices.ContainsFunc(held, func(other *record.Record) bool { return !h.isDescendant(highest, other) })
+	return slices.ContainsFunc(held, func(other *record.Record) bool { return !h.isDescendant(highest, h.findLastCommand(other)) })
 }
 
 // signRecovery returns the command with which an operator recovers trackers, or nil if they have no record.
@@ -46,7 +46,7 @@ func (h *history) requireLosslessRecovery() {
 	require.True(h.t, h.commitRecord(recovery, commandTimeout, h.trackers...), "the recovery is not committed")
 	h.requireConverged(recovery)
 	for _, issued := range h.commands[1:] { // the first only formed the group
-		require.True(h.t, !issued.isSucceeded || h.isDescendant(recovery, issued.signed), "%s is lost", issued.signed.GetEnvelope())
+		require.True(h.t, !issued.isSucceeded || h.isDescendant(recovery, h.findLastCommand(issued.signed)), "%s is lost", issued.signed.GetEnvelope())
 	}
 }
 

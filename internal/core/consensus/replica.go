@@ -60,8 +60,8 @@ type Config struct {
 	// ProbeDisk returns once a write that is not needed has passed through the disk, or has failed.
 	ProbeDisk func()
 	// CheckWitnesses succeeds if a majority of the known witnesses have reported after
-	// since, and the ledger includes their records.
-	CheckWitnesses func(since time.Time) (witnessCount int, err error)
+	// since, and the ledger includes their records. The fleet has at least minWitnessCount.
+	CheckWitnesses func(since time.Time, minWitnessCount int) (witnessCount int, err error)
 	// SendMessage must not block, and may drop the message.
 	SendMessage func(address string, message *consensuspb.Message)
 	// Token is a secret of this process.
@@ -141,13 +141,15 @@ func (r *Replica) isChildOfNewest(child *record.Record) bool {
 	return child.State.ParentDigest == r.GetNewest().GetDigest()
 }
 
-// CanCommit reports whether proposed may follow the newest record. A recovery
-// may have several parents, and any that this member has yet to receive.
-func (r *Replica) CanCommit(proposed *record.Record) bool {
+// CanCommit reports whether proposed may follow the newest record.
+func (r *Replica) CanCommit(proposed *record.Record) bool { return canFollow(proposed, r.GetNewest()) }
+
+// canFollow allows that a recovery has several parents, and any that are above newest.
+func canFollow(proposed, newest *record.Record) bool {
 	if proposed.State.Action == record.ActionRecoverGroup {
-		return proposed.Digest != r.GetNewest().GetDigest() && proposed.Includes(r.GetNewest())
+		return proposed.Digest != newest.GetDigest() && proposed.Includes(newest)
 	}
-	return r.isChildOfNewest(proposed)
+	return proposed.State.ParentDigest == newest.GetDigest()
 }
 
 // Propose tries once to commit proposed. It is safe to repeat, at any member: the

@@ -77,9 +77,9 @@ const (
 // FindOutcome returns what the committed record newest, which may be nil, proves about proposed, a child of parent.
 func FindOutcome(newest, parent, proposed *record.Record) Outcome {
 	switch {
-	case newest.Includes(proposed):
+	case newest.DescendsFrom(proposed):
 		return OutcomeCommitted
-	case newest.HasGroup() && newest.Includes(parent) && !proposed.Includes(newest):
+	case newest.HasGroup() && newest.Includes(parent) && !canFollow(proposed, newest):
 		return OutcomeRejected
 	default:
 		return OutcomeUndecided

@@ -44,8 +44,10 @@ type world struct {
 	parents map[*record.Record][]*record.Record
 	// committed holds the records that any ledger has stored, in that order.
 	committed []*record.Record
-	// mayFork is set once a fault has gone beyond the conditions under which the fleet keeps one history.
+	// mayFork is set if the faults go beyond the conditions under which the fleet keeps one history.
 	mayFork bool
+	// forgotten holds the records that a tracker's disk has lost while no majority of the servers had them.
+	forgotten []*record.Record
 	// onCommit, if set, is called when a ledger is the first to store a record.
 	onCommit func(*memoryLedger)
 
@@ -133,7 +135,22 @@ func (w *world) isDescendant(descendant, ancestor *record.Record) bool {
 	return ancestor == nil
 }
 
-// Accept fails the test if the ledger would leave its history, or, unless mayFork is set, on a second child of one record.
+// findLastCommand returns held or its closest ancestor that is not provisional.
+func (w *world) findLastCommand(held *record.Record) *record.Record {
+	for held.IsProvisional() {
+		held = w.parents[held][0]
+	}
+	return held
+}
+
+// canLose reports whether a lost disk explains that the history of head continues without lost: the first record that it lacks is forgotten.
+func (w *world) canLose(head, lost *record.Record) bool {
+	return w.mayFork || slices.ContainsFunc(w.forgotten, func(first *record.Record) bool {
+		return w.isDescendant(lost, first) && !w.isDescendant(head, first) && w.isDescendant(head, w.parents[first][0])
+	})
+}
+
+// Accept fails the test if the ledger would leave its history, or on a second child of one record, unless canLose allows that.
 func (l *memoryLedger) Accept(envelope []byte) (bool, error) {
 	w, accepted := l.world, l.world.records[string(envelope)]
 	if err := l.DetectFork(accepted); err != nil || l.GetNewest().Includes(accepted) {
@@ -142,13 +159,15 @@ func (l *memoryLedger) Accept(envelope []byte) (bool, error) {
 	if l.isFull {
 		return false, errDiskFull
 	}
-	require.True(w.t, w.isDescendant(accepted, l.GetNewest()), "at %s, %s replaces %s", w.now, envelope, l.GetNewest().GetEnvelope())
+	require.True(w.t, w.isDescendant(accepted, w.findLastCommand(l.GetNewest())), "at %s, %s replaces %s", w.now, envelope, l.GetNewest().GetEnvelope())
 	l.history = append(slices.Clip(l.history), accepted)
 	if slices.Contains(w.committed, accepted) {
 		return true, nil
 	}
-	if previous := w.getNewestCommitted(); !w.mayFork && !w.isDescendant(accepted, previous) && !w.isDescendant(previous, accepted) {
-		w.t.Fatalf("at %s, %s and %s are both committed", w.now, previous.Envelope, envelope)
+	for _, previous := range record.ListHeads(w.committed...) {
+		if !w.isDescendant(accepted, previous) && !w.isDescendant(previous, accepted) && !w.canLose(accepted, previous) && !w.canLose(previous, accepted) {
+			w.t.Fatalf("at %s, %s and %s are both committed", w.now, previous.Envelope, envelope)
+		}
 	}
 	if w.committed = append(w.committed, accepted); w.onCommit != nil {
 		w.onCommit(l)
@@ -296,7 +315,7 @@ func (w *world) startTracker(tracker *simulatedTracker) {
 			tracker.acceptorState = acceptorState
 			return nil
 		},
-		CheckWitnesses: func(since time.Time) (int, error) {
+		CheckWitnesses: func(since time.Time, _ int) (int, error) {
 			return len(w.servers), w.checkWitnesses(tracker, w.now+since.Sub(w.readClock(tracker)))
 		},
 		ProbeDisk: func() {},

@@ -5,12 +5,26 @@ import "slices"
 // HasGroup reports whether r, which may be nil, names a tracker group.
 func (r *Record) HasGroup() bool { return r != nil && r.State.Trackers.ID != 0 }
 
-// Includes reports whether r is other or descends from it. Every record includes nil.
-//
-// The lineage of r decides, unless other is too old for it: then r must belong to the
-// same history as other, and have all of its release names and revocations.
-// Version 1 records name no parent, so their positions alone order them.
+// IsProvisional reports whether r only begins or continues a publication. No command succeeds with
+// such a record, so it needs no quorum, and a history may continue without it.
+func (r *Record) IsProvisional() bool {
+	state := r.GetState()
+	return slices.Contains([]Action{ActionReserve, ActionUpload, ActionRenew}, state.Action) && len(state.Lineage) > 0 && state.Position.Sequence > 1
+}
+
+// Includes reports whether a node that holds other loses no command by adopting r: r descends from
+// other, or is above it and lacks only its last provisional records. Every record includes nil.
 func (r *Record) Includes(other *Record) bool {
+	return r.DescendsFrom(other) ||
+		other.IsProvisional() && ComparePositions(r, other) > 0 && r.State.Lineage.hasLastCommandOf(other.State.Lineage[len(other.State.Lineage)-1])
+}
+
+// DescendsFrom reports whether other is r, one of its ancestors, or nil.
+//
+// The lineage of r decides. If other is a version 2 record that is too old for it, r must
+// belong to the same history, and have all of its release names and revocations.
+// Version 1 records name no parent, so their positions alone order them.
+func (r *Record) DescendsFrom(other *Record) bool {
 	switch {
 	case other == nil || r.GetDigest() == other.Digest:
 		return true
@@ -31,6 +45,9 @@ func (r *Record) Includes(other *Record) bool {
 		}
 		isTooOld = isTooOld || isSpanned && index < 0
 	}
+	if len(other.State.Lineage) > 0 {
+		return isTooOld && ancestors.hasLastCommandOf(sought)
+	}
 	return (isTooOld || r.continuesEpochOf(other)) && r.retainsStateOf(other)
 }
 
@@ -42,16 +59,13 @@ func (r *Record) continuesEpochOf(other *Record) bool {
 		first = ancestors[0].Last
 	}
 	position := other.State.Position
-	return len(other.State.Lineage) == 0 && position.Compare(first) < 0 && !position.hasEpochOf(first) && r.SharesAncestryWith(other)
+	return position.Compare(first) < 0 && !position.hasEpochOf(first) && r.SharesAncestryWith(other)
 }
 
 // retainsStateOf reports whether r has the names and revocations of other, and no active release that precedes one of other.
 func (r *Record) retainsStateOf(other *Record) bool {
 	for name, previous := range other.State.Channels {
-		current, isKnown := r.State.Channels[name]
-		if !isKnown {
-			continue // removed
-		}
+		current := r.State.GetChannel(name)
 		if previous.Active != nil && current.Active != nil && current.Active.Position.Compare(previous.Active.Position) < 0 {
 			return false
 		}

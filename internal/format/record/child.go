@@ -22,17 +22,18 @@ func DeriveChild(operator *credentials.Credentials, parent *Record) (State, erro
 func (r *Record) GetNextKeyID() string { return hex.EncodeToString(r.Digest[:keyIDSize]) }
 
 // CheckChildSigner returns an error that wraps credentials.ErrRevoked unless signer may sign a child of r.
-// After a rotation a generation does not suffice, since another fleet or history may have issued it earlier.
+// A higher generation does not suffice, since another fleet or history may have issued it.
 func (r *Record) CheckChildSigner(signer credentials.Identity) error {
 	switch {
 	case r == nil:
 		return nil
 	case signer.Generation < r.Signer.Generation:
 		return fmt.Errorf("%w: signing key generation %d was replaced by generation %d", credentials.ErrRevoked, signer.Generation, r.Signer.Generation)
-	case r.Signer.KeyID == "", signer.KeyID == r.Signer.KeyID && signer.Generation == r.Signer.Generation, signer.KeyID == r.GetNextKeyID():
+	case signer.KeyID == r.Signer.KeyID && signer.Generation == r.Signer.Generation, signer.KeyID == r.GetNextKeyID():
 		return nil
 	default:
-		return fmt.Errorf("%w: the signing key of generation %d is not from this fleet's last key rotation, to generation %d",
+		return fmt.Errorf("%w: the signing key of generation %d is not from the last key rotation of this fleet, whose key has generation %d; "+
+			"use that key, or run `rackswarm rotate-key`",
 			credentials.ErrRevoked, signer.Generation, r.Signer.Generation)
 	}
 }

@@ -139,17 +139,36 @@ func TestIncludesEqualsTheTrueAncestry(t *testing.T) {
 	})
 }
 
-func TestRecordBeyondTheLineageIsIncludedOnlyIfNoReleaseIsLost(t *testing.T) {
-	operator := credentialstest.NewFleet(t).Operator
-	root := signChild(t, operator, nil)
-	ancestor, lost := signChild(t, operator, root, commitRelease("v1")), signChild(t, operator, root, commitRelease("fix"))
-	newest := ancestor
-	for range 2 * MaxAncestorCount {
-		newest = deriveUnsigned(Position{Generation: 1, Sequence: newest.State.Position.Sequence + 1}, 1, newest)
+// appendRecords returns the last of count unsigned records with action that follow parent.
+func appendRecords(parent *Record, action Action, count int) *Record {
+	for range count {
+		parent = deriveUnsigned(Position{Generation: 1, Sequence: parent.State.Position.Sequence + 1}, 1, parent)
+		parent.State.Action = action
 	}
-	require.Len(t, newest.State.Lineage[0].DigestPrefixes, 1+MaxAncestorCount)
+	return parent
+}
+
+func TestForkIsDetectedAfterAnyNumberOfRecords(t *testing.T) {
+	operator := credentialstest.NewFleet(t).Operator
+	common := signChild(t, operator, signChild(t, operator, nil), commitRelease("v1"))
+	lost := signChild(t, operator, common, func(state *State) { state.Limits.IsPaused = true })
+	ancestor := appendRecords(signChild(t, operator, common), ActionRenew, 3)
+	newest := appendRecords(appendRecords(ancestor, ActionRenew, 2*MaxCommandCount), ActionLimit, 3*MaxAncestorCount)
+	require.True(t, newest.Includes(common))
 	require.True(t, newest.Includes(ancestor))
-	require.False(t, newest.Includes(lost))
+	for _, descendant := range []*Record{newest, appendRecords(newest, ActionLimit, MaxCommandCount)} {
+		require.True(t, descendant.ConflictsWith(lost))
+		require.True(t, descendant.ConflictsWith(appendRecords(lost, ActionRenew, 3)))
+		require.Len(t, descendant.State.Lineage[0].DigestPrefixes, 1+MaxAncestorCount)
+		require.LessOrEqual(t, len(descendant.State.Lineage[0].CommandPrefixes), MaxCommandCount)
+	}
+}
+
+func TestVersion2ForkWithAnotherChannelIsNoAncestor(t *testing.T) {
+	operator := credentialstest.NewFleet(t).Operator
+	common := signChild(t, operator, nil)
+	lost := signChild(t, operator, common, commitRelease("fix"), omitLineage)
+	require.True(t, appendRecords(common, ActionLimit, 2*MaxAncestorCount).ConflictsWith(lost))
 }
 
 func TestAddAncestorFillsGapsExceptWithACompetitor(t *testing.T) {
@@ -193,4 +212,5 @@ func TestOnlyTheKeyOfTheLastRotationSigns(t *testing.T) {
 	for _, earlier := range []credentials.Identity{{Generation: 1}, {Generation: 2}, {Generation: 3}, {Generation: 3, KeyID: "of another fleet"}} {
 		require.ErrorIs(t, rotation.CheckChildSigner(earlier), credentials.ErrRevoked)
 	}
+	require.ErrorIs(t, root.CheckChildSigner(credentials.Identity{Generation: 2}), credentials.ErrRevoked)
 }

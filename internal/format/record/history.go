@@ -31,7 +31,7 @@ func (l *Ledger) FindGap() (position Position, hasGap bool) {
 	return Position{}, false
 }
 
-// AddAncestors adds to the history those of envelopes that the newest record includes.
+// AddAncestors adds to the history those of envelopes from which the newest record descends.
 func (l *Ledger) AddAncestors(ctx context.Context, envelopes [][]byte) error {
 	for _, envelope := range envelopes {
 		if err := cmp.Or(l.addAncestor(envelope), ctx.Err()); err != nil {
@@ -50,7 +50,7 @@ func (l *Ledger) addAncestor(envelope []byte) error {
 	defer l.acceptMutex.Unlock()
 	snapshot := l.snapshot.Load()
 	index, isPresent := slices.BinarySearchFunc(snapshot.history, ancestor, ComparePositions)
-	if isPresent || !l.GetNewest().Includes(ancestor) {
+	if isPresent || !l.GetNewest().DescendsFrom(ancestor) {
 		return nil
 	}
 	l.trusted.Revoke(ancestor.State.Position.Generation, ancestor.RevokedSerials)

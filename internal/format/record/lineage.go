@@ -12,7 +12,9 @@ import (
 const (
 	// MaxAncestorCount is the number of ancestors that a record names by hash, besides the last of each Segment.
 	MaxAncestorCount = 1024
-	maxSegmentCount  = 1000
+	// MaxCommandCount is the number of ancestors that it names among those that are not provisional.
+	MaxCommandCount = 16384
+	maxSegmentCount = 1000
 )
 
 // Lineage describes the ancestors of a record, so that any two records show whether one
@@ -25,19 +27,37 @@ type Segment struct {
 	Last    Position
 	// DigestPrefixes are those of the last records of the chain, in ascending order. It is never empty.
 	DigestPrefixes []uint32
+	// CommandPrefixes are those of its last records that are not provisional, in ascending order.
+	CommandPrefixes []uint32
 }
 
 func (d Digest) getPrefix() uint32 { return binary.BigEndian.Uint32(d[:]) }
 
 // newSegment returns the Segment that consists of r.
 func newSegment(r *Record) Segment {
-	return Segment{GroupID: r.State.Trackers.ID, Last: r.State.Position, DigestPrefixes: []uint32{r.Digest.getPrefix()}}
+	segment := Segment{GroupID: r.State.Trackers.ID, Last: r.State.Position, DigestPrefixes: []uint32{r.Digest.getPrefix()}}
+	if !r.IsProvisional() {
+		segment.CommandPrefixes = segment.DigestPrefixes
+	}
+	return segment
+}
+
+func (s Segment) hasEpochOf(other Segment) bool {
+	return s.GroupID == other.GroupID && s.Last.hasEpochOf(other.Last)
+}
+
+// hasLastCommandOf reports whether l names the last of other.CommandPrefixes.
+func (l Lineage) hasLastCommandOf(other Segment) bool {
+	last := len(other.CommandPrefixes) - 1
+	return last >= 0 && slices.ContainsFunc(l, func(segment Segment) bool {
+		return segment.hasEpochOf(other) && slices.Contains(segment.CommandPrefixes, other.CommandPrefixes[last])
+	})
 }
 
 // findLast reports whether s spans the position of the last record of other, and whether it names
 // that record. If it spans the position, index is negative when its digest prefix has been dropped.
 func (s Segment) findLast(other Segment) (index int, isSpanned, isNamed bool) {
-	if s.GroupID != other.GroupID || !s.Last.hasEpochOf(other.Last) || other.Last.Sequence > s.Last.Sequence {
+	if !s.hasEpochOf(other) || other.Last.Sequence > s.Last.Sequence {
 		return 0, false, false
 	}
 	index = len(s.DigestPrefixes) - 1 - int(min(s.Last.Sequence-other.Last.Sequence, uint64(len(s.DigestPrefixes))))
@@ -57,8 +77,8 @@ func (r *Record) getAncestors() Lineage {
 // listSegments returns the ancestors of r, and r itself.
 func (r *Record) listSegments() Lineage {
 	segments, own := slices.Clone(r.getAncestors()), newSegment(r)
-	if last := len(segments) - 1; last >= 0 && segments[last].GroupID == own.GroupID &&
-		segments[last].Last.hasEpochOf(own.Last) && own.Last.IsSuccessorOf(segments[last].Last) {
+	if last := len(segments) - 1; last >= 0 && segments[last].hasEpochOf(own) && own.Last.IsSuccessorOf(segments[last].Last) {
+		own.CommandPrefixes = slices.Concat(segments[last].CommandPrefixes, own.CommandPrefixes)
 		segments, own.DigestPrefixes = segments[:last], slices.Concat(segments[last].DigestPrefixes, own.DigestPrefixes)
 	}
 	return append(segments, own)
@@ -73,20 +93,26 @@ func NewLineage(parents ...*Record) Lineage {
 		}
 	}
 	slices.SortStableFunc(segments, func(a, b Segment) int { return b.Last.Compare(a.Last) })
-	remainingCount := MaxAncestorCount
+	remainingCount, remainingCommandCount := MaxAncestorCount, MaxCommandCount
 	for _, segment := range segments {
 		isRedundant := slices.ContainsFunc(lineage, func(kept Segment) bool {
 			_, _, isNamed := kept.findLast(segment)
 			return isNamed
 		})
 		if !isRedundant && len(lineage) < maxSegmentCount {
-			keptCount := min(len(segment.DigestPrefixes)-1, remainingCount)
-			segment.DigestPrefixes = segment.DigestPrefixes[len(segment.DigestPrefixes)-1-keptCount:]
-			lineage, remainingCount = append(lineage, segment), remainingCount-keptCount
+			segment.DigestPrefixes = takeSuffix(segment.DigestPrefixes, 1+remainingCount)
+			segment.CommandPrefixes = takeSuffix(segment.CommandPrefixes, remainingCommandCount)
+			remainingCount -= len(segment.DigestPrefixes) - 1
+			remainingCommandCount -= len(segment.CommandPrefixes)
+			lineage = append(lineage, segment)
 		}
 	}
 	slices.Reverse(lineage)
 	return lineage
+}
+
+func takeSuffix(prefixes []uint32, maxCount int) []uint32 {
+	return prefixes[max(0, len(prefixes)-maxCount):]
 }
 
 func (l Lineage) validate(recordPosition Position) error {
@@ -103,14 +129,19 @@ func (l Lineage) validate(recordPosition Position) error {
 
 func encodeLineage(lineage Lineage) (encoded []*recordpb.Segment) {
 	for _, segment := range lineage {
-		encoded = append(encoded, &recordpb.Segment{GroupId: segment.GroupID, Last: EncodePosition(segment.Last), DigestPrefixes: segment.DigestPrefixes})
+		encoded = append(encoded, &recordpb.Segment{
+			GroupId: segment.GroupID, Last: EncodePosition(segment.Last), DigestPrefixes: segment.DigestPrefixes, CommandPrefixes: segment.CommandPrefixes,
+		})
 	}
 	return encoded
 }
 
 func decodeLineage(encoded []*recordpb.Segment) (lineage Lineage) {
 	for _, segment := range encoded {
-		lineage = append(lineage, Segment{GroupID: segment.GetGroupId(), Last: DecodePosition(segment.GetLast()), DigestPrefixes: segment.GetDigestPrefixes()})
+		lineage = append(lineage, Segment{
+			GroupID: segment.GetGroupId(), Last: DecodePosition(segment.GetLast()),
+			DigestPrefixes: segment.GetDigestPrefixes(), CommandPrefixes: segment.GetCommandPrefixes(),
+		})
 	}
 	return lineage
 }

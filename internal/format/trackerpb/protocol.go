@@ -27,6 +27,7 @@ const (
 	PathDiscovery  = "/v3/tracker/discovery"
 	PathProcess    = "/v3/tracker/process"
 	PathProbe      = "/v3/tracker/probe"
+	PathAdopt      = "/v3/tracker/adopt"
 	PathRecords    = "/v2/tracker/records"
 	PathSubmit     = "/v3/tracker/submit"
 	PathRemoveNode = "/v2/tracker/remove-node"

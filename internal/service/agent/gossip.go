@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,7 @@ const (
 type trackerSession interface {
 	WatchCaughtUp() <-chan struct{}
 	IsConnected() bool
+	ListTrackerAddresses() []string
 }
 
 // gossip spreads records between peers and decides when the node has caught up.
@@ -97,7 +99,10 @@ func (g *gossip) run(ctx context.Context) {
 func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *agentpb.GossipResponse {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
-	request := &agentpb.GossipRequest{Envelope: g.ledger.GetNewest().GetEnvelope(), Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone()}
+	request := &agentpb.GossipRequest{
+		Envelope: g.ledger.GetNewest().GetEnvelope(), Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone(),
+		TrackerAddresses: g.session.ListTrackerAddresses(),
+	}
 	response, err := g.callPeer(ctx, peer.Address, request)
 	if err == nil {
 		err = g.acceptEnvelope(response.GetEnvelope())
@@ -116,6 +121,9 @@ func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *age
 }
 
 func (g *gossip) handleRequest(_ context.Context, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+	if err := g.checkCaller(request); err != nil {
+		return nil, transport.NewStatusError(http.StatusConflict, "%v", err)
+	}
 	// Read first: a record that arrives during catch-up must not be missing from a caught-up response.
 	response := &agentpb.GossipResponse{NodeName: g.peers.selfName, IsCaughtUp: g.isCaughtUp() && g.ledger.GetStoreError() == nil}
 	if !g.isCaughtUp() {
@@ -139,11 +147,26 @@ func (g *gossip) handleRequest(_ context.Context, request *agentpb.GossipRequest
 	return response, nil
 }
 
+// checkCaller keeps a node without a record from following a peer with which it shares no tracker.
+// The peers of a host that has moved to another fleet still call its address.
+func (g *gossip) checkCaller(request *agentpb.GossipRequest) error {
+	own, others := g.session.ListTrackerAddresses(), request.GetTrackerAddresses()
+	if g.ledger.GetNewest() != nil || len(others) == 0 || slices.ContainsFunc(own, func(address string) bool { return slices.Contains(others, address) }) {
+		return nil
+	}
+	return g.logConflict(fmt.Errorf("%w: peer %s has the trackers %q, and this node %q", record.ErrOtherFleet, request.GetAddress(), others, own))
+}
+
 func (g *gossip) acceptEnvelope(envelope []byte) error {
 	if len(envelope) == 0 {
 		return nil
 	}
 	_, err := g.ledger.Accept(envelope)
+	return g.logConflict(err)
+}
+
+// logConflict returns err, and logs the first that wraps record.ErrForked.
+func (g *gossip) logConflict(err error) error {
 	if errors.Is(err, record.ErrForked) && !g.hasLoggedConflict.Swap(true) {
 		g.logger.Warn("record from peer not accepted", "error", err)
 	}

@@ -30,6 +30,7 @@ type fakeSession struct {
 
 func (s fakeSession) WatchCaughtUp() <-chan struct{} { return s.caughtUp }
 func (s fakeSession) IsConnected() bool              { return s.isConnected }
+func (fakeSession) ListTrackerAddresses() []string   { return nil }
 
 // testNetwork connects the gossip of several racks in memory. The address of a node is its name.
 type testNetwork struct {

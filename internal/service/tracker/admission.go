@@ -22,7 +22,7 @@ const (
 	relationIncluded                         // it is the newest or an ancestor, or the node has none
 	relationDescendant                       // the tracker has yet to store it
 	relationForked                           // it conflicts, and has a common ancestor
-	relationUnrelated                        // it conflicts, and has none
+	relationUnrelated                        // it conflicts and has none, or an empty ledger has declined it
 )
 
 func (r recordRelation) isConflict() bool { return r == relationForked || r == relationUnrelated }
@@ -36,6 +36,8 @@ func (t *Tracker) classifyRecord(current *session) recordRelation {
 		return relationUnknown
 	case newest.Includes(held):
 		return relationIncluded
+	case newest == nil && t.uploads[current.storedPosition] != nil && t.uploads[current.storedPosition].isDeclined:
+		return relationUnrelated
 	case held.Includes(newest):
 		return relationDescendant
 	case held.SharesAncestryWith(newest):

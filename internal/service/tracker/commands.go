@@ -138,13 +138,19 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 	if err != nil {
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
+	isRecovery := submitted.State.Action == record.ActionRecoverGroup
+	if !request.GetSkipsQuorum() && !isRecovery && t.group.GetView().WriteError == nil {
+		if err := t.checkReach(submitted); err != nil {
+			return nil, newUnavailableError(fmt.Errorf("record %s waits for a quorum: %w", submitted.State.Position, err))
+		}
+	}
 	groupContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)
 	defer cancel()
 	switch outcome := t.group.Commit(groupContext, parent, submitted, request.GetTrackerAddress()); {
 	case outcome == consensus.OutcomeCommitted && request.GetSkipsQuorum():
 		return &trackerpb.SubmitResponse{IsCommitted: true}, nil
 	case outcome == consensus.OutcomeCommitted:
-		if submitted.State.Action == record.ActionRecoverGroup {
+		if isRecovery {
 			t.enqueueAncestors([][]byte{parent.GetEnvelope()})
 		}
 		return t.confirmQuorum(ctx, submitted)

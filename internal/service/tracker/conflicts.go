@@ -24,7 +24,7 @@ type conflicts struct {
 	forks, strays []*record.Record
 	// forkedNames and strayNames are the connected nodes that hold them.
 	forkedNames, strayNames []string
-	// isMinority is set if most servers hold one. The fleet is then theirs, so there are no strays.
+	// isMinority is set if most servers hold one of forks.
 	isMinority bool
 }
 
@@ -32,32 +32,53 @@ func (t *Tracker) findConflicts() conflicts {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	found := conflicts{own: t.ledger.GetNewest(), forks: t.ledger.ListForks()}
-	isConflictingServer := map[string]bool{}
+	var forked, strayed []*session
 	for _, open := range t.listSessions() {
 		if !t.classifyRecord(open).isConflict() {
 			continue
 		}
-		if held := t.findRecord(open.storedPosition); found.own.HasFleetOf(held) {
-			found.forks, found.forkedNames = append(found.forks, held), append(found.forkedNames, open.member.Name)
+		if held := t.findRecord(open.storedPosition); found.own != nil && found.own.HasFleetOf(held) {
+			found.forks, forked = append(found.forks, held), append(forked, open)
 		} else {
-			found.strays, found.strayNames = append(found.strays, held), append(found.strayNames, open.member.Name)
+			found.strays, strayed = append(found.strays, held), append(strayed, open)
 		}
+	}
+	found.strays = record.ListHeads(found.strays...)
+	// If half of a fleet has moved to this tracker and outnumbers its servers, the tracker was rebuilt at a new address.
+	hasMoved := func(head *record.Record) bool {
+		holderCount, knownCount := t.countHolders(strayed, head)
+		return 2*holderCount >= knownCount
+	}
+	if found.own != nil && slices.ContainsFunc(found.strays, hasMoved) && t.isServerMajority(slices.Concat(forked, strayed)) {
+		found.forks, found.strays, forked, strayed = slices.Concat(found.forks, found.strays), nil, slices.Concat(forked, strayed), nil
+	}
+	found.forks, found.isMinority = record.ListHeads(found.forks...), len(forked) > 0 && t.isServerMajority(forked)
+	found.forkedNames, found.strayNames = listSessionNames(forked), listSessionNames(strayed)
+	return found
+}
+
+func listSessionNames(sessions []*session) (names []string) {
+	for _, open := range sessions {
+		names = append(names, open.member.Name)
+	}
+	return names
+}
+
+// isServerMajority reports whether the servers of sessions outnumber the other known ones. It requires t.mutex.
+func (t *Tracker) isServerMajority(sessions []*session) bool {
+	isCounted := map[string]bool{}
+	for _, open := range sessions {
 		if known := t.nodes[open.member.Name]; !open.member.IsOrigin && (known == nil || known.owner == nil || known.owner == open) {
-			isConflictingServer[open.member.Name] = true
+			isCounted[open.member.Name] = true
 		}
 	}
 	otherServerCount := 0
 	for _, entry := range t.listEntries() {
-		if !entry.GetIsRemoved() && !entry.GetIsOrigin() && !isConflictingServer[entry.GetName()] {
+		if !entry.GetIsRemoved() && !entry.GetIsOrigin() && !isCounted[entry.GetName()] {
 			otherServerCount++
 		}
 	}
-	if found.isMinority = len(isConflictingServer) > otherServerCount; found.isMinority {
-		found.forks, found.strays = slices.Concat(found.forks, found.strays), nil
-		found.forkedNames, found.strayNames = slices.Concat(found.forkedNames, found.strayNames), nil
-	}
-	found.forks, found.strays = record.ListHeads(found.forks...), record.ListHeads(found.strays...)
-	return found
+	return len(isCounted) > otherServerCount
 }
 
 // describeFork returns "" if the fleet has one history.
@@ -78,6 +99,10 @@ func (c conflicts) listWarnings() (warnings []fleetstatus.Warning) {
 	if len(c.strays) > 0 {
 		text := fmt.Sprintf("ignoring %s, whose history is that of another fleet with the same credentials and the trackers %q; "+
 			"correct the node's --tracker flags, or empty its data directory", describeNames(c.strayNames), c.strays[0].State.Trackers.Addresses)
+		if c.own == nil {
+			text = fmt.Sprintf("ignoring %s, whose history has the trackers %q; if this tracker replaces those, run `rackswarm trackers recover`, "+
+				"and otherwise correct the node's --tracker flags", describeNames(c.strayNames), c.strays[0].State.Trackers.Addresses)
+		}
 		warnings = append(warnings, fleetstatus.Warning{Kind: fleetstatus.WarningStrayNode, Text: text})
 	}
 	return warnings

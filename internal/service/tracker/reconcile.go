@@ -82,8 +82,9 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 		t.requestHistory(now)
 	}
 	// This setting lets a node activate, so the timeouts of hasCaughtUp do not suffice for it.
-	isConfirmed := t.settings.GetIsCaughtUp() || t.isCaughtUp() && (t.group.GetView().WriteError == nil || t.checkAnswers(0) == nil)
-	t.updateSettings(isConfirmed && t.group.GetView().DiskError == nil) // its ledger may lack committed records
+	view := t.group.GetView()
+	isConfirmed := t.settings.GetIsCaughtUp() || t.isCaughtUp() && (view.WriteError == nil || t.checkAnswers(0, view.PeerWitnessCount) == nil)
+	t.updateSettings(isConfirmed && view.DiskError == nil) // its ledger may lack committed records
 	for _, open := range t.listSessions() {
 		if t.needsMembership(open) || t.needsRecord(open) || open.settings != t.selectSettings(open) {
 			open.wake.Notify()

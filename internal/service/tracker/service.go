@@ -44,7 +44,7 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 	if err != nil {
 		return err
 	}
-	anchors, err := durable.NewAnchors(lock.Path(), ledgerDirectory)
+	identities, err := durable.ReadPathIdentities(lock.Path(), ledgerDirectory)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return tracker.Run(ctx) })
-	group.Go(func() error { return watchDirectory(ctx, anchors) })
+	group.Go(func() error { return watchDirectory(ctx, identities) })
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return monitor.Run(ctx) })
 	if dashboardListener != nil {
@@ -95,9 +95,9 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 
 // watchDirectory fails once the data directory is lost. The process has voted on the strength
 // of that directory, so only a new one may continue.
-func watchDirectory(ctx context.Context, anchors durable.Anchors) error {
+func watchDirectory(ctx context.Context, identities durable.PathIdentities) error {
 	for wakeup.Sleep(ctx, saveInterval) {
-		if err := anchors.CheckUnchanged(); err != nil {
+		if err := identities.CheckUnchanged(); err != nil {
 			return err
 		}
 	}

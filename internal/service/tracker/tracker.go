@@ -110,7 +110,7 @@ func New(config Config) (*Tracker, error) {
 	}
 	group, err := trackergroup.New(trackergroup.Config{
 		StateDirectory: config.StateDirectory, Credentials: config.Credentials, Ledger: config.Ledger,
-		CheckWitnesses: tracker.checkWitnesses, Logger: config.Logger,
+		CheckWitnesses: tracker.checkWitnesses, CountWitnesses: tracker.countWitnesses, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

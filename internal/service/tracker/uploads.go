@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 const (
@@ -24,6 +25,8 @@ type upload struct {
 	envelopes [][]byte
 	// isPartial is set if the records up to the tracker's position were not requested.
 	isPartial bool
+	// isDeclined is set while an empty ledger does not adopt newest, which may be another fleet's.
+	isDeclined bool
 }
 
 // findRecord returns the record of a node that reports position, or nil. It requires t.mutex.
@@ -74,13 +77,15 @@ func (t *Tracker) decodeUpload(current *session, envelopes [][]byte) *upload {
 // uploads that no node refers to any more. It requires t.mutex.
 func (t *Tracker) reconcileUploads(now time.Time) {
 	newest, sessions := t.ledger.GetNewest(), t.listSessions()
-	if adopted := t.selectAdopted(sessions, now); adopted != nil {
+	adopted := t.selectAdopted(sessions, now)
+	if adopted != nil {
 		select {
 		case t.adoptions <- adopted:
 		default:
 		}
 	}
 	maps.DeleteFunc(t.uploads, func(position record.Position, uploaded *upload) bool {
+		uploaded.isDeclined = newest == nil && adopted == nil && now.Sub(t.startedAt) >= minCatchUpTime
 		isIncluded := newest.Includes(uploaded.newest)
 		if isIncluded && uploaded.envelopes != nil && t.enqueueAncestors(uploaded.envelopes) {
 			uploaded.envelopes = nil
@@ -90,11 +95,11 @@ func (t *Tracker) reconcileUploads(now time.Time) {
 	})
 }
 
-// selectAdopted returns an uploaded descendant of the newest record, or nil. Any record
-// descends from an empty ledger, so one whose group names this tracker goes first. Another
-// waits until every node has had time to connect, and the one that most nodes share is selected.
+// selectAdopted returns an uploaded descendant of the newest record, or nil. Any record descends from an
+// empty ledger, so that adopts one only if its group names this tracker, or if, once every node has had
+// time to connect, its holders are a majority of both the connected nodes and the nodes that they know.
 func (t *Tracker) selectAdopted(sessions []*session, now time.Time) (adopted *record.Record) {
-	newest, maxNodeCount := t.ledger.GetNewest(), -1
+	newest, maxHolderCount := t.ledger.GetNewest(), -1
 	var descendants []*record.Record
 	for _, uploaded := range t.uploads {
 		if uploaded.newest.Includes(newest) && !newest.Includes(uploaded.newest) {
@@ -102,20 +107,38 @@ func (t *Tracker) selectAdopted(sessions []*session, now time.Time) (adopted *re
 		}
 	}
 	for _, head := range record.ListHeads(descendants...) {
-		nodeCount := 0
-		for _, open := range sessions {
-			if slices.Contains(head.State.Trackers.Addresses, open.hello.GetTrackerAddress()) {
-				return head
-			}
-			if head.Includes(t.findRecord(open.storedPosition)) {
-				nodeCount++
-			}
+		if slices.ContainsFunc(sessions, func(open *session) bool {
+			return slices.Contains(head.State.Trackers.Addresses, open.hello.GetTrackerAddress())
+		}) {
+			return head
 		}
-		if nodeCount > maxNodeCount && (newest != nil || !head.HasGroup() || now.Sub(t.startedAt) >= minCatchUpTime) {
-			adopted, maxNodeCount = head, nodeCount
+		holderCount, knownCount := t.countHolders(sessions, head)
+		hasMajority := now.Sub(t.startedAt) >= minCatchUpTime && 2*holderCount > max(knownCount, len(sessions))
+		if holderCount > maxHolderCount && (newest != nil || !head.HasGroup() || hasMajority) {
+			adopted, maxHolderCount = head, holderCount
 		}
 	}
 	return adopted
+}
+
+// countHolders returns the number of sessions whose records head includes, and the size of their largest membership table.
+func (t *Tracker) countHolders(sessions []*session, head *record.Record) (holderCount, knownCount int) {
+	for _, open := range sessions {
+		if held := t.findRecord(open.storedPosition); held != nil && head.Includes(held) {
+			holderCount, knownCount = holderCount+1, max(knownCount, int(open.hello.GetKnownNodeCount()))
+		}
+	}
+	return holderCount, knownCount
+}
+
+// adoptRecords stores committed records that the tracker has declined, and from which an operator recovers the group.
+func (t *Tracker) adoptRecords(_ context.Context, request *trackerpb.Records) (*trackerpb.Empty, error) {
+	for _, envelope := range request.GetEnvelopes() {
+		if _, err := t.ledger.Accept(envelope); err != nil {
+			return nil, err
+		}
+	}
+	return &trackerpb.Empty{}, nil
 }
 
 func (t *Tracker) enqueueAncestors(envelopes [][]byte) (isQueued bool) {

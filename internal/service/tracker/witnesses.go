@@ -81,6 +81,34 @@ func (t *Tracker) listWitnesses() []*node {
 	return servers
 }
 
+func (t *Tracker) countWitnesses() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.listWitnesses())
+}
+
+// checkReach returns an error if proposed could now reach neither a quorum nor any witness.
+// To commit it would have no effect, except to fork the history if a tracker then loses its disk.
+func (t *Tracker) checkReach(proposed *record.Record) error {
+	var copies consensus.Copies
+	for _, member := range t.group.GetView().Members {
+		if member.Role == consensus.RoleUnreachable && slices.Contains(proposed.State.Trackers.Addresses, member.Address) {
+			copies.LaggingAddresses = append(copies.LaggingAddresses, member.Address)
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now, witnesses := time.Now(), t.listWitnesses()
+	if slices.ContainsFunc(witnesses, func(known *node) bool { return known.isReachable(now) }) {
+		return nil
+	}
+	copies.WitnessCount = max(len(witnesses), t.group.GetView().PeerWitnessCount)
+	for _, known := range t.nodes {
+		copies.StoredNodeCount += int(countIf(known.isReachable(now)))
+	}
+	return copies.CheckQuorum()
+}
+
 // waitForCopies returns once committed is witnessed, or has a quorum and is on every server that can store it, or after witnessTimeout.
 func (t *Tracker) waitForCopies(ctx context.Context, committed *record.Record) consensus.Copies {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
@@ -130,11 +158,12 @@ func (t *Tracker) countCopies(committed *record.Record, hasStalled bool) (copies
 			pendingCount++
 		}
 	}
+	copies.WitnessCount = max(copies.WitnessCount, t.group.GetView().PeerWitnessCount)
 	return copies, pendingCount
 }
 
 // checkWitnesses is consensus.Config.CheckWitnesses.
-func (t *Tracker) checkWitnesses(since time.Time) (witnessCount int, err error) {
+func (t *Tracker) checkWitnesses(since time.Time, minWitnessCount int) (witnessCount int, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if since.After(t.witnessProbe.sentAt) {
@@ -142,15 +171,17 @@ func (t *Tracker) checkWitnesses(since time.Time) (witnessCount int, err error) 
 		t.witnessProbe = witnessProbe{number: t.observation.probeNumber, sentAt: time.Now()}
 		t.reconcileRequests.Notify()
 	}
-	if !t.isCaughtUp() {
+	// A node whose record has just been adopted may know more witnesses.
+	isAboutToJoin := func(candidate *session) bool { return t.classifyRecord(candidate) == relationIncluded }
+	if !t.isCaughtUp() || slices.ContainsFunc(t.unadmitted, isAboutToJoin) {
 		return 0, errCatchingUp
 	}
-	return len(t.listWitnesses()), cmp.Or(t.checkUnambiguous(), t.checkAnswers(t.witnessProbe.number))
+	return len(t.listWitnesses()), cmp.Or(t.checkUnambiguous(), t.checkAnswers(t.witnessProbe.number, minWitnessCount))
 }
 
 // checkAnswers returns an error unless the ledger includes the records that a majority of the
 // witnesses had after the probe with probeNumber. It requires t.mutex.
-func (t *Tracker) checkAnswers(probeNumber uint64) error {
+func (t *Tracker) checkAnswers(probeNumber uint64, minWitnessCount int) error {
 	witnesses, answerCount, validCount := t.listWitnesses(), 0, 0
 	for _, known := range witnesses {
 		if known.witness.hasAnswered && known.witness.probeNumber >= probeNumber {
@@ -158,10 +189,11 @@ func (t *Tracker) checkAnswers(probeNumber uint64) error {
 			validCount += int(countIf(!known.witness.hasLostDisk || t.ledger.GetNewest() == nil))
 		}
 	}
-	if 2*validCount > len(witnesses) || answerCount == len(witnesses) {
+	witnessCount := max(len(witnesses), minWitnessCount)
+	if 2*validCount > witnessCount || answerCount == witnessCount {
 		return nil
 	}
-	return fmt.Errorf("only %d of %d servers have answered from an intact disk; start the others, or run `rackswarm trackers recover`", validCount, len(witnesses))
+	return fmt.Errorf("only %d of %d servers have answered from an intact disk; start the others, or run `rackswarm trackers recover`", validCount, witnessCount)
 }
 
 // checkUnambiguous returns an error if a member's loopback address may denote another

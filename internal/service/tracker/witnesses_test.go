@@ -21,7 +21,7 @@ func (f *fixture) restartWithRecord(nodeCount int) []*fakeNode {
 }
 
 func (f *fixture) checkWitnessesSince(since time.Time) error {
-	_, err := f.checkWitnesses(since)
+	_, err := f.checkWitnesses(since, 0)
 	return err
 }
 

@@ -69,6 +69,9 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 	}
 	merged := &Head{GroupProblem: heads[0].GroupProblem}
 	for _, head := range heads {
+		if err := CheckSameFleet(merged.Newest, head.Newest); err != nil {
+			return nil, err
+		}
 		if head.GroupProblem == "" {
 			merged.GroupProblem = ""
 		}
@@ -148,6 +151,11 @@ func (c *Client) ListRecords(ctx context.Context) ([]*record.Record, error) {
 	})
 	records := slices.Concat(histories...)
 	slices.SortFunc(records, record.ComparePositions)
+	for _, history := range histories {
+		if err == nil && len(history) > 0 {
+			err = CheckSameFleet(history[len(history)-1], records[len(records)-1])
+		}
+	}
 	return slices.CompactFunc(records, func(a, b *record.Record) bool { return record.ComparePositions(a, b) == 0 }), err
 }
 

@@ -36,6 +36,9 @@ func (c *Client) GetWritableHead(ctx context.Context, options HeadOptions) (*Hea
 		if err == nil && options.NeedsGroup && !head.HasGroup() {
 			return nil, transport.NewStatusError(http.StatusServiceUnavailable, "it has not received the fleet's newest record")
 		}
+		if err == nil && head.IsMinority && len(head.Forks) > 0 {
+			return nil, transport.NewStatusError(http.StatusConflict, "most servers would ignore the command, since %v", record.NewForkError(head.Newest, head.Forks[0]))
+		}
 		return head, err
 	})
 }

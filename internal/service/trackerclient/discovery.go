@@ -111,13 +111,19 @@ func (c *Client) requestDiscovery(ctx context.Context, address string) (tracker 
 	return tracker, err
 }
 
-// CheckConnection returns an error unless source reaches target at address.
-func (c *Client) CheckConnection(ctx context.Context, source, target *DiscoveredTracker, address string) error {
+// probeAddress returns the ID of the process that source reaches at address.
+func (c *Client) probeAddress(ctx context.Context, source *DiscoveredTracker, address string) (processID uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	var process trackerpb.Process
-	err := c.call(ctx, source.Addresses[0], trackerpb.PathProbe, &trackerpb.ProbeRequest{Address: address}, &process)
-	if err == nil && process.GetId() != target.processID {
+	err = c.call(ctx, source.Addresses[0], trackerpb.PathProbe, &trackerpb.ProbeRequest{Address: address}, &process)
+	return process.GetId(), err
+}
+
+// CheckConnection returns an error unless source reaches target at address.
+func (c *Client) CheckConnection(ctx context.Context, source, target *DiscoveredTracker, address string) error {
+	processID, err := c.probeAddress(ctx, source, address)
+	if err == nil && processID != target.processID {
 		err = errors.New("another tracker answers at that address")
 	}
 	if err != nil {

@@ -170,6 +170,12 @@ func (s *Session) getAddress() string {
 	return s.self.Address
 }
 
+func (s *Session) countNodes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.table.ListMembers())
+}
+
 // mergeFleet applies the membership and topology of message.
 func (s *Session) mergeFleet(message *trackerpb.TrackerMessage) error {
 	s.mutex.Lock()

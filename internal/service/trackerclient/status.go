@@ -26,6 +26,11 @@ func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error)
 		snapshot, err := c.readSnapshot(ctx, address)
 		return fleetstatus.AgedSnapshot{Snapshot: snapshot}, err
 	})
+	for index, snapshot := range snapshots {
+		for _, other := range snapshots[:index] {
+			err = cmp.Or(err, checkSnapshotsOfSameFleet(other.Snapshot, snapshot.Snapshot))
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,12 +122,11 @@ func watchTrackers(ctx context.Context, addresses []string, options WatchOptions
 			continue
 		case <-answerTimeout:
 		case event := <-events:
-			*state.findView(event.address) = event
+			if err := state.updateView(event); err != nil {
+				return err
+			}
 			if event.snapshot != nil || transport.HasStatus(event.err, http.StatusServiceUnavailable) {
 				outage.Reset(RetryTimeout)
-			}
-			if !slices.ContainsFunc(state.views, func(view trackerView) bool { return !isPermanent(view.err) }) {
-				return fmt.Errorf("tracker %s: %w", event.address, event.err)
 			}
 			if event.snapshot != nil {
 				addTrackers(event.snapshot.State.Trackers.Addresses)
@@ -144,6 +148,20 @@ func watchTrackers(ctx context.Context, addresses []string, options WatchOptions
 func (w *watch) findView(address string) *trackerView {
 	if index := slices.IndexFunc(w.views, func(view trackerView) bool { return view.address == address }); index >= 0 {
 		return &w.views[index]
+	}
+	return nil
+}
+
+// updateView stores event, and returns an error if the watch cannot continue.
+func (w *watch) updateView(event trackerView) error {
+	*w.findView(event.address) = event
+	for _, view := range w.views {
+		if err := checkSnapshotsOfSameFleet(view.snapshot, event.snapshot); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(w.views, func(view trackerView) bool { return !isPermanent(view.err) }) {
+		return fmt.Errorf("tracker %s: %w", event.address, event.err)
 	}
 	return nil
 }

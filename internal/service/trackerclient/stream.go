@@ -168,7 +168,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 	if err == nil {
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
 			Member: trackerpb.NewMember(self), InstanceId: c.session.instanceID,
-			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses,
+			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, KnownNodeCount: uint32(c.session.countNodes()),
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)

@@ -31,7 +31,8 @@ type Config struct {
 	Credentials    *credentials.Credentials
 	Ledger         *record.Ledger
 	// CheckWitnesses is as in consensus.Config. It must not call the Group.
-	CheckWitnesses func(since time.Time) (witnessCount int, err error)
+	CheckWitnesses func(since time.Time, minWitnessCount int) (witnessCount int, err error)
+	CountWitnesses func() int
 	Logger         *slog.Logger
 }
 
@@ -42,12 +43,14 @@ type View struct {
 	WriteError error
 	// DiskError is set while a write has failed or hangs.
 	DiskError error
+	// PeerWitnessCount is as in consensus.Replica.GetPeerWitnessCount.
+	PeerWitnessCount int
 
 	createdAt time.Time
 }
 
 func (v *View) isEqual(other *View) bool {
-	return slices.Equal(v.Members, other.Members) && fmt.Sprint(v.WriteError) == fmt.Sprint(other.WriteError)
+	return slices.Equal(v.Members, other.Members) && v.PeerWitnessCount == other.PeerWitnessCount && fmt.Sprint(v.WriteError) == fmt.Sprint(other.WriteError)
 }
 
 // Group is the part of one tracker in its group. It is safe for concurrent use.
@@ -169,7 +172,10 @@ func (g *Group) applyInput(input func(now time.Time)) {
 }
 
 func (g *Group) buildView() *View {
-	return &View{Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable(), DiskError: g.replica.CheckDisk(), createdAt: time.Now()}
+	return &View{
+		Members: g.replica.ListMembers(), WriteError: g.replica.CheckWritable(), DiskError: g.replica.CheckDisk(),
+		PeerWitnessCount: g.replica.GetPeerWitnessCount(), createdAt: time.Now(),
+	}
 }
 
 // outageLogDelay keeps elections and restarts out of the log.

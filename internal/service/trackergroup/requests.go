@@ -49,7 +49,8 @@ func (g *Group) WaitUntilWritable(ctx context.Context, ownAddress string) error 
 func (g *Group) Commit(ctx context.Context, parent, proposed *record.Record, ownAddress string) consensus.Outcome {
 	ledger := g.config.Ledger
 	// The operator has read parent from a tracker, which may be ahead of this one. That of a recovery may be pending.
-	if proposed.State.Action != record.ActionRecoverGroup {
+	// An empty ledger receives a group's records only from its members, since the operator may list two fleets.
+	if proposed.State.Action != record.ActionRecoverGroup && (ledger.GetNewest() != nil || !parent.HasGroup()) {
 		g.applyInput(func(now time.Time) { g.replica.AddCommitted(now, parent) })
 	}
 	_ = g.repeatUntil(ctx, func(now time.Time) {

@@ -213,7 +213,9 @@ type Status struct {
 	// Of its newest record.
 	Position *recordpb.Position `protobuf:"bytes,11,opt,name=position,proto3" json:"position,omitempty"`
 	// That record, if the request had another position.
-	Envelope      []byte `protobuf:"bytes,12,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Envelope []byte `protobuf:"bytes,12,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	// The servers that it knows, or the origins if it knows no server.
+	WitnessCount  uint32 `protobuf:"varint,14,opt,name=witness_count,json=witnessCount,proto3" json:"witness_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *Status) GetEnvelope() []byte {
 		return x.Envelope
 	}
 	return nil
+}
+
+func (x *Status) GetWitnessCount() uint32 {
+	if x != nil {
+		return x.WitnessCount
+	}
+	return 0
 }
 
 // Message carries one Raft message.
@@ -515,7 +524,7 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vPollRequest\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
 	"\benvelope\x18\x02 \x01(\fR\benvelope\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\fR\x05token\"\xe4\x03\n" +
+	"\x05token\x18\x03 \x01(\fR\x05token\"\x89\x04\n" +
 	"\x06Status\x12!\n" +
 	"\ftoken_digest\x18\x01 \x01(\fR\vtokenDigest\x12\x19\n" +
 	"\bvoter_id\x18\x02 \x01(\x06R\avoterId\x12\x1d\n" +
@@ -534,7 +543,8 @@ const file_internal_core_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0eacceptor_state\x18\n" +
 	" \x01(\v2%.rackswarm.consensus.v1.AcceptorStateR\racceptorState\x129\n" +
 	"\bposition\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x1a\n" +
-	"\benvelope\x18\f \x01(\fR\benvelope\"a\n" +
+	"\benvelope\x18\f \x01(\fR\benvelope\x12#\n" +
+	"\rwitness_count\x18\x0e \x01(\rR\fwitnessCount\"a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1d\n" +
 	"\n" +

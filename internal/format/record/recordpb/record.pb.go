@@ -152,8 +152,10 @@ type Segment struct {
 	Last    *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	// The first 4 bytes, big-endian, of the SHA-256 of the payloads of its last records, in ascending order.
 	DigestPrefixes []uint32 `protobuf:"fixed32,3,rep,packed,name=digest_prefixes,json=digestPrefixes,proto3" json:"digest_prefixes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The same for its last records that are not provisional.
+	CommandPrefixes []uint32 `protobuf:"fixed32,4,rep,packed,name=command_prefixes,json=commandPrefixes,proto3" json:"command_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -203,6 +205,13 @@ func (x *Segment) GetLast() *Position {
 func (x *Segment) GetDigestPrefixes() []uint32 {
 	if x != nil {
 		return x.DigestPrefixes
+	}
+	return nil
+}
+
+func (x *Segment) GetCommandPrefixes() []uint32 {
+	if x != nil {
+		return x.CommandPrefixes
 	}
 	return nil
 }
@@ -427,11 +436,12 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x19site_link_bits_per_second\x18\x04 \x01(\x03R\x15siteLinkBitsPerSecond\"<\n" +
 	"\fTrackerGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x80\x01\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xab\x01\n" +
 	"\aSegment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x04last\x12'\n" +
-	"\x0fdigest_prefixes\x18\x03 \x03(\aR\x0edigestPrefixes\"\xb2\a\n" +
+	"\x0fdigest_prefixes\x18\x03 \x03(\aR\x0edigestPrefixes\x12)\n" +
+	"\x10command_prefixes\x18\x04 \x03(\aR\x0fcommandPrefixes\"\xb2\a\n" +
 	"\x05State\x12\x19\n" +
 	"\bfleet_id\x18\x01 \x01(\tR\afleetId\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +

@@ -30,9 +30,11 @@ type GossipRequest struct {
 	// HOST:PORT of the caller, which a peer without a member list asks for one.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The caller has no member list.
-	NeedsMembers  bool `protobuf:"varint,3,opt,name=needs_members,json=needsMembers,proto3" json:"needs_members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsMembers bool `protobuf:"varint,3,opt,name=needs_members,json=needsMembers,proto3" json:"needs_members,omitempty"`
+	// The caller's trackers, from its flags and its record.
+	TrackerAddresses []string `protobuf:"bytes,4,rep,name=tracker_addresses,json=trackerAddresses,proto3" json:"tracker_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GossipRequest) Reset() {
@@ -84,6 +86,13 @@ func (x *GossipRequest) GetNeedsMembers() bool {
 		return x.NeedsMembers
 	}
 	return false
+}
+
+func (x *GossipRequest) GetTrackerAddresses() []string {
+	if x != nil {
+		return x.TrackerAddresses
+	}
+	return nil
 }
 
 // GossipResponse completes the exchange.
@@ -180,11 +189,12 @@ var File_internal_service_agent_agentpb_gossip_proto protoreflect.FileDescriptor
 
 const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\n" +
-	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"j\n" +
+	"+internal/service/agent/agentpb/gossip.proto\x12\x13rackswarm.gossip.v1\x1a'internal/format/trackerpb/tracker.proto\"\x97\x01\n" +
 	"\rGossipRequest\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\"\x82\x02\n" +
+	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\x12+\n" +
+	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\"\x82\x02\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
