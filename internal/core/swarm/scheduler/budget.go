@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// initialBudgetBytes is the budget of a rack whose rate is unknown.
-	initialBudgetBytes = 32 << 10
+	// minBudgetBytes applies to a rack whose rate is low or unknown. It gives each flow a few segments.
+	minBudgetBytes = 32 << 10
 	// minRoundDuration is the least time for which a budget is tried.
 	minRoundDuration = 500 * time.Millisecond
 	// A probe multiplies the budget by probeGain, and succeeds if the rate rises by minProbeRateGain.
@@ -45,7 +45,7 @@ type queueBudget struct {
 }
 
 func (b *queueBudget) getBytes(ingress *window) float64 {
-	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes)
+	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minBudgetBytes)
 }
 
 // update is called once per CheckInterval.

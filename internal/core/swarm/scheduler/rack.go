@@ -74,7 +74,7 @@ func (s *Scheduler) rebuildRacks() {
 	}
 	s.members, s.racks = map[string]*member{}, nil
 	for _, location := range s.Fleet.ListRacks(s.Self.Site) {
-		r := &rack{Location: location, flowCount: s.Tuning.MinFlowCount, budget: queueBudget{raisedBytes: initialBudgetBytes}, ingress: s.newWindow(1, 1), egress: s.newWindow(1, s.Tuning.PathGain)}
+		r := &rack{Location: location, flowCount: s.Tuning.MinFlowCount, ingress: s.newWindow(1, 1), egress: s.newWindow(1, s.Tuning.PathGain)}
 		if location.IsCore() {
 			r.egress = s.newWindow(initialRackCount, s.Tuning.PathGain)
 		}
