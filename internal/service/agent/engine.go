@@ -65,10 +65,6 @@ func (p *treePieces) LearnHashes(ctx context.Context, hashes []manifest.Digest) 
 	p.acquired = append(p.acquired, reusable...)
 }
 
-func (p *treePieces) FindReusablePieces(ctx context.Context) {
-	p.Release.FindReusablePieces(ctx)
-}
-
 func (p *treePieces) TakeChanges() (acquired, lost []int) {
 	acquired, lost = p.Release.TakeChanges()
 	acquired, p.acquired = append(p.acquired, acquired...), nil

@@ -101,8 +101,8 @@ func (d *decisionInputs) selectRehashTime(channel *Channel, release *record.Rele
 
 // findRelease returns the committed release with id, of which only that may be known.
 func (d *decisionInputs) findRelease(id manifest.Digest) record.Release {
-	for _, entry := range d.list {
-		if entry.GetID() == id && !entry.isUpload {
+	for index := range d.list {
+		if entry := &d.list[index]; entry.GetID() == id && !entry.isUpload {
 			return entry.Release
 		}
 	}

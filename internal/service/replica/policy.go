@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/retention"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
 
@@ -15,8 +16,12 @@ const cacheLifetime = 24 * time.Hour
 // buildPolicy assigns a class to every release that the node knows.
 func (d *decisionInputs) buildPolicy() retention.Policy {
 	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listRollbacks(), d.listBases()), CacheDeadline: d.selectCacheDeadline()}
+	lacksManifest := map[string]bool{}
+	for _, channel := range d.channels {
+		lacksManifest[channel.Name] = d.lacksManifest(channel)
+	}
 	for _, entry := range d.list {
-		policy.Entries = append(policy.Entries, newPolicyEntry(entry.Release, d.classifyUnneeded(entry)))
+		policy.Entries = append(policy.Entries, newPolicyEntry(entry.Release, d.classifyUnneeded(entry, lacksManifest[entry.channel])))
 	}
 	return policy
 }
@@ -56,11 +61,18 @@ func (d *decisionInputs) listNamed() (entries []retention.Entry) {
 
 // listRollbacks ranks the previous release of every channel above the older ones of any.
 func (d *decisionInputs) listRollbacks() (entries []retention.Entry) {
+	manifestDigests := map[manifest.Digest]manifest.Digest{} // by ID
+	for index := range d.list {
+		if entry := &d.list[index]; !entry.isUpload {
+			manifestDigests[entry.GetID()] = entry.ManifestDigest
+		}
+	}
 	for rank, entryCount := 0, -1; len(entries) > entryCount; rank++ {
 		entryCount = len(entries)
 		for _, channel := range d.channels {
 			if rank < len(channel.RetainedIDs) {
-				entries = append(entries, newPolicyEntry(d.findRelease(channel.RetainedIDs[rank]), retention.ClassRollback))
+				id := channel.RetainedIDs[rank]
+				entries = append(entries, retention.Entry{ID: id, ManifestDigest: manifestDigests[id], Class: retention.ClassRollback})
 			}
 		}
 	}
@@ -91,12 +103,11 @@ func (d *decisionInputs) listBases() (entries []retention.Entry) {
 }
 
 // classifyUnneeded returns the class that entry has unless a channel needs it.
-func (d *decisionInputs) classifyUnneeded(entry listEntry) retention.Class {
-	index := slices.IndexFunc(d.channels, func(channel Channel) bool { return channel.Name == entry.channel })
+func (d *decisionInputs) classifyUnneeded(entry listEntry, mayBeReused bool) retention.Class {
 	switch {
 	case !entry.isUpload && entry.Position.Compare(d.state.Position) > 0:
 		return retention.ClassRollback // The ledger has lost the record that committed it.
-	case entry.isUpload && d.findSuccessor(entry) == nil, index >= 0 && d.lacksManifest(d.channels[index]):
+	case entry.isUpload && d.findSuccessor(entry) == nil, mayBeReused:
 		return retention.ClassCache
 	}
 	return retention.ClassExpired
