@@ -76,6 +76,11 @@ func TestDeploymentScriptOfTheManual(t *testing.T) {
 	deployRelease("v2", 0, "completed after", "v2")
 	deployRelease("v2", 0, "activate v2: succeeded", "v2")
 	deployRelease("v1", 1, "v1 has already been replaced", "v2")
+	// The failure of a server that joins later discredits no release.
+	fleet.breakHooks("v2", 5)
+	fleet.waitForServer(fleet.addAgent(), "failed", "")
+	deployRelease("v2", 1, "activation_failed", "v2")
+	fleet.repairHooks()
 	fleet.breakHooks("v3", 1)
 	deployRelease("v3", 1, "rollback v2: succeeded", "v2")
 	fleet.breakHooks("v4", 2, 3)

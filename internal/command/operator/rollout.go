@@ -132,15 +132,16 @@ func (r *Rollout) findRelease(channel record.Channel) *record.Release {
 // and a fault only from one that also has the command's record, which may have ended that fault.
 func (r *Rollout) confirmPhase(server *fleetstatus.Node, isAbsent bool) fleetstatus.Phase {
 	isConfirmed := server.Source.IsConfirmed
-	isFault := slices.Contains([]fleetstatus.Phase{fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseLost, fleetstatus.PhaseUnavailable}, server.Phase)
+	isFault := slices.Contains([]fleetstatus.Phase{fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseLost}, server.Phase)
+	isFaultCurrent := !r.IsStaged && (isAbsent || isConfirmed && server.RecordPosition.Compare(r.position) >= 0)
 	switch {
 	case server.IsCordoned:
 		return fleetstatus.PhaseCordoned
 	case isConfirmed && (server.Phase == fleetstatus.PhaseActive || r.IsStaged && server.IsHeld):
 		return phaseDone
-	case isFault && !r.IsStaged && (isAbsent || isConfirmed && server.RecordPosition.Compare(r.position) >= 0):
+	case isFault && isFaultCurrent:
 		return server.Phase
-	case isAbsent:
+	case isAbsent, server.Phase == fleetstatus.PhaseCleared && isFaultCurrent:
 		return fleetstatus.PhaseUnavailable
 	default:
 		return phasePending

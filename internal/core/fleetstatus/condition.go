@@ -45,7 +45,7 @@ func (r *Rollout) findFault() Condition {
 	halted := r.listReachable(func(server *Node) bool { return server.Phase == PhaseHalted })
 	// A reachable server stays broken after clear-halt, and one with an invalid manifest never completes its download.
 	failed := r.ListServers(func(server *Node) bool {
-		isBroken := server.Phase == PhaseUnavailable || server.Phase == PhaseDownloading && server.local.findReplica(r.Release).State == StateFailed
+		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && server.local.findReplica(r.Release).State == StateFailed
 		return server.Phase == PhaseFailed || server.Phase == PhaseLost || server.IsDuplicate || server.Source.IsReachable && isBroken
 	})
 	blocked := r.listReachable(func(server *Node) bool {
@@ -62,17 +62,33 @@ func (r *Rollout) findFault() Condition {
 		return Condition{ConditionStalled, "no server is reachable"}
 	case r.IsPaused && unfinishedCount > 0:
 		return Condition{ConditionPaused, r.formatShare(unfinishedCount) + " are waiting for `rackswarm resume`"}
-	case len(blocked) > 0 && r.BytesPerSecond == 0:
+	case len(blocked) > 0 && r.BytesPerSecond == 0 && !r.isWaitingForPublisher():
 		return Condition{ConditionStalled, r.describeReasons(blocked)}
 	default:
 		return Condition{}
 	}
 }
 
+// isWaitingForPublisher reports whether every downloading server has as much of an unfinished upload as the origins.
+func (r *Rollout) isWaitingForPublisher() bool {
+	uploadedBytes := int64(-1)
+	for _, origin := range r.Origins {
+		if origin.Source.IsReachable {
+			uploadedBytes = max(uploadedBytes, origin.VerifiedBytes)
+		}
+	}
+	return r.Role == RoleUpload && r.BytesPerSecond == 0 && uploadedBytes >= 0 &&
+		!slices.ContainsFunc(r.Servers, func(server *Node) bool {
+			return server.Phase == PhaseDownloading && server.VerifiedBytes < uploadedBytes
+		})
+}
+
 func (r *Rollout) classifyProgress(canaries []record.Selector) (condition Condition) {
 	held := "complete on " + r.formatShare(len(r.listReachable(func(server *Node) bool { return server.IsHeld })))
 	active := "running on " + r.formatShare(len(r.listReachable(func(server *Node) bool { return server.Phase == PhaseActive && server.IsSwitched })))
 	switch {
+	case r.isWaitingForPublisher():
+		condition = Condition{ConditionUploading, "servers are waiting for the publisher"}
 	case r.Role == RoleUpload:
 		condition = Condition{ConditionUploading, "servers are downloading while the publication is in progress"}
 	case r.PhaseCounts[PhaseDownloading] > 0:

@@ -92,11 +92,13 @@ func listKnownOutcomes(channel *Channel, records []*record.Record, findOutcome f
 		if previous != nil && active != nil && active.IsRollback && active.Name != previous.Name && findOutcome(previous) != OutcomeFailed {
 			outcomes[GetRolloutID(previous)] = OutcomeRolledBack
 		}
-		previous = active
+		if previous = active; active != nil {
+			delete(outcomes, GetRolloutID(active)) // it was staged and activated again
+		}
 	}
 	for _, rollout := range slices.Backward(channel.Rollouts) { // a committed release hides its repeated upload
-		// A server that joins later does not reopen a rollout.
-		if rollout.Outcome != OutcomeInProgress || findOutcome(rollout.Release) != OutcomeSucceeded {
+		// A server that joins later neither reopens a rollout nor fails it. Its failure counts towards no halt.
+		if rollout.PhaseCounts[PhaseHalted] > 0 || findOutcome(rollout.Release) != OutcomeSucceeded {
 			outcomes[GetRolloutID(rollout.Release)] = rollout.Outcome
 		}
 	}

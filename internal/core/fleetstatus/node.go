@@ -3,7 +3,6 @@ package fleetstatus
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"rackswarm/internal/format/record"
@@ -38,7 +37,8 @@ const (
 	PhaseHalted            // its rack has stopped activating the release
 	PhaseFailed            // its hook has failed
 	PhaseLost              // it went silent during its activation, of which the release may be the cause
-	PhaseUnavailable       // it is absent, or clear-halt has followed its failure
+	PhaseCleared           // its hook has failed, and clear-halt has followed
+	PhaseUnavailable       // it is absent
 	PhaseCordoned
 )
 
@@ -120,7 +120,9 @@ func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release 
 	var otherReason string // of any release that the record names
 	for _, other := range channel.ListReleases() {
 		replica := local.findReplica(other)
-		node.IsHalted, otherReason = node.IsHalted || replica.IsHalted, cmp.Or(otherReason, replica.Reason)
+		if node.IsHalted = node.IsHalted || replica.IsHalted; !local.isDeferred(replica) {
+			otherReason = cmp.Or(otherReason, replica.Reason)
+		}
 		if other != channel.Active && other != channel.Staged {
 			node.UploadingVerifiedBytes = min(replica.VerifiedBytes, other.SizeBytes)
 		}
@@ -153,8 +155,7 @@ func (n *Node) describeDownload(release *record.Release) {
 	if replica.State != StateDownloading {
 		return
 	}
-	firstIndex := slices.IndexFunc(n.local.Releases, func(other ReleaseReport) bool { return other.State == StateDownloading })
-	n.BytesPerSecond, n.isDeferred = replica.BytesPerSecond, firstIndex >= 0 && n.local.Releases[firstIndex] != replica
+	n.BytesPerSecond, n.isDeferred = replica.BytesPerSecond, n.local.isDeferred(replica)
 	if n.RecordPosition.Compare(release.Position) < 0 {
 		n.Reason = cmp.Or(n.Reason, "has not processed the newest record")
 	}
@@ -205,7 +206,7 @@ func (s *Snapshot) describeActivation(node *Node, channel record.Channel, releas
 	case isHookFailed && node.HasFailed:
 		node.Phase = PhaseFailed
 	case isHookFailed:
-		node.Phase = PhaseUnavailable
+		node.Phase = PhaseCleared
 	case node.HasFailed && s.IsAbsent(node.Source):
 		node.Phase = PhaseLost
 	case !isReachable:

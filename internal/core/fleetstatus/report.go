@@ -153,6 +153,12 @@ func (c *ChannelReport) findReplica(release *record.Release) ReleaseReport {
 	return draft
 }
 
+// isDeferred reports whether replica waits for the download of another release.
+func (c *ChannelReport) isDeferred(replica ReleaseReport) bool {
+	firstIndex := slices.IndexFunc(c.Releases, func(other ReleaseReport) bool { return other.State == StateDownloading })
+	return replica.State == StateDownloading && firstIndex >= 0 && c.Releases[firstIndex] != replica
+}
+
 // HasSwitchedTo reports whether the last activation was that of release. Both
 // the content and the position count, since a rollback activates a content again.
 func (c *ChannelReport) HasSwitchedTo(release *record.Release) bool {

@@ -52,11 +52,12 @@ const (
 )
 
 // SelectOutcome returns the outcome of a rollout from the number of its servers in each phase.
+// That is OutcomeInProgress while any server has work, even after a failure.
 func SelectOutcome(role Role, counts map[Phase]int) Outcome {
 	switch {
 	case role == RoleUpload, counts[PhaseDownloading] > 0, counts[PhaseActivating] > 0 && counts[PhaseHalted] == 0:
 		return OutcomeInProgress
-	case counts[PhaseHalted]+counts[PhaseFailed]+counts[PhaseLost] > 0:
+	case hasFailures(counts), counts[PhaseCleared] > 0 && counts[PhaseHeld]+counts[PhaseActive] == 0:
 		return OutcomeFailed
 	case counts[PhaseHeld]+counts[PhaseActive] == 0:
 		return OutcomeInProgress
@@ -67,17 +68,21 @@ func SelectOutcome(role Role, counts map[Phase]int) Outcome {
 	}
 }
 
+func hasFailures(counts map[Phase]int) bool {
+	return counts[PhaseHalted]+counts[PhaseFailed]+counts[PhaseLost] > 0
+}
+
 // Rollout relates the origins and the subscribers of a channel to one of its releases.
 type Rollout struct {
 	Group // of all subscribers
 
 	ReleaseName string    `json:"release"`
 	Role        Role      `json:"role"`
-	Outcome     Outcome   `json:"outcome"`
 	Condition   Condition `json:"condition"`
 	LastChange  *Change   `json:"last_change,omitempty"`
 
 	Release    *record.Release `json:"-"` // nil if the channel has none
+	Outcome    Outcome         `json:"-"` // by the present state of the servers; a History also knows their past
 	IsPaused   bool            `json:"-"`
 	Origins    []*Node         `json:"-"`
 	Links      []Link          `json:"-"`
@@ -118,6 +123,9 @@ func (s *Snapshot) DescribeRollout(channelName string, release *record.Release) 
 	if release != nil {
 		rollout.ReleaseName, rollout.IsPaused = release.Name, s.State.Limits.IsReleasePaused(release)
 		rollout.LastChange, rollout.Outcome = s.findChange(getRolloutSubject(channelName, release)), SelectOutcome(rollout.Role, rollout.PhaseCounts)
+		if hasFailures(rollout.PhaseCounts) {
+			rollout.Outcome = OutcomeFailed
+		}
 		rollout.Condition = cmp.Or(rollout.findFault(), rollout.classifyProgress(channel.Canaries))
 	}
 	if rollout.IsPaused || rollout.PhaseCounts[PhaseHalted] > 0 {

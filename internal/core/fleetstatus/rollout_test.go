@@ -109,6 +109,21 @@ func TestLaterReleaseHidesNoHalt(t *testing.T) {
 	}
 }
 
+func TestDeferredReleaseMakesNoStragglers(t *testing.T) {
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Staged: v3},
+		fixture.NewServer("a", fixture.WithDownload(v2, 5, 1), fixture.WithStall(v3, 0, `release "v2" is downloaded first`)))
+	require.Empty(t, snapshot.DescribeRollout(record.DefaultChannel, v2).Stragglers)
+	require.Equal(t, `release "v2" is downloaded first`, snapshot.DescribeFleet("", testTime).Servers[0].Reason)
+}
+
+func TestServersThatWaitForThePublisherAreNotStalled(t *testing.T) {
+	for originBytes, expected := range map[int64]string{5: "uploading: servers are waiting for the publisher", 6: "stalled: 1 of 1 server: no peer"} {
+		snapshot := fixture.NewSnapshot(record.Channel{Publications: fixture.ListPublications(v2)},
+			fixture.NewOrigin("origin", fixture.WithDownload(v2, originBytes, 0)), fixture.NewServer("a", fixture.WithStall(v2, 5, "no peer")))
+		require.Equal(t, expected, snapshot.DescribeChannel(record.DefaultChannel).Condition.String())
+	}
+}
+
 func TestTimeRemainingIncludesHooks(t *testing.T) {
 	for expected, hookDuration := range map[string]time.Duration{"1m3s": 12 * time.Second, "3s + hooks": 0} {
 		snapshot := fixture.NewSnapshot(record.Channel{Active: v2})

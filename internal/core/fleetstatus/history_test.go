@@ -1,0 +1,47 @@
+package fleetstatus_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/fleetstatus"
+	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/record"
+)
+
+func TestOutcomeOfActiveRelease(t *testing.T) {
+	active, cleared := record.Channel{Active: v2}, record.Channel{Active: v2, HaltClearedPosition: fixture.NewestPosition}
+	failed, stalled := fixture.WithActive(v2, fleetstatus.HookFailed), fixture.WithStall(v2, 1, "disk is full")
+	for name, testCase := range map[string]struct {
+		channel            record.Channel
+		a, b               fixture.Option
+		recorded, expected fleetstatus.Outcome
+	}{
+		"a later server downloads":     {active, runsV2, stalled, fleetstatus.OutcomeSucceeded, fleetstatus.OutcomeSucceeded},
+		"a later server fails":         {active, runsV2, failed, fleetstatus.OutcomeSucceeded, fleetstatus.OutcomeSucceeded},
+		"a returning rack halts":       {active, runsV2, fixture.WithHalt(v2), fleetstatus.OutcomeSucceeded, fleetstatus.OutcomeFailed},
+		"a download outlasts failures": {active, failed, stalled, fleetstatus.OutcomeUnknown, fleetstatus.OutcomeFailed},
+		"one failure is cleared":       {cleared, runsV2, failed, fleetstatus.OutcomeUnknown, fleetstatus.OutcomeSucceeded},
+		"every failure is cleared":     {cleared, failed, failed, fleetstatus.OutcomeUnknown, fleetstatus.OutcomeFailed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			snapshot := fixture.NewSnapshot(testCase.channel, fixture.NewServer("a", testCase.a), fixture.NewServer("b", testCase.b))
+			records := newRecords(newChannelState(record.ActionPublish, record.DefaultChannel, active))
+			history := snapshot.DescribeHistory(records, record.DefaultChannel, func(*record.Release) fleetstatus.Outcome { return testCase.recorded })
+			require.Equal(t, testCase.expected, history.Entries[0].Outcome)
+		})
+	}
+}
+
+func TestReleaseThatIsActivatedAgainIsNoLongerRolledBack(t *testing.T) {
+	rollback := fixture.NewRelease(v1.Name, 3)
+	rollback.IsRollback = true
+	var states []record.State
+	for _, release := range []*record.Release{v2, rollback, fixture.NewRelease(v2.Name, 4), v3} {
+		states = append(states, newChannelState(record.ActionActivate, record.DefaultChannel, record.Channel{Active: release}))
+	}
+	findOutcome := func(*record.Release) fleetstatus.Outcome { return fleetstatus.OutcomeSucceeded }
+	history := fixture.NewSnapshot(record.Channel{Active: v3}).DescribeHistory(newRecords(states...), record.DefaultChannel, findOutcome)
+	require.Equal(t, fleetstatus.OutcomeSucceeded, history.Entries[1].Outcome)
+}
