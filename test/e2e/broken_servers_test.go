@@ -225,6 +225,38 @@ func TestCordonOrRetryOfFailedServersEndsHalt(t *testing.T) {
 	fleet.publishRelease("v2", "--wait")
 }
 
+func TestRetryOfOneServerOutlastsThatOfAnother(t *testing.T) {
+	t.Parallel()
+	fleet := startHookedFleet(t, 2)
+	fleet.breakHooks("v1", 1, 2)
+	fleet.publishRelease("v1")
+	fleet.WaitUntilServers("has failed", func(server ServerStatus) bool { return server.State == "failed" })
+	fleet.repairHooks()
+	fleet.Agents[0].SendSignal(unix.SIGSTOP)
+	fleet.MustRun("retry-hook", "agent-1")
+	fleet.MustRun("retry-hook", "agent-2", "--wait")
+	require.Regexp(t, `^TIME.*\n.* retry-hook .* agent-1, agent-2\n`, fleet.MustRun("releases").Stdout)
+	fleet.Agents[0].SendSignal(unix.SIGCONT)
+	fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.State == "active" && server.Reason == "" })
+	require.Len(t, fleet.log.readLines(), 2+2)
+}
+
+func TestRetryWaitsForCanariesAndOtherServers(t *testing.T) {
+	t.Parallel()
+	fleet := startHookedFleet(t, 2)
+	fleet.breakHooks("v1", 2)
+	fleet.breakHooks("v2", 1)
+	fleet.publishRelease("v1")
+	fleet.publishRelease("v2", "--stage", "--wait")
+	fleet.MustRun("activate", "v2", "--server", "agent-1")
+	fleet.WaitUntilServers("has failed", func(server ServerStatus) bool { return server.State == "failed" })
+	fleet.repairHooks()
+	fleet.breakHooks("v1", 2)
+	require.Equal(t, []string{"agent-2"}, decodeWaitDocument(t, fleet.Run("retry-hook", "--wait", "--json")).FailedServers)
+	fleet.repairHooks()
+	fleet.MustRun("retry-hook", "--wait")
+}
+
 func TestServersRevertFromFailedReleaseAndStillHaltIt(t *testing.T) {
 	t.Parallel()
 	fleet := startHookedFleet(t, 3, "--revert-on-hook-failure", "--retain-releases", "1")

@@ -25,6 +25,8 @@ type Rollout struct {
 
 	selectors []record.Selector // the servers concerned; all if empty
 	position  record.Position   // of the record that the command wrote or found
+	// awaitsCanaries is set if Release is active, and a canary is done only once it runs the staged release.
+	awaitsCanaries bool
 }
 
 // newRollout requires that the release called name is active or staged in channel.
@@ -91,7 +93,8 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 	if snapshot.State.Position.Compare(r.position) < 0 {
 		return nil, nil //nolint:nilnil // The tracker has yet to receive the record.
 	}
-	release := r.findRelease(snapshot.State.GetChannel(r.Channel))
+	channel := snapshot.State.GetChannel(r.Channel)
+	release := r.findRelease(channel)
 	if release == nil {
 		successor := snapshot.DescribeChannel(r.Channel).Target
 		change := cmp.Or(successor.LastChange, &fleetstatus.Change{Action: snapshot.State.Action, Operator: snapshot.State.Operator})
@@ -102,8 +105,11 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 		servers: map[fleetstatus.Phase][]*fleetstatus.NodeStatus{},
 	}
 	for _, server := range progress.status.Servers {
-		if len(r.selectors) > 0 && !slices.ContainsFunc(r.selectors, func(selector record.Selector) bool { return selector.Matches(server.Source.Member) }) {
+		if !isSelected(server.Source, r.selectors) {
 			continue
+		}
+		if r.awaitsCanaries {
+			server = snapshot.DescribeNode(server.Source, r.Channel, channel.SelectRelease(server.Source.Member))
 		}
 		phase := r.confirmPhase(server, snapshot.IsAbsent(server.Source))
 		if progress.servers[phase] = append(progress.servers[phase], server.Source); phase != fleetstatus.PhaseCordoned {
@@ -114,6 +120,11 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 		}
 	}
 	return progress, nil
+}
+
+// isSelected reports whether server matches one of selectors, or there is none.
+func isSelected(server *fleetstatus.NodeStatus, selectors []record.Selector) bool {
+	return len(selectors) == 0 || slices.ContainsFunc(selectors, func(selector record.Selector) bool { return selector.Matches(server.Member) })
 }
 
 // findRelease returns the rollout's release in channel, or nil if the rollout can no longer complete.
