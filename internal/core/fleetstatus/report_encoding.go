@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// recordVersion is the version in record.PayloadType.
+	recordVersion = 3
 	// MaxDetailsSize limits the encoded details of a report, in bytes.
 	MaxDetailsSize = 128 << 10
 	// MaxReasonSize limits each reason of a report, in bytes. The channels of a
@@ -34,7 +36,7 @@ const (
 func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 	details := &trackerpb.Details{
 		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler,
-		RecordPosition:    record.EncodePosition(report.RecordPosition),
+		RecordPosition: record.EncodePosition(report.RecordPosition), RecordVersion: recordVersion,
 		Warnings:          EncodeWarnings(report.Warnings),
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(),
 	}

@@ -2,6 +2,7 @@ package fleetstatus
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -53,6 +54,8 @@ type NodeStatus struct {
 	SilentTime time.Duration
 	// IsConfirmed reports that the node made Report after the watch began.
 	IsConfirmed bool
+	// IsOutdated reports that the node's program cannot read the records that this one writes.
+	IsOutdated bool
 	// ConflictingAddress is that of another live node with this name. IsDuplicate
 	// is set if the name belongs to that node.
 	ConflictingAddress string
@@ -98,6 +101,16 @@ func (s *Snapshot) ListServers(channel string) []*NodeStatus {
 	return slices.DeleteFunc(listPointers(s.Nodes), func(node *NodeStatus) bool { return node.IsOrigin || !node.IsSubscribed(channel) })
 }
 
+// DescribeChannelMismatch returns "" unless servers subscribe to other channels and
+// none to channel, which usually means that --channel is missing or mistyped.
+func (s *Snapshot) DescribeChannelMismatch(channel string) string {
+	subscribed := slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return len(s.ListServers(name)) == 0 })
+	if len(subscribed) == 0 || len(s.ListServers(channel)) > 0 {
+		return ""
+	}
+	return fmt.Sprintf("no server subscribes to channel %q; --channel selects one of %q", channel, subscribed)
+}
+
 // ListHolders returns the nodes, reachable or not, whose last report has the
 // release with digest complete and durable.
 func (s *Snapshot) ListHolders(digest manifest.Digest) []*NodeStatus {
@@ -138,6 +151,7 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 			IsReachable: node.GetUnreachableReason() == "", UnreachableReason: node.GetUnreachableReason(),
 			SilentTime: time.Duration(node.GetSilentMilliseconds()) * time.Millisecond, IsConfirmed: node.GetIsConfirmed(),
 			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(),
+			IsOutdated: node.GetDetails() != nil && node.GetDetails().GetRecordVersion() < recordVersion,
 		}
 	}
 	snapshot.sortNodes()

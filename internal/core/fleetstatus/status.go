@@ -61,7 +61,7 @@ func (s *Snapshot) DescribeFleet(channelName string, now time.Time) *Fleet {
 		TargetRelease: target.ReleaseName, TargetSizeBytes: cmp.Or(target.Release, &record.Release{}).SizeBytes, IsTargetStaged: target.Role == RoleStaged,
 		UploadingRelease: channel.UploadingRelease, IsPaused: s.State.Limits.IsPaused, Limits: s.DescribeLimits(),
 		CordonedServers: append([]string{}, s.State.CordonedNames...),
-		Origins:         []Node{}, Servers: []Node{}, Links: target.Links, Trackers: s.Trackers, Group: s.Group, Warnings: []string{},
+		Origins:         []Node{}, Servers: []Node{}, Links: target.Links, Trackers: s.Trackers, Group: s.Group, Warnings: s.listWarningTexts(channelName, now),
 	}
 	for _, rollout := range channel.Rollouts {
 		fleet.Links = rollout.Links
@@ -78,9 +78,6 @@ func (s *Snapshot) DescribeFleet(channelName string, now time.Time) *Fleet {
 	}
 	for _, name := range s.ListChannelNames() {
 		fleet.Channels = append(fleet.Channels, s.DescribeChannel(name))
-	}
-	for _, warning := range s.ListWarnings(now) {
-		fleet.Warnings = append(fleet.Warnings, warning.Text)
 	}
 	return fleet
 }

@@ -53,8 +53,8 @@ func FormatStatus(snapshot *Snapshot, channel string, options TextOptions) strin
 		sections = append(sections, formatNodeTables(described.Headline, options)...)
 	}
 	var warnings [][]string
-	for _, warning := range snapshot.ListWarnings(options.Now) {
-		warnings = append(warnings, []string{"Warning: " + warning.Text})
+	for _, warning := range snapshot.listWarningTexts(channel, options.Now) {
+		warnings = append(warnings, []string{"Warning: " + warning})
 	}
 	if len(warnings) > 0 {
 		sections = slices.Insert(sections, 0, FormatTable(warnings))

@@ -23,13 +23,16 @@ const (
 	WarningRack        WarningKind = "rack_unreachable"
 	WarningDiskHung    WarningKind = "disk_hung"
 	WarningStrayNode   WarningKind = "stray_node"
+	WarningOldVersion  WarningKind = "old_version"
 	WarningLogDropped  WarningKind = "log_dropped"
 	WarningLabelCase   WarningKind = "label_case"
 	WarningCertificate WarningKind = "certificate"
 )
 
 // WarningKinds lists every WarningKind, from the most urgent to the least.
-var WarningKinds = []WarningKind{WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate}
+var WarningKinds = []WarningKind{
+	WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningStrayNode, WarningOldVersion, WarningLogDropped, WarningLabelCase, WarningCertificate,
+}
 
 // Warning is a fault that needs an operator, although it may stop no rollout.
 type Warning struct {
@@ -55,6 +58,18 @@ func (s *Snapshot) ListWarnings(now time.Time) (warnings []Warning) {
 	return warnings
 }
 
+// listWarningTexts returns the warnings of a status command whose --channel is channel, or empty.
+func (s *Snapshot) listWarningTexts(channel string, now time.Time) []string {
+	texts := []string{}
+	for _, warning := range s.ListWarnings(now) {
+		texts = append(texts, warning.Text)
+	}
+	if mismatch := s.DescribeChannelMismatch(channel); channel != "" && mismatch != "" {
+		texts = append(texts, mismatch)
+	}
+	return texts
+}
+
 // listReportedWarnings returns the warnings of the trackers and the reachable nodes, each once, after the names of its sources.
 func (s *Snapshot) listReportedWarnings() map[WarningKind][]string {
 	sourceNames := map[Warning][]string{}
@@ -69,8 +84,13 @@ func (s *Snapshot) listReportedWarnings() map[WarningKind][]string {
 		}
 	}
 	for _, node := range listPointers(s.Nodes) {
-		if node.IsReachable {
-			addSource(node.Name, node.Report.Warnings...)
+		if node.IsOutdated {
+			addSource(node.Name, Warning{Kind: WarningOldVersion, Text: "runs an older version, and follows no new command until it is upgraded"})
+		}
+		for _, warning := range node.Report.Warnings {
+			if node.IsReachable && (warning.Kind == WarningFork || !s.State.IsCordoned(node.Name)) {
+				addSource(node.Name, warning)
+			}
 		}
 	}
 	texts := map[WarningKind][]string{}

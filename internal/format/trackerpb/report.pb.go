@@ -39,6 +39,8 @@ type Details struct {
 	Warnings    []*Warning `protobuf:"bytes,14,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The links on which the transfers that the node schedules give way to other traffic. Only kind, from and to are set.
 	YieldingLinks []*LinkCounter `protobuf:"bytes,15,rep,name=yielding_links,json=yieldingLinks,proto3" json:"yielding_links,omitempty"`
+	// The highest version of the record format that the node reads; absent before version 3.
+	RecordVersion uint32 `protobuf:"varint,16,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	// Only a report in a version 1 tracker.pb has these instead of channels.
 	StoredActiveRelease  string             `protobuf:"bytes,7,opt,name=stored_active_release,json=storedActiveRelease,proto3" json:"stored_active_release,omitempty"`
 	StoredActivePosition *recordpb.Position `protobuf:"bytes,8,opt,name=stored_active_position,json=storedActivePosition,proto3" json:"stored_active_position,omitempty"`
@@ -145,6 +147,13 @@ func (x *Details) GetYieldingLinks() []*LinkCounter {
 		return x.YieldingLinks
 	}
 	return nil
+}
+
+func (x *Details) GetRecordVersion() uint32 {
+	if x != nil {
+		return x.RecordVersion
+	}
+	return 0
 }
 
 func (x *Details) GetStoredActiveRelease() string {
@@ -735,7 +744,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xc8\x05\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xef\x05\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -747,7 +756,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\bchannels\x18\f \x03(\v2$.rackswarm.tracker.v1.ChannelDetailsR\bchannels\x12!\n" +
 	"\fheld_digests\x18\r \x03(\fR\vheldDigests\x129\n" +
 	"\bwarnings\x18\x0e \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12H\n" +
-	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinks\x122\n" +
+	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinks\x12%\n" +
+	"\x0erecord_version\x18\x10 \x01(\rR\rrecordVersion\x122\n" +
 	"\x15stored_active_release\x18\a \x01(\tR\x13storedActiveRelease\x12S\n" +
 	"\x16stored_active_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x14storedActivePosition\x12*\n" +
 	"\x11stored_hook_state\x18\t \x01(\tR\x0fstoredHookStateJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"1\n" +

@@ -43,7 +43,8 @@ func (t *Tracker) updateReport(current *session, message *trackerpb.NodeMessage,
 		t.observation.notifyChange()
 	}
 	for index, verifiedBytes := range status.progress.GetVerifiedBytes() {
-		if index < len(status.rates) {
+		// The step from zero includes the pieces that the node has resumed or reused, so it is no rate.
+		if index < len(status.rates) && verifiedBytes > 0 {
 			status.rates[index].meter.addSample(now, verifiedBytes)
 		}
 	}

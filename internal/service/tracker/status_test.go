@@ -36,6 +36,21 @@ func TestRateFollowsProgressAndStall(t *testing.T) {
 	require.EqualValues(t, 700, meter.getRate(), "after an idle time")
 }
 
+func TestResumedPiecesAreNoPartOfTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, restarted := newFixture(t), &session{report: &report{}}
+		for _, verifiedBytes := range []int64{0, 5_000_000, 5_000_100} {
+			channel := fleetstatus.ChannelReport{Releases: []fleetstatus.ReleaseReport{{VerifiedBytes: verifiedBytes}}}
+			details, progress := fleetstatus.EncodeReport(&fleetstatus.Report{Channels: []fleetstatus.ChannelReport{channel}})
+			f.mutex.Lock()
+			f.updateReport(restarted, &trackerpb.NodeMessage{Details: details, Progress: progress}, time.Now())
+			f.mutex.Unlock()
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 100, restarted.report.rates[0].meter.getRate())
+	})
+}
+
 func TestTrafficIsAttributedToLinksAndReleases(t *testing.T) {
 	links := linkCounters{totals: linkTable{}}
 	followChannels := func(channels map[string]record.Channel) {

@@ -1,0 +1,39 @@
+package fleetstatus_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/fleetstatus"
+	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
+	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
+)
+
+func TestCordonedServerRaisesNoWarningOfItsOwnFaults(t *testing.T) {
+	snapshot := fixture.NewSnapshot(record.Channel{}, fixture.NewServer("a"))
+	snapshot.Nodes[0].Report.Warnings = []fleetstatus.Warning{{Kind: fleetstatus.WarningDiskHung, Text: "hung"}, {Kind: fleetstatus.WarningFork, Text: "fork"}}
+	require.Equal(t, []string{"a: fork", "a: hung"}, snapshot.DescribeFleet("", testTime).Warnings)
+	snapshot.State.CordonedNames = []string{"a"}
+	require.Equal(t, []string{"a: fork"}, snapshot.DescribeFleet("", testTime).Warnings)
+}
+
+func TestNodeOfOlderVersionIsNamed(t *testing.T) {
+	current, _ := fleetstatus.EncodeReport(&fleetstatus.Report{})
+	require.Contains(t, record.PayloadType, fmt.Sprintf(".v%d+", current.GetRecordVersion()))
+	snapshot := fleetstatus.DecodeSnapshot(&trackerpb.Snapshot{Nodes: []*trackerpb.NodeStatus{
+		{Member: &trackerpb.Member{Name: "current"}, Details: current},
+		{Member: &trackerpb.Member{Name: "old"}, Details: &trackerpb.Details{}},
+		{Member: &trackerpb.Member{Name: "unknown"}, UnreachableReason: "no report"},
+	}}, record.State{}, "")
+	require.Equal(t, []string{"old: runs an older version, and follows no new command until it is upgraded"}, snapshot.DescribeFleet("", testTime).Warnings)
+}
+
+func TestStatusOfMistypedChannelWarns(t *testing.T) {
+	const expected = `no server subscribes to channel "typo"; --channel selects one of ["default"]`
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v1}, fixture.NewServer("a", runsV1))
+	require.Equal(t, []string{expected}, snapshot.DescribeFleet("typo", testTime).Warnings)
+	require.Contains(t, fleetstatus.FormatStatus(snapshot, "typo", fleetstatus.TextOptions{}), expected)
+}
