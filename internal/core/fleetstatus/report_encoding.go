@@ -116,7 +116,7 @@ func ListReleaseDetails(details *trackerpb.Details) []*trackerpb.ReleaseDetails 
 }
 
 // decodeReport is the inverse of EncodeReport.
-func decodeReport(status *trackerpb.NodeStatus) Report {
+func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 	details, progress := status.GetDetails(), status.GetProgress()
 	report := Report{
 		Reason: details.GetReason(), IsReady: details.GetIsReady(), IsScheduler: details.GetIsScheduler(),
@@ -154,11 +154,8 @@ func decodeReport(status *trackerpb.NodeStatus) Report {
 		}
 		report.Channels = append(report.Channels, decoded)
 	}
-	if name := details.GetStoredActiveRelease(); name != "" {
-		report.Channels = []ChannelReport{{
-			Name: record.DefaultChannel, ActiveRelease: name,
-			ActivePosition: record.DecodePosition(details.GetStoredActivePosition()), HookState: HookState(details.GetStoredHookState()),
-		}}
+	if details.GetV1State() != "" {
+		report.Channels = []ChannelReport{migrateVersion1Report(details, progress, state.GetChannel(record.DefaultChannel))}
 	}
 	if len(report.Channels) == 0 {
 		for _, name := range status.GetMember().GetChannels() {
@@ -166,6 +163,30 @@ func decodeReport(status *trackerpb.NodeStatus) Report {
 		}
 	}
 	return report
+}
+
+// migrateVersion1Report converts a stored report that names its releases, instead of giving their digests.
+func migrateVersion1Report(details *trackerpb.Details, progress *trackerpb.Progress, channel record.Channel) ChannelReport {
+	migrated := ChannelReport{
+		Name: record.DefaultChannel, ActiveRelease: details.GetV1ActiveRelease(),
+		ActivePosition: record.DecodePosition(details.GetV1ActivePosition()), HookState: HookState(details.GetV1HookState()),
+	}
+	if migrated.HookState == HookFailed {
+		migrated.FailedPosition = migrated.ActivePosition
+	}
+	states := map[State]State{StateActive: StateStaged, StateStaged: StateStaged, StateVerifying: StateVerifying, StateFailed: StateFailed}
+	for _, release := range append(channel.ListReleases(), listPointers(channel.Recent)...) {
+		if release.Name == migrated.ActiveRelease {
+			migrated.ActiveDigest = release.ManifestDigest
+		}
+		if release.Name == details.GetV1TargetRelease() {
+			migrated.Releases = []ReleaseReport{{
+				ManifestDigest: release.ManifestDigest, VerifiedBytes: max(progress.GetV1VerifiedBytes(), 0),
+				State: cmp.Or(states[State(details.GetV1State())], StateDownloading),
+			}}
+		}
+	}
+	return migrated
 }
 
 // decodeDigest returns the zero digest, which matches no release, unless encoded has the size of a digest.

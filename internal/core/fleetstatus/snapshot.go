@@ -147,7 +147,7 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 	snapshot.State = state.OmitPublications(snapshot.lapsedPositions)
 	for index, node := range encoded.GetNodes() {
 		snapshot.Nodes[index] = NodeStatus{
-			Member: node.GetMember().ToTopologyMember(), Report: decodeReport(node), HasReport: node.GetDetails() != nil,
+			Member: node.GetMember().ToTopologyMember(), Report: decodeReport(node, &state), HasReport: node.GetDetails() != nil,
 			IsReachable: node.GetUnreachableReason() == "", UnreachableReason: node.GetUnreachableReason(),
 			SilentTime: time.Duration(node.GetSilentMilliseconds()) * time.Millisecond, IsConfirmed: node.GetIsConfirmed(),
 			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(),

@@ -41,12 +41,14 @@ type Details struct {
 	YieldingLinks []*LinkCounter `protobuf:"bytes,15,rep,name=yielding_links,json=yieldingLinks,proto3" json:"yielding_links,omitempty"`
 	// The highest version of the record format that the node reads; absent before version 3.
 	RecordVersion uint32 `protobuf:"varint,16,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
-	// Only a report in a version 1 tracker.pb has these instead of channels.
-	StoredActiveRelease  string             `protobuf:"bytes,7,opt,name=stored_active_release,json=storedActiveRelease,proto3" json:"stored_active_release,omitempty"`
-	StoredActivePosition *recordpb.Position `protobuf:"bytes,8,opt,name=stored_active_position,json=storedActivePosition,proto3" json:"stored_active_position,omitempty"`
-	StoredHookState      string             `protobuf:"bytes,9,opt,name=stored_hook_state,json=storedHookState,proto3" json:"stored_hook_state,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Only a report from a version 1 tracker.pb has these instead of channels. v1_state is never empty in one.
+	V1State          string             `protobuf:"bytes,1,opt,name=v1_state,json=v1State,proto3" json:"v1_state,omitempty"`
+	V1TargetRelease  string             `protobuf:"bytes,6,opt,name=v1_target_release,json=v1TargetRelease,proto3" json:"v1_target_release,omitempty"`
+	V1ActiveRelease  string             `protobuf:"bytes,7,opt,name=v1_active_release,json=v1ActiveRelease,proto3" json:"v1_active_release,omitempty"`
+	V1ActivePosition *recordpb.Position `protobuf:"bytes,8,opt,name=v1_active_position,json=v1ActivePosition,proto3" json:"v1_active_position,omitempty"`
+	V1HookState      string             `protobuf:"bytes,9,opt,name=v1_hook_state,json=v1HookState,proto3" json:"v1_hook_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
@@ -156,23 +158,37 @@ func (x *Details) GetRecordVersion() uint32 {
 	return 0
 }
 
-func (x *Details) GetStoredActiveRelease() string {
+func (x *Details) GetV1State() string {
 	if x != nil {
-		return x.StoredActiveRelease
+		return x.V1State
 	}
 	return ""
 }
 
-func (x *Details) GetStoredActivePosition() *recordpb.Position {
+func (x *Details) GetV1TargetRelease() string {
 	if x != nil {
-		return x.StoredActivePosition
+		return x.V1TargetRelease
+	}
+	return ""
+}
+
+func (x *Details) GetV1ActiveRelease() string {
+	if x != nil {
+		return x.V1ActiveRelease
+	}
+	return ""
+}
+
+func (x *Details) GetV1ActivePosition() *recordpb.Position {
+	if x != nil {
+		return x.V1ActivePosition
 	}
 	return nil
 }
 
-func (x *Details) GetStoredHookState() string {
+func (x *Details) GetV1HookState() string {
 	if x != nil {
-		return x.StoredHookState
+		return x.V1HookState
 	}
 	return ""
 }
@@ -432,10 +448,11 @@ type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DownloadedBytes int64                  `protobuf:"varint,2,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
 	// One value for each ReleaseDetails of the report, in order.
-	VerifiedBytes []int64 `protobuf:"varint,3,rep,packed,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
-	FreeBytes     int64   `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VerifiedBytes   []int64 `protobuf:"varint,3,rep,packed,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
+	FreeBytes       int64   `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	V1VerifiedBytes int64   `protobuf:"varint,1,opt,name=v1_verified_bytes,json=v1VerifiedBytes,proto3" json:"v1_verified_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -485,6 +502,13 @@ func (x *Progress) GetVerifiedBytes() []int64 {
 func (x *Progress) GetFreeBytes() int64 {
 	if x != nil {
 		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Progress) GetV1VerifiedBytes() int64 {
+	if x != nil {
+		return x.V1VerifiedBytes
 	}
 	return 0
 }
@@ -576,6 +600,8 @@ type LinkCounter struct {
 	WireBytes      int64                  `protobuf:"varint,4,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	DecodedBytes   int64                  `protobuf:"varint,6,opt,name=decoded_bytes,json=decodedBytes,proto3" json:"decoded_bytes,omitempty"`
 	BytesPerSecond int64                  `protobuf:"varint,7,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// The share of TrackerFile.v1_counted_release.
+	V1ReleaseBytes int64 `protobuf:"varint,5,opt,name=v1_release_bytes,json=v1ReleaseBytes,proto3" json:"v1_release_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -648,6 +674,13 @@ func (x *LinkCounter) GetDecodedBytes() int64 {
 func (x *LinkCounter) GetBytesPerSecond() int64 {
 	if x != nil {
 		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *LinkCounter) GetV1ReleaseBytes() int64 {
+	if x != nil {
+		return x.V1ReleaseBytes
 	}
 	return 0
 }
@@ -744,7 +777,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xef\x05\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\x92\x06\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -757,10 +790,12 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\fheld_digests\x18\r \x03(\fR\vheldDigests\x129\n" +
 	"\bwarnings\x18\x0e \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12H\n" +
 	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinks\x12%\n" +
-	"\x0erecord_version\x18\x10 \x01(\rR\rrecordVersion\x122\n" +
-	"\x15stored_active_release\x18\a \x01(\tR\x13storedActiveRelease\x12S\n" +
-	"\x16stored_active_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x14storedActivePosition\x12*\n" +
-	"\x11stored_hook_state\x18\t \x01(\tR\x0fstoredHookStateJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"1\n" +
+	"\x0erecord_version\x18\x10 \x01(\rR\rrecordVersion\x12\x19\n" +
+	"\bv1_state\x18\x01 \x01(\tR\av1State\x12*\n" +
+	"\x11v1_target_release\x18\x06 \x01(\tR\x0fv1TargetRelease\x12*\n" +
+	"\x11v1_active_release\x18\a \x01(\tR\x0fv1ActiveRelease\x12K\n" +
+	"\x12v1_active_position\x18\b \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10v1ActivePosition\x12\"\n" +
+	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\"\xab\x04\n" +
@@ -782,12 +817,13 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
-	"\tis_halted\x18\x04 \x01(\bR\bisHalted\"\x81\x01\n" +
+	"\tis_halted\x18\x04 \x01(\bR\bisHalted\"\xa7\x01\n" +
 	"\bProgress\x12)\n" +
 	"\x10downloaded_bytes\x18\x02 \x01(\x03R\x0fdownloadedBytes\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x03(\x03R\rverifiedBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x04 \x01(\x03R\tfreeBytesJ\x04\b\x01\x10\x02\"\x94\x01\n" +
+	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12*\n" +
+	"\x11v1_verified_bytes\x18\x01 \x01(\x03R\x0fv1VerifiedBytes\"\x94\x01\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x1d\n" +
@@ -795,7 +831,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"wire_bytes\x18\x03 \x01(\x03R\twireBytes\x12#\n" +
 	"\rdecoded_bytes\x18\x04 \x01(\x03R\fdecodedBytes\x12\x1d\n" +
 	"\n" +
-	"content_id\x18\x05 \x01(\x06R\tcontentId\"\xb9\x01\n" +
+	"content_id\x18\x05 \x01(\x06R\tcontentId\"\xdd\x01\n" +
 	"\vLinkCounter\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -803,7 +839,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
 	"wire_bytes\x18\x04 \x01(\x03R\twireBytes\x12#\n" +
 	"\rdecoded_bytes\x18\x06 \x01(\x03R\fdecodedBytes\x12(\n" +
-	"\x10bytes_per_second\x18\a \x01(\x03R\x0ebytesPerSecondJ\x04\b\x05\x10\x06\"\x81\x02\n" +
+	"\x10bytes_per_second\x18\a \x01(\x03R\x0ebytesPerSecond\x12(\n" +
+	"\x10v1_release_bytes\x18\x05 \x01(\x03R\x0ev1ReleaseBytes\"\x81\x02\n" +
 	"\x0eReleaseTraffic\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1d\n" +
 	"\n" +
@@ -843,7 +880,7 @@ var file_internal_format_trackerpb_report_proto_depIdxs = []int32{
 	2,  // 1: rackswarm.tracker.v1.Details.channels:type_name -> rackswarm.tracker.v1.ChannelDetails
 	1,  // 2: rackswarm.tracker.v1.Details.warnings:type_name -> rackswarm.tracker.v1.Warning
 	6,  // 3: rackswarm.tracker.v1.Details.yielding_links:type_name -> rackswarm.tracker.v1.LinkCounter
-	8,  // 4: rackswarm.tracker.v1.Details.stored_active_position:type_name -> rackswarm.record.v1.Position
+	8,  // 4: rackswarm.tracker.v1.Details.v1_active_position:type_name -> rackswarm.record.v1.Position
 	8,  // 5: rackswarm.tracker.v1.ChannelDetails.active_position:type_name -> rackswarm.record.v1.Position
 	3,  // 6: rackswarm.tracker.v1.ChannelDetails.releases:type_name -> rackswarm.tracker.v1.ReleaseDetails
 	8,  // 7: rackswarm.tracker.v1.ChannelDetails.failed_position:type_name -> rackswarm.record.v1.Position

@@ -1051,8 +1051,10 @@ type TrackerFile struct {
 	Reports       []*LastReport          `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	Links         []*LinkCounter         `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
 	Releases      []*ReleaseTraffic      `protobuf:"bytes,6,rep,name=releases,proto3" json:"releases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The release that LinkCounter.v1_release_bytes refers to.
+	V1CountedRelease string `protobuf:"bytes,5,opt,name=v1_counted_release,json=v1CountedRelease,proto3" json:"v1_counted_release,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TrackerFile) Reset() {
@@ -1118,6 +1120,13 @@ func (x *TrackerFile) GetReleases() []*ReleaseTraffic {
 		return x.Releases
 	}
 	return nil
+}
+
+func (x *TrackerFile) GetV1CountedRelease() string {
+	if x != nil {
+		return x.V1CountedRelease
+	}
+	return ""
 }
 
 var File_internal_format_trackerpb_tracker_proto protoreflect.FileDescriptor
@@ -1207,7 +1216,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"LastReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\adetails\x18\x02 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12:\n" +
-	"\bprogress\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.ProgressR\bprogress\"\xb3\x02\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1e.rackswarm.tracker.v1.ProgressR\bprogress\"\xdb\x02\n" +
 	"\vTrackerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12@\n" +
 	"\n" +
@@ -1215,7 +1224,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"membership\x12:\n" +
 	"\areports\x18\x03 \x03(\v2 .rackswarm.tracker.v1.LastReportR\areports\x127\n" +
 	"\x05links\x18\x04 \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\x05links\x12@\n" +
-	"\breleases\x18\x06 \x03(\v2$.rackswarm.tracker.v1.ReleaseTrafficR\breleasesJ\x04\b\x05\x10\x06B%Z#rackswarm/internal/format/trackerpbb\x06proto3"
+	"\breleases\x18\x06 \x03(\v2$.rackswarm.tracker.v1.ReleaseTrafficR\breleases\x12,\n" +
+	"\x12v1_counted_release\x18\x05 \x01(\tR\x10v1CountedReleaseB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
 
 var (
 	file_internal_format_trackerpb_tracker_proto_rawDescOnce sync.Once

@@ -30,16 +30,16 @@ func (s *switcher) fillReport(report *fleetstatus.ChannelReport, current *plan, 
 	if index := slices.Index(channel.releases, channel.target); index >= 0 {
 		report.Releases[index].IsHalted = wait.IsHalted
 	}
-	if report.Reason = wait.Reason; wait.Reason == "" {
-		report.Reason = inputs.explainState()
-	}
+	report.Reason = inputs.explainState(wait)
 }
 
 // explainState returns why the target is not active, or what the hook is doing.
-func (i activationInputs) explainState() string {
+func (i activationInputs) explainState(wait activation.Wait) string {
 	status := i.status
 	failure := fmt.Sprintf("activation hook failed for release %q: %s", status.Failure.ReleaseName, status.Failure.Cause)
 	switch {
+	case wait.Reason != "":
+		return wait.Reason
 	case status.IsReverted():
 		return fmt.Sprintf("%s; reverted to release %q (hook %s)", failure, status.Name, status.HookState)
 	case status.HookState == fleetstatus.HookRunning:

@@ -105,6 +105,7 @@ func TestExplainActivation(t *testing.T) {
 	active, newer := newRelease("v2", 2), newRelease("v3", 3)
 	for name, test := range map[string]struct {
 		hookState fleetstatus.HookState
+		wait      activation.Wait
 		target    *record.Release
 		isPaused  bool
 		expected  string
@@ -113,6 +114,7 @@ func TestExplainActivation(t *testing.T) {
 		"active during a pause":   {target: active, isPaused: true},
 		"rollback during a pause": {target: newRollback("v1", 3), isPaused: true},
 		"paused":                  {target: newer, isPaused: true, expected: reasonPaused},
+		"waiting":                 {target: newer, hookState: fleetstatus.HookFailed, wait: activation.Wait{Reason: "waiting for a"}, expected: "waiting for a"},
 		"failed":                  {target: active, hookState: fleetstatus.HookFailed, expected: `activation hook failed for release "v2": exit status 1`},
 		"running":                 {target: newer, isPaused: true, hookState: fleetstatus.HookRunning, expected: "activation hook is running"},
 		"pending":                 {hookState: fleetstatus.HookPending, expected: "activation hook has not run yet"},
@@ -120,7 +122,7 @@ func TestExplainActivation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			status := newStatus(active, test.hookState)
 			status.Failure = activation.Failure{ReleaseName: active.Name, Cause: "exit status 1"}
-			require.Equal(t, test.expected, activationInputs{status: status, target: test.target, limits: record.Limits{IsPaused: test.isPaused}}.explainState())
+			require.Equal(t, test.expected, activationInputs{status: status, target: test.target, limits: record.Limits{IsPaused: test.isPaused}}.explainState(test.wait))
 		})
 	}
 }

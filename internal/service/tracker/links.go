@@ -134,6 +134,13 @@ func (l *linkCounters) decode(file *trackerpb.TrackerFile) {
 			servers: fleetstatus.TrafficCount{WireBytes: release.GetServerWireBytes(), DecodedBytes: release.GetServerDecodedBytes()},
 		})
 	}
+	if name := file.GetV1CountedRelease(); name != "" {
+		counters := &releaseCounters{channel: record.DefaultChannel, rolloutID: name, links: linkTable{}}
+		for _, link := range file.GetLinks() {
+			counters.links.addBytes(fleetstatus.DecodeLinkID(link), fleetstatus.TrafficCount{WireBytes: link.GetV1ReleaseBytes()})
+		}
+		l.releases = append(l.releases, counters)
+	}
 }
 
 func (t linkTable) addBytes(link fleetstatus.LinkID, count fleetstatus.TrafficCount) {

@@ -140,23 +140,29 @@ func TestLogNamesNodesThatLeaveAndReturn(t *testing.T) {
 	require.Regexp(t, `^.*"node unreachable" node_name=a location=ams/r1 reason=disconnected\n.*"node returned" node_name=a location=ams/r1 absence=3s\n$`, output.String())
 }
 
-func TestVersion1FileKeepsMembersActivationsAndLinkTotals(t *testing.T) {
+func TestVersion1FileOpensWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		position := f.publish("v1").State.Position
 		member := trackerpb.NewMember(newFakeNode("a", "192.0.2.1:1").member)
 		member.Generation = 1
-		details := &trackerpb.Details{StoredActiveRelease: "v0", StoredActivePosition: record.EncodePosition(position), StoredHookState: "failed"}
 		require.NoError(t, trackerpb.WriteFile(f.filePath, &trackerpb.TrackerFile{
-			FormatVersion: 1, Membership: &trackerpb.Membership{Members: []*trackerpb.Member{member}},
-			Reports: []*trackerpb.LastReport{{Name: "a", Details: details}},
-			Links:   []*trackerpb.LinkCounter{{Kind: "site", From: "ams", To: "fra", WireBytes: 5000}},
+			FormatVersion: 1, Membership: &trackerpb.Membership{Members: []*trackerpb.Member{member}}, V1CountedRelease: "v1",
+			Reports: []*trackerpb.LastReport{{
+				Name: "a", Progress: &trackerpb.Progress{V1VerifiedBytes: 600, DownloadedBytes: 700},
+				Details: &trackerpb.Details{
+					V1State: "downloading", V1TargetRelease: "v1", V1ActiveRelease: "v0", V1ActivePosition: record.EncodePosition(position), V1HookState: "failed",
+				},
+			}},
+			Links: []*trackerpb.LinkCounter{{Kind: "site", From: "ams", To: "fra", WireBytes: 5000, V1ReleaseBytes: 500}},
 		}))
 		for range 2 { // the second time from the file that this version wrote
 			f.restart(f.directory)
-			server := f.getStatus().Servers[0]
-			require.Equal(t, []any{"v0", position, fleetstatus.HookFailed}, []any{server.ActiveRelease, server.ActivePosition, server.HookState})
-			require.EqualValues(t, 5000, f.getStatus().Links[0].TotalBytes)
+			fleet := f.getStatus()
+			server := fleet.Servers[0]
+			require.Equal(t, []any{"v0", position, fleetstatus.HookFailed, int64(600), int64(700)},
+				[]any{server.ActiveRelease, server.ActivePosition, server.HookState, server.VerifiedBytes, server.DownloadedBytes})
+			require.Equal(t, []any{int64(5000), 0.5}, []any{fleet.Links[0].TotalBytes, fleet.Links[0].Copies})
 			f.isDirty = true
 			require.NoError(t, f.save())
 		}
