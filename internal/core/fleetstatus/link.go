@@ -46,8 +46,8 @@ type Link struct {
 
 func (s *Snapshot) describeLinks(channel string, release *record.Release) []Link {
 	releaseBytes, isYielding := map[LinkID]int64{}, map[LinkID]bool{}
-	for _, link := range s.FindTraffic(channel, release).Links {
-		releaseBytes[link.LinkID] = link.WireBytes
+	for _, link := range s.FindTraffic(channel, release).GetLinks() {
+		releaseBytes[DecodeLinkID(link)] = link.GetWireBytes()
 	}
 	for _, node := range listPointers(s.Nodes) {
 		for _, link := range node.Report.YieldingLinks {
@@ -56,9 +56,10 @@ func (s *Snapshot) describeLinks(channel string, release *record.Release) []Link
 	}
 	links := make([]Link, len(s.Links))
 	for index, link := range s.Links {
+		id := DecodeLinkID(link)
 		links[index] = Link{
-			LinkID: link.LinkID, TotalBytes: link.WireBytes, BytesPerSecond: link.BytesPerSecond, IsYielding: isYielding[link.LinkID],
-			ReleaseBytes: releaseBytes[link.LinkID], Copies: computeFraction(releaseBytes[link.LinkID], release.SizeBytes),
+			LinkID: id, TotalBytes: link.GetWireBytes(), BytesPerSecond: link.GetBytesPerSecond(), IsYielding: isYielding[id],
+			ReleaseBytes: releaseBytes[id], Copies: computeFraction(releaseBytes[id], release.SizeBytes),
 		}
 	}
 	return links

@@ -54,8 +54,10 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 			Name: channel.Name, ActiveRelease: channel.ActiveRelease, ActiveDigest: channel.ActiveDigest[:],
 			ActivePosition: record.EncodePosition(channel.ActivePosition),
 			HookState:      string(channel.HookState), Reason: truncateReason(channel.Reason, reasonSize),
-			FailedPosition: record.EncodePosition(channel.FailedPosition), FailureRecordPosition: record.EncodePosition(channel.FailureRecordPosition),
 			HookMilliseconds: uint32(channel.HookDuration.Milliseconds()), MaxReloadPercent: uint32(channel.MaxReloadPercent),
+		}
+		if channel.FailedPosition != (record.Position{}) { // an empty message costs the tracker as much as a full one
+			encoded.FailedPosition, encoded.FailureRecordPosition = record.EncodePosition(channel.FailedPosition), record.EncodePosition(channel.FailureRecordPosition)
 		}
 		for _, release := range channel.Releases {
 			encoded.Releases = append(encoded.Releases, &trackerpb.ReleaseDetails{

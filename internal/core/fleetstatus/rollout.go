@@ -181,9 +181,9 @@ func (r *Rollout) findStragglers() {
 		}
 		r.Stragglers = append(r.Stragglers, node)
 	}
-	severities := map[State]int{StateFailed: 2, StateUnreachable: 1}
+	severityOrder := []State{StateUnreachable, StateFailed}
 	slices.SortStableFunc(r.Stragglers, func(a, b *Node) int {
-		return cmp.Or(cmp.Compare(severities[b.State], severities[a.State]), cmp.Compare(a.GetFraction(), b.GetFraction()))
+		return cmp.Or(slices.Index(severityOrder, b.State)-slices.Index(severityOrder, a.State), cmp.Compare(a.VerifiedBytes, b.VerifiedBytes))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 type options = []fixture.Option
@@ -139,7 +140,7 @@ func TestTimeRemainingIncludesHooks(t *testing.T) {
 func TestYieldingRolloutNamesItsLink(t *testing.T) {
 	uplink := fleetstatus.NewIngressLinkID("", "ams", "r1")
 	snapshot := fixture.NewSnapshot(record.Channel{Active: v2}, fixture.NewServer("a", fixture.WithDownload(v2, 1, 1)))
-	snapshot.Links, snapshot.Nodes[0].Report.YieldingLinks = []fleetstatus.LinkTraffic{{LinkID: uplink}}, []fleetstatus.LinkID{uplink}
+	snapshot.Links, snapshot.Nodes[0].Report.YieldingLinks = []*trackerpb.LinkCounter{fixture.NewLinkCounter(uplink, 0, 0)}, []fleetstatus.LinkID{uplink}
 	fleet := snapshot.DescribeFleet("", testTime)
 	require.True(t, fleet.Links[0].IsYielding)
 	require.Equal(t, "downloading: complete on 0 of 1 server; yielding to other traffic on ams → ams/r1", fleet.Channels[0].Condition.String())

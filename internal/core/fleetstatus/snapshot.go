@@ -22,8 +22,8 @@ type Snapshot struct {
 	State        record.State // without the lapsed publications; zero if the fleet has no record
 	Nodes        []NodeStatus // ordered by location, then name
 	RemovedNames []string
-	Links        []LinkTraffic // of all channels
-	Releases     []ReleaseTraffic
+	Links        []*trackerpb.LinkCounter // of all channels
+	Releases     []*trackerpb.ReleaseTraffic
 	Changes      []Change
 	SiteLinks    []topology.SiteLink // as declared to the tracker
 	// Failures holds the activations whose hook failed, or whose server went silent, with the position of the channel's
@@ -68,22 +68,6 @@ type Activation struct {
 	ReleasePosition   record.Position
 }
 
-// LinkTraffic counts the piece bytes on one direction of a link.
-type LinkTraffic struct {
-	LinkID
-	TrafficCount
-
-	BytesPerSecond int64 // only in Snapshot.Links
-}
-
-// ReleaseTraffic is the traffic of a release since it entered the record.
-type ReleaseTraffic struct {
-	Channel, RolloutID string
-	Links              []LinkTraffic
-	// Servers counts what all servers have received, from their own racks too.
-	Servers TrafficCount
-}
-
 // IsSubscribed reports whether the node subscribes to channel. A node whose channels
 // are not known may subscribe to any, so that no wait overlooks it.
 func (n *NodeStatus) IsSubscribed(channel string) bool {
@@ -117,20 +101,20 @@ func (s *Snapshot) ListHolders(digest manifest.Digest) []*NodeStatus {
 	return slices.DeleteFunc(listPointers(s.Nodes), func(node *NodeStatus) bool { return !node.Report.HoldsRelease(digest) })
 }
 
-// FindTraffic returns the traffic of release in channel; it is zero if there was none.
-func (s *Snapshot) FindTraffic(channel string, release *record.Release) ReleaseTraffic {
+// FindTraffic returns the traffic of release in channel, or nil if there was none.
+func (s *Snapshot) FindTraffic(channel string, release *record.Release) *trackerpb.ReleaseTraffic {
 	for _, traffic := range s.Releases {
-		if traffic.Channel == channel && traffic.RolloutID == GetRolloutID(release) {
+		if traffic.GetChannel() == channel && traffic.GetRolloutId() == GetRolloutID(release) {
 			return traffic
 		}
 	}
-	return ReleaseTraffic{}
+	return nil
 }
 
 // DecodeSnapshot converts the snapshot of one tracker. state is the verified content of its envelope.
 func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddress string) *Snapshot {
 	snapshot := &Snapshot{
-		Failures: map[Activation]record.Position{}, RemovedNames: encoded.GetRemovedNames(), Links: decodeLinks(encoded.GetLinks()),
+		Failures: map[Activation]record.Position{}, RemovedNames: encoded.GetRemovedNames(), Links: encoded.GetLinks(), Releases: encoded.GetReleases(),
 		RackBytesPerSecond: encoded.GetRackBytesPerSecond(), Uptime: time.Duration(encoded.GetUptimeMilliseconds()) * time.Millisecond,
 		SiteLinks: encoded.GetTopology().ToSiteLinks(),
 		Nodes:     make([]NodeStatus, len(encoded.GetNodes())),
@@ -155,12 +139,6 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 		}
 	}
 	snapshot.sortNodes()
-	for _, traffic := range encoded.GetReleases() {
-		snapshot.Releases = append(snapshot.Releases, ReleaseTraffic{
-			Channel: traffic.GetChannel(), RolloutID: traffic.GetRolloutId(), Links: decodeLinks(traffic.GetLinks()),
-			Servers: TrafficCount{WireBytes: traffic.GetServerWireBytes(), DecodedBytes: traffic.GetServerDecodedBytes()},
-		})
-	}
 	for _, failure := range encoded.GetFailedActivations() {
 		failed := failure.GetActivation()
 		key := Activation{NodeName: failed.GetNodeName(), Channel: failed.GetChannel(), ReleasePosition: record.DecodePosition(failed.GetReleasePosition())}
@@ -180,24 +158,15 @@ func DecodeLinkID(counter *trackerpb.LinkCounter) LinkID {
 	return LinkID{Kind: LinkKind(counter.GetKind()), From: counter.GetFrom(), To: counter.GetTo()}
 }
 
-func decodeLinks(encoded []*trackerpb.LinkCounter) []LinkTraffic {
-	links := make([]LinkTraffic, len(encoded))
-	for index, link := range encoded {
-		links[index] = LinkTraffic{
-			LinkID:         DecodeLinkID(link),
-			TrafficCount:   TrafficCount{WireBytes: link.GetWireBytes(), DecodedBytes: link.GetDecodedBytes()},
-			BytesPerSecond: link.GetBytesPerSecond(),
-		}
-	}
-	return links
-}
-
 func (s *Snapshot) sortNodes() {
 	compareNodes := func(a, b *NodeStatus) int {
 		return cmp.Or(a.Compare(b.Location), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	}
 	// Sorting pointers avoids moving the large elements repeatedly.
 	pointers := listPointers(s.Nodes)
+	if slices.IsSortedFunc(pointers, compareNodes) {
+		return
+	}
 	slices.SortFunc(pointers, compareNodes)
 	s.Nodes = make([]NodeStatus, len(pointers))
 	for index, node := range pointers {

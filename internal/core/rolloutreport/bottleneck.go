@@ -84,11 +84,12 @@ func (p *progress) findBottleneck(snapshot *fleetstatus.Snapshot, view *fleetsta
 func findReachedCap(snapshot *fleetstatus.Snapshot, previousDetail string) (description string) {
 	limits, highestShare := snapshot.DescribeLimits(), cappedShare
 	for _, link := range snapshot.Links {
-		share := computeRatio(8*float64(link.BytesPerSecond), float64(limits.GetCap(link.Kind)))
+		kind := fleetstatus.LinkKind(link.GetKind())
+		share := computeRatio(8*float64(link.GetBytesPerSecond()), float64(limits.GetCap(kind)))
 		if share < stillCappedShare {
 			continue
 		}
-		if detail := "links ran at their cap: " + limits.DescribeCap(link.Kind); detail == previousDetail {
+		if detail := "links ran at their cap: " + limits.DescribeCap(kind); detail == previousDetail {
 			return detail
 		} else if share >= highestShare {
 			description, highestShare = detail, share

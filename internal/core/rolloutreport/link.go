@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/trackerpb"
 )
 
 // peakWindow is long enough for the nodes' report intervals not to inflate a peak.
@@ -32,17 +33,18 @@ type trafficProgress struct {
 }
 
 // update replaces the counts by those of traffic, which took downloadTime more.
-func (p *trafficProgress) update(traffic fleetstatus.ReleaseTraffic, downloadTime time.Duration) {
+func (p *trafficProgress) update(traffic *trackerpb.ReleaseTraffic, downloadTime time.Duration) {
 	previous := map[fleetstatus.LinkID]linkProgress{}
 	for _, link := range p.Links {
 		previous[link.LinkID] = link
 	}
 	p.DownloadTime += downloadTime
-	p.Links, p.ServerWireBytes, p.ServerDecodedBytes = nil, traffic.Servers.WireBytes, traffic.Servers.DecodedBytes
+	p.Links, p.ServerWireBytes, p.ServerDecodedBytes = nil, traffic.GetServerWireBytes(), traffic.GetServerDecodedBytes()
 	window := p.DownloadTime - p.WindowStart
-	for _, counted := range traffic.Links {
-		link := previous[counted.LinkID]
-		link.LinkID, link.WireBytes, link.DecodedBytes = counted.LinkID, counted.WireBytes, counted.DecodedBytes
+	for _, counted := range traffic.GetLinks() {
+		id := fleetstatus.DecodeLinkID(counted)
+		link := previous[id]
+		link.LinkID, link.WireBytes, link.DecodedBytes = id, counted.GetWireBytes(), counted.GetDecodedBytes()
 		if window >= peakWindow {
 			link.PeakBytesPerSecond = max(link.PeakBytesPerSecond, computeRate(link.WireBytes-link.WindowStartBytes, window))
 			link.WindowStartBytes = link.WireBytes

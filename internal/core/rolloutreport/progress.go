@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/trackerpb"
 )
 
 const (
@@ -80,7 +81,7 @@ func (r *rollout) update(current *step) (isChanged bool) {
 }
 
 // accountElapsedTime attributes elapsed to the conditions that the previous step found.
-func (r *rollout) accountElapsedTime(elapsed time.Duration, traffic fleetstatus.ReleaseTraffic) {
+func (r *rollout) accountElapsedTime(elapsed time.Duration, traffic *trackerpb.ReleaseTraffic) {
 	state := r.Progress
 	var downloadTime time.Duration
 	if state.IsBusy {

@@ -13,6 +13,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 var (
@@ -74,9 +75,9 @@ func newSnapshot(channel record.Channel, servers ...fixture.Option) *fleetstatus
 
 // addTraffic says that each server has received decodedBytes of v2, which took half as many on the uplink.
 func addTraffic(snapshot *fleetstatus.Snapshot, decodedBytes int64) *fleetstatus.Snapshot {
-	snapshot.Releases = []fleetstatus.ReleaseTraffic{{
-		Channel: record.DefaultChannel, RolloutID: v2.Name, Servers: fleetstatus.TrafficCount{DecodedBytes: decodedBytes * int64(len(snapshot.Nodes))},
-		Links: []fleetstatus.LinkTraffic{{LinkID: uplink, TrafficCount: fleetstatus.TrafficCount{WireBytes: decodedBytes / 2, DecodedBytes: decodedBytes}}},
+	snapshot.Releases = []*trackerpb.ReleaseTraffic{{
+		Channel: record.DefaultChannel, RolloutId: v2.Name, ServerDecodedBytes: decodedBytes * int64(len(snapshot.Nodes)),
+		Links: []*trackerpb.LinkCounter{fixture.NewLinkCounter(uplink, decodedBytes/2, 0)},
 	}}
 	return snapshot
 }
@@ -201,7 +202,7 @@ func TestBottleneck(t *testing.T) {
 	atHalf := fixture.WithDownload(v2, 500_000, 1)
 	paused, capped := newSnapshot(active, atHalf), addTraffic(newSnapshot(active, atHalf), 500_000)
 	paused.State.Limits.IsPaused, capped.State.Limits.RackIngressBitsPerSecond = true, 8000
-	capped.Links = []fleetstatus.LinkTraffic{{LinkID: uplink, BytesPerSecond: 950}}
+	capped.Links = []*trackerpb.LinkCounter{fixture.NewLinkCounter(uplink, 0, 950)}
 	for expected, snapshot := range map[Cause]*fleetstatus.Snapshot{
 		CausePause:       paused,
 		CauseCap:         capped,
@@ -221,7 +222,7 @@ func TestEachCapKeepsItsOwnInterval(t *testing.T) {
 	tracker := newTestTracker(t)
 	for _, interval := range [][2]int64{{40, 2e6}, {6, 40e6}} {
 		capped := newSnapshot(record.Channel{Active: v2}, fixture.WithDownload(v2, 1, 1))
-		capped.State.Limits.RackIngressBitsPerSecond, capped.Links = interval[1], []fleetstatus.LinkTraffic{{LinkID: uplink, BytesPerSecond: interval[1] / 8}}
+		capped.State.Limits.RackIngressBitsPerSecond, capped.Links = interval[1], []*trackerpb.LinkCounter{fixture.NewLinkCounter(uplink, 0, interval[1]/8)}
 		tracker.observe(int(interval[0]), capped)
 	}
 	require.Equal(t, []Bottleneck{
@@ -265,7 +266,7 @@ func TestReportsAreBounded(t *testing.T) {
 	slow := addTraffic(fixture.NewSnapshot(record.Channel{Active: v2}), 1)
 	for index := range 300 {
 		slow.Nodes = append(slow.Nodes, fixture.NewServer(fmt.Sprint("server-", index), fixture.WithStall(v2, 1, "no peer")))
-		slow.Releases[0].Links = append(slow.Releases[0].Links, fleetstatus.LinkTraffic{LinkID: fleetstatus.LinkID{From: fmt.Sprint(index)}})
+		slow.Releases[0].Links = append(slow.Releases[0].Links, &trackerpb.LinkCounter{From: fmt.Sprint(index)})
 	}
 	tracker.observe(2*maxSampleCount+1, slow)
 	report := tracker.listAll()[0]

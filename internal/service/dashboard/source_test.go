@@ -9,6 +9,7 @@ import (
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/core/rolloutreport"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/trackerpb"
 )
 
 // mockSource stands in for a tracker. Each snapshot that it is given advances its clock by a second.
@@ -81,10 +82,9 @@ func newLargeSource(releaseName string) *mockSource {
 		snapshot.Group.Members = []fleetstatus.GroupMember{
 			{Address: "tracker-1:7070", Role: "leader"}, {Address: "tracker-2:7070", Role: "follower"}, {Address: "tracker-3:7070", Role: "unreachable"},
 		}
-		traffic := fleetstatus.ReleaseTraffic{Channel: record.DefaultChannel, RolloutID: next.Name}
+		traffic := &trackerpb.ReleaseTraffic{Channel: record.DefaultChannel, RolloutId: next.Name}
 		addLink := func(link fleetstatus.LinkID, rate int64) {
-			count := fleetstatus.TrafficCount{WireBytes: rate * seconds, DecodedBytes: rate * seconds}
-			traffic.Links = append(traffic.Links, fleetstatus.LinkTraffic{LinkID: link, TrafficCount: count, BytesPerSecond: rate})
+			traffic.Links = append(traffic.Links, fixture.NewLinkCounter(link, rate*seconds, rate))
 		}
 		for rackIndex := range rackCount {
 			site, rate := []string{"ams", "fra", "iad", "lon", "sin"}[rackIndex/5], int64(bytesPerSecond)
@@ -110,11 +110,11 @@ func newLargeSource(releaseName string) *mockSource {
 					server.Report.Channels = append(server.Report.Channels, fleetstatus.ChannelReport{Name: "tts"})
 					fixture.WithActive(other, fleetstatus.HookNone)(&server)
 				}
-				traffic.Servers.DecodedBytes += rate * seconds
+				traffic.ServerDecodedBytes += rate * seconds
 				snapshot.Nodes = append(snapshot.Nodes, server)
 			}
 		}
-		snapshot.Links, snapshot.Releases = traffic.Links, []fleetstatus.ReleaseTraffic{traffic}
+		snapshot.Links, snapshot.Releases = traffic.GetLinks(), []*trackerpb.ReleaseTraffic{traffic}
 		snapshot.State.Limits.SiteLinkBitsPerSecond = 1500e6
 		return snapshot
 	}

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -61,10 +62,13 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 	return snapshot
 }
 
-// listEntries returns the membership table, with its tombstones, in a stable order. It requires t.mutex.
+// listEntries returns the membership table, with its tombstones, in the order of fleetstatus.Snapshot.Nodes. It requires t.mutex.
 func (t *Tracker) listEntries() []*trackerpb.Member {
 	if cache := &t.observation; cache.entriesVersion != t.replica.GetVersion() {
 		cache.entries, cache.entriesVersion = t.replica.ListChanges(0).GetMembers(), t.replica.GetVersion()
+		slices.SortFunc(cache.entries, func(a, b *trackerpb.Member) int {
+			return cmp.Or(cmp.Compare(a.GetSite(), b.GetSite()), cmp.Compare(a.GetRack(), b.GetRack()), cmp.Compare(a.GetName(), b.GetName()))
+		})
 	}
 	return t.observation.entries
 }

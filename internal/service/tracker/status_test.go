@@ -81,7 +81,8 @@ func TestTrafficIsAttributedToLinksAndReleases(t *testing.T) {
 		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: "ams", To: "ams/r1"}, TotalBytes: 1_000_050, ReleaseBytes: 1_000_000, Copies: 1},
 		{LinkID: fleetstatus.LinkID{Kind: fleetstatus.LinkSite, From: "fra", To: "ams"}, TotalBytes: 700_000, ReleaseBytes: 700_000, Copies: 0.7},
 	}, getSnapshot().DescribeChannel("asr").Target.Links)
-	require.Equal(t, fleetstatus.TrafficCount{WireBytes: 1_000_007, DecodedBytes: 2_000_014}, getSnapshot().FindTraffic("asr", v1).Servers)
+	traffic := getSnapshot().FindTraffic("asr", v1)
+	require.Equal(t, []int64{1_000_007, 2_000_014}, []int64{traffic.GetServerWireBytes(), traffic.GetServerDecodedBytes()})
 
 	followChannels(map[string]record.Channel{"asr": {Active: fleetstatustest.NewRelease("v2", 4)}, "tts": {Active: other}})
 	require.Zero(t, getSnapshot().DescribeChannel("asr").Target.Links[1].ReleaseBytes)

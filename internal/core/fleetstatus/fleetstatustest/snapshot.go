@@ -9,6 +9,7 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/format/trackerpb"
 )
 
 // ReleaseSize is the size of each release of NewRelease, in bytes.
@@ -37,6 +38,11 @@ func ListPublications(uploads ...*record.Release) (publications []record.Publica
 func NewSnapshot(channel record.Channel, nodes ...fleetstatus.NodeStatus) *fleetstatus.Snapshot {
 	state := record.State{Position: NewestPosition, Channels: map[string]record.Channel{record.DefaultChannel: channel}}
 	return &fleetstatus.Snapshot{State: state, Nodes: nodes, Uptime: time.Hour}
+}
+
+// NewLinkCounter returns the traffic of link, whose pieces have half their size on the wire.
+func NewLinkCounter(link fleetstatus.LinkID, wireBytes, bytesPerSecond int64) *trackerpb.LinkCounter {
+	return &trackerpb.LinkCounter{Kind: string(link.Kind), From: link.From, To: link.To, WireBytes: wireBytes, DecodedBytes: 2 * wireBytes, BytesPerSecond: bytesPerSecond}
 }
 
 // Option changes a node. Those that concern a channel change its last one.
