@@ -1,0 +1,270 @@
+package order
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/support/wakeup"
+	"rackswarm/test/e2e"
+	"rackswarm/test/synthetic"
+)
+
+const (
+	// The delta of a model has about 0.3 of its size, and takes over a minute at rolloutCap.
+	modelSize  = 16 << 20
+	rolloutCap = "500kbit"
+	// symlinkPollInterval is the time between two reads of each current symlink.
+	symlinkPollInterval = 5 * time.Millisecond
+)
+
+// expectedActivations lists the releases that every server of rollingUpgrade activates, by channel.
+var expectedActivations = map[string][]string{"default": {"v0", "v1", "v2", "v0"}, "tts": {"voice-1", "voice-2"}}
+
+// blamePattern matches the log lines of a node that has misread its peer or its own disk.
+const blamePattern = `(?i)level=ERROR|corrupt|mismatch|damage|invalid|malformed|violat|panic|two histories|another fleet`
+
+// refusalOfNewRecord is part of the error with which the second version refuses a later record.
+const refusalOfNewRecord = "unsupported payload type"
+
+// rollingUpgrade is a fleet that starts with the -second-version binary.
+type rollingUpgrade struct {
+	*fleet
+
+	newBinary string
+	sources   map[string]string // by release name
+	// resumedBytes has the verified bytes of v2 that each server reported before its upgrade.
+	resumedBytes map[string]int64
+}
+
+// startRollingUpgrade returns a fleet in the middle of a capped delta rollout of v2. It runs v1, and retains v0. Its
+// channel tts runs voice-1, has voice-2 staged and active on one canary, and has an upload whose publisher was killed.
+func startRollingUpgrade(t *testing.T) *rollingUpgrade {
+	t.Helper()
+	if *secondVersionPath == "" {
+		t.Skip("needs -second-version")
+	}
+	f := newFleet(t, layout{siteCount: 2, trackerCount: 3, originCount: 1, agentsPerSite: 3})
+	u := &rollingUpgrade{fleet: f, newBinary: f.binary, sources: map[string]string{}, resumedBytes: map[string]int64{}}
+	u.binary = *secondVersionPath
+	for _, agent := range u.agents {
+		// The hook fails while another server of the rack runs that of the same channel.
+		hook := fmt.Sprintf(`echo "$1" >> '%s'."$3" && flock --nonblock '%s'."$3" sleep 0.2`, u.getPath(agent.name+".hooks"), u.getPath(fmt.Sprint("lock-", agent.site)))
+		agent.args = append(agent.args, "--channel", "default", "--channel", "tts", "--retain-releases", "3", "--activation-hook", hook)
+	}
+	startNodes(u.listNodes()...)
+	u.waitUntilRegistered()
+	u.watchSymlinks()
+
+	u.startPublication("v0", e2e.GenerateBytes(0, 1<<20), "--wait").Wait().RequireSuccess(t)
+	u.startPublication("v1", synthetic.GenerateWeights(synthetic.KindBF16, modelSize, 1), "--wait").Wait().RequireSuccess(t)
+	u.startPublication("voice-1", e2e.GenerateBytes(1, 1<<20), "--channel", "tts", "--wait").Wait().RequireSuccess(t)
+	u.startPublication("voice-2", e2e.GenerateBytes(2, 1<<20), "--channel", "tts", "--stage", "--wait").Wait().RequireSuccess(t)
+	u.runCommand(0, "activate", "voice-2", "--channel", "tts", "--server", u.agents[0].name, "--wait").RequireSuccess(t)
+	u.runCommand(0, "limit", "--rack-ingress", rolloutCap).RequireSuccess(t)
+
+	successor := synthetic.GenerateWeights(synthetic.KindBF16, modelSize, 1, synthetic.ChangeLight)
+	require.Contains(t, u.startPublication("v2", successor, "--copies", "1", "--json").Wait().RequireSuccess(t).Stdout, `"delta_base": "v1"`)
+	abandoned := u.startPublication("voice-3", e2e.GenerateBytes(3, 4<<20), "--channel", "tts", "--upload-rate", "100kbit")
+	u.waitForStatus("voice-3")
+	abandoned.Kill()
+	u.waitForProgress()
+	return u
+}
+
+func (u *rollingUpgrade) startPublication(name string, model []byte, args ...string) *e2e.Process {
+	u.sources[name] = e2e.WriteFiles(u.tb, map[string][]byte{"name": []byte(name), "model.safetensors": model})
+	return u.startCommand(0, 0, append([]string{"publish", u.sources[name], "--name", name, "--piece-size", "64KiB", "--allow-incomplete"}, args...)...)
+}
+
+func (n *node) getCurrentPath(channel string) string {
+	if channel == "default" {
+		return n.fleet.getPath(n.name, "current")
+	}
+	return n.fleet.getPath(n.name, "channels", channel, "current")
+}
+
+// watchSymlinks requires, at the end of the test, that each current symlink has led to expectedActivations and to nothing else.
+func (u *rollingUpgrade) watchSymlinks() {
+	ctx, cancel := context.WithCancel(u.tb.Context())
+	var watchers sync.WaitGroup
+	u.tb.Cleanup(func() { cancel(); watchers.Wait() })
+	for _, agent := range u.agents {
+		for channel, expected := range expectedActivations {
+			watchers.Go(func() {
+				observed := []string{""}
+				for isRunning := true; isRunning; {
+					isRunning = wakeup.Sleep(ctx, symlinkPollInterval)
+					name, _ := os.ReadFile(agent.getCurrentPath(channel) + "/name") // empty if the symlink is missing or dangling
+					observed = slices.Compact(append(observed, string(name)))
+				}
+				assert.Equal(u.tb, expected, observed[1:], "current of channel %s on %s", channel, agent.name)
+			})
+		}
+	}
+}
+
+// getServers returns the status of the servers by name.
+func (u *rollingUpgrade) getServers() map[string]e2e.ServerStatus {
+	servers := map[string]e2e.ServerStatus{}
+	for _, server := range u.getStatus().Servers {
+		servers[server.Name] = server
+	}
+	return servers
+}
+
+// waitForProgress returns once every server has verified more of v2, and requires a status that says so.
+func (u *rollingUpgrade) waitForProgress() {
+	u.tb.Helper()
+	before := u.getServers()
+	e2e.WaitUntil(u.tb, "every server has verified more of v2", func() bool {
+		servers := u.getStatus().Servers
+		require.Len(u.tb, servers, len(u.agents))
+		return !slices.ContainsFunc(servers, func(server e2e.ServerStatus) bool {
+			require.Equal(u.tb, "v1", server.ActiveRelease, server.Name)
+			require.NotEqual(u.tb, "failed", server.State, "%+v", server)
+			return server.State != "downloading" || server.VerifiedBytes <= max(before[server.Name].VerifiedBytes, u.resumedBytes[server.Name])
+		})
+	})
+}
+
+// upgradeNodes restarts nodes with the new binary, one at a time.
+func (u *rollingUpgrade) upgradeNodes(nodes ...*node) {
+	operatorBinary := u.binary
+	for _, upgraded := range nodes {
+		u.resumedBytes[upgraded.name] = u.getServers()[upgraded.name].VerifiedBytes
+		upgraded.Stop()
+		upgraded.requireNoBlame()
+		u.binary = u.newBinary
+		startNodes(upgraded)
+		u.binary = operatorBinary
+		upgraded.WaitForStderr("caught up")
+	}
+}
+
+func (n *node) requireNoBlame() {
+	for line := range strings.Lines(n.ReadStderr()) {
+		if !strings.Contains(line, refusalOfNewRecord) {
+			assert.NotRegexp(n.fleet.tb, blamePattern, line, n.name)
+		}
+	}
+}
+
+// upgradeControlPlane upgrades the trackers, the origin and the operator's binary. The rollout must continue after each step.
+func (u *rollingUpgrade) upgradeControlPlane() {
+	for _, upgraded := range slices.Concat(u.trackers, u.origins) {
+		u.upgradeNodes(upgraded)
+		u.waitForProgress()
+	}
+	u.binary = u.newBinary
+	u.waitForProgress()
+}
+
+// requireCompletion finishes every rollout of the upgraded fleet, and requires that it has lost and repeated nothing.
+func (u *rollingUpgrade) requireCompletion() {
+	require.NotContains(u.tb, u.runCommand(0, "status").Stdout, "older version")
+	u.runCommand(0, "limit", "--rack-ingress", "unlimited").RequireSuccess(u.tb)
+	u.runCommand(0, "activate", "v2", "--wait").RequireSuccess(u.tb)
+	u.requireContent("default", "v2")
+	u.requireNoRepeatedDownload()
+
+	u.origins[0].Stop()
+	downloaded := u.getServers()
+	u.runCommand(0, "activate", "voice-2", "--channel", "tts", "--wait").RequireSuccess(u.tb)
+	u.requireContent("tts", "voice-2")
+	u.runCommand(0, "rollback", "v0", "--wait").RequireSuccess(u.tb)
+	u.requireContent("default", "v0")
+	for name, server := range u.getServers() {
+		assert.Equal(u.tb, downloaded[name].DownloadedBytes, server.DownloadedBytes, "%s has lost a staged or retained release", name)
+	}
+	for _, agent := range u.agents {
+		for channel, expected := range expectedActivations {
+			hookLog, err := os.ReadFile(u.getPath(agent.name + ".hooks." + channel))
+			require.NoError(u.tb, err)
+			assert.Equal(u.tb, expected, strings.Fields(string(hookLog)), "hooks of channel %s on %s", channel, agent.name)
+		}
+	}
+	u.origins[0].requireNoBlame()
+	startNodes(u.origins...)
+	u.waitUntilRegistered()
+	u.runCommand(0, "publish", u.sources["voice-3"], "--name", "voice-3", "--allow-incomplete", "--channel", "tts", "--stage", "--wait").RequireSuccess(u.tb)
+	u.requireHolders("default", "v0", "v1", "v2")
+	u.requireHolders("tts", "voice-1", "voice-2")
+	for _, checked := range u.listNodes() {
+		checked.requireNoBlame()
+	}
+}
+
+func (u *rollingUpgrade) requireNoRepeatedDownload() {
+	for name, server := range u.getServers() {
+		if resumedBytes, isUpgraded := u.resumedBytes[name]; isUpgraded {
+			assert.LessOrEqual(u.tb, server.DownloadedBytes, server.TotalBytes-resumedBytes, "%s has downloaded verified pieces of v2 again", name)
+		}
+	}
+}
+
+func (u *rollingUpgrade) requireContent(channel, name string) {
+	expected, err := e2e.DescribeTree(u.sources[name])
+	require.NoError(u.tb, err)
+	for _, agent := range u.agents {
+		actual, err := e2e.DescribeTree(agent.getCurrentPath(channel))
+		require.NoError(u.tb, err)
+		require.Equal(u.tb, expected, actual, "channel %s on %s", channel, agent.name)
+	}
+}
+
+// requireHolders requires that every server and origin holds the releases of channel with names.
+func (u *rollingUpgrade) requireHolders(channel string, names ...string) {
+	type entry struct {
+		Name        string
+		HolderCount int `json:"holder_count"`
+	}
+	var history struct{ Releases []entry }
+	require.NoError(u.tb, json.Unmarshal([]byte(u.runCommand(0, "releases", "--json", "--channel", channel).RequireSuccess(u.tb).Stdout), &history))
+	for _, name := range names {
+		assert.Contains(u.tb, history.Releases, entry{name, len(u.agents) + len(u.origins)})
+	}
+}
+
+func TestRolloutContinuesWhileTheFleetIsUpgraded(t *testing.T) {
+	t.Parallel()
+	u := startRollingUpgrade(t)
+	u.upgradeControlPlane()
+	// Each rack has both versions until the rollout has ended.
+	for _, index := range []int{0, 1, 5} {
+		u.upgradeNodes(u.agents[index])
+		u.waitForProgress()
+	}
+	u.waitForStatus("active: running on 6 of 6 servers")
+	u.requireNoRepeatedDownload()
+	e2e.WaitUntil(t, "the abandoned upload has lapsed", func() bool { return !strings.Contains(u.runCommand(0, "status").RequireSuccess(t).Stdout, "voice-3") })
+	u.upgradeNodes(u.agents[2:5]...)
+	u.requireCompletion()
+}
+
+func TestServerThatIsNotUpgradedIsReportedAndAwaited(t *testing.T) {
+	t.Parallel()
+	u := startRollingUpgrade(t)
+	u.upgradeControlPlane()
+	old := []*node{u.agents[0], u.agents[len(u.agents)-1]}
+	u.upgradeNodes(u.agents[1 : len(u.agents)-1]...)
+	u.waitForStatus(old[0].name + ", " + old[1].name + ": runs an older version")
+
+	// The old canary already runs voice-2, so only the other old server is unfinished.
+	u.runCommand(0, "activate", "voice-2", "--channel", "tts", "--wait", "--max-unavailable", "2", "--timeout", "10s").RequireFailure(t, 3, old[1].name, refusalOfNewRecord)
+	for name, server := range u.getServers() {
+		isOld := name == old[0].name || name == old[1].name
+		require.Equal(t, isOld, strings.Contains(server.Reason, refusalOfNewRecord), "%+v", server)
+	}
+	u.upgradeNodes(old...)
+	u.requireCompletion()
+}
