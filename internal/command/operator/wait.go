@@ -163,7 +163,7 @@ func (p *rolloutProgress) describePending(maxNameCount int) string {
 		if len(p.servers[fleetstatus.PhaseCordoned]) > 0 {
 			return "a server that is not cordoned"
 		}
-		if mismatch := describeChannelMismatch(p.snapshot, p.channel); mismatch != "" {
+		if mismatch := p.snapshot.DescribeChannelMismatch(p.channel); mismatch != "" {
 			return "a server: " + mismatch
 		}
 		return fmt.Sprintf("the first server of channel %q to register", p.channel)
