@@ -1,17 +1,27 @@
 package flowcontrol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
-	// A base delay is the minimum of the last one to two periods of baseInterval,
-	// so it follows a changed route, and the drift between two clocks.
-	baseInterval = 5 * time.Second
-	// filterDuration is the period whose minimum is the current delay. A queue
-	// delays all of its probes, whereas a busy host delays only some.
-	filterDuration = 30 * time.Millisecond
+	// A base delay is a minimum that may rise by maxClockDrift in each baseInterval. If a whole
+	// interval exceeds it by more than minRouteChange, it restarts from that interval's minimum.
+	baseInterval   = 5 * time.Second
+	maxClockDrift  = 750 * time.Microsecond
+	minRouteChange = 8 * time.Millisecond
+
+	minProbeInterval = 15 * time.Millisecond
+	// The current delay is the minimum over minFilterDuration plus filterRoundTripCount round
+	// trips. A queue delays all of those probes, whereas a busy host delays only some.
+	minFilterDuration    = 35 * time.Millisecond
+	filterRoundTripCount = 2
+
+	// The typical queue moves towards each sample by typicalQueueStep of itself, and is at least minTypicalQueue.
+	typicalQueueStep = 0.02
+	minTypicalQueue  = time.Millisecond
 
 	// The delay of an unloaded path varies too. That noise is taken to be minNoise, plus the hosts' own
 	// round trip, plus 1/distanceNoiseDivisor of the path's, and at most maxNoise.
@@ -24,6 +34,8 @@ const (
 type Delay struct {
 	// Queue is the queueing delay in the direction of the data, less the noise. It is zero for an empty queue.
 	Queue time.Duration
+	// TypicalQueue is its median over the last seconds.
+	TypicalQueue time.Duration
 	// RoundTrip is the current round trip, and BaseRoundTrip that without any queue.
 	RoundTrip, BaseRoundTrip time.Duration
 	MeasuredAt               time.Time
@@ -54,7 +66,7 @@ func (e *DelayEstimator) GetDelay() Delay { return e.delay }
 // GetProbeInterval returns the least time between two probes. Loss shrinks the congestion window of
 // their connection to a few packets, and any more would wait for it, which looks like a queue.
 func (e *DelayEstimator) GetProbeInterval() time.Duration {
-	return max(UpdateInterval, e.delay.BaseRoundTrip/2)
+	return max(minProbeInterval, e.delay.BaseRoundTrip/2)
 }
 
 // AddProbe records a probe of a peer in site.
@@ -63,26 +75,30 @@ func (e *DelayEstimator) AddProbe(site *SiteDelay, probe Probe) {
 	if e.epoch.IsZero() {
 		e.epoch = now.Add(-probe.PeerTime)
 	}
-	e.oneWay.addSample(now, now.Sub(e.epoch)-probe.PeerTime)
-	e.roundTrip.addSample(now, now.Sub(probe.SentAt))
-	site.roundTrip.addSample(now, now.Sub(probe.SentAt))
+	filterDuration := minFilterDuration + filterRoundTripCount*e.delay.BaseRoundTrip
+	e.oneWay.addSample(now, now.Sub(e.epoch)-probe.PeerTime, filterDuration)
+	e.roundTrip.addSample(now, now.Sub(probe.SentAt), filterDuration)
+	site.roundTrip.addSample(now, now.Sub(probe.SentAt), 0)
 
 	noise := min(minNoise+probe.HostRoundTrip+site.roundTrip.getBase()/distanceNoiseDivisor, maxNoise)
 	// A path that is first probed under load takes the queues for part of its base. Half of them count as the data's.
 	hiddenQueue := max(e.roundTrip.getBase()-site.roundTrip.getBase()-noise, 0)
+	queue, typical := max(e.oneWay.getCurrent()-e.oneWay.getBase()+hiddenQueue/2-noise, 0), e.delay.TypicalQueue
+	typical += time.Duration(typicalQueueStep * float64(cmp.Compare(queue, typical)) * float64(typical))
 	e.delay = Delay{
-		Queue:         max(e.oneWay.getCurrent()-e.oneWay.getBase()+hiddenQueue/2-noise, 0),
+		Queue:         queue,
+		TypicalQueue:  max(typical, minTypicalQueue),
 		RoundTrip:     e.roundTrip.getCurrent(),
 		BaseRoundTrip: e.roundTrip.getBase() - hiddenQueue,
 		MeasuredAt:    now,
 	}
 }
 
-// delayFilter tracks the minimum of a delay over filterDuration, and over the last base intervals.
+// delayFilter tracks the minimum of a delay over a short period, and its base.
 type delayFilter struct {
-	recent                           []delaySample // in order of time, and of delay
-	intervalStart                    time.Time
-	intervalMinimum, previousMinimum time.Duration
+	recent                        []delaySample // in order of time, and of delay
+	intervalStart                 time.Time
+	intervalMinimum, previousBase time.Duration
 }
 
 type delaySample struct {
@@ -90,12 +106,16 @@ type delaySample struct {
 	delay time.Duration
 }
 
-func (f *delayFilter) addSample(now time.Time, delay time.Duration) {
-	switch age := now.Sub(f.intervalStart); {
-	case age >= 2*baseInterval:
-		f.intervalStart, f.intervalMinimum, f.previousMinimum = now, delay, delay
-	case age >= baseInterval:
-		f.intervalStart, f.intervalMinimum, f.previousMinimum = now, delay, f.intervalMinimum
+func (f *delayFilter) addSample(now time.Time, delay, filterDuration time.Duration) {
+	if f.intervalStart.IsZero() {
+		f.intervalStart, f.intervalMinimum, f.previousBase = now, delay, delay
+	}
+	if intervalCount := now.Sub(f.intervalStart) / baseInterval; intervalCount > 0 {
+		base := f.intervalMinimum
+		if base-f.previousBase <= minRouteChange {
+			base = f.getBase() + maxClockDrift*intervalCount //nolint:durationcheck // intervalCount has no unit.
+		}
+		f.intervalStart, f.intervalMinimum, f.previousBase = now, delay, base
 	}
 	f.recent = slices.DeleteFunc(f.recent, func(earlier delaySample) bool {
 		return earlier.delay >= delay || now.Sub(earlier.time) > filterDuration
@@ -105,4 +125,4 @@ func (f *delayFilter) addSample(now time.Time, delay time.Duration) {
 
 func (f *delayFilter) getCurrent() time.Duration { return f.recent[0].delay }
 
-func (f *delayFilter) getBase() time.Duration { return min(f.intervalMinimum, f.previousMinimum) }
+func (f *delayFilter) getBase() time.Duration { return min(f.intervalMinimum, f.previousBase) }

@@ -11,7 +11,10 @@
 // the number of connections does.
 package flowcontrol
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// UpdateInterval is the least time between two samples of a connection.
@@ -25,20 +28,25 @@ const (
 	// needs, plus maxHostStall, for which a busy host may delay packets.
 	maxRoundTripCount = 3
 	maxHostStall      = 10 * time.Millisecond
+	// A window that covers saturatedRoundTripCount round trips is not what limits its connection.
+	saturatedRoundTripCount = 1.5
 	// initialSegmentCount is TCP's initial congestion window.
 	initialSegmentCount = 10
-	// minSegmentCount leaves room for the kernel's rounding of a window of one segment.
-	minSegmentCount = 1.125
+	// minBudgetSegmentCount is the window from which TCP acknowledges without waiting for the reader.
+	minBudgetSegmentCount = 2
+	// A window is a whole number of segments, plus spareSegmentShare for the kernel's rounding.
+	spareSegmentShare = 0.125
 
 	// On an empty queue a window doubles each round trip, or each minDoublingTime. After a queue it
 	// starts at minGrowth of its rate per period and accelerates over rampPeriodCount periods, so it overshoots little.
-	minGrowth       = 2 * time.Millisecond
+	minGrowth       = time.Millisecond
 	minDoublingTime = 40 * time.Millisecond
-	rampPeriodCount = 12
+	rampPeriodCount = 20
 
-	// A queue beyond ownQueueDelay is other traffic's, and shrinks the budget down to minBudgetShare.
-	ownQueueDelay  = 2 * time.Millisecond
-	minBudgetShare = 0.25
+	// A queue beyond burstFactor times the typical one is a burst of other
+	// traffic, and shrinks the budget down to minBudgetShare.
+	burstFactor    = 1.25
+	minBudgetShare = 0.125
 
 	// drainDuration is for how long all windows empty the queues at the start of each
 	// baseInterval of the wall clock. Otherwise a rollout's own queue would pass for the base delay.
@@ -79,23 +87,33 @@ func (w *Window) IsSaturated() bool { return w.isSaturated }
 // AddSample returns the new size of the window.
 func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	w.updateRate(sample)
-	delay, minBytes := sample.Delay, minSegmentCount*float64(sample.SegmentBytes)
-	share := ownQueueDelay.Seconds() / max(delay.Queue, ownQueueDelay).Seconds()
-	budgetBytes := max(share*share, minBudgetShare) * float64(sample.BudgetBytes)
-	w.followQueue(sample, max(w.pathBytes+budgetBytes, minBytes))
+	delay, budgetBytes := sample.Delay, computeBudget(sample)
+	w.followQueue(sample, budgetBytes)
 
 	lowest, highest := w.computePathBounds(sample)
-	if delay.Queue == 0 && w.rate > 0 && w.pathBytes >= highest {
+	w.pathBytes = min(max(w.pathBytes, lowest), highest)
+	windowBytes := w.pathBytes + budgetBytes
+
+	if delay.Queue == 0 && w.rate > 0 && w.pathBytes > saturatedRoundTripCount*w.rate*delay.RoundTrip.Seconds() {
 		w.saturatedAt = sample.Time
 	}
 	w.isSaturated = sample.Time.Sub(w.saturatedAt) <= maxRoundTripCount*delay.BaseRoundTrip
-	w.pathBytes = min(max(w.pathBytes, lowest), highest)
 
-	windowBytes := w.pathBytes + budgetBytes
 	if time.Duration(sample.Time.UnixNano())%baseInterval < drainDuration && !w.isSaturated {
 		windowBytes = lowest / 2
 	}
-	return int(min(max(windowBytes, minBytes), MaxWindowBytes))
+	segmentBytes := float64(max(sample.SegmentBytes, 1))
+	return int(min((max(math.Floor(windowBytes/segmentBytes), 1)+spareSegmentShare)*segmentBytes, MaxWindowBytes))
+}
+
+// computeBudget returns the bytes that the connection may keep queued.
+func computeBudget(sample Sample) float64 {
+	budgetBytes := float64(max(sample.BudgetBytes, minBudgetSegmentCount*sample.SegmentBytes))
+	if sample.Delay.Queue == 0 {
+		return budgetBytes
+	}
+	ratio := burstFactor * sample.Delay.TypicalQueue.Seconds() / sample.Delay.Queue.Seconds()
+	return budgetBytes * min(max(ratio*ratio, minBudgetShare), 1)
 }
 
 // updateRate follows a higher rate at once, and a lower one halfway.
@@ -111,8 +129,8 @@ func (w *Window) updateRate(sample Sample) {
 	}
 }
 
-// followQueue changes pathBytes once for each new measurement of the queue. windowBytes is the current size.
-func (w *Window) followQueue(sample Sample, windowBytes float64) {
+// followQueue changes pathBytes once for each new measurement of the queue.
+func (w *Window) followQueue(sample Sample, budgetBytes float64) {
 	delay := sample.Delay
 	if !delay.MeasuredAt.After(w.measuredAt) {
 		return
@@ -121,11 +139,11 @@ func (w *Window) followQueue(sample Sample, windowBytes float64) {
 	step := min(delay.MeasuredAt.Sub(w.measuredAt).Seconds()/doublingSeconds, 1)
 	if delay.Queue > 0 {
 		// The measurement lags, so removing the whole excess in one period would empty the link.
-		excessBytes := max(w.rate*delay.Queue.Seconds()-(windowBytes-w.pathBytes), 0)
+		excessBytes := max(w.rate*delay.Queue.Seconds()-budgetBytes, 0)
 		w.pathBytes, w.queuedAt = w.pathBytes-step*excessBytes/2, sample.Time
 	} else {
 		pace := min(sample.Time.Sub(w.queuedAt).Seconds()/doublingSeconds/rampPeriodCount, 1)
-		w.pathBytes += step * max(pace*pace*windowBytes, w.rate*minGrowth.Seconds())
+		w.pathBytes += step * max(pace*pace*(w.pathBytes+budgetBytes), w.rate*minGrowth.Seconds())
 	}
 	w.measuredAt = delay.MeasuredAt
 }

@@ -127,7 +127,7 @@ func TestWindowsYieldAndRecover(t *testing.T) {
 	model.competingBytes = 4 * linkBudgetBytes
 	share, _ := model.runFor(10 * time.Millisecond)
 	require.Less(t, share, 0.3, "before any probe shows the queue")
-	model.runFor(filterDuration)
+	model.runFor(minFilterDuration + minProbeInterval)
 	share, _ = model.runFor(200 * time.Millisecond)
 	require.Less(t, share, 0.1, "once the probes show it")
 

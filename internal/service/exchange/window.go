@@ -6,12 +6,17 @@ import (
 	"rackswarm/internal/core/flowcontrol"
 )
 
+// clampRefreshInterval is how often an unchanged clamp is set again, in case autotuning has replaced it.
+const clampRefreshInterval = 50 * time.Millisecond
+
 // windowUpdater applies a downloader's receive window to its socket. Only the connection's reader uses it.
 type windowUpdater struct {
 	conn          *connection
 	segmentBytes  int
 	updatedAt     time.Time
 	receivedBytes int // since updatedAt
+	clampBytes    int
+	clampedAt     time.Time
 }
 
 // updateWindow accounts for byteCount bytes of a fetch that has a queue budget. Once per
@@ -33,5 +38,8 @@ func (d *downloader) updateWindow(byteCount int) {
 	}
 	e.mutex.Unlock()
 	updater.updatedAt, updater.receivedBytes = time.Now(), 0
-	_ = updater.conn.SetWindowClamp(sizeBytes) // It fails only on a closed socket.
+	if sizeBytes != updater.clampBytes || now.Sub(updater.clampedAt) >= clampRefreshInterval {
+		updater.clampBytes, updater.clampedAt = sizeBytes, now
+		_ = updater.conn.SetWindowClamp(sizeBytes) // It fails only on a closed socket.
+	}
 }
