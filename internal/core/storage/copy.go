@@ -143,59 +143,43 @@ func (j copyJob) getSingleJob(index int) copyJob {
 	return copyJob{extents: newSingleRun(index), source: j.source}
 }
 
-// copyExtents clones what it can, streams the long runs, and copies whatever remains.
+// copyExtents clones what it can, and copies the rest.
 func (r *Release) copyExtents(extents []int32) error {
 	slices.Sort(extents)
 	extents = slices.Compact(slices.Clone(extents))
-	for _, job := range r.planCopyJobs(extents, maxCloneBytes) {
-		if err := r.ignoreFallbackError(job, r.cloneRun(job)); err != nil {
-			return err
+	for _, job := range r.planCopyJobs(extents, true) {
+		if err := r.cloneRun(job); isDiskError(err) || r.ctx.Err() != nil {
+			return errors.Join(err, r.ctx.Err())
+		} else if err != nil {
+			r.logger.Debug("range is copied instead of cloned", "path", job.source.getPath(), "error", err)
 		}
 	}
-	runJobs := func(jobs []copyJob, runJob func(copyJob, *directio.Buffer) error) error {
-		return r.runBufferedJobs(r.ctx, min(maxCopyWorkers, r.store.handles.limit), len(jobs), func(job int, buffer *directio.Buffer) error {
-			return runJob(jobs[job], buffer)
-		})
-	}
-	longJobs := slices.DeleteFunc(r.planCopyJobs(extents, maxStreamBytes), func(job copyJob) bool { return r.getRunSize(job.extents) < minStreamBytes })
-	err := runJobs(longJobs, func(job copyJob, buffer *directio.Buffer) error {
-		return r.ignoreFallbackError(job, r.streamRun(job, buffer))
+	jobs := r.planCopyJobs(extents, false)
+	return r.runBufferedJobs(r.ctx, min(maxCopyWorkers, r.store.handles.limit), len(jobs), func(job int, buffer *directio.Buffer) error {
+		return r.copyRun(jobs[job], buffer)
 	})
-	if err != nil {
-		return err
-	}
-	return runJobs(r.planCopyJobs(extents, maxRunBytes), r.copyRun)
 }
 
-// ignoreFallbackError returns nil for a failed clone or stream that copyRun may replace.
-func (r *Release) ignoreFallbackError(job copyJob, err error) error {
-	if isDiskError(err) || r.ctx.Err() != nil {
-		return errors.Join(err, r.ctx.Err())
-	} else if err != nil {
-		r.logger.Debug("range is copied piece by piece", "path", job.source.getPath(), "error", err)
-	}
-	return nil
-}
-
-// planCopyJobs groups those of extents that are still needed into runs of up to maxBytes. For
-// maxCloneBytes it takes only those that can be cloned, and only for maxRunBytes it groups repetitions.
-func (r *Release) planCopyJobs(extents []int32, maxBytes int64) []copyJob {
+// planCopyJobs groups those of extents that are still needed, or only those that can be cloned.
+func (r *Release) planCopyJobs(extents []int32, isClone bool) []copyJob {
 	var needed []int32
 	var sources []location
 	r.mutex.Lock()
 	for _, index := range extents {
-		if r.isCopyNeededLocked(int(index)) && (maxBytes != maxCloneBytes || r.canCloneLocked(int(index))) {
+		if r.isCopyNeededLocked(int(index)) && (!isClone || r.canCloneLocked(int(index))) {
 			needed, sources = append(needed, index), append(sources, r.locations[r.getExtentPiece(int(index))])
 		}
 	}
 	r.mutex.Unlock()
+	maxBytes := int64(maxRunBytes)
+	if isClone {
+		maxBytes = maxCloneBytes
+	}
 	isConsecutive := func(position int) bool {
 		return position > 0 && sources[position].getOffset() > 0 &&
 			sources[position] == location{sources[position-1].release, sources[position-1].index + 1}
 	}
-	isRepeated := func(position int) bool {
-		return position > 0 && maxBytes == maxRunBytes && sources[position] == sources[position-1]
-	}
+	isRepeated := func(position int) bool { return position > 0 && !isClone && sources[position] == sources[position-1] }
 	runs := r.groupRuns(needed, maxBytes, func(position int) bool {
 		return isConsecutive(position) && !isRepeated(position-1) || isRepeated(position) && !isConsecutive(position-1)
 	})
@@ -214,7 +198,10 @@ func (r *Release) copyRun(job copyJob, buffer *directio.Buffer) error {
 		distinct = newSingleRun(job.extents.first)
 	}
 	distinctSize := r.getRunSize(distinct)
-	err := r.readVerifiedRun(distinct, job.source.getPath(), job.source.getOffset(), data[:distinctSize])
+	err := r.store.handles.readFile(job.source.getPath(), data[:distinctSize], job.source.getOffset())
+	for index := distinct.first; index < distinct.end && err == nil; index++ {
+		err = r.verifyExtent(index, r.sliceExtent(distinct, index, data))
+	}
 	for size := distinctSize; size < int64(len(data)); size *= 2 {
 		copy(data[size:], data[:size])
 	}
@@ -238,15 +225,6 @@ func (r *Release) copyRun(job copyJob, buffer *directio.Buffer) error {
 	return nil
 }
 
-// readVerifiedRun fills data with the content of extents, which the file at path has at offset.
-func (r *Release) readVerifiedRun(extents run, path string, offset int64, data []byte) error {
-	err := r.store.handles.readFile(path, data, offset)
-	for index := extents.first; index < extents.end && err == nil; index++ {
-		err = r.verifyExtent(index, r.sliceExtent(extents, index, data))
-	}
-	return err
-}
-
 // cloneRun shares the whole blocks of job with its source, and copies the partial blocks at
 // its ends. The extents inherit the source's seal if that is the same before and afterwards:
 // a seal from a repair in between says nothing about the cloned blocks.
@@ -263,7 +241,7 @@ func (r *Release) cloneRun(job copyJob) error {
 	}
 	defer source.release()
 	sourceContent := job.source.release.contentKeys[job.source.getFile()]
-	return r.executeWrite(runWrite{extents: job.extents, isClone: true, store: func(h *handle) (int64, error) {
+	return r.executeWrite(runWrite{extents: job.extents, store: func(h *handle) (int64, error) {
 		verifiedAt := r.store.seals.findInheritable(source, sourceContent)
 		err := r.store.disk.cloneRange(source.file, alignedStart+shift, h.file, alignedStart, alignedEnd-alignedStart)
 		for _, edge := range [][2]int64{{start, alignedStart}, {alignedEnd, end}} {

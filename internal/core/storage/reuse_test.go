@@ -163,11 +163,3 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, []manifest.Digest{active.id, open.id}, actual)
 }
-
-func TestLongRunsAreCopiedToOtherOffsetsAroundDamage(t *testing.T) {
-	weights, store := generateBytes(1, 100*unalignedPieceSize+5), openStore(t, t.TempDir(), Options{intercept: refuseClones})
-	parent := installRelease(t, store, cutUnaligned(content{"model.bin": weights}))
-	flipByte(t, parent.getPath("model.bin"), 20*unalignedPieceSize)
-	inserted := slices.Insert(slices.Clone(weights), 50*unalignedPieceSize, generateBytes(2, unalignedPieceSize)...)
-	require.Equal(t, 2, installRelease(t, store, cutUnaligned(content{"model.bin": inserted})).writtenCount)
-}

@@ -43,7 +43,6 @@ type runWrite struct {
 	extents run
 	// isBuffered is set if the bytes pass through the page cache.
 	isBuffered bool
-	isClone    bool
 	// store changes the file. Its result is the bootClock reading at which the bytes were last
 	// hashed, or 0 if they are unverified.
 	store func(h *handle) (verifiedAt int64, err error)
@@ -101,9 +100,7 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 	state.writeCount++
 	r.mutex.Unlock()
 
-	if write.isBuffered {
-		defer r.writeLatency.finishWrite(r.writeLatency.startWrite())
-	}
+	defer r.writeLatency.finishWrite(r.writeLatency.startWrite())
 	var verifiedAt int64
 	h, err := r.acquireWritable(file, true)
 	if err == nil {
@@ -139,7 +136,7 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 			r.uncommittedBytes += r.getExtentSize(index)
 		}
 	}
-	if !write.isClone {
+	if write.isBuffered {
 		r.consumeReservationLocked(file, r.getRunSize(write.extents))
 	}
 	r.requestCommitIfDueLocked()
