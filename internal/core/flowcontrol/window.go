@@ -39,9 +39,9 @@ const (
 
 	// On an empty queue a window doubles each round trip, or each minDoublingTime. After a queue it
 	// starts at minGrowth of its rate per period and accelerates over rampPeriodCount periods, so it overshoots little.
-	minGrowth       = time.Millisecond
+	minGrowth       = 2 * time.Millisecond
 	minDoublingTime = 40 * time.Millisecond
-	rampPeriodCount = 20
+	rampPeriodCount = 30
 
 	// A queue beyond burstFactor times the typical one is a burst of other
 	// traffic, and shrinks the budget down to minBudgetShare.

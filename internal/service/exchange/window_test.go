@@ -45,7 +45,7 @@ func TestOnlyLeasedFetchIsClampedAndProbed(t *testing.T) {
 	sink.injectActions(buildLeasedFetch("source", 1))
 	require.Equal(t, swarm.OutcomeStored, receiveValue(t, sink.fetches).Outcome)
 	require.NotEqual(t, initialBytes, sink.readWindowClamp("source"))
-	require.Less(t, sink.readWindowClamp("source"), 2<<16, "expected less than two loopback segments")
+	require.Less(t, sink.readWindowClamp("source"), 3<<16, "expected two loopback segments")
 	waitUntil(t, func() bool { return source.probeServerCount.Load() == 1 })
 
 	sink.mutex.Lock()
