@@ -5,6 +5,8 @@
 [Raft](consensus.md) held under random faults, but a valid signature with a higher epoch or key generation was taken as a successor. `trackers recover` on an empty tracker erased every release.
 One staging agent moved production to staging's release. A rollback that only the sole tracker had stored exited with 0 and vanished. Two failed key rotations left a key that outranked the next successful one.
 
+A later [audit](audit-one-history.md) replaced some of the choices below.
+
 ## Options
 
 Only the chosen options were built, unless a row says otherwise.

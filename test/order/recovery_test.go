@@ -108,7 +108,9 @@ func TestReturningSiteReportsItsOwnHistory(t *testing.T) {
 	})
 	startNodes(isolated...)
 	f.waitForStatus("the fleet has two histories")
-	require.Contains(t, f.runCommand(1, "resume", "--json").RequireSuccess(t).Stdout, "two histories")
+	for _, command := range []string{"resume", "trackers", "releases", "limit"} {
+		require.Contains(t, f.runCommand(1, command, "--json").RequireSuccess(t).Stdout, "two histories", command)
+	}
 	f.runCommand(1, "trackers", "recover", "--release", "default=fix").RequireSuccess(t)
 	f.requireFinal("fix")
 	f.waitForReleases("v1", "fix")

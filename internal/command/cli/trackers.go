@@ -24,7 +24,7 @@ func (c *trackersListCommand) Run(ctx context.Context, environment *environment)
 	if err != nil {
 		return err
 	}
-	snapshot, err := client.GetSnapshot(ctx)
+	snapshot, err := readHistorySnapshot(ctx, environment, client)
 	if err != nil {
 		return err
 	}
@@ -155,6 +155,13 @@ func describeRecovery(recovery *operator.Recovery) string {
 	}
 	if state.Limits.IsPaused {
 		text.WriteString("Distribution is paused until `rackswarm resume`.\n")
+	}
+	if len(recovery.Parents) > 1 {
+		fmt.Fprintf(&text, "The caps are the stricter ones: rack ingress %s, rack egress %s, site link %s.\n",
+			bitRate(state.Limits.RackIngressBitsPerSecond), bitRate(state.Limits.RackEgressBitsPerSecond), bitRate(state.Limits.SiteLinkBitsPerSecond))
+	}
+	if len(state.CordonedNames) > 0 {
+		fmt.Fprintf(&text, "Cordoned servers: %s.\n", strings.Join(state.CordonedNames, ", "))
 	}
 	if recovery.AbsentServerCount > 0 {
 		fmt.Fprintf(&text, "If a later record is on the %s, `rackswarm status` will report two histories; then repeat this command.\n",

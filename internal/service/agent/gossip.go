@@ -151,7 +151,8 @@ func (g *gossip) handleRequest(_ context.Context, request *agentpb.GossipRequest
 // The peers of a host that has moved to another fleet still call its address.
 func (g *gossip) checkCaller(request *agentpb.GossipRequest) error {
 	own, others := g.session.ListTrackerAddresses(), request.GetTrackerAddresses()
-	if g.ledger.GetNewest() != nil || len(others) == 0 || slices.ContainsFunc(own, func(address string) bool { return slices.Contains(others, address) }) {
+	sharesTracker := len(others) == 0 || slices.ContainsFunc(own, func(address string) bool { return slices.Contains(others, address) })
+	if sharesTracker || g.ledger.GetNewest() != nil || len(request.GetEnvelope()) == 0 {
 		return nil
 	}
 	return g.logConflict(fmt.Errorf("%w: peer %s has the trackers %q, and this node %q", record.ErrOtherFleet, request.GetAddress(), others, own))

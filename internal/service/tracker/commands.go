@@ -144,6 +144,7 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 			return nil, newUnavailableError(fmt.Errorf("record %s waits for a quorum: %w", submitted.State.Position, err))
 		}
 	}
+	forks := t.ledger.ListForks()
 	groupContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)
 	defer cancel()
 	switch outcome := t.group.Commit(groupContext, parent, submitted, request.GetTrackerAddress()); {
@@ -151,7 +152,7 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 		return &trackerpb.SubmitResponse{IsCommitted: true}, nil
 	case outcome == consensus.OutcomeCommitted:
 		if isRecovery {
-			t.enqueueAncestors([][]byte{parent.GetEnvelope()})
+			t.enqueueAncestors(append(listEnvelopes(forks), parent.GetEnvelope()))
 		}
 		return t.confirmQuorum(ctx, submitted)
 	case outcome == consensus.OutcomeRejected && t.group.GetView().WriteError == nil: // otherwise its history may not be the group's

@@ -14,7 +14,7 @@ import (
 const (
 	// maxQueuedHistoryCount bounds the uploads whose older records wait for the disk.
 	maxQueuedHistoryCount = 4
-	// maxHistorySourceCount bounds the nodes that are asked to fill gaps in one epoch, since a gap may be permanent.
+	// maxHistorySourceCount bounds the nodes with old sessions that are asked to fill gaps in one epoch, since a gap may be permanent.
 	maxHistorySourceCount = 8
 )
 
@@ -153,29 +153,41 @@ func (t *Tracker) enqueueAncestors(envelopes [][]byte) (isQueued bool) {
 // historySources are the nodes that requestHistory has asked while the group had groupID.
 type historySources struct {
 	groupID     uint64
-	names       []string
+	names       map[string]bool
 	requestedAt time.Time
+}
+
+// selectSource returns the newest of sessions that has not been asked, or nil. After maxHistorySourceCount, only one
+// that has opened since the last request qualifies: its node may be back from a history that a recovery has merged.
+func (h *historySources) selectSource(sessions []*session) (source *session) {
+	for _, open := range sessions {
+		isEligible := len(h.names) < maxHistorySourceCount || open.openedAt.After(h.requestedAt)
+		if isEligible && !h.names[open.member.Name] && (source == nil || open.openedAt.After(source.openedAt)) {
+			source = open
+		}
+	}
+	return source
 }
 
 // requestHistory asks one more node for its records while the ledger has a gap. The node that
 // supplied the newest record lacks those from before its own disk, or its outages. It requires t.mutex.
 func (t *Tracker) requestHistory(now time.Time) {
 	asked := &t.historySources
-	if groupID := t.ledger.GetNewest().GetState().Trackers.ID; groupID != asked.groupID {
-		*asked = historySources{groupID: groupID}
+	if groupID := t.ledger.GetNewest().GetState().Trackers.ID; groupID != asked.groupID || asked.names == nil {
+		*asked = historySources{groupID: groupID, names: map[string]bool{}}
 	}
-	if len(asked.names) >= maxHistorySourceCount || now.Sub(asked.requestedAt) < requestTimeout {
+	if now.Sub(asked.requestedAt) < requestTimeout {
 		return
 	}
 	if _, hasGap := t.ledger.FindGap(); !hasGap {
 		return
 	}
-	for name, known := range t.nodes {
-		if source := known.owner; source != nil && source.isLive(now) && !slices.Contains(asked.names, name) && source.outbox.GetRecordsRequest() == nil {
-			asked.names, asked.requestedAt = append(asked.names, name), now
-			t.requestUpload(source)
-			return
-		}
+	idle := slices.DeleteFunc(t.listSessions(), func(open *session) bool {
+		return !open.isOwner() || !open.isLive(now) || open.outbox.GetRecordsRequest() != nil
+	})
+	if source := asked.selectSource(idle); source != nil {
+		asked.names[source.member.Name], asked.requestedAt = true, now
+		t.requestUpload(source)
 	}
 }
 
