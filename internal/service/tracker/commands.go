@@ -139,10 +139,8 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 		return nil, transport.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
 	isRecovery := submitted.State.Action == record.ActionRecoverGroup
-	if !request.GetSkipsQuorum() && !isRecovery && t.group.GetView().WriteError == nil {
-		if err := t.checkReach(submitted); err != nil {
-			return nil, newUnavailableError(fmt.Errorf("record %s waits for a quorum: %w", submitted.State.Position, err))
-		}
+	if err := t.checkReach(submitted); err != nil && !request.GetSkipsQuorum() && !isRecovery {
+		return nil, newUnavailableError(cmp.Or(t.group.GetView().WriteError, fmt.Errorf("record %s waits for a quorum: %w", submitted.State.Position, err)))
 	}
 	forks := t.ledger.ListForks()
 	groupContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)
