@@ -6,80 +6,93 @@ import (
 )
 
 const (
-	// minBudgetBytes applies to a rack whose rate is low or unknown. It gives each flow a few segments.
-	minBudgetBytes = 32 << 10
-	// minRoundDuration is the least time for which a budget is tried.
+	// initialBudgetBytes is the budget of a rack whose rate is unknown, and the least from which a probe starts.
+	initialBudgetBytes = 32 << 10
+	// minRoundDuration is the shortest period over which a budget's rate is measured.
 	minRoundDuration = 500 * time.Millisecond
 	// A probe multiplies the budget by probeGain, and succeeds if the rate rises by minProbeRateGain.
 	probeGain        = 2
 	minProbeRateGain = 1.2
 	// minQueuedShare is the share of a budget that must be queued for a probe. With less, the budget is not the limit.
-	minQueuedShare = 1.0 / 8
-	// probeBackoff is the time from a failed probe to the next.
-	probeBackoff = 4 * time.Second
-	// maxCapacityAge is for how long of downloading a rate counts as the capacity, unless it is nearly reached again.
-	maxCapacityAge = 5 * time.Minute
+	minQueuedShare = 1.0 / 32
+	// The time from a failed probe to the next doubles from minProbeBackoff to maxProbeBackoff.
+	minProbeBackoff = 2 * time.Second
+	maxProbeBackoff = 2 * time.Minute
 	// Beside a flow that takes whatever it is left, a rack keeps between minRateShare and maxRateShare of its capacity.
 	minRateShare = 0.3
 	maxRateShare = 0.4
+	// maxCapacityAge is for how long of downloading a rate counts as the capacity, unless it is nearly reached again.
+	maxCapacityAge = 5 * time.Minute
 )
 
 // A queueBudget is the bytes that the transfers into one rack may keep queued.
 //
 // Normally that is what the uplink carries in QueueDelayTarget, so other traffic goes first.
-// But a standing queue would then hide the capacity, and starve the rollout. So the budget
-// doubles while the rate follows it, at the start and whenever the rate is below minRateShare.
-// It never stays raised against traffic that does not back off, since the rate then does not follow.
+// But a standing queue would then hide the capacity, and starve the rollout. So the budget doubles
+// while the rate follows it. Against traffic that does not back off, the rate does not follow.
 type queueBudget struct {
 	raisedBytes float64 // replaces the normal budget if it is larger
 
-	// A round ends when the leases from before it have completed, and as long again.
 	roundStartedAt  time.Time
 	roundStartBytes float64
-	isMeasuring     bool // false in the first half of a round
-
-	rateBeforeProbe float64 // zero unless this round is a probe
-	probeAt         time.Time
-	highestRate     float64 // of any round
+	isMeasuring     bool // false while leases with the previous budget still run
+	highestRate     float64
 	capacityAge     time.Duration
+
+	rateBeforeProbe  float64 // zero unless this round is a probe
+	bytesBeforeProbe float64
+	probeBackoff     time.Duration
+	probeAt          time.Time
 }
 
 func (b *queueBudget) getBytes(ingress *window) float64 {
-	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minBudgetBytes)
+	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes)
 }
 
-// update is called once per CheckInterval.
-func (b *queueBudget) update(now time.Time, ingress *window) {
+// checkRound is called once per CheckInterval.
+func (b *queueBudget) checkRound(now time.Time, ingress *window) {
 	elapsed := now.Sub(b.roundStartedAt)
-	if ingress.transferCount > 0 && elapsed < max(minRoundDuration, ingress.targetLatency) {
+	if ingress.transferCount > 0 && elapsed < max(minRoundDuration, ingress.latency) {
 		return
 	}
-	rate := (ingress.totalBytes - b.roundStartBytes) / elapsed.Seconds()
-	b.roundStartedAt, b.roundStartBytes = now, ingress.totalBytes
-	if !b.isMeasuring || ingress.transferCount == 0 {
-		b.isMeasuring = true
-		return
+	previousBytes := b.getBytes(ingress)
+	if b.isMeasuring && ingress.transferCount > 0 {
+		rate := (ingress.totalBytes - b.roundStartBytes) / elapsed.Seconds()
+		if b.capacityAge += elapsed; minProbeRateGain*rate > ingress.capacity {
+			b.capacityAge = 0
+		} else if b.capacityAge > maxCapacityAge {
+			ingress.capacity, b.highestRate = rate, 0
+		}
+		b.applyRate(now, ingress, rate)
 	}
-	if b.capacityAge += elapsed; minProbeRateGain*rate > ingress.capacity {
-		b.capacityAge = 0
-	} else if b.capacityAge > maxCapacityAge {
-		ingress.capacity, b.highestRate = rate, 0
-	}
+	b.roundStartedAt, b.roundStartBytes, b.isMeasuring = now, ingress.totalBytes, b.getBytes(ingress) == previousBytes
+}
+
+// applyRate ends a round in which ingress carried rate bytes per second.
+func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64) {
 	budgetBytes, rateBeforeProbe := b.getBytes(ingress), b.rateBeforeProbe
-	needsProbe := rate > minProbeRateGain*b.highestRate || rate < minRateShare*ingress.capacity
+	// At the true capacity, the normal budget causes no standing queue.
+	isCapacityUnknown := rate > minProbeRateGain*b.highestRate || (minProbeRateGain*rate > ingress.capacity && ingress.hasStandingQueue())
+	isStarved := rate < minRateShare*ingress.capacity
+	canProbe := now.After(b.probeAt) && rate*ingress.queueDelay.Seconds() > minQueuedShare*budgetBytes
 	b.rateBeforeProbe, b.highestRate = 0, max(b.highestRate, rate)
 	switch {
 	case rate < minProbeRateGain*rateBeforeProbe:
-		b.raisedBytes, b.probeAt = b.raisedBytes/probeGain, now.Add(probeBackoff)
-	case needsProbe && rate*ingress.queueDelay.Seconds() > minQueuedShare*budgetBytes && now.After(b.probeAt):
-		b.raisedBytes, b.rateBeforeProbe = probeGain*budgetBytes, rate
+		b.probeBackoff = min(max(2*b.probeBackoff, minProbeBackoff), maxProbeBackoff)
+		b.raisedBytes, b.probeAt = b.bytesBeforeProbe, now.Add(b.probeBackoff)
+		return
+	case (isCapacityUnknown || isStarved) && canProbe:
+		b.rateBeforeProbe, b.bytesBeforeProbe, b.raisedBytes = rate, b.raisedBytes, probeGain*max(budgetBytes, initialBudgetBytes)
 	case rate > maxRateShare*ingress.capacity:
 		b.raisedBytes *= maxRateShare * ingress.capacity / rate
 	}
-	b.isMeasuring = b.getBytes(ingress) == budgetBytes
+	if rateBeforeProbe > 0 {
+		b.probeBackoff = 0
+	}
 }
 
-// computeLeaseBudget returns one transfer's share of r's queue budget.
+// computeLeaseBudget returns one transfer's share of r's queue budget. The shares are
+// equal, so a link divides its rate among its flows by their numbers of transfers.
 func (r *rack) computeLeaseBudget() uint32 {
 	return uint32(min(max(r.budget.getBytes(&r.ingress)/r.ingress.computeSize(), 1), math.MaxInt32))
 }

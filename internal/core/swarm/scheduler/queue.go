@@ -42,10 +42,10 @@ func (m *queueMeter) adoptCapacity(bytesPerSecond float64) {
 
 // isUnderused reports whether transfers wait although the queue of w's link is empty.
 func (w *window) isUnderused() bool {
-	return w.transferCount > 0 && w.latency > w.tuning.MinQueueTime && w.hasEmptyQueue()
+	return w.transferCount > 0 && w.latency > w.tuning.MinQueueTime && w.queueDelay < w.tuning.QueueDelayTarget/2
 }
 
-func (w *window) hasEmptyQueue() bool { return w.queueDelay < w.tuning.QueueDelayTarget/2 }
+func (w *window) hasStandingQueue() bool { return w.queueDelay > 2*w.tuning.QueueDelayTarget }
 
 // ListYieldingLinks returns the links into this site and its racks whose queues exceed the budget.
 func (s *Scheduler) ListYieldingLinks() []YieldingLink {
