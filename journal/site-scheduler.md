@@ -1,8 +1,102 @@
 # Assigning imports within a site
 
-Figures are floors, or multiples of the network's bound where that is larger. *Simulated* means 4 × 3 racks at the `wide` rates. Commit `3abcfed` holds the first design.
+Three designs, oldest first: [windows on uplinks](#first-design), [windows on every port and link](#second-design), and [quotas and flows](#third-design).
+Each part describes the code of its time.
 
-## Problem
+## First design
+
+Commit `3abcfed` holds it. Figures are floors. *Simulated* means 4 × 3 × 8 servers at the `wide` rates unless stated. *Measured* means the lab at those rates with 4 servers per rack,
+one run each, beside other labs.
+
+### Problem
+
+Every uplink must be full in one direction and nearly full in the other, with no configured rate. The baseline leased the oldest piece that a site mate held,
+and took new pieces from other sites (*entries*) only when there was none. A gate was to stop a rack whose egress window was full.
+
+It was unstable. One rack got ahead, took every entry, and had to send each piece twice. The lab showed it rarely on a mesh (1.68 in one run of nine on `long`),
+and plainly on a chain (2.72). The simulator showed it in its first run (2.00, with 1.78 copies out of one rack).
+The gate never closed: I had made the egress window larger than the two ingress windows that it fed, so it could not fill.
+
+### What replaced the gate
+
+Latency cannot tell which end of a transfer is the bottleneck, so the rules count pieces instead. Each row removes one rule from the scheduler
+as it stood during tuning (simulated, one seed; each cell is 1,526 pieces, then 7,630 pieces on 3 servers per rack).
+
+| Without | Origin at the core | Origin in a rack | Chain | 2 sites of 8 racks |
+|---|---|---|---|---|
+| Nothing | 1.09, 1.07 | 1.17, 1.13 | 1.19, 1.16 | 1.12, 1.10 |
+| A first share of entries for each rack | 1.09, 1.07 | 1.19, 1.15 | 1.22, 1.19 | 1.14, 1.10 |
+| A busy rack sends a piece once | 1.09, 1.07 | 1.19, 1.14 | 1.22, 1.18 | 1.12, 1.10 |
+| The same between sites | 1.09, 1.07 | 1.20, 1.13 | 1.19, 1.16 | 1.12, 1.10 |
+| Ingress window held at the recent peak | 1.09, 1.07 | 1.18, 1.15 | 1.21, 1.18 | 1.14, 1.11 |
+| Each source paired with one importer | 1.09, 1.07 | 1.17, 1.13 | 1.22, 1.25 | 1.13, 1.10 |
+| Windows of 350 ms instead of 200 ms | 1.10, 1.08 | 1.21, 1.14 | 1.25, 1.27 | 1.16, 1.10 |
+
+No single rule carries the gain, because choosing the source rack first, by load, and the piece second had already ended the collapse.
+Counting a rack's own leases from a source as load changed nothing in simulation, but did in the lab, where TCP shares a link unevenly:
+1.087 and 1.095 against 1.098 and 1.114 on a mesh, and 1.167 against 1.211 on a chain (measured, simultaneous runs).
+
+### Tried and removed
+
+| Idea | Result (simulated) |
+|---|---|
+| Stop asking other sites for offers while a core supplies enough | Within 0.01 everywhere |
+| Prefer a scarce rack's offers at the importer | Its slow transfers filled the ingress window: 1.72 on 6 sites of one rack, against 1.14 |
+| Take from a scarce rack only with spare egress | 0.01 worse |
+| Repeat any piece that was exported a second ago | Helped nothing that the simpler test for a site that is behind does not |
+| No exception for a site that is behind | One site got no offers for 8 s: 1.34 |
+| Egress windows of 600 ms with unlimited repeats | 1.32 to 1.52 with the origin in a rack |
+
+A star whose origin is at a leaf remains poor, at 1.5 to 1.75. Its hub must send 1.33 copies from each rack.
+
+### Deep queues
+
+With 400 ms queues the whole window waits in the link, control messages wait behind it, and the link idles between bursts: 1.21 to 1.23 (measured).
+Pacing the grants, and larger or smaller windows, did not help (simulated). Holding leases in the importer while its connection queues gave 1.15 to 1.17,
+and halved the median latency of a competing flow. But with the only copy in a rack it gave 1.17 to 1.19 against 1.15, where the limit is 1.20.
+It is not shipped; commit `a119976` holds it. Switches of 1 Gbit links rarely buffer more than 50 ms.
+
+### The core is not unlimited
+
+The origin fed every rack of its site and every linked site. With 25 racks, its port limited the rollout to 2.87 (simulated). Beyond nine receivers
+it now counts as a scarce rack: 1.20. The nine is an assumption, since latency does not show which end of a transfer is the limit.
+
+### Timeouts
+
+| Mistake | Symptom | Fix |
+|---|---|---|
+| A lease was late by age alone | With eight connections on an uplink, one often gets a tenth of it. Cancelled bytes raised copies to 1.077 (measured). | Discount the time spent behind pieces that the same connection delivered: 1.012 |
+| The typical latency followed every sample | A throttled importer raised it faster than its leases aged, so they were never late | Limit each sample to 1.5 times the estimate |
+| A late lease penalized both ends for 4 s | A stalling peer came back every few seconds: 1.24 | Blame the end with no later success, for 20 s, and let rack mates report it: 1.11 |
+| The rate of a slow uplink was smoothed over 200 ms | Bursts passed for speed; a rack at a tenth of the rate kept taking entries: up to 1.32 for the others | Lengthen the smoothing with the latency, and bar slow racks from entries: 1.10 |
+| Only slow ingress barred a rack | With egress at 15%, a rack collected pieces that it could not send: 2.72 | Also bar a slow sender with a backlog: 1.38 |
+| Silence always blamed the source | Importers behind a slow uplink got healthy sources penalized: 1.137 for the other racks (measured, 2 × 3 × 30) | Blame a silent source only if it has served nobody since: 1.112 |
+| Any two complaints caused a penalty | With every CPU busy copying a fix, dozens of servers were penalized in two seconds | Only for suppliers, and three per rack at a time. Copies did not fall in a saturated run (0.048 against 0.045), where heartbeats were late too. |
+| Requests to rack mates ignored congestion | With a shared rack pool, everything timed out and pieces were imported twice: 5.76 (measured, `wide`) | Shrink the requests while they take over 120 ms: 4.35 (measured, 2 sites) |
+
+### What random faults found
+
+Of the first 1,000 random schedules, 11 failed. Two were faults of the simulator. The others had a peer that claimed every piece and delivered none.
+Its pieces counted as present when no other site advertised them, and a site whose only copy is in a scarce rack advertises nothing, so the site never asked.
+A member that fails again as a last resort now counts as absent until the site has been idle for 2 s.
+
+Of the next 10,000, 7 failed, for three reasons. A server that kept asking such a peer always had a request in flight when it reported, so it never
+counted as starved. A stalling source escaped blame when its offer had expired. And time owed under a cap of 1% outlived the cap.
+After those fixes, 12,000 of 12,000 passed.
+
+An independent review found five faults that no schedule had, since the simulated peers lie only about pieces: among them, one report with a false
+piece count blocked a site, and a result in flight could end the lease that had replaced it.
+
+### Left open
+
+A healthy server that is penalized by mistake stays so for 20 s, since deliveries inside a rack do not lift a penalty. If it is then its rack's only
+complete copy, the rack imports again what it has: 0.15 copies in one run of `faults/senders-throttled` on `long`.
+
+## Second design
+
+Figures are floors, or multiples of the network's bound where that is larger. *Simulated* means 4 × 3 racks at the `wide` rates. Commit `677a807` holds this design.
+
+### Problem
 
 The first design put windows on uplinks and site links only, and assumed that a core origin feeds nine receivers. With an origin port of one uplink it sent
 every piece six times, and took 6.1 floors. Slow server ports took 3.2 to 4.0, and a sole holder with a slow port did not finish in 10 minutes (simulated).
@@ -11,7 +105,7 @@ Fixed timeouts cancelled healthy transfers on busy servers, and a mistaken penal
 Two findings of that design still hold. Latency cannot tell which end of a transfer is the bottleneck. And a rack that takes more than its share of the site's new pieces must send each twice:
 the baseline was unstable in that way, and took 2.72 floors on a chain (measured).
 
-## Options
+### Options
 
 | Option | Why not |
 |---|---|
@@ -19,7 +113,7 @@ the baseline was unstable in that way, and took 2.72 floors on a chain (measured
 | One leader per rack | Importing a piece once per site then needs static stripes, which [lost](cross-rack-policy.md). Not built. |
 | Estimate whether a source has spare capacity | A fast origin looks full whenever its receivers queue. Rarest-first needs no estimate: a first copy is lacked by everyone, so it always wins. |
 
-## What each rule gains
+### What each rule gains
 
 `go test ./test/simulator -run TestEachRuleGains -v` prints these (simulated, one seed, mostly 4 servers per rack and 40 MB, so fixed costs weigh more than on `wide`).
 
@@ -63,7 +157,7 @@ These have no parameter, and were removed from a copy of the code. `TestScenario
 The rules for liveness have traces instead: a stalled site asks every site, an idle rack imports an overdue piece again, and a rack waits for its members' reuse.
 So has the wait of a leader without followers under a cap, which keeps two leaders from doubling it.
 
-## Wrong guesses
+### Wrong guesses
 
 | Guess | Result (simulated) | Now |
 |---|---|---|
@@ -78,7 +172,7 @@ So has the wait of a leader without followers under a cap, which keeps two leade
 | Only an active content has offers to decline | An offer of a finished manifest stayed in flight, and made the next manifest yield for 10 s (measured too) | Every content declines its offers |
 | A throttled server delays only itself | Its adopted leases filled and collapsed its rack's window: 1.47 | Transfers of a suspect leave the windows: 1.13 |
 
-## Removed
+### Removed
 
 Commit `eca6908` holds both.
 
@@ -87,20 +181,20 @@ Commit `eca6908` holds both.
 | A scheduler behind a slow uplink hands over. In severe cases a standby's timeout does that anyway. | 1.16 | 1.14 |
 | Offered pieces are chosen at random, so that two exporters differ | Chain 1.198, `wide` 1.075 | 1.182, 1.081 |
 
-## Costs
+### Costs
 
 - A fast core origin first sends distinct pieces, up to 2,048 ahead. Servers write less sequentially, and the racks of its site relay instead of all fetching from it.
 - A star with the origin at a leaf reaches 1.18 only with about 2 copies into the hub. Its racks would otherwise each send 1.33 copies.
 - A rack without the delta base yields, and finishes at 0.8 to 0.9 instead of 0.75, so that the others finish at 0.35 instead of 0.39.
 - The code did not shrink much: 4,300 lines against 4,400, of which 350 were the trees. It gained streaming, deltas and channels.
 
-## Random networks
+### Random networks
 
 `sweep --count 200 --first-seed 5001` gave a median of 1.070, a 95th percentile of 1.100 and a maximum of 1.206 bounds. Tuning used seeds below 1,000.
 One slow uplink bounds most of them, so they found little. The faults above came from the same networks with their rates moved closer together.
 6,000 further random fault schedules passed.
 
-## Kept from the first design
+### Kept from the first design
 
 - With queues of 400 ms, holding leases in the importer gave 1.15 to 1.17 instead of 1.21 to 1.23 (measured), but slowed a sole holder. Commit `a119976` holds it.
 - Random faults found peers that claim every piece and deliver none, and time owed under a cap that had been lifted. Their seeds are regression tests.

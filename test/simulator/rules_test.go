@@ -57,25 +57,32 @@ const (
 var (
 	// slowHubLinks is a larger star, in which the origin's link and one other are slow.
 	slowHubLinks = []string{"topology.sites = 6", "topology.rack_counts = [1, 2, 2, 2, 2, 2]", `topology.relative_rates = { "s1:s2" = 0.5, "s1:s3" = 0.5 }`}
+	oneRack      = []string{"topology.sites = 1", "topology.racks_per_site = 1"}
+	// unevenHub is a star whose hub has racks of different rates.
+	unevenHub = []string{"topology.rack_counts = [4, 1, 1, 1]", `topology.relative_rates = { s1-r1 = 0.8, s1-r2 = 1.25 }`}
 	// slowHub is a star whose hub has one rack, which cannot send a copy to each leaf.
 	slowHub = []string{"topology.rack_counts = [1, 1, 1, 1, 1]", "topology.sites = 5", `topology.relative_rates = { "s*:s*" = 8 }`}
 )
 
 var ruleCases = map[string]ruleCase{
-	"rarest piece first":                 {"LookaheadWordCount=0", "network/origin-one-uplink", nil, getFirstBounds, 1.3},
-	"site link windows":                  {"PathGain=100", "wide", []string{`topology.relative_rates = { "s1:s2" = 0.1, "s1:s3" = 0.3 }`}, getFirstBounds, 1.25},
-	"queue follows the remaining time":   {"QueueTimeShare=0", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"queue and timeouts follow stalls":   {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
-	"scarce rack is not the site's copy": {"ScarcePieceCount=1000000", "network/sole-holder", nil, getLastBounds, 1.55},
-	"racks share the new pieces":         {"ImportShare=0", "network/slow-uplinks", []string{`release.size = "25MB"`}, getFirstBounds, 1.3},
-	"congested racks add importers":      {"MaxFlowCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"slow ports keep requests in flight": {"MinRequestCount=2", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
-	"duplicates wait":                    {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
-	"late transfers are replaced":        {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
-	"standbys take over":                 {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},
-	"large content yields":               {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease}, getFirstBounds, 0.07},
-	"plain receivers yield":              {"SharedQuotaShare=1", "delta/missing-base", nil, getSecondBounds, 0.385},
-	"last pieces are announced at once":  {"EndgamePieceCount=0", "reuse/fix", []string{twoSites, wideRacks}, getLastBounds, 0.05},
+	"rarest piece first":                   {"LookaheadWordCount=0", "network/origin-one-uplink", nil, getFirstBounds, 1.3},
+	"site link windows":                    {"PathGain=100", "wide", []string{`topology.relative_rates = { "s1:s2" = 0.1, "s1:s3" = 0.3 }`}, getFirstBounds, 1.25},
+	"queue follows the remaining time":     {"QueueTimeShare=0", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"queue and timeouts follow stalls":     {"DelayFactor=0", "network/stalled-agents", []string{largeRelease, "fleet.stall_share = 0.3"}, getFirstBounds, 1.58},
+	"a sole holder is not its site's copy": {"MinUnreplicatedPieceCount=1000000", "network/sole-holder", nil, getLastBounds, 1.55},
+	"racks share the new pieces":           {"ImportShare=0", "network/slow-uplinks", []string{`release.size = "25MB"`}, getFirstBounds, 1.3},
+	"an empty queue adds importers":        {"MaxFlowCount=3", "network/host-pair-policer", append([]string{wideRacks, `release.size = "300MB"`}, oneRack...), getFirstBounds, 1.2},
+	"a rack that is behind catches up":     {"CatchUpGain=1", "network/star-leaf", unevenHub, getSingleCopyBounds, 1.2},
+	"a blocked rack is bypassed":           {"OverdueTime=1h", "faults/holder-throttled", []string{twoSites, `timeout = "2h"`}, getLastFloors, 2},
+	"offers are requested early":           {"OfferLeadTime=0s", "topology/chain", nil, getFirstBounds, 1.19},
+	"congested racks add importers":        {"MaxFlowCount=3", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"slow ports keep requests in flight":   {"MinRequestCount=2", "network/slow-ports", []string{twoSites, wideRacks}, getFirstBounds, 1.35},
+	"duplicates wait":                      {"DuplicateDelayShare=0", "network/stalled-agents", []string{largeRelease}, getRackCopies, 1.1},
+	"late transfers are replaced":          {"LateFactor=1000", "faults/senders-throttled", nil, getFirstBounds, 1.5},
+	"standbys take over":                   {"StandbyCount=0", "faults/scheduler-killed", nil, getFirstBounds, 1.25},
+	"large content yields":                 {"UrgentRatio=1e9", "channels/urgent", []string{largeRelease}, getFirstBounds, 0.07},
+	"plain receivers yield":                {"SharedQuotaShare=1", "delta/missing-base", nil, getSecondBounds, 0.385},
+	"last pieces are announced at once":    {"EndgamePieceCount=0", "reuse/fix", []string{twoSites, wideRacks}, getLastBounds, 0.05},
 }
 
 // runSmallScenario simulates the named scenario with 4 servers per rack and about 600 pieces, unless settings differ.
@@ -116,6 +123,10 @@ func TestScenariosMeetLimits(t *testing.T) {
 		"late sites avoid a slow origin":          {"network/late-sites", []string{`release.size = "200MB"`, `release.piece_size = "256KiB"`}, 0, getLastFloors, 1.2},
 		"a slow origin is kept busy":              {"network/origin-two-uplinks", nil, 0, getFirstBounds, 1.25},
 		"long links are kept busy":                {"wide", []string{longLinks}, 0, getFirstBounds, 1.19},
+		"a slow origin causes no transit":         {"topology/chain", []string{`release.size = "500MB"`, `release.piece_size = "2MiB"`, `timeout = "2h"`, "topology.racks_per_site = 1", "topology.servers_per_rack = 1", "topology.relative_rates = { origin-1 = 0.2 }"}, 0, getSiteCopies, 1.1},
+		"a cut ring causes no transit":            {"faults/site-link-cut", []string{`topology.site_graph = "ring"`, "topology.sites = 5"}, 0, getSiteCopies, 1.05},
+		"stalled agents cause no transit":         {"network/stalled-agents", []string{`topology.site_graph = "chain"`}, 0, getSiteCopies, 1.1},
+		"a greedy flow does not starve a rack":    {"service/greedy", append([]string{`release.size = "1GB"`, `release.piece_size = "256KiB"`}, oneRack...), 0, getLastFloors, 4},
 		"a chain imports each piece once":         {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
 		"a finished content delays no other":      {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
 		"busy sites do not overload each other":   {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
@@ -128,6 +139,25 @@ func TestScenariosMeetLimits(t *testing.T) {
 			actual := test.getMetric(runSmallScenario(t, test.scenario, Options{Seed: 1, HashingDuration: test.hashingDuration}, test.settings...))
 			t.Logf("%s: %.3f", test.scenario, actual)
 			assert.Less(t, actual, test.limit)
+		})
+	}
+}
+
+// The limits of these cases look like a full uplink, or are not in the network at all.
+func TestOneSourceFillsAnUplink(t *testing.T) {
+	for name, test := range map[string]struct {
+		scenario, setting string
+		options           Options
+		maxFloors         float64
+	}{
+		"host pairs queue at a fifth of it": {"wide", "topology.host_pair_share = 0.2", Options{HasPairQueues: true}, 1.15},
+		"importers decode a tenth of it":    {"delta/light", "", Options{DecodeBytesPerSecond: 40e6}, 0.4},
+		"pieces shrink to 0.08":             {"delta/light", `derived.v2 = { parent = "v1", change = "checkpoint" }`, Options{}, 0.1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			settings := []string{wideRacks, `topology.uplink_rate = "1Gbit"`, `release.size = "4GB"`, `release.piece_size = "1MiB"`, test.setting}
+			assert.Less(t, getLastFloors(runSmallScenario(t, test.scenario, test.options, append(settings, oneRack...)...)), test.maxFloors)
 		})
 	}
 }

@@ -94,3 +94,21 @@ func TestSuccessorLearnsOfRunningLeases(t *testing.T) {
 	require.Equal(t, "a2-successor", sent[0].Peer)
 	require.Equal(t, buildLeases("b1-x", 5), sent[0].Message.GetReport().GetLeases())
 }
+
+func TestUplinkCapacityReachesTheNextScheduler(t *testing.T) {
+	n := startDownload("a1-old", "a2-new")
+	n.receiveDirective("a1-old", &swarmpb.Directive{CapacityBytesPerSecond: 1000})
+	n.actions = nil
+	n.receiveDirective("a2-new", &swarmpb.Directive{NeedsSnapshot: true, Predecessor: "a1-old"})
+	sent := takeActions[SendMessage](n)
+	require.Len(t, sent, 1)
+	require.Equal(t, uint64(1000), sent[0].Message.GetReport().GetCapacityBytesPerSecond())
+}
+
+func TestStallUnderACapNamesTheCapUntilItCannotBeTheCause(t *testing.T) {
+	n := startDownload("a1-x")
+	n.deliverEvent(LimitsChanged{Limits: Limits{RackIngressBitsPerSecond: 8 * testPieceBytes / 4}})
+	n.receiveDirective("a1-x", &swarmpb.Directive{})
+	require.Contains(t, n.node.ExplainStall(n.now.Add(5*time.Second), testContent), "bandwidth cap")
+	require.Contains(t, n.node.ExplainStall(n.now.Add(time.Minute), testContent), "no reachable peer")
+}

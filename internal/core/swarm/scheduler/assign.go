@@ -27,57 +27,80 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 	if len(active) > 1 {
 		urgentBytes = s.sumTransferBytes(func(t *transfer) bool { return t.lateAt.IsZero() && isFarSmaller(t.content, c) })
 	}
-	return &pass{Scheduler: s, content: c, piecesAboveRank: map[int]*bitset.BitSet{}, isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes}
+	return &pass{
+		Scheduler: s, content: c, piecesAboveRank: map[int]*bitset.BitSet{},
+		isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes,
+	}
 }
 
-// assignTransfers fills the windows of the racks and the offer limits of the remote sites.
+// assignTransfers fills the windows of the racks and the offer limits of the remote sites, in this order:
 //
-// A rack must pass on each piece that it brings into the site. So it first takes
-// its share of such new pieces, then competes with the remote sites for what
-// the other racks have, and takes further new pieces only if it still has room.
+//  1. Each rack imports its share of the pieces that are new to the site, since it must pass each of them on.
+//  2. Racks and remote sites get what the racks have, in the order of compareNeeds.
+//  3. Racks that still have room import further new pieces.
 func (p *pass) assignTransfers() {
-	s, c := p.Scheduler, p.content
-	var racks []*rackContent
-	var receivers []destination
-	var downloadingCount float64
-	for _, state := range c.racks {
-		if state.IsDownloading || state.isBlocked {
-			downloadingCount++
-		}
-		if state.IsDownloading {
-			if p.hasIngressRoom(state) {
-				state.backlogPieceCount = int(c.unique.IntersectionCardinality(state.Pieces) + c.unique.IntersectionCardinality(state.pending))
-				racks = append(racks, state)
-				receivers = append(receivers, destination{&state.receiver, func() bool { return p.leaseFromRack(state, false) }})
-			}
-		}
-	}
-	for _, state := range c.sites {
-		if state.OfferLimit > 0 {
-			state.hasOtherSources = state.hasOtherSources || state.HasSeed || !c.covered.IsSuperSet(state.Pieces)
-			state.waitingCount = int(state.pending.DifferenceCardinality(state.Pieces))
-			receivers = append(receivers, destination{&state.receiver, func() bool { return p.makeOffer(state) }})
-		}
-	}
-	computeBacklogShare := func(state *rackContent) float64 {
-		return float64(state.backlogPieceCount) / state.rack.ingress.computeSize()
-	}
-	compareBacklogs := func(a, b *rackContent) int { return cmp.Compare(computeBacklogShare(a), computeBacklogShare(b)) }
-
-	serveInTurn(racks, compareBacklogs, func(state *rackContent) bool {
-		return computeBacklogShare(state) < s.Tuning.ImportShare/downloadingCount && !p.isBehind(state) && p.leaseNewPiece(state)
-	})
-	serveInTurn(receivers, func(a, b destination) int {
-		return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount, b.coveredCount))
-	}, func(d destination) bool { return d.serve() })
+	racks := p.listRacksWithRoom()
+	destinations := p.listDestinations(racks)
+	serveInTurn(racks, compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
+	serveInTurn(destinations, compareNeeds, func(d destination) bool { return d.startTransfer() })
 	serveInTurn(racks, compareBacklogs, p.leaseNewPiece)
+}
+
+func (p *pass) listRacksWithRoom() (racks []*rackContent) {
+	for _, state := range p.content.racks {
+		if state.IsDownloading && p.hasIngressRoom(state) {
+			state.backlogPieceCount = int(p.unique.IntersectionCardinality(state.Pieces) + p.unique.IntersectionCardinality(state.pending))
+			racks = append(racks, state)
+		}
+	}
+	return racks
+}
+
+// listDestinations returns racks, and the remote sites that request offers.
+func (p *pass) listDestinations(racks []*rackContent) (destinations []destination) {
+	for _, state := range racks {
+		destinations = append(destinations, destination{&state.receiver, func() bool { return p.leaseFromRack(state, false) }})
+	}
+	for _, state := range p.sites {
+		if state.OfferLimit > 0 {
+			state.hasOtherSources = state.hasOtherSources || state.HasSeed || !p.covered.IsSuperSet(state.Pieces)
+			state.waitingCount = int(state.pending.DifferenceCardinality(state.Pieces))
+			destinations = append(destinations, destination{&state.receiver, func() bool { return p.makeOffer(state) }})
+		}
+	}
+	return destinations
+}
+
+// compareNeeds puts first a receiver without any transfer, which would otherwise count as stalled,
+// then the one with the closest delta base, and then the one that is furthest behind.
+func compareNeeds(a, b destination) int {
+	return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount, b.coveredCount))
+}
+
+func (state *rackContent) computeBacklogShare() float64 {
+	return float64(state.backlogPieceCount) / state.rack.ingress.computeSize()
+}
+
+func compareBacklogs(a, b *rackContent) int {
+	return cmp.Compare(a.computeBacklogShare(), b.computeBacklogShare())
+}
+
+// isBelowImportShare is false for a rack that is behind, since the others would wait for its new pieces.
+func (p *pass) isBelowImportShare(state *rackContent) bool {
+	rackCount := 0.0
+	for _, other := range p.content.racks {
+		if other.IsDownloading || other.isBlocked {
+			rackCount++
+		}
+	}
+	return state.computeBacklogShare() < p.Tuning.ImportShare/rackCount && !p.isBehind(state)
 }
 
 // A destination is a receiver, and the function that starts one transfer to it if possible.
 type destination struct {
 	*receiver
 
-	serve func() bool
+	startTransfer func() bool
 }
 
 // serveInTurn calls serve for the least item, repeatedly, until it has returned false for every item.
@@ -99,7 +122,7 @@ func (p *pass) hasIngressRoom(state *rackContent) bool {
 	return state.rack.ingress.hasRoom(p.now) && (!p.mustYield || !state.rack.ingress.exceedsShare(p.Tuning.YieldShare))
 }
 
-// leaseNewPiece leases to a rack a piece from a scarce rack or from another site.
+// leaseNewPiece leases to a rack a piece from a rack with unreplicated pieces, or from another site.
 func (p *pass) leaseNewPiece(state *rackContent) bool {
 	isLeased := (p.canRelay(state) || p.isStalled) && (p.leaseFromRack(state, true) || p.acceptOffer(state))
 	if isLeased {
@@ -108,14 +131,14 @@ func (p *pass) leaseNewPiece(state *rackContent) bool {
 	return isLeased
 }
 
-// leaseFromRack leases to a rack one piece from another rack of the site that is scarce, or from one that is not.
-func (p *pass) leaseFromRack(state *rackContent, isScarce bool) bool {
+// leaseFromRack leases to a rack one piece from another rack of the site, whose hasUnreplicatedPieces is as given.
+func (p *pass) leaseFromRack(state *rackContent, hasUnreplicatedPieces bool) bool {
 	if !p.hasIngressRoom(state) {
 		return false
 	}
 	t := p.chooseSource(&state.receiver, func(other *rackContent) bool {
 		// The slow transfers of a blocked rack must leave room for other sources.
-		return other.isScarce == isScarce && (!other.isBlocked || other.countTransfersTo(&state.receiver) < max(int(state.rack.ingress.computeSize()/3), 1))
+		return other.hasUnreplicatedPieces == hasUnreplicatedPieces && (!other.isBlocked || other.countTransfersTo(&state.receiver) < max(int(state.rack.ingress.computeSize()/3), 1))
 	})
 	return t != nil && p.leasePiece(state, t)
 }
@@ -132,7 +155,7 @@ func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	if t.site != nil && slices.ContainsFunc(p.content.racks, func(other *rackContent) bool { return other.isBlocked }) {
 		p.probePieceCount++
 	}
-	if !state.isScarce {
+	if !state.hasUnreplicatedPieces {
 		p.covered.Set(t.piece)
 	}
 	p.advertised.Pieces.Set(t.piece)

@@ -23,10 +23,10 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 	}
 	hasOtherCopy := slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed || remote.Pieces.IsSuperSet(c.samples[0]) })
 	for _, state := range c.racks {
-		if isSampleDue && !state.isScarce && c.advertised.IsDownloading {
+		if isSampleDue && !state.hasUnreplicatedPieces && c.advertised.IsDownloading {
 			c.samples[1].InPlaceUnion(state.Pieces)
 		}
-		state.isBlocked = (isSampleDue || state.isBlocked) && hasOtherCopy && !state.isScarce &&
+		state.isBlocked = (isSampleDue || state.isBlocked) && hasOtherCopy && !state.hasUnreplicatedPieces &&
 			slices.ContainsFunc(c.racks, func(waiter *rackContent) bool { return s.blocksRack(c, state, waiter) })
 	}
 }

@@ -19,8 +19,8 @@ const (
 	minProbeBackoff = 2 * time.Second
 	maxProbeBackoff = 2 * time.Minute
 	// Beside a flow that takes whatever it is left, a rack keeps between minRateShare and maxRateShare of its capacity.
-	minRateShare = 0.3
-	maxRateShare = 0.4
+	minRateShare = 0.35
+	maxRateShare = 0.45
 	// maxCapacityAge is for how long of downloading a rate counts as the capacity, unless it is nearly reached again.
 	maxCapacityAge = 5 * time.Minute
 )

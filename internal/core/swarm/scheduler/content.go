@@ -156,7 +156,7 @@ func (s *Scheduler) refreshContent(c *content) {
 	}
 	c.racks = slices.DeleteFunc(c.racks, func(state *rackContent) bool { return state.memberCount == 0 && state.pending.None() })
 	for _, state := range c.racks {
-		s.updateScarcity(c, state)
+		s.detectUnreplicatedPieces(c, state)
 		s.updateReadiness(c, state)
 		state.updateProgress()
 		state.IsDownloading = len(state.importers) > 0 && !state.Pieces.All()

@@ -41,7 +41,7 @@ func (s *Scheduler) updateDemand(c *content) {
 	c.version++
 	advertised := &c.advertised
 	advertised.KnownCount, advertised.IsDownloading, advertised.BaseRank = 0, false, 0
-	advertised.HasSeed = slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.isScarce })
+	advertised.HasSeed = slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.hasUnreplicatedPieces })
 	downloadingRank := 0
 	for _, state := range c.racks {
 		advertised.KnownCount, advertised.BaseRank = max(advertised.KnownCount, state.KnownCount), max(advertised.BaseRank, state.BaseRank)
@@ -68,7 +68,7 @@ func (s *Scheduler) updateDemand(c *content) {
 		}
 	}
 	for _, state := range c.racks {
-		if state.IsDownloading && !state.isScarce {
+		if state.IsDownloading && !state.hasUnreplicatedPieces {
 			advertised.Pieces.InPlaceUnion(state.pending)
 		}
 	}
@@ -80,10 +80,10 @@ func (c *content) updateCoverage() {
 		var once, twice, needed uint64
 		for _, state := range c.racks {
 			word := state.getCoveredWord(index)
-			if !state.isScarce && c.canRelay(state) {
+			if !state.hasUnreplicatedPieces && c.canRelay(state) {
 				once, twice = once|word, twice|once&word
 			}
-			if !state.isScarce && state.IsDownloading {
+			if !state.hasUnreplicatedPieces && state.IsDownloading {
 				needed |= ^state.Pieces.Words()[index]
 			}
 		}

@@ -8,15 +8,6 @@ import (
 // capacityTimeConstant is the period over which a rate must last to count as a link's capacity.
 const capacityTimeConstant = time.Second
 
-// A YieldingLink is a link on which transfers yield to other traffic: the uplink
-// into Rack of Site, or, if Rack is empty, the link from FromSite to Site.
-type YieldingLink struct {
-	Site, Rack, FromSite string
-	// BitsPerSecond is the current rate of the transfers, and CapacityBitsPerSecond the highest.
-	BitsPerSecond, CapacityBitsPerSecond int64
-	QueueDelay                           time.Duration
-}
-
 // A queueMeter measures the capacity of a link and the delay in its queue.
 type queueMeter struct {
 	totalBytes      float64
@@ -24,6 +15,7 @@ type queueMeter struct {
 	sustainedRateAt time.Time
 	capacity        float64       // maximum of sustainedRate
 	queueDelay      time.Duration // moving average
+	burstAt         time.Time
 }
 
 func (m *queueMeter) addQueueSample(now time.Time, wireBytes float64, queueDelay time.Duration) {
@@ -46,22 +38,3 @@ func (w *window) isUnderused() bool {
 }
 
 func (w *window) hasStandingQueue() bool { return w.queueDelay > 2*w.tuning.QueueDelayTarget }
-
-// ListYieldingLinks returns the links into this site and its racks whose queues exceed the budget.
-func (s *Scheduler) ListYieldingLinks() []YieldingLink {
-	var links []YieldingLink
-	addIfYielding := func(w *window, link YieldingLink) {
-		if w.transferCount > 0 && w.queueDelay > 2*s.Tuning.QueueDelayTarget {
-			link.Site, link.QueueDelay = s.Self.Site, w.queueDelay
-			link.BitsPerSecond, link.CapacityBitsPerSecond = int64(8*w.sustainedRate), int64(8*w.capacity)
-			links = append(links, link)
-		}
-	}
-	for _, r := range s.racks {
-		addIfYielding(&r.ingress, YieldingLink{Rack: r.Rack})
-	}
-	for _, site := range s.remoteSites {
-		addIfYielding(&site.link, YieldingLink{FromSite: site.name})
-	}
-	return links
-}

@@ -25,11 +25,12 @@ type rackContent struct {
 	sources              []holder
 	hasOrigin            bool
 	hasSeed              bool    // the origin or a complete copy is here
-	seed                 *member // the only such member, while isScarce
+	seed                 *member // the only such member, while hasUnreplicatedPieces
 	hasUnresolvedSuspect bool    // Pieces includes some that only suspected members hold
 
-	// isScarce is set while the rack holds first copies that no other rack or site has.
-	isScarce bool
+	// hasUnreplicatedPieces is set if the rack has the origin, or a complete copy with pieces
+	// that no other rack or site had. It lasts as long as that seed.
+	hasUnreplicatedPieces bool
 	// isBlocked is set while the rack fails to pass its pieces on, so that the site imports them again.
 	isBlocked bool
 
@@ -58,7 +59,7 @@ func (c *content) isBehind(state *rackContent) bool {
 	const maxLagWindowCount = 2
 	maxCount := float64(state.coveredCount) + maxLagWindowCount*state.rack.ingress.computeSizeAtRate(state.rack.ingress.peakRate)
 	return slices.ContainsFunc(c.racks, func(other *rackContent) bool {
-		return other.IsDownloading && !other.isScarce && float64(other.coveredCount) > maxCount
+		return other.IsDownloading && !other.hasUnreplicatedPieces && float64(other.coveredCount) > maxCount
 	})
 }
 
@@ -100,7 +101,7 @@ func (s *Scheduler) refreshRack(c *content, state *rackContent) {
 	state.isStale, state.memberCount, state.hasSeed, state.seed = false, len(holders), len(seeds) > 0, nil
 	// The port of a sole seed may be the bottleneck, so the pieces that it sends
 	// to other racks return from there.
-	if state.isScarce && len(seeds) == 1 {
+	if state.hasUnreplicatedPieces && len(seeds) == 1 {
 		state.seed = seeds[0].member
 	}
 	s.chooseImporters(state, holders)
@@ -168,11 +169,11 @@ func (s *Scheduler) collectPieces(c *content, state *rackContent, holders []hold
 	}
 }
 
-// updateScarcity decides whether state's rack is scarce. Such a rack does not count as
+// detectUnreplicatedPieces sets state.hasUnreplicatedPieces. Such a rack does not count as
 // its site's copy, so that the site's other racks get its pieces from whoever received them first.
-func (s *Scheduler) updateScarcity(c *content, state *rackContent) {
-	isScarce := state.hasSeed && (state.isScarce || state.hasOrigin)
-	if state.hasSeed && !isScarce && !slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed }) {
+func (s *Scheduler) detectUnreplicatedPieces(c *content, state *rackContent) {
+	hasUnreplicatedPieces := state.hasSeed && (state.hasUnreplicatedPieces || state.hasOrigin)
+	if state.hasSeed && !hasUnreplicatedPieces && !slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed }) {
 		unsent := c.scratch.ClearAll()
 		for _, h := range state.sources {
 			unsent.InPlaceUnion(h.Pieces)
@@ -181,10 +182,10 @@ func (s *Scheduler) updateScarcity(c *content, state *rackContent) {
 			unsent.InPlaceDifference(other.Pieces)
 			unsent.InPlaceDifference(other.pending)
 		}
-		isScarce = unsent.Count() >= s.Tuning.ScarcePieceCount
+		hasUnreplicatedPieces = unsent.Count() >= s.Tuning.MinUnreplicatedPieceCount
 	}
-	if isScarce != state.isScarce {
-		state.isScarce = isScarce
+	if hasUnreplicatedPieces != state.hasUnreplicatedPieces {
+		state.hasUnreplicatedPieces = hasUnreplicatedPieces
 		s.refreshRack(c, state)
 	}
 }

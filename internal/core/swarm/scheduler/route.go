@@ -6,30 +6,32 @@ import (
 	"time"
 )
 
-// maxStallDoublingCount bounds the backoff of StallTimeout.
-const maxStallDoublingCount = 4
+// slowSupplierFactor multiplies StallTimeout once a nearest site has proved to be merely slow.
+const slowSupplierFactor = 10
 
 // A stallDetector decides when a site's nearest sites have failed to supply a content.
 type stallDetector struct {
 	importExpectedAt time.Time
 	// isStalled makes every site and source acceptable, although pieces then cross other sites.
 	isStalled bool
-	// recoveryCount is how often a nearest site has ended a stall. Each doubles the timeout, since that site was merely slow.
-	recoveryCount int
+	// hasRecovered is set once a nearest site has ended a stall.
+	hasRecovered bool
 }
 
 func (d *stallDetector) checkStall(now time.Time, needsPieces bool, timeout time.Duration) {
 	if !needsPieces {
 		d.importExpectedAt, d.isStalled = now, false
 	}
-	d.isStalled = d.isStalled || now.Sub(d.importExpectedAt) > timeout<<min(d.recoveryCount, maxStallDoublingCount)
+	if d.hasRecovered {
+		timeout *= slowSupplierFactor
+	}
+	d.isStalled = d.isStalled || now.Sub(d.importExpectedAt) > timeout
 }
 
 func (d *stallDetector) recordProgress(nextExpectedAt time.Time, isFromNearestSite bool) {
 	d.importExpectedAt = nextExpectedAt
 	if d.isStalled && isFromNearestSite {
-		d.isStalled = false
-		d.recoveryCount++
+		d.isStalled, d.hasRecovered = false, true
 	}
 }
 

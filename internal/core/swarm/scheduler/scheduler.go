@@ -3,13 +3,16 @@
 //
 // Members report what they hold, and receive leases: permissions to fetch one
 // piece from one source. Between sites the exporting scheduler makes offers,
-// which the importing scheduler turns into leases. Five rules decide them:
+// which the importing scheduler turns into leases. Each question has one answer, in one file:
 //
-//   - Every port and link has a window that follows its measured rate (window.go).
-//   - The receiver that is furthest behind is served first, by the source with the shortest wait (assign.go).
-//   - A source sends its rarest piece, so it repeats one only when it has no first copy to send (assign.go).
-//   - A site imports each piece once, from a linked site unless that one is overloaded (demand.go).
-//   - A piece that may still arrive is imported again as late as the remaining time allows (rackcontent.go).
+//   - What does the site need? Each piece once (demand.go), from a nearest site (route.go),
+//     and again only if its holders cannot pass it on (blocked.go).
+//   - Who is served next? The list at assignTransfers (assign.go).
+//   - From where, and which piece? From the least loaded rack, its rarest (source.go).
+//   - Between which servers? Few, and more while the uplink's queue is empty (gateway.go).
+//   - How many transfers at once? What each link carries in about half a second (window.go).
+//   - How much may they queue? What the uplink carries in a few milliseconds (budget.go).
+//   - When is one repeated? As late as the remaining time allows (transfer.go).
 //
 // All state is soft: a new scheduler rebuilds it from one report per member,
 // and two schedulers in one site cost duplicate transfers only. A Scheduler

@@ -47,7 +47,7 @@ func (p *pass) getQuotaShare(state *rackContent, r *receiver) float64 {
 	switch {
 	case p.mustYield:
 		return p.Tuning.YieldShare
-	case r.hasOtherSources, !p.hasBestBase(r), state.isScarce:
+	case r.hasOtherSources, !p.hasBestBase(r), state.hasUnreplicatedPieces:
 		return p.Tuning.SharedQuotaShare
 	default:
 		return 1

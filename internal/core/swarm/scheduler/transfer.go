@@ -126,8 +126,10 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	if t.importer != nil {
 		targetLatency, windows = s.recordImport(t, wireBytes, latency), windows[1:]
 	}
+	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
 	for _, w := range t.windows {
-		w.addQueueSample(s.now, wireBytes, time.Duration(result.GetQueueDelayUs())*time.Microsecond)
+		w.addQueueSample(s.now, wireBytes, queueDelay)
+		w.detectBurst(s.now, queueDelay)
 	}
 	for _, w := range windows {
 		w.addCompletion(s.now, wireBytes, latency, targetLatency)

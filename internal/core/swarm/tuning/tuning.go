@@ -7,7 +7,7 @@ import "time"
 
 // Parameters are the tunables of a swarm.Node and its scheduler.
 type Parameters struct {
-	// Windows, which admit transfers to ports and links.
+	// Windows, which admit transfers to links.
 
 	// QueueDelayTarget is the queueing delay that the transfers into one rack may add to a link.
 	QueueDelayTarget time.Duration
@@ -39,8 +39,8 @@ type Parameters struct {
 	// LookaheadWordCount is how many 64-piece words of useful pieces compete on
 	// rarity. At 0, the lowest index is always chosen.
 	LookaheadWordCount int
-	// ScarcePieceCount is how many pieces that exist nowhere else make a rack scarce.
-	ScarcePieceCount uint
+	// MinUnreplicatedPieceCount is how many pieces that exist nowhere else make a complete copy count as an origin.
+	MinUnreplicatedPieceCount uint
 	// ImportShare scales the share of a site's new pieces that each rack imports before it takes any from other racks.
 	ImportShare float64
 	// UrgentRatio is how many times smaller than another an active content must be for that one to yield.
@@ -137,19 +137,19 @@ func GetDefaults() *Parameters {
 		RateTimeConstant: 300 * time.Millisecond,
 		PeakTimeConstant: 2 * time.Second,
 
-		LookaheadWordCount: 32,
-		ScarcePieceCount:   4,
-		ImportShare:        1,
-		UrgentRatio:        10,
-		YieldShare:         0.4,
-		MinFlowCount:       3,
-		MaxFlowCount:       16,
-		FlowBudgetBytes:    32 << 10,
-		OfferLeadTime:      250 * time.Millisecond,
-		OverdueTime:        time.Second,
-		StallTimeout:       3 * time.Second,
-		QuietPeriod:        100 * time.Millisecond,
-		ReadyTimeout:       600 * time.Millisecond,
+		LookaheadWordCount:        32,
+		MinUnreplicatedPieceCount: 4,
+		ImportShare:               1,
+		UrgentRatio:               10,
+		YieldShare:                0.4,
+		MinFlowCount:              3,
+		MaxFlowCount:              16,
+		FlowBudgetBytes:           32 << 10,
+		OfferLeadTime:             250 * time.Millisecond,
+		OverdueTime:               time.Second,
+		StallTimeout:              3 * time.Second,
+		QuietPeriod:               100 * time.Millisecond,
+		ReadyTimeout:              600 * time.Millisecond,
 
 		LateFactor:          4,
 		InitialLatency:      2 * time.Second,
