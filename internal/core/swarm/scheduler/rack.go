@@ -23,11 +23,6 @@ type rack struct {
 	baseLatency     time.Duration // lowest of a transfer from another rack of the site
 }
 
-// isIdle reports whether r's ingress has room, and carries much less than it can.
-func (r *rack) isIdle(now time.Time) bool {
-	return r.ingress.hasRoom(now) && r.ingress.getRate(now) <= r.ingress.peakRate/2
-}
-
 // computeExportLoad returns the share of r's export quota that is in use. The quota is what the uplink
 // carries in the latency that its receivers allow for, so the scheduler and not TCP decides who gets a busy uplink.
 // The rate is that of the faster direction, since the egress alone shows only what it was assigned.
