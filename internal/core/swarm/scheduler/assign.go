@@ -137,8 +137,7 @@ func (p *pass) leaseFromRack(state *rackContent, hasUnreplicatedPieces bool) boo
 		return false
 	}
 	t := p.chooseSource(&state.receiver, func(other *rackContent) bool {
-		// The slow transfers of a blocked rack must leave room for other sources.
-		return other.hasUnreplicatedPieces == hasUnreplicatedPieces && (!other.isBlocked || other.countTransfersTo(&state.receiver) < max(int(state.rack.ingress.computeSize()/3), 1))
+		return other.hasUnreplicatedPieces == hasUnreplicatedPieces && (!other.isBlocked || state.canWaitFor(other) || (p.isStalled && state.isIdle))
 	})
 	return t != nil && p.leasePiece(state, t)
 }

@@ -55,3 +55,9 @@ func (s *Scheduler) blocksRack(c *content, supplier, waiter *rackContent) bool {
 	}
 	return supplyRate <= blockedRateShare*expectedRate
 }
+
+// canWaitFor reports whether a further slow transfer from blocked leaves room for other sources, and ends before theirs.
+func (state *rackContent) canWaitFor(blocked *rackContent) bool {
+	return float64(blocked.countTransfersTo(&state.receiver)) < state.rack.ingress.computeSize()/4 &&
+		state.estimateRemainingTime() > 2*blocked.rack.egress.latency
+}

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// initialBudgetBytes is the budget of a rack whose rate is unknown, and the least from which a probe starts.
-	initialBudgetBytes = 32 << 10
+	// minFlowBytes is what a flow keeps queued whatever its budget: two segments.
+	minFlowBytes = 3 << 10
 	// minRoundDuration is the shortest period over which a budget's rate is measured.
 	minRoundDuration = 500 * time.Millisecond
 	// A probe multiplies the budget by probeGain, and succeeds if the rate rises by minProbeRateGain.
@@ -16,8 +16,8 @@ const (
 	// minQueuedShare is the share of a budget that must be queued for a probe. With less, the budget is not the limit.
 	minQueuedShare = 1.0 / 32
 	// The time from a failed probe to the next doubles from minProbeBackoff to maxProbeBackoff.
-	minProbeBackoff = 2 * time.Second
-	maxProbeBackoff = 2 * time.Minute
+	minProbeBackoff = time.Second
+	maxProbeBackoff = 30 * time.Second
 	// Beside a flow that takes whatever it is left, a rack keeps between minRateShare and maxRateShare of its capacity.
 	minRateShare = 0.35
 	maxRateShare = 0.45
@@ -46,11 +46,12 @@ type queueBudget struct {
 }
 
 func (b *queueBudget) getBytes(ingress *window) float64 {
-	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes)
+	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minFlowBytes)
 }
 
 // checkRound is called once per CheckInterval.
-func (b *queueBudget) checkRound(now time.Time, ingress *window) {
+func (b *queueBudget) checkRound(now time.Time, r *rack) {
+	ingress := &r.ingress
 	elapsed := now.Sub(b.roundStartedAt)
 	if ingress.transferCount > 0 && elapsed < max(minRoundDuration, ingress.latency) {
 		return
@@ -63,31 +64,31 @@ func (b *queueBudget) checkRound(now time.Time, ingress *window) {
 		} else if b.capacityAge > maxCapacityAge {
 			ingress.capacity, b.highestRate = rate, 0
 		}
-		b.applyRate(now, ingress, rate)
+		b.applyRate(now, ingress, rate, r.countRunningFlows())
 	}
 	b.roundStartedAt, b.roundStartBytes, b.isMeasuring = now, ingress.totalBytes, b.getBytes(ingress) == previousBytes
 }
 
-// applyRate ends a round in which ingress carried rate bytes per second.
-func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64) {
+// applyRate ends a round in which ingress carried rate bytes per second in flowCount flows.
+func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64, flowCount int) {
 	budgetBytes, rateBeforeProbe := b.getBytes(ingress), b.rateBeforeProbe
 	// At the true capacity, the normal budget causes no standing queue.
-	isCapacityUnknown := rate > minProbeRateGain*b.highestRate || (minProbeRateGain*rate > ingress.capacity && ingress.hasStandingQueue())
+	needsProbe := rate > minProbeRateGain*b.highestRate || ingress.hasStandingQueue()
 	isStarved := rate < minRateShare*ingress.capacity
-	canProbe := now.After(b.probeAt) && rate*ingress.queueDelay.Seconds() > minQueuedShare*budgetBytes
 	b.rateBeforeProbe, b.highestRate = 0, max(b.highestRate, rate)
 	switch {
 	case rate < minProbeRateGain*rateBeforeProbe:
+		if isStarved { // earlier increases have stopped gaining too
+			b.bytesBeforeProbe /= probeGain
+		}
 		b.probeBackoff = min(max(2*b.probeBackoff, minProbeBackoff), maxProbeBackoff)
 		b.raisedBytes, b.probeAt = b.bytesBeforeProbe, now.Add(b.probeBackoff)
-		return
-	case (isCapacityUnknown || isStarved) && canProbe:
-		b.rateBeforeProbe, b.bytesBeforeProbe, b.raisedBytes = rate, b.raisedBytes, probeGain*max(budgetBytes, initialBudgetBytes)
+	case needsProbe && now.After(b.probeAt) && rate*ingress.queueDelay.Seconds() > minQueuedShare*budgetBytes:
+		b.rateBeforeProbe, b.bytesBeforeProbe, b.raisedBytes = rate, b.raisedBytes, probeGain*max(budgetBytes, minFlowBytes*float64(flowCount))
+	case isStarved:
+		b.raisedBytes = min(minProbeRateGain*b.raisedBytes, b.bytesBeforeProbe)
 	case rate > maxRateShare*ingress.capacity:
 		b.raisedBytes *= maxRateShare * ingress.capacity / rate
-	}
-	if rateBeforeProbe > 0 {
-		b.probeBackoff = 0
 	}
 }
 

@@ -51,7 +51,7 @@ func (r testRack) runModel(model linkModel, duration time.Duration) (rateShare, 
 		rateShare, budgetBytes = rateShare+weight*rate/testLinkRate, budgetBytes+weight*r.budget.getBytes(&r.ingress)
 		r.ingress.addQueueSample(r.now, rate*interval.Seconds(), tuning.ScaleDuration(time.Second, queueSeconds))
 		r.ingress.detectBurst(r.now, tuning.ScaleDuration(time.Second, queueSeconds))
-		r.budget.checkRound(r.now, &r.ingress)
+		r.budget.checkRound(r.now, r.rack)
 	}
 	return rateShare, budgetBytes
 }
@@ -72,7 +72,7 @@ func TestRackKeepsAShareBesideAGreedyFlow(t *testing.T) {
 			r.runModel(modelConstantLoad(0), idleDuration)
 			r.runModel(modelGreedyFlow(queueSeconds), 30*time.Second)
 			rateShare, _ := r.runModel(modelGreedyFlow(queueSeconds), 3*maxCapacityAge)
-			assert.InDelta(t, 0.4, rateShare, 0.1, "queue of %v s after %s", queueSeconds, idleDuration)
+			assert.InDelta(t, 0.45, rateShare, 0.1, "queue of %v s after %s", queueSeconds, idleDuration)
 
 			r.runModel(modelConstantLoad(0), 10*time.Second)
 			assert.Less(t, r.budget.getBytes(&r.ingress), 1.1*r.Tuning.QueueDelayTarget.Seconds()*testLinkRate, "budget after the flow")

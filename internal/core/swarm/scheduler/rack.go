@@ -37,7 +37,7 @@ func (r *rack) computeExportQuota() float64 {
 // sampleWindows is called after the pass of each check, when no window that could be filled has room.
 func (s *Scheduler) sampleWindows() {
 	for _, r := range s.racks {
-		r.budget.checkRound(s.now, &r.ingress)
+		r.budget.checkRound(s.now, r)
 		s.updateFlowCount(r)
 		r.ingress.decayIngress(s.now)
 		r.egress.decayIfCongested(s.now)
@@ -69,7 +69,7 @@ func (s *Scheduler) rebuildRacks() {
 	}
 	s.members, s.racks = map[string]*member{}, nil
 	for _, location := range s.Fleet.ListRacks(s.Self.Site) {
-		r := &rack{Location: location, flowCount: s.Tuning.MinFlowCount, budget: queueBudget{raisedBytes: initialBudgetBytes}, ingress: s.newWindow(1, 1), egress: s.newWindow(1, s.Tuning.PathGain)}
+		r := &rack{Location: location, flowCount: s.Tuning.MinFlowCount, ingress: s.newWindow(1, 1), egress: s.newWindow(1, s.Tuning.PathGain)}
 		if location.IsCore() {
 			r.egress = s.newWindow(initialRackCount, s.Tuning.PathGain)
 		}
