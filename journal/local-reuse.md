@@ -76,3 +76,29 @@ It does not win overall:
 
 256 MiB of zeros in 1 KiB pieces took quadratic time, because each extent searched the piece's repetitions for a written one. Each piece now has one location, which is also the set of held pieces.
 That made 262,144 repetitions, written twice, take 13 s. Writing a run of repetitions with one read and one hash made it 0.4 s (measured once each, `TestRepeatedPiecesTakeLinearTime`).
+
+## No hard links by default
+
+ONNX refuses external data with a link count above one, so staging a fix kept the active model from loading. Linked releases also share damage. Files are now cloned or copied.
+On ext4 that makes a small fix a full copy. `--skip-rehash` brings links back, except for ONNX models. Linking first and separating after the switch was not built: the hook loads the model in between.
+
+`BenchmarkInstalledRelease/fix-one-file-rehashed`: 2 GiB on ext4 and four cores, three alternating runs on an idle machine (measured):
+
+| Variant | GB/s | CPU, s | Written, MiB |
+|---|---|---|---|
+| `dd`, one direct read | 2.1, 2.2, 2.1 | | |
+| `dd`, a direct copy | 0.94, 1.2, 1.0 | | |
+| `dd`, a direct read beside a direct write | 1.0, 1.1, 1.0 | | |
+| **Direct read, hash and buffered write** | 1.17, 1.35, 1.24 | 3.4, 3.0, 3.2 | 2,072 to 2,091 |
+| With `sync_file_range` after each write | 1.19, 1.11, 1.25 | 3.2, 3.5, 3.2 | 2,552 to 2,595 |
+| With 512 MiB of dirty pages instead of 128 | 1.44, 1.25, 1.34 | 2.9, 3.2, 3.0 | 2,067 to 2,100 |
+
+The disk shares one budget between reads and writes, and the copy uses all of it. Per GB, the profile has 0.65 s of SHA-256, 0.30 of writing, 0.27 of reading and 0.24 of syncing.
+So writing 1.5 GB/s of decoded deltas would take about 2.3 cores before the decoding (extrapolated).
+
+With real processes and 32 cores, the same machine copied 4 GB in 4.7, 7.4 and 9.6 s. The cause of that gap is not known. We suspected the first touch of page cache in a virtual machine, and tried direct writes again,
+now in runs of up to 64 MiB with only their ends buffered (commit 977c1d1). On a shared machine they lost: 0.42 to 0.57 GB/s against 0.76 to 0.95 in the benchmark, and 2.1, 2.6 and 3.7 s against 2.1, 2.4 and 2.5 s
+for 1.6 GB with real processes.
+
+66,000 identical files are now separate inodes too. From `publish` to activation on one server they take 12.7 s, against 16.3 s with links and a takeover at the commit, and 10.1 s in the first version (measured once each).
+Creating them on eight workers accounts for 0.5 s of the gain.

@@ -71,3 +71,23 @@ no limit of 64 files, no minimum size and no size check before each write. One f
 The usual design renames a staging directory at activation. Files are instead written under their final path with mode 0600,
 and only the symlink is renamed. That saves two directory syncs after the last piece, and a release's paths never
 change under its readers, its repairs or the releases that copy from it.
+
+## Rereading for each command
+
+A seal let a release switch to a file whose bits had flipped below the file system, or through a mapping on tmpfs. Each extent now has the time of its last verification, and a release has a
+minimum that its command sets. That replaced a bit set and a time for each file. The times are from `CLOCK_BOOTTIME`: after the wall clock is set back, old verifications would look new.
+
+2 GiB on four cores take 0.94 s, where `dd` with direct I/O takes 1.55 s (measured once, `BenchmarkInstalledRelease/rehash`). The reads no longer pass through a second buffer, whose copy took 0.09 CPU s/GB.
+
+We hoped that this would make seals needless. It does not:
+
+| Part | Still needed for |
+|---|---|
+| The watch | Without it, every download is read back, which doubles its CPU time and delays a release of one huge file |
+| The comparison of metadata | Changes between the reread and the switch, which may be minutes apart, and the scrub |
+| The log | A restart that does not reread the live model, and `--skip-rehash` |
+
+## A sealed release that became unsealed
+
+Rarely, `Activate` failed just after `WaitSealed`. The copier checked that a file was incomplete, and then opened it to preallocate it. If the download finished and was sealed in between,
+the open scheduled another sync. A stress run of 200 s did not hit that window; with a delay injected there, it was hit five times in 20 runs, and no other late write appeared. A preallocation now counts as a write in flight, which sealing awaits.

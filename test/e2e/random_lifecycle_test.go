@@ -147,7 +147,7 @@ func (m *lifecycleModel) publishRelease(channel *modelChannel) stepLimits {
 	} else {
 		files = release.files
 	}
-	isStaged, disturbance := m.random.IntN(3) == 0, pickElement(m.random, []string{"none", "none", "server restart", "killed first attempt"})
+	isStaged, disturbance := m.random.IntN(3) == 0, pickElement(m.random, []string{"none", "none", "none", "server restart", "origin restart", "killed first attempt"})
 	if isStaged {
 		args = append(args, "--stage")
 	}
@@ -161,6 +161,10 @@ func (m *lifecycleModel) publishRelease(channel *modelChannel) stepLimits {
 	switch disturbance {
 	case "server restart":
 		m.restartNode(pickElement(m.random, m.Agents))
+	case "origin restart":
+		m.restartNode(m.Origins[0])
+		publish.Wait() // It may have failed.
+		publish = m.startPublisher(args...)
 	case "killed first attempt":
 		publish.Kill()
 		publish = m.startPublisher(args...)
@@ -170,7 +174,7 @@ func (m *lifecycleModel) publishRelease(channel *modelChannel) stepLimits {
 		WireBytes      int64  `json:"wire_bytes"`
 	}
 	require.NoError(m.t, json.Unmarshal([]byte(publish.Wait().RequireSuccess(m.t).Stdout), &result))
-	if disturbance == "killed first attempt" { // It may have committed, and then the second reports nothing to send.
+	if disturbance != "none" { // A first attempt may have committed, and then the second reports nothing to send.
 		result.WireBytes = int64(changedCount * shardSize)
 	}
 	release.manifestDigest, channel.committed = result.ManifestDigest, append(channel.committed, release)

@@ -130,12 +130,11 @@ func TestReleasesDirectoryMayLinkToALargerDisk(t *testing.T) {
 	runVerify(t, agent, fleet.NodeCredentials).RequireSuccess(t)
 }
 
-func TestRestartedAgentClonesUnchangedFileWithoutReadingIfRehashIsSkipped(t *testing.T) {
+func TestRestartedAgentReadsNoUnchangedFileIfRehashIsSkipped(t *testing.T) {
 	t.Parallel()
 	const modelBytes = 4 * largeSize
 	fleet := StartFleet(t, 1)
 	agent, files := fleet.Agents[0], map[string][]byte{"model.bin": GenerateBytes(1, modelBytes), "config.json": []byte("1")}
-	restartOnVolume(t, agent, "xfs")
 	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v1", "--wait")
 	agent.Kill()
 	agent.Start()
@@ -152,7 +151,9 @@ func TestRestartedAgentClonesUnchangedFileWithoutReadingIfRehashIsSkipped(t *tes
 	require.NoError(t, err)
 	require.Less(t, writtenBytes, modelBytes/4)
 	// Where a mount cannot be identified, seals are not inherited across a restart.
-	if _, err := os.Stat("/sys/fs/xfs"); err == nil {
+	var fileSystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(agent.DataDirectory, &fileSystem))
+	if _, err := os.Stat("/sys/fs/ext4"); err == nil && fileSystem.Type == unix.EXT4_SUPER_MAGIC {
 		require.Less(t, readBytes, modelBytes/4)
 	}
 }

@@ -39,12 +39,16 @@ func (r *Release) openWritable(file int) (*handle, error) {
 	r.markEntryDirtyLocked(file)
 	isSparse := r.files[file].isSparse
 	r.mutex.Unlock()
-	if size, storedSize := r.getFileSize(file), getStoredSize(path); storedSize != size {
+	stored, err := statOpenFile(opened)
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	if size := r.getFileSize(file); stored.size != size {
 		r.store.allocationMutex.RLock()
 		defer r.store.allocationMutex.RUnlock()
 		if err := r.store.disk.allocate(opened, size, isSparse); err != nil {
 			// A failed fallocate keeps the blocks that it got, and would leave the disk full.
-			return nil, errors.Join(err, opened.Truncate(storedSize), opened.Close())
+			return nil, errors.Join(err, opened.Truncate(stored.size), opened.Close())
 		}
 	}
 	h, err := newHandle(opened, true)

@@ -82,7 +82,7 @@ func readMountID(directory string) mountID {
 	if err != nil {
 		return sha256.Sum256([]byte(rand.Text()))
 	}
-	// The clock is part of the ID, since the times of an earlier version are wall-clock times.
+	// The clock is part of the ID, so that a log with wall-clock times counts as another mount's.
 	return sha256.Sum256(fmt.Append(bootID, "CLOCK_BOOTTIME", stat.Dev, superblock.inode))
 }
 

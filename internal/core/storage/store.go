@@ -8,8 +8,8 @@
 // # Invariants
 //
 //   - Only bytes that match the manifest are returned from a release's files.
-//   - Every file that the store creates has its own inode. A file with several links, which
-//     an earlier version made, is complete, and receives only bytes that are right for all of them.
+//   - Every file has its own inode, unless the policy allows hard links. A file with several
+//     links is complete, and receives only bytes that are right for all of them.
 //   - A piece counts as durable only after its file and every directory above it were
 //     synced. The index and the seal log are caches: losing them costs hashing, never a download.
 //   - Data that this process did not write is hashed from the disk, not from the page cache.

@@ -40,6 +40,7 @@ type Volume struct {
 
 	// allocatedBytes is the sum of RecordAllocation, and syncedBytes its value before the last Sync.
 	allocatedBytes, syncedBytes atomic.Int64
+	hasSynced                   atomic.Bool
 }
 
 // Status is the result of statfs(2).
@@ -77,6 +78,9 @@ func (v *Volume) RecordAllocation(sizeBytes int64) { v.allocatedBytes.Add(sizeBy
 // allocation only after its transaction has committed, so it is synced if that may matter.
 func (v *Volume) ReadStatusForRequest(neededBytes int64) Status {
 	unsyncedBytes := v.allocatedBytes.Load() - v.syncedBytes.Load()
+	if !v.hasSynced.Load() {
+		unsyncedBytes += maxReserveBytes // An earlier process may have allocated in the same transaction.
+	}
 	status := v.ReadStatus()
 	if status.Type != unix.BTRFS_SUPER_MAGIC || unsyncedBytes <= 0 || neededBytes+unsyncedBytes <= status.GetAvailable().Bytes {
 		return status
@@ -111,6 +115,7 @@ func (v *Volume) ReclaimSpace(ctx context.Context, freedBytes int64, remove func
 
 // Sync only hastens what the kernel does anyway, so it ignores errors.
 func (v *Volume) Sync() {
+	defer v.hasSynced.Store(true)
 	defer v.syncedBytes.Store(v.allocatedBytes.Load())
 	if directory, err := os.Open(v.Directory); err == nil {
 		_ = unix.Syncfs(int(directory.Fd()))
