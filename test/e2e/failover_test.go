@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -100,9 +101,11 @@ func TestPublishFailsOverFromHungOrigin(t *testing.T) {
 	fleet.StartOrigin("fra")
 	disk := restartOnVolume(t, fleet.Origins[0], "ext4")
 	fleet.WaitUntilRegistered()
-	defer disk.freezeWrites()()
 	source := WriteRelease(t, 1, largeSize)
-	require.Contains(t, fleet.MustRun("publish", source, "--name", "v1", "--wait").Stderr, "Retrying after a failure of the origin at "+fleet.Origins[0].Address)
+	publish := startPartialUpload(t, fleet, largeSize/8, source, "--name", "v1", "--wait")
+	defer disk.freezeWrites()()
+	publish.SendSignal(syscall.SIGCONT)
+	require.Contains(t, publish.Wait().RequireSuccess(t).Stderr, "Retrying after a failure of the origin at "+fleet.Origins[0].Address)
 	fleet.RequireActive(source)
 }
 

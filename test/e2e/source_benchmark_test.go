@@ -63,7 +63,7 @@ func mountStore(b *testing.B, environment []string, endpoint string) string {
 	b.Helper()
 	mountPoint := b.TempDir()
 	mount := exec.Command("rclone", "mount", ":s3:", mountPoint, "--config", "", "--read-only", "--s3-provider", "Rclone", "--s3-env-auth", "--s3-endpoint", endpoint)
-	mount.Env, mount.SysProcAttr = append(environment, "PATH="+os.Getenv("PATH")), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	mount.Env, mount.SysProcAttr = append([]string{"PATH=" + os.Getenv("PATH")}, environment...), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	require.NoError(b, mount.Start())
 	b.Cleanup(func() {
 		require.NoError(b, mount.Process.Signal(syscall.SIGTERM))

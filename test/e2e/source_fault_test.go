@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -55,13 +56,19 @@ func mountDirectory(t *testing.T, directory string, remote *remoteFileSystem) st
 	t.Helper()
 	root, err := fs.NewLoopbackRoot(directory)
 	require.NoError(t, err)
-	options := &fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}}
+	options := &fs.Options{MountOptions: fuse.MountOptions{DisabledCapabilities: fuse.CAP_PASSTHROUGH}}
 	remote.RawFileSystem, remote.unblocked = fs.NewNodeFS(root, options), make(chan struct{})
 	mountPoint := t.TempDir()
-	server, err := fuse.NewServer(remote, mountPoint, &options.MountOptions)
+	// The descriptor that go-fuse would open is inherited by child processes, which then keep a hung mount alive.
+	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err == nil {
+		err = unix.Mount("remote", mountPoint, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=%d,group_id=%d", device, os.Getuid(), os.Getgid()))
+	}
 	if err != nil {
 		t.Skipf("mounting a FUSE file system needs root: %v", err)
 	}
+	server, err := fuse.NewServer(remote, fmt.Sprint("/dev/fd/", device), &options.MountOptions)
+	require.NoError(t, err)
 	go server.Serve()
 	require.NoError(t, server.WaitMount())
 	t.Cleanup(func() {

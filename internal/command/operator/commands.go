@@ -48,7 +48,7 @@ func (o *Operator) checkSelectors(ctx context.Context, selectors []record.Select
 	if err != nil {
 		return err
 	}
-	if mismatch := describeChannelMismatch(snapshot, o.channel); mismatch != "" {
+	if mismatch := snapshot.DescribeChannelMismatch(o.channel); mismatch != "" {
 		return errors.New(mismatch)
 	}
 	var problems []error
