@@ -32,9 +32,3 @@ func (p PathIdentities) CheckUnchanged() error {
 	}
 	return nil
 }
-
-// Anchors is superseded by PathIdentities.
-type Anchors = PathIdentities
-
-// NewAnchors is superseded by ReadPathIdentities.
-var NewAnchors = ReadPathIdentities
