@@ -79,7 +79,8 @@ func (s *Snapshot) listReportedWarnings() map[WarningKind][]string {
 		}
 	}
 	for _, tracker := range s.Trackers {
-		if addSource(tracker.getName(), tracker.Warnings...); tracker.Problem != "" && s.Group.Problem == "" {
+		isListed := slices.ContainsFunc(tracker.Warnings, func(warning Warning) bool { return warning.Text == tracker.Problem })
+		if addSource(tracker.getName(), tracker.Warnings...); tracker.Problem != "" && s.Group.Problem == "" && !isListed {
 			addSource(tracker.getName(), Warning{Kind: WarningTracker, Text: tracker.Problem})
 		}
 	}

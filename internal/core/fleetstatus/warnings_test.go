@@ -20,6 +20,12 @@ func TestCordonedServerRaisesNoWarningOfItsOwnFaults(t *testing.T) {
 	require.Equal(t, []string{"a: fork"}, snapshot.DescribeFleet("", testTime).Warnings)
 }
 
+func TestProblemOfTrackerIsListedOnce(t *testing.T) {
+	fork := fleetstatus.Warning{Kind: fleetstatus.WarningFork, Text: "fork"}
+	snapshot := &fleetstatus.Snapshot{Trackers: []fleetstatus.Tracker{{Address: "a", Problem: fork.Text, Warnings: []fleetstatus.Warning{fork}}}}
+	require.Equal(t, []string{"tracker a: fork"}, snapshot.DescribeFleet("", testTime).Warnings)
+}
+
 func TestNodeOfOlderVersionIsNamed(t *testing.T) {
 	current, _ := fleetstatus.EncodeReport(&fleetstatus.Report{})
 	require.Contains(t, record.PayloadType, fmt.Sprintf(".v%d+", current.GetRecordVersion()))

@@ -289,6 +289,12 @@ func TestMergeKeepsBestReportOfEachRollout(t *testing.T) {
 	require.Equal(t, []Report{newer, complete}, MergeReports([][]Report{{newer, partial}, {interrupted}, {complete}}))
 }
 
+func TestMergeOmitsReportOfTrackerThatWasCutOff(t *testing.T) {
+	complete := Report{Position: v1.Position, DoneCount: 6, DurationSeconds: 60, UnobservedSeconds: 4}
+	late, isolated := Report{Position: v1.Position, DoneCount: 6, DurationSeconds: 1}, Report{Position: v1.Position, DoneCount: 2, DurationSeconds: 90}
+	require.Equal(t, []Report{complete}, MergeReports([][]Report{{late}, {isolated}, {complete}}))
+}
+
 func FuzzRestore(f *testing.F) {
 	snapshot := addTraffic(newSnapshot(record.Channel{Active: v2}, runsV2, fixture.WithStall(v2, 1, "no peer")), 1)
 	var seed Recorder
