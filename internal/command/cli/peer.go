@@ -26,7 +26,7 @@ type peerFlags struct {
 	DSCP      int      `help:"Differentiated Services mark of every packet sent, 0 to 63; 8 (CS1) is the usual class for bulk traffic." name:"dscp" placeholder:"N"`
 	ScrubRate byteSize `default:"4MB" help:"Bytes per second that the background scrub rehashes; 0 checks only file sizes and timestamps." placeholder:"SIZE"`
 
-	ReserveSpace byteSize `help:"Free space to leave on the volume for other programs. Default: 5% of it, up to 4GiB." placeholder:"SIZE"`
+	ReserveSpace byteSize `help:"Free space to leave on the volume for other programs. Default: 5% of it on a server and 1% on an origin, up to 4GiB." placeholder:"SIZE"`
 
 	// NoCompression exists for comparisons; journal/piece-codec.md has their results.
 	NoCompression bool `help:"Send and request only raw pieces." hidden:""`
