@@ -100,11 +100,23 @@ With 1,000 nodes whose details change constantly, the tracker used 0.064, 0.070 
 (measured with `BenchmarkTrackerLoad`, alternating, on a loaded machine; the later runs include other changes to the tracker). It derived each unfinished rollout twice for each snapshot.
 Once only, it used 0.079 (one run).
 
+A profile of that phase showed no single cause for the rest. Of 1.19 s in 15 s, protobuf encoding took 28%, the recorder with its snapshot 24%, garbage collection 13%, and the nodes' messages 13%.
+New since `677a807` were two empty positions in every report, which each snapshot encoded and decoded, and a search for forks, twice per snapshot (5%). Sorting the stragglers took 4%.
+Without the positions, and with cheaper sorting, the tracker used 0.081 cores, against 0.094 in the profiled run (measured, one run each on 12 reserved cores; the profiler accounts for an unknown part of the difference).
+
+Link counters are now read from their messages, since they hold only strings and integers. The reports keep their Go types, for the reason in the table.
+
 A server's reason in a report was wrong in three ways. The time since the last snapshot went to the reason that ended it, any reason won however short, and a pause was charged to every server.
 Under a cap of 2 Mbit/s with pieces of 1 MiB, 2.9 s of 16 s counted as `network` (measured, one run), because a rate over 3 to 6 s covers one or two pieces. A cap now stays the cause down to 30% of its rate.
 
 The dashboard's script spared selected text from updates, so that it could be copied. A selected headline then said "Active" throughout a halt.
 Marking the page as frozen was the alternative; replacing changed text is simpler, and text that has not changed keeps its selection anyway.
+
+## An outcome is history, a condition is the present
+
+`releases` first derived the active release's outcome from the servers' present phases. One new server with a broken hook then turned `succeeded` into `activation_failed`,
+and a repeated run of the manual's script rolled the whole fleet back to the release before. A recorded success now stands unless the rollout halts, which new servers cannot cause.
+Telling new servers from old ones was the alternative, but a server that returns from repair would have had the same effect. `status --json` lost its `outcome`, which would have disagreed.
 
 ## A dead server's channels
 

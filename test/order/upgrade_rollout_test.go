@@ -46,16 +46,21 @@ type rollingUpgrade struct {
 	resumedBytes map[string]int64
 }
 
-// startRollingUpgrade returns a fleet in the middle of a capped delta rollout of v2. It runs v1, and retains v0. Its
-// channel tts runs voice-1, has voice-2 staged and active on one canary, and has an upload whose publisher was killed.
-func startRollingUpgrade(t *testing.T) *rollingUpgrade {
+func newRollingUpgrade(t *testing.T, plan layout) *rollingUpgrade {
 	t.Helper()
 	if *secondVersionPath == "" {
 		t.Skip("needs -second-version")
 	}
-	f := newFleet(t, layout{siteCount: 2, trackerCount: 3, originCount: 1, agentsPerSite: 3})
-	u := &rollingUpgrade{fleet: f, newBinary: f.binary, sources: map[string]string{}, resumedBytes: map[string]int64{}}
-	u.binary = *secondVersionPath
+	u := &rollingUpgrade{fleet: newFleet(t, plan), sources: map[string]string{}, resumedBytes: map[string]int64{}}
+	u.newBinary, u.binary = u.binary, *secondVersionPath
+	return u
+}
+
+// startRollingUpgrade returns a fleet in the middle of a capped delta rollout of v2. It runs v1, and retains v0. Its
+// channel tts runs voice-1, has voice-2 staged and active on one canary, and has an upload whose publisher was killed.
+func startRollingUpgrade(t *testing.T) *rollingUpgrade {
+	t.Helper()
+	u := newRollingUpgrade(t, layout{siteCount: 2, trackerCount: 3, originCount: 1, agentsPerSite: 3})
 	for _, agent := range u.agents {
 		// The hook fails while another server of the rack runs that of the same channel.
 		hook := fmt.Sprintf(`echo "$1" >> '%s'."$3" && flock --nonblock '%s'."$3" sleep 0.2`, u.getPath(agent.name+".hooks"), u.getPath(fmt.Sprint("lock-", agent.site)))
@@ -249,6 +254,30 @@ func TestRolloutContinuesWhileTheFleetIsUpgraded(t *testing.T) {
 	e2e.WaitUntil(t, "the abandoned upload has lapsed", func() bool { return !strings.Contains(u.runCommand(0, "status").RequireSuccess(t).Stdout, "voice-3") })
 	u.upgradeNodes(u.agents[2:5]...)
 	u.requireCompletion()
+}
+
+func TestHaltOutlastsTheUpgrade(t *testing.T) {
+	t.Parallel()
+	u := newRollingUpgrade(t, layout{siteCount: 1, trackerCount: 3, originCount: 1, agentsPerSite: 4})
+	for _, agent := range u.agents {
+		agent.args = append(agent.args, "--activation-hook", `[ "$1" != bad ]`)
+	}
+	u.startWithFirstRelease()
+	u.publish(0, "bad").RequireSuccess(t)
+	requireHalt := func() {
+		u.waitForStatus("halted: 2 of 4 servers")
+		u.waitForStatus("2 staged, 2 failed")
+		require.Len(t, slices.DeleteFunc(slices.Clone(u.agents), func(agent *node) bool { return agent.readActive() != "v1" }), 2)
+	}
+	requireHalt()
+	u.binary = u.newBinary
+	for _, upgraded := range u.listNodes() {
+		upgraded.Stop()
+		startNodes(upgraded)
+		upgraded.WaitForStderr("caught up")
+		requireHalt()
+	}
+	u.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
 }
 
 func TestServerThatIsNotUpgradedIsReportedAndAwaited(t *testing.T) {
