@@ -130,7 +130,7 @@ func TestInterruptRemovesProcessesAndFiles(t *testing.T) {
 	stderr, err := command.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	for lines := bufio.NewScanner(stderr); lines.Scan() && !strings.Contains(lines.Text(), "wait v1"); {
+	for lines := bufio.NewScanner(stderr); lines.Scan() && !strings.Contains(lines.Text(), "publish v1"); {
 		t.Log(lines.Text())
 	}
 	require.NotEmpty(t, listProcesses(t, dataDirectory+"/"))
