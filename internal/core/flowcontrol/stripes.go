@@ -6,6 +6,10 @@ const (
 	// MaxStripeCount bounds the data connections to one peer, which are called stripes.
 	MaxStripeCount = 32
 
+	// Trials are slow on a long path, so it starts with a further stripe for each roundTripPerStripe.
+	roundTripPerStripe    = 20 * time.Millisecond
+	maxInitialStripeCount = 4
+
 	// A stripe count is measured for minTrialDuration plus trialRoundTripCount
 	// round trips, which the handshakes and TCP's slow start take.
 	minTrialDuration    = 150 * time.Millisecond
@@ -22,12 +26,13 @@ type StripeUsage struct {
 	SaturatedCount int   // those of them for which Window.IsSaturated
 	ReceivedBytes  int64 // ever, from the peer
 	BaseRoundTrip  time.Duration
+	IsOtherSite    bool // inside a site, a long base round trip is a standing queue
 }
 
 // StripeController decides over how many connections the requests to one peer spread. It
 // doubles their number while they are saturated and the rate follows. The zero value has one stripe.
 type StripeController struct {
-	extraCount int
+	extraCount, minExtraCount int
 
 	trialStart      time.Time
 	trialStartBytes int64
@@ -38,13 +43,15 @@ type StripeController struct {
 }
 
 // GetStripeCount returns the number of stripes that take new requests.
-func (c *StripeController) GetStripeCount() int { return 1 + c.extraCount }
+func (c *StripeController) GetStripeCount() int { return 1 + max(c.extraCount, c.minExtraCount) }
 
 // UpdateStripeCount is called before each request.
 func (c *StripeController) UpdateStripeCount(now time.Time, usage StripeUsage) {
+	if usage.IsOtherSite {
+		c.minExtraCount = min(int(usage.BaseRoundTrip/roundTripPerStripe), maxInitialStripeCount-1)
+	}
 	count := c.GetStripeCount()
-	isSaturated := 2*usage.SaturatedCount >= count
-	if isSaturated {
+	if 2*usage.SaturatedCount >= count && usage.BusyCount == count {
 		c.saturatedAt = now
 	}
 	elapsed := now.Sub(c.trialStart)
@@ -55,7 +62,7 @@ func (c *StripeController) UpdateStripeCount(now time.Time, usage StripeUsage) {
 	switch {
 	case count > c.previousCount && rate < minTrialGain*c.previousRate:
 		nextCount, c.heldUntil = c.previousCount, now.Add(holdDuration)
-	case isSaturated && usage.BusyCount == count && !now.Before(c.heldUntil):
+	case c.saturatedAt.After(c.trialStart.Add(elapsed/2)) && !now.Before(c.heldUntil):
 		nextCount = min(2*count, MaxStripeCount)
 	case now.Sub(c.saturatedAt) >= holdDuration:
 		nextCount, c.saturatedAt = max(count*3/4, 1), now

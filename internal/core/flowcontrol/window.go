@@ -77,7 +77,9 @@ type Window struct {
 // MarkIdle records that the connection has run out of requests, so the window was not its limit.
 func (w *Window) MarkIdle() {
 	w.rateStart = time.Time{}
-	w.pathBytes /= 2
+	if !w.isSaturated {
+		w.pathBytes /= 2
+	}
 }
 
 // IsSaturated reports whether something other than the window and the link limits
@@ -87,7 +89,7 @@ func (w *Window) IsSaturated() bool { return w.isSaturated }
 // AddSample returns the new size of the window.
 func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	w.updateRate(sample)
-	delay, budgetBytes := sample.Delay, computeBudget(sample)
+	delay, budgetBytes := sample.Delay, w.computeBudget(sample)
 	w.followQueue(sample, budgetBytes)
 
 	lowest, highest := w.computePathBounds(sample)
@@ -107,8 +109,8 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 }
 
 // computeBudget returns the bytes that the connection may keep queued.
-func computeBudget(sample Sample) float64 {
-	budgetBytes := float64(max(sample.BudgetBytes, minBudgetSegmentCount*sample.SegmentBytes))
+func (w *Window) computeBudget(sample Sample) float64 {
+	budgetBytes := max(float64(sample.BudgetBytes), float64(minBudgetSegmentCount*sample.SegmentBytes)-w.pathBytes/2)
 	if sample.Delay.Queue == 0 {
 		return budgetBytes
 	}

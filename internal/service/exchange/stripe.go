@@ -20,6 +20,7 @@ type peerPath struct {
 	stripes         flowcontrol.StripeController
 	receivedBytes   int64 // of fetches with a queue budget
 	downloaderCount int
+	isOtherSite     bool
 }
 
 // The functions of this file are called under Exchange.mutex.
@@ -29,7 +30,8 @@ type peerPath struct {
 func (e *Exchange) selectStripe(now time.Time, peer string) *downloader {
 	path := e.paths[peer]
 	if path == nil {
-		path = new(peerPath)
+		member, _ := e.fleet.FindMember(peer)
+		path = &peerPath{isOtherSite: member.Site != e.config.Self.Site}
 		e.paths[peer] = path
 	}
 	path.stripes.UpdateStripeCount(now, e.measureStripeUsage(peer, path))
@@ -48,7 +50,7 @@ func (e *Exchange) selectStripe(now time.Time, peer string) *downloader {
 }
 
 func (e *Exchange) measureStripeUsage(peer string, path *peerPath) flowcontrol.StripeUsage {
-	usage := flowcontrol.StripeUsage{ReceivedBytes: path.receivedBytes, BaseRoundTrip: path.prober.GetDelay().BaseRoundTrip}
+	usage := flowcontrol.StripeUsage{ReceivedBytes: path.receivedBytes, BaseRoundTrip: path.prober.GetDelay().BaseRoundTrip, IsOtherSite: path.isOtherSite}
 	for index := range path.stripes.GetStripeCount() {
 		if d := e.downloaders[stripeKey{peer, index}]; d != nil && d.countUnanswered() > 0 {
 			usage.BusyCount++
