@@ -280,6 +280,23 @@ func TestHaltOutlastsTheUpgrade(t *testing.T) {
 	u.runCommand(0, "rollback", "v1", "--wait").RequireSuccess(t)
 }
 
+func TestCommandThatIsNotUpgradedChangesNothing(t *testing.T) {
+	t.Parallel()
+	u := newRollingUpgrade(t, layout{siteCount: 1, trackerCount: 3, originCount: 1, agentsPerSite: 1})
+	u.startWithFirstRelease()
+	publisher := u.startPublication("v2", e2e.GenerateBytes(2, 2<<20), "--upload-rate", "500kbit")
+	u.waitForStatus("v2")
+	u.upgradeNodes(slices.Concat(u.trackers, u.origins)...)
+	u.runCommand(0, "pause").RequireFailure(t, 1, "nothing was changed", "another version")
+	publisher.Wait().RequireFailure(t, 1, "no application protocol")
+
+	u.binary = u.newBinary
+	require.Equal(t, "v1", u.getStatus().TargetRelease)
+	u.upgradeNodes(u.agents...)
+	u.runCommand(0, "publish", u.sources["v2"], "--name", "v2", "--allow-incomplete", "--wait").RequireSuccess(t)
+	u.requireContent("default", "v2")
+}
+
 func TestServerThatIsNotUpgradedIsReportedAndAwaited(t *testing.T) {
 	t.Parallel()
 	u := startRollingUpgrade(t)
