@@ -76,6 +76,10 @@ One direct read of the files took 1.38 to 1.96 s, and a quarter of their hashing
 
 The last row is not the cost of rereading. Unchanged files are no longer hard links, and ext4 cannot clone, so the server writes them again. A new release read less than 0.1 MB from the disk.
 
+Downloads gain no reads, since a received piece counts. In `delta/full-rate` with 2 GB and one server, on an idle machine with one disk, a light fine-tune took 0.371, 0.336 and 0.340 floors,
+against 0.341 and 0.339 with `--skip-rehash`; its first release took 0.722 to 0.724, against 0.724 and 0.725 (measured). A third run with the flag, the first on that machine, exceeded the harness's 50 s.
+With 800 MB on a busy machine, the fine-tune took 0.43 to 0.56, against 0.41 to 0.45.
+
 ## Closing
 
 The reconciler used to wait for a superseded replica to close, which includes its last sync. A rollback waited behind it. Replicas now close in the background.

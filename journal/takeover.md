@@ -6,7 +6,7 @@ A fix that arrived at 80% of a download needed a fourth release of space to copy
 download and fetched 101% again. A streamed draft has the same problem on every server at once: at the commit it must become a release
 with another digest, in the middle of the rollout.
 
-A draft has since [kept its identity](release-life-cycle.md) at the commit. Takeovers remain for fixes, repeated publications and content that the record already knows.
+A draft has since [kept its identity](release-life-cycle.md) at the commit. Takeovers remain for fixes, repeated publications, content that the record already knows, and a release that is [evicted for its successor](retention-planner.md).
 
 ## Options
 
