@@ -2,6 +2,7 @@ package fleetstatus
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	// recordVersion is the version in record.PayloadType.
-	recordVersion = 3
 	// MaxDetailsSize limits the encoded details of a report, in bytes.
 	MaxDetailsSize = 128 << 10
 	// MaxReasonSize limits each reason of a report, in bytes. The channels of a
@@ -36,7 +35,7 @@ const (
 func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 	details := &trackerpb.Details{
 		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler,
-		RecordPosition: record.EncodePosition(report.RecordPosition), RecordVersion: recordVersion,
+		RecordPosition:    record.EncodePosition(report.RecordPosition),
 		Warnings:          EncodeWarnings(report.Warnings),
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(),
 	}
@@ -91,8 +90,11 @@ func truncateReason(reason string, maxSize int) string {
 	return strings.ToValidUTF8(reason[:min(len(reason), maxSize)], "?")
 }
 
-// ValidateDetails returns an error if details exceed a limit or name an unknown state.
+// ValidateDetails returns an error if details exceed a limit, name an unknown state or have the format of version 1.
 func ValidateDetails(details *trackerpb.Details) error {
+	if details.GetV1State() != "" {
+		return errors.New("a report of version 1 is not supported; upgrade the node")
+	}
 	if size := proto.Size(details); size > MaxDetailsSize {
 		return fmt.Errorf("details of %d bytes exceed the limit of %d", size, MaxDetailsSize)
 	}

@@ -178,6 +178,10 @@ func TestChangeOfCapsOutlivesLaterCommands(t *testing.T) {
 	require.Nil(t, describeLimits(records[2:]).CapsChange, "the oldest retained record did not set the caps")
 }
 
+func TestVersion1ReportIsRefused(t *testing.T) {
+	require.ErrorContains(t, fleetstatus.ValidateDetails(&trackerpb.Details{V1State: "active"}), "upgrade the node")
+}
+
 func TestLargestReportIsAccepted(t *testing.T) {
 	reason := strings.Repeat("x", 2*fleetstatus.MaxReasonSize)
 	position := record.Position{Generation: 1, Epoch: 1, Sequence: 1 << 40, Nonce: 1 << 63}

@@ -54,8 +54,6 @@ type NodeStatus struct {
 	SilentTime time.Duration
 	// IsConfirmed reports that the node made Report after the watch began.
 	IsConfirmed bool
-	// IsOutdated reports that the node's program cannot read the records that this one writes.
-	IsOutdated bool
 	// ConflictingAddress is that of another live node with this name. IsDuplicate
 	// is set if the name belongs to that node.
 	ConflictingAddress string
@@ -135,7 +133,6 @@ func DecodeSnapshot(encoded *trackerpb.Snapshot, state record.State, trackerAddr
 			IsReachable: node.GetUnreachableReason() == "", UnreachableReason: node.GetUnreachableReason(),
 			SilentTime: time.Duration(node.GetSilentMilliseconds()) * time.Millisecond, IsConfirmed: node.GetIsConfirmed(),
 			ConflictingAddress: node.GetConflictingAddress(), IsDuplicate: node.GetIsDuplicate(),
-			IsOutdated: node.GetDetails() != nil && node.GetDetails().GetRecordVersion() < recordVersion,
 		}
 	}
 	snapshot.sortNodes()

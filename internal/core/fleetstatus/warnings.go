@@ -23,7 +23,6 @@ const (
 	WarningRack        WarningKind = "rack_unreachable"
 	WarningDiskHung    WarningKind = "disk_hung"
 	WarningStrayNode   WarningKind = "stray_node"
-	WarningOldVersion  WarningKind = "old_version"
 	WarningLogDropped  WarningKind = "log_dropped"
 	WarningLabelCase   WarningKind = "label_case"
 	WarningCertificate WarningKind = "certificate"
@@ -31,7 +30,7 @@ const (
 
 // WarningKinds lists every WarningKind, from the most urgent to the least.
 var WarningKinds = []WarningKind{
-	WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningStrayNode, WarningOldVersion, WarningLogDropped, WarningLabelCase, WarningCertificate,
+	WarningFork, WarningTracker, WarningRack, WarningDiskHung, WarningStrayNode, WarningLogDropped, WarningLabelCase, WarningCertificate,
 }
 
 // Warning is a fault that needs an operator, although it may stop no rollout.
@@ -85,9 +84,6 @@ func (s *Snapshot) listReportedWarnings() map[WarningKind][]string {
 		}
 	}
 	for _, node := range listPointers(s.Nodes) {
-		if node.IsOutdated {
-			addSource(node.Name, Warning{Kind: WarningOldVersion, Text: "runs an older version, and follows no new command until it is upgraded"})
-		}
 		for _, warning := range node.Report.Warnings {
 			if node.IsReachable && (warning.Kind == WarningFork || !s.State.IsCordoned(node.Name)) {
 				addSource(node.Name, warning)

@@ -1,7 +1,6 @@
 package fleetstatus_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +8,6 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/format/trackerpb"
 )
 
 func TestCordonedServerRaisesNoWarningOfItsOwnFaults(t *testing.T) {
@@ -24,17 +22,6 @@ func TestProblemOfTrackerIsListedOnce(t *testing.T) {
 	fork := fleetstatus.Warning{Kind: fleetstatus.WarningFork, Text: "fork"}
 	snapshot := &fleetstatus.Snapshot{Trackers: []fleetstatus.Tracker{{Address: "a", Problem: fork.Text, Warnings: []fleetstatus.Warning{fork}}}}
 	require.Equal(t, []string{"tracker a: fork"}, snapshot.DescribeFleet("", testTime).Warnings)
-}
-
-func TestNodeOfOlderVersionIsNamed(t *testing.T) {
-	current, _ := fleetstatus.EncodeReport(&fleetstatus.Report{})
-	require.Contains(t, record.PayloadType, fmt.Sprintf(".v%d+", current.GetRecordVersion()))
-	snapshot := fleetstatus.DecodeSnapshot(&trackerpb.Snapshot{Nodes: []*trackerpb.NodeStatus{
-		{Member: &trackerpb.Member{Name: "current"}, Details: current},
-		{Member: &trackerpb.Member{Name: "old"}, Details: &trackerpb.Details{}},
-		{Member: &trackerpb.Member{Name: "unknown"}, UnreachableReason: "no report"},
-	}}, record.State{}, "")
-	require.Equal(t, []string{"old: runs an older version, and follows no new command until it is upgraded"}, snapshot.DescribeFleet("", testTime).Warnings)
 }
 
 func TestStatusOfMistypedChannelWarns(t *testing.T) {
