@@ -198,3 +198,116 @@ One slow uplink bounds most of them, so they found little. The faults above came
 
 - With queues of 400 ms, holding leases in the importer gave 1.15 to 1.17 instead of 1.21 to 1.23 (measured), but slowed a sole holder. Commit `a119976` holds it.
 - Random faults found peers that claim every piece and deliver none, and time owed under a cap that had been lifted. Their seeds are regression tests.
+
+## Third design
+
+Figures are simulated unless marked. *Small* is the `wide` rates with 100 MB and 4 servers per rack, *4 GB* is 1 Gbit with 3 servers per rack, and *real* is 60 GB at 1 Gbit. Headers cost 1.047.
+
+### Problem
+
+The second design had 33 rules and 56 parameters, and three kinds of fault.
+
+- Its bypass of overloaded sites broke the promise of one copy per site: 1.96 copies into the hub of a star, and 2.42 on an uneven chain.
+- An importer's cost was its queue divided by its own measured rate, and the paired one counted a quarter. More work raised its rate, so it took everything. Where one pair of hosts carries 400 Mbit, a rack took up to 2.6 floors (measured).
+- A core origin sorted first whatever its rate, and its window never filled, since its receivers' windows had shrunk to its rate.
+
+Connections now also have [receive windows](receive-windows.md), under which a link divides its rate by queue budgets.
+
+### The data pendulum
+
+With windows that follow the round trip, the second design went from 1.06 to 1.21 on a mesh, and from 1.14 to 1.26 on a chain (4 GB). A rack whose egress queues delays its own acknowledgements,
+so its ingress fell to 55%. Export quotas brought that to 1.05 and 1.11. A doubled budget for sources in racks helped long chains. The windows then changed to one-way delay, which removed the cause, and the doubling with it.
+
+### Export quotas
+
+An egress window followed the egress's own rate. A rack that had been given little looked slow and got less, and one that had been given much looked fast.
+The quota uses the faster direction of the uplink, so equal racks have equal quotas, and the least loaded one sends. The old window remains, 1.6 times as large, for an egress that really is slow.
+
+| Quota, in ingress windows | Chain, 4 GB | Uneven chain, 4 GB | `random/16`, a mesh of 37 racks |
+|---|---|---|---|
+| 1.1 | 1.060 | 1.63 | 1.27 |
+| 0.9 | 1.088 | 1.23 | 1.16 |
+| 0.8 | 1.142 | 1.12 | 1.10 |
+| **1, but 0.8 from an origin, or to a site with other sources** | 1.065 | 1.11 | 1.13 |
+
+A window that follows its rate keeps whatever share of a busy source it has. The scheduler's priorities act only if the source's quota fills before its receivers' windows do, which wants a small quota.
+A rack that must send as much as it receives wants a full one. The same effect kept a rack that had fallen behind from catching up, so its window is now 1.4 times as large: 1.24 to 1.14 on `random/108`.
+
+Before I saw that, I tried these on the uneven chain, where the origin's second rack starved while the next site sent pieces back to it.
+
+| Guess | Result |
+|---|---|
+| The origin's pieces should go to whoever is furthest behind | Still 1.59, and the origin in a rack went from 1.09 to 1.35 (small) |
+| The origin should count half its load, or its offers be marked | Gained 0.1 on a small mesh under round-trip windows, lost 0.3 on this chain, and gained nothing under one-way windows |
+| A site with the origin should be served last, or only with spare quota | 1.70; 1.84 |
+| A rack with idle egress should get the origin's pieces first | 1.53 |
+| The quota should grow with the source's lead over the receiver | 1.73 |
+| A whole site that is behind should have larger windows | No gain beyond the rule for racks |
+
+### Flows
+
+The rule is: while pieces wait and the uplink's queue is empty, add flows. It is not enough alone. A tunnel or a busy host queues just as the uplink does, and a flow limited by its window always reports budget ÷ rate as its delay.
+So a rack also uses one flow per 32 KiB of budget, which grows by itself as long as each flow adds 130 Mbit.
+
+| One rack of 12 servers, from one origin | Before | After |
+|---|---|---|
+| A policer gives each pair a fifth of 200 Mbit | 1.77 | 1.08 |
+| Each pair queues at a fifth of 1 Gbit | 1.76 | 1.07 |
+| Three sites start late, with the origin at half an uplink | 1.51 | 1.10 |
+
+Importers were first chosen by consistent hashing with bounded loads, and sources by the fewest uploads. A rack on `long` then used 61 pairs of hosts.
+Preferring a running flow, and then an open connection, at both ends gives about 40, of which 9 run at a time.
+
+### The budget beside a greedy flow
+
+A budget of 2 ms of the measured rate cannot grow against a standing queue: a site behind a rack's own queue stayed at 11% of its uplink. So the budget doubles while the rate follows.
+
+| Guess | Result | Now |
+|---|---|---|
+| One search at the start is enough | Noise ended it early, and the budget stayed at 6 KB: 8 floors (measured) | It repeats while a queue stands, at most 30 s apart |
+| Doubling the budget doubles the queue | Not while each flow's minimum of two segments is larger | A probe starts from that |
+| A least budget of 32 KiB | 13 ms of queue at 20 Mbit, and 260 ms at 1 Mbit | None |
+| A lease gets the budget divided by the running transfers | A rack with few transfers outweighs the quota: sole holder 1.58 against 1.45 | Divided by the window |
+| A new scheduler should inherit the window sizes too | 1.159 against 1.140, with three failovers at 60 ms | Only the capacity |
+
+### One copy into each site
+
+Removing the bypass was not enough. These had the same effect:
+
+| Cause | Copies into a site | Now |
+|---|---|---|
+| A hub whose only rack has the origin advertised nothing, so it counted as unable to relay | 2.4 | It says that it has a seed: 1.00 |
+| With an origin at 2 Mbit, pieces came more than 3 s apart, so every site asked every other | 3.0 | A nearest site's piece ends the stall, and the timeout is then ten times as long: 1.02 at 4 Mbit |
+| A site that was far ahead got no offers from a busy hub, and counted as stalled | 1.23 | A receiver without any transfer goes first |
+| On a ring with a cut link, the site behind the cut counted as nearest | 1.18 to 1.34 | Not if relays reach it: 1.01 |
+| Elections among stalled agents on a chain | 1.39 | A site without a session counts as a relay for 2.5 s: 1.06 |
+| Racks of an overloaded hub looked idle, and imported overdue pieces again | 1.19 | Only past a rack that sends under a tenth of the waiter's rate |
+
+Capping that last kind at 3% of the pieces was wrong: racks whose site's only copy was behind an uplink at 2% then took over 50 floors. It is the scenario `faults/holder-throttled`.
+
+A star with the origin at a leaf now takes 1.40 instead of 1.23 (4 GB). Its single-copy bound is 1.33.
+
+### Rules removed
+
+Means of three seeds, small. Commit `677a807` holds them all.
+
+| Rule | Scenario | With | Without |
+|---|---|---|---|
+| An importer that lags its rack is avoided | `sole-holder`; `stalled-agents` | 1.41; 1.32 | 1.33; 1.29 |
+| Each importer's port has a window | The same | 1.41; 1.32 | 1.40; 1.29 |
+| A congested node announces three times as often | `sole-holder`; `slow-ports` | 1.41; 1.24 | 1.36; 1.23 |
+| A neighbor's pipeline is 1 MiB, instead of following latency | The same | 1.41; 1.24 | 1.37; 1.22 |
+| A suspected source sends only what no other has | `senders-throttled`, eight seeds | 1.130 | 1.133 |
+| Ingress forgets its peak more slowly (two seeds) | `rate-change` | 1.088 | 1.093 |
+| Rarity counts remote holders first for an offer (two seeds) | `chain` | 1.152 | 1.149 |
+
+The overload flag, the distance bias, the origin's precedence, preferred offers, the pairing bias, both importer counts, the congested and idle modes, the sources' port windows and the separate share for racks without a base
+went with the mechanisms above. Three deletions were wrong, and more seeds or later changes brought them back:
+
+| Rule | Scenario | With | Without |
+|---|---|---|---|
+| A rack that is behind takes no share of new pieces | `uplink-tenth`, three seeds | 1.073 | 1.109 |
+| A scheduler that stalls keeps more requested | `stalled-agents` at 30%, six seeds | 1.46 | 1.61 |
+| The last transfers are late sooner | `senders-throttled`, eight seeds | 1.118 | 1.128 |
+
+With stalled agents, single seeds differ by 0.2, so no single run decides anything.

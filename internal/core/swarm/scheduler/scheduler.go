@@ -215,7 +215,17 @@ func (s *Scheduler) sendMessage(peer string, message *swarmpb.Message) {
 
 // computeBatchInterval returns the least time between two messages of one peer to this scheduler.
 func (s *Scheduler) computeBatchInterval() time.Duration {
-	return max(s.Tuning.BatchInterval, time.Duration(len(s.racks)+len(s.remoteSites))*s.Tuning.PeerInterval)
+	var fastest *window
+	for _, r := range s.racks {
+		if fastest == nil || r.ingress.capacity > fastest.capacity {
+			fastest = &r.ingress
+		}
+	}
+	if fastest == nil || fastest.latency < s.Tuning.MinQueueTime { // only transfers that wait show a capacity
+		return s.Tuning.BatchInterval
+	}
+	seconds := float64(len(s.racks)+len(s.remoteSites)) * s.Tuning.BytesPerMessage / max(fastest.capacity, 1)
+	return max(s.Tuning.BatchInterval, min(tuning.ScaleDuration(time.Second, seconds), s.Tuning.HeartbeatInterval))
 }
 
 // EncodeDuration converts duration to the milliseconds of a message.

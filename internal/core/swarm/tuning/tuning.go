@@ -93,9 +93,9 @@ type Parameters struct {
 	HeartbeatInterval, IdleInterval time.Duration
 	// BatchInterval spaces the results and offers that one node sends to another.
 	BatchInterval time.Duration
-	// PeerInterval times a scheduler's racks and remote sites replaces BatchInterval
-	// if it is longer, which bounds the messages on that scheduler's uplink.
-	PeerInterval time.Duration
+	// BytesPerMessage is what the uplink of a scheduler carries for each such message, at least.
+	// It lengthens BatchInterval up to HeartbeatInterval.
+	BytesPerMessage float64
 	// SessionTimeout is how long the scheduler of another site may be silent beyond its heartbeat, or unknown.
 	SessionTimeout time.Duration
 	// RetryInterval spaces the attempts to reach a scheduler, a member or a neighbor.
@@ -167,7 +167,7 @@ func GetDefaults() *Parameters {
 		HeartbeatInterval: 200 * time.Millisecond,
 		IdleInterval:      5 * time.Second,
 		BatchInterval:     50 * time.Millisecond,
-		PeerInterval:      4 * time.Millisecond,
+		BytesPerMessage:   10_000,
 		SessionTimeout:    2 * time.Second,
 		RetryInterval:     500 * time.Millisecond,
 
