@@ -153,6 +153,11 @@ func (u *rollingUpgrade) upgradeNodes(nodes ...*node) {
 		startNodes(upgraded)
 		u.binary = operatorBinary
 		upgraded.WaitForStderr("caught up")
+		// This must precede the end of the download, since DownloadedBytes also counts the duplicates of the endgame.
+		e2e.WaitUntil(u.tb, upgraded.name+" has its verified bytes without a download", func() bool {
+			server := u.getServers()[upgraded.name]
+			return server.VerifiedBytes-server.DownloadedBytes >= u.resumedBytes[upgraded.name]
+		})
 	}
 }
 
@@ -179,7 +184,6 @@ func (u *rollingUpgrade) requireCompletion() {
 	u.runCommand(0, "limit", "--rack-ingress", "unlimited").RequireSuccess(u.tb)
 	u.runCommand(0, "activate", "v2", "--wait").RequireSuccess(u.tb)
 	u.requireContent("default", "v2")
-	u.requireNoRepeatedDownload()
 
 	u.origins[0].Stop()
 	downloaded := u.getServers()
@@ -205,14 +209,6 @@ func (u *rollingUpgrade) requireCompletion() {
 	u.requireHolders("tts", "voice-1", "voice-2")
 	for _, checked := range u.listNodes() {
 		checked.requireNoBlame()
-	}
-}
-
-func (u *rollingUpgrade) requireNoRepeatedDownload() {
-	for name, server := range u.getServers() {
-		if resumedBytes, isUpgraded := u.resumedBytes[name]; isUpgraded {
-			assert.LessOrEqual(u.tb, server.DownloadedBytes, server.TotalBytes-resumedBytes, "%s has downloaded verified pieces of v2 again", name)
-		}
 	}
 }
 
@@ -249,7 +245,6 @@ func TestRolloutContinuesWhileTheFleetIsUpgraded(t *testing.T) {
 		u.waitForProgress()
 	}
 	u.waitForStatus("active: running on 6 of 6 servers")
-	u.requireNoRepeatedDownload()
 	e2e.WaitUntil(t, "the abandoned upload has lapsed", func() bool { return !strings.Contains(u.runCommand(0, "status").RequireSuccess(t).Stdout, "voice-3") })
 	u.upgradeNodes(u.agents[2:5]...)
 	u.requireCompletion()
