@@ -50,8 +50,11 @@ type Probe struct {
 	HostRoundTrip time.Duration
 }
 
-// SiteDelay is shared by the estimators of the peers in one site. The zero value is ready for use.
-type SiteDelay struct{ roundTrip delayFilter }
+// Site is shared by the estimators and stripe controllers of the peers in one site. The zero value is ready for use.
+type Site struct {
+	roundTrip   delayFilter
+	stripeCount int // the latest that a peer with several stripes has kept
+}
 
 // DelayEstimator derives the Delay of one peer. The zero value is ready for use.
 type DelayEstimator struct {
@@ -70,7 +73,7 @@ func (e *DelayEstimator) GetProbeInterval() time.Duration {
 }
 
 // AddProbe records a probe of a peer in site.
-func (e *DelayEstimator) AddProbe(site *SiteDelay, probe Probe) {
+func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	now := probe.ReceivedAt
 	if e.epoch.IsZero() {
 		e.epoch = now.Add(-probe.PeerTime)

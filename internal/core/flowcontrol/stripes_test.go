@@ -15,6 +15,7 @@ type stripeModel struct {
 	connectionLimit, pairLimit, linkLimit int
 	requestCount                          int // unanswered at any time
 
+	site          Site
 	now           time.Time
 	receivedBytes int64
 }
@@ -29,7 +30,7 @@ func (m *stripeModel) listSettledCounts() (counts []int) {
 		if rate < m.linkLimit {
 			usage.SaturatedCount = busyCount
 		}
-		m.UpdateStripeCount(m.now, usage)
+		m.UpdateStripeCount(m.now, &m.site, usage)
 		counts = append(counts, m.GetStripeCount())
 	}
 	return counts[len(counts)/2:]
@@ -55,4 +56,15 @@ func TestStripeCountFollowsTheLimit(t *testing.T) {
 		require.GreaterOrEqual(t, slices.Min(counts), test.expectedLowest, test.name)
 		require.LessOrEqual(t, slices.Max(counts), test.expectedHighest, test.name)
 	}
+}
+
+func TestSaturatedPeerTakesTheCountOfItsSite(t *testing.T) {
+	first := stripeModel{now: time.Unix(1e9, 0), connectionLimit: 1, pairLimit: 100, linkLimit: 100, requestCount: 64}
+	first.listSettledCounts()
+
+	var second StripeController
+	second.UpdateStripeCount(first.now, &first.site, StripeUsage{})
+	require.Equal(t, 1, second.GetStripeCount())
+	second.UpdateStripeCount(first.now.Add(minTrialDuration), &first.site, StripeUsage{BusyCount: 1, SaturatedCount: 1, ReceivedBytes: 1})
+	require.Equal(t, MaxStripeCount, second.GetStripeCount())
 }

@@ -19,7 +19,7 @@ type modelFlow struct {
 	Window
 	DelayEstimator
 
-	site          SiteDelay
+	site          Site
 	windowBytes   float64
 	receivedBytes float64
 	probes        []Probe // in flight
@@ -154,7 +154,7 @@ func TestPolicedFlowIsSaturatedWithBoundedWindow(t *testing.T) {
 }
 
 func TestLatePathSeesQueueThroughItsSite(t *testing.T) {
-	var site SiteDelay
+	var site Site
 	var early, late DelayEstimator
 	now := time.Unix(1e9, 0)
 	early.AddProbe(&site, Probe{SentAt: now, ReceivedAt: now.Add(100 * time.Microsecond)})

@@ -91,7 +91,7 @@ type Exchange struct {
 	redialTimes            map[string]time.Time
 	downloaders            map[stripeKey]*downloader
 	paths                  map[string]*peerPath // by peer
-	siteDelays             map[string]*flowcontrol.SiteDelay
+	sites                  map[string]*flowcontrol.Site
 	hostRoundTrip          time.Duration // the lowest to any peer; zero if unknown
 	uploaders              map[stripeKey]*uploader
 	inRackUploads          uploadQuota
@@ -130,7 +130,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		redialTimes:      map[string]time.Time{},
 		downloaders:      map[stripeKey]*downloader{},
 		paths:            map[string]*peerPath{},
-		siteDelays:       map[string]*flowcontrol.SiteDelay{},
+		sites:            map[string]*flowcontrol.Site{},
 		uploaders:        map[stripeKey]*uploader{},
 		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
 		crossRackUploads: uploadQuota{maxBytes: cacheScale * maxCrossRackUploadBytes},

@@ -80,11 +80,7 @@ func (e *Exchange) recordProbeResponse(peer string, p *prober, peerTime time.Dur
 	if len(p.sentTimes) == 0 {
 		return errUnrequestedProbe
 	}
-	member, _ := e.fleet.FindMember(peer)
-	if e.siteDelays[member.Site] == nil {
-		e.siteDelays[member.Site] = new(flowcontrol.SiteDelay)
-	}
-	p.AddProbe(e.siteDelays[member.Site], flowcontrol.Probe{SentAt: p.sentTimes[0], ReceivedAt: receivedAt, PeerTime: peerTime, HostRoundTrip: e.hostRoundTrip})
+	p.AddProbe(e.ensureSite(peer), flowcontrol.Probe{SentAt: p.sentTimes[0], ReceivedAt: receivedAt, PeerTime: peerTime, HostRoundTrip: e.hostRoundTrip})
 	p.sentTimes = p.sentTimes[1:]
 	return nil
 }

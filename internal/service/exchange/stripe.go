@@ -20,7 +20,6 @@ type peerPath struct {
 	stripes         flowcontrol.StripeController
 	receivedBytes   int64 // of fetches with a queue budget
 	downloaderCount int
-	isOtherSite     bool
 }
 
 // The functions of this file are called under Exchange.mutex.
@@ -30,11 +29,10 @@ type peerPath struct {
 func (e *Exchange) selectStripe(now time.Time, peer string) *downloader {
 	path := e.paths[peer]
 	if path == nil {
-		member, _ := e.fleet.FindMember(peer)
-		path = &peerPath{isOtherSite: member.Site != e.config.Self.Site}
+		path = new(peerPath)
 		e.paths[peer] = path
 	}
-	path.stripes.UpdateStripeCount(now, e.measureStripeUsage(peer, path))
+	path.stripes.UpdateStripeCount(now, e.ensureSite(peer), e.measureStripeUsage(peer, path))
 	var leastLoaded *downloader
 	for index := range path.stripes.GetStripeCount() {
 		switch d := e.downloaders[stripeKey{peer, index}]; {
@@ -49,8 +47,17 @@ func (e *Exchange) selectStripe(now time.Time, peer string) *downloader {
 	return leastLoaded
 }
 
+// ensureSite returns the state that peer shares with the others in its site.
+func (e *Exchange) ensureSite(peer string) *flowcontrol.Site {
+	member, _ := e.fleet.FindMember(peer)
+	if e.sites[member.Site] == nil {
+		e.sites[member.Site] = new(flowcontrol.Site)
+	}
+	return e.sites[member.Site]
+}
+
 func (e *Exchange) measureStripeUsage(peer string, path *peerPath) flowcontrol.StripeUsage {
-	usage := flowcontrol.StripeUsage{ReceivedBytes: path.receivedBytes, BaseRoundTrip: path.prober.GetDelay().BaseRoundTrip, IsOtherSite: path.isOtherSite}
+	usage := flowcontrol.StripeUsage{ReceivedBytes: path.receivedBytes, BaseRoundTrip: path.prober.GetDelay().BaseRoundTrip}
 	for index := range path.stripes.GetStripeCount() {
 		if d := e.downloaders[stripeKey{peer, index}]; d != nil && d.countUnanswered() > 0 {
 			usage.BusyCount++
