@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/bits-and-blooms/bitset"
@@ -66,10 +67,14 @@ func (reader *Reader) ReadRange(file int, offset int64, data []byte) error {
 // ReadPiece is Release.ReadPiece. If the release is open, it learns of any damage.
 func (reader *Reader) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
 	first := int(reader.layout.pieceStarts[index])
-	if r := reader.store.getOpenRelease(reader.layout.id); r != nil && r.draft != nil {
-		return r.ReadPiece(first, buffer)
-	} else if r != nil {
-		return r.ReadPiece(index, buffer)
+	if r := reader.store.getOpenRelease(reader.layout.id); r != nil {
+		openIndex := index
+		if r.draft != nil {
+			openIndex = first
+		}
+		if piece, err := r.ReadPiece(openIndex, buffer); !errors.Is(err, ErrClosed) {
+			return piece, err
+		}
 	}
 	data := resizeBuffer(&buffer, reader.layout.getExtentSize(first))
 	if err := reader.ReadRange(reader.layout.getExtentFile(first), reader.layout.extents[first].offset, data); err != nil {

@@ -163,3 +163,14 @@ func TestCollectSparesWhatIsInUse(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, []manifest.Digest{active.id, open.id}, actual)
 }
+
+func TestReaderReadsAReleaseWhileItCloses(t *testing.T) {
+	f := newMixedFixture()
+	d := installRelease(t, openTemporaryStore(t), f)
+	reader, err := d.store.OpenReader(f.digest)
+	require.NoError(t, err)
+	d.cancel() // Close begins with this, and unregisters the release only after its last sync.
+	piece, err := reader.ReadPiece(1, nil)
+	require.NoError(t, err)
+	require.Equal(t, f.pieces[1], piece.GetBytes())
+}
