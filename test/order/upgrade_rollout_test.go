@@ -184,6 +184,9 @@ func (u *rollingUpgrade) requireCompletion() {
 	u.runCommand(0, "limit", "--rack-ingress", "unlimited").RequireSuccess(u.tb)
 	u.runCommand(0, "activate", "v2", "--wait").RequireSuccess(u.tb)
 	u.requireContent("default", "v2")
+	for name, server := range u.getServers() { // duplicate fetches are far fewer than half of the resumed pieces
+		assert.Less(u.tb, server.DownloadedBytes, server.TotalBytes-u.resumedBytes[name]/2, "%s has started the download of v2 again", name)
+	}
 
 	u.origins[0].Stop()
 	downloaded := u.getServers()
