@@ -38,7 +38,8 @@ func (s *Scheduler) blocksRack(c *content, supplier, waiter *rackContent) bool {
 	if float64(c.probePieceCount) < maxProbeShare*float64(c.pieceCount) {
 		expectedRate = max(expectedRate, cmp.Or(supplier.rack.ingress.capacity, math.Inf(1)))
 	}
-	if !waiter.IsDownloading || supplier.rack.egress.getRate(s.now) > blockedRateShare*expectedRate {
+	// The waiter will import in place of supplier, so it must not be blocked itself.
+	if !waiter.IsDownloading || !c.canRelay(waiter) || supplier.rack.egress.getRate(s.now) > blockedRateShare*expectedRate {
 		return false
 	}
 	overdue := c.scratch
