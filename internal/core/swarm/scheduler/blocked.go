@@ -26,9 +26,21 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 		if isSampleDue && !state.hasUnreplicatedPieces && c.advertised.IsDownloading {
 			c.samples[1].InPlaceUnion(state.Pieces)
 		}
-		state.isBlocked = (isSampleDue || state.isBlocked) && hasOtherCopy && !state.hasUnreplicatedPieces &&
+		wasBlocked := state.isBlocked
+		state.isBlocked = (wasBlocked || (isSampleDue && !state.isUnusedSource())) && hasOtherCopy && !state.hasUnreplicatedPieces &&
 			slices.ContainsFunc(c.racks, func(waiter *rackContent) bool { return s.blocksRack(c, state, waiter) })
+		if state.isBlocked && !wasBlocked { // its transfers fill the windows of the waiters
+			s.cancelTransfers(func(t *transfer) bool {
+				return t.content == c && t.site == nil && t.source != nil && t.source.rack == state.rack
+			})
+		}
 	}
+}
+
+// isUnusedSource reports whether the rack could send, but has not been asked to.
+func (state *rackContent) isUnusedSource() bool {
+	return state.rack.egress.transferCount == 0 && len(state.sources) > 0 &&
+		!slices.ContainsFunc(state.sources, func(h holder) bool { return !h.isReliableSource() })
 }
 
 // blocksRack reports whether waiter has long lacked pieces of supplier, and their holders send next to
@@ -59,6 +71,6 @@ func (s *Scheduler) blocksRack(c *content, supplier, waiter *rackContent) bool {
 
 // canWaitFor reports whether a further slow transfer from blocked leaves room for other sources, and ends before theirs.
 func (state *rackContent) canWaitFor(blocked *rackContent) bool {
-	return float64(blocked.countTransfersTo(&state.receiver)) < state.rack.ingress.computeSize()/4 &&
+	return float64(blocked.rack.egress.transferCount) < state.rack.ingress.computeSize()/4 &&
 		state.estimateRemainingTime() > 2*blocked.rack.egress.latency
 }
