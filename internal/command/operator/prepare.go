@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -111,7 +112,7 @@ func (p *publisher) fetchInventory(ctx context.Context, history []manifest.Diges
 			p.inventory, err = client.GetInventory(ctx, history, name)
 		}
 		if err == nil && p.baseRelease != nil && p.inventory.Manifests[p.baseRelease.ManifestDigest] == nil {
-			err = p.explainMissingBase()
+			err = p.explainMissingBase("its manifest is missing")
 		}
 		return false, err
 	})
@@ -139,14 +140,33 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 		return err
 	}
 	p.transfer.Publication, p.transfer.MaxBitsPerSecond = p.start.Position, p.request.MaxUploadBitsPerSecond
+	p.transfer.SkipsRehash, p.transfer.ReplicatedDigests = p.request.SkipsRehash, p.selectReplicated(history)
 	if baseRelease != nil {
 		p.transfer.BaseDigest = baseRelease.ManifestDigest
 	}
 	return nil
 }
 
-func (p *publisher) explainMissingBase() error {
-	return &upload.RefusedError{Message: fmt.Sprintf("it does not hold all of the base release %q; publish the whole directory instead", p.request.BaseName)}
+// selectReplicated returns the first of digests that a reachable server of the channel holds completely.
+func (p *publisher) selectReplicated(digests []manifest.Digest) (replicated []manifest.Digest) {
+	snapshot, err := p.getSnapshot()
+	if err != nil {
+		return nil
+	}
+	servers := snapshot.ListServers(p.operator.channel)
+	for _, digest := range digests {
+		isHolder := func(server *fleetstatus.NodeStatus) bool {
+			return server.IsReachable && server.Report.HoldsRelease(digest)
+		}
+		if len(replicated) < upload.MaxReplicatedCount && slices.ContainsFunc(servers, isHolder) {
+			replicated = append(replicated, digest)
+		}
+	}
+	return replicated
+}
+
+func (p *publisher) explainMissingBase(missingPart string) error {
+	return &upload.RefusedError{Message: fmt.Sprintf("it does not hold all of the base release %q (%s); publish the whole directory instead", p.request.BaseName, missingPart)}
 }
 
 // selectPieceSize returns the size with which equal content yields the manifest that a known name has.

@@ -63,6 +63,8 @@ type publisher struct {
 	request     PublishRequest
 	connector   *originConnector
 	reservation *reservation // nil in a dry run
+	// getSnapshot waits for the snapshot that runPublisher has requested.
+	getSnapshot func() (*fleetstatus.Snapshot, error)
 
 	// Set by prepareSource.
 	start       record.State    // the newest state at the reservation
@@ -92,8 +94,9 @@ func (o *Operator) newPublisher(request PublishRequest) *publisher {
 
 // runPublisher calls run, and then stops and awaits what that has started. A worker may end ctx with a cause, which replaces the error of run.
 func (p *publisher) runPublisher(parent context.Context, run func(context.Context, context.CancelCauseFunc) error) error {
+	p.getSnapshot = sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return p.operator.fetchOptionalSnapshot(parent) })
 	p.workers.Go(func() {
-		if snapshot, err := p.operator.fetchOptionalSnapshot(parent); err == nil {
+		if snapshot, err := p.getSnapshot(); err == nil {
 			warnOfChannelMismatch(p.operator.progress, snapshot, p.operator.channel)
 		}
 	})

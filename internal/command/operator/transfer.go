@@ -153,7 +153,7 @@ func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
 		p.uploadWireBytes += progress.WireBytes.Load()
 		hasProgressed, maxStoredBytes[address] = progress.GetStoredBytes() > maxStoredBytes[address], max(progress.GetStoredBytes(), maxStoredBytes[address])
 		if errors.Is(err, chunking.ErrBasePiece) {
-			err = p.explainMissingBase()
+			err = p.explainMissingBase("missing or damaged " + err.Error())
 		}
 		if err != nil {
 			return hasProgressed, err

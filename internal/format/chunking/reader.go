@@ -50,7 +50,9 @@ func (s *Source) NewReader() *Reader {
 func (r *Reader) NewRereader(indexes []int) (*Reader, error) {
 	for _, index := range indexes {
 		if r.source.locations[index].fileIndex == baseFileIndex {
-			return nil, fmt.Errorf("piece %d %w", index, ErrBasePiece)
+			files := r.source.Layout.Files
+			fileIndex := slices.IndexFunc(files, func(file manifest.File) bool { return slices.Contains(file.Pieces, int32(index)) })
+			return nil, fmt.Errorf("piece %d %w, %q", index, ErrBasePiece, files[fileIndex].Path)
 		}
 	}
 	return r.newRereader(func(index int) bool {

@@ -43,6 +43,9 @@ type Space struct {
 	AvailableBytes int64
 }
 
+// MaxReplicatedCount limits OpenRequest.ReplicatedDigests.
+const MaxReplicatedCount = 16
+
 // OpenRequest describes a new upload.
 type OpenRequest struct {
 	EncodedDraft []byte
@@ -51,6 +54,10 @@ type OpenRequest struct {
 	Publication record.Position
 	// BaseDigest is the manifest digest of the release that supplies the files which the source lacks, or zero.
 	BaseDigest manifest.Digest
+	// SkipsRehash is record.Release.SkipsRehash.
+	SkipsRehash bool
+	// ReplicatedDigests are up to MaxReplicatedCount manifests that a reachable server of the channel holds completely.
+	ReplicatedDigests []manifest.Digest
 	// Ended is closed once the publisher has disconnected or fallen silent. A blocked call of the Upload must then return.
 	Ended <-chan struct{}
 }

@@ -214,7 +214,14 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 	if _, err := io.ReadFull(s.conn, encoded); err != nil {
 		return fmt.Errorf("read draft: %w", err)
 	}
-	opened := OpenRequest{EncodedDraft: encoded, Publication: record.DecodePosition(request.GetPublication()), Ended: ctx.Done()}
+	opened := OpenRequest{EncodedDraft: encoded, Publication: record.DecodePosition(request.GetPublication()), SkipsRehash: request.GetSkipsRehash(), Ended: ctx.Done()}
+	for _, encodedDigest := range request.GetReplicatedDigests()[:min(len(request.GetReplicatedDigests()), MaxReplicatedCount)] {
+		digest, err := decodeDigest(encodedDigest)
+		if err != nil {
+			return err
+		}
+		opened.ReplicatedDigests = append(opened.ReplicatedDigests, digest)
+	}
 	if len(request.GetBaseDigest()) > 0 {
 		if opened.BaseDigest, err = decodeDigest(request.GetBaseDigest()); err != nil {
 			return err

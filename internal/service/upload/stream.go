@@ -24,9 +24,11 @@ type Transfer struct {
 	Reader       *chunking.Reader
 	Draft        *manifest.Draft
 	EncodedDraft []byte
-	// Publication and BaseDigest are those of the OpenRequest.
-	Publication record.Position
-	BaseDigest  manifest.Digest
+	// The next four fields are those of the OpenRequest.
+	Publication       record.Position
+	BaseDigest        manifest.Digest
+	SkipsRehash       bool
+	ReplicatedDigests []manifest.Digest
 	// MaxBitsPerSecond caps the piece bytes as transferred. Zero is unlimited.
 	MaxBitsPerSecond int64
 	// DeltaBase may be set at any time. A failed attempt clears it.
@@ -203,7 +205,13 @@ type stream struct {
 }
 
 func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, error) {
-	request := &uploadpb.Open{DraftSize: uint32(len(transfer.EncodedDraft)), Publication: record.EncodePosition(transfer.Publication), BaseDigest: transfer.BaseDigest[:]}
+	request := &uploadpb.Open{
+		DraftSize: uint32(len(transfer.EncodedDraft)), Publication: record.EncodePosition(transfer.Publication),
+		BaseDigest: transfer.BaseDigest[:], SkipsRehash: transfer.SkipsRehash,
+	}
+	for _, digest := range transfer.ReplicatedDigests {
+		request.ReplicatedDigests = append(request.ReplicatedDigests, digest[:])
+	}
 	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Open{Open: request}}, transfer.EncodedDraft)
 	if err != nil {
 		return nil, err

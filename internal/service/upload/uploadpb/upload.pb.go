@@ -505,9 +505,13 @@ type Open struct {
 	// Position of the publication in the record.
 	Publication *recordpb.Position `protobuf:"bytes,2,opt,name=publication,proto3" json:"publication,omitempty"`
 	// Manifest digest of the release that supplies the files which the source lacks, or empty.
-	BaseDigest    []byte `protobuf:"bytes,3,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseDigest []byte `protobuf:"bytes,3,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
+	// The origin need not reread the pieces that it already holds.
+	SkipsRehash bool `protobuf:"varint,4,opt,name=skips_rehash,json=skipsRehash,proto3" json:"skips_rehash,omitempty"`
+	// Nor those of these manifests, which a reachable server holds.
+	ReplicatedDigests [][]byte `protobuf:"bytes,5,rep,name=replicated_digests,json=replicatedDigests,proto3" json:"replicated_digests,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
@@ -557,6 +561,20 @@ func (x *Open) GetPublication() *recordpb.Position {
 func (x *Open) GetBaseDigest() []byte {
 	if x != nil {
 		return x.BaseDigest
+	}
+	return nil
+}
+
+func (x *Open) GetSkipsRehash() bool {
+	if x != nil {
+		return x.SkipsRehash
+	}
+	return false
+}
+
+func (x *Open) GetReplicatedDigests() [][]byte {
+	if x != nil {
+		return x.ReplicatedDigests
 	}
 	return nil
 }
@@ -1158,13 +1176,15 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\fChecksumFile\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1d\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\rR\tfileIndex\"\x87\x01\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xd9\x01\n" +
 	"\x04Open\x12\x1d\n" +
 	"\n" +
 	"draft_size\x18\x01 \x01(\rR\tdraftSize\x12?\n" +
 	"\vpublication\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\vpublication\x12\x1f\n" +
 	"\vbase_digest\x18\x03 \x01(\fR\n" +
-	"baseDigest\"'\n" +
+	"baseDigest\x12!\n" +
+	"\fskips_rehash\x18\x04 \x01(\bR\vskipsRehash\x12-\n" +
+	"\x12replicated_digests\x18\x05 \x03(\fR\x11replicatedDigests\"'\n" +
 	"\tAddHashes\x12\x1a\n" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"R\n" +
 	"\fSetDeltaBase\x12'\n" +
