@@ -1,7 +1,7 @@
 package flowcontrol
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -19,9 +19,9 @@ const (
 	minFilterDuration    = 35 * time.Millisecond
 	filterRoundTripCount = 2
 
-	// The typical queue moves towards each sample by typicalQueueStep of itself, and is at least minTypicalQueue.
-	typicalQueueStep = 0.02
-	minTypicalQueue  = time.Millisecond
+	// The typical queue doubles or halves towards the samples once per typicalQueuePeriod, and is at least minTypicalQueue.
+	typicalQueuePeriod = 500 * time.Millisecond
+	minTypicalQueue    = time.Millisecond
 
 	// The delay of an unloaded path varies too. That noise is taken to be minNoise, plus the hosts' own
 	// round trip, plus 1/distanceNoiseDivisor of the path's, and at most maxNoise.
@@ -87,7 +87,8 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	// A path that is first probed under load takes the queues for part of its base. Half of them count as the data's.
 	hiddenQueue := max(e.roundTrip.getBase()-site.roundTrip.getBase()-noise, 0)
 	queue, typical := max(e.oneWay.getCurrent()-e.oneWay.getBase()+hiddenQueue/2-noise, 0), e.delay.TypicalQueue
-	typical += time.Duration(typicalQueueStep * float64(cmp.Compare(queue, typical)) * float64(typical))
+	factor := math.Exp2(min(now.Sub(e.delay.MeasuredAt).Seconds()/typicalQueuePeriod.Seconds(), 1))
+	typical = min(max(queue, time.Duration(float64(typical)/factor)), time.Duration(float64(typical)*factor))
 	e.delay = Delay{
 		Queue:         queue,
 		TypicalQueue:  max(typical, minTypicalQueue),

@@ -22,6 +22,8 @@ const (
 	// MaxWindowBytes exceeds Linux's largest default receive buffer.
 	MaxWindowBytes = 32 << 20
 
+	// minRate, in bytes per second, delivers two TLS records a second, so that a connection that yields never seems stalled.
+	minRate = 32 << 10
 	// minRateInterval is the shortest period over which a rate is measured.
 	minRateInterval = 20 * time.Millisecond
 	// A window covers at most maxRoundTripCount round trips, which loss recovery
@@ -104,6 +106,7 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	if time.Duration(sample.Time.UnixNano())%baseInterval < drainDuration && !w.isSaturated {
 		windowBytes = lowest / 2
 	}
+	windowBytes = max(windowBytes, minRate*delay.RoundTrip.Seconds())
 	segmentBytes := float64(max(sample.SegmentBytes, 1))
 	return int(min((max(math.Floor(windowBytes/segmentBytes), 1)+spareSegmentShare)*segmentBytes, MaxWindowBytes))
 }

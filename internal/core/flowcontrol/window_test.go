@@ -178,3 +178,19 @@ func FuzzWindowStaysInRange(f *testing.F) {
 		}
 	})
 }
+
+// A slow connection probes rarely, and a lease is cancelled if no TLS record arrives for about a second.
+func TestStandingQueueNeitherSilencesNorCutsSlowConnection(t *testing.T) {
+	const roundTrip, budgetBytes, recordBytes = 200 * time.Millisecond, 16 << 10, 16 << 10
+	var flow modelFlow
+	start := time.Unix(1e9+1, 1e8)
+	flow.AddProbe(&flow.site, Probe{SentAt: start, ReceivedAt: start})
+	var sizeBytes int
+	for elapsed := time.Second / 2; elapsed < baseInterval; elapsed += time.Second / 2 {
+		now := start.Add(elapsed + roundTrip)
+		flow.AddProbe(&flow.site, Probe{SentAt: start.Add(elapsed), PeerTime: elapsed, ReceivedAt: now})
+		sizeBytes = flow.AddSample(Sample{Time: now, ReceivedBytes: recordBytes, BudgetBytes: budgetBytes, SegmentBytes: 1024, Delay: flow.GetDelay()})
+		require.Greater(t, float64(sizeBytes)/roundTrip.Seconds(), 1.5*recordBytes, elapsed)
+	}
+	require.GreaterOrEqual(t, sizeBytes, budgetBytes)
+}

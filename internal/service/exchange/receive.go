@@ -91,7 +91,7 @@ func (d *downloader) readPayload(reader io.Reader, payload []byte, hasBudget boo
 		}
 		d.unreportedBytes.Add(int64(byteCount))
 		d.hasProgressed.Store(true)
-		if hasBudget {
+		if hasBudget || d.updater.clampBytes > 0 { // An earlier clamp must keep following the path.
 			d.updateWindow(byteCount)
 		}
 	}
