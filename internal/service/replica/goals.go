@@ -13,7 +13,7 @@ type Channel struct {
 	Name string
 	// Releases are the record's releases of the channel, in download order.
 	Releases []*record.Release
-	// IsSequential defers each release until those before it were complete.
+	// IsSequential defers each release until those before it were complete, or have stalled.
 	IsSequential bool
 	// Pending is the one of Releases that the node has yet to activate, or nil.
 	Pending *record.Release
@@ -39,7 +39,7 @@ type decisionInputs struct {
 // findDownload returns the release for which the later ones of channel are deferred, or nil.
 func findDownload(channel *Channel, getStatus func(manifest.Digest) Status) *record.Release {
 	for _, release := range channel.Releases {
-		if channel.IsSequential && !getStatus(release.GetID()).wasComplete() {
+		if status := getStatus(release.GetID()); channel.IsSequential && !status.wasComplete() && !status.isStalled {
 			return release
 		}
 	}

@@ -19,6 +19,9 @@ const (
 	maxRetryDelay = 4 * time.Second
 )
 
+// stallTimeout is how long a download without progress defers the later releases of its channel.
+const stallTimeout = 10 * time.Second
+
 // Mode is the source of a replica's missing pieces. A higher mode does more.
 type Mode uint8
 
@@ -58,6 +61,7 @@ type Status struct {
 	hasManifest   bool      // the copy is open, and its manifest is known
 	documentError error     // permanent: a signed document is invalid
 	diskError     error     // of the last attempt to open or persist, which is repeated
+	isStalled     bool      // ModeDownload has stored no piece within stallTimeout
 	completedAt   time.Time // of the first completion; damage does not reset it
 }
 
@@ -85,6 +89,9 @@ type replica struct {
 	// Only run's goroutine uses these.
 	documents documents
 	content   *filesContent // nil unless the copy is open
+	// These are the values at the last reset of the stall timer.
+	lastDurableBytes int64
+	lastMode         Mode
 
 	mutex  sync.Mutex
 	status Status
@@ -97,8 +104,10 @@ func (r *replica) run(ctx context.Context) {
 	defer r.closeContent()
 	delays := backoff.ExponentialBackOff{InitialInterval: minRetryDelay, Multiplier: 2, MaxInterval: maxRetryDelay}
 	var retryTimer <-chan time.Time // nil unless the next attempt is delayed
+	stallTimer := time.NewTimer(stallTimeout)
 	for ctx.Err() == nil {
 		goal := r.getStatus().Goal
+		r.resetStallOnProgress(stallTimer)
 		if err := r.documents.update(goal, r.config.Engine.FindUpload(&goal.Release)); err != nil {
 			r.logger.Error("signed manifest is invalid", "error", err)
 			r.updateStatus(func(status *Status) { status.documentError = err })
@@ -118,12 +127,26 @@ func (r *replica) run(ctx context.Context) {
 		select {
 		case <-r.wake:
 		case <-r.documents.watchReceipt():
+		case <-stallTimer.C:
+			r.updateStatus(func(status *Status) { status.isStalled = status.Mode == ModeDownload })
 		case <-retryTimer:
 			retryTimer = nil
 		case <-r.retry:
 			retryTimer = nil
 		case <-ctx.Done():
 		}
+	}
+}
+
+func (r *replica) resetStallOnProgress(stallTimer *time.Timer) {
+	current := r.getStatus()
+	durableBytes := current.GetProgress().DurableBytes
+	if durableBytes == r.lastDurableBytes && current.Mode == r.lastMode {
+		return
+	}
+	r.lastDurableBytes, r.lastMode = durableBytes, current.Mode
+	if stallTimer.Reset(stallTimeout); current.isStalled {
+		r.updateStatus(func(status *Status) { status.isStalled = false })
 	}
 }
 
