@@ -28,6 +28,7 @@ type draftUpload struct {
 
 	origin *Origin
 	view   *piecestore.View
+	rehash *uploadRehash
 	// completed is zero until every hash is known.
 	completed  atomic.Pointer[encodedManifest]
 	isFinished atomic.Bool
@@ -83,11 +84,12 @@ func (o *Origin) MeasureSpace() upload.Space {
 
 // OpenUpload implements upload.Backend.
 func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
-	// The source may be deleted after this upload, so a piece that it skips must be intact.
+	// Damage that a file's metadata shows is found even with SkipsRehash.
 	if err := o.engine.CheckPacks(); err != nil {
 		return nil, err
 	}
 	opened := &draftUpload{OpenRequest: request, origin: o, view: o.engine.OpenView(request.Draft.GetDigest(), request.Draft.Layout, nil)}
+	opened.rehash = o.newUploadRehash(opened.view, request.ReplicatedDigests)
 	opened.completed.Store(&encodedManifest{})
 	o.engine.updatePolicy(func() {
 		o.engine.uploads = slices.Insert(o.engine.uploads, 0, opened)
@@ -114,6 +116,9 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 	hashes := u.Draft.GetKnownHashes()
 	u.view.LearnHashes(hashes)
 	missing := u.view.ListMissingPieces(start)
+	if !u.SkipsRehash {
+		u.rehash.addSegment(hashes, start, missing)
+	}
 	defer u.origin.replicas.NotifyUploadChanged()
 	if len(hashes) == len(u.Draft.Layout.Pieces) {
 		release, err := u.Draft.BuildManifest()
@@ -145,6 +150,9 @@ func (u *draftUpload) Finish() error {
 	if u.view.GetProgress().IsDurable() && u.isFinished.Load() {
 		return nil
 	}
+	if err := u.rehash.waitForReads(); err != nil {
+		return err
+	}
 	var syncs errgroup.Group
 	syncs.Go(func() error { return u.view.SaveManifest(encoded) })
 	syncs.Go(u.origin.engine.Sync)
@@ -163,6 +171,7 @@ func (u *draftUpload) Finish() error {
 // Close leaves the upload in the policy until the record that its publisher has handed over protects the release.
 func (u *draftUpload) Close() {
 	u.origin.engine.updatePolicy(func() { u.closedPosition = new(u.origin.config.Ledger.GetNewestPosition()) })
+	u.rehash.stopReads()
 	u.view.Close()
 	u.origin.replicas.NotifyUploadChanged()
 }

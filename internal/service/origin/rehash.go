@@ -1,0 +1,70 @@
+package origin
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"rackswarm/internal/core/piecestore"
+	"rackswarm/internal/format/manifest"
+)
+
+// uploadRehash reads, in the background, the stored pieces that an upload does not send. The
+// source may be deleted after the upload, so each must be intact unless a server has it too.
+type uploadRehash struct {
+	view   *piecestore.View
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex     sync.Mutex
+	isCovered map[manifest.Digest]bool // held by a server, sent, or already scheduled
+	segments  errgroup.Group
+	readMutex sync.Mutex // lets one segment read at a time
+}
+
+func (o *Origin) newUploadRehash(view *piecestore.View, replicatedDigests []manifest.Digest) *uploadRehash {
+	r := &uploadRehash{view: view, isCovered: map[manifest.Digest]bool{}}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	for _, digest := range replicatedDigests {
+		if replicated := o.engine.FindRelease(digest); replicated != nil {
+			for _, piece := range replicated.GetLayout().Pieces {
+				r.isCovered[piece.Hash] = true
+			}
+		}
+	}
+	return r
+}
+
+// addSegment schedules the pieces of hashes from start on, except those at the ascending missingIndexes.
+func (r *uploadRehash) addSegment(hashes []manifest.Digest, start int, missingIndexes []int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var indexes []int
+	for index := start; index < len(hashes); index++ {
+		if _, isMissing := slices.BinarySearch(missingIndexes, index); !isMissing && !r.isCovered[hashes[index]] {
+			indexes = append(indexes, index)
+		}
+		r.isCovered[hashes[index]] = true
+	}
+	if len(indexes) > 0 {
+		r.segments.Go(func() error {
+			r.readMutex.Lock()
+			defer r.readMutex.Unlock()
+			return r.view.RehashPieces(r.ctx, indexes)
+		})
+	}
+}
+
+// waitForReads returns once every damaged piece among the scheduled ones is withdrawn.
+func (r *uploadRehash) waitForReads() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.segments.Wait()
+}
+
+func (r *uploadRehash) stopReads() {
+	r.cancel()
+	_ = r.waitForReads() // The upload has ended.
+}
