@@ -158,11 +158,12 @@ func (e *pieceEncoder) encodeSpan(span Span, base []byte) {
 // maxSize. An outlier that the sample missed can spoil the prediction of its row.
 func (e *pieceEncoder) encodePredictedMatrix(start int, elementType layout.ElementType, maxSize int) bool {
 	position, encodedStart, states := e.position, e.encodedStart, e.stream.states
+	e.prependPlainBlock(min(start+len(e.predicted), e.encodedStart)) // No block may cross the end of the matrix.
+	endPosition := e.position
 	e.encodeBlocks(start, e.predicted, elementType)
 	e.prependPlainBlock(start)
 	e.prependPrediction()
-	// The plain bytes after the matrix were still pending.
-	if position-e.position > maxSize+max(encodedStart-start-len(e.predicted), 0) {
+	if endPosition-e.position > maxSize {
 		e.position, e.encodedStart, e.stream.states = position, encodedStart, states
 		return false
 	}

@@ -77,6 +77,16 @@ func TestTermDetectsTypeAndShape(t *testing.T) {
 	}
 }
 
+func TestNoPlainBlockCrossesTheEndsOfAMatrix(t *testing.T) {
+	// The last block has 20 bytes, and so stays plain.
+	matrix, baseMatrix := generateLowRankPair(layout.BF16, 331, 990, 4)
+	for _, paddingSize := range []int{0, 30, seedSize, 1000} {
+		padding := generateRandomBytes(paddingSize, 1)
+		piece, base := slices.Concat(padding, matrix, padding), slices.Concat(padding, baseMatrix, padding)
+		require.Less(t, measureTermRatio(t, unlimitedBudget, piece, base, Span{Offset: paddingSize, Size: len(matrix), Type: layout.BF16, RowLength: 990}), 0.5)
+	}
+}
+
 func TestIndependentChangeGetsNoTerm(t *testing.T) {
 	for _, change := range []float64{0, 0.001, 0.02} {
 		piece, base := generatePair(layout.BF16, 1<<16, change)
@@ -134,6 +144,11 @@ func TestRoundTripOfArbitraryMatrices(t *testing.T) {
 			}
 		}
 		require.Less(t, measureTermRatio(t, unlimitedBudget, piece, base, spans...), 1.02)
+
+		// A cleared range makes plain blocks, in and around the matrices.
+		start := rapid.IntRange(0, len(piece)).Draw(t, "clearedStart")
+		clear(piece[start:rapid.IntRange(start, len(piece)).Draw(t, "clearedEnd")])
+		checkDecoding(t, encodeWithBudget(unlimitedBudget, piece, base, spans...), piece, base)
 	})
 }
 
