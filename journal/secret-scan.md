@@ -18,3 +18,6 @@ A ZIP inside a compressed stream is followed by its local headers, since its cen
 What cannot be searched (7-Zip, RAR, LZ4, more than 16 levels) is refused, because a pass would be a guess.
 
 Tokens are searched only in files of up to 64 KiB, by formats with a fixed prefix and length. A test of entropy was rejected without a trial: weights and vocabularies would fail it.
+
+An independent review passed the key through xz with a filter, which the library reports like a malformed file, and through zlib, concatenated ZIP files, a ZIP after a script, and a V7 tar.
+Errors of the xz and zstd decoders now refuse the file, and the other forms are searched. Encrypted content, and formats without a magic number, remain invisible.

@@ -3,6 +3,7 @@ package secretscan
 import (
 	"archive/tar"
 	"archive/zip"
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -77,7 +78,8 @@ func (r sourceReader) ReadAt(data []byte, offset int64) (int, error) {
 
 func hasTarSignature(signature []byte) bool {
 	const magicOffset = 257
-	return bytes.HasPrefix(signature[min(magicOffset, len(signature)):], []byte("ustar"))
+	header, _ := tar.NewReader(bytes.NewReader(signature)).Next() // The V7 format has only a checksum.
+	return header != nil || bytes.HasPrefix(signature[min(magicOffset, len(signature)):], []byte("ustar"))
 }
 
 // searchFile skips the large uncompressed parts of file, which CheckRead sees.
@@ -97,13 +99,13 @@ func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 		})
 	case bytes.HasPrefix(signature, []byte(zipMagic)):
 		// With ErrInsecurePath, NewReader returns the archive too.
-		if archive, _ := zip.NewReader(file, file.Size()); archive != nil {
+		if archive, _ := zip.NewReader(file, file.Size()); archive != nil && isWholeFile(archive, signature) {
 			a.searchZipFile(where, file, archive)
 		} else if isCheckpoint := bytes.Contains(signature, []byte("/data.pkl")); !isCheckpoint {
 			a.searchStream(where, file)
 		}
-	case findCompression(signature) != nil:
-		a.searchStream(where, file)
+	case findCompression(signature) != nil, bytes.HasPrefix(signature, []byte(scriptMagic)):
+		a.searchContainer(where, bufio.NewReaderSize(file, chunkSize))
 	}
 }
 

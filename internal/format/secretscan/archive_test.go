@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"compress/gzip"
+	"compress/zlib"
 	"context"
 	"encoding/base64"
 	"io"
@@ -76,6 +77,9 @@ func listEncodings(tb testing.TB, content []byte) map[string][]byte {
 		"gzip in tar":        encodeTar(tb, 1<<17, "key.gz", compressed),
 		"gzip in ZIP in tgz": compressContent(tb, newGzipWriter, encodeTar(tb, 1<<20, "inner.zip", encodeZip(tb, zip.Store, "key.gz", compressed))),
 		"ZIP in ZIP":         encodeZip(tb, zip.Deflate, "inner.zip", encodeZip(tb, zip.Deflate, "member", content)),
+		"zlib":               compressContent(tb, func(output io.Writer) (*zlib.Writer, error) { return zlib.NewWriter(output), nil }, append(make([]byte, 1000), content...)),
+		"ZIP after a script": append([]byte("#!/usr/bin/python3\n"), encodeZip(tb, zip.Store, "key.gz", compressed)...),
+		"concatenated ZIP":   append(encodeZip(tb, zip.Store, "key.gz", compressed), encodeZip(tb, zip.Store, "other", nil)...),
 		"secret":             secret,
 		"wrapped base64":     regexp.MustCompile(`.{76}`).ReplaceAll(text, []byte("$0\n")),
 		"nested":             encodeZip(tb, zip.Deflate, "member", compressContent(tb, newGzipWriter, secret)),
@@ -134,9 +138,9 @@ func TestScannerRefusesWhatItCannotSearch(t *testing.T) {
 		nested = compressContent(t, newGzipWriter, nested)
 	}
 	for name, content := range map[string][]byte{
-		"nests more than": nested,
-		"7-Zip":           []byte("7z\xbc\xaf\x27\x1c\x00\x04"),
-		"zstd window":     []byte("\x28\xb5\x2f\xfd\x00\xa0\x01\x00\x00"),
+		"nests more than":    nested,
+		"7-Zip":              []byte("7z\xbc\xaf\x27\x1c\x00\x04"),
+		"cannot be searched": []byte("\x28\xb5\x2f\xfd\x00\xa0\x01\x00\x00"),
 	} {
 		require.ErrorContains(t, checkEncodedContent(scanner, content), name)
 		require.NoError(t, checkEncodedContent(scanner.AllowSecrets(), content), name)
@@ -165,6 +169,9 @@ func TestCheckFileReadsOnlyHeadersOfUncompressedModels(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(weights)
 	require.NoError(t, checkFile(weights))
 	require.NoError(t, checkFile(encodeTar(t, 1<<20, "model_weights.ckpt", encodeZip(t, zip.Store, "model/data/1", weights))))
+	// A safetensors header of 376 bytes starts with the magic number of zlib.
+	content := append([]byte("\x78\x01\x00\x00\x00\x00\x00\x00{"), weights...)
+	require.NoError(t, scanner.CheckFile(t.Context(), "model", io.NewSectionReader(&limitedFile{content, 2 * chunkSize}, 0, int64(len(content)))))
 	require.ErrorIs(t, checkFile(compressContent(t, newGzipWriter, weights)), syscall.EIO)
 }
 

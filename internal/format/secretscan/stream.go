@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
 )
@@ -29,9 +30,18 @@ type compression struct {
 var compressions = []compression{
 	{"gzip", "\x1f\x8b\x08", func(source io.Reader) (io.Reader, error) { return gzip.NewReader(source) }},
 	{"bzip2", "BZh", func(source io.Reader) (io.Reader, error) { return bzip2.NewReader(source), nil }},
-	{"xz", "\xfd7zXZ\x00", func(source io.Reader) (io.Reader, error) { return xz.NewReader(source) }},
+	{"xz", "\xfd7zXZ\x00", func(source io.Reader) (io.Reader, error) { return newStrictReader(xz.NewReader(source)) }},
 	{"zstd", "\x28\xb5\x2f\xfd", newZstdReader},
 	{"zstd", "\x50\x2a\x4d\x18", newZstdReader}, // pzstd starts with a skippable frame.
+	{"zlib", "\x78\x01", newZlibReader},
+	{"zlib", "\x78\x5e", newZlibReader},
+	{"zlib", "\x78\x9c", newZlibReader},
+	{"zlib", "\x78\xda", newZlibReader},
+	{"LZMA", "\x5d\x00\x00\x80\x00\xff\xff\xff", nil},
+	{"lzip", "LZIP\x01", nil},
+	{"Debian package", "!<arch>\ndebian", nil},
+	{"RPM", "\xed\xab\xee\xdb", nil},
+	{"SquashFS", "hsqs", nil},
 	{"7-Zip", "7z\xbc\xaf\x27\x1c", nil},
 	{"RAR", "Rar!\x1a\x07", nil},
 	{"LZ4", "\x04\x22\x4d\x18", nil},
@@ -39,7 +49,35 @@ var compressions = []compression{
 
 func newZstdReader(source io.Reader) (io.Reader, error) {
 	// Without concurrency, the decoder has no goroutine to close.
-	return zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowSize))
+	return newStrictReader(zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowSize)))
+}
+
+func newZlibReader(source io.Reader) (io.Reader, error) { return zlib.NewReader(source) }
+
+// strictReader is for a decoder that lacks features of its format, such as filters or large
+// windows. Another program may read what it cannot, so only a truncation ends the search silently.
+type strictReader struct{ decoder io.Reader }
+
+func newStrictReader(decoder io.Reader, err error) (io.Reader, error) {
+	return strictReader{decoder}, convertDecoderError(err)
+}
+
+func (r strictReader) Read(data []byte) (int, error) {
+	readBytes, err := r.decoder.Read(data)
+	return readBytes, convertDecoderError(err)
+}
+
+func convertDecoderError(err error) error {
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	return newSecretError("its compressed data cannot be searched: %v", err)
+}
+
+func (a *archiveSearch) reportDecoderError(where location, err error) {
+	if errors.Is(err, ErrSecret) {
+		a.reportError(where, err)
+	}
 }
 
 func findCompression(signature []byte) *compression {
@@ -86,9 +124,7 @@ func (c *checkedStream) readChunk() {
 	c.unread, c.size = window[len(window)-int(size):], c.size+size
 	c.search.reportError(c.where, c.search.scanner.checkData(bytes.NewReader(window), 0, window))
 	c.search.countDecodedBytes(size)
-	if errors.Is(c.err, zstd.ErrWindowSizeExceeded) || errors.Is(c.err, zstd.ErrDecoderSizeExceeded) {
-		c.search.reportError(c.where, newSecretError("its zstd window exceeds %d bytes", maxZstdWindowSize))
-	}
+	c.search.reportDecoderError(c.where, c.err)
 }
 
 // searchStream searches all of source, and the archives in it.
@@ -111,13 +147,14 @@ func (a *archiveSearch) searchContainer(where location, stream *bufio.Reader) {
 	switch format := findCompression(signature); {
 	case hasTarSignature(signature):
 		visitTarMembers(stream, func(header *tar.Header, content io.Reader) { a.searchStream(where.enterMember(header.Name), content) })
-	case bytes.HasPrefix(signature, []byte(zipMagic)):
+	case bytes.HasPrefix(signature, []byte(zipMagic)), bytes.HasPrefix(signature, []byte(scriptMagic)):
 		a.searchZipStream(where, bufio.NewReaderSize(stream, chunkSize))
 	case format == nil:
 	case format.newReader == nil:
 		a.reportError(where, newSecretError("%s data cannot be searched", format.name))
 	default:
-		if content, err := format.newReader(stream); err == nil {
+		content, err := format.newReader(stream)
+		if a.reportDecoderError(where, err); err == nil {
 			a.searchStream(where.enterMember(""), content)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 
 const (
 	zipMagic = "PK\x03\x04"
+	// scriptMagic may precede an archive, as in an executable Python application.
+	scriptMagic = "#!/"
 	// A data descriptor follows a member whose header has descriptorFlag in place of sizes.
 	descriptorMagic = "PK\x07\x08"
 	descriptorFlag  = 8
@@ -24,6 +26,17 @@ const (
 
 // tensorMember matches the members in which PyTorch and NumPy store tensors.
 var tensorMember = regexp.MustCompile(`/data/\d+$|\.npy$`)
+
+// isWholeFile reports whether archive starts with the header in signature. It does not if several are concatenated.
+func isWholeFile(archive *zip.Reader, signature []byte) bool {
+	var header localHeader
+	headerSize, err := binary.Decode(signature, binary.LittleEndian, &header)
+	if err != nil || len(archive.File) == 0 {
+		return false
+	}
+	offset, _ := archive.File[0].DataOffset()
+	return offset == int64(headerSize)+int64(header.NameLength)+int64(header.ExtraLength)
+}
 
 func (a *archiveSearch) searchZipFile(where location, file *io.SectionReader, archive *zip.Reader) {
 	for _, member := range archive.File {
