@@ -96,7 +96,8 @@ On ext4 that makes a small fix a full copy. `--skip-rehash` brings links back, e
 The disk shares one budget between reads and writes, and the copy uses all of it. Per GB, the profile has 0.65 s of SHA-256, 0.30 of writing, 0.27 of reading and 0.24 of syncing.
 So writing 1.5 GB/s of decoded deltas would take about 2.3 cores before the decoding (extrapolated).
 
-With real processes and 32 cores, the same machine copied 4 GB in 4.7, 7.4 and 9.6 s. The cause of that gap is not known. We suspected the first touch of page cache in a virtual machine, and tried direct writes again,
+With real processes and 32 cores, such a machine finished a fix of 2 GB in 1.3, 1.3 and 2.0 s, but copied 4 GB in 4.7, 7.4 and 9.6 s. The cause of that gap is not known.
+Spreading the workers over files gained nothing at 2 GB: 1.4, 1.6 and 1.7 s. We suspected the first touch of page cache in a virtual machine, and tried direct writes again,
 now in runs of up to 64 MiB with only their ends buffered (commit 977c1d1). On a shared machine they lost: 0.42 to 0.57 GB/s against 0.76 to 0.95 in the benchmark, and 2.1, 2.6 and 3.7 s against 2.1, 2.4 and 2.5 s
 for 1.6 GB with real processes.
 

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -88,7 +87,7 @@ func (s *Store) registerRelease(digest manifest.Digest, encoded []byte) error {
 	view.LearnHashes(listHashes(parsed))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.releases[digest], s.collectionTime = view, time.Time{}
+	s.releases[digest] = view
 	return nil
 }
 

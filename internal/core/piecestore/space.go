@@ -16,27 +16,21 @@ import (
 // maxWriteAttemptCount bounds the evictions for a file system that refuses a write however much is free.
 const maxWriteAttemptCount = 3
 
+// replanInterval spares the writers of an undecided upload from each visiting every piece.
+const replanInterval = 500 * time.Millisecond
+
 var errEvicted = fmt.Errorf("%w: a later publication or a committed release has taken the upload's space: %w", retention.ErrDiskFull, syscall.ENOSPC)
 
 // SetPolicy replaces the retention policy. Until its first call, nothing is deleted.
 func (s *Store) SetPolicy(policy retention.Policy) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.policy, s.collectionTime = &policy, time.Time{}
+	s.policy = &policy
 }
 
-// Collect deletes what has expired under the policy. Run frees the space within seconds. Since it
-// visits every piece, it does nothing if it has just run with the same policy and releases.
+// Collect deletes what has expired under the policy. Run frees the space within seconds.
+// It visits every piece.
 func (s *Store) Collect(ctx context.Context) (err error) {
-	s.mutex.Lock()
-	isDue := time.Since(s.collectionTime) >= maintenanceInterval
-	if isDue {
-		s.collectionTime = time.Now()
-	}
-	s.mutex.Unlock()
-	if !isDue {
-		return nil
-	}
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
 	usage := s.measureUsage(0)
@@ -71,7 +65,7 @@ func (v *View) Reserve() error {
 	s := v.store
 	freeBytes := s.volume.ReadStatus().GetAvailable().Bytes
 	s.mutex.Lock()
-	v.isUpload = true
+	v.isUpload, s.reservationTime = true, time.Now()
 	// Planning visits every piece, so the last measurement spares it until the last hash.
 	if len(v.entries) < len(v.layout.Pieces) {
 		freeBytes += s.evictableBytes
@@ -157,7 +151,16 @@ func (v *View) writeWithEviction(sizeBytes, extraBytes int64, write func() error
 // evictReleases plans for all that the view needs, but deletes only until sizeBytes fit, so that
 // an interrupted upload has evicted as little as possible. The caller holds deletionMutex.
 func (v *View) evictReleases(sizeBytes, extraBytes int64) error {
+	v.store.mutex.Lock()
+	now, isUnchanged := time.Now(), v.undecidedTime.After(v.store.reservationTime)
+	v.store.mutex.Unlock()
+	if isUnchanged && now.Sub(v.undecidedTime) < replanInterval {
+		return retention.ErrUndecided
+	}
 	usage, deleted, err := v.planEviction(extraBytes)
+	if errors.Is(err, retention.ErrUndecided) {
+		v.undecidedTime = now
+	}
 	for ; err == nil && len(deleted) > 0 && sizeBytes > v.readAvailableBytes(sizeBytes); deleted = deleted[1:] {
 		err = errors.Join(usage.deleteItem(deleted[0], retention.ReasonSpace), v.store.reclaimSpace(context.Background()))
 	}

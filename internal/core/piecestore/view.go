@@ -22,6 +22,8 @@ type View struct {
 	// getPieceStarts caches listPieceStarts.
 	getPieceStarts func() [][]int64
 
+	undecidedTime time.Time // of the last retention.ErrUndecided; guarded by Store.deletionMutex
+
 	// Guarded by Store.mutex.
 	entries        []*entry // by piece index, for the pieces whose hashes are known
 	changed        *bitset.BitSet
@@ -189,7 +191,7 @@ func (v *View) findPiece(index int) (*entry, location, error) {
 func (v *View) Close() {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
-	v.store.collectionTime = time.Time{}
+	v.store.reservationTime = time.Now()
 	v.store.openViews = slices.DeleteFunc(v.store.openViews, func(open *View) bool { return open == v })
 	isDetached := make(map[*entry]bool, len(v.entries))
 	for _, detached := range v.entries {

@@ -130,7 +130,7 @@ func (s State) computeAvailable(deleted []int) Space {
 // listCandidates returns the releases that a request may delete, the least valuable first.
 func (s State) listCandidates(requester Priority) (candidates []int) {
 	for index, release := range s.Releases {
-		if release.canYieldTo(requester) {
+		if release.isEvictableBy(requester) {
 			candidates = append(candidates, index)
 		}
 	}
@@ -153,9 +153,9 @@ func (r Release) getEffectiveClass() Class {
 	return r.Class
 }
 
-// canYieldTo lets an upload evict committed releases unless it is provisional: an origin has
+// isEvictableBy lets an upload evict committed releases unless it is provisional: an origin has
 // to store a release before the commit.
-func (r Release) canYieldTo(requester Priority) bool {
+func (r Release) isEvictableBy(requester Priority) bool {
 	switch class := r.getEffectiveClass(); {
 	case class <= ClassCache:
 		return true

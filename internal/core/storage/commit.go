@@ -118,13 +118,13 @@ func (r *Release) runCommitter() {
 		case <-r.ctx.Done():
 			return
 		}
-		_ = r.commit() // A failure has become the release's fault.
+		_ = r.commitPendingBatch() // A failure has become the release's fault.
 		r.recoverFromFault()
 	}
 }
 
-// commit syncs the pending batch, and only then counts and indexes its extents.
-func (r *Release) commit() error {
+// commitPendingBatch syncs the pending batch, and only then counts and indexes its extents.
+func (r *Release) commitPendingBatch() error {
 	r.mutex.Lock()
 	batch := r.pending
 	if batch.isEmpty() {

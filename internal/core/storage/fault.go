@@ -138,7 +138,7 @@ func (r *Release) attemptRecovery() error {
 	err := r.reserveSpace(r.ctx, r.listAllFiles())
 	r.planMutex.Unlock()
 	// Space comes first, since a sync may need some; but a lack of it must not delay a commit.
-	if commitErr := r.commit(); err == nil {
+	if commitErr := r.commitPendingBatch(); err == nil {
 		err = commitErr
 	}
 	if err == nil && isIncomplete {

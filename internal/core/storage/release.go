@@ -150,10 +150,10 @@ func (s *Store) openLayout(ctx context.Context, l *layout, onChange func()) (*Re
 		return nil, fmt.Errorf("open release %s: %w", l.id, err)
 	}
 	s.handles.evictAll() // Another release's idle files must not use up the descriptors.
-	err := r.resume(ctx)
+	err := r.loadStoredExtents(ctx)
 	if err == nil {
 		r.isLoaded.Store(true)
-		err = r.prepare(ctx)
+		err = r.prepareDownload(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open release %s: %w", l.id, err), r.Close())
@@ -205,8 +205,8 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 	return r
 }
 
-// prepare plans the missing content, and creates what the release needs besides its files.
-func (r *Release) prepare(ctx context.Context) error {
+// prepareDownload plans the missing content, and creates what the release needs besides its files.
+func (r *Release) prepareDownload(ctx context.Context) error {
 	r.planMutex.Lock()
 	defer r.planMutex.Unlock()
 	if err := r.planAllFiles(ctx, manifest.Digest{}); err != nil {
@@ -235,7 +235,7 @@ func (r *Release) Close() (err error) {
 		r.mutex.Unlock()
 		r.calls.Wait()
 		if r.isLoaded.Load() {
-			err = r.commit()
+			err = r.commitPendingBatch()
 		}
 		if r.isLoaded.Load() && r.draft != nil && r.committed.Load() == nil {
 			r.writeIndex()

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// resume fills in the state from the disk, before any worker runs.
-func (r *Release) resume(ctx context.Context) error {
+// loadStoredExtents fills in the state from the disk, before any worker runs.
+func (r *Release) loadStoredExtents(ctx context.Context) error {
 	r.restoreDirectoryAccess()
 	stored, indexed, err := r.store.scanRelease(ctx, r.layout)
 	if err != nil {

@@ -10,10 +10,10 @@ import (
 	"rackswarm/internal/core/retention"
 )
 
-// maxStrandedShare is how much reusable data a takeover may give up, as a share of the data
+// maxOverwrittenShare is how much reusable data a takeover may give up, as a share of the data
 // that it keeps. Pieces that the new file needs at other offsets are overwritten and
 // downloaded again, so a file with more of them is copied instead.
-const maxStrandedShare = 0.02
+const maxOverwrittenShare = 0.02
 
 // takeover moves a cached file into a release, which then overwrites the pieces that differ.
 type takeover struct {
@@ -64,11 +64,11 @@ func (r *Release) findCachedFileLocked(file int) (sourceFile, bool) {
 	return best, isFound
 }
 
-// matchExtentsLocked returns nothing if a takeover would strand too much.
+// matchExtentsLocked returns nothing if a takeover would overwrite too much.
 func (r *Release) matchExtentsLocked(file int, source sourceFile) []extentMatch {
 	old, extents := source.release, r.getFileRun(file)
 	var matches []extentMatch
-	var matchedBytes, strandedBytes int64
+	var matchedBytes, overwrittenBytes int64
 	index := extents.first
 	for sourceIndex := range old.listFileExtents(source.index) {
 		if !old.stored.Test(uint(sourceIndex)) {
@@ -85,10 +85,10 @@ func (r *Release) matchExtentsLocked(file int, source sourceFile) []extentMatch 
 			matches = append(matches, extentMatch{index, sourceIndex})
 			matchedBytes += size
 		case isSupplied || !isSameRange && r.hasUnknownPiecesLocked(file):
-			strandedBytes += size
+			overwrittenBytes += size
 		}
 	}
-	if float64(strandedBytes) > maxStrandedShare*float64(matchedBytes) {
+	if float64(overwrittenBytes) > maxOverwrittenShare*float64(matchedBytes) {
 		return nil
 	}
 	return matches
