@@ -61,6 +61,9 @@ func startRemoteStore(b *testing.B, directory string, readBytes *atomic.Int64) (
 // mountStore returns an rclone mount of every bucket at endpoint.
 func mountStore(b *testing.B, environment []string, endpoint string) string {
 	b.Helper()
+	if _, err := exec.LookPath("fusermount3"); err != nil {
+		b.Skip(err)
+	}
 	mountPoint := b.TempDir()
 	mount := exec.Command("rclone", "mount", ":s3:", mountPoint, "--config", "", "--read-only", "--s3-provider", "Rclone", "--s3-env-auth", "--s3-endpoint", endpoint)
 	mount.Env, mount.SysProcAttr = append([]string{"PATH=" + os.Getenv("PATH")}, environment...), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
