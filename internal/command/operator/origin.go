@@ -59,7 +59,7 @@ func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upl
 	c.firstFailureTime = time.Time{}
 	clear(c.failures)
 	for {
-		if err := c.connect(ctx); err != nil {
+		if err := c.connectOrigin(ctx); err != nil {
 			return err
 		}
 		hasProgressed, err := attempt(c.client)
@@ -85,9 +85,9 @@ func (c *originConnector) callWithRetries(ctx context.Context, attempt func(*upl
 	}
 }
 
-// connect sets client, unless it is set. It retries for RetryTimeout, or until
+// connectOrigin sets client, unless it is set. It retries for RetryTimeout, or until
 // the deadline of ctx if an upload has made progress, since that is the operator's limit.
-func (c *originConnector) connect(ctx context.Context) error {
+func (c *originConnector) connectOrigin(ctx context.Context) error {
 	deadline := cmp.Or(c.firstFailureTime, time.Now()).Add(trackerclient.RetryTimeout)
 	_, hasDeadline := ctx.Deadline()
 	for c.client == nil {

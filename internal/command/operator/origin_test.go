@@ -26,7 +26,7 @@ func TestCancellationEndsTheSearchForAnOrigin(t *testing.T) {
 	defer operator.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, operator.newPublisher(PublishRequest{}).connector.connect(ctx), context.Canceled)
+	require.ErrorIs(t, operator.newPublisher(PublishRequest{}).connector.connectOrigin(ctx), context.Canceled)
 }
 
 // startEmptyOrigin returns an origin that answers an upload's handshake with the credentials of fleet.

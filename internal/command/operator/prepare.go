@@ -44,7 +44,7 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 	// The connection is not in the group, so that its failure hides none of the trackers.
 	connectCtx, cancelConnect := context.WithCancel(ctx)
 	var connection errgroup.Group
-	connection.Go(func() error { return p.connector.connect(connectCtx) })
+	connection.Go(func() error { return p.connector.connectOrigin(connectCtx) })
 	defer cancelConnect()
 	if err := group.Wait(); err != nil {
 		cancelConnect()

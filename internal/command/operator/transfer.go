@@ -159,7 +159,7 @@ func (p *publisher) sendWithRetries(ctx context.Context, onSent func()) error {
 			return hasProgressed, err
 		}
 		onSent()
-		return hasProgressed, client.Finish(ctx)
+		return hasProgressed, client.FinishUpload(ctx)
 	})
 }
 
@@ -178,7 +178,7 @@ func (p *publisher) repairOrigin(ctx context.Context, confirmation chan<- string
 
 // confirmCopy returns nil once an origin has stored the committed record, and after that has found every piece durable.
 func (p *publisher) confirmCopy(ctx context.Context) error {
-	if client := p.connector.client; client != nil && client.AddRecord(ctx, p.latest) == nil && client.Finish(ctx) == nil {
+	if client := p.connector.client; client != nil && client.AddRecord(ctx, p.latest) == nil && client.FinishUpload(ctx) == nil {
 		return nil
 	}
 	p.connector.disconnect()

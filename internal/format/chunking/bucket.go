@@ -12,6 +12,9 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
+// maxListedKeyCount bounds a listing before its exclusions, so that too short a prefix is refused soon.
+const maxListedKeyCount = 4 * manifest.MaxFileCount
+
 // Bucket is a prefix in an object store. Its methods are called concurrently.
 type Bucket interface {
 	// String returns the URL of the prefix.
@@ -48,6 +51,9 @@ func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 	err := callBlocking(ctx, func(restartTimeout func()) error {
 		return b.bucket.ListObjects(ctx, func(object Object) error {
 			restartTimeout()
+			if len(paths) > maxListedKeyCount {
+				return fmt.Errorf("it has more than %d keys and directories; a release has up to %d files", maxListedKeyCount, manifest.MaxFileCount)
+			}
 			if directory, isMarker := strings.CutSuffix(object.Key, "/"); isMarker && object.Size == 0 {
 				paths.addPath(directory, true)
 			} else if object.Key != "" || object.Size > 0 {

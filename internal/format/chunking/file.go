@@ -22,6 +22,9 @@ const (
 	// minReportedStall is how long a call must have blocked to be named as a cause when its context ends.
 	minReportedStall = time.Second
 
+	// A file of up to smallFileSize bytes is read whole.
+	smallFileSize = 16 << 10
+
 	// A request to a bucket reads at least minReadahead bytes, and up to maxReadahead while reads are sequential.
 	minReadahead = 64 << 10
 	maxReadahead = 16 << 20
@@ -77,6 +80,50 @@ type openFile struct {
 // version. A change takes precedence over the error of use, which it probably caused.
 func (l *Listing) useFile(ctx context.Context, fileIndex int, use func(*openFile) error) error {
 	listed := &l.files[fileIndex]
+	var err error
+	if listed.version.size <= smallFileSize {
+		err = l.useSmallFile(ctx, listed, use)
+	} else {
+		err = l.useHandle(ctx, listed, use)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrSourceChanged):
+		return newChangedError(listed.path, "modified")
+	case errors.Is(err, fs.ErrNotExist):
+		return newChangedError(listed.path, "removed")
+	default:
+		return fmt.Errorf("read source file %q: %w", listed.path, err)
+	}
+}
+
+var smallFileBuffers = sync.Pool{New: func() any { return new([smallFileSize]byte) }}
+
+// useSmallFile opens, reads and closes the file in one blocking call, since each starts a goroutine.
+func (l *Listing) useSmallFile(ctx context.Context, listed *sourceFile, use func(*openFile) error) error {
+	buffer := smallFileBuffers.Get().(*[smallFileSize]byte)
+	err := callBlocking(ctx, func(func()) error {
+		handle, err := l.tree.openFile(ctx, listed)
+		if err != nil {
+			return err
+		}
+		if listed.version.size > 0 {
+			_, err = handle.ReadAt(buffer[:listed.version.size], 0)
+		}
+		return errors.Join(err, handle.Close())
+	})
+	if err != nil {
+		return err
+	}
+	defer smallFileBuffers.Put(buffer)
+	return use(&openFile{sourceFile: listed, checkRead: l.options.CheckRead, readFull: func(data []byte, offset int64) error {
+		copy(data, buffer[offset:])
+		return nil
+	}})
+}
+
+func (l *Listing) useHandle(ctx context.Context, listed *sourceFile, use func(*openFile) error) error {
 	var handle fileHandle
 	err := callBlocking(ctx, func(func()) (err error) {
 		handle, err = l.tree.openFile(ctx, listed)
@@ -106,16 +153,7 @@ func (l *Listing) useFile(ctx context.Context, fileIndex int, use func(*openFile
 			err = closeErr
 		}
 	}
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, ErrSourceChanged):
-		return newChangedError(listed.path, "modified")
-	case errors.Is(err, fs.ErrNotExist):
-		return newChangedError(listed.path, "removed")
-	default:
-		return fmt.Errorf("read source file %q: %w", listed.path, err)
-	}
+	return err
 }
 
 // fileRange is a range of a file in memory, with its margins.
@@ -235,23 +273,38 @@ func (r *bufferedReader) ReadAt(data []byte, offset int64) (int, error) {
 	if len(data) == 0 {
 		return 0, eof
 	}
-	start, end, source := max(offset-ReadMargin, 0), min(offset+int64(len(data))+ReadMargin, file.version.size), &r.buffered
-	if next, _ := slices.BinarySearchFunc(r.prefetched, start+1, func(candidate fileRange, offset int64) int {
-		return cmp.Compare(candidate.offset, offset)
-	}); next > 0 && r.prefetched[next-1].containsRange(start, end) {
-		source = &r.prefetched[next-1]
-	} else if !r.buffered.containsRange(start, end) {
-		size := max(len(data), prefixSize)
-		if file.storage == storageBucket {
-			size = max(size, minReadahead)
-			if r.buffered.containsRange(offset, offset) {
-				size = max(size, min(2*len(r.buffered.data), maxReadahead))
-			}
-		}
-		if r.buffered, r.err = file.readRange(r.buffered.data, offset, size); r.err != nil {
+	start, end := max(offset-ReadMargin, 0), min(offset+int64(len(data))+ReadMargin, file.version.size)
+	next, _ := slices.BinarySearchFunc(r.prefetched, start+1, func(candidate fileRange, offset int64) int { return cmp.Compare(candidate.offset, offset) })
+	if next > 0 && r.prefetched[next-1].containsRange(start, end) {
+		checked, err := r.prefetched[next-1].getChecked(offset, len(data))
+		return copy(data, checked), cmp.Or(err, eof)
+	}
+	if !r.buffered.containsRange(start, end) {
+		if r.err = r.fillBuffer(offset, len(data)); r.err != nil {
 			return 0, r.err
 		}
 	}
-	checked, err := source.getChecked(offset, len(data))
-	return copy(data, checked), cmp.Or(err, eof)
+	return copy(data, r.buffered.data[offset-r.buffered.offset:]), eof
+}
+
+// fillBuffer reads at least size bytes at offset, and checks every byte whose margins it has read too.
+func (r *bufferedReader) fillBuffer(offset int64, size int) (err error) {
+	file := r.buffered.file
+	if size = max(size, prefixSize); file.storage == storageBucket {
+		if size = max(size, minReadahead); r.buffered.containsRange(offset, offset) {
+			size = max(size, min(2*len(r.buffered.data), maxReadahead))
+		}
+	}
+	if r.buffered, err = file.readRange(r.buffered.data, offset, size); err != nil {
+		return err
+	}
+	start, end := r.buffered.offset, r.buffered.offset+int64(len(r.buffered.data))
+	if start > 0 {
+		start += ReadMargin
+	}
+	if end < file.version.size {
+		end -= ReadMargin
+	}
+	_, err = r.buffered.getChecked(start, int(end-start))
+	return err
 }

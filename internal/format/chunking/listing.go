@@ -42,7 +42,8 @@ type fileTree interface {
 
 // Listing is the metadata of a source at one time.
 type Listing struct {
-	// Location is the URL of a bucket, or the absolute path of a directory, without symbolic links. It may be empty.
+	// Location is the URL of a bucket, or the absolute path of a directory, without symbolic links.
+	// It is empty if a file is on a mount, which a later publication should not visit.
 	Location string
 	// FollowedSymlinks lists the files and directories that are symbolic links.
 	FollowedSymlinks []string
@@ -124,6 +125,9 @@ func (l *Listing) omitEntry(entryPath string, isDirectory, isGitDirectory bool) 
 func (l *Listing) addFile(file sourceFile) error {
 	l.files = append(l.files, file)
 	l.sizeBytes += file.version.size
+	if file.storage == storageMount {
+		l.Location = ""
+	}
 	return manifest.CheckFileCount(l.countEntries())
 }
 

@@ -112,6 +112,9 @@ func (s *segment) waitForWindow(ctx context.Context) error {
 // readRun reads the blocks of run in order, and hashes each while it reads the next.
 func (r *Reader) readRun(ctx context.Context, run []*block, startNextRun func()) error {
 	return r.source.listing.useFile(ctx, r.source.locations[run[0].start].fileIndex, func(file *openFile) error {
+		if r.isRereading {
+			file.checkRead = nil // The bytes must equal those that it has accepted.
+		}
 		hashers, ctx := errgroup.WithContext(ctx)
 		for position, next := range run {
 			if len(run)-position <= runOverlapBlockCount {

@@ -149,9 +149,9 @@ type readerAtFunc func(buffer []byte, offset int64) (int, error)
 
 func (f readerAtFunc) ReadAt(buffer []byte, offset int64) (int, error) { return f(buffer, offset) }
 
-// Finish returns once the release of SendRelease is durable at the origin. A later call
+// FinishUpload returns once the release of SendRelease is durable at the origin. A later call
 // fails if the origin has lost a piece of it.
-func (c *Client) Finish(ctx context.Context) error {
+func (c *Client) FinishUpload(ctx context.Context) error {
 	_, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_Finish{Finish: &uploadpb.Finish{}}}, nil)
 	return err
 }

@@ -43,6 +43,11 @@ func dialConnection(ctx context.Context, dialer *transport.Dialer, address strin
 	c := &connection{conn: conn, responses: make(chan *uploadpb.Response, 1), closed: make(chan struct{}), needsHashes: needsHashes}
 	go func() {
 		defer close(c.closed)
+		var watchdog sync.WaitGroup
+		defer watchdog.Wait()
+		reading, stopReading := context.WithCancel(context.Background())
+		defer stopReading()
+		watchdog.Go(func() { c.interruptAfterSilence(reading) })
 		defer conn.Close()
 		for c.err == nil {
 			c.err = c.readResponse()
@@ -51,10 +56,16 @@ func dialConnection(ctx context.Context, dialer *transport.Dialer, address strin
 	return c, nil
 }
 
-func (c *connection) readResponse() error {
-	if err := c.conn.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
-		return err
+// interruptAfterSilence fails the reader once no byte has arrived for silenceTimeout. A large response may take longer than that.
+func (c *connection) interruptAfterSilence(ctx context.Context) {
+	for wakeup.Sleep(ctx, heartbeatInterval/4) {
+		if time.Duration(c.readTCPInfo().Last_data_recv)*time.Millisecond >= silenceTimeout {
+			_ = c.conn.SetReadDeadline(time.Now()) // It fails only on a closed connection.
+		}
 	}
+}
+
+func (c *connection) readResponse() error {
 	response := &uploadpb.Response{}
 	switch err := c.conn.ReadMessage(response, maxResponseSize); {
 	case errors.Is(err, os.ErrDeadlineExceeded):

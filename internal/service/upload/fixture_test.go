@@ -185,5 +185,5 @@ func uploadRelease(ctx context.Context, client *Client, transfer *Transfer) erro
 	if err := client.SendRelease(ctx, transfer); err != nil {
 		return err
 	}
-	return client.Finish(ctx)
+	return client.FinishUpload(ctx)
 }

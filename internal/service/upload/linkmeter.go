@@ -48,17 +48,25 @@ func (m *linkMeter) isSlowerThan(bytesPerSecond float64) bool {
 // readNetworkTime returns how long the connection has had data in flight, other than with
 // the receiver's window full, since the last call. It returns 0 if TCP does not say.
 func (c *connection) readNetworkTime() (elapsed time.Duration) {
+	if info := c.readTCPInfo(); info.Busy_time > 0 {
+		total := time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond
+		elapsed, c.networkTime = total-c.networkTime, total
+	}
+	return elapsed
+}
+
+// readTCPInfo returns the zero value if the socket is closed.
+func (c *connection) readTCPInfo() (info unix.TCPInfo) {
 	socket, isSocket := c.conn.GetSocket().(syscall.Conn)
 	if !isSocket {
-		return 0
+		return info
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				total := time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond
-				elapsed, c.networkTime = total-c.networkTime, total
+			if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *current
 			}
 		})
 	}
-	return elapsed
+	return info
 }

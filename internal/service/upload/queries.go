@@ -3,10 +3,10 @@ package upload
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"math"
 
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload/uploadpb"
@@ -53,7 +53,7 @@ func (s *session) sendChecksum(request *uploadpb.ChecksumFile) error {
 	if err != nil {
 		return err
 	}
-	checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	checksum := chunking.NewChecksum()
 	if _, err := io.CopyBuffer(checksum, io.NewSectionReader(file, 0, math.MaxInt64), make([]byte, manifest.MaxPieceSize)); err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (c *Client) newSender(ctx context.Context, transfer *Transfer, uploadID uin
 }
 
 // sendPass sends the pieces that fillQueue queues, and returns once the origin has written them.
-func (s *pieceSender) sendPass(ctx context.Context, source *pass, fillQueue func(context.Context) error) error {
+func (s *pieceSender) sendPass(ctx context.Context, source *readerPass, fillQueue func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		if err := fillQueue(ctx); err != nil {
@@ -100,7 +100,7 @@ func (s *pieceSender) sendPass(ctx context.Context, source *pass, fillQueue func
 }
 
 // sendQueue returns once the queue of source is closed and empty.
-func (s *pieceSender) sendQueue(ctx context.Context, source *pass) error {
+func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
 	var piece, encodedBuffer []byte
 	for {
 		var next queuedPiece

@@ -19,6 +19,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
+	"rackswarm/internal/support/wakeup"
 )
 
 var errNoUpload = errors.New("the connection has not opened or joined an upload")
@@ -80,6 +81,7 @@ func (s *session) sendHeartbeats(ctx context.Context) {
 			// A heartbeat promises progress, which an origin with a hung disk cannot make.
 			if err := s.server.config.Backend.CheckHealth(); err != nil {
 				_ = s.sendResponse(encodeFailure(transientError{err})) // The client otherwise notices the silence.
+				wakeup.Sleep(ctx, heartbeatInterval)                   // lets the report precede the end of the other connections
 				return
 			}
 			writeTime := s.earlyWriteTime.Load()

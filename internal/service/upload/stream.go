@@ -84,7 +84,7 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error
 		}
 	}()
 	transfer.Progress.resetCounts()
-	source, err := c.openStream(ctx, transfer)
+	source, err := c.openUpload(ctx, transfer)
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error
 	if err != nil {
 		return err
 	}
-	if err := sender.sendPass(ctx, source.pass, source.offerSegments); err != nil {
+	if err := sender.sendPass(ctx, source.readerPass, source.offerSegments); err != nil {
 		return err
 	}
 	if len(source.deferred) > 0 {
@@ -129,8 +129,8 @@ func (s *pieceSender) resendPieces(ctx context.Context, indexes []int) error {
 	})
 }
 
-// pass is the sending of the pieces that one Reader reads.
-type pass struct {
+// readerPass is the sending of the pieces that one Reader reads.
+type readerPass struct {
 	*Transfer
 
 	reader *chunking.Reader
@@ -145,15 +145,15 @@ type pass struct {
 
 type queuedPiece struct{ index, segmentIndex int }
 
-func (t *Transfer) newPass(reader *chunking.Reader) *pass {
-	return &pass{
+func (t *Transfer) newPass(reader *chunking.Reader) *readerPass {
+	return &readerPass{
 		Transfer: t, reader: reader, queue: make(chan queuedPiece, len(t.Draft.Layout.Pieces)),
 		pendingCounts: make([]atomic.Int64, len(reader.ListSegmentPieceCounts())),
 	}
 }
 
 // queueWhenRead queues the pieces at the ascending indexes as the reader completes their segments.
-func (p *pass) queueWhenRead(ctx context.Context, indexes []int) error {
+func (p *readerPass) queueWhenRead(ctx context.Context, indexes []int) error {
 	end := 0
 	for segmentIndex, pieceCount := range p.reader.ListSegmentPieceCounts() {
 		select {
@@ -170,7 +170,7 @@ func (p *pass) queueWhenRead(ctx context.Context, indexes []int) error {
 }
 
 // queueSegment queues the pieces at indexes, which are all that is sent of a segment.
-func (p *pass) queueSegment(segmentIndex int, indexes []int) {
+func (p *readerPass) queueSegment(segmentIndex int, indexes []int) {
 	p.addPending(segmentIndex, len(indexes))
 	for _, index := range indexes {
 		p.queue <- queuedPiece{index, segmentIndex}
@@ -178,14 +178,14 @@ func (p *pass) queueSegment(segmentIndex int, indexes []int) {
 }
 
 // addPending releases a segment's memory once none of its pieces is queued.
-func (p *pass) addPending(segmentIndex, count int) {
+func (p *readerPass) addPending(segmentIndex, count int) {
 	if p.pendingCounts[segmentIndex].Add(int64(count)) == 0 {
 		p.reader.ReleaseSegment(segmentIndex)
 	}
 }
 
 // takePiece copies a queued piece to buffer, or else defers it to the next pass.
-func (p *pass) takePiece(piece queuedPiece, buffer []byte) (isCopied bool) {
+func (p *readerPass) takePiece(piece queuedPiece, buffer []byte) (isCopied bool) {
 	defer p.addPending(piece.segmentIndex, -1)
 	if isCopied = p.reader.CopyPiece(piece.index, buffer); !isCopied {
 		p.deferredMutex.Lock()
@@ -195,16 +195,16 @@ func (p *pass) takePiece(piece queuedPiece, buffer []byte) (isCopied bool) {
 	return isCopied
 }
 
-// stream is the first pass of an attempt, which offers the hashes.
-type stream struct {
-	*pass
+// hashOfferPass is the first pass of an attempt, which offers the hashes.
+type hashOfferPass struct {
+	*readerPass
 
 	client   *Client
 	uploadID uint64
 	isQueued map[manifest.Digest]bool
 }
 
-func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, error) {
+func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOfferPass, error) {
 	request := &uploadpb.Open{
 		DraftSize: uint32(len(transfer.EncodedDraft)), Publication: record.EncodePosition(transfer.Publication),
 		BaseDigest: transfer.BaseDigest[:], SkipsRehash: transfer.SkipsRehash,
@@ -216,11 +216,11 @@ func (c *Client) openStream(ctx context.Context, transfer *Transfer) (*stream, e
 	if err != nil {
 		return nil, err
 	}
-	return &stream{pass: transfer.newPass(transfer.Reader), client: c, uploadID: response.GetUploadId(), isQueued: map[manifest.Digest]bool{}}, nil
+	return &hashOfferPass{readerPass: transfer.newPass(transfer.Reader), client: c, uploadID: response.GetUploadId(), isQueued: map[manifest.Digest]bool{}}, nil
 }
 
 // offerSegments sends each segment once it is hashed, and queues its missing pieces.
-func (s *stream) offerSegments(ctx context.Context) error {
+func (s *hashOfferPass) offerSegments(ctx context.Context) error {
 	for next := 0; next < len(s.pendingCounts); {
 		select {
 		case <-s.Reader.WatchSegment(next):
@@ -250,7 +250,7 @@ func (s *stream) offerSegments(ctx context.Context) error {
 }
 
 // signHashedSegments returns one batch of the consecutive segments from first on that are hashed.
-func (s *stream) signHashedSegments(first int) (segments [][]byte) {
+func (s *hashOfferPass) signHashedSegments(first int) (segments [][]byte) {
 	for index, size := first, 0; index < len(s.pendingCounts) && size < maxBatchSize && wakeup.IsClosed(s.Reader.WatchSegment(index)); index++ {
 		segments = append(segments, s.Draft.SignSegment(s.privateKey, index, s.Reader.GetHashes(index)))
 		size += s.Draft.GetSegmentSize(index)
@@ -259,7 +259,7 @@ func (s *stream) signHashedSegments(first int) (segments [][]byte) {
 }
 
 // queuePieces queues the leading pieces of missing that are in the segment, and returns the others.
-func (s *stream) queuePieces(segmentIndex int, missing []uint32) []uint32 {
+func (s *hashOfferPass) queuePieces(segmentIndex int, missing []uint32) []uint32 {
 	var indexes []int
 	start, _ := s.Draft.GetSegmentRange(segmentIndex)
 	for offset, hash := range s.Reader.GetHashes(segmentIndex) {

@@ -119,7 +119,7 @@ func TestHungDiskFailsTheUploadWithoutRefusingIt(t *testing.T) {
 func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
 	t.Helper()
 	client, transfer := startOrigin(t, &memoryBackend{}, t.TempDir()).dialClient(t), startSimpleTransfer(t, listSeeds(1))
-	source, err := client.openStream(t.Context(), transfer)
+	source, err := client.openUpload(t.Context(), transfer)
 	require.NoError(t, err)
 	require.NoError(t, source.offerSegments(t.Context()))
 	piece := make([]byte, testPieceSize)
@@ -136,7 +136,7 @@ func TestOnlyASlowLinkEnablesCompression(t *testing.T) {
 	encoded := sender.encodePiece(t.Context(), 0, piece, new([]byte))
 	require.Less(t, len(encoded), testPieceSize)
 	require.NoError(t, sender.sendPiece(t.Context(), 0, encoded))
-	require.NoError(t, client.Finish(t.Context()))
+	require.NoError(t, client.FinishUpload(t.Context()))
 }
 
 func TestBusyHostIsNoSlowLink(t *testing.T) {
@@ -159,12 +159,12 @@ func TestWrongBytesAreRefused(t *testing.T) {
 	client, sender, piece := openSender(t)
 	piece[0]++
 	require.NoError(t, sender.sendPiece(t.Context(), 0, piece))
-	requireRefusal(t, client.Finish(t.Context()), "piece 0: hash mismatch")
+	requireRefusal(t, client.FinishUpload(t.Context()), "piece 0: hash mismatch")
 }
 
 func TestFinishFailsWhilePiecesAreMissing(t *testing.T) {
 	client, _, _ := openSender(t)
-	require.ErrorContains(t, client.Finish(t.Context()), "pieces are missing")
+	require.ErrorContains(t, client.FinishUpload(t.Context()), "pieces are missing")
 }
 
 func TestUnsafePathsAreRefused(t *testing.T) {
@@ -174,7 +174,7 @@ func TestUnsafePathsAreRefused(t *testing.T) {
 		for _, path := range paths {
 			unsafe.Files = append(unsafe.Files, manifest.File{Path: path})
 		}
-		_, err := origin.dialClient(t).openStream(t.Context(), &Transfer{EncodedDraft: manifest.MarshalDraft(unsafe, nil, make([]byte, 32))})
+		_, err := origin.dialClient(t).openUpload(t.Context(), &Transfer{EncodedDraft: manifest.MarshalDraft(unsafe, nil, make([]byte, 32))})
 		requireRefusal(t, err, paths[0])
 	}
 }
