@@ -25,6 +25,10 @@ import (
 // The ranges of further ones are sent plain.
 const maxBasePieceReads = 64
 
+// encodingRevision is part of a coder's ID, and rises whenever decoders must know a new kind of block.
+// Nodes of different revisions then exchange plain pieces. Revision 1 added the low-rank term.
+const encodingRevision = 1
+
 // Base is a local release that deltas refer to.
 type Base struct {
 	Manifest *manifest.Manifest
@@ -102,7 +106,7 @@ func New(named record.DeltaBase, rank int, deltaMap *deltamap.Map, base Base, la
 	}
 	c := &Coder{
 		RangeCoder: NewRangeCoder(deltaMap, base), layout: layout, extents: ListFirstExtents(layout),
-		id: binary.BigEndian.Uint32(named.BaseDigest[:]) ^ binary.BigEndian.Uint32(named.MapDigest[:]),
+		id: binary.BigEndian.Uint32(named.BaseDigest[:]) ^ binary.BigEndian.Uint32(named.MapDigest[:]) ^ encodingRevision,
 	}
 	if base.IsComplete() {
 		c.rank = rank
@@ -154,7 +158,7 @@ func ListFirstExtents(layout *manifest.Manifest) []Extent {
 	return extents
 }
 
-// GetID identifies the base and the map.
+// GetID identifies the base, the map and the encoding's revision.
 func (c *Coder) GetID() uint32 { return c.id }
 
 // GetRank returns the rank of a complete base, and otherwise 0.

@@ -151,6 +151,11 @@ func TestPartialBaseCodesOnlyPiecesWhoseCounterpartIsHeld(t *testing.T) {
 	}
 }
 
+func TestCoderIDDiffersFromThatOfDecodersWithoutLowRankTerm(t *testing.T) {
+	release := newTestRelease(t, map[string][]byte{"notes.txt": []byte("unmapped")}, 1<<10)
+	require.NotZero(t, release.buildCoder(t, release).GetID(), "their ID for zero digests is 0")
+}
+
 func TestReadBaseClearsUnmappedBytes(t *testing.T) {
 	tensors := generateTensors()
 	base := newTestRelease(t, map[string][]byte{"model.safetensors": layouttest.EncodeSafetensors("", tensors[1:2])}, 1<<20)

@@ -69,15 +69,6 @@ func (m *Map) FindRanges(fileIndex int, offset, size int64) []Range {
 	return found
 }
 
-// GetMappedBytes returns the sum of the sizes of all ranges.
-func (m *Map) GetMappedBytes() int64 {
-	var total int64
-	for _, stored := range m.ranges {
-		total += stored.Size
-	}
-	return total
-}
-
 // Validate checks that every range lies within the files of base and target.
 // It uses no hashes, so target may be a draft. A nil target is not checked.
 func (m *Map) Validate(base, target *manifest.Manifest) error {

@@ -41,6 +41,13 @@ func buildByName(base, target []layout.Table) *Map {
 	return Build(context.Background(), &Index{Tables: base}, target, nil)
 }
 
+func (m *Map) sumRangeSizes() (total int64) {
+	for _, stored := range m.ranges {
+		total += stored.Size
+	}
+	return total
+}
+
 func describeFiles(tables []layout.Table) *manifest.Manifest {
 	result := &manifest.Manifest{}
 	for _, table := range tables {
@@ -142,7 +149,7 @@ func TestBuildMatchesDataFileWithoutItsGraph(t *testing.T) {
 func TestBuildJoinsAdjacentTensorsAndOmitsSkippedFiles(t *testing.T) {
 	base := readTables(t, release{"model": layouttest.EncodeSafetensors("", generateTensors(1, 100)), "other": make([]byte, 1000)})
 	built := buildByName(base, []layout.Table{base[0], {Path: "other", Size: 1000, IsSkipped: true}})
-	require.EqualValues(t, 100*2048, built.GetMappedBytes())
+	require.EqualValues(t, 100*2048, built.sumRangeSizes())
 	require.Less(t, len(built.Marshal()), 32)
 }
 

@@ -27,8 +27,8 @@ const (
 	// MaxEncodedIndexSize bounds the result of Index.Marshal for a valid release, in bytes.
 	MaxEncodedIndexSize = maxEncodedTablesSize + maxAnchorCount*(encodedFingerprintSize+2*binary.MaxVarintLen64)
 
-	// readWorkerCount is the number of small reads in flight, which hides the latency of an object store.
-	readWorkerCount = 32
+	// ReadWorkerCount is the number of small reads in flight, which hides the latency of an object store.
+	ReadWorkerCount = 32
 )
 
 // ReadFunc fills data from a file of a release. It is called concurrently.
@@ -72,8 +72,8 @@ func BuildIndex(ctx context.Context, tables []layout.Table, read ReadFunc) (*Ind
 		}
 	}
 	slices.SortFunc(anchors, compareAnchors)
-	var windows [readWorkerCount][windowSize]byte
-	err := parallel.RunJobs(ctx, readWorkerCount, len(anchors), func(workerIndex, index int) error {
+	var windows [ReadWorkerCount][windowSize]byte
+	err := parallel.RunJobs(ctx, ReadWorkerCount, len(anchors), func(workerIndex, index int) error {
 		current, window := &anchors[index], windows[workerIndex][:]
 		if err := read(ctx, current.fileIndex, current.offset, window); err != nil {
 			return fmt.Errorf("read offset %d of %q: %w", current.offset, tables[current.fileIndex].Path, err)

@@ -83,7 +83,7 @@ func (s *searcher) matchItems(ctx context.Context, items []*item) {
 
 // runReads skips the remaining jobs once ctx ends.
 func runReads(ctx context.Context, jobCount int, runJob func(index int)) {
-	_ = parallel.RunJobs(ctx, readWorkerCount, jobCount, func(_, index int) error {
+	_ = parallel.RunJobs(ctx, ReadWorkerCount, jobCount, func(_, index int) error {
 		runJob(index)
 		return nil
 	})

@@ -168,7 +168,7 @@ func TestBuildMatchesByNameAfterContextEnds(t *testing.T) {
 	index := buildIndex(t, base)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.EqualValues(t, 4*2048, Build(ctx, index, index.Tables, nil).GetMappedBytes())
+	require.EqualValues(t, 4*2048, Build(ctx, index, index.Tables, nil).sumRangeSizes())
 }
 
 func TestRangesCarryRowLengthAndColumn(t *testing.T) {

@@ -8,14 +8,12 @@ import (
 
 	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/format/chunking/layout"
+	"rackswarm/internal/format/deltamap"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/delta/deltapb"
 	"rackswarm/internal/support/parallel"
 	"rackswarm/internal/support/sampling"
 )
-
-// readWorkerCount is the number of samples in flight, which hides the latency of an object store.
-const readWorkerCount = 32
 
 // Source is a release that is being published.
 type Source struct {
@@ -148,7 +146,7 @@ func (t *target) selectSamples(pieces []int, sampleCount, sampleSize int) (sampl
 // loadSamples gives each sample its data, or a reference to the origin's copy. It omits
 // what it cannot read, which the upload reports.
 func (t *target) loadSamples(ctx context.Context, samples []sample) []sample {
-	_ = parallel.RunJobs(ctx, readWorkerCount, len(samples), func(_, index int) error { // fails only when ctx ends
+	_ = parallel.RunJobs(ctx, deltamap.ReadWorkerCount, len(samples), func(_, index int) error { // fails only when ctx ends
 		current := samples[index]
 		fileIndex, offset := int(current.GetFileIndex()), int64(current.GetOffset())
 		if current.Stored = t.findStoredRange(fileIndex, offset, current.size); current.Stored == nil {
