@@ -1,10 +1,14 @@
 package storage
 
 import (
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 
 	"github.com/stretchr/testify/require"
 )
@@ -41,4 +45,48 @@ func TestDraftLinksOnlyTheFilesThatTurnOutUnchanged(t *testing.T) {
 	require.Equal(t, 1, draft.writtenCount)
 	require.Equal(t, mustStatFile(t, active.getPath("a.bin")), mustStatFile(t, draft.getPath("a.bin")))
 	requireTree(t, active.directory, active.fixture)
+}
+
+func TestFileIsCopiedWhereLinksFail(t *testing.T) {
+	var attemptCount atomic.Int32
+	store := openStore(t, t.TempDir(), Options{intercept: func(op operation, path string, execute func() error) error {
+		if op == operationLink && filepath.Base(path) == "b.bin" {
+			attemptCount.Add(1)
+			return syscall.EMLINK
+		}
+		return refuseClones(op, path, execute)
+	}})
+	weights := generateBytes(1, 20*testPieceSize)
+	installRelease(t, store, newFixture(content{"a.bin": weights}))
+	renamed := newFixture(content{"b.bin": weights})
+	allowHardLinks(store, renamed.digest)
+	require.Zero(t, installRelease(t, store, renamed).writtenCount)
+	require.Positive(t, attemptCount.Load())
+}
+
+func TestLinkedFilesShareAModeAndASeal(t *testing.T) {
+	weights, script := generateBytes(1, 20*testPieceSize), generateBytes(2, 50)
+	store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
+	first := installRelease(t, store, newFixture(content{"a.bin": weights, "tool": script}))
+	original, isSealed := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
+	require.True(t, isSealed)
+	renamed := newFixture(content{"b.bin": weights, "twin.bin": weights, "tool.sh": script})
+	allowHardLinks(store, renamed.digest)
+	second := installRelease(t, store, renamed)
+
+	require.Zero(t, second.writtenCount)
+	require.Equal(t, uint64(3), mustStatFile(t, second.getPath("b.bin")).linkCount)
+	require.Equal(t, uint64(1), mustStatFile(t, second.getPath("tool.sh")).linkCount, "the executable bit differs")
+	requireTree(t, first.directory, first.fixture)
+
+	// Neither the links nor their removal may force a rollback to hash again.
+	_, err := store.Activate(record.DefaultChannel, first.Release)
+	require.NoError(t, err)
+	require.NoError(t, second.Close())
+	require.NoError(t, collectAllBut(store))
+	require.NoDirExists(t, second.directory)
+	_, err = store.Activate(record.DefaultChannel, first.Release)
+	require.NoError(t, err)
+	actual, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
+	require.Equal(t, original.verifiedAt, actual.verifiedAt)
 }
