@@ -41,6 +41,8 @@ type Entry struct {
 	ID             manifest.Digest
 	ManifestDigest manifest.Digest // zero for a draft
 	Class          Class
+	// Channel is one to which the release was published, or empty.
+	Channel string
 	// IsProvisional restricts the release's own requests to deleting expired releases and cache.
 	IsProvisional bool
 	// AllowsHardLinks lets the release share inodes with others instead of taking space for copies.
@@ -103,6 +105,25 @@ func (p *Policy) findPriority(isMatch func(Entry) bool) Priority {
 // AllowsHardLinks reports whether any entry of the release with the given ID does.
 func (p *Policy) AllowsHardLinks(id manifest.Digest) bool {
 	return p != nil && slices.ContainsFunc(p.Entries, func(entry Entry) bool { return entry.ID == id && entry.AllowsHardLinks })
+}
+
+// AllowsTakeover reports whether the release id may overwrite the files of sourceID without a need
+// for space. Cache of another channel is not superseded by id: its publication may be repeated.
+func (p *Policy) AllowsTakeover(id, sourceID manifest.Digest) bool {
+	if class := p.GetPriority(sourceID).Class; class != ClassCache {
+		return class == ClassExpired
+	}
+	channels := p.listChannels(id)
+	return !slices.ContainsFunc(p.listChannels(sourceID), func(channel string) bool { return !slices.Contains(channels, channel) })
+}
+
+func (p *Policy) listChannels(id manifest.Digest) (channels []string) {
+	for _, entry := range p.Entries {
+		if entry.ID == id && entry.Channel != "" {
+			channels = append(channels, entry.Channel)
+		}
+	}
+	return channels
 }
 
 // GetCacheDeadline returns the zero time for a nil Policy.

@@ -32,15 +32,12 @@ func (l *layout) toleratesHardLinks() bool {
 
 // listLinkableFiles returns the finished files of sources that r may link. Cached files are taken over instead.
 func (r *Release) listLinkableFiles(sources []*sourceRelease) map[linkKey]sourceFile {
-	r.store.mutex.Lock()
-	isAllowed := r.store.policy.AllowsHardLinks(r.id)
-	r.store.mutex.Unlock()
-	if !isAllowed || !r.toleratesHardLinks() {
+	if !r.store.getPolicy().AllowsHardLinks(r.id) || !r.toleratesHardLinks() {
 		return nil
 	}
 	files := make(map[linkKey]sourceFile)
 	for _, source := range sources {
-		if source.cloneBlockSize > 0 || source.isCache || !source.toleratesHardLinks() {
+		if source.cloneBlockSize > 0 || source.allowsTakeover || !source.toleratesHardLinks() {
 			continue
 		}
 		for file := range source.manifest.Files {

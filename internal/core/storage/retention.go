@@ -24,6 +24,12 @@ func (s *Store) SetPolicy(policy retention.Policy) {
 	s.policy = &policy
 }
 
+func (s *Store) getPolicy() *retention.Policy {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.policy
+}
+
 func (s *Store) getPriority(id manifest.Digest) retention.Priority {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

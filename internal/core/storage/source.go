@@ -24,10 +24,10 @@ type sourceRelease struct {
 	cloneBlockSize int64
 
 	// Guarded by the planMutex of the release that made the snapshot.
-	class    retention.Class
-	isCache  bool // its files may be taken over
-	stored   *bitset.BitSet
-	supplied map[int]int // by extent: the piece whose location it became
+	class          retention.Class
+	allowsTakeover bool
+	stored         *bitset.BitSet
+	supplied       map[int]int // by extent: the piece whose location it became
 }
 
 // sourceFile is a file of some local release.
@@ -77,7 +77,8 @@ func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*
 		case err != nil:
 			r.logger.Warn("local release is unusable as a source of pieces", "source_id", id.String(), "error", err)
 		default:
-			source.cloneBlockSize, source.isCache = cloneBlockSize, source.class <= retention.ClassCache || id == evictedID && source.class < retention.ClassPinned
+			source.cloneBlockSize = cloneBlockSize
+			source.allowsTakeover = source.class < retention.ClassPinned && (id == evictedID || r.store.getPolicy().AllowsTakeover(r.id, id))
 			releases = append(releases, source)
 		}
 	}
@@ -91,7 +92,7 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 	// Later entries replace earlier ones. A piece is best taken from cache, whose file can be
 	// taken over, and otherwise from the release that is kept longest.
 	getRank := func(source *sourceRelease) retention.Class {
-		if source.isCache {
+		if source.allowsTakeover {
 			return retention.ClassPinned + 1
 		}
 		return source.class
@@ -101,7 +102,7 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 	})
 	for _, source := range releases {
 		for file, description := range source.manifest.Files {
-			if source.isCache && source.countFileExtents(source.stored, file) > 0 {
+			if source.allowsTakeover && source.countFileExtents(source.stored, file) > 0 {
 				i.cachedFiles[description.Path] = sourceFile{source, file}
 			}
 		}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -121,6 +122,9 @@ func (r *Release) reserveSpace(ctx context.Context, files []int) error {
 func (r *Release) evictReleases(ctx context.Context) error {
 	s := r.store
 	_ = s.emptyTrash(ctx) // Collect reports a failure.
+	if err := r.takeOverCachedSources(ctx); err != nil {
+		return err
+	}
 	var attempted []deletable
 	for {
 		usage, err := s.measureUsage(ctx)
@@ -146,8 +150,7 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		}
 		evicted := usage.items[deleted[0]]
 		if attempted = append(attempted, evicted); usage.Releases[deleted[0]].IsSource {
-			r.forgetSource(evicted.id)
-			if err := r.planAllFiles(ctx, evicted.id); err != nil {
+			if err := r.takeOverSource(ctx, evicted.id); err != nil {
 				return err
 			}
 		}
@@ -159,6 +162,28 @@ func (r *Release) evictReleases(ctx context.Context) error {
 		}
 		r.measureReservations(r.listAllFiles())
 	}
+}
+
+// takeOverCachedSources takes over the cache of other channels from which r copies. As a source,
+// it would outrank a rollback release.
+func (r *Release) takeOverCachedSources(ctx context.Context) (err error) {
+	policy, ids := r.store.getPolicy(), make(map[manifest.Digest]struct{})
+	for file := range r.listSourceFiles() {
+		ids[file.release.id] = struct{}{}
+	}
+	for id := range ids {
+		if r.store.getPriority(id).Class == retention.ClassCache && !policy.AllowsTakeover(r.id, id) {
+			err = errors.Join(err, r.takeOverSource(ctx, id))
+			r.measureReservations(r.listAllFiles())
+		}
+	}
+	return err
+}
+
+// takeOverSource takes over the files that r can use of a release whose space it needs.
+func (r *Release) takeOverSource(ctx context.Context, id manifest.Digest) error {
+	r.forgetSource(id)
+	return r.planAllFiles(ctx, id)
 }
 
 // suspendDisplacedReleases stops the downloads whose reservations were granted to requester.

@@ -127,3 +127,19 @@ func TestRepairOfTheActiveReleaseMayUseTheReserve(t *testing.T) {
 	store.options.ReserveBytes = 1 << 60
 	installRelease(t, reopenStore(t, store), d.fixture)
 }
+
+func TestCacheOfAnotherChannelYieldsBeforeARollbackRelease(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	disk, interrupted, files := newSmallDisk(t, 3.5), newModelFixture(3), newModelFixture(4).content
+	for path, data := range files {
+		copy(data, interrupted.content[path][:testPieceSize])
+	}
+	fineTune := newFixture(files)
+	leaveGarbage(t, disk.Store, interrupted, 90)
+	disk.setEntries(retention.Entry{ID: fineTune.digest, Class: retention.ClassPinned, Channel: "a"},
+		retention.Entry{ID: interrupted.digest, Class: retention.ClassCache, Channel: "b"})
+	require.Equal(t, 98, installRelease(t, disk.Store, fineTune).writtenCount)
+	require.DirExists(t, disk.evictable.directory)
+}

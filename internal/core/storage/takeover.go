@@ -53,7 +53,7 @@ func (r *Release) findCachedFileLocked(file int) (sourceFile, bool) {
 	pieceCounts := make(map[sourceFile]int)
 	for index := range r.listFileExtents(file) {
 		source := r.locations[r.getExtentPiece(index)]
-		if !source.isValid() || source.release == r.self || !source.release.isCache {
+		if !source.isValid() || source.release == r.self || !source.release.allowsTakeover {
 			continue
 		}
 		candidate := sourceFile{source.release, source.getFile()}

@@ -119,3 +119,39 @@ func TestReleaseCanBeResumedAfterItsFilesWereTakenOver(t *testing.T) {
 	require.Equal(t, 1, installRelease(t, store, old.fixture).writtenCount)
 	requireTree(t, fix.directory, fix.fixture)
 }
+
+func TestCacheIsTakenOverOnlyByItsOwnChannel(t *testing.T) {
+	weights := generateBytes(1, 20*testPieceSize)
+	interrupted := newFixture(content{"model.bin": weights})
+	fineTune := newFixture(content{"model.bin": slices.Concat(weights[:testPieceSize], generateBytes(2, 19*testPieceSize))})
+	for name, testCase := range map[string]struct {
+		class       retention.Class
+		channels    []string
+		isTakenOver bool
+	}{
+		"same channel":           {retention.ClassCache, []string{"a"}, true},
+		"another channel":        {retention.ClassCache, []string{"b"}, false},
+		"both channels":          {retention.ClassCache, []string{"a", "b"}, false},
+		"expired, other channel": {retention.ClassExpired, []string{"b"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openTemporaryStore(t)
+			old := leaveGarbage(t, store, interrupted, 15)
+			draft := openDraftDownload(t, store, fineTune, 1)
+			require.NoError(t, draft.Close())
+			policy := retention.Policy{Entries: []retention.Entry{{ID: draft.id, Class: retention.ClassUpload, Channel: "a"}}}
+			for _, channel := range testCase.channels {
+				policy.Entries = append(policy.Entries, retention.Entry{ID: old.id, Class: testCase.class, Channel: channel})
+			}
+			store.SetPolicy(policy)
+			draft = openDraftDownload(t, store, fineTune, 1)
+			draft.streamPieces(20)
+			require.Equal(t, 19, draft.writtenCount)
+			if testCase.isTakenOver {
+				require.NoFileExists(t, old.getPath("model.bin"))
+			} else {
+				require.Equal(t, 5, installRelease(t, store, interrupted).writtenCount)
+			}
+		})
+	}
+}
