@@ -28,18 +28,30 @@ func (s *Store) SetPolicy(policy retention.Policy) {
 	s.policy = &policy
 }
 
-// Collect deletes what has expired under the policy. Run frees the space within seconds.
-// It visits every piece.
-func (s *Store) Collect(ctx context.Context) (err error) {
+// Collect deletes what has expired under the policy, and cache while less than the reserve is
+// free. Run frees the space within seconds. It visits every piece.
+func (s *Store) Collect(ctx context.Context) error {
 	s.deletionMutex.Lock()
 	defer s.deletionMutex.Unlock()
+	err := s.executePlan(ctx, retention.ReasonExpired, func(state retention.State, cacheDeadline time.Time) []int {
+		return retention.PlanCollection(state.Releases, cacheDeadline)
+	})
+	if !s.volume.ReadStatus().IsReserveUsed() {
+		return err
+	}
+	return errors.Join(err, s.reclaimSpace(ctx), s.executePlan(ctx, retention.ReasonReserve, retention.PlanReserveRecovery))
+}
+
+// executePlan deletes the items that plan returns. The caller holds deletionMutex.
+func (s *Store) executePlan(ctx context.Context, reason retention.Reason, plan func(state retention.State, cacheDeadline time.Time) []int) (err error) {
 	usage := s.measureUsage(0)
-	usage.Releases[oldCacheIndex].IsSource = s.isManifestMissing()
-	for _, index := range retention.PlanCollection(usage.Releases, usage.cacheDeadline) {
+	isManifestMissing := s.isManifestMissing()
+	usage.Releases[oldCacheIndex].IsSource, usage.Releases[newCacheIndex].IsSource = isManifestMissing, isManifestMissing
+	for _, index := range plan(usage.State, usage.cacheDeadline) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		err = errors.Join(err, usage.deleteItem(index, retention.ReasonExpired))
+		err = errors.Join(err, usage.deleteItem(index, reason))
 	}
 	return err
 }

@@ -202,3 +202,16 @@ func TestDamagedManifestIsRestoredFromMemoryAndNeverLoaded(t *testing.T) {
 	require.NoError(t, os.Truncate(store.getManifestPath(release.getDigest()), 3))
 	require.Nil(t, openStore(t, store.directory, Options{}).LoadManifest(release.getDigest()))
 }
+
+func TestCacheYieldsWhenAnotherProgramUsesTheReserve(t *testing.T) {
+	o := newFullOrigin(t)
+	storeRelease(t, o.Store, newSizedRelease(100, 5)).Close()
+	o.SetPolicy(retention.Policy{Entries: o.entries, CacheDeadline: time.Now().Add(-time.Hour)})
+	require.NoError(t, o.Collect(t.Context()))
+	require.Equal(t, int64(35), o.GetUsage().StoredBytes/testPieceSize)
+
+	require.NoError(t, os.WriteFile(o.directory+"/filler", make([]byte, 28*testPieceSize), 0o600))
+	require.NoError(t, o.Collect(t.Context()))
+	require.Equal(t, int64(30), o.GetUsage().StoredBytes/testPieceSize)
+	o.requireComplete(o.active, o.newer, o.oldest)
+}

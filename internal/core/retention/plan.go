@@ -50,18 +50,36 @@ func PlanEviction(state State, requester int) ([]int, error) {
 		}
 		return nil, &SpaceError{Needed: needed, Available: available, Reserve: state.Reserve}
 	}
-	// Sparing the most valuable first deletes a release only if all lower ones together do not suffice.
-	deleted := candidates
-	for position := range slices.Backward(candidates) {
-		if remaining := slices.Delete(slices.Clone(deleted), position, position+1); needed.IsWithin(state.computeAvailable(remaining)) {
-			deleted = remaining
-		}
-	}
+	deleted := minimizeDeletions(candidates, func(deleted []int) bool { return needed.IsWithin(state.computeAvailable(deleted)) })
 	isRetained := func(index int) bool { return state.Releases[index].Class > ClassCache }
 	if slices.ContainsFunc(deleted, isRetained) && !needed.Add(unknown).IsWithin(available) {
 		return nil, ErrUndecided
 	}
 	return deleted, nil
+}
+
+// PlanReserveRecovery returns the indexes of the cache to delete after other programs have used
+// some of the reserve. With a zero cacheDeadline it returns none.
+func PlanReserveRecovery(state State, cacheDeadline time.Time) []int {
+	if cacheDeadline.IsZero() {
+		return nil
+	}
+	computeDeficit := func(deleted []int) Space { return state.Reserve.Subtract(state.Free.Add(state.computeFreed(deleted))) }
+	candidates := state.listCandidates(Priority{Class: ClassCache})
+	minDeficit := computeDeficit(candidates)
+	return minimizeDeletions(candidates, func(deleted []int) bool { return computeDeficit(deleted) == minDeficit })
+}
+
+// minimizeDeletions spares the last candidates first, so that it returns one only if all earlier
+// ones together do not suffice.
+func minimizeDeletions(candidates []int, isSufficient func(deleted []int) bool) []int {
+	deleted := candidates
+	for position := range slices.Backward(candidates) {
+		if remaining := slices.Delete(slices.Clone(deleted), position, position+1); isSufficient(remaining) {
+			deleted = remaining
+		}
+	}
+	return deleted
 }
 
 // SumReservations returns the space that must be available before requester allocates any: its

@@ -175,3 +175,18 @@ func TestPolicyAssignsHighestEntry(t *testing.T) {
 	require.False(t, policy.GetPriority(id).IsProvisional)
 	require.Equal(t, ClassPinned, (*Policy)(nil).GetPriority(id).Class)
 }
+
+func TestReserveRecoveryOfGeneratedStatesDeletesOnlyNecessaryCache(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		state := generateState(t)
+		state.Reserve = generateSpace(t, 300)
+		computeDeficit := func(deleted []int) Space { return state.Reserve.Subtract(state.Free.Add(state.computeFreed(deleted))) }
+		cache, deleted := selectReleases(state, isUnusedCache), PlanReserveRecovery(state, time.Unix(0, 0))
+		require.Subset(t, cache, deleted)
+		require.Equal(t, computeDeficit(cache), computeDeficit(deleted))
+		for position, index := range deleted {
+			require.NotEqual(t, computeDeficit(deleted), computeDeficit(slices.Delete(slices.Clone(deleted), position, position+1)), "release %d could be spared", index)
+		}
+		require.Empty(t, PlanReserveRecovery(state, time.Time{}))
+	})
+}

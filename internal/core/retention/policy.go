@@ -1,6 +1,6 @@
 // Package retention decides which stored releases a node deletes. It is the only place that
 // does, for both storage engines, and it performs no I/O: an engine describes its State, and
-// executes the result of PlanCollection or PlanEviction.
+// executes the result of PlanCollection, PlanEviction or PlanReserveRecovery.
 //
 // # Invariants
 //
@@ -53,7 +53,8 @@ type Entry struct {
 type Policy struct {
 	// Entries of one class are ordered by falling value. Of several for one release, the highest counts.
 	Entries []Entry
-	// CacheDeadline expires the cache that was last written before it.
+	// CacheDeadline expires the cache that was last written before it. It is zero while a release
+	// has yet to find the cached pieces that it reuses.
 	CacheDeadline time.Time
 }
 
@@ -141,6 +142,7 @@ type Reason string
 const (
 	ReasonExpired Reason = "it is no longer retained"
 	ReasonSpace   Reason = "another release needs its space"
+	ReasonReserve Reason = "less than the reserve is free"
 )
 
 // Deletion describes a release that an engine has deleted.

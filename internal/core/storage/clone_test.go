@@ -64,3 +64,33 @@ func TestMovedRangesAreClonedOnlyIfAligned(t *testing.T) {
 	installRelease(t, store, cutUnaligned(content{"model.bin": weights}))
 	require.Zero(t, installRelease(t, store, cutUnaligned(content{"model.bin": weights[unalignedPieceSize:]})).writtenCount)
 }
+
+func TestClonedPiecesKeepNoOtherBlocksOfADeletedRelease(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const sizeBytes = 100 * unalignedPieceSize
+	for _, fileSystemName := range []string{"xfs", "btrfs"} {
+		t.Run(fileSystemName, func(t *testing.T) {
+			store := openStore(t, mountImage(t, createImage(t, fileSystemName)), Options{})
+			previous := installRelease(t, store, cutUnaligned(content{"model.bin": generateBytes(0, sizeBytes)}))
+			store.volume.Sync()
+			availableBytes := getAvailableBytes(t, store.directory)
+			// The first source is preallocated, and the later ones are sparse.
+			for generation := 1; generation <= 3; generation++ {
+				weights := generateBytes(byte(generation), sizeBytes)
+				for offset := generation * unalignedPieceSize; offset < sizeBytes; offset += 25 * unalignedPieceSize {
+					copy(weights[offset:], previous.fixture.content["model.bin"][offset:][:unalignedPieceSize])
+				}
+				require.NoError(t, previous.Close())
+				previous = installRelease(t, store, cutUnaligned(content{"model.bin": weights}))
+				require.Equal(t, 96, previous.writtenCount)
+				require.NoError(t, collectAllBut(store))
+				waitUntilTrue(t, func() bool {
+					store.volume.Sync()
+					return availableBytes-getAvailableBytes(t, store.directory) < sizeBytes/10
+				})
+			}
+		})
+	}
+}

@@ -14,15 +14,15 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// Collect deletes the releases that have expired under the policy, except those that an open
-// release still copies from or may take over.
+// Collect deletes the releases that have expired under the policy, and cache while less than the
+// reserve is free, except what an open release still copies from or may take over.
 func (s *Store) Collect(ctx context.Context) error {
 	if err := s.deletionSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.refreshSpaceReport(ctx)
 	defer s.deletionSlot.Release(1)
-	if err := errors.Join(s.emptyTrash(ctx), s.deleteExpiredReleases(ctx)); err != nil {
+	if err := errors.Join(s.emptyTrash(ctx), s.deleteExpiredReleases(ctx), s.recoverReserve(ctx)); err != nil {
 		return fmt.Errorf("collect releases: %w", newDiskError(err))
 	}
 	return nil
@@ -42,7 +42,32 @@ func (s *Store) deleteExpiredReleases(ctx context.Context) error {
 	return err
 }
 
+func (s *Store) recoverReserve(ctx context.Context) error {
+	if !s.volume.ReadStatus().IsReserveUsed() {
+		return nil
+	}
+	ids, err := s.ListReleases()
+	if !slices.ContainsFunc(ids, func(id manifest.Digest) bool { return s.getPriority(id).Class == retention.ClassCache }) {
+		return err
+	}
+	usage, err := s.measureUsage(ctx)
+	if err != nil {
+		return err
+	}
+	usage.markCachedSources()
+	for _, index := range retention.PlanReserveRecovery(usage.State, s.getPolicy().GetCacheDeadline()) {
+		err = errors.Join(err, usage.deleteItem(ctx, index, retention.ReasonReserve))
+	}
+	return err
+}
+
 func (u *diskUsage) planCollection() []int {
+	u.markCachedSources()
+	return retention.PlanCollection(u.Releases, u.store.getPolicy().GetCacheDeadline())
+}
+
+// markCachedSources sets IsSource for the cache in which an open draft may still find pieces.
+func (u *diskUsage) markCachedSources() {
 	for _, r := range u.store.listRegisteredReleases() {
 		r.mutex.Lock()
 		for index, item := range u.items {
@@ -50,9 +75,6 @@ func (u *diskUsage) planCollection() []int {
 		}
 		r.mutex.Unlock()
 	}
-	u.store.mutex.Lock()
-	defer u.store.mutex.Unlock()
-	return retention.PlanCollection(u.Releases, u.store.policy.GetCacheDeadline())
 }
 
 // deleteItem executes a decision of the planner, unless the release has gained in priority

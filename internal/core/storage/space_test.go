@@ -143,3 +143,28 @@ func TestCacheOfAnotherChannelYieldsBeforeARollbackRelease(t *testing.T) {
 	require.Equal(t, 98, installRelease(t, disk.Store, fineTune).writtenCount)
 	require.DirExists(t, disk.evictable.directory)
 }
+
+func TestCacheYieldsWhenAnotherProgramUsesTheReserve(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	disk := newSmallDisk(t, 5)
+	older, newer := leaveGarbage(t, disk.Store, newModelFixture(3), 60), leaveGarbage(t, disk.Store, newModelFixture(4), 60)
+	require.NoError(t, os.Chtimes(disk.getIndexPath(older.id), time.Time{}, time.Now().Add(-time.Minute)))
+	policy := newPolicy(retention.ClassRollback, disk.evictable.id)
+	policy.CacheDeadline = time.Now().Add(-time.Hour)
+	disk.SetPolicy(policy)
+	require.NoError(t, disk.Collect(t.Context()))
+	require.Empty(t, disk.deletions)
+
+	deletions := []retention.Deletion{
+		{ID: older.id, Reason: retention.ReasonReserve, FreedBytes: 60 * testPieceSize},
+		{ID: newer.id, Reason: retention.ReasonReserve, FreedBytes: 60 * testPieceSize},
+	}
+	for step, expectedCount := range []int{1, 2, 2} {
+		filler := make([]byte, getAvailableBytes(t, disk.directory)-testPieceSize)
+		require.NoError(t, os.WriteFile(filepath.Join(disk.directory, fmt.Sprint("filler", step)), filler, 0o600))
+		require.NoError(t, disk.Collect(t.Context()))
+		require.Equal(t, deletions[:expectedCount], disk.deletions)
+	}
+}

@@ -53,6 +53,9 @@ type Status struct {
 // GetAvailable returns the free space beyond the reserve.
 func (s Status) GetAvailable() retention.Space { return s.Free.Subtract(s.Reserve) }
 
+// IsReserveUsed reports whether less than the reserve is free.
+func (s Status) IsReserveUsed() bool { return !s.Reserve.IsWithin(s.Free) }
+
 // ReadStatus treats a resource as unlimited if the file system reports no total for it, as
 // Btrfs does for inodes. The writes then decide, as they do if statfs fails.
 func (v *Volume) ReadStatus() Status {
