@@ -21,7 +21,8 @@ type reconciler struct {
 	self      topology.Member
 	store     *storage.Store
 	replicas  *replica.Set
-	switchers map[string]*switcher // by subscribed channel
+	switchers map[string]*switcher   // by subscribed channel
+	gates     map[string]*switchGate // by subscribed channel
 	plan      atomic.Pointer[plan]
 }
 
@@ -29,7 +30,11 @@ type reconciler struct {
 func newReconciler(n *node) *reconciler {
 	config := n.buildReplicaConfig()
 	config.Engine, config.ChannelNames, config.BasePinDuration = treeEngine{n.store}, slices.Collect(maps.Keys(n.config.ChannelHooks)), basePinDuration
-	return &reconciler{self: n.config.Self, store: n.store, replicas: replica.NewSet(config), switchers: map[string]*switcher{}}
+	gates := map[string]*switchGate{}
+	for _, name := range config.ChannelNames {
+		gates[name] = new(switchGate)
+	}
+	return &reconciler{self: n.config.Self, gates: gates, store: n.store, replicas: replica.NewSet(config), switchers: map[string]*switcher{}}
 }
 
 // onChange requests another pass. It never blocks.
@@ -47,12 +52,17 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 	next := r.newPlan(state)
 	var needs []replica.Channel
 	for _, channel := range next.channels {
-		needs = append(needs, channel.describeNeeds())
+		switcher, channelNeeds := r.switchers[channel.name], channel.describeNeeds()
+		inputs := switcher.readInputs(state, channel.target)
+		inputs.isTargetHalted = channel.target != nil && switcher.activator.IsHalted(channel.target)
+		channelNeeds.RehashTimes = r.gates[channel.name].updateRehashTimes(inputs, time.Now())
+		needs = append(needs, channelNeeds)
 	}
 	next.replicas = r.replicas.Apply(ctx, needs)
 	r.plan.Store(next)
 	for index := range next.channels {
 		channel := &next.channels[index]
+		r.gates[channel.name].permitSwitches(next)
 		r.switchers[channel.name].reconcile(ctx, next, channel, next.replicas.IsCaughtUp)
 	}
 }

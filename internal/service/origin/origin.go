@@ -111,7 +111,7 @@ func listChannels(state record.State) (channels []replica.Channel) {
 	return channels
 }
 
-// ListRetainedReleases returns the releases of channel that the origin keeps while they fit, newest first.
+// ListRetainedReleases returns the releases of channel that the origin keeps while they fit.
 func (o *Origin) ListRetainedReleases(channel string) []record.Release {
 	return o.replicas.ListNewest(channel)
 }

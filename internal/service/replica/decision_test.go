@@ -303,3 +303,30 @@ func FuzzParseList(f *testing.F) {
 		require.Equal(t, list, actual)
 	})
 }
+
+func TestNoReleaseEvictsWhileAnotherIsClosing(t *testing.T) {
+	f := newDecisionFixture("default")
+	f.rollOutReleases("default", "v1", "v2")
+	f.stageRelease("default", "first checkpoint")
+	f.stageRelease("default", "second checkpoint")
+	for _, f.isAnyClosing = range []bool{true, false} {
+		require.Equal(t, f.isAnyClosing, f.getPriority("second checkpoint").IsProvisional)
+	}
+}
+
+func TestStoredListRanksActivatedReleasesAboveCheckpoints(t *testing.T) {
+	f := newDecisionFixture("default")
+	f.rollOutReleases("default", "v1", "v2", "v3")
+	for index := range 2 * maxExpiredCount {
+		f.stageRelease("default", fmt.Sprint("checkpoint ", index))
+	}
+	encoded, err := f.list.marshal()
+	require.NoError(t, err)
+	list, err := parseList(encoded, f.now)
+	require.NoError(t, err)
+	var names []string
+	for _, release := range list.listNewest("default", 2) {
+		names = append(names, release.Name)
+	}
+	require.Equal(t, []string{"v3", "v2", "checkpoint 63", "checkpoint 62"}, names)
+}

@@ -19,6 +19,8 @@ type Channel struct {
 	Pending *record.Release
 	// RunningIDs are the releases that a service may be running. They stay open, so that they are repaired.
 	RunningIDs []manifest.Digest
+	// RehashTimes, by ID, require a later verification than the command that selects a release does.
+	RehashTimes map[manifest.Digest]time.Time
 	// RetainedIDs are kept for a rollback while they fit, the most useful first.
 	RetainedIDs []manifest.Digest
 }
@@ -65,6 +67,12 @@ func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
 				goal.RehashSince = since
 			}
 			goals[release.GetID()], isDeferred = goal, isDeferred || release == download
+		}
+		for id, since := range channel.RehashTimes {
+			if goal, isNeeded := goals[id]; isNeeded && since.After(goal.RehashSince) {
+				goal.RehashSince = since
+				goals[id] = goal
+			}
 		}
 	}
 	return goals

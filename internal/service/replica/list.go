@@ -32,6 +32,8 @@ type listEntry struct {
 
 	channel  string
 	isUpload bool
+	// isOnlyStaged is set for content that was staged in the channel, but never active.
+	isOnlyStaged bool
 	// selectedAt is when this node learned of SelectedPosition, which is after that command began.
 	selectedAt time.Time
 }
@@ -49,6 +51,9 @@ func (l releaseList) addChannel(name string, channel record.Channel, retainedCou
 	l = slices.Clone(l)
 	for _, release := range named {
 		added := listEntry{Release: *release, channel: name, isUpload: slices.Contains(uploads, release), selectedAt: now}
+		added.isOnlyStaged = release == channel.Staged && !slices.ContainsFunc(l, func(listed listEntry) bool {
+			return listed.channel == name && listed.ManifestDigest == release.ManifestDigest && !listed.isUpload && !listed.isOnlyStaged
+		})
 		if selectedAt, isKnown := l.findSelectionTime(release); isKnown {
 			added.selectedAt = selectedAt
 		}
@@ -56,10 +61,19 @@ func (l releaseList) addChannel(name string, channel record.Channel, retainedCou
 			l = append(slices.DeleteFunc(l, added.replaces), added)
 		}
 	}
+	for index, entry := range l {
+		if entry.channel == name && channel.Active != nil && entry.ManifestDigest == channel.Active.ManifestDigest {
+			l[index].isOnlyStaged = false
+		}
+	}
 	slices.SortStableFunc(l, func(a, b listEntry) int { return b.Position.Compare(a.Position) })
 
-	uploadCount, nameCounts := 0, map[manifest.Digest]int{}
+	uploadCount, activatedCounts, stagedCounts := 0, map[manifest.Digest]int{}, map[manifest.Digest]int{}
 	return slices.DeleteFunc(l, func(entry listEntry) bool {
+		nameCounts := activatedCounts
+		if entry.isOnlyStaged {
+			nameCounts = stagedCounts
+		}
 		switch {
 		case entry.channel != name:
 			return false
@@ -87,15 +101,28 @@ func (l releaseList) findSelectionTime(release *record.Release) (selectedAt time
 	return time.Time{}, false
 }
 
-// listNewest returns the committed releases of channel that have its last contentCount contents.
-func (l releaseList) listNewest(channel string, contentCount int) (releases []record.Release) {
-	isListed := map[manifest.Digest]bool{}
+// listNewest returns the releases of channel that have its last contentCount activated contents,
+// and then those that were only staged and are among its last contentCount contents of any kind.
+func (l releaseList) listNewest(channel string, contentCount int) []record.Release {
+	var activated, staged []record.Release
+	isActivated, isCommitted := map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
+	addContent := func(isListed map[manifest.Digest]bool, digest manifest.Digest) bool {
+		if len(isListed) < contentCount {
+			isListed[digest] = true
+		}
+		return isListed[digest]
+	}
 	for _, entry := range l {
-		if entry.channel == channel && !entry.isUpload && (isListed[entry.ManifestDigest] || len(isListed) < contentCount) {
-			isListed[entry.ManifestDigest], releases = true, append(releases, entry.Release)
+		if entry.channel != channel || entry.isUpload {
+			continue
+		}
+		if addContent(isCommitted, entry.ManifestDigest) && entry.isOnlyStaged {
+			staged = append(staged, entry.Release)
+		} else if !entry.isOnlyStaged && addContent(isActivated, entry.ManifestDigest) {
+			activated = append(activated, entry.Release)
 		}
 	}
-	return releases
+	return append(activated, staged...)
 }
 
 // marshal returns a ReleaseList message, followed by its CRC-32.
@@ -103,7 +130,8 @@ func (l releaseList) marshal() ([]byte, error) {
 	message := &replicapb.ReleaseList{FormatVersion: listFormatVersion}
 	for _, entry := range l {
 		message.Releases = append(message.Releases, &replicapb.ListedRelease{
-			Channel: entry.channel, Release: record.EncodeRelease(&entry.Release), IsUpload: entry.isUpload, SelectedAtUnixNanoseconds: entry.selectedAt.UnixNano(),
+			Channel: entry.channel, Release: record.EncodeRelease(&entry.Release), IsUpload: entry.isUpload, IsOnlyStaged: entry.isOnlyStaged,
+			SelectedAtUnixNanoseconds: entry.selectedAt.UnixNano(),
 		})
 	}
 	encoded, err := proto.Marshal(message)
@@ -126,7 +154,7 @@ func parseList(encoded []byte, now time.Time) (list releaseList, err error) {
 			return nil, errors.Join(errDamagedList, err)
 		}
 		selectedAt := time.Unix(0, min(listed.GetSelectedAtUnixNanoseconds(), now.UnixNano()))
-		list = append(list, listEntry{Release: *release, channel: listed.GetChannel(), isUpload: listed.GetIsUpload(), selectedAt: selectedAt})
+		list = append(list, listEntry{Release: *release, channel: listed.GetChannel(), isUpload: listed.GetIsUpload(), isOnlyStaged: listed.GetIsOnlyStaged(), selectedAt: selectedAt})
 	}
 	return list, nil
 }

@@ -46,7 +46,8 @@ func (d *decisionInputs) listNamed() (entries []retention.Entry) {
 	}
 	for _, release := range committed {
 		if entry := newPolicyEntry(*release, retention.ClassPinned); !slices.Contains(uploads, release) {
-			entry.IsProvisional = d.state.Limits.IsReleasePaused(release)
+			// A closing replica is still pinned, but may be about to free the space.
+			entry.IsProvisional = d.state.Limits.IsReleasePaused(release) || d.isAnyClosing
 			entries = append(entries, entry)
 		}
 	}

@@ -196,7 +196,7 @@ func (s *Set) runMaintenance(ctx context.Context, signal wakeup.Signal, descript
 }
 
 // ListNewest returns the committed releases of channel that have its last
-// Config.RetainedReleaseCount contents, newest first. Any goroutine may call it.
+// Config.RetainedReleaseCount contents, the most useful for a rollback first. Any goroutine may call it.
 func (s *Set) ListNewest(channel string) []record.Release {
 	return s.list.Load().listNewest(channel, s.config.RetainedReleaseCount)
 }

@@ -84,8 +84,10 @@ type ListedRelease struct {
 	IsUpload bool `protobuf:"varint,3,opt,name=is_upload,json=isUpload,proto3" json:"is_upload,omitempty"`
 	// When the node learned of the release's selected_position, by its own clock.
 	SelectedAtUnixNanoseconds int64 `protobuf:"varint,4,opt,name=selected_at_unix_nanoseconds,json=selectedAtUnixNanoseconds,proto3" json:"selected_at_unix_nanoseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Set if the node has seen the release staged, and its content never active in the channel.
+	IsOnlyStaged  bool `protobuf:"varint,5,opt,name=is_only_staged,json=isOnlyStaged,proto3" json:"is_only_staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedRelease) Reset() {
@@ -146,6 +148,13 @@ func (x *ListedRelease) GetSelectedAtUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *ListedRelease) GetIsOnlyStaged() bool {
+	if x != nil {
+		return x.IsOnlyStaged
+	}
+	return false
+}
+
 var File_internal_service_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
@@ -153,12 +162,13 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"0internal/service/replica/replicapb/replica.proto\x12\x14rackswarm.replica.v1\x1a-internal/format/record/recordpb/channel.proto\"u\n" +
 	"\vReleaseList\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12?\n" +
-	"\breleases\x18\x02 \x03(\v2#.rackswarm.replica.v1.ListedReleaseR\breleases\"\xbf\x01\n" +
+	"\breleases\x18\x02 \x03(\v2#.rackswarm.replica.v1.ListedReleaseR\breleases\"\xe5\x01\n" +
 	"\rListedRelease\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x126\n" +
 	"\arelease\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12\x1b\n" +
 	"\tis_upload\x18\x03 \x01(\bR\bisUpload\x12?\n" +
-	"\x1cselected_at_unix_nanoseconds\x18\x04 \x01(\x03R\x19selectedAtUnixNanosecondsB.Z,rackswarm/internal/service/replica/replicapbb\x06proto3"
+	"\x1cselected_at_unix_nanoseconds\x18\x04 \x01(\x03R\x19selectedAtUnixNanoseconds\x12$\n" +
+	"\x0eis_only_staged\x18\x05 \x01(\bR\fisOnlyStagedB.Z,rackswarm/internal/service/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_service_replica_replicapb_replica_proto_rawDescOnce sync.Once
