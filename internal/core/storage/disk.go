@@ -97,16 +97,17 @@ func (d disk) openWritable(path string) (file *os.File, err error) {
 	return file, err
 }
 
-// allocate sets the size of file and, unless isSparse, reserves its blocks where the file
-// system can. On tmpfs a reservation zeroes every page, which would delay the first write
-// by seconds; see journal/preallocation.md.
-func (d disk) allocate(file *os.File, size int64, isSparse bool) error {
+// allocate sets the size of file. Where the file system can, it first reserves the blocks up to
+// each of the ascending endOffsets, with one call for each.
+func (d disk) allocate(file *os.File, size int64, endOffsets []int64) error {
 	return d.execute(operationAllocate, file.Name(), func() error {
-		if size > 0 && !isSparse && getFileSystemType(file.Name()) != unix.TMPFS_MAGIC {
-			err := retryInterrupted(func() error { return unix.Fallocate(int(file.Fd()), 0, 0, size) })
+		var start int64
+		for _, end := range endOffsets {
+			err := retryInterrupted(func() error { return unix.Fallocate(int(file.Fd()), 0, start, end-start) })
 			if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 				return &fs.PathError{Op: "fallocate", Path: file.Name(), Err: err}
 			}
+			start = end
 		}
 		return file.Truncate(size)
 	})
@@ -125,6 +126,11 @@ func (d disk) writeToHandle(h *handle, data []byte, offset int64) error {
 		h.writeMutex.Lock()
 		defer h.writeMutex.Unlock()
 		_, err := h.file.WriteAt(data, offset)
+		if h.isOnBtrfs {
+			// Starting the writeback keeps Btrfs from joining this write and the next in one of
+			// its extents; see listAllocationEnds. The commit's fsync reports any error.
+			_ = unix.SyncFileRange(int(h.file.Fd()), offset, int64(len(data)), unix.SYNC_FILE_RANGE_WRITE)
+		}
 		return err
 	})
 }

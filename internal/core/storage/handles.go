@@ -33,6 +33,7 @@ type handle struct {
 	opened         fileStatus // as of the open
 	allocatedBytes int64      // as of the open
 	isWritable     bool
+	isOnBtrfs      bool       // set only if isWritable
 	writeMutex     sync.Mutex // without it, concurrent writers spin on the inode's lock
 	references     atomic.Int32
 	direct         atomic.Pointer[os.File] // the same file for direct I/O; nil until needed

@@ -5,9 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/core/volume"
 )
 
 // acquireWritable returns a writable handle of the file, which it creates or resizes
@@ -43,10 +46,11 @@ func (r *Release) openWritable(file int) (*handle, error) {
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
+	fileSystem := r.store.volume.ReadStatus()
 	if size := r.getFileSize(file); stored.size != size {
 		r.store.allocationMutex.RLock()
 		defer r.store.allocationMutex.RUnlock()
-		if err := r.store.disk.allocate(opened, size, isSparse); err != nil {
+		if err := r.store.disk.allocate(opened, size, r.listAllocationEnds(file, isSparse, fileSystem)); err != nil {
 			// A failed fallocate keeps the blocks that it got, and would leave the disk full.
 			return nil, errors.Join(err, opened.Truncate(stored.size), opened.Close())
 		}
@@ -55,12 +59,33 @@ func (r *Release) openWritable(file int) (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.isOnBtrfs = fileSystem.Type == unix.BTRFS_SUPER_MAGIC
 	r.store.handles.insert(path, h)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.files[file].isLinkRepaired = h.opened.linkCount > 1
 	r.consumeReservationLocked(file, r.files[file].reserved.Bytes-max(0, r.getFileSize(file)-h.allocatedBytes))
 	return h, nil
+}
+
+// listAllocationEnds returns the end offsets of the ranges in which a file is preallocated.
+// See journal/preallocation.md.
+func (l *layout) listAllocationEnds(file int, isSparse bool, fileSystem volume.Status) (endOffsets []int64) {
+	size := l.getFileSize(file)
+	switch {
+	case size == 0 || isSparse:
+		return nil
+	case fileSystem.Type == unix.TMPFS_MAGIC:
+		return nil // It zeroes every page, which would delay the first write by seconds.
+	case fileSystem.Type != unix.BTRFS_SUPER_MAGIC:
+		return []int64{size}
+	}
+	// Btrfs frees an allocation only with the last reference to any part of it, so the clone
+	// of one piece would keep up to 256 MiB of a deleted release.
+	for index := range l.listFileExtents(file) {
+		endOffsets = append(endOffsets, min(size, roundUp(l.getExtentEnd(index), fileSystem.BlockSize)))
+	}
+	return slices.Compact(endOffsets)
 }
 
 // watchFile starts the watch of a file, unless that was attempted before. The caller holds
