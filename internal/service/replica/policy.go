@@ -21,7 +21,9 @@ func (d *decisionInputs) buildPolicy() retention.Policy {
 		lacksManifest[channel.Name] = d.lacksManifest(channel)
 	}
 	for _, entry := range d.list {
-		policy.Entries = append(policy.Entries, newPolicyEntry(entry.Release, d.classifyUnneeded(entry, lacksManifest[entry.channel])))
+		listed := newPolicyEntry(entry.Release, d.classifyUnneeded(entry, lacksManifest[entry.channel]))
+		listed.Channel = entry.channel
+		policy.Entries = append(policy.Entries, listed)
 	}
 	return policy
 }
