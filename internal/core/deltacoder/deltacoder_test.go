@@ -47,7 +47,7 @@ func newTestRelease(t *testing.T, contents map[string][]byte, pieceSize int) *te
 
 func (r *testRelease) buildCoder(t *testing.T, base *testRelease) *Coder {
 	t.Helper()
-	coder, err := New(record.DeltaBase{}, 1, deltamap.Build(t.Context(), &deltamap.Index{Tables: base.tables}, r.tables, nil), Base{
+	coder, err := New(record.DeltaBase{}, 1, deltamap.BuildMap(t.Context(), &deltamap.Index{Tables: base.tables}, r.tables, nil), Base{
 		Manifest: base.manifest, HeldPieces: base.heldPieces,
 		ReadPiece: func(index int, buffer []byte) ([]byte, error) {
 			piece, err := base.manifest.VerifyPiece(index, append(buffer[:0], base.pieces[index]...))

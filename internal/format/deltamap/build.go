@@ -63,9 +63,9 @@ func (i *item) formatIdentity() string {
 	return fmt.Sprintf("%q %d %d %d", i.Name, i.Type, i.Shape[1:], i.Size/i.Shape[0])
 }
 
-// Build maps the tensors of target, which lists every file in the order of its manifest, to
+// BuildMap maps the tensors of target, which lists every file in the order of its manifest, to
 // those of base. It reads a small share of target. Once ctx ends, it matches by name alone.
-func Build(ctx context.Context, base *Index, target []layout.Table, readTarget ReadFunc) *Map {
+func BuildMap(ctx context.Context, base *Index, target []layout.Table, readTarget ReadFunc) *Map {
 	items := listItems(target)
 	matchByName(base.Tables, items)
 	newSearcher(base, readTarget).matchItems(ctx, items)

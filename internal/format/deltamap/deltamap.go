@@ -16,7 +16,7 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// MaxRangeCount limits a map. Build keeps the largest ranges.
+// MaxRangeCount limits a map. BuildMap keeps the largest ranges.
 const MaxRangeCount = 1 << 19
 
 // Range is a part of a new file, and the equally long part of a base file that it corresponds to.

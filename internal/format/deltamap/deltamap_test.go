@@ -38,7 +38,7 @@ func readTables(tb testing.TB, contents release) []layout.Table {
 }
 
 func buildByName(base, target []layout.Table) *Map {
-	return Build(context.Background(), &Index{Tables: base}, target, nil)
+	return BuildMap(context.Background(), &Index{Tables: base}, target, nil)
 }
 
 func (m *Map) sumRangeSizes() (total int64) {
@@ -252,7 +252,7 @@ func FuzzBuild(f *testing.F) {
 		if baseErr != nil || targetErr != nil || describeFiles(target.Tables).GetSizeBytes() > 1<<24 {
 			return
 		}
-		parsed, err := Parse(Build(t.Context(), base, target.Tables, readWeights).Marshal())
+		parsed, err := Parse(BuildMap(t.Context(), base, target.Tables, readWeights).Marshal())
 		require.NoError(t, err)
 		require.NoError(t, parsed.Validate(describeFiles(base.Tables), describeFiles(target.Tables)))
 	})

@@ -38,7 +38,7 @@ func buildIndex(tb testing.TB, base release) *Index {
 func measureWireShare(t *testing.T, base, target release) float64 {
 	t.Helper()
 	index, tables := buildIndex(t, base), readTables(t, target)
-	built := Build(t.Context(), index, tables, target.newReadFunc(tables, new(atomic.Int64)))
+	built := BuildMap(t.Context(), index, tables, target.newReadFunc(tables, new(atomic.Int64)))
 	require.NoError(t, built.Validate(describeFiles(index.Tables), describeFiles(tables)))
 	encodedBytes := 0
 	for fileIndex, table := range tables {
@@ -158,7 +158,7 @@ func TestBuildReadsSmallShareOfRelease(t *testing.T) {
 	} {
 		var readBytes atomic.Int64
 		tables := readTables(t, test.target)
-		Build(t.Context(), index, tables, test.target.newReadFunc(tables, &readBytes))
+		BuildMap(t.Context(), index, tables, test.target.newReadFunc(tables, &readBytes))
 		require.Less(t, float64(readBytes.Load())/sizeBytes, test.maxReadShare, name)
 	}
 }
@@ -168,7 +168,7 @@ func TestBuildMatchesByNameAfterContextEnds(t *testing.T) {
 	index := buildIndex(t, base)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.EqualValues(t, 4*2048, Build(ctx, index, index.Tables, nil).sumRangeSizes())
+	require.EqualValues(t, 4*2048, BuildMap(ctx, index, index.Tables, nil).sumRangeSizes())
 }
 
 func TestRangesCarryRowLengthAndColumn(t *testing.T) {

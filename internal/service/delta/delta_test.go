@@ -167,7 +167,7 @@ func TestOriginRefusesInvalidRequests(t *testing.T) {
 		"too many samples": {measurePath, &deltapb.MeasureRequest{Samples: make([]*deltapb.Sample, maxSampleCount+1)}},
 		"too many maps":    {storePath, &deltapb.StoreRequest{Maps: make([][]byte, 5)}},
 		"map beyond the base": {measurePath, &deltapb.MeasureRequest{Bases: []*deltapb.Base{{
-			ManifestDigest: testBaseDigest[:], Map: deltamap.Build(t.Context(), &deltamap.Index{Tables: larger}, larger, nil).Marshal(),
+			ManifestDigest: testBaseDigest[:], Map: deltamap.BuildMap(t.Context(), &deltamap.Index{Tables: larger}, larger, nil).Marshal(),
 		}}}},
 	} {
 		err := dialer.Call(t.Context(), origin.address, test.path, test.request, new(deltapb.StoreResponse), maxSmallMessageSize)

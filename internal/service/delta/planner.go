@@ -112,7 +112,7 @@ func (p *Planner) CompareCandidates(ctx context.Context, digests []manifest.Dige
 			if index, candidate.Err = p.Origin.fetchIndex(ctx, digest); candidate.Err == nil {
 				ctx, cancel := context.WithTimeout(ctx, p.GetSearchTimeout())
 				defer cancel()
-				candidate.encodedMap = deltamap.Build(ctx, index, tables, p.target.readRange).Marshal()
+				candidate.encodedMap = deltamap.BuildMap(ctx, index, tables, p.target.readRange).Marshal()
 				candidate.MapDigest, candidate.MapSize = manifest.ComputeDigest(candidate.encodedMap), int64(len(candidate.encodedMap))
 			}
 		})
