@@ -311,3 +311,34 @@ went with the mechanisms above. Three deletions were wrong, and more seeds or la
 | The last transfers are late sooner | `senders-throttled`, eight seeds | 1.118 | 1.128 |
 
 With stalled agents, single seeds differ by 0.2, so no single run decides anything.
+
+### What each remaining rule gains
+
+Real size, means of three seeds, in multiples of the bound, on up to nine racks of 2 to 12 servers. `TestEachRuleGains` has a small case for most rules.
+
+| Rule | Disabled by | Scenario | With | Without |
+|---|---|---|---|---|
+| Rarest piece first | `LookaheadWordCount=0` | `origin-one-uplink` | 1.084 | 2.558 |
+| An empty queue adds flows | `MaxFlowCount=3` | A policer at a tenth per pair | 1.050 | 3.491 |
+| Slow ports add flows | `MaxFlowCount=3` | `slow-ports` | 1.156 | 1.548 |
+| A large budget adds flows | `FlowBudgetBytes=1e9` | Pairs that queue at a fifth | 1.048 | 1.695 |
+| Slow ports keep requests in flight | `MinRequestCount=2` | `slow-ports` | 1.156 | 1.193 |
+| A sole holder is not its site's copy | `MinUnreplicatedPieceCount=1000000` | `sole-holder` | 1.199 | 1.618 |
+| Timeouts follow stalls | `DelayFactor=0` | `stalled-agents` | 1.177 | 1.242 |
+| A scheduler that stalls keeps more requested | `StallQueueShare=0` | `stalled-agents` | 1.177 | 1.282 |
+| Duplicates wait | `DuplicateDelayShare=0` | `stalled-agents` | 1.177 | 1.269 |
+| Standbys take over | `StandbyCount=0` | `scheduler-killed` | 1.048 | 1.067 |
+| Late transfers are replaced | `LateFactor=1000` | `senders-throttled` | 1.052 | 1.073 |
+| A large content yields | `UrgentRatio=1e9` | `urgent` | 0.014 | 0.016 |
+
+These gain nothing in their real-size case, or lose. They stay for uneven networks, and for rollouts of 40 s, which is how long a close delta of 60 GB takes.
+
+| Rule | Real size, with and without | Where it gains, with and without |
+|---|---|---|
+| Racks share the new pieces | Slow origin: 1.084, 1.049 | Small uneven chain: 1.16, 2.05 |
+| A fifth of the quota is reserved | Slow origin: 1.084, 1.052 | Small origin in a rack: 1.10, 1.19 |
+| Offers are requested early | Chain: 1.053, 1.048 | Small chain: 1.10, 1.18 |
+| The queue follows the remaining time | Chain: 1.053, 1.053 | Small `slow-ports`: 1.24, 1.37 |
+| A rack that is behind has a larger window | Chain: 1.053, 1.053 | A hub of uneven racks: 1.12, 1.22 |
+
+One of these runs found a fault: two slow racks each counted the other as blocked, and neither imported.
