@@ -33,8 +33,8 @@ type sweepCommand struct {
 type sweepResult struct {
 	simulator.Measurement
 
-	description *scenario.Scenario
-	serverCount int
+	description            *scenario.Scenario
+	rackCount, serverCount int
 }
 
 func (c *sweepCommand) Run(ctx context.Context) error {
@@ -49,8 +49,8 @@ func (c *sweepCommand) Run(ctx context.Context) error {
 			return err
 		}
 		result := &sweepResult{description: description}
-		for _, size := range description.Topology.RackSizes {
-			result.serverCount += size
+		for _, rack := range description.Topology.BuildLayout().Racks {
+			result.rackCount, result.serverCount = result.rackCount+1, result.serverCount+len(rack.Servers)
 		}
 		if c.MaxServers <= 0 || result.serverCount <= c.MaxServers {
 			results = append(results, result)
@@ -99,7 +99,7 @@ func (c *sweepCommand) printSummary(results []*sweepResult) error {
 	fmt.Fprintln(table, "SCENARIO\tSITES\tRACKS\tSERVERS\tORIGIN\tMAX RATE\tBOUNDS\tCOPIES INTO A RACK\tINTO A SITE")
 	for _, result := range results[:min(max(c.Worst, 0), len(results))] {
 		t := result.description.Topology
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%.3f\t%.3f\t%.3f\n", result.description.Name, t.Sites, len(t.RackSizes),
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%.3f\t%.3f\t%.3f\n", result.description.Name, t.Sites, result.rackCount,
 			result.serverCount, t.Origin, t.ComputeMaxSingleCopyRate(), result.SingleCopyBounds, result.RackIngressCopies, result.SiteIngressCopies)
 	}
 	fmt.Fprintf(table, "%d networks, simulated: median %.3f, 95th percentile %.3f, maximum %.3f bounds\n",

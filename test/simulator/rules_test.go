@@ -36,6 +36,9 @@ func getLastFloors(measurements []Measurement) float64 {
 func getRackCopies(measurements []Measurement) float64 { return measurements[0].RackIngressCopies }
 
 func getSiteCopies(measurements []Measurement) float64 { return measurements[0].SiteIngressCopies }
+func getLastSiteCopies(measurements []Measurement) float64 {
+	return measurements[len(measurements)-1].SiteIngressCopies
+}
 func getLastRackCopies(measurements []Measurement) float64 {
 	return measurements[len(measurements)-1].RackIngressCopies
 }
@@ -104,35 +107,36 @@ func TestScenariosMeetLimits(t *testing.T) {
 		getMetric       func([]Measurement) float64
 		limit           float64
 	}{
-		"a slow rack brings in no new pieces":     {"faults/uplink-tenth", []string{largeRelease}, 0, getFirstBounds, 1.105},
-		"slow links of a star are kept busy":      {"network/star-leaf", slowHubLinks, 0, getSingleCopyBounds, 1.22},
-		"suspected sources are avoided":           {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
-		"mistaken suspicion imports nothing":      {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
-		"a chain keeps its uplinks busy":          {"topology/chain", nil, 0, getFirstBounds, 1.35},
-		"racks turn from an origin that slows":    {"network/rate-change", []string{largeRelease}, 0, getFirstBounds, 1.15},
-		"a mesh fills its uplinks":                {"wide", []string{largeRelease}, 0, getFirstBounds, 1.1},
-		"throttled senders do not delay the end":  {"faults/senders-throttled", []string{"topology.servers_per_rack = 6"}, 0, getFirstBounds, 1.35},
-		"a star imports each piece once":          {"network/star-leaf", nil, 0, getSiteCopies, 1.05},
-		"a star keeps its hub busy":               {"network/star-leaf", []string{largeRelease}, 0, getSingleCopyBounds, 1.1},
-		"a slow hub is not bypassed":              {"network/star-leaf", slowHub, 0, getSiteCopies, 1.05},
-		"a slow hub is kept busy":                 {"network/star-leaf", slowHub, 0, getSingleCopyBounds, 1.15},
-		"a hub with the origin is not bypassed":   {"topology/star", []string{"topology.racks_per_site = 1", `topology.origin = "s1-r1"`}, 0, getSiteCopies, 1.05},
-		"an uneven chain imports each piece once": {"topology/uneven-chain", nil, 0, getSiteCopies, 1.05},
-		"an uneven chain keeps its uplinks busy":  {"topology/uneven-chain", []string{largeRelease}, 0, getFirstBounds, 1.18},
-		"a slow publisher causes no transit":      {"topology/chain", []string{`release.size = "10MB"`}, 3 * time.Minute, getSiteCopies, 1.1},
-		"late sites avoid a slow origin":          {"network/late-sites", []string{`release.size = "200MB"`, `release.piece_size = "256KiB"`}, 0, getLastFloors, 1.2},
-		"a slow origin is kept busy":              {"network/origin-two-uplinks", nil, 0, getFirstBounds, 1.25},
-		"long links are kept busy":                {"wide", []string{longLinks}, 0, getFirstBounds, 1.19},
-		"a slow origin causes no transit":         {"topology/chain", []string{`release.size = "500MB"`, `release.piece_size = "2MiB"`, `timeout = "2h"`, "topology.racks_per_site = 1", "topology.servers_per_rack = 1", "topology.relative_rates = { origin-1 = 0.2 }"}, 0, getSiteCopies, 1.1},
-		"a cut ring causes no transit":            {"faults/site-link-cut", []string{`topology.site_graph = "ring"`, "topology.sites = 5"}, 0, getSiteCopies, 1.05},
-		"stalled agents cause no transit":         {"network/stalled-agents", []string{`topology.site_graph = "chain"`}, 0, getSiteCopies, 1.1},
-		"a greedy flow does not starve a rack":    {"service/greedy", append([]string{`release.size = "1GB"`, `release.piece_size = "256KiB"`}, oneRack...), 0, getLastFloors, 4},
-		"a chain imports each piece once":         {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
-		"a finished content delays no other":      {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
-		"busy sites do not overload each other":   {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
-		"two channels share the links":            {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
-		"a stream keeps the links full":           {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
-		"a stream imports no reused piece":        {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
+		"a slow rack brings in no new pieces":          {"faults/uplink-tenth", []string{largeRelease}, 0, getFirstBounds, 1.105},
+		"slow links of a star are kept busy":           {"network/star-leaf", slowHubLinks, 0, getSingleCopyBounds, 1.22},
+		"suspected sources are avoided":                {"faults/senders-throttled", []string{largeRelease}, 0, getFirstBounds, 1.17},
+		"mistaken suspicion imports nothing":           {"faults/senders-throttled", []string{"topology.servers_per_rack = 3"}, 0, getLastRackCopies, 0.02},
+		"a chain keeps its uplinks busy":               {"topology/chain", nil, 0, getFirstBounds, 1.35},
+		"racks turn from an origin that slows":         {"network/rate-change", []string{largeRelease}, 0, getFirstBounds, 1.15},
+		"a mesh fills its uplinks":                     {"wide", []string{largeRelease}, 0, getFirstBounds, 1.1},
+		"throttled senders do not delay the end":       {"faults/senders-throttled", []string{"topology.servers_per_rack = 6"}, 0, getFirstBounds, 1.35},
+		"a star imports each piece once":               {"network/star-leaf", nil, 0, getSiteCopies, 1.05},
+		"a star keeps its hub busy":                    {"network/star-leaf", []string{largeRelease}, 0, getSingleCopyBounds, 1.1},
+		"a slow hub is not bypassed":                   {"network/star-leaf", slowHub, 0, getSiteCopies, 1.05},
+		"a slow hub is kept busy":                      {"network/star-leaf", slowHub, 0, getSingleCopyBounds, 1.15},
+		"a hub with the origin is not bypassed":        {"topology/star", []string{"topology.racks_per_site = 1", `topology.origin = "s1-r1"`}, 0, getSiteCopies, 1.05},
+		"an uneven chain imports each piece once":      {"topology/uneven-chain", nil, 0, getSiteCopies, 1.05},
+		"an uneven chain keeps its uplinks busy":       {"topology/uneven-chain", []string{largeRelease}, 0, getFirstBounds, 1.18},
+		"a slow publisher causes no transit":           {"topology/chain", []string{`release.size = "10MB"`}, 3 * time.Minute, getSiteCopies, 1.1},
+		"late sites avoid a slow origin":               {"network/late-sites", []string{`release.size = "200MB"`, `release.piece_size = "256KiB"`}, 0, getLastFloors, 1.2},
+		"a slow origin is kept busy":                   {"network/origin-two-uplinks", nil, 0, getFirstBounds, 1.25},
+		"long links are kept busy":                     {"wide", []string{longLinks}, 0, getFirstBounds, 1.19},
+		"a slow origin causes no transit":              {"topology/chain", []string{`release.size = "500MB"`, `release.piece_size = "2MiB"`, `timeout = "2h"`, "topology.racks_per_site = 1", "topology.servers_per_rack = 1", "topology.relative_rates = { origin-1 = 0.2 }"}, 0, getSiteCopies, 1.1},
+		"a cut ring causes no transit":                 {"faults/site-link-cut", []string{`topology.site_graph = "ring"`, "topology.sites = 5"}, 0, getSiteCopies, 1.05},
+		"stalled agents cause no transit":              {"network/stalled-agents", []string{`topology.site_graph = "chain"`}, 0, getSiteCopies, 1.1},
+		"a greedy flow does not starve a rack":         {"service/greedy", append([]string{`release.size = "1GB"`, `release.piece_size = "256KiB"`}, oneRack...), 0, getLastFloors, 4},
+		"a sole holder's site imports each piece once": {"network/sole-holder", nil, 0, getLastSiteCopies, 1.05},
+		"a chain imports each piece once":              {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
+		"a finished content delays no other":           {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
+		"busy sites do not overload each other":        {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},
+		"two channels share the links":                 {"channels/concurrent", nil, 0, getFirstBounds, 2.3},
+		"a stream keeps the links full":                {"wide", nil, 8 * time.Second, getFirstBounds, 1.15},
+		"a stream imports no reused piece":             {"reuse/fix", nil, 2 * time.Second, getLastRackCopies, 0.025},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -103,7 +103,7 @@ func (n *Node) handleDirective(sender string, directive *swarmpb.Directive) {
 	if sender != n.schedulerName {
 		if sender == n.Self.Name || !n.shouldFollow(claimant, directive) {
 			if n.scheduler != nil {
-				n.scheduler.Announce(sender)
+				n.scheduler.AnnounceLeadership(sender)
 			}
 			return
 		}

@@ -112,8 +112,8 @@ type FetchFinished struct {
 	Transfer
 	Outcome   Outcome
 	WireBytes int // payload size as transferred, after compression
-	// QueueDelay is by how much the connection's round trip exceeded its minimum
-	// while the piece arrived. It is zero if unknown.
+	// QueueDelay is how long the piece's bytes waited in queues on their way from
+	// the peer. It is zero if that is unknown, or within the noise of the path.
 	QueueDelay time.Duration
 }
 

@@ -75,7 +75,7 @@ func (n *Node) HandleEvent(now time.Time, event Event) []Action {
 		n.extendDeadlines(stall)
 	}
 	n.applyEvent(event)
-	for n.advance(); len(n.loopback) > 0; n.advance() {
+	for n.runDueWork(); len(n.loopback) > 0; n.runDueWork() {
 		messages := n.loopback
 		n.loopback = nil
 		for _, message := range messages {
@@ -186,8 +186,8 @@ func (n *Node) handleMessage(sender string, message *swarmpb.Message) {
 	}
 }
 
-// advance does the work that the last event, or the passage of time, made due.
-func (n *Node) advance() {
+// runDueWork does the work that the last event, or the passage of time, made due.
+func (n *Node) runDueWork() {
 	n.pickPieces()
 	n.flushHaves()
 	n.checkElection()

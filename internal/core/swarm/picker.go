@@ -106,13 +106,13 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 
 // choosePiece returns the rarest piece of from. A failing supplier gets only pieces that no working one holds.
 func (n *Node) choosePiece(c *content, from *supplier, suppliers []supplier) (piece int, isFound bool) {
-	if !n.candidates.Collect(from.Pieces, c.firstMissing, min(c.KnownCount, from.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
+	if !n.candidates.CollectPieces(from.Pieces, c.firstMissing, min(c.KnownCount, from.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
 		return 0, false
 	}
 	isSoleHolder := true
 	for _, other := range suppliers {
 		if other.neighbor != from.neighbor && other.failureCount == 0 {
-			isSoleHolder = n.candidates.Avoid(other.Pieces) && isSoleHolder
+			isSoleHolder = n.candidates.ExcludeHeld(other.Pieces) && isSoleHolder
 		}
 	}
 	// The other subscribers of a sole holder must choose other pieces, or its port would send each several times.

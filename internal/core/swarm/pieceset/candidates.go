@@ -21,10 +21,10 @@ type candidateWord struct {
 	mask  uint64
 }
 
-// Collect starts a search among the pieces of offered, from start to before end,
+// CollectPieces starts a search among the pieces of offered, from start to before end,
 // that no excluded set has. It keeps those in the first wordCount words that
 // have any, or only the first piece if wordCount is 0. It reports whether there are any.
-func (c *Candidates) Collect(offered *bitset.BitSet, start, end uint, wordCount int, excluded ...*bitset.BitSet) bool {
+func (c *Candidates) CollectPieces(offered *bitset.BitSet, start, end uint, wordCount int, excluded ...*bitset.BitSet) bool {
 	c.words = c.words[:0]
 	words := offered.Words()[:(end+wordBits-1)/wordBits]
 	for index := int(start / wordBits); index < len(words) && len(c.words) < max(wordCount, 1); index++ {
@@ -48,9 +48,9 @@ func (c *Candidates) Collect(offered *bitset.BitSet, start, end uint, wordCount 
 	return len(c.words) > 0
 }
 
-// Avoid drops the candidates that any of sets has, unless none would remain.
+// ExcludeHeld drops the candidates that any of sets has, unless none would remain.
 // It reports whether the candidates are now outside sets.
-func (c *Candidates) Avoid(sets ...*bitset.BitSet) bool {
+func (c *Candidates) ExcludeHeld(sets ...*bitset.BitSet) bool {
 	c.spare = c.spare[:0]
 	for _, word := range c.words {
 		for _, set := range sets {

@@ -86,7 +86,7 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 	}
 	holding.KnownCount = holding.Pieces.Len() - min(uint(entry.GetUnknownPieceCount()), holding.Pieces.Len())
 	holding.OfferLimit = int(entry.GetOfferLimit())
-	if errors.Join(Apply(holding.Pieces, entry.GetRuns(), true), Apply(holding.Pieces, entry.GetRemovedRuns(), false)) != nil {
+	if errors.Join(ApplyRuns(holding.Pieces, entry.GetRuns(), true), ApplyRuns(holding.Pieces, entry.GetRemovedRuns(), false)) != nil {
 		i.removeHolding(id)
 	}
 	holding.EndPiece = max(holding.EndPiece, uint(sumRuns(entry.GetRuns())))

@@ -29,8 +29,8 @@ func Encode[Index int | uint](pieces iter.Seq[Index]) []uint32 {
 	return runs
 }
 
-// Apply sets every piece in runs to value. Invalid runs leave set unchanged.
-func Apply(set *bitset.BitSet, runs []uint32, value bool) error {
+// ApplyRuns sets every piece in runs to value. Invalid runs leave set unchanged.
+func ApplyRuns(set *bitset.BitSet, runs []uint32, value bool) error {
 	if len(runs)%2 != 0 || sumRuns(runs) > uint64(set.Len()) {
 		return ErrInvalidRuns
 	}

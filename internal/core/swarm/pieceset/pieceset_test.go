@@ -42,7 +42,7 @@ func TestInvalidRunsLeaveSetUnchanged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			set := bitset.New(10)
-			require.ErrorIs(t, Apply(set, runs, true), ErrInvalidRuns)
+			require.ErrorIs(t, ApplyRuns(set, runs, true), ErrInvalidRuns)
 			require.Equal(t, bitset.New(10), set)
 		})
 	}
@@ -62,20 +62,20 @@ func TestOperationsMatchBitSetArithmetic(t *testing.T) {
 		pieceCount := rapid.UintRange(1, 300).Draw(t, "piece count")
 		set, first, second := drawSet(t, pieceCount), drawSet(t, pieceCount), drawSet(t, pieceCount)
 		decoded := bitset.New(pieceCount)
-		require.NoError(t, Apply(decoded, Encode(set.EachSet()), true))
+		require.NoError(t, ApplyRuns(decoded, Encode(set.EachSet()), true))
 		require.True(t, set.Equal(decoded))
-		require.NoError(t, Apply(decoded, Encode(first.EachSet()), false))
+		require.NoError(t, ApplyRuns(decoded, Encode(first.EachSet()), false))
 		require.True(t, set.Difference(first).Equal(decoded))
 
 		end := rapid.UintRange(0, pieceCount).Draw(t, "end")
 		expected := set.Difference(first).Intersection(bitset.New(pieceCount).FlipRange(0, end))
 		var candidates Candidates
-		require.Equal(t, expected.Any(), candidates.Collect(set, 0, end, int(pieceCount), first))
+		require.Equal(t, expected.Any(), candidates.CollectPieces(set, 0, end, int(pieceCount), first))
 		if expected.None() {
 			return
 		}
 		rarest := expected.Difference(second)
-		require.Equal(t, rarest.Any(), candidates.Avoid(second))
+		require.Equal(t, rarest.Any(), candidates.ExcludeHeld(second))
 		if rarest.Any() {
 			expected = rarest
 		}

@@ -41,9 +41,9 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 func (p *pass) assignTransfers() {
 	racks := p.listRacksWithRoom()
 	destinations := p.listDestinations(racks)
-	serveInTurn(racks, compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
-	serveInTurn(destinations, compareNeeds, func(d destination) bool { return d.startTransfer() })
-	serveInTurn(racks, compareBacklogs, p.leaseNewPiece)
+	serveByPriority(racks, compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
+	serveByPriority(destinations, compareNeeds, func(d destination) bool { return d.startTransfer() })
+	serveByPriority(racks, compareBacklogs, p.leaseNewPiece)
 }
 
 func (p *pass) listRacksWithRoom() (racks []*rackContent) {
@@ -93,7 +93,14 @@ func (p *pass) isBelowImportShare(state *rackContent) bool {
 			rackCount++
 		}
 	}
-	return state.computeBacklogShare() < p.Tuning.ImportShare/rackCount && !p.isBehind(state)
+	// The racks beside an origin can relay to one site. Further sites need their pieces directly.
+	siteCount := 0.0
+	for _, remote := range p.sites {
+		if p.advertised.HasSeed && remote.isNearest && remote.IsDownloading {
+			siteCount++
+		}
+	}
+	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && !p.isBehind(state)
 }
 
 // A destination is a receiver, and the function that starts one transfer to it if possible.
@@ -103,8 +110,8 @@ type destination struct {
 	startTransfer func() bool
 }
 
-// serveInTurn calls serve for the least item, repeatedly, until it has returned false for every item.
-func serveInTurn[Item any](items []Item, compare func(a, b Item) int, serve func(Item) bool) {
+// serveByPriority calls serve for the least item, repeatedly, until it has returned false for every item.
+func serveByPriority[Item any](items []Item, compare func(a, b Item) int, serve func(Item) bool) {
 	for items = slices.Clone(items); len(items) > 0; {
 		least := 0
 		for index := range items {

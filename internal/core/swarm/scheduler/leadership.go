@@ -30,8 +30,8 @@ func (s *Scheduler) GetPredecessor() string {
 	return ""
 }
 
-// Announce repeats this scheduler's claim to peer, a competing leader.
-func (s *Scheduler) Announce(peer string) {
+// AnnounceLeadership repeats this scheduler's claim to peer, a competing leader.
+func (s *Scheduler) AnnounceLeadership(peer string) {
 	if m := s.members[peer]; m != nil && !m.isResponsive && !s.now.Before(m.announceAt.Add(-s.Tuning.RetryInterval)) {
 		m.announceAt, s.checkAt = s.now, s.now
 	}

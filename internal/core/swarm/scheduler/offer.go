@@ -50,7 +50,11 @@ func (s *Scheduler) queueOffer(site *remoteSite, offer *swarmpb.Offer) {
 
 // acceptOffer leases to a rack the best offer that it needs.
 func (p *pass) acceptOffer(state *rackContent) bool {
-	if !p.hasIngressRoom(state) {
+	// A rack with unreplicated pieces is not the site's copy, so another rack would import the same piece.
+	hasBetterImporter := state.hasUnreplicatedPieces && !p.isStalled && slices.ContainsFunc(p.content.racks, func(other *rackContent) bool {
+		return other.IsDownloading && !other.hasUnreplicatedPieces && p.canRelay(other)
+	})
+	if hasBetterImporter || !p.hasIngressRoom(state) {
 		return false
 	}
 	var best *siteContent

@@ -80,7 +80,7 @@ func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool
 	if r.BaseRank > source.BaseRank && !p.isStalled {
 		excluded = append(excluded, p.getPiecesAboveRank(source.BaseRank))
 	}
-	return p.candidates.Collect(source.Pieces, r.firstMissing, min(r.KnownCount, source.EndPiece), wordCount, excluded...)
+	return p.candidates.CollectPieces(source.Pieces, r.firstMissing, min(r.KnownCount, source.EndPiece), wordCount, excluded...)
 }
 
 // choosePiece returns the rarest piece that source, in state's rack, can send to r. A piece that
@@ -88,10 +88,10 @@ func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool
 func (p *pass) choosePiece(state *rackContent, source holder, r *receiver) uint {
 	p.collectCandidates(source, r, p.Tuning.LookaheadWordCount)
 	for _, other := range p.listOtherReceivers(r, &state.receiver) {
-		p.candidates.Avoid(other.Pieces, other.pending)
+		p.candidates.ExcludeHeld(other.Pieces, other.pending)
 	}
 	if source.member == state.seed {
-		p.candidates.Avoid(state.Pieces)
+		p.candidates.ExcludeHeld(state.Pieces)
 	}
 	return p.candidates.GetFirst()
 }

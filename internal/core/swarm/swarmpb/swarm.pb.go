@@ -663,7 +663,7 @@ type Result struct {
 	WireBytes uint32                 `protobuf:"varint,3,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
 	// Offers only: the latency that the importing site's windows allow for.
 	TargetLatencyMs uint32 `protobuf:"varint,4,opt,name=target_latency_ms,json=targetLatencyMs,proto3" json:"target_latency_ms,omitempty"`
-	// By how much the connection's round trip exceeded its minimum. 0 if unknown.
+	// The one-way queueing delay from the source. 0 if there is none, or it is unknown.
 	QueueDelayUs  uint32 `protobuf:"varint,5,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
