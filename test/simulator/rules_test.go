@@ -131,6 +131,7 @@ func TestScenariosMeetLimits(t *testing.T) {
 		"stalled agents cause no transit":              {"network/stalled-agents", []string{`topology.site_graph = "chain"`}, 0, getSiteCopies, 1.1},
 		"a greedy flow does not starve a rack":         {"service/greedy", append([]string{`release.size = "1GB"`, `release.piece_size = "256KiB"`}, oneRack...), 0, getLastFloors, 4},
 		"a sole holder's site imports each piece once": {"network/sole-holder", nil, 0, getLastSiteCopies, 1.05},
+		"busy relays starve no site":                   {"random/5009", []string{"topology.rack_sizes = [2, 1, 3]", `release.size = "800MB"`, `release.piece_size = "256KiB"`}, 0, getSingleCopyBounds, 1.15},
 		"a chain imports each piece once":              {"topology/chain", []string{largeRelease}, 0, getSiteCopies, 1.05},
 		"a finished content delays no other":           {"channels/urgent", []string{"topology.racks_per_site = 1", largeRelease, earlyUrgentSteps}, 0, getFirstBounds, 0.08},
 		"busy sites do not overload each other":        {"wide", []string{"topology.sites = 14", "topology.racks_per_site = 8", "topology.servers_per_rack = 1"}, 0, getSiteCopies, 1.1},

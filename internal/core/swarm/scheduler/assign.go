@@ -63,7 +63,7 @@ func (p *pass) listDestinations(racks []*rackContent) (destinations []destinatio
 	}
 	for _, state := range p.sites {
 		if state.OfferLimit > 0 {
-			state.hasOtherSources = state.hasOtherSources || state.HasSeed || !p.covered.IsSuperSet(state.Pieces)
+			state.hasOtherSources = state.hasOtherSources || !p.covered.IsSuperSet(state.Pieces)
 			state.waitingCount = int(state.pending.DifferenceCardinality(state.Pieces))
 			destinations = append(destinations, destination{&state.receiver, func() bool { return p.makeOffer(state) }})
 		}

@@ -42,12 +42,14 @@ func (state *rackContent) countTransfersTo(r *receiver) (transferCount int) {
 }
 
 // getQuotaShare returns the share of the export quota of state's rack that transfers
-// to r may fill. The rest is reserved for the transfers that have no alternative.
+// to r may fill. The rest is reserved for the transfers that have no alternative or are behind.
 func (p *pass) getQuotaShare(state *rackContent, r *receiver) float64 {
 	switch {
 	case p.mustYield:
 		return p.Tuning.YieldShare
-	case r.hasOtherSources, !p.hasBestBase(r), state.hasUnreplicatedPieces:
+	case r.isIdle: // it would count as stalled
+		return 1
+	case r.HasSeed, r.hasOtherSources && r.coveredCount >= state.coveredCount, !p.hasBestBase(r), state.hasUnreplicatedPieces:
 		return p.Tuning.SharedQuotaShare
 	default:
 		return 1
