@@ -39,7 +39,7 @@ func newAgentRole(n *node) (*agentRole, error) {
 func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (*switcher, error) {
 	config := n.config
 	s := &switcher{
-		channel: channel, self: config.Self, store: n.store, ledger: n.ledger,
+		channel: channel, self: config.Self, gate: a.gates[channel], store: n.store, ledger: n.ledger,
 		logger: config.Logger, onChange: a.onChange, catchUpTimedOut: a.catchUpTimedOut, maxReloadPercent: config.MaxReloadPercent,
 	}
 	if channel != record.DefaultChannel {

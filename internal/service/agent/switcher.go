@@ -86,6 +86,7 @@ type switcher struct {
 	self      topology.Member
 	activator *activation.Activator
 	group     *activation.ReloadGroup // nil without a hook
+	gate      *switchGate
 	store     *storage.Store
 	ledger    *record.Ledger
 	logger    *slog.Logger
@@ -188,7 +189,12 @@ func (s *switcher) isSelected(target *record.Release) bool {
 func (s *switcher) retrySwitch(ctx context.Context, release *storage.Release, attempt func(activation.SwitchFunc) error) {
 	defer s.switchError.Store(nil)
 	for release.WaitSealed(ctx) == nil {
-		err := attempt(func() (string, error) { return s.store.Activate(s.channel, release) })
+		err := attempt(func() (string, error) {
+			if !s.gate.isPermitted(release) {
+				return "", activation.ErrSuperseded
+			}
+			return s.store.Activate(s.channel, release)
+		})
 		switch {
 		case err == nil, ctx.Err() != nil, errors.Is(err, activation.ErrSuperseded), errors.Is(err, storage.ErrClosed):
 			return
