@@ -58,6 +58,7 @@ type Site struct {
 
 // DelayEstimator derives the Delay of one peer. The zero value is ready for use.
 type DelayEstimator struct {
+	startedAt         time.Time
 	epoch             time.Time // of the peer's clock, give or take a constant
 	oneWay, roundTrip delayFilter
 	delay             Delay
@@ -75,8 +76,8 @@ func (e *DelayEstimator) GetProbeInterval() time.Duration {
 // AddProbe records a probe of a peer in site.
 func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 	now := probe.ReceivedAt
-	if e.epoch.IsZero() {
-		e.epoch = now.Add(-probe.PeerTime)
+	if e.startedAt.IsZero() {
+		e.startedAt, e.epoch = now, now.Add(-probe.PeerTime)
 	}
 	filterDuration := minFilterDuration + filterRoundTripCount*e.delay.BaseRoundTrip
 	e.oneWay.addSample(now, now.Sub(e.epoch)-probe.PeerTime, filterDuration)
@@ -85,7 +86,11 @@ func (e *DelayEstimator) AddProbe(site *Site, probe Probe) {
 
 	noise := min(minNoise+probe.HostRoundTrip+site.roundTrip.getBase()/distanceNoiseDivisor, maxNoise)
 	// A path that is first probed under load takes the queues for part of its base. Half of them count as the data's.
-	hiddenQueue := max(e.roundTrip.getBase()-site.roundTrip.getBase()-noise, 0)
+	// What remains after a drain is distance.
+	var hiddenQueue time.Duration
+	if now.Sub(e.startedAt) < baseInterval+drainDuration {
+		hiddenQueue = max(e.roundTrip.getBase()-site.roundTrip.getBase()-noise, 0)
+	}
 	queue, typical := max(e.oneWay.getCurrent()-e.oneWay.getBase()+hiddenQueue/2-noise, 0), e.delay.TypicalQueue
 	factor := math.Exp2(min(now.Sub(e.delay.MeasuredAt).Seconds()/typicalQueuePeriod.Seconds(), 1))
 	typical = min(max(queue, time.Duration(float64(typical)/factor)), time.Duration(float64(typical)*factor))

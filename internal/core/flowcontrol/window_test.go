@@ -162,6 +162,13 @@ func TestLatePathSeesQueueThroughItsSite(t *testing.T) {
 	require.Zero(t, early.GetDelay().Queue)
 	require.Greater(t, late.GetDelay().Queue, 9*time.Millisecond)
 	require.Less(t, late.GetDelay().BaseRoundTrip, time.Millisecond)
+
+	const elapsed = baseInterval + time.Second
+	now = now.Add(elapsed)
+	early.AddProbe(&site, Probe{SentAt: now, PeerTime: elapsed, ReceivedAt: now.Add(100 * time.Microsecond)})
+	late.AddProbe(&site, Probe{SentAt: now, PeerTime: elapsed, ReceivedAt: now.Add(20 * time.Millisecond)})
+	require.Zero(t, late.GetDelay().Queue, "a delay that outlasts a drain is distance")
+	require.Equal(t, 20*time.Millisecond, late.GetDelay().BaseRoundTrip)
 }
 
 func FuzzWindowStaysInRange(f *testing.F) {
