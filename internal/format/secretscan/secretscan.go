@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 )
 
 var (
@@ -27,6 +28,8 @@ var (
 func newSecretError(format string, arguments ...any) error {
 	return fmt.Errorf("it %w: %s", ErrSecret, fmt.Sprintf(format, arguments...))
 }
+
+var boundaryPool = sync.Pool{New: func() any { return new([2 * maxKeySize]byte) }}
 
 // Scanner finds secrets in the files of a source.
 type Scanner struct {
@@ -68,11 +71,13 @@ func (s *Scanner) CheckRead(file io.ReaderAt, offset int64, data []byte) error {
 	if err := s.checkData(file, offset, data); err != nil {
 		return err
 	}
+	buffer := boundaryPool.Get().(*[2 * maxKeySize]byte)
+	defer boundaryPool.Put(buffer)
 	for _, boundary := range []int64{offset, offset + int64(len(data))} {
 		if boundary == 0 {
 			continue
 		}
-		start, window, err := readAround(file, boundary, maxKeySize)
+		start, window, err := readAround(file, boundary, buffer[:])
 		if err == nil {
 			err = s.checkData(file, start, window)
 		}
@@ -99,7 +104,7 @@ func (s *Scanner) CheckFile(ctx context.Context, path string, file *io.SectionRe
 func (s *Scanner) checkData(file io.ReaderAt, offset int64, data []byte) error {
 	for index := findMarker(data, 0); index >= 0; index = findMarker(data, index+maxKeySize) {
 		// This covers the markers that the loop skips, with their keys and certificates.
-		_, text, err := readAround(file, offset+int64(index), 3*maxKeySize)
+		_, text, err := readAround(file, offset+int64(index), make([]byte, 6*maxKeySize))
 		if err == nil {
 			err = s.checkText(text)
 		}
@@ -122,10 +127,11 @@ func (s *Scanner) checkText(text []byte) error {
 	return nil
 }
 
-// readAround returns the bytes of file within distance of offset, and the offset of the first.
-func readAround(file io.ReaderAt, offset int64, distance int) (int64, []byte, error) {
+// readAround returns the bytes of file within half of buffer from offset, and the offset of the first.
+func readAround(file io.ReaderAt, offset int64, buffer []byte) (int64, []byte, error) {
+	distance := len(buffer) / 2
 	start := max(offset-int64(distance), 0)
-	data := make([]byte, offset-start+int64(distance))
+	data := buffer[:offset-start+int64(distance)]
 	readBytes, err := file.ReadAt(data, start)
 	if errors.Is(err, io.EOF) {
 		err = nil

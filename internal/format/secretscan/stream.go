@@ -7,6 +7,7 @@ import (
 	"compress/bzip2"
 	"errors"
 	"io"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zlib"
@@ -89,13 +90,15 @@ func findCompression(signature []byte) *compression {
 	return nil
 }
 
+var windowPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // checkedStream searches each chunk of source for keys before it is read.
 type checkedStream struct {
 	search *archiveSearch
 	where  location
 	source io.Reader
 	// window is the current chunk, after enough of the previous one to hold a key and its certificate.
-	window bytes.Buffer
+	window *bytes.Buffer
 	unread []byte
 	size   int64
 	err    error
@@ -119,7 +122,7 @@ func (c *checkedStream) readChunk() {
 	}
 	c.window.Next(max(c.window.Len()-2*maxKeySize, 0))
 	var size int64
-	size, c.err = io.CopyN(&c.window, c.source, chunkSize)
+	size, c.err = io.CopyN(c.window, c.source, chunkSize)
 	window := c.window.Bytes()
 	c.unread, c.size = window[len(window)-int(size):], c.size+size
 	c.search.reportError(c.where, c.search.scanner.checkData(bytes.NewReader(window), 0, window))
@@ -132,7 +135,9 @@ func (a *archiveSearch) searchStream(where location, source io.Reader) {
 	if !a.checkLocation(where) {
 		return
 	}
-	checked := &checkedStream{search: a, where: where, source: source}
+	checked := &checkedStream{search: a, where: where, source: source, window: windowPool.Get().(*bytes.Buffer)}
+	checked.window.Reset()
+	defer windowPool.Put(checked.window)
 	stream := bufio.NewReaderSize(checked, signatureSize)
 	a.searchContainer(where, stream)
 	_, _ = io.Copy(io.Discard, checked) // An error is the end of a malformed stream.
