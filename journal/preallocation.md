@@ -26,6 +26,23 @@ machine (measured). The runs are in order, and the load average is that at the s
 
 Only one run of the new variant finished, so the size of the gain is uncertain.
 
+## Btrfs: one extent for each piece
+
+Btrfs frees an extent only with the last reference to any part of it, and one `fallocate` made extents of up to 256 MiB. A fine-tune clones its few equal pieces, such as the header,
+so 24 MiB of weights still occupied 48 MiB after the previous release was deleted. Every successor cloned the same pieces, and a rollback that should have fitted reported a full disk.
+
+Cloning only if most of a file is equal was not built: the remainders add up over a series of small fixes, and a draft does not know the share when it begins.
+Instead each piece gets its own `fallocate`. Sparse and overwritten files get their extents at writeback, so each write also starts its own with `sync_file_range`.
+
+`BenchmarkDownload/2GiB-file` on Btrfs, on a loop device in memory, in three alternating runs on a shared machine (measured). The CPU time is unchanged; the rates are mostly noise:
+
+| Variant | MB/s | CPU, s | Written, MiB |
+|---|---|---|---|
+| One `fallocate` | 574, 708, 596 | 3.18, 3.28, 3.14 | 2,056 |
+| **One for each piece** | 654, 470, 765 | 3.21, 3.30, 3.02 | 2,058 |
+
+Files that were written before keep their large extents.
+
 ## What remains
 
 Shares of the fleet's CPU samples, from one run each (measured). On wide, `perf` sampled only about a quarter of the fleet's

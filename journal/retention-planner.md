@@ -45,10 +45,19 @@ An origin plans for the whole upload, but deletes only at the write that needs t
   A release that is about to be evicted is now taken over first.
 - **An upload whose manifest was stored could not be evicted,** since the open manifest counted as a pin.
 
+## Cache
+
+Any release used to take over any cached file with a matching piece. Fine-tunes of one architecture have equal headers, so one overwrote another channel's interrupted upload,
+and the server fetched 456 MiB for a release of 270. Restricting takeovers to the same channel had its own fault: the other channel's cache became a source, which outranks a rollback release,
+so a full disk evicted the wrong one. A lack of space therefore permits the takeover again.
+
+Eviction ran only for a download, so an upload that was interrupted after 2 MiB kept 85 MiB preallocated while the service filled the disk. Each collection now deletes cache until the reserve is free.
+
 ## Read errors
 
 The origin punched out a piece after one `EIO`. Keeping it advertised would be wrong for a bad sector: nothing would refill it, and `publish` would skip it.
 Both engines now withdraw the piece but keep its bytes, and read them again until they prove right or wrong, or another copy arrives.
+A server that opens a release has advertised nothing yet, so there an `EIO` fails the open, for up to 10 s. Without that limit one bad sector in an old release would block every download.
 
 ## Size
 

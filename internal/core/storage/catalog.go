@@ -121,7 +121,7 @@ func (d directories) loadLayout(id manifest.Digest) (*layout, error) {
 		return newLayout(d.GetReleasePath(id), id, manifest.ComputeDigest(encoded), m), nil
 	}
 	if draft, draftErr := manifest.ParseDraft(encoded); draftErr == nil {
-		return d.loadDraftLayout(draft), nil
+		return d.loadDraftLayout(draft)
 	}
 	return nil, err
 }

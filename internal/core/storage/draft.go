@@ -17,7 +17,11 @@ const hashSize = len(manifest.Digest{})
 // OpenDraft is OpenRelease for a draft, of which the store knows no hash until AddHashes.
 // It can be activated after SetManifest.
 func (s *Store) OpenDraft(ctx context.Context, draft *manifest.Draft, onChange func()) (*Release, error) {
-	return s.openLayout(ctx, s.loadDraftLayout(draft), onChange)
+	l, err := s.loadDraftLayout(draft)
+	if err := s.checkScanError(l.id, err); err != nil {
+		return nil, fmt.Errorf("open release %s: %w", l.id, err)
+	}
+	return s.openLayout(ctx, l, onChange)
 }
 
 // AddHashes extends a draft to hashes, which is a prefix of its pieces. It returns how many leading
@@ -141,22 +145,27 @@ func (r *Release) saveHashes(pieces run) error {
 }
 
 // loadSavedHashes returns the hashes of at most pieceCount leading pieces. A new draft has none.
-func (d directories) loadSavedHashes(id manifest.Digest, pieceCount int) (hashes []manifest.Digest) {
-	encoded, _ := os.ReadFile(d.getHashesPath(id))
+func (d directories) loadSavedHashes(id manifest.Digest, pieceCount int) (hashes []manifest.Digest, err error) {
+	encoded, err := os.ReadFile(d.getHashesPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	for index := range min(pieceCount, len(encoded)/hashSize) {
 		hashes = append(hashes, manifest.Digest(encoded[index*hashSize:]))
 	}
-	return hashes
+	return hashes, err
 }
 
-// loadDraftLayout returns a layout that has the saved hashes of draft.
-func (d directories) loadDraftLayout(draft *manifest.Draft) *layout {
+// loadDraftLayout returns a layout that has the saved hashes of draft. With an error, the layout
+// lacks those that could not be read.
+func (d directories) loadDraftLayout(draft *manifest.Draft) (*layout, error) {
 	m := *draft.Layout
 	m.Pieces = slices.Clone(m.Pieces)
-	for index, hash := range d.loadSavedHashes(draft.GetDigest(), len(m.Pieces)) {
+	hashes, err := d.loadSavedHashes(draft.GetDigest(), len(m.Pieces))
+	for index, hash := range hashes {
 		m.Pieces[index].Hash = hash
 	}
 	l := newLayout(d.GetReleasePath(draft.GetDigest()), draft.GetDigest(), manifest.Digest{}, &m)
 	l.draft = draft
-	return l
+	return l, err
 }

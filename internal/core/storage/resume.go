@@ -64,19 +64,21 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 		return l.newExtentSet(), l.newExtentSet(), nil
 	}
 	indexed, indexErr := s.loadIndex(l)
-	if isTransientReadError(indexErr) {
-		return nil, nil, indexErr
+	if err := s.checkScanError(l.id, indexErr); err != nil {
+		return nil, nil, err
 	}
 	stored = indexed.Clone()
 	if indexErr != nil {
 		s.logger.Warn("piece index is unusable; hashing the stored files", "release_id", l.id.String(), "error", indexErr)
 	} else if s.getClosedState(l.id).isIndexExact {
-		return stored, indexed, nil
+		return stored, indexed, s.finishScan(l.id)
 	}
 	var candidates []int32
+	readErrs := []error{indexErr}
 	for file := 0; file < len(l.manifest.Files) && ctx.Err() == nil; file++ {
 		if !l.containsFile(indexed, file) {
-			candidates = s.appendUnindexedData(candidates, l, file, indexed)
+			candidates, err = s.appendUnindexedData(candidates, l, file, indexed)
+			readErrs = append(readErrs, err)
 		}
 	}
 	var mutex sync.Mutex
@@ -84,8 +86,9 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 		mutex.Lock()
 		defer mutex.Unlock()
 		stored.SetTo(uint(check.index), check.err == nil)
+		readErrs = append(readErrs, check.err)
 	})
-	return stored, indexed, errors.Join(err, ctx.Err())
+	return stored, indexed, errors.Join(err, ctx.Err(), s.finishScan(l.id, readErrs...))
 }
 
 // loadIndex returns the indexed extents that the files are long enough to contain. With an
@@ -99,8 +102,12 @@ func (d directories) loadIndex(l *layout) (*bitset.BitSet, error) {
 	if err != nil {
 		return l.newExtentSet(), err
 	}
+	hashes, err := d.loadSavedHashes(l.id, len(l.extents))
+	if err != nil {
+		return l.newExtentSet(), err
+	}
 	// A draft may have been closed before it learned that the bytes which it had taken over differ.
-	for index, hash := range d.loadSavedHashes(l.id, len(l.extents)) {
+	for index, hash := range hashes {
 		if hash != l.getExtentHash(index) && hash != (manifest.Digest{}) {
 			indexed.Clear(uint(index))
 		}
@@ -109,8 +116,14 @@ func (d directories) loadIndex(l *layout) (*bitset.BitSet, error) {
 		if l.countFileExtents(indexed, file) == 0 {
 			continue
 		}
-		size, extents := getStoredSize(l.getFilePath(file)), l.getFileRun(file)
-		for index := extents.end - 1; index >= extents.first && l.getExtentEnd(index) > size; index-- {
+		status, err := statFile(l.getFilePath(file))
+		if errors.Is(err, unix.EIO) {
+			return l.newExtentSet(), err
+		} else if err != nil || !status.mode.IsRegular() {
+			status.size = 0
+		}
+		extents := l.getFileRun(file)
+		for index := extents.end - 1; index >= extents.first && l.getExtentEnd(index) > status.size; index-- {
 			indexed.Clear(uint(index))
 		}
 	}
@@ -119,10 +132,10 @@ func (d directories) loadIndex(l *layout) (*bitset.BitSet, error) {
 
 // appendUnindexedData appends the extents of file that are not indexed and overlap anything
 // but a hole. Preallocated blocks that were never written are holes.
-func (s *Store) appendUnindexedData(candidates []int32, l *layout, file int, indexed *bitset.BitSet) []int32 {
+func (s *Store) appendUnindexedData(candidates []int32, l *layout, file int, indexed *bitset.BitSet) ([]int32, error) {
 	h, err := s.handles.acquire(l.getFilePath(file))
 	if err != nil {
-		return candidates
+		return candidates, err
 	}
 	defer h.release()
 	descriptor, dataOffset, isSynced := int(h.file.Fd()), int64(-1), false
@@ -147,5 +160,5 @@ func (s *Store) appendUnindexedData(candidates []int32, l *layout, file int, ind
 		dropCachedPages(h, offset, end-offset)
 		candidates = append(candidates, int32(index))
 	}
-	return candidates
+	return candidates, nil
 }

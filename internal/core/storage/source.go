@@ -71,9 +71,9 @@ func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*
 	var releases []*sourceRelease
 	for _, id := range ids {
 		source, err := r.store.loadSource(ctx, id)
-		switch {
-		case ctx.Err() != nil || isTransientReadError(err):
-			return nil, cmp.Or(ctx.Err(), err)
+		switch fatalErr := cmp.Or(ctx.Err(), r.store.checkScanError(id, err)); {
+		case fatalErr != nil:
+			return nil, fatalErr
 		case err != nil:
 			r.logger.Warn("local release is unusable as a source of pieces", "source_id", id.String(), "error", err)
 		default:

@@ -38,6 +38,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/semaphore"
@@ -119,6 +120,8 @@ type Store struct {
 	activated map[string]manifest.Digest        // by channel: the target that its symlink should have
 	policy    *retention.Policy
 	space     spaceReport
+	// scanErrorTimes holds, by release, the time of the first EIO since its last successful scan.
+	scanErrorTimes map[manifest.Digest]time.Time
 	// changeCount counts the events that change the stored releases or their priorities.
 	changeCount uint64
 }
@@ -131,16 +134,17 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("create data directory %q: %w", dataDirectory, err)
 	}
 	s := &Store{
-		options:       options,
-		logger:        cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		lock:          flock.New(filepath.Join(directory, lockName)),
-		disk:          disk{intercept: options.intercept},
-		handles:       newHandleCache(),
-		deletionSlot:  semaphore.NewWeighted(1),
-		reportedTrash: make(map[string]bool),
-		releases:      make(map[manifest.Digest]*Release),
-		closed:        make(map[manifest.Digest]closedState),
-		claims:        make(map[manifest.Digest]chan struct{}),
+		options:        options,
+		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		lock:           flock.New(filepath.Join(directory, lockName)),
+		disk:           disk{intercept: options.intercept},
+		handles:        newHandleCache(),
+		deletionSlot:   semaphore.NewWeighted(1),
+		reportedTrash:  make(map[string]bool),
+		releases:       make(map[manifest.Digest]*Release),
+		closed:         make(map[manifest.Digest]closedState),
+		claims:         make(map[manifest.Digest]chan struct{}),
+		scanErrorTimes: make(map[manifest.Digest]time.Time),
 	}
 	isLocked, err := s.lock.TryLock()
 	if err == nil && !isLocked {

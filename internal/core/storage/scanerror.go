@@ -1,0 +1,49 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// scanRetryTimeout is how long an EIO of a closed release counts as temporary. After that it
+// counts as a bad sector, whose pieces only a download can replace.
+const scanRetryTimeout = 10 * time.Second
+
+var errScanFailed = fmt.Errorf("%w: stored pieces cannot be read", ErrDiskFailed)
+
+// checkScanError returns an error if the scan of the release id must be repeated because of
+// readErr, and nil if the scan may continue without what it could not read.
+func (s *Store) checkScanError(id manifest.Digest, readErr error) error {
+	switch {
+	case isTransientReadError(readErr) || errors.Is(readErr, errScanFailed):
+		return readErr
+	case !errors.Is(readErr, syscall.EIO):
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.scanErrorTimes[id].IsZero() {
+		s.scanErrorTimes[id] = time.Now()
+	}
+	if time.Since(s.scanErrorTimes[id]) >= scanRetryTimeout {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errScanFailed, readErr)
+}
+
+// finishScan is checkScanError for all errors of a scan. One without an EIO resets the timeout.
+func (s *Store) finishScan(id manifest.Digest, readErrs ...error) error {
+	for _, readErr := range readErrs {
+		if errors.Is(readErr, syscall.EIO) {
+			return s.checkScanError(id, readErr)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.scanErrorTimes, id)
+	return nil
+}
