@@ -49,7 +49,7 @@ func (o *Operator) prepareRotation(ctx context.Context, rotation *KeyRotation, p
 	for _, head := range append([]*record.Record{parent}, forks...) {
 		subject.Generation = max(subject.Generation, head.Signer.Generation)
 	}
-	subject.Generation, subject.KeyID = subject.Generation+1, parent.GetNextKeyID()
+	subject.Generation, subject.KeyID = subject.Generation+1, parent.GenerateKeyID()
 	prepared := &submission{parent: parent, submit: o.trackers.SubmitRecord}
 	return prepared, o.runWithTemporaryKey(rotation.Authority, subject, func(signer *Operator) (err error) {
 		prepared.child, err = signer.signChange(ctx, parent, func(next *record.State) error {

@@ -1,8 +1,10 @@
 package record
 
 import (
+	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"rackswarm/internal/format/credentials"
 )
@@ -18,8 +20,11 @@ func DeriveChild(operator *credentials.Credentials, parent *Record) (State, erro
 	return next, err
 }
 
-// GetNextKeyID returns the credentials.Identity.KeyID of a key that a child of r introduces.
-func (r *Record) GetNextKeyID() string { return hex.EncodeToString(r.Digest[:keyIDSize]) }
+// GenerateKeyID returns the credentials.Identity.KeyID of a key that a child of r introduces.
+// Its random suffix distinguishes the rotations of two histories that fork at r.
+func (r *Record) GenerateKeyID() string { return r.getKeyIDPrefix() + rand.Text() }
+
+func (r *Record) getKeyIDPrefix() string { return hex.EncodeToString(r.Digest[:keyIDSize]) }
 
 // CheckChildSigner returns an error that wraps credentials.ErrRevoked unless signer may sign a child of r.
 // A higher generation does not suffice, since another fleet or history may have issued it.
@@ -29,7 +34,7 @@ func (r *Record) CheckChildSigner(signer credentials.Identity) error {
 		return nil
 	case signer.Generation < r.Signer.Generation:
 		return fmt.Errorf("%w: signing key generation %d was replaced by generation %d", credentials.ErrRevoked, signer.Generation, r.Signer.Generation)
-	case signer.KeyID == r.Signer.KeyID && signer.Generation == r.Signer.Generation, signer.KeyID == r.GetNextKeyID():
+	case signer.KeyID == r.Signer.KeyID && signer.Generation == r.Signer.Generation, strings.HasPrefix(signer.KeyID, r.getKeyIDPrefix()):
 		return nil
 	default:
 		return fmt.Errorf("%w: the signing key of generation %d is not from the last key rotation of this fleet, whose key has generation %d; "+

@@ -205,11 +205,13 @@ func TestRenewalsDisplaceNoCommandFromTheHistory(t *testing.T) {
 func TestOnlyTheKeyOfTheLastRotationSigns(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 	root := signChild(t, fleet.Operator, nil)
-	current := credentials.Identity{Role: credentials.RoleOperator, Generation: 2, KeyID: root.GetNextKeyID()}
+	current := credentials.Identity{Role: credentials.RoleOperator, Generation: 2, KeyID: root.GenerateKeyID()}
 	rotation := signChild(t, fleet.Issue(t, current), root)
 	require.NoError(t, rotation.CheckChildSigner(current))
-	require.NoError(t, rotation.CheckChildSigner(credentials.Identity{Generation: 3, KeyID: rotation.GetNextKeyID()}))
-	for _, earlier := range []credentials.Identity{{Generation: 1}, {Generation: 2}, {Generation: 3}, {Generation: 3, KeyID: "of another fleet"}} {
+	require.NoError(t, rotation.CheckChildSigner(credentials.Identity{Generation: 3, KeyID: rotation.GenerateKeyID()}))
+	for _, earlier := range []credentials.Identity{
+		{Generation: 1}, {Generation: 2}, {Generation: 3}, {Generation: 3, KeyID: "of another fleet"}, {Generation: 2, KeyID: root.GenerateKeyID()},
+	} {
 		require.ErrorIs(t, rotation.CheckChildSigner(earlier), credentials.ErrRevoked)
 	}
 	require.ErrorIs(t, root.CheckChildSigner(credentials.Identity{Generation: 2}), credentials.ErrRevoked)
