@@ -78,3 +78,18 @@ The first version of the second option skipped its check during an election, in 
 | Two concurrent recoveries with different `--release`, over three channels, a canary, a cordon and a running upload | One succeeds, and the other says why it does not. A channel that only one side had removed returns, and `recover` lists it. |
 | Simulated, `go test ./internal/core/consensus -run Random -history-count 1000` | 32,175 successful commands and reads are linearizable. With disasters, now including lease records, 436 of 1,000 fork, and none loses a command. |
 | Measured after the last fix, `go test ./test/order -run RandomHistories -duration 4m -lanes 4` | 16 histories with 1,751 successful commands; no violation. |
+
+## A second reading
+
+**Two rotations from one parent issued one key.** A key's ID was its rotation's parent digest. If an isolated site ran `rotate-key` and the rest later ran `trackers recover --rotate-key` from the same record, both keys had one ID and generation, and the earlier key's `pause` exited with 0 in the later history. The ID now has a random suffix.
+
+**Certifying a replaced key.** A backup of the operator directory from before a rotation has the same bytes as the directory of a new fleet, so no offline rule accepts one and refuses the other.
+
+| Option | Result |
+|---|---|
+| Warn without a tracker | Exit 0 and a refused certificate. It also trusted one tracker that had missed the rotation. |
+| Keep the generation, or a "no tracker yet" mark, in the directory or the user's home | Wrong after a rotation from a copy or another host. Not built. |
+| Let the fleet accept any certificate dated after the rotation | One fast clock lets an earlier key survive. Not built. |
+| Require the group's confirmed head, or `--offline` | Chosen. It costs scripts one flag, and only for operators' certificates. |
+
+**A first command that lists one of three trackers** stays refused. Completing the list from the nodes' flags lets one misconfigured node put another fleet's tracker into the group. Requiring that all nodes agree does not help while only one has registered. The refusal prints the missing flags.

@@ -25,7 +25,7 @@ const credentialsReleaseSize = 256 << 10
 func issueCredentials(t *testing.T, fleet *Fleet, name string, args ...string) string {
 	t.Helper()
 	output := t.TempDir()
-	Run(t, append([]string{"certificate", "issue", name, "--output-dir", output, "--credentials", fleet.OperatorCredentials}, args...)...).RequireSuccess(t)
+	fleet.MustRun(append([]string{"certificate", "issue", name, "--output-dir", output}, args...)...)
 	return filepath.Join(output, name)
 }
 
@@ -68,7 +68,7 @@ func TestCredentialCommandsRefuseBadInput(t *testing.T) {
 
 	Run(t, "init", filepath.Dir(fleet.NodeCredentials)).RequireFailure(t, 1, "already exists")
 	runIssue(fleet.NodeCredentials, "a").RequireFailure(t, 1, "requires the authority key")
-	runIssue(issueCredentials(t, fleet, "alice", "--operator"), "a").RequireFailure(t, 1, "requires the authority key")
+	runIssue(issueCredentials(t, fleet, "alice", "--operator", "--offline"), "a").RequireFailure(t, 1, "requires the authority key")
 	runIssue(fleet.OperatorCredentials, "../a").RequireFailure(t, 2, `name "../a"`)
 	runIssue(fleet.OperatorCredentials, "a", "--lifetime-days", "0").RequireFailure(t, 2, "0 days")
 	runIssue(fleet.OperatorCredentials, "a", "a").RequireFailure(t, 1, "never overwritten")
@@ -197,7 +197,7 @@ func TestCertificateIsRenewedWithoutRestart(t *testing.T) {
 	publishEverywhere(t, fleet, "v1", 1)
 	require.Contains(t, fleet.MustRun("status").Stdout, "certificate expires")
 
-	renewCertificates(fleet.NodeCredentials, fleet.OperatorCredentials)
+	renewCertificates(fleet.NodeCredentials, fleet.OperatorCredentials, "--tracker", fleet.Trackers[0].Address)
 	WaitUntil(t, "no node reports the expiring certificate", func() bool {
 		return !strings.Contains(fleet.MustRun("status", "--json").Stdout, expiringSerial)
 	})

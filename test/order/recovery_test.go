@@ -86,7 +86,7 @@ func TestRecoveryMergesTheHistoryOfRebuiltTrackers(t *testing.T) {
 
 // splitFleet returns a fleet whose sole tracker has run isolated on its site and then lost power with it,
 // while the other sites have recovered with a new tracker. Their nodes list only that one.
-func splitFleet(t *testing.T, runIsolated func(*fleet)) (f *fleet, isolated []*node) {
+func splitFleet(t *testing.T, runIsolated func(*fleet), recoveryArgs ...string) (f *fleet, isolated []*node) {
 	t.Helper()
 	f = startFleet(t, layout{siteCount: 3, trackerCount: 1, originCount: 2, agentsPerSite: 1})
 	isolated = []*node{f.trackers[0], f.origins[0], f.agents[0]}
@@ -96,7 +96,7 @@ func splitFleet(t *testing.T, runIsolated func(*fleet)) (f *fleet, isolated []*n
 	killNodes(isolated...)
 	f.replaceTracker(1)
 	restartWith(f.trackers, others...)
-	f.runCommand(1, "trackers", "recover").RequireSuccess(t)
+	f.runCommand(1, append([]string{"trackers", "recover"}, recoveryArgs...)...).RequireSuccess(t)
 	return f, isolated
 }
 
@@ -132,6 +132,19 @@ func TestRotationDoesNotOverrideALaterRecovery(t *testing.T) {
 	f.runCommand(1, "trackers", "recover", "--release", "v2", "--rotate-key").RequireSuccess(t)
 	f.requireFinal("v2")
 	f.runCommand(1, append([]string{"pause"}, rotated...)...).RequireFailure(t, 1, "key rotation")
+}
+
+func TestRotationsFromOneParentIssueDistinctKeys(t *testing.T) {
+	t.Parallel()
+	var earlier []string
+	f, isolated := splitFleet(t, func(f *fleet) {
+		earlier = f.copyCredentials()
+		f.runCommand(0, append([]string{"rotate-key"}, earlier...)...).RequireSuccess(t)
+	}, "--rotate-key")
+	f.runCommand(1, append([]string{"pause"}, earlier...)...).RequireFailure(t, 1, "key rotation")
+	startNodes(isolated...)
+	f.waitForStatus("the fleet has two histories")
+	requireRefused(t, f.runCommand(1, append([]string{"trackers", "recover"}, earlier...)...), "--rotate-key")
 }
 
 func TestEarlierKeyCannotMergeAwayALaterRotation(t *testing.T) {
@@ -205,6 +218,34 @@ func TestFailedRotationsLeaveNoValidKey(t *testing.T) {
 	f.startProcess(0, 0, "certificate", "renew", earlier[1], "--credentials", current).Wait().RequireFailure(t, 1, "key rotation")
 	f.runCommand(0, "certificate", "renew", current).RequireSuccess(t)
 	f.requireFinal("v1")
+}
+
+func TestReplacedKeyIsNotCertifiedWithoutACurrentTracker(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, threeTrackers)
+	earlier, stale := f.copyCredentials(), f.trackers[2]
+	stale.Kill()
+	f.runCommand(0, "rotate-key").RequireSuccess(t)
+	killNodes(slices.Concat(f.trackers[:2], f.origins, f.agents)...)
+	startNodes(stale)
+	showCertificate := func(directory string) string {
+		return f.startProcess(0, 0, "certificate", "show", directory).Wait().RequireSuccess(t).Stdout
+	}
+	nodeDirectory, outputDirectory := f.getPath("credentials", "node"), f.getPath("issued")
+	operatorCertificate, nodeCertificate := showCertificate(earlier[1]), showCertificate(nodeDirectory)
+
+	var commands []*e2e.Process
+	for _, trackerArgs := range [][]string{nil, listTrackerArgs(f.trackers[0]), listTrackerArgs(stale)} {
+		for _, args := range [][]string{{"renew", earlier[1], nodeDirectory}, {"issue", "ci", "--operator", "--output-dir", outputDirectory}} {
+			commands = append(commands, f.startProcess(0, 0, slices.Concat([]string{"certificate"}, args, earlier, trackerArgs)...))
+		}
+	}
+	for _, command := range commands {
+		command.Wait().RequireFailure(t, 1, "key rotation", "--offline")
+	}
+	require.NoDirExists(t, outputDirectory)
+	require.Equal(t, operatorCertificate, showCertificate(earlier[1]))
+	require.NotEqual(t, nodeCertificate, showCertificate(nodeDirectory))
 }
 
 func TestFleetIsRecoveredFromABackupOfTheCredentials(t *testing.T) {

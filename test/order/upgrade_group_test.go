@@ -63,7 +63,7 @@ func TestRecoveredAndRotatedFleetIsUpgraded(t *testing.T) {
 			f := newFleet(t, recoveredLayout)
 			f.extractArchive(recoveredFixture)
 			for _, directory := range []string{f.getPath("orphan"), f.getPath("credentials", "operator")} { // for the current date
-				f.startProcess(0, 0, "certificate", "renew", directory, "--credentials", directory).Wait().RequireSuccess(t)
+				f.startProcess(0, 0, "certificate", "renew", directory, "--offline", "--credentials", directory).Wait().RequireSuccess(t)
 			}
 			startNodes(slices.Concat(f.trackers, f.origins, f.agents[:2])...)
 			if hasCommandFirst {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -120,7 +121,7 @@ func (c *certificateRenewCommand) Run(ctx context.Context, environment *environm
 		return err
 	}
 	var written certificateList
-	for _, directory := range c.Directories {
+	renewDirectory := func(directory string) error {
 		expiring, err := credentials.LoadIgnoringExpiry(directory)
 		if err != nil {
 			return err
@@ -129,14 +130,19 @@ func (c *certificateRenewCommand) Run(ctx context.Context, environment *environm
 			return fmt.Errorf("renew %s: %w", directory, err)
 		}
 		renewed, err := authority.ReplaceIdentity(directory, expiring.GetIdentity(), c.LifetimeDays.toDuration())
-		if err == nil {
-			err = written.addCertificate(environment, directory, renewed)
-		}
 		if err != nil {
 			return err
 		}
+		return written.addCertificate(environment, directory, renewed)
 	}
-	return nil
+	// A failure skips no later directory: the check of an operator's key fails until expired trackers have their new certificate.
+	var failures []error
+	for _, directory := range c.Directories {
+		if failures = append(failures, renewDirectory(directory)); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return errors.Join(failures...)
 }
 
 type certificateShowCommand struct {

@@ -12,10 +12,11 @@ import (
 // keyCheckFlags are embedded by the commands that certify an operator's key generation again.
 type keyCheckFlags struct {
 	Tracker addressList `help:"Tracker at which to check that a key rotation has not replaced an operator's key. Repeatable." placeholder:"HOST:PORT"`
+	Offline bool        `help:"Certify an operator's key without that check, as before the first tracker runs."`
 }
 
-// checkSigningKey returns an error if the fleet would refuse a new certificate for subject,
-// as far as the credentials in issuerDirectory and the trackers show.
+// checkSigningKey returns an error if the fleet may refuse a new certificate for subject. That needs
+// the trackers: a backup of issuerDirectory from before a key rotation equals the directory of a new fleet.
 func (f keyCheckFlags) checkSigningKey(ctx context.Context, environment *environment, authority *credentials.Authority, issuerDirectory string,
 	subject credentials.Identity,
 ) error {
@@ -26,19 +27,28 @@ func (f keyCheckFlags) checkSigningKey(ctx context.Context, environment *environ
 		return fmt.Errorf("a key rotation has replaced generation %d by %d; issue new credentials with `rackswarm certificate issue --operator`",
 			subject.Generation, issuer.GetIdentity().Generation)
 	}
-	if len(f.Tracker) == 0 {
-		environment.warnf("the fleet refuses key generation %d if a later key rotation has replaced it; pass --tracker to check that", subject.Generation)
+	if f.Offline {
+		environment.warnf("--offline: the fleet refuses key generation %d if a key rotation has replaced it", subject.Generation)
 		return nil
+	}
+	switch err := f.queryTrackers(ctx, environment, authority, subject); {
+	case err == nil:
+		return nil
+	case errors.Is(err, credentials.ErrRevoked):
+		return fmt.Errorf("%w; use the credentials of the last key rotation, or run `rackswarm rotate-key`", err)
+	default:
+		return fmt.Errorf("cannot check that no key rotation has replaced generation %d: %w; if none has, as in a new fleet, pass --offline", subject.Generation, err)
+	}
+}
+
+func (f keyCheckFlags) queryTrackers(ctx context.Context, environment *environment, authority *credentials.Authority, subject credentials.Identity) error {
+	if len(f.Tracker) == 0 {
+		return errors.New("--tracker is not set")
 	}
 	operatorClient, err := operator.NewAuthorityOperator(operator.Config{Trackers: f.Tracker, Progress: environment.stderr}, authority)
 	if err != nil {
 		return err
 	}
 	defer operatorClient.Close()
-	if err := operatorClient.CheckSigningKey(ctx, subject); errors.Is(err, credentials.ErrRevoked) {
-		return fmt.Errorf("%w; use the credentials of the last key rotation, or run `rackswarm rotate-key`", err)
-	} else if err != nil { // the trackers' own certificates may have expired
-		environment.warnf("cannot check that key generation %d is the fleet's: %v", subject.Generation, err)
-	}
-	return ctx.Err()
+	return operatorClient.CheckSigningKey(ctx, subject)
 }

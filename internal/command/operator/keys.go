@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
 )
 
 // temporaryKeyLifetime is the validity of a certificate whose key exists only in memory. It covers clock skew.
@@ -34,12 +36,26 @@ func newTemporaryOperator(config Config, authority *credentials.Authority, subje
 }
 
 // CheckSigningKey returns an error that wraps credentials.ErrRevoked if a rotation has replaced the key of subject.
+// It succeeds only if the group confirms its newest record, or if the fleet has no group.
 func (o *Operator) CheckSigningKey(ctx context.Context, subject credentials.Identity) error {
-	head, err := o.trackers.GetHead(ctx)
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	found, err := discoverTrackers(ctx, o.trackers)
 	if err != nil {
 		return err
 	}
-	return head.Newest.CheckChildSigner(subject)
+	if !found.newest.HasGroup() { // an unreachable tracker or an ignored node may have the fleet's history
+		causes := []error{found.newest.CheckChildSigner(subject), found.joinConnectionErrors()}
+		for _, head := range found.listAbandonedStrays(ctx) {
+			causes = append(causes, head.CheckChildSigner(subject))
+		}
+		return cmp.Or(causes...)
+	}
+	head, err := o.trackers.GetWritableHead(ctx, trackerclient.HeadOptions{IsConfirmed: true, NeedsGroup: true})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(o.trackers.CheckSingleHistory(ctx, head), head.Newest.CheckChildSigner(subject))
 }
 
 // RevokeCertificates makes the fleet refuse the certificates with the given
