@@ -73,9 +73,9 @@ func TestGroupOutlastsEachLeaderAndItsDisk(t *testing.T) {
 	}
 }
 
-// The record is on every tracker and one origin. Later, the only intact copy is on one tracker.
-func TestMemberWithALostDiskDoesNotVoteAwayARecord(t *testing.T) {
-	t.Parallel()
+// runWithEachDiskLoss passes to run a fleet, and a function that erases the disk of its second tracker or restores a backup of it.
+func runWithEachDiskLoss(t *testing.T, run func(t *testing.T, f *fleet, loseDisk func())) {
+	t.Helper()
 	for name, loseDisk := range map[string]func(*node){"erased": (*node).eraseDisk, "restored": (*node).restoreDisk} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -86,15 +86,42 @@ func TestMemberWithALostDiskDoesNotVoteAwayARecord(t *testing.T) {
 			lost.backUpDisk()
 			startNodes(lost)
 			f.waitForMembers(f.trackers...)
-			killNodes(f.agents...)
-			f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
-			killNodes(slices.Concat(f.trackers, f.origins)...)
-			loseDisk(lost)
-
-			startNodes(slices.Concat(f.agents, f.trackers[1:])...)
-			require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "pause").RequireSuccess(t).Stdout).siteLink)
+			run(t, f, func() { loseDisk(lost) })
 		})
 	}
+}
+
+// A member that has missed the record and one that has lost it are a majority.
+func TestMemberWithALostDiskDoesNotVoteAwayARecord(t *testing.T) {
+	t.Parallel()
+	runWithEachDiskLoss(t, func(t *testing.T, f *fleet, loseDisk func()) {
+		t.Helper()
+		holder, lost, stale := f.trackers[0], f.trackers[1], f.trackers[2]
+		killNodes(stale, f.agents[2], f.origins[0])
+		f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+		killNodes(holder, lost, f.agents[0], f.agents[1])
+		loseDisk()
+
+		startNodes(lost, stale, f.agents[2])
+		requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "only 1 of 3 servers have answered")
+		startNodes(f.agents[0])
+		require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "pause").RequireSuccess(t).Stdout).siteLink)
+	})
+}
+
+// The record is on every tracker and one origin. Later, the only intact copy is on one tracker.
+func TestRecordOnNoServerSurvivesALostDisk(t *testing.T) {
+	t.Parallel()
+	runWithEachDiskLoss(t, func(t *testing.T, f *fleet, loseDisk func()) {
+		t.Helper()
+		killNodes(f.agents...)
+		f.runCommand(0, "limit", "--site-link", "500Mbit").RequireSuccess(t)
+		killNodes(slices.Concat(f.trackers, f.origins)...)
+		loseDisk()
+
+		startNodes(slices.Concat(f.agents, f.trackers[1:])...)
+		require.Equal(t, "500 Mbit/s", parseLimits(f.runCommand(0, "pause").RequireSuccess(t).Stdout).siteLink)
+	})
 }
 
 func TestGroupResumesFromTheServersAfterLosingEveryDisk(t *testing.T) {
@@ -160,7 +187,10 @@ func TestConcurrentFirstCommandsFormOneGroup(t *testing.T) {
 	f := newFleet(t, threeTrackers)
 	startNodes(f.listNodes()...)
 	f.waitUntilRegistered()
-	requireRefused(t, f.runCommand(0, "pause", "--tracker", f.trackers[0].address), "the nodes also list", f.trackers[1].address)
+	for index, listed := range f.trackers {
+		requireRefused(t, f.runCommand(0, "pause", "--tracker", listed.address),
+			"nothing was changed", "--tracker "+f.trackers[(index+1)%3].address, "--tracker "+f.trackers[(index+2)%3].address)
+	}
 	var commands []*e2e.Process
 	for _, option := range []string{"--rack-ingress", "--rack-egress", "--site-link"} {
 		commands = append(commands, f.startCommand(0, 0, "limit", option, "500Mbit"))

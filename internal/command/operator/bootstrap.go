@@ -29,7 +29,8 @@ func (o *Operator) formGroup(ctx context.Context, deadline time.Time) error {
 			"and otherwise correct the node's --tracker flags", abandoned[0].State.Trackers.Addresses)
 	}
 	if unlisted := found.listUnlisted(func(tracker *trackerclient.DiscoveredTracker) []string { return tracker.ConfiguredAddresses }); len(unlisted) > 0 {
-		return fmt.Errorf("the nodes also list %s; give the first command every tracker, or correct the nodes' --tracker flags", strings.Join(unlisted, ", "))
+		return fmt.Errorf("the nodes also list other trackers, and the first command needs them all; add `--tracker %s`, or correct the nodes' --tracker flags",
+			strings.Join(unlisted, " --tracker "))
 	}
 	addresses := found.selectAddresses(slices.Concat(found.answered, found.unreachable)...)
 	// Without a server, only an unreachable tracker could tell a new fleet from one that has lost the other disks.
