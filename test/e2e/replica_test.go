@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"rackswarm/internal/core/fleetstatus"
 )
 
 func listStoredReleases(t *testing.T, node *Node) []string {
@@ -117,17 +121,19 @@ func TestSupersededDownloadKeepsItsPieces(t *testing.T) {
 	fleet, openGate := startGatedFleet(t)
 	model := GenerateBytes(1, largeSize)
 	startGatedPublish(fleet, WriteFiles(t, map[string][]byte{"model.bin": model}), "v1").Kill()
-	// Servers open v2 only after its commit, and so by its manifest, however long hashing takes.
-	fleet.MustRun("pause")
 	openGate()
 	source := WriteFiles(t, map[string][]byte{"renamed.bin": model})
-	fleet.MustRun("publish", source, "--name", "v2", "--copies", "1")
-	fleet.MustRun("resume")
-	waitForRelease("v2", source, fleet.Agents...)
+	fleet.MustRun("publish", source, "--name", "v2", "--wait")
 	fleet.RequireActive(source)
-	for _, agent := range fleet.Agents {
-		lastOpen := agent.ReadStderr()[strings.LastIndex(agent.ReadStderr(), "release opened"):]
-		require.Regexp(t, `^.* held_piece_count=[1-9]`, lastOpen)
+
+	// Each rack has one server. Its link counts the same bytes whether it opens v2 as a draft or by its manifest.
+	var status struct{ Links []fleetstatus.Link }
+	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("status", "--json").Stdout), &status))
+	ingressLinks := slices.DeleteFunc(status.Links, func(link fleetstatus.Link) bool { return link.Kind != "rack_ingress" })
+	require.Len(t, ingressLinks, len(fleet.Agents))
+	for _, link := range ingressLinks {
+		require.GreaterOrEqual(t, link.TotalBytes, int64(largeSize), "bytes of both releases into %s", link.To)
+		require.LessOrEqual(t, link.ReleaseBytes, int64(largeSize-uploadQuota/2), "bytes of v2 into %s", link.To)
 	}
 }
 
