@@ -114,7 +114,10 @@ func TestFleetIsUpgradedWhileItRuns(t *testing.T) {
 	}
 	upgradeNodes(f.trackers[0])
 	requireRefused(t, f.runCommand(0, "pause"), f.trackers[1].address, "another version")
-	upgradeNodes(f.trackers[1], f.origins[0], f.agents[0], f.agents[1])
+	upgradeNodes(f.trackers[1], f.origins[0], f.agents[0])
+	requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", "only 1 of 2 servers have answered")
+	f.trackers[0].WaitForStderr("upgrade the node")
+	upgradeNodes(f.agents[1])
 	f.runCommand(0, "limit", "--rack-ingress", "300Mbit").RequireSuccess(t)
 	f.requireUpgraded()
 }
