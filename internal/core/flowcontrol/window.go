@@ -12,6 +12,7 @@
 package flowcontrol
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -25,7 +26,8 @@ const (
 	// minRate, in bytes per second, delivers two TLS records a second, so that a connection that yields never seems stalled.
 	minRate = 32 << 10
 	// minRateInterval is the shortest period over which a rate is measured.
-	minRateInterval = 20 * time.Millisecond
+	minRateInterval     = 20 * time.Millisecond
+	meanRateSampleCount = 32
 	// A window covers at most maxRoundTripCount round trips, which loss recovery
 	// needs, plus maxHostStall, for which a busy host may delay packets.
 	maxRoundTripCount = 3
@@ -45,10 +47,11 @@ const (
 	minDoublingTime = 40 * time.Millisecond
 	rampPeriodCount = 30
 
-	// A queue beyond burstFactor times the typical one is a burst of other
+	// A queue beyond the usual one is a burst of other
 	// traffic, and shrinks the budget down to minBudgetShare.
-	burstFactor    = 1.25
 	minBudgetShare = 0.125
+	// fastLinkQueue is the most that budgets keep queued on a fast link, where the typical queue is the better measure.
+	fastLinkQueue = 3 * time.Millisecond
 
 	// drainDuration is for how long all windows empty the queues at the start of each
 	// baseInterval of the wall clock. Otherwise a rollout's own queue would pass for the base delay.
@@ -67,6 +70,7 @@ type Sample struct {
 // Window is the receive window of one connection. The zero value is ready for use.
 type Window struct {
 	rate      float64 // bytes per second, while requests were waiting
+	meanRate  float64 // the same over about meanRateSampleCount samples
 	rateStart time.Time
 	rateBytes int
 
@@ -117,7 +121,11 @@ func (w *Window) computeBudget(sample Sample) float64 {
 	if sample.Delay.Queue == 0 {
 		return budgetBytes
 	}
-	ratio := burstFactor * sample.Delay.TypicalQueue.Seconds() / sample.Delay.Queue.Seconds()
+	usualSeconds := sample.Delay.TypicalQueue.Seconds()
+	if w.meanRate > 0 { // On a slow link the budget alone explains a long queue.
+		usualSeconds = max(usualSeconds, float64(sample.BudgetBytes)/w.meanRate-fastLinkQueue.Seconds())
+	}
+	ratio := usualSeconds / sample.Delay.Queue.Seconds()
 	return budgetBytes * min(max(ratio*ratio, minBudgetShare), 1)
 }
 
@@ -130,6 +138,8 @@ func (w *Window) updateRate(sample Sample) {
 	w.rateBytes += sample.ReceivedBytes
 	if elapsed := sample.Time.Sub(w.rateStart); elapsed >= max(sample.Delay.BaseRoundTrip, minRateInterval) {
 		rate := float64(w.rateBytes) / elapsed.Seconds()
+		w.meanRate = cmp.Or(w.meanRate, rate)
+		w.meanRate += (rate - w.meanRate) / meanRateSampleCount
 		w.rate, w.rateStart, w.rateBytes = max(rate, (w.rate+rate)/2), sample.Time, 0
 	}
 }

@@ -201,3 +201,12 @@ func TestStandingQueueNeitherSilencesNorCutsSlowConnection(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, sizeBytes, budgetBytes)
 }
+
+func TestQueueThatTheBudgetExplainsIsNoBurst(t *testing.T) {
+	const budgetBytes = 48 << 10
+	window := Window{meanRate: 20e6 / 8}
+	sample := Sample{BudgetBytes: budgetBytes, Delay: Delay{Queue: 15 * time.Millisecond, TypicalQueue: minTypicalQueue}}
+	require.InDelta(t, budgetBytes, window.computeBudget(sample), 1)
+	sample.Delay.Queue *= 4
+	require.InDelta(t, minBudgetShare*budgetBytes, window.computeBudget(sample), 1)
+}
