@@ -96,10 +96,21 @@ On ext4 that makes a small fix a full copy. `--skip-rehash` brings links back, e
 The disk shares one budget between reads and writes, and the copy uses all of it. Per GB, the profile has 0.65 s of SHA-256, 0.30 of writing, 0.27 of reading and 0.24 of syncing.
 So writing 1.5 GB/s of decoded deltas would take about 2.3 cores before the decoding (extrapolated).
 
-With real processes and 32 cores, such a machine finished a fix of 2 GB in 1.3, 1.3 and 2.0 s, but copied 4 GB in 4.7, 7.4 and 9.6 s. The cause of that gap is not known.
+With real processes and 32 cores, such a machine finished a fix of 2 GB in 1.3, 1.3 and 2.0 s, but copied 4 GB in 4.7, 7.4 and 9.6 s.
 Spreading the workers over files gained nothing at 2 GB: 1.4, 1.6 and 1.7 s. We suspected the first touch of page cache in a virtual machine, and tried direct writes again,
 now in runs of up to 64 MiB with only their ends buffered (commit 977c1d1). On a shared machine they lost: 0.42 to 0.57 GB/s against 0.76 to 0.95 in the benchmark, and 2.1, 2.6 and 3.7 s against 2.1, 2.4 and 2.5 s
 for 1.6 GB with real processes.
+
+A trace of a 4 GB fix on a shared machine then showed the disk as the limit. The server read and wrote each byte once from the first half second on, used 1.5 cores, and had six of its eight workers waiting for direct reads.
+The origin read nothing. Eight `dd` processes that copied the same files with direct I/O right after the fix took longer (measured, three runs):
+
+| 4 GB on ext4 | Seconds |
+|---|---|
+| One direct read | 3.7, 3.2, 6.7 |
+| **`publish --base --wait`** | 4.8, 5.2, 7.7 |
+| `dd` | 5.7, 6.8, 9.4 |
+
+The runs on the idle machine had no such control, so their spread remains unexplained.
 
 66,000 identical files are now separate inodes too. From `publish` to activation on one server they take 12.7 s, against 16.3 s with links and a takeover at the commit, and 10.1 s in the first version (measured once each).
 Creating them on eight workers accounts for 0.5 s of the gain.
