@@ -52,6 +52,49 @@ The minimum of a few probes tells a queue, which delays all of them, from a busy
 
 Every busy connection keeps a segment or two queued, so at 200 Mbit the number of host pairs matters as much as the budget.
 
+## Slow uplinks
+
+At 20 Mbit, 2 ms are three segments for a whole rack. Twelve racks of four servers took 1.20 to 1.23 floors with 60 MB, against 1.11 to 1.13 with plain TCP. Two runs each:
+
+| Change, alone | Floors |
+|---|---|
+| Never shrink the budget | 1.17, 1.19 |
+| At least four segments per connection | 1.19, 1.19 |
+| Tolerate 2.5 ms of noise and bursts of 8 ms | 1.21, 1.22 |
+| No drains, and no queue inferred from the site | 1.22, 1.23 |
+| A budget of at least 48 KiB per rack | 1.14, 1.14 |
+| **The same, and no shrinking for a queue that the budget explains** | 1.125, 1.125 |
+
+This is a trade: at that rate and a 30 ms queue, uploads take 3.3 times as long instead of 1.9. From 200 Mbit the minimum has no effect.
+Not tried: a large budget until other traffic appears, which might give both, and save the CPU time of small windows.
+
+## Result
+
+Three runs each, alternating with plain TCP, before the last change above. Cells are the added p99 in ms, the upload slowdown, and floors of the spare capacity.
+
+| `service/peak` | Plain TCP | Windows |
+|---|---|---|
+| 12 racks, 30 ms queue, idle 32-core machine | 14–18 / 4.6 / 1.11–1.12 | 2–11 / 1.65–1.69 / 1.12–1.13 |
+| 3 racks, 100 ms | 147–269 / 8.8–9.9 / 1.08 | 6–21 / 1.61–1.64 / 1.10 |
+| 3 racks, 5 ms | 22–57 / 3.9–4.8 / 1.08–1.09 | 9–29 / 3.2–3.8 / 1.10–1.11 |
+
+libtorrent over uTP, with 3 racks at 30 ms, gave up to 13 / 1.2–1.4 / 1.82–2.01: it yields better, and leaves half of the spare capacity idle.
+The 5 ms case is unsolved, and worse with 500 MB than with 300 (2.4–2.7). A filter of 20 ms instead of 35, with a lower threshold, gave 1.9–2.3 there, but only 86% of a link between stalling hosts (model).
+
+At 1 Gbit between nine virtual machines, uploads took 4 times as long, and the p99 rose by 29 to 64 ms without any drop at the uplink. With 40, the tunnel that carried the service saturated, once before any rollout, so those runs show nothing.
+
+## Earlier savings, measured again
+
+Windows add wake-ups, so we checked what the [exchange's special measures](exchange-runtime.md) still gain. All three stay.
+
+| Removed, alone | With it | Without |
+|---|---|---|
+| Raw socket calls: CPU seconds of 32 agents at 20 Mbit, simultaneous runs | 15.2, 16.0, 18.9 | 16.6, 17.8, 20.8 |
+| Timer slack: the same | 15.2, 16.0, 18.9 | 16.9, 17.5, 20.7 |
+| Periodic garbage collections: an agent's peak MiB, 5 GB at 1 Gbit | 96–101 | 131–133 |
+
+On machines whose cores were half busy or more, the first two made no measurable difference.
+
 ## More connections
 
 A connection is saturated if the queue is empty and its window is well above what it uses. The stripes to its peer then double, and halve again unless the rate rises by a tenth,
