@@ -247,6 +247,8 @@ func TestRolloutContinuesWhileTheFleetIsUpgraded(t *testing.T) {
 		u.upgradeNodes(u.agents[index])
 		u.waitForProgress()
 	}
+	// The two versions exchange no deltas, so the rest takes longer than one e2e.DefaultTimeout at rolloutCap.
+	e2e.WaitUntil(t, "a server has 60% of v2", func() bool { return u.getServers()[u.agents[0].name].VerifiedBytes > modelSize*6/10 })
 	u.waitForStatus("active: running on 6 of 6 servers")
 	e2e.WaitUntil(t, "the abandoned upload has lapsed", func() bool { return !strings.Contains(u.runCommand(0, "status").RequireSuccess(t).Stdout, "voice-3") })
 	u.upgradeNodes(u.agents[2:5]...)
