@@ -22,7 +22,7 @@ func (p *peer) claimReleases(ctx context.Context) error {
 			for _, release := range newest.State.GetChannel(record.DefaultChannel).ListReleases() {
 				if !isKnown[release.ManifestDigest] {
 					isKnown[release.ManifestDigest] = true
-					manifestID := content.GetDocumentID(release.ManifestDigest)
+					manifestID := content.GetReleaseDocumentID(release.GetID(), release.ManifestDigest)
 					p.exchange.AddContent(manifestID, &manifestContent{peer: p, release: release}, bitset.New(1), true)
 				}
 			}
@@ -70,7 +70,7 @@ func (c *manifestContent) WritePiece(_ int, data []byte) error {
 		return err
 	}
 	c.once.Do(func() {
-		filesID := content.GetFilesID(c.release.ManifestDigest)
+		filesID := content.GetFilesID(c.release.GetID())
 		c.peer.exchange.AddContent(filesID, claimedContent{c.peer, parsed.Pieces}, bitset.New(uint(len(parsed.Pieces))).SetAll(), false)
 	})
 	return nil
