@@ -76,6 +76,9 @@ func (c *channelEdit) announceUpload(position record.Position, release record.Re
 		return c.explainEnd(position, release.Name)
 	default:
 		release.Position, release.SelectedPosition = position, position
+		if !release.IsDraft {
+			release.DraftDigest = c.selectDraftDigest(position, release.ManifestDigest)
+		}
 		publication.Upload = &release
 	}
 	return nil
