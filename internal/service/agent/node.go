@@ -205,6 +205,8 @@ func (n *node) runComponents(ctx context.Context, listener net.Listener) error {
 	config.Logger.Info("node started", "node_name", config.Self.Name, "location", config.Self.String(),
 		"is_origin", config.Self.IsOrigin, "listen_address", listener.Addr().String())
 	monitoring.NotifyStarted(config.Logger)
+	<-ctx.Done()
+	config.Logger.Info("node stopping", "cause", context.Cause(ctx))
 	return group.Wait()
 }
 
