@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// minFlowBytes is what a flow keeps queued whatever its budget: two segments.
-	minFlowBytes = 3 << 10
+	// minBudgetBytes applies below 200 Mbit/s. With less, flows have too few segments to fill a link.
+	minBudgetBytes = 48 << 10
 	// minRoundDuration is the shortest period over which a budget's rate is measured.
 	minRoundDuration = 500 * time.Millisecond
 	// A probe multiplies the budget by probeGain, and succeeds if the rate rises by minProbeRateGain.
@@ -46,12 +46,11 @@ type queueBudget struct {
 }
 
 func (b *queueBudget) getBytes(ingress *window) float64 {
-	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minFlowBytes)
+	return max(ingress.tuning.QueueDelayTarget.Seconds()*ingress.capacity, b.raisedBytes, minBudgetBytes)
 }
 
 // checkRound is called once per CheckInterval.
-func (b *queueBudget) checkRound(now time.Time, r *rack) {
-	ingress := &r.ingress
+func (b *queueBudget) checkRound(now time.Time, ingress *window) {
 	elapsed := now.Sub(b.roundStartedAt)
 	if ingress.transferCount > 0 && elapsed < max(minRoundDuration, ingress.latency) {
 		return
@@ -64,13 +63,13 @@ func (b *queueBudget) checkRound(now time.Time, r *rack) {
 		} else if b.capacityAge > maxCapacityAge {
 			ingress.capacity, b.highestRate = rate, 0
 		}
-		b.applyRate(now, ingress, rate, r.countRunningFlows())
+		b.applyRate(now, ingress, rate)
 	}
 	b.roundStartedAt, b.roundStartBytes, b.isMeasuring = now, ingress.totalBytes, b.getBytes(ingress) == previousBytes
 }
 
-// applyRate ends a round in which ingress carried rate bytes per second in flowCount flows.
-func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64, flowCount int) {
+// applyRate ends a round in which ingress carried rate bytes per second.
+func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64) {
 	budgetBytes, rateBeforeProbe := b.getBytes(ingress), b.rateBeforeProbe
 	// At the true capacity, the normal budget causes no standing queue.
 	needsProbe := rate > minProbeRateGain*b.highestRate || ingress.hasStandingQueue()
@@ -84,7 +83,7 @@ func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64, fl
 		b.probeBackoff = min(max(2*b.probeBackoff, minProbeBackoff), maxProbeBackoff)
 		b.raisedBytes, b.probeAt = b.bytesBeforeProbe, now.Add(b.probeBackoff)
 	case needsProbe && now.After(b.probeAt) && rate*ingress.queueDelay.Seconds() > minQueuedShare*budgetBytes:
-		b.rateBeforeProbe, b.bytesBeforeProbe, b.raisedBytes = rate, b.raisedBytes, probeGain*max(budgetBytes, minFlowBytes*float64(flowCount))
+		b.rateBeforeProbe, b.bytesBeforeProbe, b.raisedBytes = rate, b.raisedBytes, probeGain*budgetBytes
 	case isStarved:
 		b.raisedBytes = min(minProbeRateGain*b.raisedBytes, b.bytesBeforeProbe)
 	case rate > maxRateShare*ingress.capacity:

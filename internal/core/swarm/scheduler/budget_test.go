@@ -9,7 +9,7 @@ import (
 	"rackswarm/internal/core/swarm/tuning"
 )
 
-const testLinkRate = 25e6 // bytes per second
+const testLinkRate = 125e6 // bytes per second
 
 // A linkModel returns the rate and the queueing delay, in seconds, of transfers that keep budgetBytes queued.
 type linkModel func(budgetBytes float64) (rate, queueSeconds float64)
@@ -51,7 +51,7 @@ func (r testRack) runModel(model linkModel, duration time.Duration) (rateShare, 
 		rateShare, budgetBytes = rateShare+weight*rate/testLinkRate, budgetBytes+weight*r.budget.getBytes(&r.ingress)
 		r.ingress.addQueueSample(r.now, rate*interval.Seconds(), tuning.ScaleDuration(time.Second, queueSeconds))
 		r.ingress.detectBurst(r.now, tuning.ScaleDuration(time.Second, queueSeconds))
-		r.budget.checkRound(r.now, r.rack)
+		r.budget.checkRound(r.now, &r.ingress)
 	}
 	return rateShare, budgetBytes
 }

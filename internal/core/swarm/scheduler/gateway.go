@@ -43,15 +43,6 @@ func (s *Scheduler) addFlows(r *rack, step float64) {
 // A source stays listed at zero, since its connection stays open.
 type flowCounts map[string]int
 
-func (r *rack) countRunningFlows() (flowCount int) {
-	for _, m := range r.members {
-		for _, transferCount := range m.importCounts {
-			flowCount += min(transferCount, 1)
-		}
-	}
-	return flowCount
-}
-
 // A gatewayCost orders the members that could be one end of a transfer. Earlier fields take precedence.
 type gatewayCost struct {
 	failureCount  int  // consecutive

@@ -37,7 +37,7 @@ func (r *rack) computeExportQuota() float64 {
 // sampleWindows is called after the pass of each check, when no window that could be filled has room.
 func (s *Scheduler) sampleWindows() {
 	for _, r := range s.racks {
-		r.budget.checkRound(s.now, r)
+		r.budget.checkRound(s.now, &r.ingress)
 		s.updateFlowCount(r)
 		r.ingress.decayIngress(s.now)
 		r.egress.decayIfCongested(s.now)

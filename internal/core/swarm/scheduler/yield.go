@@ -41,7 +41,7 @@ func (s *Scheduler) ListYieldingLinks() []YieldingLink {
 
 // detectBurst records when a transfer on w's link meets a far longer queue than the transfers cause themselves.
 func (w *window) detectBurst(now time.Time, queueDelay time.Duration) {
-	ownSeconds := max(w.tuning.QueueDelayTarget.Seconds(), w.tuning.MaxFlowCount*minFlowBytes/w.capacity)
+	ownSeconds := max(w.tuning.QueueDelayTarget.Seconds(), minBudgetBytes/w.capacity)
 	if queueDelay.Seconds() > burstDelayFactor*ownSeconds {
 		w.burstAt = now
 	}
