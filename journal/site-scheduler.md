@@ -267,6 +267,7 @@ A budget of 2 ms of the measured rate cannot grow against a standing queue: a si
 | One search at the start is enough | Noise ended it early, and the budget stayed at 6 KB: 8 floors (measured) | It repeats while a queue stands, at most 30 s apart |
 | Doubling the budget doubles the queue | Not while each flow's minimum of two segments is larger | A least budget of 48 KiB |
 | A slow uplink needs no least budget, which is 19 ms of queue at 20 Mbit | Windows of two segments: a mesh at 20 Mbit took 1.23 instead of 1.12 (measured) | 48 KiB: 1.125. It has no effect from 200 Mbit up. |
+| A probe succeeds if the rate rises by a fifth | Noise passed for success, and racks on one source outbid each other: 1.18 on an uneven hub, over six seeds | By 35%: 1.16 |
 | A lease gets the budget divided by the running transfers | A rack with few transfers outweighs the quota: sole holder 1.58 against 1.45 | Divided by the window |
 | A new scheduler should inherit the window sizes too | 1.159 against 1.140, with three failovers at 60 ms | Only the capacity |
 

@@ -12,7 +12,7 @@ const (
 	minRoundDuration = 500 * time.Millisecond
 	// A probe multiplies the budget by probeGain, and succeeds if the rate rises by minProbeRateGain.
 	probeGain        = 2
-	minProbeRateGain = 1.2
+	minProbeRateGain = 1.35
 	// minQueuedShare is the share of a budget that must be queued for a probe. With less, the budget is not the limit.
 	minQueuedShare = 1.0 / 32
 	// The time from a failed probe to the next doubles from minProbeBackoff to maxProbeBackoff.
