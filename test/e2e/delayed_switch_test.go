@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -50,4 +51,36 @@ func TestStagedCheckpointsDisplaceNoActivatedReleaseOnTheOrigin(t *testing.T) {
 		fleet.MustRun("publish", WriteRelease(t, seed, smallSize), "--name", fmt.Sprint("v", seed), fmt.Sprint("--stage=", seed > 3))
 	}
 	waitForHeldReleases(t, fleet, "v2", "v3", "v5", "v6")
+}
+
+// startCordonedServer returns a fleet whose only server runs v1 from source, while the record names only v2.
+func startCordonedServer(t *testing.T, source string) *Fleet {
+	t.Helper()
+	fleet := StartFleet(t, 1)
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
+	fleet.MustRun("cordon", fleet.Agents[0].Name)
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
+	fleet.waitForServer(fleet.Agents[0], "staged", "cordoned")
+	return fleet
+}
+
+func overwriteRunningModel(t *testing.T, agent *Node) {
+	t.Helper()
+	path := filepath.Join(agent.DataDirectory, "current", "model.bin")
+	require.NoError(t, os.Chmod(path, 0o600))
+	require.NoError(t, os.WriteFile(path, make([]byte, largeSize), 0o600))
+}
+
+func TestStatusReportsRepairOfARunningReleaseThatTheRecordOmits(t *testing.T) {
+	t.Parallel()
+	fleet := startCordonedServer(t, WriteFiles(t, map[string][]byte{"model.bin": GenerateBytes(1, largeSize)}))
+	agent := fleet.Agents[0]
+	fleet.Origins[0].Stop()
+	overwriteRunningModel(t, agent)
+	const expected = `cordoned; repairing damaged files of release "v1"`
+	fleet.waitForServer(agent, "staged", expected)
+	agent.Stop()
+	fleet.waitForServer(agent, "unreachable", "")
+	agent.Start()
+	fleet.waitForServer(agent, "staged", expected+": no reachable peer holds")
 }

@@ -54,7 +54,12 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 	report.HeldDigests, report.FreeBytes = inventory.CompleteReleases, inventory.AvailableBytes+inventory.ReclaimableBytes
 	for index := range current.channels {
 		channel := &current.channels[index]
-		described := current.replicas.DescribeChannel(channel.describeNeeds())
+		needs := channel.describeNeeds()
+		if report.IsReady {
+			// Unlike the reason of a channel, that of the node is shown beside a download's.
+			report.Reason = cmp.Or(report.Reason, current.replicas.ExplainRepair(needs))
+		}
+		described := current.replicas.DescribeChannel(needs)
 		r.switchers[channel.name].fillReport(&described, current, channel)
 		report.Channels = append(report.Channels, described)
 	}

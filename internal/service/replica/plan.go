@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/manifest"
@@ -12,6 +13,8 @@ import (
 
 // ReasonPaused explains a download or an activation that a pause holds.
 const ReasonPaused = "paused by an operator"
+
+const reasonRepairing = "repairing damaged files"
 
 // Plan is one record with the replicas that fulfil it. The zero value has none. Its methods
 // describe the present state of those replicas, and never wait for the disk.
@@ -54,6 +57,25 @@ func (p *Plan) DescribeChannel(channel Channel) fleetstatus.ChannelReport {
 	return report
 }
 
+// ExplainRepair describes the first damaged release of channel.RunningIDs that DescribeChannel omits, or returns "".
+func (p *Plan) ExplainRepair(channel Channel) string {
+	for _, id := range channel.RunningIDs {
+		status := p.GetStatus(id)
+		if status.Pieces == nil || slices.ContainsFunc(channel.Releases, func(release *record.Release) bool { return release.GetID() == id }) {
+			continue
+		}
+		// A rehash also clears IsComplete.
+		if progress := status.GetProgress(); !progress.IsComplete && (progress.DamagedPieceCount > 0 || progress.DurableBytes < status.Release.SizeBytes) {
+			reason := fmt.Sprintf("%s of release %q", reasonRepairing, cmp.Or(status.Release.Name, id.String()))
+			if diskError := cmp.Or(status.diskError, progress.Fault); diskError != nil {
+				return joinReasons(reason, diskError.Error())
+			}
+			return joinReasons(reason, p.config.Exchange.ExplainStall(content.GetFilesID(id)))
+		}
+	}
+	return ""
+}
+
 // describeRelease returns StateStaged for a complete release.
 func (p *Plan) describeRelease(release *record.Release, deferralReason string) fleetstatus.ReleaseReport {
 	status := p.GetStatus(release.GetID())
@@ -87,7 +109,7 @@ func (p *Plan) explainStall(release *record.Release, status Status) string {
 	}
 	reason := p.config.Exchange.ExplainStall(content.GetFilesID(release.GetID()))
 	if status.wasComplete() {
-		return joinReasons("repairing damaged files", reason)
+		return joinReasons(reasonRepairing, reason)
 	}
 	return reason
 }
