@@ -201,12 +201,13 @@ func (g *ReloadGroup) checkTurn(request turn, waitTime time.Duration) (Wait, []t
 
 // listPeersAhead returns the rack peers that precede this server in the queue, in its order.
 func (g *ReloadGroup) listPeersAhead(key rolloutKey, waitTime time.Duration) []topology.Member {
-	hasPriority := g.hasPriority(key)
+	state := g.getState()
+	hasPriority := g.hasPriority(key) && isSelectedFor(state, key, g.config.Self)
 	var first, others []topology.Member
 	for _, member := range g.listPeersInPhase(phaseIdle, phaseWaiting) {
 		peer, hasLowerName := g.getPeer(member), member.Name < g.config.Self.Name
 		switch isWaiting := peer.phase == phaseWaiting; {
-		case peer.priorityKey != key:
+		case peer.priorityKey != key || !isSelectedFor(state, key, member):
 			if isWaiting && hasLowerName && !hasPriority {
 				others = append(others, member)
 			}
@@ -217,14 +218,18 @@ func (g *ReloadGroup) listPeersAhead(key rolloutKey, waitTime time.Duration) []t
 	return append(first, others...)
 }
 
-// hasPriority reports whether the rollout of key is to replace a release whose hook has failed on this server.
+// hasPriority reports whether the release of key follows one whose hook has failed on this server.
+// Each peer applies isSelectedFor itself, since it may have the record before this server does.
 func (g *ReloadGroup) hasPriority(key rolloutKey) bool {
-	state := g.getState()
-	selected := state.GetChannel(key.channel).SelectRelease(g.config.Self)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.failedPosition != record.Position{} && g.failedPosition.Compare(key.position) < 0 &&
-		selected != nil && selected.Position == key.position && !state.IsCordoned(g.config.Self.Name)
+	return g.failedPosition != record.Position{} && g.failedPosition.Compare(key.position) < 0
+}
+
+// isSelectedFor reports whether state asks member to activate the release of key.
+func isSelectedFor(state record.State, key rolloutKey, member topology.Member) bool {
+	selected := state.GetChannel(key.channel).SelectRelease(member)
+	return selected != nil && selected.Position == key.position && !state.IsCordoned(member.Name)
 }
 
 func (g *ReloadGroup) setFailedPosition(position record.Position) {
