@@ -45,6 +45,17 @@ An origin plans for the whole upload, but deletes only at the write that needs t
   A release that is about to be evicted is now taken over first.
 - **An upload whose manifest was stored could not be evicted,** since the open manifest counted as a pin.
 
+## Pending clones
+
+A release reserves no space for the pieces that it will clone, so deleting their source gains nothing for those bytes. At first, such a release counted as an owner of the whole source file.
+A draft that was refused space had its clones suspended, so one equal header made a staged checkpoint appear to free nothing, and the final release stayed at "disk is full" on XFS and Btrfs.
+
+| A pending clone owns | Verdict |
+|---|---|
+| The whole source file | The stall above |
+| Nothing | Not built: it would evict a source whose pieces then need the freed space, for a release that still does not fit |
+| **Its range of the source file** | Chosen. `TestEvictionCountsOnlyTheBytesOfPendingClones` checks both cases. |
+
 ## Cache
 
 Any release used to take over any cached file with a matching piece. Fine-tunes of one architecture have equal headers, so one overwrote another channel's interrupted upload,

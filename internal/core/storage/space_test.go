@@ -168,3 +168,52 @@ func TestCacheYieldsWhenAnotherProgramUsesTheReserve(t *testing.T) {
 		require.Equal(t, deletions[:expectedCount], disk.deletions)
 	}
 }
+
+// A disk fault suspends the clones of a draft, so they are still pending when it may evict their source.
+func TestEvictionCountsOnlyTheBytesOfPendingClones(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	const pieceSize, pieceCount, reserveBytes = 1 << 20, 24, 16 << 20
+	for _, fileSystemName := range []string{"xfs", "btrfs"} {
+		for name, testCase := range map[string]struct {
+			checkpointPaths                  []string
+			equalPieceCount, addedPieceCount int
+			isRefused                        bool
+		}{
+			"equal header":        {[]string{"model.bin"}, 1, 0, false},
+			"shared source":       {[]string{"copy.bin", "model.bin"}, 1, 0, false},
+			"mostly equal pieces": {[]string{"model.bin"}, 22, 20, true},
+		} {
+			t.Run(fileSystemName+"/"+name, func(t *testing.T) {
+				store := openStore(t, mountImage(t, createImage(t, fileSystemName)), Options{ReserveBytes: reserveBytes})
+				weights, finalWeights := generateBytes(1, pieceCount*pieceSize), generateBytes(2, (pieceCount+testCase.addedPieceCount)*pieceSize)
+				copy(finalWeights, weights[:testCase.equalPieceCount*pieceSize])
+				var checkpoints []*download
+				for _, path := range testCase.checkpointPaths {
+					checkpoints = append(checkpoints, installClosed(t, store, newFixtureWithPieceSize(pieceSize, content{path: weights})))
+				}
+				installRelease(t, store, newModelFixture(3))
+				fillFileSystem(t, store, reserveBytes+8*pieceSize)
+
+				final := newFixtureWithPieceSize(pieceSize, content{"model.bin": finalWeights})
+				draft := openDraftDownload(t, store, final, 1)
+				draft.learnHashes(len(final.pieces))
+				require.ErrorIs(t, draft.GetFault(), ErrDiskFull)
+				policy := newPolicy(retention.ClassBase, listDigestsOf(checkpoints...)...)
+				policy.Entries = append(policy.Entries, retention.Entry{ID: draft.id, Class: retention.ClassPinned})
+				store.SetPolicy(policy)
+				if testCase.isRefused {
+					draft.planMutex.Lock()
+					defer draft.planMutex.Unlock()
+					require.ErrorIs(t, draft.reserveSpace(t.Context(), draft.listAllFiles()), ErrDiskFull)
+					requireTree(t, checkpoints[0].directory, checkpoints[0].fixture)
+					return
+				}
+				waitUntilTrue(t, func() bool { return draft.GetFault() == nil })
+				require.NoError(t, draft.SetManifest(final.manifest))
+				draft.activate()
+			})
+		}
+	}
+}

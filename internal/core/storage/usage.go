@@ -27,8 +27,8 @@ type diskUsage struct {
 	store       *Store
 	items       []deletable // by index in State.Releases
 	sourcePaths pathSet     // the files from which open releases copy
-	// cloners holds, by path, the open releases that are about to share a file's blocks.
-	cloners map[string][]int
+	// pendingClones holds, by source path, the ranges that open releases have yet to clone.
+	pendingClones map[string][]volume.PendingClone
 }
 
 // listUsage returns a diskUsage without sizes. It includes the remains of interrupted deletions.
@@ -47,7 +47,7 @@ func (s *Store) listUsage() (*diskUsage, error) {
 	}
 	slices.SortFunc(ids, compareDigests)
 	ids = slices.Compact(ids)
-	u := &diskUsage{store: s, sourcePaths: make(pathSet), cloners: make(map[string][]int)}
+	u := &diskUsage{store: s, sourcePaths: make(pathSet), pendingClones: make(map[string][]volume.PendingClone)}
 	for _, id := range ids {
 		u.items = append(u.items, deletable{id: id})
 		u.Releases = append(u.Releases, retention.Release{Priority: s.getPriority(id), WriteTime: s.readWriteTime(id)})
@@ -59,12 +59,28 @@ func (s *Store) listUsage() (*diskUsage, error) {
 			if index := slices.Index(ids, file.release.id); index >= 0 {
 				u.Releases[index].IsSource, u.sourcePaths[file.getPath()] = true, struct{}{}
 			}
-			if file.release.cloneBlockSize > 0 {
-				u.cloners[file.getPath()] = append(u.cloners[file.getPath()], user)
+		}
+		u.addPendingClones(r, user)
+	}
+	return u, nil
+}
+
+// addPendingClones records the ranges that r, whose index is owner, has yet to clone. It has
+// reserved no space for them, so the deletion of their source gains none.
+func (u *diskUsage) addPendingClones(r *Release, owner int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for piece, source := range r.locations {
+		if !source.isValid() || source.release == r.self {
+			continue
+		}
+		for index := range r.listPieceExtents(piece) {
+			if r.canCloneLocked(index) {
+				path := source.getPath()
+				u.pendingClones[path] = append(u.pendingClones[path], volume.PendingClone{Offset: source.getOffset(), Size: r.getExtentSize(index), Owner: owner})
 			}
 		}
 	}
-	return u, nil
 }
 
 // readWriteTime returns the time of a release's last commit. After a read error it returns the
@@ -114,9 +130,9 @@ func (u *diskUsage) measureRelease(ctx context.Context, meter *volume.Meter, ind
 	}
 	return filepath.WalkDir(u.store.GetReleasePath(id), func(path string, _ fs.DirEntry, err error) error {
 		if _, isSource := u.sourcePaths[path]; isSource {
-			meter.AddFile(path, append(u.cloners[path], index))
+			meter.AddFile(path, []int{index}, u.pendingClones[path])
 		} else if err == nil {
-			meter.AddFile(path, []int{unusedIndex})
+			meter.AddFile(path, []int{unusedIndex}, nil)
 		}
 		return ctx.Err()
 	})

@@ -22,8 +22,15 @@ type Meter struct {
 	ranges      []sharedRange
 }
 
+// PendingClone is a range of a file whose blocks Owner is about to share.
+type PendingClone struct {
+	Offset, Size int64
+	Owner        int
+}
+
 type linkedFile struct {
 	owners    []int
+	clones    []PendingClone
 	linkCount uint64 // of the links that were added
 }
 
@@ -31,6 +38,7 @@ type linkedFile struct {
 type sharedRange struct {
 	start, end uint64
 	owners     []int
+	clones     []PendingClone
 }
 
 // NewMeter returns a Meter for files on v.
@@ -40,7 +48,7 @@ func (v *Volume) NewMeter() *Meter {
 }
 
 // AddFile ignores a file whose status cannot be read, since it cannot be deleted either.
-func (m *Meter) AddFile(path string, owners []int) {
+func (m *Meter) AddFile(path string, owners []int, clones []PendingClone) {
 	var stat unix.Stat_t
 	if unix.Lstat(path, &stat) != nil {
 		return
@@ -48,20 +56,55 @@ func (m *Meter) AddFile(path string, owners []int) {
 	isRegular := stat.Mode&unix.S_IFMT == unix.S_IFREG
 	if isRegular && stat.Nlink > 1 {
 		linked := cmp.Or(m.links[stat.Ino], &linkedFile{})
-		m.links[stat.Ino], linked.owners = linked, append(linked.owners, owners...)
+		m.links[stat.Ino], linked.owners, linked.clones = linked, append(linked.owners, owners...), append(linked.clones, clones...)
 		if linked.linkCount++; linked.linkCount < uint64(stat.Nlink) { //nolint:unconvert // Nlink has 32 bits on arm64.
 			return
 		}
-		owners = linked.owners
+		owners, clones = linked.owners, linked.clones
 	}
 	exclusiveBytes := stat.Blocks * minBlockSize
 	if isRegular && m.hasClones {
-		for _, extent := range listSharedExtents(path) {
-			m.ranges = append(m.ranges, sharedRange{extent.physical, extent.physical + extent.length, owners})
+		extents := listSharedExtents(path)
+		var clonesByExtent [][]PendingClone
+		clonesByExtent, clones = splitClones(clones, extents)
+		for index, extent := range extents {
+			m.ranges = append(m.ranges, sharedRange{extent.physical, extent.physical + extent.length, owners, clonesByExtent[index]})
 			exclusiveBytes -= int64(extent.length)
 		}
 	}
-	m.allocations.Add(retention.Allocation{Owners: owners, Stored: retention.Space{Bytes: max(0, exclusiveBytes), Inodes: 1}})
+	m.addAllocation(owners, retention.Space{Bytes: max(0, exclusiveBytes), Inodes: 1}, clones)
+}
+
+// splitClones returns the parts of clones within each of extents, which are sorted by logical
+// offset, and the parts outside all of them.
+func splitClones(clones []PendingClone, extents []fiemapExtent) (byExtent [][]PendingClone, outside []PendingClone) {
+	var bounds []int64 // Extent i starts at bounds[2*i] and ends at bounds[2*i+1].
+	for _, extent := range extents {
+		bounds = append(bounds, int64(extent.logical), int64(extent.logical+extent.length))
+	}
+	bounds, byExtent = append(bounds, math.MaxInt64), make([][]PendingClone, len(extents))
+	for _, clone := range clones {
+		for offset, endOffset := clone.Offset, clone.Offset+clone.Size; offset < endOffset; {
+			nextBoundIndex, _ := slices.BinarySearch(bounds, offset+1)
+			part := PendingClone{offset, min(endOffset, bounds[nextBoundIndex]) - offset, clone.Owner}
+			if offset += part.Size; nextBoundIndex%2 == 1 {
+				byExtent[nextBoundIndex/2] = append(byExtent[nextBoundIndex/2], part)
+			} else {
+				outside = append(outside, part)
+			}
+		}
+	}
+	return byExtent, outside
+}
+
+// addAllocation attributes stored to owners, and the size of each of clones to its Owner too.
+func (m *Meter) addAllocation(owners []int, stored retention.Space, clones []PendingClone) {
+	for _, clone := range clones {
+		cloned := retention.Space{Bytes: min(clone.Size, stored.Bytes)}
+		m.allocations.Add(retention.Allocation{Owners: append([]int{clone.Owner}, owners...), Stored: cloned})
+		stored = stored.Subtract(cloned)
+	}
+	m.allocations.Add(retention.Allocation{Owners: owners, Stored: stored})
 }
 
 // ListAllocations ends the measurement. Ranges that overlap count as one, since Btrfs frees an
@@ -72,9 +115,11 @@ func (m *Meter) ListAllocations() []retention.Allocation {
 		merged, count := sharedRange{start: ranges[0].start, end: ranges[0].end}, 0
 		for ; count < len(ranges) && (count == 0 || ranges[count].start < merged.end); count++ {
 			merged.end, merged.owners = max(merged.end, ranges[count].end), append(merged.owners, ranges[count].owners...)
+			merged.clones = append(merged.clones, ranges[count].clones...)
 		}
 		if ranges = ranges[count:]; count > 1 {
-			m.allocations.Add(retention.Allocation{Owners: merged.owners, Stored: retention.Space{Bytes: int64(merged.end - merged.start)}})
+			slices.Sort(merged.owners)
+			m.addAllocation(slices.Compact(merged.owners), retention.Space{Bytes: int64(merged.end - merged.start)}, merged.clones)
 		}
 	}
 	return m.allocations.List()
