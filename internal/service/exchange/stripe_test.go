@@ -12,6 +12,24 @@ import (
 	"rackswarm/internal/format/topology"
 )
 
+func TestRequestsShareOneConnectionUntilItIsMeasuredAsTheLimit(t *testing.T) {
+	const pieceCount = 12
+	fleet, pieces := newTestFleet(t), generatePieces(pieceCount, largePieceBytes, 0xff)
+	source, sink := fleet.startNode("source"), fleet.startNode("sink")
+	source.shareContent(pieces, true)
+	sink.shareContent(pieces, false)
+
+	var actions []swarm.Action
+	for piece := range pieceCount {
+		actions = append(actions, buildLeasedFetch("source", piece))
+	}
+	sink.injectActions(actions...)
+	for range pieceCount {
+		require.Equal(t, swarm.OutcomeStored, receiveValue(t, sink.fetches).Outcome)
+	}
+	require.Equal(t, 1, source.GetStatistics().DataConnections)
+}
+
 // A source that takes 5 ms per piece on each connection is what a policer looks like to its receiver.
 func TestRequestsSpreadOverStripesWhileOneConnectionIsTheLimit(t *testing.T) {
 	const pieceCount, requestCount, expectedStripeCount = 2 * maxCachedPieces, 32, 4
