@@ -44,16 +44,16 @@ func (c *resumeCommand) Run(ctx context.Context, environment *environment) error
 
 // changeLimits applies change, unless it is nil, and prints the fleet's limits.
 func (f operatorFlags) changeLimits(ctx context.Context, environment *environment, action record.Action, change func(*record.Limits)) error {
-	commander, err := f.newOperator(environment)
+	operatorClient, err := f.newOperator(environment)
 	if err != nil {
 		return err
 	}
-	defer commander.Close()
+	defer operatorClient.Close()
 	var limits record.Limits
 	if change == nil {
-		limits, err = commander.GetLimits(ctx)
+		limits, err = operatorClient.GetLimits(ctx)
 	} else {
-		limits, err = commander.ChangeLimits(ctx, action, change)
+		limits, err = operatorClient.ChangeLimits(ctx, action, change)
 	}
 	if err != nil {
 		return err
