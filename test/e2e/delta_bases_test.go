@@ -64,7 +64,7 @@ func TestServerWithoutStagedBaseUsesActiveRelease(t *testing.T) {
 	current, late := f.Agents[0], f.Agents[1]
 	late.Stop()
 	f.MustRun("publish", writeCheckpoint(t, 0), "--name", "checkpoint", "--stage")
-	f.baselines[current], f.baselines[late] = f.sumMetric(current, receivedMetric), 0
+	f.baselines[current], f.baselines[late] = f.countReceivedBytes(current), 0
 	final := writeCheckpoint(t, 1)
 	f.MustRun("publish", final, "--name", "v2")
 	late.Start()

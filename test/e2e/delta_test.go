@@ -61,7 +61,7 @@ func startDeltaFleet(t *testing.T, racks ...string) *deltaFleet {
 
 func (f *deltaFleet) resetBaselines() {
 	for _, agent := range f.Agents {
-		f.baselines[agent] = f.sumMetric(agent, receivedMetric)
+		f.baselines[agent] = f.countReceivedBytes(agent)
 	}
 }
 
@@ -72,9 +72,9 @@ func (f *deltaFleet) startMeasuredAgent(rack string) *Node {
 	return agent
 }
 
-func (f *deltaFleet) sumMetric(agent *Node, name string) (total float64) {
+func (f *deltaFleet) countReceivedBytes(agent *Node) (total float64) {
 	f.t.Helper()
-	pattern := regexp.MustCompile(`(?m)^rackswarm_node_` + name + ` (\S+)$`)
+	pattern := regexp.MustCompile(`(?m)^rackswarm_node_` + receivedMetric + ` (\S+)$`)
 	matches := pattern.FindAllStringSubmatch(fetchText(f.t, "http://"+f.metricsAddresses[agent]+"/metrics"), -1)
 	for _, match := range matches {
 		value, err := strconv.ParseFloat(match[1], 64)
@@ -87,7 +87,7 @@ func (f *deltaFleet) sumMetric(agent *Node, name string) (total float64) {
 // measureWireShare returns what agent has received since v1, as a share of the model's size.
 func (f *deltaFleet) measureWireShare(agent *Node) float64 {
 	f.t.Helper()
-	return (f.sumMetric(agent, receivedMetric) - f.baselines[agent]) / modelSize
+	return (f.countReceivedBytes(agent) - f.baselines[agent]) / modelSize
 }
 
 // requireCleanRollout waits until every agent runs source as name, and has blamed no peer.

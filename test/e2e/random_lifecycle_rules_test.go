@@ -46,7 +46,7 @@ func (m *lifecycleModel) measureAvailableBytes(node *Node) int64 {
 func (m *lifecycleModel) sumDownloadedBytes() map[string]int64 {
 	downloadedBytes := map[string]int64{}
 	for _, agent := range m.Agents {
-		downloadedBytes[agent.Name] = m.exitedBytes[agent.Name] + int64(m.sumMetric(agent, receivedMetric))
+		downloadedBytes[agent.Name] = m.exitedBytes[agent.Name] + int64(m.countReceivedBytes(agent))
 	}
 	return downloadedBytes
 }
