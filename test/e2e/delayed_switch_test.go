@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,10 +35,9 @@ func TestServerRereadsReleaseBeforeItReverts(t *testing.T) {
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	disk.flipBit(model[largeSize/2:][:64])
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "bad")
-	agent.WaitForStderr("stored piece is damaged")
-	require.NotContains(t, agent.ReadStderr(), "reverted to the last good release")
-	// No other server runs v1, so only a rollback gives the repair a source.
-	fleet.MustRun("rollback", "v1", "--wait")
+	agent.WaitForStderr("reverted to the last good release")
+	logBeforeRevert, _, _ := strings.Cut(agent.ReadStderr(), "reverted to the last good release")
+	require.Contains(t, logBeforeRevert, "stored piece is damaged")
 	dropCachedFile(t, filepath.Join(agent.DataDirectory, "current", "model.bin"))
 	agent.RequireActive(source)
 }
@@ -54,9 +55,13 @@ func TestStagedCheckpointsDisplaceNoActivatedReleaseOnTheOrigin(t *testing.T) {
 }
 
 // startCordonedServer returns a fleet whose only server runs v1 from source, while the record names only v2.
-func startCordonedServer(t *testing.T, source string) *Fleet {
+func startCordonedServer(t *testing.T, source, site string) *Fleet {
 	t.Helper()
-	fleet := StartFleet(t, 1)
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	fleet.StartOrigin("ams")
+	fleet.StartAgent(site, "r1")
+	fleet.WaitUntilRegistered()
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	fleet.MustRun("cordon", fleet.Agents[0].Name)
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
@@ -73,7 +78,7 @@ func overwriteRunningModel(t *testing.T, agent *Node) {
 
 func TestStatusReportsRepairOfARunningReleaseThatTheRecordOmits(t *testing.T) {
 	t.Parallel()
-	fleet := startCordonedServer(t, WriteFiles(t, map[string][]byte{"model.bin": GenerateBytes(1, largeSize)}))
+	fleet := startCordonedServer(t, WriteFiles(t, map[string][]byte{"model.bin": GenerateBytes(1, largeSize)}), "ams")
 	agent := fleet.Agents[0]
 	fleet.Origins[0].Stop()
 	overwriteRunningModel(t, agent)
@@ -83,4 +88,33 @@ func TestStatusReportsRepairOfARunningReleaseThatTheRecordOmits(t *testing.T) {
 	fleet.waitForServer(agent, "unreachable", "")
 	agent.Start()
 	fleet.waitForServer(agent, "staged", expected+": no reachable peer holds")
+}
+
+func TestOriginRepairsARunningReleaseThatTheRecordOmits(t *testing.T) {
+	t.Parallel()
+	model := GenerateBytes(1, largeSize)
+	// The copy makes the swarm's piece indexes differ from the manifest's.
+	source := WriteFiles(t, map[string][]byte{"a.bin": model[:smallSize], "copy.bin": model[:smallSize], "model.bin": model})
+	for _, site := range []string{"ams", "fra"} {
+		t.Run(site, func(t *testing.T) {
+			t.Parallel()
+			fleet := startCordonedServer(t, source, site)
+			agent, origin := fleet.Agents[0], fleet.Origins[0]
+			requireRepair := func() {
+				overwriteRunningModel(t, agent)
+				WaitUntil(t, "model.bin is repaired", func() bool {
+					actual, err := os.ReadFile(filepath.Join(agent.DataDirectory, "current", "model.bin"))
+					return err == nil && bytes.Equal(model, actual) && fleet.getServer(agent).Reason == "cordoned"
+				})
+				agent.RequireActive(source)
+			}
+			requireRepair()
+			origin.Stop()
+			origin.Start()
+			requireRepair()
+			fleet.MustRun("uncordon", agent.Name)
+			fleet.MustRun("rollback", "v1", "--wait")
+			agent.RequireActive(source)
+		})
+	}
 }

@@ -261,3 +261,20 @@ func FuzzParsePack(f *testing.F) {
 		}
 	})
 }
+
+func TestFoundReleaseIsNotPinnedAndReportsItsDeletion(t *testing.T) {
+	store, release := openStore(t, t.TempDir(), Options{}), newTestRelease(1, 2)
+	view := storeRelease(t, store, release)
+	require.NoError(t, view.SaveManifest(release.Marshal()))
+	view.Close()
+	found := store.FindRelease(release.getDigest())
+	require.True(t, found.GetHeldPieces().All())
+	changeCount := found.GetChangeCount()
+
+	deleteCache(t, store)
+	require.Nil(t, store.FindRelease(release.getDigest()))
+	require.True(t, found.GetHeldPieces().None())
+	require.Greater(t, found.GetChangeCount(), changeCount)
+	_, err := found.ReadPiece(0, nil)
+	require.Error(t, err)
+}

@@ -27,6 +27,7 @@ type View struct {
 	// Guarded by Store.mutex.
 	entries        []*entry // by piece index, for the pieces whose hashes are known
 	changed        *bitset.BitSet
+	changeCount    int64
 	progress       Progress
 	isClosed       bool
 	manifestDigest manifest.Digest // zero until SaveManifest
@@ -133,8 +134,10 @@ func (v *View) applyChange(index int, previous, current pieceState, isReported b
 	if !v.repeated.Test(uint(index)) {
 		v.missingBytes -= heldChange * getRecordSpace(v.layout.Pieces[index].Size).Bytes
 	}
-	if heldChange != 0 && isReported {
-		v.changed.Set(uint(index))
+	if heldChange != 0 {
+		if v.changeCount++; isReported {
+			v.changed.Set(uint(index))
+		}
 	}
 	if v.onChange != nil {
 		v.onChange()
@@ -168,6 +171,13 @@ func (v *View) ListMissingPieces(start int) []int {
 		}
 	}
 	return missing
+}
+
+// GetChangeCount increases whenever the result of GetHeldPieces changes. Unlike TakeChanges, it serves several callers.
+func (v *View) GetChangeCount() int64 {
+	v.store.mutex.Lock()
+	defer v.store.mutex.Unlock()
+	return v.changeCount
 }
 
 // GetProgress never waits for the disk.
@@ -206,4 +216,5 @@ func (v *View) Close() {
 	}
 	v.entries, v.progress, v.isClosed = nil, Progress{TotalBytes: v.progress.TotalBytes}, true
 	v.changed.ClearAll()
+	v.changeCount++
 }

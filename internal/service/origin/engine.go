@@ -40,6 +40,13 @@ func (e *pieceEngine) OpenRelease(_ context.Context, id manifest.Digest, release
 	return &viewPieces{View: e.OpenManifestView(id, release, onChange), engine: e, onChange: onChange}, nil
 }
 
+func (e *pieceEngine) findRetained(manifestDigest manifest.Digest) replica.RetainedPieces {
+	if view := e.FindRelease(manifestDigest); view != nil {
+		return view
+	}
+	return nil
+}
+
 func (e *pieceEngine) FindUpload(release *record.Release) *replica.Upload {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

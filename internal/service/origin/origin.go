@@ -63,7 +63,7 @@ type Origin struct {
 // New returns an Origin that does nothing until Run.
 func New(config Config) *Origin {
 	engine := &pieceEngine{onComplete: config.Deltas.IndexRelease, hasPolicy: make(chan struct{})}
-	config.Engine = engine
+	config.Engine, config.FindRetained = engine, engine.findRetained
 	o := &Origin{config: config, engine: engine, replicas: replica.NewSet(config.Config), opened: make(chan struct{})}
 	o.plan.Store(&replica.Plan{})
 	o.openReason.Store(new("loading the piece store"))

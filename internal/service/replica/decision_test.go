@@ -330,3 +330,22 @@ func TestStoredListRanksActivatedReleasesAboveCheckpoints(t *testing.T) {
 	}
 	require.Equal(t, []string{"v3", "v2", "checkpoint 63", "checkpoint 62"}, names)
 }
+
+func TestRetainedReleasesAreServedWithoutAnEffectOnThePolicy(t *testing.T) {
+	f := newDecisionFixture("a", "b")
+	f.rollOutReleases("a", "a1", "a2")
+	f.rollOutReleases("b", "b1", "b2")
+	for index := range 2 * maxServedRetainedCount {
+		f.getChannel("a").RetainedIDs = append(f.getChannel("a").RetainedIDs, computeID(fmt.Sprint("old", index)))
+	}
+	require.Len(t, f.selectGoals(), 2)
+	expectedPolicy := f.buildPolicy()
+
+	f.servesRetained = true
+	goals := f.selectGoals()
+	require.Len(t, goals, 2+maxServedRetainedCount)
+	for name, isRetained := range map[string]bool{"a1": true, "a2": false, "b1": true, "b2": false} {
+		require.Equal(t, isRetained, goals[computeID(name)].isRetained, name)
+	}
+	require.Equal(t, expectedPolicy, f.buildPolicy())
+}

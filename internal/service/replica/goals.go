@@ -36,6 +36,8 @@ type decisionInputs struct {
 	now          time.Time
 	// basePinDuration is Config.BasePinDuration.
 	basePinDuration time.Duration
+	// servesRetained is set if Config.FindRetained is.
+	servesRetained bool
 }
 
 // findDownload returns the release for which the later ones of channel are deferred, or nil.
@@ -75,7 +77,20 @@ func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
 			}
 		}
 	}
+	if d.servesRetained {
+		d.addRetainedGoals(goals)
+	}
 	return goals
+}
+
+// addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks.
+func (d *decisionInputs) addRetainedGoals(goals map[manifest.Digest]Goal) {
+	maxGoalCount := len(goals) + maxServedRetainedCount
+	for _, entry := range d.listRollbacks() {
+		if _, isNeeded := goals[entry.ID]; !isNeeded && len(goals) < maxGoalCount {
+			goals[entry.ID] = Goal{Release: d.findRelease(entry.ID), isRetained: true}
+		}
+	}
 }
 
 func (d *decisionInputs) selectMode(release *record.Release, isDeferred bool) Mode {

@@ -48,6 +48,9 @@ type Goal struct {
 	Mode    Mode
 	// RehashSince is the argument of Pieces.RequireRehash.
 	RehashSince time.Time
+
+	// isRetained selects serveRetained instead of run. It is constant for the life of a replica.
+	isRetained bool
 }
 
 // Status is a snapshot of a replica.

@@ -45,6 +45,9 @@ type Config struct {
 	// BasePinDuration is how long a delta base outlasts the download that needed it. Zero
 	// keeps it while the record names that release.
 	BasePinDuration time.Duration
+	// FindRetained, unless it is nil, makes the node serve Channel.RetainedIDs. It returns
+	// the stored release with manifestDigest, or nil, and never waits for the disk.
+	FindRetained func(manifestDigest manifest.Digest) RetainedPieces
 }
 
 // Set is the replicas of one node.
@@ -206,7 +209,7 @@ func (s *Set) ListNewest(channel string) []record.Release {
 func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 	inputs := decisionInputs{
 		state: s.state, channels: channels, list: *s.list.Load(), statuses: map[manifest.Digest]Status{},
-		now: time.Now(), basePinDuration: s.config.BasePinDuration,
+		now: time.Now(), basePinDuration: s.config.BasePinDuration, servesRetained: s.config.FindRetained != nil,
 	}
 	for id, closing := range s.closing {
 		if wakeup.IsClosed(closing.done) {
@@ -214,10 +217,11 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 			s.collectedAt = time.Time{}
 		}
 	}
-	needed := inputs.selectGoals()
+	needed, replicas := inputs.selectGoals(), map[manifest.Digest]*replica{}
 	for id, running := range s.replicas {
-		if _, isNeeded := needed[id]; isNeeded {
-			inputs.statuses[id] = running.getStatus()
+		status := running.getStatus()
+		if goal, isNeeded := needed[id]; isNeeded && goal.isRetained == status.isRetained {
+			replicas[id], inputs.statuses[id] = running, status
 		} else {
 			s.closing[id] = running
 			running.cancel()
@@ -229,18 +233,22 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 		s.requestCollection(&inputs)
 	}
 
-	goals, deltas, replicas := inputs.selectGoals(), map[manifest.Digest]delta.Release{}, map[manifest.Digest]*replica{}
+	goals, deltas := inputs.selectGoals(), map[manifest.Digest]delta.Release{}
 	for id, goal := range goals {
+		if goal.isRetained {
+			continue
+		}
 		mayTransfer, wasComplete := !goal.Mode.isPaused(), inputs.statuses[id].wasComplete()
 		deltas[id] = delta.Release{Bases: s.state.ListDeltaBases(&goal.Release), IsDownloading: mayTransfer && !wasComplete, IsSeeding: mayTransfer && wasComplete}
 	}
 	s.config.Deltas.SetReleases(deltas)
 	hasUploadChanged := s.hasUploadChanged.Swap(false)
 	for id, goal := range goals {
-		if replicas[id] = s.replicas[id]; replicas[id] == nil {
+		if replicas[id] == nil {
 			replicas[id] = s.startReplica(ctx, id, goal)
 		}
 		// A replica without its manifest reads the disk again, since an error may have ended.
+		// A retained one never has a layout, and checks for lost pieces.
 		if replicas[id].setGoal(goal); hasUploadChanged || !inputs.statuses[id].hasLayout {
 			replicas[id].wake.Notify()
 		}
@@ -286,7 +294,11 @@ func (s *Set) startReplica(ctx context.Context, id manifest.Digest, goal Goal) *
 		if predecessor != nil {
 			<-predecessor.done
 		}
-		r.run(ctx)
+		if goal.isRetained {
+			r.serveRetained(ctx)
+		} else {
+			r.run(ctx)
+		}
 	})
 	return r
 }

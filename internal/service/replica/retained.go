@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/swarm/pieceset"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/service/content"
+)
+
+// maxServedRetainedCount leaves half of the pieces that peers accept of one node to the releases of the record.
+const maxServedRetainedCount = pieceset.MaxTotalPieceCount / pieceset.MaxPieceCount / 2
+
+// RetainedPieces is a stored release that is not open, so the engine may delete it at any time.
+// Its methods are called concurrently, and only ReadPiece waits for the disk.
+type RetainedPieces interface {
+	GetLayout() *manifest.Manifest
+	ReadPiece(index int, buffer []byte) ([]byte, error)
+	GetHeldPieces() *bitset.BitSet
+	// GetChangeCount increases whenever the result of GetHeldPieces changes.
+	GetChangeCount() int64
+}
+
+// serveRetained offers the stored pieces of a release that the record omits, until ctx ends, so that a server
+// which still runs it can repair it. It neither opens nor writes the release, so it has no effect on retention.
+//
+// It does not offer the manifest. After a rollback, a server that lacks the release
+// therefore requests no piece until an ordinary replica has replaced this one.
+func (r *replica) serveRetained(ctx context.Context) {
+	contentID := content.GetFilesID(r.id)
+	defer r.config.Exchange.RemoveContent(contentID)
+	var offered RetainedPieces
+	var offeredChangeCount int64
+	for r.wake.Notify(); r.wake.Wait(ctx); {
+		manifestDigest := r.getStatus().Release.ManifestDigest
+		stored := r.config.FindRetained(manifestDigest)
+		if stored == offered && (stored == nil || stored.GetChangeCount() == offeredChangeCount) {
+			continue
+		}
+		r.config.Exchange.RemoveContent(contentID)
+		if offered = stored; stored != nil {
+			offeredChangeCount = stored.GetChangeCount()
+			retained := &retainedContent{pieces: stored, onReadError: r.wake.Notify}
+			if r.id != manifestDigest {
+				retained.engineIndexes = stored.GetLayout().ListExtentPieces()
+			}
+			r.config.Exchange.AddContent(contentID, retained, retained.getHeldPieces(), false)
+		}
+	}
+}
+
+// retainedContent is a read-only exchange.Content, with the piece indexes of filesContent.
+type retainedContent struct {
+	pieces        RetainedPieces
+	engineIndexes []int32 // by the swarm's piece index; nil for the identity
+	onReadError   func()
+}
+
+func (c *retainedContent) getHeldPieces() *bitset.BitSet {
+	stored, held := c.pieces.GetHeldPieces(), bitset.New(uint(c.GetPieceCount()))
+	for index := range c.GetPieceCount() {
+		held.SetTo(uint(index), stored.Test(uint(translateIndex(c.engineIndexes, index))))
+	}
+	return held
+}
+
+func (c *retainedContent) GetPieceCount() int {
+	if c.engineIndexes != nil {
+		return len(c.engineIndexes)
+	}
+	return len(c.pieces.GetLayout().Pieces)
+}
+
+func (c *retainedContent) GetPieceSize(index int) int {
+	return c.pieces.GetLayout().Pieces[translateIndex(c.engineIndexes, index)].Size
+}
+
+func (c *retainedContent) ReadPiece(index int, buffer []byte) ([]byte, error) {
+	data, err := c.pieces.ReadPiece(translateIndex(c.engineIndexes, index), buffer)
+	if err != nil {
+		c.onReadError()
+	}
+	return data, err
+}
+
+func (*retainedContent) WritePiece(int, []byte) error {
+	return errors.New("retained release is read-only")
+}
