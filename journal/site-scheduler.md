@@ -343,3 +343,19 @@ These gain nothing in their real-size case, or lose. They stay for uneven networ
 | A rack that is behind has a larger window | Chain: 1.053, 1.053 | A hub of uneven racks: 1.12, 1.22 |
 
 One of these runs found a fault: two slow racks each counted the other as blocked, and neither imported.
+
+### Results
+
+At real size, a chain takes 1.054, the origin in a rack 1.059 and a slow origin 1.049 (three seeds), and 100 racks 1.049 (one seed).
+
+Measured with 4 servers per rack, three runs alternating with `677a807`, and four labs at a time on 32 cores.
+
+| Scenario | Floors before | After | Copies into a site before | After |
+|---|---|---|---|---|
+| `chain`, 50 MB | 1.15 to 1.21 | 1.21 to 1.25 | 1.03 to 1.34 | 1.02 |
+| `origin-one-uplink`, 50 MB | 1.25 to 1.29 | 1.24 to 1.28 | 1.03 | 1.03 |
+| `scheduler-killed`, 50 MB | 1.13 to 1.15 | 1.16 to 1.18 | 1.04 | 1.04 |
+| `slow-uplinks`, 12 MB | 1.29 to 1.30 | 1.28 to 1.30 | 1.13 to 1.15 | 1.15 to 1.16 |
+
+The ring misses its limit of 1.10 copies, probably through control traffic in transit. Without the least budget and with ten labs at a time, most scenarios were 0.1 to 0.2 floors slower than before,
+`site-link-cut`, `stalled-agents` and `senders-throttled` among them, and the slow origin took up to 1.96. Those three were not timed again.
