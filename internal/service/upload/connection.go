@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -22,13 +23,15 @@ const maxUnsentBytes = 256 << 10
 // connection is one connection of a Client. A goroutine reads it continuously, so
 // that a failure or silence also interrupts a blocked write.
 type connection struct {
-	conn        *transport.Conn
-	callMutex   sync.Mutex              // admits one outstanding request
-	responses   chan *uploadpb.Response // holds the response to the one outstanding request
-	closed      chan struct{}           // closed once the reader has set err and exited
-	err         error
-	needsHashes wakeup.Signal
-	networkTime time.Duration // at the last readNetworkTime
+	conn      *transport.Conn
+	callMutex sync.Mutex              // admits one outstanding request
+	responses chan *uploadpb.Response // holds the response to the one outstanding request
+	closed    chan struct{}           // closed once the reader has set err and exited
+	err       error
+	// reportedError is the failure that the origin has sent. It is set before the connection closes.
+	reportedError atomic.Pointer[error]
+	needsHashes   wakeup.Signal
+	networkTime   time.Duration // at the last readNetworkTime
 }
 
 func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, needsHashes wakeup.Signal) (*connection, error) {
@@ -75,10 +78,13 @@ func (c *connection) readResponse() error {
 	case err != nil:
 		return err
 	}
-	if failure := response.GetFailure(); failure.GetIsTransient() {
-		return errors.New(fleetstatus.EscapeText(failure.GetMessage()))
-	} else if failure != nil {
-		return &RefusedError{Message: fleetstatus.EscapeText(failure.GetMessage())}
+	if failure := response.GetFailure(); failure != nil {
+		err := errors.New(fleetstatus.EscapeText(failure.GetMessage()))
+		if !failure.GetIsTransient() {
+			err = &RefusedError{Message: err.Error()}
+		}
+		c.reportedError.Store(&err)
+		return err
 	}
 	if response.GetNeedsHashes() {
 		c.needsHashes.Notify()

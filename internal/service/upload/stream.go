@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -81,6 +82,7 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error
 	defer func() {
 		if err != nil {
 			transfer.DeltaBase.Store(nil)
+			err = c.preferReportedError(err)
 		}
 	}()
 	transfer.Progress.resetCounts()
@@ -109,6 +111,20 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error
 		connection.close()
 	}
 	return nil
+}
+
+// preferReportedError returns the failure that the origin has sent on any connection, or else err.
+// The origin closes all connections of an upload once one ends, so another may fail first, without a cause.
+func (c *Client) preferReportedError(err error) error {
+	if _, isSourceError := errors.AsType[*SourceError](err); isSourceError {
+		return err
+	}
+	for _, connection := range append(slices.Clone(c.data), c.control) {
+		if reported := connection.reportedError.Load(); reported != nil {
+			return *reported
+		}
+	}
+	return err
 }
 
 // resendPieces reads the pieces at the ascending indexes again, in order, and sends them.
