@@ -183,6 +183,7 @@ func TestNewFleetWithoutServersTakesItsFirstCommand(t *testing.T) {
 func TestEmptiedMemberDoesNotTakeTheFleetForOneWithoutServers(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, threeTrackers)
+	f.waitForMembers(f.trackers...) // Two may have formed the group without the third.
 	emptied := f.trackers[0]
 	killNodes(append(slices.Concat(f.agents, f.origins), emptied)...)
 	emptied.eraseDisk()
