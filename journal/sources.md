@@ -52,4 +52,4 @@ A symbolic link from a local directory into a FUSE mount does not select the chi
 
 66,000 identical files of 8 KiB reach one server in 11.2 to 12.2 s, against 7.0 to 9.1 s before (`BenchmarkIdenticalFiles`, tmpfs, 12 cores, three alternating runs). This is a regression.
 Reading a small file in one abandonable call instead of three took the upload from 2.8 to 2.3 s, where it had been 0.7; the rest includes the second read that tmpfs needs.
-The publisher's profile is 29% allocation, and 23% the secret scan of each file before the first piece. Not tried: pooling those buffers, and scanning equal files once.
+The publisher's profile is 29% allocation, and 23% the secret scan of each file before the first piece. With those buffers pooled, it took 7.8, 7.8 and 11.0 s (not alternated). Not tried: scanning equal files once.
