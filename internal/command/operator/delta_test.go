@@ -27,14 +27,12 @@ func TestSelectBases(t *testing.T) {
 		// serverCounts maps the releases that a server holds to the number of such servers.
 		serverCounts           map[string]int
 		stagedName, parentName string
-		unreachableNames       string // a key of serverCounts
 		isOnlyReused           bool
 		expected               string
 	}{
 		"no reports":                   {expected: "active"},
 		"finished rollout":             {serverCounts: map[string]int{"active previous unrelated": 20}, expected: "active"},
 		"one server lags":              {serverCounts: map[string]int{"active previous": 19, "previous oldest": 1}, expected: "active previous"},
-		"lagging rack is down":         {serverCounts: map[string]int{"active previous": 15, "previous oldest": 25}, unreachableNames: "previous oldest", expected: "active"},
 		"rollout has begun":            {serverCounts: map[string]int{"previous": 20}, expected: "active previous"},
 		"most servers have nothing":    {serverCounts: map[string]int{"active": 5, "": 15}, expected: "active"},
 		"staged, with fallback":        {serverCounts: map[string]int{"staged checkpoint active": 20}, stagedName: "staged", expected: "staged active"},
@@ -51,7 +49,7 @@ func TestSelectBases(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var servers []*fleetstatus.NodeStatus
 			for heldNames, count := range test.serverCounts {
-				server := &fleetstatus.NodeStatus{HasReport: true, IsReachable: test.unreachableNames == "" || heldNames != test.unreachableNames}
+				server := &fleetstatus.NodeStatus{HasReport: true}
 				for heldName := range strings.FieldsSeq(heldNames) {
 					server.Report.HeldDigests = append(server.Report.HeldDigests, releases[heldName].ManifestDigest)
 				}

@@ -25,7 +25,7 @@ type baseSelector struct {
 
 // newBaseSelector accepts a nil parent, which is the release of `publish --base`.
 func newBaseSelector(state record.State, channelName string, parent *record.Release, servers []*fleetstatus.NodeStatus) baseSelector {
-	servers = slices.DeleteFunc(slices.Clone(servers), func(server *fleetstatus.NodeStatus) bool { return !server.HasReport || !server.IsReachable })
+	servers = slices.DeleteFunc(slices.Clone(servers), func(server *fleetstatus.NodeStatus) bool { return !server.HasReport })
 	s, channel := baseSelector{state: state, servers: servers}, state.GetChannel(channelName)
 	for _, release := range []*record.Release{channel.Active, channel.Staged} {
 		if release == nil {
