@@ -120,6 +120,9 @@ func (c *Client) preferReportedError(err error) error {
 		return err
 	}
 	for _, connection := range append(slices.Clone(c.data), c.control) {
+		if connection == nil { // Its dial has failed.
+			continue
+		}
 		if reported := connection.reportedError.Load(); reported != nil {
 			return *reported
 		}

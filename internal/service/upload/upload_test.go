@@ -2,6 +2,7 @@ package upload
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -265,4 +266,11 @@ func BenchmarkUpload(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestFailedDialOfADataConnectionKeepsItsError(t *testing.T) {
+	client := startOrigin(t, &memoryBackend{}, t.TempDir()).dialClient(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, client.preferReportedError(client.addDataConnections(ctx, 1)), context.Canceled)
 }
