@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -112,7 +114,18 @@ func openStore(t testingT, directory string, options Options) *Store {
 	store, err := Open(directory, options)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
+	waitForWatchGroup(store.watcher)
 	return store
+}
+
+// waitForWatchGroup waits while the agents of other packages' tests hold all of the
+// user's fanotify groups. A store without one rereads its files, which tests of I/O count.
+func waitForWatchGroup(w *watcher) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for deadline := time.Now().Add(time.Minute); errors.Is(w.ensureGroupLocked(), syscall.EMFILE) && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 func openTemporaryStore(tb testing.TB) *Store {

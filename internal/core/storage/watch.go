@@ -57,11 +57,8 @@ func (w *watcher) startWatch(h *handle) (*watch, error) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.descriptor < 0 {
-		flags := uint(unix.FAN_CLASS_NOTIF | unix.FAN_CLOEXEC | unix.FAN_NONBLOCK | unix.FAN_REPORT_FID)
-		if w.descriptor, err = unix.FanotifyInit(flags, unix.O_RDONLY); err != nil {
-			return nil, os.NewSyscallError("fanotify_init", err)
-		}
+	if err := w.ensureGroupLocked(); err != nil {
+		return nil, err
 	}
 	if w.watches[fileID] != nil {
 		return nil, errors.New("file is watched under another name")
@@ -74,6 +71,15 @@ func (w *watcher) startWatch(h *handle) (*watch, error) {
 	}
 	w.watches[fileID] = &watch{inode: h.opened.inode, fileID: fileID}
 	return w.watches[fileID], nil
+}
+
+// ensureGroupLocked fails with EMFILE while the user has fs.fanotify.max_user_groups groups.
+func (w *watcher) ensureGroupLocked() (err error) {
+	if w.descriptor < 0 {
+		flags := uint(unix.FAN_CLASS_NOTIF | unix.FAN_CLOEXEC | unix.FAN_NONBLOCK | unix.FAN_REPORT_FID)
+		w.descriptor, err = unix.FanotifyInit(flags, unix.O_RDONLY)
+	}
+	return os.NewSyscallError("fanotify_init", err)
 }
 
 // endWatch reports whether the watched file is at path, and no other process has opened
