@@ -10,6 +10,6 @@
 
 **Rejected or failed.** The first version compared the directory's times even without that file. A fleet of the previous version that had been unpacked from an archive then waited for its one absent server (`TestRecoveredAndRotatedFleetIsUpgraded`). On paper: distrusting every restarted server would stop all commands after a power failure from which one server does not return.
 
-**Cost and limits.** If most servers and trackers are restored together and one server is absent, commands need `trackers recover`. A `chown -R` before a start counts as a restore: an exemption for it let a tester hide one. A backup from before this version is not detected. Nor can a snapshot of a block device be, since it equals the disk of a server that was stopped at that time; the manual says to delete `state/records` then.
+**Cost and limits.** If most servers and trackers are restored together and one server is absent, commands need `trackers recover`. A `chown -R` before a start [counted as a restore](chown-counted-as-restore.md) at first. A backup from before this version is not detected. Nor can a snapshot of a block device be, since it equals the disk of a server that was stopped at that time; the manual says to delete `state/records` then.
 
 **Tests.** `TestServerThatHasLostItsLastRecordIsNoWitness`, `TestRestoredServerDoesNotCountAsIntact` and `TestInodeFileDetectsCopiesAndRestoresInPlace`. `TestSnapshotOfABlockDeviceDoesNotCountAsIntact` is an expected failure.

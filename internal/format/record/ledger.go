@@ -43,7 +43,8 @@ type Ledger struct {
 	acceptMutex sync.Mutex // serializes writers; readers never wait for the disk
 	// allowsUnstored is set by AllowUnstored.
 	allowsUnstored bool
-	maxSize        int // of the envelopes of the history, in bytes
+	beforeStore    func() // may be nil
+	maxSize        int    // of the envelopes of the history, in bytes
 	leases         leaseTable
 	forks          forkSet
 	writes         durable.Watchdog
@@ -83,6 +84,9 @@ func OpenLedger(directory string, trusted *credentials.Credentials) (*Ledger, er
 // descriptors keeps it from the disk, since it may withdraw the download that causes
 // the shortage. The caller then calls RetryStore periodically. Call it before Accept.
 func (l *Ledger) AllowUnstored() { l.allowsUnstored = true }
+
+// SetBeforeStore makes each write of a newest record, which syncs the directory, first call callback. Call it before Accept.
+func (l *Ledger) SetBeforeStore(callback func()) { l.beforeStore = callback }
 
 // LimitSize makes the next Accept prune the history to sizeBytes of envelopes, which must be at least MaxEnvelopeSize. Call it before Accept.
 func (l *Ledger) LimitSize(sizeBytes int) { l.maxSize = sizeBytes }
@@ -195,6 +199,9 @@ func (l *Ledger) storeRecord(stored *Record, older []*Record) error {
 	reservePath := filepath.Join(l.directory, reserveFileName)
 	writeRecord := func() error {
 		return l.writes.Run(func() error {
+			if l.beforeStore != nil {
+				l.beforeStore()
+			}
 			return durable.WriteFileWithReserve(l.buildPath(stored), reservePath, stored.Envelope, recordFileMode)
 		})
 	}

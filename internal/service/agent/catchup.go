@@ -59,6 +59,12 @@ func (g *gossip) catchUp(ctx context.Context) {
 func (g *gossip) detectStaleDisk(stateDirectory string) {
 	g.inodeFile = durable.InodeFile(filepath.Join(stateDirectory, ledgerDirectoryName, inodeFileName))
 	g.hasStartedStale = g.ledger.GetNewest() != nil && (g.inodeFile.DetectRestore() || g.ledger.HasDamagedNewest())
+	if g.hasStartedStale {
+		// A peer's record removes the evidence, even if it is older than the lost one.
+		_ = g.inodeFile.Invalidate() // After a failure, only this process knows of the loss.
+	}
+	g.inodeFile.RenewToken()
+	g.ledger.SetBeforeStore(g.inodeFile.RenewToken)
 }
 
 // loadUnconfirmedMarker makes hasStartedEmpty outlast a restart, since an emptied node may first copy an old record from a peer.

@@ -25,6 +25,7 @@ func TestInodeFileDetectsCopiesAndRestoresInPlace(t *testing.T) {
 	require.NoError(t, os.Chtimes(directory, time.Time{}, time.Now().Add(-time.Hour)))
 	require.NoError(t, os.Chown(string(file), os.Getuid(), os.Getgid()))
 	require.True(t, file.DetectRestore())
+	require.NoError(t, file.Invalidate())
 	require.NoError(t, durable.WriteFile(filepath.Join(directory, "second"), nil, 0o600))
 	require.True(t, file.DetectRestore())
 	require.NoError(t, file.Store())
