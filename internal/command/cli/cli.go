@@ -91,6 +91,9 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		// A write to a closed stderr then fails with EPIPE. Hooks would inherit signal.Ignore.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
+	if err == nil && isOutputOptional(command) {
+		process.stdout = &optionalOutput{stdout: stdout, stderr: stderr}
+	}
 	if err == nil && command.Selected().Tag.Has(nodeTag) {
 		defer process.queueLog(root.logFlags)()
 	}

@@ -55,8 +55,12 @@ func findFlagSource(command *kong.Context, name string) flagSource {
 	return sourceFileOrDefault
 }
 
+func (c *limitCommand) isReadOnly() bool {
+	return cmp.Or(c.RackUplink, c.RackIngress, c.RackEgress, c.SiteLink) == nil
+}
+
 func (c *limitCommand) Run(ctx context.Context, environment *environment) error {
-	if cmp.Or(c.RackUplink, c.RackIngress, c.RackEgress, c.SiteLink) == nil {
+	if c.isReadOnly() {
 		return c.changeLimits(ctx, environment, record.ActionLimit, nil)
 	}
 	return c.changeLimits(ctx, environment, record.ActionLimit, c.storeRates)

@@ -81,6 +81,8 @@ func (c *publishCommand) buildRequest() (request operator.PublishRequest, err er
 	return request, err
 }
 
+func (c *publishCommand) isReadOnly() bool { return c.DryRun }
+
 func (c *publishCommand) Run(ctx context.Context, environment *environment, root *rootCommand) error {
 	if !objectstore.IsURL(c.Source) && !isWorker() && mayReachFUSE(c.Source) {
 		exitCode, err := runWorker(ctx, root.configText)
