@@ -26,7 +26,12 @@ func (c *reportCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
-	if _, err := readHistorySnapshot(ctx, environment, client); err != nil {
+	records, err := client.ListRecords(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := readHistorySnapshot(ctx, environment, client)
+	if err != nil {
 		return err
 	}
 	reports, err := client.ListReports(ctx, string(c.Channel), string(c.Name))
@@ -37,5 +42,6 @@ func (c *reportCommand) Run(ctx context.Context, environment *environment) error
 		return fmt.Errorf("no tracker has a report of release %q in channel %q; a tracker keeps those of the last %d rollouts that it has seen",
 			c.Name, c.Channel, rolloutreport.MaxReportCount)
 	}
+	reports = rolloutreport.ApplyFailures(reports, snapshot, records, string(c.Channel))
 	return environment.printResult(rolloutreport.FormatReport(&reports[0], reports[1:]), reportResult{&reports[0], reports[1:]})
 }

@@ -2,6 +2,7 @@ package rolloutreport
 
 import (
 	"cmp"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
@@ -28,6 +29,19 @@ func NewOutcomeFinder(reports []Report) fleetstatus.OutcomeFinder {
 		}
 		return fleetstatus.RecordedOutcome{Outcome: fleetstatus.OutcomeUnknown, IsPartial: true}
 	}
+}
+
+// ApplyFailures returns a copy of reports, which are those of channel, with StateFailed for each rollout that has ended and whose
+// outcome is a failure. A report is final once every hook has succeeded, so it lacks the crashes that follow.
+func ApplyFailures(reports []Report, snapshot *fleetstatus.Snapshot, records []*record.Record, channel string) []Report {
+	outcomes := snapshot.ListOutcomes(records, channel, NewOutcomeFinder(reports))
+	reports = slices.Clone(reports)
+	for index := range reports {
+		if report := &reports[index]; report.State != StateInProgress && outcomes[report.Position] == fleetstatus.OutcomeFailed {
+			report.State = StateFailed
+		}
+	}
+	return reports
 }
 
 // isUnprovenCompletion reports whether an earlier version, which did not count results, has completed the rollout on under half of the servers.
