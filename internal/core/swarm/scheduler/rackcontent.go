@@ -31,7 +31,7 @@ type rackContent struct {
 	hasUnresolvedSuspect bool    // Pieces includes some that only suspected members hold
 
 	// hasUnreplicatedPieces is set if the rack has the origin, or a complete copy with pieces
-	// that no other rack or site had. It lasts as long as that seed.
+	// that no other rack or site had. It lasts while no other rack of the site has a seed.
 	hasUnreplicatedPieces bool
 	// isBlocked is set while the rack fails to pass its pieces on, so that the site imports them again.
 	isBlocked bool
@@ -219,8 +219,10 @@ func (s *Scheduler) collectPieces(c *content, state *rackContent, holders []hold
 // detectUnreplicatedPieces sets state.hasUnreplicatedPieces. Such a rack does not count as
 // its site's copy, so that the site's other racks get its pieces from whoever received them first.
 func (s *Scheduler) detectUnreplicatedPieces(c *content, state *rackContent) {
-	hasUnreplicatedPieces := state.hasSeed && (state.hasUnreplicatedPieces || state.hasOrigin)
-	if state.hasSeed && !hasUnreplicatedPieces && !slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed }) {
+	// The Pieces of another rack may omit those of its seed, so they cannot show that it has a copy.
+	hasOnlySeed := state.hasSeed && !slices.ContainsFunc(c.racks, func(other *rackContent) bool { return other != state && other.hasSeed })
+	hasUnreplicatedPieces := state.hasOrigin || (hasOnlySeed && state.hasUnreplicatedPieces)
+	if hasOnlySeed && !hasUnreplicatedPieces && !slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed }) {
 		unsent := c.scratch.ClearAll()
 		for _, h := range state.sources {
 			unsent.InPlaceUnion(h.Pieces)
