@@ -23,33 +23,24 @@ const (
 // WatchClosedReleases keeps Inventory.CompleteReleases in step with the files of the releases
 // that are not open, until ctx ends. It calls onChange after each change.
 func (s *Store) WatchClosedReleases(ctx context.Context, onChange func()) {
-	isDamaged := map[manifest.Digest]bool{}
 	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
 		startTime := time.Now()
-		if s.checkClosedReleases(ctx, isDamaged) {
+		if s.checkClosedReleases(ctx) {
 			onChange()
 		}
 		delay = min(max(scrubInterval, closedCheckDelayFactor*time.Since(startTime)), maxClosedCheckDelay)
 	}
 }
 
-// checkClosedReleases hashes a rollback release that has lost its index, unless isDamaged records that this has failed before.
-func (s *Store) checkClosedReleases(ctx context.Context, isDamaged map[manifest.Digest]bool) (hasChanged bool) {
+// checkClosedReleases relies on the seals of a rollback release, and hashes its other files. That also replaces a lost index.
+func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool) {
 	s.mutex.Lock()
 	states, changeCount := maps.Clone(s.closed), s.changeCount
 	maps.DeleteFunc(states, func(id manifest.Digest, _ closedState) bool { return s.releases[id] != nil })
+	maps.DeleteFunc(s.unsealed, func(id manifest.Digest, _ unsealedFiles) bool { return states[id] == closedState{} })
 	s.mutex.Unlock()
-	maps.DeleteFunc(isDamaged, func(id manifest.Digest, _ bool) bool { return states[id] == closedState{} })
 	for id, state := range states {
-		l, err := s.loadLayout(id)
-		isComplete := err == nil && l.draft == nil && l.manifestDigest == state.manifestDigest && !slices.Contains(s.findStoredPieces(l, l.newExtentSet().SetAll()), false)
-		if isComplete && !state.isComplete {
-			indexed, err := s.loadIndex(l)
-			if isComplete = indexed.All(); err != nil && !isDamaged[id] && s.getPolicy().IsRetained(l.manifestDigest) {
-				isComplete, err = s.hashAllExtents(ctx, l, new(cachedExtents))
-				isDamaged[id] = err == nil && !isComplete
-			}
-		}
+		isComplete := s.checkClosedRelease(ctx, id, state)
 		s.mutex.Lock()
 		if isComplete != state.isComplete && s.changeCount == changeCount && s.claims[id] == nil && s.closed[id] == state {
 			state.isComplete, hasChanged = isComplete, true
@@ -60,8 +51,28 @@ func (s *Store) checkClosedReleases(ctx context.Context, isDamaged map[manifest.
 	return hasChanged
 }
 
-// findStoredPieces returns, by piece index, whether an extent in indexed is within its file, or an open release has the piece.
+func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, state closedState) (isComplete bool) {
+	l, err := s.loadLayout(id)
+	hasAllPieces := func() bool { return !slices.Contains(s.findStoredPieces(l, l.newExtentSet().SetAll()), false) }
+	if err != nil || l.draft != nil || l.manifestDigest != state.manifestDigest || !hasAllPieces() {
+		return false
+	}
+	isIndexed, isIndexLost := state.isComplete, false
+	if !isIndexed {
+		indexed, err := s.loadIndex(l)
+		isIndexed, isIndexLost = indexed.All(), err != nil
+	}
+	if !isIndexed && !isIndexLost || !s.getPolicy().IsRetained(l.manifestDigest) {
+		return isIndexed
+	}
+	hasUnreadExtents := s.hashUnsealedFiles(ctx, l)
+	return (isIndexed || !hasUnreadExtents) && hasAllPieces() // A read error may be temporary.
+}
+
+// findStoredPieces returns, by piece index, whether an extent in indexed is within its file and has no
+// known damage, or an open release has the piece. It changes indexed.
 func (s *Store) findStoredPieces(l *layout, indexed *bitset.BitSet) []bool {
+	s.clearDamagedExtents(l, indexed)
 	isStored := make([]bool, len(l.manifest.Pieces))
 	for file := range l.manifest.Files {
 		storedSize := getStoredSize(l.getFilePath(file))

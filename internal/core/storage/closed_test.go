@@ -2,12 +2,12 @@ package storage
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/retention"
-	"rackswarm/internal/format/manifest"
 )
 
 func TestInventoryFollowsTheFilesOfAClosedRelease(t *testing.T) {
@@ -33,7 +33,7 @@ func TestInventoryFollowsTheFilesOfAClosedRelease(t *testing.T) {
 				require.NoError(t, store.disk.removeAll(store.GetReleasePath(f.digest)))
 			}
 			store.SetPolicy(newPolicy(retention.ClassRollback, f.digest))
-			store.checkClosedReleases(t.Context(), map[manifest.Digest]bool{})
+			store.checkClosedReleases(t.Context())
 			require.Equal(t, test.isExpected, len(store.GetInventory().CompleteReleases) == 1)
 			_, err := store.OpenReader(f.digest)
 			require.Equal(t, test.isExpected, err == nil)
@@ -48,6 +48,31 @@ func TestClosedReleaseIsHeldWhileAnOpenOneHasItsLostFile(t *testing.T) {
 	installRelease(t, store, newFixture(content{"README": shared, "weights": generateBytes(3, 1000)}))
 	require.NoError(t, os.Chmod(previous.directory, 0o755))
 	require.NoError(t, os.Remove(previous.getPath("README")))
-	store.checkClosedReleases(t.Context(), map[manifest.Digest]bool{})
+	store.checkClosedReleases(t.Context())
 	require.Len(t, store.GetInventory().CompleteReleases, 2)
+}
+
+func TestClosedReleaseWithAnEditedFileIsNotHeld(t *testing.T) {
+	original := []byte(`{"beam": 5}`)
+	store, f := openTemporaryStore(t), newFixture(content{"config.json": original, "weights": generateBytes(1, 100_000)})
+	previous := installRelease(t, store, f)
+	installRelease(t, store, newModelFixture(2))
+	require.NoError(t, previous.Close())
+	store.SetPolicy(newPolicy(retention.ClassRollback, f.digest))
+	requireHeld := func(isExpected bool) {
+		t.Helper()
+		store.checkClosedReleases(t.Context())
+		require.Equal(t, isExpected, slices.Contains(store.GetInventory().CompleteReleases, f.digest))
+		require.Equal(t, isExpected, !slices.Contains(store.ListStoredPieces(f.digest), false))
+	}
+	path := previous.getPath("config.json")
+	require.NoError(t, os.Chmod(path, 0o644))
+	requireHeld(true)
+	require.NoError(t, os.WriteFile(path+".new", []byte(`{"beam": 9}`), 0o644))
+	require.NoError(t, os.Rename(path+".new", path))
+	requireHeld(false)
+	require.NoError(t, os.WriteFile(path, original, 0o644))
+	requireHeld(true)
+	flipByte(t, previous.getPath("weights"), 50_000)
+	requireHeld(false)
 }

@@ -124,6 +124,7 @@ type Store struct {
 	mutex     sync.Mutex
 	releases  map[manifest.Digest]*Release // open, or being opened or closed
 	closed    map[manifest.Digest]closedState
+	unsealed  map[manifest.Digest]unsealedFiles // of closed rollback releases
 	claims    map[manifest.Digest]chan struct{} // closed when the claim ends
 	activated map[string]manifest.Digest        // by channel: the target that its symlink should have
 	policy    *retention.Policy
@@ -155,6 +156,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		reportedTrash:      make(map[string]bool),
 		releases:           make(map[manifest.Digest]*Release),
 		closed:             make(map[manifest.Digest]closedState),
+		unsealed:           make(map[manifest.Digest]unsealedFiles),
 		claims:             make(map[manifest.Digest]chan struct{}),
 		manifestErrorTimes: make(map[manifest.Digest]time.Time),
 		scanErrorTimes:     make(map[manifest.Digest]time.Time),
