@@ -20,6 +20,8 @@ const (
 	holderTimeout = time.Second
 	// holderConfirmationTimeout is how long it waits for a node whose last report has the release.
 	holderConfirmationTimeout = fleetstatus.AbsenceTimeout
+	// maxLeasedCheckCount is the number of checks after which a rollback relies on its lease against other channels' releases.
+	maxLeasedCheckCount = 2
 )
 
 // holderWait waits until a node that has applied the record at position confirms that it holds release.
@@ -108,17 +110,23 @@ func listRetentionPositions(state *record.State) map[string]record.Position {
 
 // holderLease keeps the servers that are the last holders of a release from displacing it by an activation.
 type holderLease struct {
-	dialer      *transport.Dialer
-	requesterID uint64
-	addresses   []string
-	holders     []*fleetstatus.NodeStatus // on which the last checkHeld has relied
+	dialer       *transport.Dialer
+	requesterID  uint64
+	channel      string // of the rollback
+	addresses    []string
+	requestCount int                       // of the calls of requestLease
+	holders      []*fleetstatus.NodeStatus // on which the last checkHeld has relied
 }
 
 // isOutdated reports whether a channel of one of the holders has another position than at the last checkHeld, if any.
+// A check can take seconds, so without maxLeasedCheckCount another channel's publications would starve the rollback.
 func (l *holderLease) isOutdated(checkedPositions, positions map[string]record.Position) bool {
 	for _, listed := range []map[string]record.Position{checkedPositions, positions} {
 		for channel := range listed {
-			if positions[channel] != checkedPositions[channel] && slices.ContainsFunc(l.holders, func(node *fleetstatus.NodeStatus) bool { return node.ServesChannel(channel) }) {
+			if positions[channel] == checkedPositions[channel] || channel != l.channel && l.requestCount >= maxLeasedCheckCount {
+				continue
+			}
+			if slices.ContainsFunc(l.holders, func(node *fleetstatus.NodeStatus) bool { return node.ServesChannel(channel) }) {
 				return true
 			}
 		}
@@ -130,6 +138,7 @@ func (l *holderLease) isOutdated(checkedPositions, positions map[string]record.P
 func (l *holderLease) requestLease(ctx context.Context, manifestDigests ...manifest.Digest) {
 	ctx, cancel := context.WithTimeout(ctx, holderTimeout)
 	defer cancel()
+	l.requestCount++
 	var requests sync.WaitGroup
 	for _, address := range l.addresses {
 		requests.Go(func() { _ = replica.RequestLease(ctx, l.dialer, address, l.requesterID, manifestDigests) })

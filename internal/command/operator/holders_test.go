@@ -30,6 +30,28 @@ func TestRollbackChecksAgainOnlyForAChannelOfItsHolders(t *testing.T) {
 	require.True(t, lease.isOutdated(nil, map[string]record.Position{record.DefaultChannel: changed}))
 }
 
+// With an unresponsive holder, each checkHeld takes holderTimeout, during which the next publication causes another conflict.
+func TestRollbackIsNotStarvedByAnotherChannelOfItsHolders(t *testing.T) {
+	const conflictCount = 100
+	holder := fleetstatustest.NewServer("a")
+	holder.Report.Channels = []fleetstatus.ChannelReport{{Name: record.DefaultChannel}, {Name: "other"}}
+	countChecks := func(channel string, requestsLease bool) (checkCount int) {
+		lease := &holderLease{channel: record.DefaultChannel, holders: []*fleetstatus.NodeStatus{&holder}}
+		var checkedPositions map[string]record.Position
+		for index := range uint64(conflictCount) {
+			if positions := (map[string]record.Position{channel: {Sequence: 1 + index}}); lease.isOutdated(checkedPositions, positions) {
+				if checkedPositions, checkCount = positions, checkCount+1; requestsLease {
+					lease.requestLease(t.Context(), fleetstatustest.NewRelease("v1", 1).ManifestDigest)
+				}
+			}
+		}
+		return checkCount
+	}
+	require.Equal(t, maxLeasedCheckCount, countChecks("other", true))
+	require.Equal(t, conflictCount, countChecks("other", false))
+	require.Equal(t, conflictCount, countChecks(record.DefaultChannel, true))
+}
+
 func TestRollbackNeedsAHolderThatHasAppliedTheNewestRelease(t *testing.T) {
 	target, channel := fleetstatustest.NewRelease("v1", 1), record.Channel{Active: fleetstatustest.NewRelease("v9", 9)}
 	withEarlierRecord := func(node *fleetstatus.NodeStatus) {

@@ -5,8 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/knownissue"
 )
@@ -34,25 +32,4 @@ func TestRecoveryKeepsUncontradictedCommandsOfVersion3(t *testing.T) {
 	actual := signer.recoverHistories(nil, upgraded, minority).State
 	require.Equal(t, stricter.SiteLinkBitsPerSecond, actual.Limits.SiteLinkBitsPerSecond)
 	knownissue.ExpectFailure(t, "a recovery undoes a resume, an uncordon and a raised cap of record version 3", actual.Limits == stricter && actual.IsCordoned("server1"))
-}
-
-// With an unresponsive holder, each checkHeld takes holderTimeout, during which the next publication causes another conflict.
-func TestRollbackIsNotStarvedByAnotherChannelOfItsHolders(t *testing.T) {
-	const conflictCount = 100
-	holder := fleetstatustest.NewServer("a")
-	holder.Report.Channels = []fleetstatus.ChannelReport{{Name: record.DefaultChannel}, {Name: "other"}}
-	lease := &holderLease{addresses: []string{holder.Address}, holders: []*fleetstatus.NodeStatus{&holder}}
-	countRepeatedChecks := func(channel string) (checkCount int) {
-		checkedPositions := map[string]record.Position{record.DefaultChannel: {Sequence: 1}}
-		for index := range uint64(conflictCount) {
-			positions := map[string]record.Position{record.DefaultChannel: {Sequence: 1}, channel: {Sequence: 2 + index}}
-			if lease.isOutdated(checkedPositions, positions) {
-				checkedPositions = positions
-				checkCount++
-			}
-		}
-		return checkCount
-	}
-	require.Zero(t, countRepeatedChecks("unsubscribed"))
-	knownissue.ExpectFailure(t, "every release in another channel of the holders repeats a rollback's check of them", countRepeatedChecks("other") == conflictCount)
 }

@@ -18,7 +18,7 @@ const maxAskedServerCount = 4
 // RollBack makes the earlier release called name active again, and supersedes every
 // running publication. It needs no origin, but some node that holds the release.
 func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) (*Rollout, error) {
-	lease := &holderLease{dialer: o.dialer, requesterID: rand.Uint64()}
+	lease := &holderLease{dialer: o.dialer, requesterID: rand.Uint64(), channel: o.channel}
 	var heldPositions map[string]record.Position // nil until a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
 	committed, err := o.changeRollout(ctx, func(channel *channelEdit) error {
