@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,8 +22,8 @@ const (
 	metadataReserveName           = "metadata-reserve"
 	metadataReserveAttributeCount = 3072
 	metadataReserveAttributeSize  = 3 << 10
-	// On a volume below smallVolumeBytes, the metadata reserve is a noticeable share, so it is created only once that is full.
-	smallVolumeBytes = 4 << 30
+	// metadataReserveRetryDelay follows a failed creation, which briefly takes all free metadata space.
+	metadataReserveRetryDelay = 5 * time.Minute
 )
 
 func (s *Store) isOnBtrfs() bool {
@@ -57,35 +58,42 @@ func (r *Release) avoidsClonesOf(source *sourceRelease) bool {
 
 // createMetadataReserve ignores errors, since the reserve matters only on a full disk.
 func (s *Store) createMetadataReserve() {
-	var status unix.Statfs_t
-	if unix.Statfs(s.directory, &status) != nil || uint32(status.Type) != unix.BTRFS_SUPER_MAGIC {
+	path := filepath.Join(s.directory, metadataReserveName)
+	if _, err := unix.Lgetxattr(path, "user."+strconv.Itoa(metadataReserveAttributeCount-1), nil); err == nil || getFileSystemType(s.directory) != unix.BTRFS_SUPER_MAGIC {
 		return
 	}
-	path, isSmall := filepath.Join(s.directory, metadataReserveName), int64(status.Blocks)*status.Bsize < smallVolumeBytes
-	if _, err := unix.Lgetxattr(path, "user."+strconv.Itoa(metadataReserveAttributeCount-1), nil); err == nil || isSmall && !s.volume.ReadStatus().IsReserveUsed() {
-		return
-	}
-	s.activationMutex.Lock() // A switch may have just released it.
+	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
+	if time.Now().Before(s.metadataReserveRetryTime) {
+		return
+	}
+	// The rename fails if the reserve has taken the space that state files need for theirs.
+	if nextPath := path + ".next"; writeMetadataReserve(nextPath) != nil || os.Rename(nextPath, path) != nil {
+		_ = os.Remove(nextPath) // The next attempt reuses it.
+		s.metadataReserveRetryTime = time.Now().Add(metadataReserveRetryDelay)
+	}
+}
+
+func writeMetadataReserve(path string) error {
 	file, err := openWithFlags(path, os.O_RDWR|os.O_CREATE)
 	if err != nil {
-		return
+		return err
 	}
 	defer file.Close()
 	value := make([]byte, metadataReserveAttributeSize)
 	for index := 0; index < metadataReserveAttributeCount && err == nil; index++ {
-		name := "user." + strconv.Itoa(index)
-		if _, err = unix.Fgetxattr(int(file.Fd()), name, nil); err != nil {
-			err = unix.Fsetxattr(int(file.Fd()), name, value, 0)
-		}
+		err = unix.Fsetxattr(int(file.Fd()), "user."+strconv.Itoa(index), value, 0)
 	}
+	return err
 }
 
 // releaseMetadataReserve reports false if there is none. Without free metadata space, Btrfs still permits an unlink, but no rename.
+// The caller holds activationMutex.
 func (s *Store) releaseMetadataReserve() bool {
 	if os.Remove(filepath.Join(s.directory, metadataReserveName)) != nil {
 		return false
 	}
+	s.metadataReserveRetryTime = time.Now().Add(metadataReserveRetryDelay)
 	s.volume.Sync()
 	return true
 }

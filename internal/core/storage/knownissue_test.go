@@ -62,33 +62,3 @@ func TestUnprivilegedRollbackToARunningExecutableOnAFullJournaledDisk(t *testing
 	}
 	knownissue.ExpectFailure(t, "a running executable blocks an unprivileged rollback on a full data=journal disk", err != nil)
 }
-
-func TestRollbackNeedsNoFreeMetadataSpaceOnASmallBtrfsVolume(t *testing.T) {
-	if !enterMountNamespace(t) {
-		return
-	}
-	store := openImageStore(t, "btrfs")
-	previous := installRelease(t, store, newModelFixture(1))
-	installRelease(t, store, newModelFixture(2))
-	previous.complete()
-	filler, err := os.Create(filepath.Join(store.directory, "filler"))
-	require.NoError(t, err)
-	defer filler.Close()
-	store.activationMutex.Lock() // The scrub must not create the metadata reserve before the volume is full.
-	for offset := int64(0); unix.Fallocate(int(filler.Fd()), 0, offset, mebibyte) == nil; {
-		offset += mebibyte
-	}
-	attributeCount := 0
-	for range 8 { // A commit returns a part of what was reserved.
-		store.volume.Sync()
-		for unix.Fsetxattr(int(filler.Fd()), fmt.Sprint("user.", attributeCount), make([]byte, 3000), 0) == nil {
-			attributeCount++
-		}
-	}
-	store.activationMutex.Unlock()
-
-	if _, err = store.Activate(record.DefaultChannel, previous.Release); err != nil {
-		require.ErrorIs(t, err, unix.ENOSPC)
-	}
-	knownissue.ExpectFailure(t, "exhausted metadata blocks a rollback on a Btrfs volume below 4 GiB", err != nil)
-}

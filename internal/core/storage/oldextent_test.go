@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -38,6 +39,24 @@ func TestCloneOfAnEarlierVersionsFilePinsNoSpaceOnBtrfs(t *testing.T) {
 	require.GreaterOrEqual(t, freedBytes, int64(fileSize/2))
 }
 
+// exhaustMetadataSpace fills the Btrfs volume of store with data, and then with extended attributes.
+func exhaustMetadataSpace(t *testing.T, store *Store) {
+	t.Helper()
+	filler, err := os.Create(filepath.Join(store.directory, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	for offset := int64(0); unix.Fallocate(int(filler.Fd()), 0, offset, mebibyte) == nil; {
+		offset += mebibyte
+	}
+	attributeCount := 0
+	for range 8 { // A commit returns a part of what was reserved.
+		store.volume.Sync()
+		for unix.Fsetxattr(int(filler.Fd()), fmt.Sprint("user.", attributeCount), make([]byte, 3000), 0) == nil {
+			attributeCount++
+		}
+	}
+}
+
 func TestRollbackNeedsNoFreeMetadataSpaceOnBtrfs(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
@@ -45,20 +64,16 @@ func TestRollbackNeedsNoFreeMetadataSpaceOnBtrfs(t *testing.T) {
 	store := openImageStore(t, "btrfs")
 	previous := installRelease(t, store, newModelFixture(1))
 	installRelease(t, store, newModelFixture(2))
-	filler, err := os.Create(filepath.Join(store.directory, "filler"))
-	require.NoError(t, err)
-	defer filler.Close()
-	for offset := int64(0); unix.Fallocate(int(filler.Fd()), 0, offset, mebibyte) == nil; {
-		offset += mebibyte
-	}
-	store.volume.Sync()
-	store.createMetadataReserve()
-	attributeCount := 0
-	for range 8 { // A commit returns a part of what was reserved.
-		for unix.Fsetxattr(int(filler.Fd()), fmt.Sprint("user.", attributeCount), make([]byte, 3000), 0) == nil {
-			attributeCount++
-		}
-		store.volume.Sync()
-	}
+	statePath := filepath.Join(store.GetStateDirectory(), "record")
+	require.NoError(t, os.WriteFile(statePath, nil, 0o600))
+	exhaustMetadataSpace(t, store)
 	previous.activate()
+
+	store.releaseMetadataReserve() // in case the switch has not needed it
+	store.createMetadataReserve()  // as the scrub does
+	require.NoFileExists(t, filepath.Join(store.directory, metadataReserveName))
+	store.metadataReserveRetryTime = time.Time{}
+	store.createMetadataReserve()
+	store.volume.Sync()
+	require.NoError(t, os.Rename(statePath, statePath+".new"), "a new reserve has taken the freed space")
 }

@@ -115,6 +115,8 @@ type Store struct {
 	releasesDevice uint64
 
 	activationMutex sync.Mutex
+	// metadataReserveRetryTime is the earliest time of the next createMetadataReserve. activationMutex guards it.
+	metadataReserveRetryTime time.Time
 	// allocationMutex hides from the planner the moment in which a file is both preallocated and reserved.
 	allocationMutex sync.RWMutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.
@@ -171,6 +173,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %q: %w", dataDirectory, err), s.lock.Close())
 	}
+	s.createMetadataReserve()
 	return s, nil
 }
 
