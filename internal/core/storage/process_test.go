@@ -67,6 +67,7 @@ func requireWatches(t *testing.T) {
 	defer h.release()
 	w := newWatcher(isLocalFileSystem(path))
 	defer w.close()
+	waitForWatchGroup(w)
 	if _, err := w.startWatch(h); err != nil {
 		t.Skipf("files cannot be watched: %v", err)
 	}
