@@ -61,13 +61,17 @@ func TestDownloadOccupiesABoundedPageCache(t *testing.T) {
 
 func TestAbandonedUploadYieldsItsSpaceOnTheOrigin(t *testing.T) {
 	t.Parallel()
-	fleet, openGate := startGatedFleet(t)
-	// One release fits, but not beside the pieces that pass the gate.
+	// One release fits, but not beside abandonedBytes. Those exceed what a slow upload needs for
+	// its packs: each periodic sync ends up to four, at a cost of up to two blocks each.
+	const abandonedBytes = 512 << 10
+	fleet, openGate := startFleetWithUploadQuota(t, 2*abandonedBytes)
 	const overheadBytes = 160 << 10 // records, manifests and reserved space
-	restartOnSmallDisk(t, fleet.Origins[0], largeSize+overheadBytes+uploadQuota/2)
+	restartOnSmallDisk(t, fleet.Origins[0], largeSize+overheadBytes+abandonedBytes)
 	fleet.WaitUntilRegistered()
 
-	startGatedPublish(fleet, WriteRelease(t, 1, largeSize), "v1").Kill()
+	abandoned := startGatedPublish(fleet, WriteRelease(t, 1, largeSize), "v1")
+	fleet.WaitUntilServers("has received abandonedBytes", func(server ServerStatus) bool { return server.DownloadedBytes > abandonedBytes })
+	abandoned.Kill()
 	openGate()
 	source := WriteRelease(t, 2, largeSize)
 	fleet.MustRun("publish", source, "--name", "v2", "--wait")

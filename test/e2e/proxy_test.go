@@ -22,6 +22,12 @@ const (
 // suspends each connection after uploadQuota bytes, until openGate is called.
 func startGatedFleet(t *testing.T) (fleet *Fleet, openGate func()) {
 	t.Helper()
+	return startFleetWithUploadQuota(t, uploadQuota)
+}
+
+// startFleetWithUploadQuota is startGatedFleet with quotaBytes for uploadQuota.
+func startFleetWithUploadQuota(t *testing.T, quotaBytes int64) (fleet *Fleet, openGate func()) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var goroutines sync.WaitGroup
@@ -49,7 +55,7 @@ func startGatedFleet(t *testing.T) (fleet *Fleet, openGate func()) {
 			})
 			goroutines.Go(func() {
 				defer server.Close()
-				if _, err := io.CopyN(server, client, uploadQuota); err == nil {
+				if _, err := io.CopyN(server, client, quotaBytes); err == nil {
 					<-gate
 					_, _ = io.Copy(server, client)
 				}
