@@ -242,7 +242,7 @@ func (c *channelEdit) promoteStaged() {
 }
 
 func (c *channelEdit) replaceActive(release record.Release) {
-	release.Position, release.IsOnlyStaged = c.next.Position, false
+	release.Position, release.ContinuedPosition, release.IsOnlyStaged = c.next.Position, record.Position{}, false
 	c.setActive(release)
 }
 

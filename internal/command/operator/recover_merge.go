@@ -118,7 +118,7 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 	}
 	// A server switches only to a release above its last activation.
 	if c.Staged != nil && c.Active != nil && c.Staged.Position.Compare(c.Active.Position) <= 0 {
-		c.Staged.Position = c.next.Position
+		c.Staged.Position, c.Staged.ContinuedPosition = c.next.Position, c.Staged.Position
 	}
 	if c.Staged != nil && c.Active != nil && (c.Staged.Name == c.Active.Name || c.Staged.Position == c.Active.Position) {
 		c.Staged, c.Canaries = nil, nil // it stays among the recent releases
@@ -262,7 +262,7 @@ func (c *channelEdit) selectRelease(releases []record.Release, versions []record
 	selected.IsRollback = selected.IsRollback && slices.ContainsFunc(versions, func(version record.Channel) bool { return isSameRelease(version.Active, selected) })
 	// Its own position spares the servers that run it another activation, but reaches none that has activated a higher one.
 	if slices.ContainsFunc(versions, func(version record.Channel) bool { return hasActivationAbove(version, selected.Position) }) {
-		selected.Position = c.next.Position
+		selected.Position, selected.ContinuedPosition = c.next.Position, selected.Position
 	}
 	selected.SelectedPosition, selected.SkipsRehash, selected.IsOnlyStaged = c.next.Position, false, false
 	c.Active, c.Canaries = selected, nil

@@ -19,6 +19,8 @@ type Release struct {
 	// assigns a new one. A server switches only to a release whose Position is
 	// above that of its last activation.
 	Position Position
+	// ContinuedPosition is the Position from which a recovery has moved the release, or zero. Its failed activations still count.
+	ContinuedPosition Position
 	// IsRollback is set if the record at Position is a rollback.
 	IsRollback bool
 	// IsOnlyStaged is set in Channel.Recent if this commit staged the release, and no command activated it.
@@ -55,23 +57,24 @@ func EncodeRelease(release *Release) *recordpb.Release {
 		return nil
 	}
 	message := &recordpb.Release{
-		Name:             release.Name,
-		ManifestDigest:   release.ManifestDigest[:],
-		ManifestSize:     release.ManifestSize,
-		SizeBytes:        release.SizeBytes,
-		PieceSize:        int32(release.PieceSize),
-		Position:         EncodePosition(release.Position),
-		IsRollback:       release.IsRollback,
-		IsOnlyStaged:     release.IsOnlyStaged,
-		IsSearched:       release.IsSearched,
-		IsDraft:          release.IsDraft,
-		SelectedPosition: EncodePosition(release.SelectedPosition),
-		SkipsRehash:      release.SkipsRehash,
-		Fingerprint:      release.Fingerprint,
-		VersionHash:      release.VersionHash,
-		SampleHash:       release.SampleHash,
-		Source:           release.Source,
-		Delta:            encodeDelta(release.Delta),
+		Name:              release.Name,
+		ManifestDigest:    release.ManifestDigest[:],
+		ManifestSize:      release.ManifestSize,
+		SizeBytes:         release.SizeBytes,
+		PieceSize:         int32(release.PieceSize),
+		Position:          EncodePosition(release.Position),
+		ContinuedPosition: EncodePosition(release.ContinuedPosition),
+		IsRollback:        release.IsRollback,
+		IsOnlyStaged:      release.IsOnlyStaged,
+		IsSearched:        release.IsSearched,
+		IsDraft:           release.IsDraft,
+		SelectedPosition:  EncodePosition(release.SelectedPosition),
+		SkipsRehash:       release.SkipsRehash,
+		Fingerprint:       release.Fingerprint,
+		VersionHash:       release.VersionHash,
+		SampleHash:        release.SampleHash,
+		Source:            release.Source,
+		Delta:             encodeDelta(release.Delta),
 	}
 	if release.DraftDigest != (manifest.Digest{}) {
 		message.DraftDigest = release.DraftDigest[:]
@@ -91,24 +94,25 @@ func DecodeRelease(message *recordpb.Release) (*Release, error) {
 		return nil, fmt.Errorf("release %q: %w", message.GetName(), err)
 	}
 	return &Release{
-		Name:             message.GetName(),
-		ManifestDigest:   manifestDigest,
-		ManifestSize:     message.GetManifestSize(),
-		SizeBytes:        message.GetSizeBytes(),
-		PieceSize:        int(message.GetPieceSize()),
-		Position:         DecodePosition(message.GetPosition()),
-		IsRollback:       message.GetIsRollback(),
-		IsOnlyStaged:     message.GetIsOnlyStaged(),
-		IsSearched:       message.GetIsSearched(),
-		IsDraft:          message.GetIsDraft(),
-		DraftDigest:      draftDigest,
-		SelectedPosition: DecodePosition(message.GetSelectedPosition()),
-		SkipsRehash:      message.GetSkipsRehash(),
-		Fingerprint:      message.GetFingerprint(),
-		VersionHash:      message.GetVersionHash(),
-		SampleHash:       message.GetSampleHash(),
-		Source:           message.GetSource(),
-		Delta:            delta,
+		Name:              message.GetName(),
+		ManifestDigest:    manifestDigest,
+		ManifestSize:      message.GetManifestSize(),
+		SizeBytes:         message.GetSizeBytes(),
+		PieceSize:         int(message.GetPieceSize()),
+		Position:          DecodePosition(message.GetPosition()),
+		ContinuedPosition: DecodePosition(message.GetContinuedPosition()),
+		IsRollback:        message.GetIsRollback(),
+		IsOnlyStaged:      message.GetIsOnlyStaged(),
+		IsSearched:        message.GetIsSearched(),
+		IsDraft:           message.GetIsDraft(),
+		DraftDigest:       draftDigest,
+		SelectedPosition:  DecodePosition(message.GetSelectedPosition()),
+		SkipsRehash:       message.GetSkipsRehash(),
+		Fingerprint:       message.GetFingerprint(),
+		VersionHash:       message.GetVersionHash(),
+		SampleHash:        message.GetSampleHash(),
+		Source:            message.GetSource(),
+		Delta:             delta,
 	}, nil
 }
 

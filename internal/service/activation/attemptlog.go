@@ -133,8 +133,18 @@ func (l *AttemptLog) HasSucceeded(channel string, position record.Position) bool
 func (l *AttemptLog) mergeAttempts(key rolloutKey, attempts ...attempt) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(attempts) == 0 || l.rollouts[key] == nil && !l.addRollout(key) {
-		return
+	if continuation, isContinued := findContinuation(l.getState(), key); isContinued {
+		key, attempts = continuation, filterFailures(slices.Values(attempts))
+	}
+	if len(attempts) > 0 && (l.rollouts[key] != nil || l.addRollout(key)) {
+		l.storeAttempts(key, attempts)
+	}
+}
+
+// storeAttempts requires l.mutex.
+func (l *AttemptLog) storeAttempts(key rolloutKey, attempts []attempt) {
+	if l.rollouts[key] == nil {
+		l.rollouts[key], l.storedAt[key] = map[string]attempt{}, map[string]time.Time{}
 	}
 	stored := l.rollouts[key]
 	for _, a := range attempts {
@@ -148,6 +158,7 @@ func (l *AttemptLog) mergeAttempts(key rolloutKey, attempts ...attempt) {
 // addRollout forgets the rollouts that have ended, and reports whether it has added key. It requires l.mutex.
 func (l *AttemptLog) addRollout(key rolloutKey) bool {
 	state := l.getState()
+	l.moveContinuedFailures(state)
 	hasEnded := func(key rolloutKey) bool {
 		channel := state.GetChannel(key.channel)
 		isEarlierCanary := slices.ContainsFunc(channel.EarlierCanaries, func(canary record.EarlierCanary) bool { return canary.Release.Position == key.position })
@@ -160,7 +171,7 @@ func (l *AttemptLog) addRollout(key rolloutKey) bool {
 	if hasEnded(key) || len(l.rollouts) >= maxRolloutCount || record.ValidateChannelName(key.channel) != nil {
 		return false
 	}
-	l.rollouts[key], l.storedAt[key] = map[string]attempt{}, map[string]time.Time{}
+	l.storeAttempts(key, nil)
 	return true
 }
 
@@ -194,6 +205,7 @@ func (l *AttemptLog) assertAttempt(key rolloutKey, own attempt) (isChanged bool)
 func (l *AttemptLog) getAttempt(key rolloutKey, nodeName string) attempt {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.moveContinuedFailures(l.getState())
 	return l.rollouts[key][nodeName]
 }
 
@@ -208,6 +220,7 @@ func (l *AttemptLog) getStorageTime(key rolloutKey, nodeName string) time.Time {
 func (l *AttemptLog) listAttempts(key rolloutKey, isIncluded func(attempt) bool) []attempt {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.moveContinuedFailures(l.getState())
 	var attempts []attempt
 	for _, a := range l.rollouts[key] {
 		if isIncluded(a) {

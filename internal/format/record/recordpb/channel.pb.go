@@ -53,9 +53,11 @@ type Release struct {
 	VersionHash uint64 `protobuf:"fixed64,17,opt,name=version_hash,json=versionHash,proto3" json:"version_hash,omitempty"`
 	SampleHash  uint64 `protobuf:"fixed64,18,opt,name=sample_hash,json=sampleHash,proto3" json:"sample_hash,omitempty"`
 	// The files have passed the search for the fleet's keys that version 4 introduced.
-	IsSearched    bool `protobuf:"varint,19,opt,name=is_searched,json=isSearched,proto3" json:"is_searched,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSearched bool `protobuf:"varint,19,opt,name=is_searched,json=isSearched,proto3" json:"is_searched,omitempty"`
+	// The position from which a recovery has moved the release. Failed activations at that position count at the new one.
+	ContinuedPosition *Position `protobuf:"bytes,20,opt,name=continued_position,json=continuedPosition,proto3" json:"continued_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
@@ -212,6 +214,13 @@ func (x *Release) GetIsSearched() bool {
 		return x.IsSearched
 	}
 	return false
+}
+
+func (x *Release) GetContinuedPosition() *Position {
+	if x != nil {
+		return x.ContinuedPosition
+	}
+	return nil
 }
 
 // Selector matches the servers that satisfy every field that is set.
@@ -719,7 +728,7 @@ var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescript
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\n" +
-	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\xaf\x05\n" +
+	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\xfd\x05\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12#\n" +
@@ -744,7 +753,8 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\vsample_hash\x18\x12 \x01(\x06R\n" +
 	"sampleHash\x12\x1f\n" +
 	"\vis_searched\x18\x13 \x01(\bR\n" +
-	"isSearchedJ\x04\b\r\x10\x0e\"d\n" +
+	"isSearched\x12L\n" +
+	"\x12continued_position\x18\x14 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11continuedPositionJ\x04\b\r\x10\x0e\"d\n" +
 	"\bSelector\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
@@ -814,34 +824,35 @@ var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	7,  // 0: rackswarm.record.v1.Release.position:type_name -> rackswarm.record.v1.Position
 	8,  // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
 	7,  // 2: rackswarm.record.v1.Release.selected_position:type_name -> rackswarm.record.v1.Position
-	7,  // 3: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
-	7,  // 4: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
-	0,  // 5: rackswarm.record.v1.Publication.upload:type_name -> rackswarm.record.v1.Release
-	7,  // 6: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
-	0,  // 7: rackswarm.record.v1.EarlierCanary.release:type_name -> rackswarm.record.v1.Release
-	1,  // 8: rackswarm.record.v1.EarlierCanary.selectors:type_name -> rackswarm.record.v1.Selector
-	0,  // 9: rackswarm.record.v1.PastRollout.release:type_name -> rackswarm.record.v1.Release
-	7,  // 10: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
-	0,  // 11: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
-	0,  // 12: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
-	1,  // 13: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
-	0,  // 14: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
-	0,  // 15: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
-	7,  // 16: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	2,  // 17: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
-	7,  // 18: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
-	1,  // 19: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
-	3,  // 20: rackswarm.record.v1.Channel.earlier_canaries:type_name -> rackswarm.record.v1.EarlierCanary
-	4,  // 21: rackswarm.record.v1.Channel.past_rollouts:type_name -> rackswarm.record.v1.PastRollout
-	5,  // 22: rackswarm.record.v1.Channel.earlier_hook_retries:type_name -> rackswarm.record.v1.HookRetry
-	0,  // 23: rackswarm.record.v1.Channel.replaced_rollback:type_name -> rackswarm.record.v1.Release
-	7,  // 24: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
-	1,  // 25: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 3: rackswarm.record.v1.Release.continued_position:type_name -> rackswarm.record.v1.Position
+	7,  // 4: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
+	7,  // 5: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
+	0,  // 6: rackswarm.record.v1.Publication.upload:type_name -> rackswarm.record.v1.Release
+	7,  // 7: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
+	0,  // 8: rackswarm.record.v1.EarlierCanary.release:type_name -> rackswarm.record.v1.Release
+	1,  // 9: rackswarm.record.v1.EarlierCanary.selectors:type_name -> rackswarm.record.v1.Selector
+	0,  // 10: rackswarm.record.v1.PastRollout.release:type_name -> rackswarm.record.v1.Release
+	7,  // 11: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
+	0,  // 12: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
+	0,  // 13: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
+	1,  // 14: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
+	0,  // 15: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
+	0,  // 16: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
+	7,  // 17: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	2,  // 18: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
+	7,  // 19: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
+	1,  // 20: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
+	3,  // 21: rackswarm.record.v1.Channel.earlier_canaries:type_name -> rackswarm.record.v1.EarlierCanary
+	4,  // 22: rackswarm.record.v1.Channel.past_rollouts:type_name -> rackswarm.record.v1.PastRollout
+	5,  // 23: rackswarm.record.v1.Channel.earlier_hook_retries:type_name -> rackswarm.record.v1.HookRetry
+	0,  // 24: rackswarm.record.v1.Channel.replaced_rollback:type_name -> rackswarm.record.v1.Release
+	7,  // 25: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
+	1,  // 26: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }

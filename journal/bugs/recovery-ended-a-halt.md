@@ -1,0 +1,15 @@
+# `trackers recover --release` ended a halt
+
+**Found by.** A model, by reading the merge; another model reproduced it with real processes.
+
+**How it showed.** A release had failed on two of five servers, which then stayed down. A recovery selected it, and its hook failed on two more.
+
+**Cause.** If servers of the other history have passed a release's position, the recovery gives it a new one. Failures are stored by position, so that started a rollout without any.
+
+**Fix.** The release keeps its earlier position in `continued_position`. Every node and tracker moves the failures that it has for that position to the new one.
+
+**Rejected.** On paper: refusing the recovery. Two broken servers would then force the whole fleet onto another release, since `clear-halt` may need the recovery first.
+
+**Cost and limits.** One field. A server whose hook failed runs it again at the new position if no halt stops it, as after `clear-halt`, and that failure counts anew.
+
+**Tests.** `TestHaltOutlastsARecoveryThatMovesItsRelease` and `TestLogMovesFailuresToThePositionOfARecovery`.
