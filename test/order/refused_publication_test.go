@@ -3,13 +3,11 @@ package order
 import (
 	"encoding/json"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/test/e2e"
-	"rackswarm/test/knownissue"
 )
 
 func TestPublicationRefusedAfterAMinorityRecoveryReportsNoChange(t *testing.T) {
@@ -26,7 +24,7 @@ func TestPublicationRefusedAfterAMinorityRecoveryReportsNoChange(t *testing.T) {
 	f.runCommand(0, "trackers", "recover").RequireSuccess(t)
 
 	result := f.publish(0, "v2", "--json")
-	result.RequireFailure(t, 1, "may have replaced this signing key")
+	requireRefused(t, result, "may have replaced this signing key")
 	require.Equal(t, "v1", f.getStatus().TargetRelease)
-	knownissue.ExpectFailure(t, "a publish that the only tracker has refused reports an unknown outcome", strings.Contains(result.Stdout, `"outcome": "unknown"`))
+	require.Contains(t, result.Stdout, `"outcome": "failed"`)
 }

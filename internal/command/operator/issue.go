@@ -141,10 +141,12 @@ func (o *Operator) warnOfConflicts(head *trackerclient.Head) {
 	}
 }
 
-// commitRecord returns the child once it is final, or else errConflict with a newer record, or ErrOutcomeUnknown.
+// commitRecord returns the child once it is final, or else errConflict with a newer record, ErrUnchanged or ErrOutcomeUnknown.
 func (o *Operator) commitRecord(ctx context.Context, prepared *submission, deadline time.Time) (*record.Record, error) {
 	receipt, err := prepared.submit(ctx, prepared.parent, prepared.child, time.Until(deadline))
-	if err != nil {
+	if err != nil && prepared.child.IsProvisional() { // If it is committed after all, its lease lapses.
+		return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	if !receipt.IsCommitted {
