@@ -25,7 +25,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, authority *credential
 	}
 	fleet.Trackers = o.listGroupTrackers(ctx, fleet)
 	// A certificate that no tracker has been told has an empty serial.
-	unknownHolders, hasUnknownTracker := listCertificateHolders(fleet, "")
+	unknownHolders, _ := listCertificateHolders(fleet, "")
 	for _, serial := range serials {
 		if serial == o.credentials.GetIdentity().Serial {
 			return nil, fmt.Errorf("certificate %s is this operator's; revoke a signing key with `rackswarm rotate-key`", serial)
@@ -38,7 +38,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, authority *credential
 		switch {
 		case (hasTracker || isShared || len(holders) > 1) && !isForced:
 			return nil, fmt.Errorf("certificate %s is used by %d nodes, including %q: %w", serial, len(holders), holders[0], ErrCertificateInUse)
-		case (hasUnknownTracker || len(holders)+len(unknownHolders) > 1) && !isForced && !isRevoked:
+		case len(unknownHolders) > 0 && !isForced && !isRevoked:
 			return nil, fmt.Errorf("certificate %s may be used by nodes that do not answer, including %q: %w", serial, unknownHolders[0], ErrCertificateInUse)
 		case len(holders) == 0:
 			o.progress.printLinef("No node reports certificate %s. If it is an operator's, also run `rackswarm rotate-key`.", serial)
