@@ -99,6 +99,13 @@ func (c *channelEdit) withdrawPublication(position record.Position) {
 	c.removePublications(func(publication record.Publication) bool { return publication.Position == position })
 }
 
+// interruptPublication ends the lease of the publication at position, but keeps its rank.
+func (c *channelEdit) interruptPublication(position record.Position) {
+	if publication := c.findPublication(position); publication != nil {
+		c.next.Action, publication.IsInterrupted = record.ActionWithdraw, true
+	}
+}
+
 // commitRelease ends the publication at position by making release active or staged.
 func (c *channelEdit) commitRelease(position record.Position, release record.Release, isStaged bool) error {
 	isActive, isPromoted := isNamed(c.Active, release.Name), isNamed(c.Staged, release.Name) && !isStaged

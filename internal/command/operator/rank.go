@@ -69,7 +69,9 @@ func (c *channelEdit) correctRank(publication *record.Publication, release recor
 // files are unknown. As a repetition it must not end a publication that has started since, and as a new command it must.
 func (c *channelEdit) checkRankUnambiguous(publication record.Publication) error {
 	attempts := c.listEarlierAttempts(publication.ReleaseName, publication.Position)
-	isLive := func(other record.Publication) bool { return c.isLapsed == nil || !c.isLapsed(other) }
+	isLive := func(other record.Publication) bool {
+		return !other.IsInterrupted && (c.isLapsed == nil || !c.isLapsed(other))
+	}
 	for _, other := range c.Publications {
 		isBetween := other.GetRank().Compare(publication.GetRank()) > 0 && other.Position.Compare(publication.Position) < 0
 		switch {
@@ -114,9 +116,11 @@ func (c *channelEdit) supersedePublications(rank record.Position) {
 }
 
 // supersedeEarlier ends committed, its earlier attempts, and the publications that rank before it.
-// The activation of a staged release is a command of its own, and inherits no rank.
+// The activation of a staged release is a command of its own, and inherits no rank. Nor
+// does one that may be a new command, if it then ends only interrupted publications.
 func (c *channelEdit) supersedeEarlier(committed record.Publication, release record.Release, isPromoted bool) error {
-	if c.correctRank(&committed, release); isPromoted {
+	hasCompetitor := slices.ContainsFunc(c.Publications, func(other record.Publication) bool { return other.ReleaseName != release.Name && !other.IsInterrupted })
+	if c.correctRank(&committed, release); isPromoted || !committed.IsRankVerified && !hasCompetitor {
 		committed.InheritedRank = record.Position{}
 	}
 	if err := c.checkRankUnambiguous(committed); err != nil {

@@ -139,3 +139,35 @@ func TestOtherFilesInheritNoRankFromAnAttemptThatHasSinceBeenWithdrawn(t *testin
 	}))
 	require.ErrorIs(t, model.applyChange(slow.commitRelease), ErrSuperseded)
 }
+
+func (p modelPublication) interruptPublication(channel *channelEdit) error {
+	channel.interruptPublication(p.reservation)
+	return nil
+}
+
+func TestRepetitionOfAnInterruptedPublicationDoesNotEndARunningFix(t *testing.T) {
+	var model fleetModel
+	first, fix := model.announceRelease(t, "v2"), model.announceRelease(t, "fix")
+	require.NoError(t, model.applyChange(first.interruptPublication))
+	require.Equal(t, []string{"fix"}, model.listUploadNames())
+	repetition := model.announceRelease(t, "v2")
+	require.ErrorContains(t, model.applyChange(repetition.commitRelease), `the unfinished publication of "fix"`)
+	require.NoError(t, model.applyChange(repetition.withdrawPublication))
+	require.NoError(t, model.applyChange(fix.commitRelease))
+	require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
+}
+
+func TestInterruptedPublicationsRefuseNoRepetition(t *testing.T) {
+	for _, isAnnounced := range []bool{false, true} {
+		var model fleetModel
+		first, second := model.startPublication("a", false), model.announceRelease(t, "b")
+		if isAnnounced {
+			require.NoError(t, model.applyChange(first.announceUpload))
+		}
+		require.NoError(t, model.applyChange(first.interruptPublication))
+		require.NoError(t, model.applyChange(second.interruptPublication))
+		require.NoError(t, model.applyChange(model.announceRelease(t, "a").commitRelease))
+		// Without its first attempt's files, "a" may be a new command, which "b" must not replace.
+		require.Equal(t, isAnnounced, model.applyChange(model.startPublication("b", false).commitRelease) == nil)
+	}
+}

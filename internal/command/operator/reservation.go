@@ -86,10 +86,14 @@ func (r *reservation) withdrawLease(ctx context.Context, cause error) {
 	if r == nil || r.position == (record.Position{}) || isTrackerFailure {
 		return
 	}
+	// The error of an interrupted command calls a repetition safe.
+	isInterrupted := ctx.Err() != nil && !errors.Is(cause, ErrSuperseded)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
 	defer cancel()
 	_, _ = r.operator.changeChannel(ctx, func(channel *channelEdit) error {
-		if channel.withdrawPublication(r.position); errors.Is(cause, ErrSuperseded) {
+		if isInterrupted {
+			channel.interruptPublication(r.position)
+		} else if channel.withdrawPublication(r.position); errors.Is(cause, ErrSuperseded) {
 			channel.next.Names = channel.next.Names.MarkSuperseded(r.operator.channel, r.releaseName)
 		}
 		return nil

@@ -110,7 +110,7 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 		message.Publications = append(message.Publications, &recordpb.Publication{
 			ReleaseName: publication.ReleaseName, Upload: EncodeRelease(publication.Upload),
 			Position: EncodePosition(publication.Position), RenewedPosition: EncodePosition(publication.RenewedPosition),
-			InheritedRank: EncodePosition(publication.InheritedRank), IsRankVerified: publication.IsRankVerified,
+			InheritedRank: EncodePosition(publication.InheritedRank), IsRankVerified: publication.IsRankVerified, IsInterrupted: publication.IsInterrupted,
 		})
 	}
 	for _, canary := range channel.EarlierCanaries {
@@ -150,7 +150,7 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 		channel.Publications = append(channel.Publications, Publication{
 			ReleaseName: publication.GetReleaseName(), Upload: decodeRelease(publication.GetUpload()),
 			Position: DecodePosition(publication.GetPosition()), RenewedPosition: DecodePosition(publication.GetRenewedPosition()),
-			InheritedRank: DecodePosition(publication.GetInheritedRank()), IsRankVerified: publication.GetIsRankVerified(),
+			InheritedRank: DecodePosition(publication.GetInheritedRank()), IsRankVerified: publication.GetIsRankVerified(), IsInterrupted: publication.GetIsInterrupted(),
 		})
 	}
 	for _, canary := range message.GetEarlierCanaries() {

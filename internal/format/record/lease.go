@@ -35,7 +35,7 @@ func (t *leaseTable) listLapsed(state State) (positions []Position) {
 	defer t.mutex.Unlock()
 	for _, name := range state.ListChannelNames() {
 		for _, publication := range state.Channels[name].Publications {
-			if deadline, isTimed := t.deadlines[publication.RenewedPosition]; isTimed && time.Until(deadline) <= 0 {
+			if deadline, isTimed := t.deadlines[publication.RenewedPosition]; publication.IsInterrupted || isTimed && time.Until(deadline) <= 0 {
 				positions = append(positions, publication.Position)
 			}
 		}

@@ -21,6 +21,8 @@ type Publication struct {
 	InheritedRank Position
 	// IsRankVerified is set once the command is known to have the files of the attempt that reserved InheritedRank.
 	IsRankVerified bool
+	// IsInterrupted ends the lease at once. Like any lapsed publication, it keeps its rank for a repetition.
+	IsInterrupted bool
 	// RenewedPosition is that of the last record that renewed the lease.
 	RenewedPosition Position
 	// Upload is nil until it is announced. Servers may download it but never activate it.
@@ -35,6 +37,9 @@ func (p Publication) GetRank() Position { return cmp.Or(p.InheritedRank, p.Posit
 // name, which repeat one command, only the newest counts.
 func (c Channel) ListUploads() (uploads []*Release) {
 	for _, publication := range c.Publications {
+		if publication.IsInterrupted {
+			continue
+		}
 		uploads = slices.DeleteFunc(uploads, func(earlier *Release) bool { return earlier.Name == publication.ReleaseName })
 		if publication.Upload != nil {
 			uploads = append(uploads, publication.Upload)

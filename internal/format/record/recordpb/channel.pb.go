@@ -306,8 +306,10 @@ type Publication struct {
 	InheritedRank *Position `protobuf:"bytes,5,opt,name=inherited_rank,json=inheritedRank,proto3" json:"inherited_rank,omitempty"`
 	// The command is known to have the files of the attempt that reserved inherited_rank.
 	IsRankVerified bool `protobuf:"varint,6,opt,name=is_rank_verified,json=isRankVerified,proto3" json:"is_rank_verified,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The command was interrupted. Its lease has ended, and a repetition inherits its rank.
+	IsInterrupted bool `protobuf:"varint,7,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -378,6 +380,13 @@ func (x *Publication) GetInheritedRank() *Position {
 func (x *Publication) GetIsRankVerified() bool {
 	if x != nil {
 		return x.IsRankVerified
+	}
+	return false
+}
+
+func (x *Publication) GetIsInterrupted() bool {
+	if x != nil {
+		return x.IsInterrupted
 	}
 	return false
 }
@@ -759,14 +768,15 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\apercent\x18\x04 \x01(\x05R\apercent\"\xdb\x02\n" +
+	"\apercent\x18\x04 \x01(\x05R\apercent\"\x82\x03\n" +
 	"\vPublication\x12!\n" +
 	"\frelease_name\x18\x01 \x01(\tR\vreleaseName\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12H\n" +
 	"\x10renewed_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0frenewedPosition\x124\n" +
 	"\x06upload\x18\x04 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06upload\x12D\n" +
 	"\x0einherited_rank\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\rinheritedRank\x12(\n" +
-	"\x10is_rank_verified\x18\x06 \x01(\bR\x0eisRankVerified\"\x84\x01\n" +
+	"\x10is_rank_verified\x18\x06 \x01(\bR\x0eisRankVerified\x12%\n" +
+	"\x0eis_interrupted\x18\a \x01(\bR\risInterrupted\"\x84\x01\n" +
 	"\rEarlierCanary\x126\n" +
 	"\arelease\x18\x01 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12;\n" +
 	"\tselectors\x18\x02 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"x\n" +

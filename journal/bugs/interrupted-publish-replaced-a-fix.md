@@ -1,0 +1,15 @@
+# The repetition of an interrupted `publish` replaced a later fix
+
+**Found by.** A model, testing the unchanged binary as separate processes.
+
+**How it showed.** `publish v2` got SIGTERM, and called its repetition safe. The fix v3 committed. The repetition exited with 0, and the hooks ran v1, v3, v2. After SIGKILL it was superseded.
+
+**Cause.** A signal removed the publication from the record together with its rank, so the fix had nothing to supersede.
+
+**Fix.** After a signal or `--timeout`, the publication stays listed with `is_interrupted`, which makes its lease lapse at once. It then follows the [rules for a killed one](repeated-publish-replaced-a-fix.md).
+
+**Rejected.** On paper: keeping the rank after every failure. A refused source would then lose its name to the next release, and `failed` does not ask for a repetition.
+
+**Cost.** After an interrupted `publish v2` and another release or a rollback, v2 needs a new name. The repetition is refused if it finishes before a publication that started in between.
+
+**Tests.** `TestInterruptedPublicationDoesNotReplaceALaterFix`, `TestRepetitionOfAnInterruptedPublicationDoesNotEndARunningFix` and `TestInterruptedPublicationsRefuseNoRepetition`.
