@@ -6,8 +6,8 @@
 
 **Cause.** Only the extensions of model formats were checked, truncation was judged by the outer stream alone, and the other patterns were too narrow.
 
-**Fix.** Archives and SentencePiece models get the checks of model files, a decoder's error counts as a truncation, a compressed tar archive must not end within a member, and the patterns cover the rest. A model that tested this found that the first volume of a split archive was refused, and that a truncated LZMA file and a damaged ZIP member passed. The volume is now accepted if the second exists (`TestFirstVolumeOfASplitArchiveNeedsTheSecond`), and the others are refused. Refusing every short text under a model's name was rejected, since unknown content may be a stub or encrypted.
+**Fix.** Archives and SentencePiece models get the checks of model files, a decoder's error counts as a truncation, a compressed tar archive must not end within a member, and the patterns cover the rest. A model that tested this found that the first volume of a split archive was refused, and that a truncated LZMA file and a damaged ZIP member passed. [Volumes are now checked together](split-archive-skipped-checks.md), and the others are refused. Refusing every short text under a model's name was rejected, since unknown content may be a stub or encrypted.
 
-**Cost and limits.** An empty file with an archive's extension needs `--allow-incomplete`. Later volumes, stored ZIP members and ZIP files of up to 64 KiB are not checked.
+**Cost and limits.** An empty file with an archive's extension needs `--allow-incomplete`. Stored ZIP members and ZIP files of up to 64 KiB are not checked.
 
 **Tests.** `TestFailedDownloadsOfArchivesAreRefused`, `TestDamagedStreamEndsEarly` and `TestCompressedTarMustBeComplete` failed before the fix.

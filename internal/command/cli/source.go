@@ -48,7 +48,7 @@ func (f sourceFlags) buildListOptions(credentialsDirectory string) (chunking.Lis
 		},
 		CheckFile: func(ctx context.Context, path string, file *io.SectionReader) error {
 			isTruncated, err := selectScanner(path).InspectFile(ctx, path, file)
-			if err == nil && isTruncated && !f.AllowIncomplete {
+			if err == nil && isTruncated {
 				return fmt.Errorf("%w: the compressed file is truncated or damaged", chunking.ErrIncomplete)
 			}
 			return err

@@ -56,10 +56,14 @@ var (
 	annexPointer = regexp.MustCompile(`^((\.\./)*\.git)?/annex/objects/\S+\s*$`)
 	// labelList matches a label encoder of SpeechBrain, which is text under the name of a checkpoint.
 	labelList = regexp.MustCompile(`^.+ => \d+\r?(\n|$)`)
-	htmlPage  = regexp.MustCompile(`(?i)^\x{feff}?\s*<(!doctype html|html|\?xml|!--\s)`)
+	// textPickle matches protocol 0, by an entry of its memo and its last opcode.
+	textPickle = regexp.MustCompile(`(?s)(\n|\([ld])p\d+\n.*\.$`)
+	htmlPage   = regexp.MustCompile(`(?i)^\x{feff}?\s*<(!doctype html|html|\?xml|!--\s)`)
 	// errorResponse matches the body that curl saves without --fail or --location.
 	errorResponse = regexp.MustCompile(`(?i)^[[:print:]\s]*(error|not found|denied|invalid|unauthori[sz]ed|forbidden|restricted|redirect|too many requests|bad (gateway|request)|unavailable|gateway time-?out|^[45]\d\d |^\{\s*"(message|detail)")[[:print:]\s]*$`)
-	shardName     = regexp.MustCompile(`(?s)^(.*)-(\d{3,6})-of-(\d{3,6})((?:\.\w+)?\.(?:gguf|safetensors|bin))$`)
+	shardName     = regexp.MustCompile(`(?s)^(.*)-(\d{3,6})-of-(\d{5,6}|0\d{2,3})((?:\.\w+)?\.(?:gguf|safetensors|bin))$`)
+	// progressName matches the name of a checkpoint that counts the progress of a training, not shards.
+	progressName = regexp.MustCompile(`(?i)(step|epoch|iter(ation)?)-\d+-of-\d+[^/]*$`)
 	// tensorFlowShardName has the groups of shardName. Its numbers always start at 0.
 	tensorFlowShardName = regexp.MustCompile(`(?s)^(.*\.data)-(\d{5})-of-(\d{5})()$`)
 )
@@ -80,7 +84,7 @@ func findDefect(filePath string, prefix []byte) string {
 		return emptyModelDefect
 	case isModel && htmlPage.Match(prefix):
 		return "is a web page, not a model file"
-	case isModel && len(prefix) < prefixSize && errorResponse.Match(prefix) && !labelList.Match(prefix):
+	case isModel && len(prefix) < prefixSize && errorResponse.Match(prefix) && !labelList.Match(prefix) && !textPickle.Match(prefix):
 		return fmt.Sprintf("is the response %.60q, not a model file", prefix)
 	case strings.EqualFold(path.Ext(filePath), ".h5"): // HDF5 may start with a user block of any size and content.
 	case (hasModelHeader(filePath) || containerName.MatchString(filePath)) && len(bytes.TrimLeft(prefix, "\x00")) == 0:
@@ -207,7 +211,7 @@ func listAdjacentShards(filePath string, isPresent map[string]bool) []string {
 	if match == nil {
 		match, first = tensorFlowShardName.FindStringSubmatch(filePath), 0
 	}
-	if match == nil {
+	if match == nil || progressName.MatchString(filePath) {
 		return nil
 	}
 	number, _ := strconv.Atoi(match[2]) // The pattern admits only digits.

@@ -3,9 +3,7 @@ package chunking
 import (
 	"archive/tar"
 	"bytes"
-	"context"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -229,16 +227,11 @@ func TestFailedDownloadsOfArchivesAreRefused(t *testing.T) {
 	require.NoError(t, cutTree(t, valid, ListOptions{}, CutOptions{}))
 }
 
-func TestFirstVolumeOfASplitArchiveNeedsTheSecond(t *testing.T) {
-	checkVolumes := func(first, second string) error {
-		options := ListOptions{CheckFile: func(_ context.Context, path string, _ *io.SectionReader) error {
-			return map[string]error{first: ErrIncomplete}[path]
-		}}
-		return cutTree(t, map[string]string{first: "x", second: "x"}, options, CutOptions{})
+func TestProgressInANameAndTextPicklesAreNoDefects(t *testing.T) {
+	for name, content := range map[string]string{
+		"model-step-500-of-2000.safetensors": smallSafetensors, "epoch-010-of-020.safetensors": smallSafetensors,
+		"labels.pkl": "(lp0\nVok\np1\naVbilling_error\np2\na.",
+	} {
+		require.NoError(t, cutTree(t, map[string]string{name: content}, ListOptions{}, CutOptions{}))
 	}
-	for first, second := range map[string]string{"m.tar.gz.aa": "m.tar.gz.ab", "m.zst.001": "m.zst.002", "m.tar.part00.gz": "m.tar.part01.gz", "xaa.gz": "xab.gz"} {
-		require.NoError(t, checkVolumes(first, second), first)
-		require.ErrorIs(t, checkVolumes(first, "other"), ErrIncomplete, first)
-	}
-	require.ErrorIs(t, checkVolumes("shard-00.tar.gz", "shard-01.tar.gz"), ErrIncomplete)
 }

@@ -34,6 +34,8 @@ type inspection struct {
 	shardPaths   []string // of a shard index
 	holes        []byteRange
 	trackedPaths []string // of a DVC pointer
+	// truncationError is the ErrIncomplete of ListOptions.CheckFile, or nil.
+	truncationError error
 }
 
 // inspectFiles returns the tables of the listed files, and checks that the release is complete.
@@ -54,17 +56,21 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 					return err
 				}
 			}
+			var checkError error
 			if l.options.CheckFile != nil {
-				err := l.options.CheckFile(ctx, source.path, io.NewSectionReader(reader, 0, source.version.size))
-				if isContinued := errors.Is(err, ErrIncomplete) && l.hasNextVolume(source.path); err != nil && !isContinued {
-					return err
-				}
+				checkError = l.options.CheckFile(ctx, source.path, io.NewSectionReader(reader, 0, source.version.size))
+			}
+			if checkError != nil && !errors.Is(checkError, ErrIncomplete) {
+				return checkError
 			}
 			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
-			inspections[index].holes = holes
+			inspections[index].holes, inspections[index].truncationError = holes, checkError
 			return err
 		})
 	})
+	if err == nil {
+		err = l.checkTruncatedFiles(ctx, tables, inspections)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ type ListOptions struct {
 	// CheckRead, if set, is called with the result of every read of a source file, before the caller
 	// sees it. Its error fails the read. file serves ReadMargin bytes on either side of data from memory.
 	CheckRead func(path string, file io.ReaderAt, offset int64, data []byte) error
-	// CheckFile, if set, is called once for each file before it is cut.
+	// CheckFile, if set, is called for each file before it is cut. After ErrIncomplete, it is called again with any later volumes appended.
 	CheckFile func(ctx context.Context, path string, file *io.SectionReader) error
 	// CheckLink, if set, is called with the resolved path of each file that is reached through a symbolic link.
 	CheckLink func(path, targetPath string) error

@@ -1,0 +1,13 @@
+# A checkpoint's name or a text pickle counted as a failed download
+
+**Found by.** A model, testing the unchanged binary as separate processes.
+
+**How it showed.** `publish` refused `model-step-500-of-2000.safetensors` for a missing shard, and a protocol 0 `labels.pkl` with the label `billing_error` as an error page.
+
+**Cause.** The pattern for shards accepted any three digits, and that for error pages any short text with the word.
+
+**Fix.** A count of under five digits needs a leading zero, and a counter after `step`, `epoch` or `iter` numbers no shard. A text pickle is no error page.
+
+**Cost and limits.** Without an index, a missing shard of `-005-of-163` is not noticed.
+
+**Tests.** `TestProgressInANameAndTextPicklesAreNoDefects` failed before the fix.
