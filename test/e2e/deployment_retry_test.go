@@ -55,3 +55,17 @@ func TestDeploymentScriptRepeatsNoRollbackOverALaterUpload(t *testing.T) {
 		require.Equal(t, expectedCount, strings.Count(output, "ran rollback"), output)
 	}
 }
+
+func TestRerunOfTheDeploymentScriptWithdrawsNoFix(t *testing.T) {
+	t.Parallel()
+	for fields, expected := range map[string]string{
+		`"active_release": "v2", "staged_release": "v3", "releases": []`:                                   "v2 is not rolled back",
+		`"active_release": "v1", "staged_release": "v2", "releases": [{"action": "upload", "name": "v3"}]`: "v2 is not rolled back",
+		`"active_release": "v1", "staged_release": "v2", "releases": []`:                                   "rollback v1",
+		`"active_release": "v1", "staged_release": "checkpoint", "releases": []`:                           "rollback v1",
+	} {
+		require.Contains(t, runDeploymentScript(t, `rackswarm() {
+			[ "$1" = releases ] && echo '{`+fields+`, "deployment": {"is_replaced": false, "rollback_target": "v1"}}' || echo '{"outcome": "activation_failed"}'
+		}`), expected, fields)
+	}
+}

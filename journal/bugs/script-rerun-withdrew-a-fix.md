@@ -1,0 +1,13 @@
+# A rerun of the deployment script withdrew a staged fix
+
+**Found by.** A model, testing the unchanged binary as separate processes.
+
+**How it showed.** The job of v2 was killed, v2 failed on a server, and an operator staged v3 with a canary. The rerun of the job rolled back to v1, which withdrew v3, or ended its upload.
+
+**Cause.** The script looked for later releases only once its own was neither active nor staged.
+
+**Fix.** If its release is already committed when the script starts, and another is staged or uploading, it does not roll back, and says so.
+
+**Cost and limits.** The operator then decides. A release that is staged during an uninterrupted run is still withdrawn, since it predates the failure, and the fleet needs the rollback.
+
+**Tests.** `TestRerunOfTheDeploymentScriptWithdrawsNoFix` failed before the fix.
