@@ -157,8 +157,10 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 		p.operator.progress.warnf(`transfers are paused, so the expected time starts with "rackswarm resume"`)
 	}
 
-	if plan.UploadBytes > p.inventory.AvailableBytes {
-		plan.Shortages = append(plan.Shortages, SpaceShortage{Name: p.connector.name, NeededBytes: plan.UploadBytes, FreeBytes: p.inventory.AvailableBytes})
+	// The origin counts an evictable release as free space, but would keep the pieces that the new one reuses.
+	reusedBytes := measureNewPieces(p.manifest, p.omitEvictable(snapshot, originManifests)) - plan.UploadBytes
+	if freeBytes := max(p.inventory.AvailableBytes-reusedBytes, 0); plan.UploadBytes > freeBytes {
+		plan.Shortages = append(plan.Shortages, SpaceShortage{Name: p.connector.name, NeededBytes: plan.UploadBytes, FreeBytes: freeBytes})
 	}
 	plan.Shortages = append(plan.Shortages, p.listOtherOriginShortages(snapshot, originManifests)...)
 	canLinkFiles := p.request.SkipsRehash && !slices.ContainsFunc(p.manifest.Files, func(file manifest.File) bool { return layout.MayLocateExternalTensors(file.Path) })
@@ -178,6 +180,21 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 		}
 	}
 	return plan
+}
+
+// omitEvictable returns the originManifests that the upload cannot evict: those of active and staged releases, and last copies.
+func (p *publisher) omitEvictable(snapshot *fleetstatus.Snapshot, originManifests []*manifest.Manifest) []*manifest.Manifest {
+	isKept := map[manifest.Digest]bool{}
+	for name, channel := range p.start.Channels {
+		for _, release := range channel.Recent {
+			hasOtherHolder := slices.ContainsFunc(snapshot.ListChannelHolders(name, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool { return node.Name != p.connector.name })
+			isKept[release.ManifestDigest] = isKept[release.ManifestDigest] || !hasOtherHolder && !p.request.AllowsEviction
+		}
+		for _, release := range channel.ListReleases() {
+			isKept[release.ManifestDigest] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(originManifests), func(release *manifest.Manifest) bool { return !isKept[manifest.ComputeDigest(release.Marshal())] })
 }
 
 // measureReplacedReleases returns, by manifest digest, the releases that the publication
