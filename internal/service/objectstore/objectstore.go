@@ -23,6 +23,7 @@ import (
 	"github.com/aws/smithy-go/logging"
 
 	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/support/wakeup"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 	// maxIdleConnectionCount exceeds the number of concurrent reads, so that each reuses a connection.
 	maxIdleConnectionCount = 128
 
-	// maxAttemptCount bounds the SDK's attempts at one request, and the consecutive requests that bring no byte.
+	// maxAttemptCount bounds the SDK's attempts at one request.
 	maxAttemptCount = 5
 	// bodyTimeout ends a response that has become slow. Its remainder is requested on another connection.
 	bodyTimeout = 10 * time.Second
@@ -186,7 +187,7 @@ func formatVersion(entityTag *string, modifiedAt *time.Time) string {
 
 // ReadObject implements chunking.Bucket. It resumes a response that breaks off.
 func (b *Bucket) ReadObject(ctx context.Context, object chunking.Object, offset int64, data []byte) error {
-	for failureCount := 0; len(data) > 0; {
+	for progressTime := time.Now(); len(data) > 0; {
 		requestCtx, cancel := context.WithCancelCause(ctx)
 		body, err := callDuringOutage(ctx, func() (io.ReadCloser, error) { return b.requestRange(requestCtx, object, offset, len(data)) })
 		if err != nil {
@@ -199,8 +200,8 @@ func (b *Bucket) ReadObject(ctx context.Context, object chunking.Object, offset 
 		body.Close()
 		cancel(nil)
 		if data, offset = data[readCount:], offset+int64(readCount); readCount > 0 {
-			failureCount = 0
-		} else if failureCount++; failureCount == maxAttemptCount {
+			progressTime = time.Now()
+		} else if time.Since(progressTime) > outageTimeout || !wakeup.Sleep(ctx, outageRetryDelay) {
 			return err
 		}
 	}

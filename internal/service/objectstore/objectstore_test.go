@@ -184,6 +184,7 @@ func TestStalledOrBrokenListingIsRequestedAgain(t *testing.T) {
 	}, http.NotFound))
 	require.NoError(t, err)
 	require.Len(t, objects, 1)
+	require.True(t, hasBroken.Load())
 }
 
 func TestRequestsOutlastAnOutageOfTheStore(t *testing.T) {
@@ -207,4 +208,22 @@ func TestRequestsOutlastAnOutageOfTheStore(t *testing.T) {
 	objects, err := listObjects(t, bucket)
 	require.NoError(t, err)
 	require.Len(t, objects, 1)
+}
+
+func TestReadOutlastsResponsesWithoutABody(t *testing.T) {
+	var requestCount atomic.Int32
+	bucket := openTestBucket(t, newListingHandler(""), func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= maxAttemptCount+1 {
+			writer = headerOnlyWriter{writer}
+		}
+		newObjectHandler(testContent, `"v1"`, "")(writer, request)
+	})
+	require.NoError(t, bucket.ReadObject(t.Context(), testObject, 0, make([]byte, 1)))
+}
+
+type headerOnlyWriter struct{ http.ResponseWriter }
+
+func (w headerOnlyWriter) Write([]byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+	panic(http.ErrAbortHandler)
 }
