@@ -62,6 +62,10 @@ until systemctl is-failed transcriber; do sleep 0.2; done # It has reached its s
 rackswarm rollback v1 --wait --timeout 1m
 require_loaded_model v1
 
+# The agent rewrites this file if it takes its data directory for a restored one.
+get_inode_file_time() { stat --format %y /var/lib/rackswarm-agent/state/records/inode; }
+inode_file_time=$(get_inode_file_time)
+
 : systemd restarts an agent that crashed. SIGQUIT exits as a Go panic does.
 systemctl kill --signal QUIT rackswarm-agent
 publish_release v2
@@ -91,6 +95,9 @@ systemctl restart "${units[@]}"
 publish_release v3
 rackswarm verify --data-dir /var/lib/rackswarm-agent --credentials /etc/rackswarm/node
 require_failure journalctl --unit 'rackswarm-*' --grep 'not permitted|permission denied'
+
+: No restart or upgrade has counted as a restore.
+[[ $(get_inode_file_time) == "$inode_file_time" ]]
 
 : Removal stops the units and keeps the active release.
 dpkg --purge rackswarm
