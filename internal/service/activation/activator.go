@@ -42,6 +42,8 @@ type Config struct {
 	Channel        string
 	// ActiveDigest is the record.Release.GetID of the release that the symlink names; zero if there is none.
 	ActiveDigest manifest.Digest
+	// IsRestored is set if StateDirectory may have been restored from a backup.
+	IsRestored bool
 	// RetainedCount is the number of activated releases to retain, at least 1.
 	RetainedCount int
 	Hook          Hook
@@ -65,6 +67,7 @@ type Status struct {
 	// Failure is that of this activation, or of the later one from which the server has reverted to it.
 	Failure Failure
 	// HasHookCrashed is set if an earlier process died during the pending hook, which may have been the cause.
+	// A pending hook of a restored history sets it too.
 	HasHookCrashed bool
 	// IsHookRepeatedAfterCrash is set with HasHookCrashed, and stays so until a hook has ended.
 	IsHookRepeatedAfterCrash bool
@@ -135,6 +138,10 @@ func Open(config Config) (*Activator, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if config.IsRestored && (a.history.CompletePosition != nil || len(a.history.Activations) > 0) {
+		a.history = a.history.markRestored()
+		a.saveHistory() // IsRestored is unset in the next process.
+	}
 	if err := a.history.createReserve(a.historyPath, config.RetainedCount); err != nil {
 		config.Logger.Warn("no space is reserved for the activation history", "error", err)
 	}
@@ -149,6 +156,7 @@ func Open(config Config) (*Activator, error) {
 		}
 	}
 	a.resumeHook(latest)
+	a.hasHookCrashed = a.hasHookCrashed || config.IsRestored && a.history.getLatest().HookState.IsUnfinished()
 	return a, nil
 }
 

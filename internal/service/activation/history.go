@@ -85,6 +85,9 @@ type history struct {
 	// GapPosition is nil unless the file was once lost, damaged or outdated. Activations after
 	// that position may be missing.
 	GapPosition *record.Position `json:"gap_position,omitempty"`
+	// CompletePosition is that of the newest record when the server first caught up with this file, or nil.
+	// The file has not been lost, outdated or restored since, so it has missed no activation of a later release.
+	CompletePosition *record.Position `json:"complete_position,omitempty"`
 }
 
 // historyFile is the stored form of a history.
@@ -166,7 +169,7 @@ func readHistory(path string, activeDigest manifest.Digest) (history, error) {
 		hasGap, err = reserveErr == nil, nil
 	}
 	if latest := stored.getLatest(); hasGap || activeDigest != (manifest.Digest{}) && activeDigest != latest.getID() {
-		stored.GapPosition = &latest.Position
+		stored.GapPosition, stored.CompletePosition = &latest.Position, nil
 	}
 	return stored, err
 }

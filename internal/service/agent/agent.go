@@ -62,8 +62,13 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	s.activator, err = activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), Channel: channel, ActiveDigest: activeDigest, RetainedCount: config.RetainedReleaseCount,
 		Hook: hook, Group: s.group, OnChange: a.onChange, OnHookStart: n.session.FlushStatus, Logger: s.logger,
+		IsRestored: n.gossip.hasStartedStale || n.gossip.hasStartedEmpty,
 	})
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	s.completePosition = s.activator.GetCompletePosition()
+	return s, nil
 }
 
 func (a *agentRole) handleReloadRequest(_ context.Context, request *activationpb.ReloadMessage) (*activationpb.ReloadMessage, error) {

@@ -95,6 +95,8 @@ type switcher struct {
 	maxReloadPercent int
 	// catchUpTimedOut is closed catchUpTimeout after the start.
 	catchUpTimedOut <-chan struct{}
+	// completePosition is activation.Activator.GetCompletePosition at the start.
+	completePosition *record.Position
 
 	// switchError is the disk fault that keeps the task from switching.
 	switchError atomic.Pointer[error]
@@ -139,6 +141,9 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channe
 	}
 	if isCaughtUp {
 		s.confirmHistory(current.state, status)
+		if !isRunning {
+			s.activator.StoreCompletePosition(*s.caughtUpPosition.Load())
+		}
 	}
 	s.announceReleases(channel)
 	if active.isSealed() {

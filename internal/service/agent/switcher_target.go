@@ -22,11 +22,15 @@ func (s *switcher) planChannel(state record.State) channelPlan {
 	return result
 }
 
-// getChannel omits the earlier canary releases that were staged after this process
-// had caught up. It knows whether it has activated those, whatever its disk holds.
+// getChannel omits the earlier canary releases of which the server knows whether it has activated
+// them: those that were staged after it had caught up with its present activation history.
 func (s *switcher) getChannel(state record.State) record.Channel {
-	channel, caughtUpPosition := state.GetChannel(s.channel), s.caughtUpPosition.Load()
-	for caughtUpPosition != nil && len(channel.EarlierCanaries) > 0 && channel.EarlierCanaries[0].Release.Position.Compare(*caughtUpPosition) > 0 {
+	return omitCanariesAfter(state.GetChannel(s.channel), cmp.Or(s.completePosition, s.caughtUpPosition.Load()))
+}
+
+// omitCanariesAfter returns channel without the EarlierCanaries above position, which may be nil.
+func omitCanariesAfter(channel record.Channel, position *record.Position) record.Channel {
+	for position != nil && len(channel.EarlierCanaries) > 0 && channel.EarlierCanaries[0].Release.Position.Compare(*position) > 0 {
 		channel.EarlierCanaries = channel.EarlierCanaries[1:]
 	}
 	return channel
@@ -36,7 +40,9 @@ func (s *switcher) getChannel(state record.State) record.Channel {
 // activation unless state has ever selected a later release, which a restored history would lack.
 func (s *switcher) confirmHistory(state record.State, status activation.Status) {
 	s.caughtUpPosition.CompareAndSwap(nil, new(s.ledger.GetNewest().GetState().Position))
-	if latest := s.selectRelease(state, activation.Status{}); latest != nil && latest.Position == status.Position && !mayOmitCanaries(state.GetChannel(s.channel), status.Position) {
+	// completePosition does not apply: after an undetected restore, it would skip the hook of a rollback.
+	channel := omitCanariesAfter(state.GetChannel(s.channel), s.caughtUpPosition.Load())
+	if latest := channel.SelectReleaseAfter(s.self, record.Position{}, manifest.Digest{}); latest != nil && latest.Position == status.Position && !mayOmitCanaries(channel, status.Position) {
 		s.activator.ConfirmLoaded(status.Position)
 	}
 }

@@ -1,0 +1,15 @@
+# A backup from during a hook reverted a good release
+
+**Found by.** A model, as a lead; a test with real processes reproduced it.
+
+**Symptom.** The hook had succeeded after the backup. The restored server reverted, and `--wait` ended as `activation_failed`.
+
+**Cause.** A running hook in the history was taken as proof of a crash.
+
+**Fix.** After a detected restore, or without a ledger, the agent stores that hook as pending and exempt from halts, and repeats it unless a pause or a newer release withholds it.
+
+**Rejected.** By reasoning: asking rack peers for the result. They forget it once the release is replaced.
+
+**Cost.** A real crash that is followed by a restore or `chown -R` repeats the hook instead of reverting. A snapshot of the block device still looks like a crash unless `state/records` is deleted, as the manual requires.
+
+**Tests.** `TestBackupFromDuringAHookCausesNoRevert`.

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// replaceDataDirectory stops agent, and gives it a copy of backupDirectory.
+func replaceDataDirectory(t *testing.T, agent *Node, backupDirectory string) {
+	t.Helper()
+	agent.Stop()
+	RemoveTree(t, agent.DataDirectory)
+	CopyTree(t, backupDirectory, agent.DataDirectory)
+}
+
+func TestServerThatMissedItsCanaryStepTakesTheActiveRelease(t *testing.T) {
+	t.Parallel()
+	fleet := startHookedFleet(t, 3)
+	canary := fleet.Agents[0]
+	fleet.publishRelease("v1", "--wait")
+	canary.Stop()
+	fleet.publishRelease("v2")
+	fleet.publishRelease("v3", "--stage")
+	fleet.MustRun("activate", "v3", "--server", canary.Name)
+	fleet.publishRelease("v4", "--stage")
+	canary.Start()
+	fleet.requireWaitOutcome("succeeded", "activate", "v2")
+	require.Equal(t, []string{"v1", "v2"}, fleet.listHookReleases(canary))
+}
+
+func TestRestoredFormerCanarySkipsTheOlderActiveRelease(t *testing.T) {
+	t.Parallel()
+	fleet := startHookedFleet(t, 3)
+	canary, backupDirectory := fleet.Agents[0], filepath.Join(CreateDirectory(t), "backup")
+	fleet.publishRelease("v1", "--wait")
+	canary.Stop()
+	CopyTree(t, canary.DataDirectory, backupDirectory)
+	canary.Start()
+	fleet.publishRelease("v2", "--wait")
+	fleet.publishRelease("v3", "--stage")
+	fleet.requireWaitOutcome("succeeded", "activate", "v3", "--server", canary.Name)
+	fleet.publishRelease("v4", "--stage")
+	replaceDataDirectory(t, canary, backupDirectory)
+	hookCount := len(fleet.log.readLines())
+	canary.Start()
+	WaitUntil(t, "the canary has run another hook", func() bool { return len(fleet.log.readLines()) > hookCount })
+	require.Equal(t, []string{"v1", "v2", "v3"}, fleet.listHookReleases(canary))
+}
+
+func TestBackupFromDuringAHookCausesNoRevert(t *testing.T) {
+	t.Parallel()
+	directory, backupDirectory := t.TempDir(), filepath.Join(CreateDirectory(t), "backup")
+	hook := fmt.Sprintf(`cd '%s'; touch "started-$1"; while [ "$1" = v2 ] && [ ! -e unblocked ]; do sleep 0.05; done`, directory)
+	fleet := StartFleet(t, 1, "--activation-hook", hook, "--revert-on-hook-failure")
+	agent := fleet.Agents[0]
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
+	WaitUntil(t, "the hook of v2 has started", func() bool {
+		_, err := os.Stat(filepath.Join(directory, "started-v2"))
+		return err == nil
+	})
+	WaitUntil(t, "no file has vanished during the copy", func() bool {
+		require.NoError(t, os.MkdirAll(backupDirectory, 0o700))
+		RemoveTree(t, backupDirectory)
+		return exec.CommandContext(t.Context(), "cp", "-a", agent.DataDirectory, backupDirectory).Run() == nil
+	})
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "unblocked"), nil, 0o600))
+	fleet.requireWaitOutcome("succeeded", "activate", "v2")
+	replaceDataDirectory(t, agent, backupDirectory)
+	agent.Start()
+	fleet.requireWaitOutcome("succeeded", "activate", "v2")
+}
