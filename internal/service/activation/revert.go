@@ -40,13 +40,13 @@ func (a *Activator) findRevertTarget(stored history, failed entry) (target entry
 	if lastGood.Name == "" {
 		lastGood = findEarlierEntry(channel, lastGood.getID(), failed.Position) // without a history, only the symlink's ID is known
 	}
-	rollback := channel.ReplacedRollback
+	rollback := channel.GetLastRollback()
 	if lastGood.Name == "" || rollback == nil || rollback.Position.Compare(lastGood.Position) <= 0 || rollback.Position.Compare(failed.Position) >= 0 ||
 		stored.findResult(rollback.Position).HookState == fleetstatus.HookFailed {
 		return lastGood, false
 	}
 	isRetained := slices.ContainsFunc(channel.Recent, func(release record.Release) bool { return release.Name == rollback.Name })
-	if !isRetained || state.IsPublishedAfter(a.config.Channel, rollback.Name, lastGood.Name) {
+	if !isRetained || state.IsPublishedAfter(a.config.Channel, rollback.Name, lastGood.Name) && !state.IsFallback(a.config.Channel, lastGood.Name, rollback) {
 		return lastGood, false
 	}
 	return newEntry(rollback), true

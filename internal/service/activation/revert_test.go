@@ -89,3 +89,15 @@ func TestRevertSkipsARollbackThatIsNoLongerRecent(t *testing.T) {
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v12", 20)))
 	require.Equal(t, good.Release.GetID(), activator.GetStatus().LastGoodDigest)
 }
+
+func TestRevertOfACanaryFollowsTheActiveRollback(t *testing.T) {
+	server := newTestDisk(t)
+	server.revertsOnFailure = true
+	activator, rollback := server.openActivator(`[ "$1" != fix ]`), server.newCandidate("v1", 3)
+	rollback.Release.IsRollback = true
+	setChannel(activator, record.Channel{Active: rollback.Release, Recent: []record.Release{*rollback.Release}})
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("withdrawn", 2)))
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("fix", 4)))
+	require.NoError(t, activator.Revert(t.Context(), activator.GetStatus().LastGoodDigest, rollback.Switch))
+	require.Equal(t, "v1", activator.GetStatus().Name)
+}

@@ -45,6 +45,7 @@ type activationInputs struct {
 	isLastGoodSealed               bool
 	isBlockedByCordon              bool // the target
 	isLinkOutdated                 bool
+	isWithdrawn                    bool // the release of status, by a rollback that the server has not followed
 	isRetryRequested               bool // by a record that follows status.Failure
 	isCaughtUp, hasCatchUpTimedOut bool
 }
@@ -67,7 +68,7 @@ func (i activationInputs) selectAction() switchAction {
 		return actionActivate
 	case canRevert:
 		return actionRevert
-	case isPending && i.target.IsRollback && !i.isTargetHalted:
+	case isPending && (i.target.IsRollback || i.isWithdrawn) && !i.isTargetHalted:
 		return actionNone // the operator has withdrawn the last activation
 	case canRestore:
 		return actionRestore
@@ -115,9 +116,11 @@ type switcher struct {
 // readInputs returns the inputs that depend only on the record and the activator.
 func (s *switcher) readInputs(state record.State, target *record.Release) activationInputs {
 	status, channel := s.activator.GetStatus(), state.GetChannel(s.channel)
+	rollback := channel.GetLastRollback()
 	return activationInputs{
 		status: status, limits: state.Limits, target: target, isLinkOutdated: isLinkOutdated(channel, status),
 		isBlockedByCordon: target != nil && state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, target),
+		isWithdrawn:       rollback != nil && rollback.Name != status.Name && status.IsPending(rollback) && state.IsFallback(s.channel, status.Name, rollback),
 		isRetryRequested:  status.Failure != activation.Failure{} && channel.FindHookRetry(s.self).Compare(status.Failure.RecordPosition) > 0,
 	}
 }
