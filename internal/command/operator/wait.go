@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,9 @@ func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitR
 		return progress.buildResult(), nil
 	}
 	if ctx.Err() != nil {
-		err = context.Cause(ctx)
+		if err = context.Cause(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) && progress != nil && w.outage.Load() == nil {
+			err = cmp.Or(progress.checkCrashes(true), err)
+		}
 	} else if errors.Is(err, trackerclient.ErrUnreachable) {
 		err = fmt.Errorf("%w; %w; the servers continue without a tracker, and with --timeout the command waits for one", err, ErrOutcomeUnknown)
 	}
@@ -108,6 +111,9 @@ func (w *rolloutWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone boo
 	isHaltFinal := slices.ContainsFunc(progress.servers[fleetstatus.PhaseHalted], func(server *fleetstatus.NodeStatus) bool { return w.rollout.isHaltConfirmed(snapshot, server) })
 	if isComplete, err := progress.checkCompletion(w.limit, isHaltFinal); isComplete || err != nil {
 		return isComplete, err
+	}
+	if err := progress.checkCrashes(false); err != nil {
+		return false, err
 	}
 	if !w.hasPrintedPending || !w.hasPrintedBlock && progress.isBlockedByUnreachable() {
 		w.hasPrintedPending, w.hasPrintedBlock = true, progress.isBlockedByUnreachable()

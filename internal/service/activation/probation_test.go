@@ -34,15 +34,20 @@ func TestHaltOutlastsTheRebootOfHostsThatCrashedAfterTheirHook(t *testing.T) {
 	})
 }
 
-// runCrashingRollout returns the result of a release that crashes each host crashDelay after its successful hook.
+// runRolloutWithCrashes returns the result of a release that crashes each host crashDelay after its successful hook.
+func (f *testFleet) runRolloutWithCrashes(crashDelay time.Duration) rolloutResult {
+	return f.runRollout(testRollout{sequence: 1, getBehavior: func(index int) hookBehavior {
+		time.AfterFunc(testHookDuration+crashDelay, func() { f.servers[index].isDown.Store(true) })
+		return hookSucceeds
+	}})
+}
+
+// runCrashingRollout calls runRolloutWithCrashes on a new rack of serverCount servers.
 func runCrashingRollout(t *testing.T, serverCount int, crashDelay time.Duration) (result rolloutResult) {
 	t.Helper()
 	runInVirtualTime(t, crashDelay.String(), testFleetConfig{rackSizes: []int{serverCount}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
 		t.Helper()
-		result = fleet.runRollout(testRollout{sequence: 1, getBehavior: func(index int) hookBehavior {
-			time.AfterFunc(testHookDuration+crashDelay, func() { fleet.servers[index].isDown.Store(true) })
-			return hookSucceeds
-		}})
+		result = fleet.runRolloutWithCrashes(crashDelay)
 	})
 	return result
 }
@@ -101,5 +106,15 @@ func TestCleanlyStoppedServersDoNotProlongTheSoakTime(t *testing.T) {
 			server.refusesCalls.Store(true)
 		}
 		require.True(t, fleet.servers[6].group.claimSlot(t.Context(), newSwitchTurn(testKey)))
+	})
+}
+
+func TestSoakTimeSparesHalfOfTheLiveServers(t *testing.T) {
+	runInVirtualTime(t, "rack", testFleetConfig{rackSizes: []int{40}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		for _, server := range fleet.servers[20:] {
+			server.isDown.Store(true)
+		}
+		require.LessOrEqual(t, fleet.runRolloutWithCrashes(14*time.Second).switchCount, 10)
 	})
 }
