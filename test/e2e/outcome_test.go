@@ -123,9 +123,10 @@ func TestFailedRevertFailsTheWaitForTheActiveRelease(t *testing.T) {
 	fleet.breakHooks("v2", 1)
 	fleet.MustRun("activate", "v2", "--server", "agent-1")
 	fleet.waitForServer(fleet.Agents[0], "failed", "(hook failed)")
-	fleet.requireWaitOutcome("activation_failed", "activate", "v1")
+	fleet.requireWaitOutcome("failed", "activate", "v1") // activation_failed would make a script roll v1 back
 	fleet.publishRelease("v3", "--stage", "--wait")
-	fleet.requireWaitOutcome("activation_failed", "activate", "v1")
+	fleet.requireWaitOutcome("failed", "activate", "v1")
+	require.Regexp(t, `State: +failed`, fleet.MustRun("status").Stdout)
 	require.Equal(t, "failed", fleet.getServer(fleet.Agents[0]).State)
 }
 

@@ -3,6 +3,7 @@ package fleetstatus
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"rackswarm/internal/format/record"
@@ -56,17 +57,22 @@ func (r *Rollout) hasLostMostServers() bool {
 	return len(r.ListServers(func(server *Node) bool { return server.isLost })) > len(r.listReachable(func(*Node) bool { return true }))
 }
 
-// hasTimedOutOnProbation reports whether the server went silent just after its hook, and is not known to have exited.
-func (n *Node) hasTimedOutOnProbation() bool {
-	return n.IsSwitched && n.local.IsOnProbation && !n.Source.IsReachable && !n.Source.HasClosedSession
+func (n *Node) isSilentOnProbation() bool {
+	return n.IsSwitched && n.local.IsOnProbation && !n.Source.IsReachable
 }
 
-// isSurvivalUnknown reports whether several such servers are absent, and outnumber the reachable ones.
+// hasTimedOutOnProbation reports whether the server went silent just after its hook, and is not known to have exited.
+func (n *Node) hasTimedOutOnProbation() bool {
+	return n.isSilentOnProbation() && !n.Source.HasClosedSession
+}
+
+// isSurvivalUnknown reports whether several servers have been absent since just after their hooks, and outnumber the
+// reachable ones. If none has timed out, the trackers decide instead, since they can tell a crash from a clean exit.
 func (r *Rollout) isSurvivalUnknown() bool {
 	silent := r.ListServers(func(server *Node) bool {
-		return server.hasTimedOutOnProbation() && server.Source.SilentTime >= AbsenceTimeout
+		return server.isSilentOnProbation() && server.Source.SilentTime >= AbsenceTimeout
 	})
-	return len(silent) > max(1, len(r.listReachable(func(*Node) bool { return true })))
+	return slices.ContainsFunc(silent, (*Node).hasTimedOutOnProbation) && len(silent) > max(1, len(r.listReachable(func(*Node) bool { return true })))
 }
 
 // hasSucceededExceptOnCanaries reports whether the rollout has succeeded, if the servers that have skipped it count as unavailable.
@@ -82,11 +88,12 @@ func (r *Rollout) selectOutcome(recorded RecordedOutcome) Outcome {
 	if r.hasListedFailure && r.hasLostMostServers() {
 		return OutcomeFailed
 	}
-	if r.Outcome != OutcomeFailed && r.isSurvivalUnknown() {
+	hasSucceeded := recorded.Outcome == OutcomeSucceeded || recorded.Outcome == OutcomeUnknown && r.hasListedSuccess
+	hasSucceeded = hasSucceeded && r.PhaseCounts[PhaseHalted] == 0 && r.PhaseCounts[PhaseLost] <= r.PhaseCounts[PhaseActive]
+	if (hasSucceeded || r.Outcome != OutcomeFailed) && r.isSurvivalUnknown() {
 		return OutcomeUnknown
 	}
-	hasSucceeded := recorded.Outcome == OutcomeSucceeded || recorded.Outcome == OutcomeUnknown && r.hasListedSuccess
-	if hasSucceeded && r.PhaseCounts[PhaseHalted] == 0 && r.PhaseCounts[PhaseLost] <= r.PhaseCounts[PhaseActive] {
+	if hasSucceeded {
 		return OutcomeSucceeded
 	}
 	if r.hasFailedOnlyBySilence() && !r.hasListedFailure {

@@ -50,7 +50,8 @@ func (r *Rollout) findFault() Condition {
 	// A reachable server stays broken after clear-halt, and one with an invalid manifest never completes its download.
 	failed := r.ListServers(func(server *Node) bool {
 		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && server.local.findReplica(r.Release).State == StateFailed
-		return server.Phase == PhaseFailed || server.Phase == PhaseLost || server.IsDuplicate || server.Source.IsReachable && isBroken
+		hasRevertFailed := server.Phase == PhaseSkipped && server.IsSwitched
+		return server.Phase == PhaseFailed || server.Phase == PhaseLost || hasRevertFailed || server.IsDuplicate || server.Source.IsReachable && isBroken
 	})
 	blocked := r.listReachable(func(server *Node) bool {
 		return server.Phase == PhaseDownloading && server.Delay != "" && !server.isDeferred ||

@@ -187,3 +187,18 @@ func TestOutcomeIsUnknownWhileMostServersAreSilentSinceTheirHooks(t *testing.T) 
 	}
 	require.Equal(t, fleetstatus.OutcomeUnknown, snapshot.DescribeHistory(nil, record.DefaultChannel, newFinder(fleetstatus.OutcomeSucceeded)).Entries[0].Outcome)
 }
+
+func TestFrozenAndCrashedServersTogetherLeaveNoSuccess(t *testing.T) {
+	for name, test := range map[string]struct{ hasClosedSession, isListed bool }{"closed connection": {true, false}, "listed failure": {false, true}} {
+		snapshot := newFleetSnapshot(record.Channel{Active: v2}, "sss")
+		for index := range 2 {
+			server := &snapshot.Nodes[1+index]
+			server.Report.Channels[0].IsOnProbation = true
+			fixture.WithSilence(time.Minute)(server)
+		}
+		if snapshot.Nodes[1].HasClosedSession = test.hasClosedSession; test.isListed {
+			snapshot.Failures = map[fleetstatus.Activation]record.Position{{NodeName: "server-0", Channel: record.DefaultChannel, ReleasePosition: v2.Position}: {}}
+		}
+		require.Equal(t, fleetstatus.OutcomeUnknown, snapshot.DescribeHistory(nil, record.DefaultChannel, newFinder(fleetstatus.OutcomeSucceeded)).Entries[0].Outcome, name)
+	}
+}

@@ -40,7 +40,7 @@ const (
 	PhaseCleared           // its hook has failed, and clear-halt has followed
 	PhaseUnavailable       // it is absent
 	PhaseCordoned
-	PhaseSkipped // it is or was a canary of a later release, and has no result for this one
+	PhaseSkipped // it is or was a canary of a later release, and has no result for this one other than a failed revert
 )
 
 // Node is the status of a server or an origin, relative to one release.
@@ -213,6 +213,8 @@ func (s *Snapshot) describeActivation(node *Node, channel record.Channel, releas
 	}
 	node.isLost = !isHookFailed && s.IsAbsent(node.Source)
 	switch node.HasFailed = failedUnder.Compare(channel.HaltClearedPosition) >= 0; {
+	case isHookFailed && node.HasFailed && node.IsSwitched && node.IsReverted:
+		node.Phase, node.HasFailed = PhaseSkipped, false // the later release may have broken the hook of the revert
 	case isHookFailed && node.HasFailed:
 		node.Phase = PhaseFailed
 	case isHookFailed:

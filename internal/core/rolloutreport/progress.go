@@ -166,6 +166,9 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 		server.update(current, node, view.IsPaused)
 		state.Servers[node.Name] = server
 		phase := node.Phase
+		if server.IsCleared = server.IsCleared || phase == fleetstatus.PhaseCleared; server.IsCleared && !node.IsCordoned && r.Report.State == StateCompleted {
+			phase = fleetstatus.PhaseCleared // its retry cannot undo the completion
+		}
 		if server.IsDone {
 			if r.Report.DoneCount++; !server.ActivatedAt.IsZero() {
 				phase = fleetstatus.PhaseActive // a later restart or repair is no part of the rollout either

@@ -34,6 +34,8 @@ type serverProgress struct {
 	// IsUnreachable describes the last step. IsFinishLate is set if the server finished while the tracker could not see it.
 	IsUnreachable bool `json:"is_unreachable,omitempty"`
 	IsFinishLate  bool `json:"is_finish_late,omitempty"`
+	// IsCleared is set once clear-halt has excused a failure of the server.
+	IsCleared bool `json:"is_cleared,omitempty"`
 }
 
 type timedReason struct {
