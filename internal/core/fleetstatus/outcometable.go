@@ -39,10 +39,11 @@ func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string,
 		}
 		table.outcomes[release.Position], table.isGood[release.Position] = outcome, outcome == OutcomeSucceeded
 	}
-	for _, past := range channel.PastRollouts {
+	for _, past := range collectPastRollouts(channel, records, channelName) {
 		// A hook may have ended between the command's observation and its commit.
 		signed, recorded := Outcome(past.Outcome), table.outcomes[past.Release.Position]
-		isOutdated := signed == OutcomeSuperseded && (recorded == OutcomeSucceeded || !past.IsGood && recorded == OutcomeFailed)
+		isOutdated := signed == OutcomeSuperseded && (recorded == OutcomeSucceeded || !past.IsGood && recorded == OutcomeFailed) ||
+			signed == OutcomeRolledBack && recorded == OutcomeFailed
 		if signed == OutcomeUnknown && s.isSurvivalReported(channelName, past.Release.Position, recorded) {
 			table.outcomes[past.Release.Position], table.isGood[past.Release.Position] = OutcomeSucceeded, true
 		} else if signed != "" && !isOutdated {
@@ -66,6 +67,20 @@ func (s *Snapshot) isSurvivalReported(channelName string, position record.Positi
 		return cmp.Or(server.Report.FindChannel(channelName), &ChannelReport{}).SurvivedPosition != position
 	}))
 	return 2*survivorCount > serverCount && (recorded == OutcomeSucceeded || float64(survivorCount) >= minHaltedGoodShare*float64(serverCount))
+}
+
+// collectPastRollouts returns the last signed outcome of each rollout in records and channel, by the position of its release.
+func collectPastRollouts(channel record.Channel, records []*record.Record, channelName string) map[record.Position]record.PastRollout {
+	rollouts := map[record.Position]record.PastRollout{}
+	for _, signed := range records {
+		for _, past := range signed.State.GetChannel(channelName).PastRollouts {
+			rollouts[past.Release.Position] = past
+		}
+	}
+	for _, past := range channel.PastRollouts {
+		rollouts[past.Release.Position] = past
+	}
+	return rollouts
 }
 
 // listActivated returns the releases that channel or records show as active, newest first.
