@@ -156,7 +156,7 @@ func Open(config Config) (*Activator, error) {
 		}
 	}
 	a.resumeHook(latest)
-	a.hasHookCrashed = a.hasHookCrashed || config.IsRestored && a.history.getLatest().HookState.IsUnfinished()
+	a.hasHookCrashed = a.hasHookCrashed || config.IsRestored && latest.HookState.IsUnfinished()
 	return a, nil
 }
 
