@@ -61,7 +61,7 @@ var compressions = []compression{
 	{"RAR", "Rar!\x1a\x07", nil},
 }
 
-// gzipReader reads consecutive members, and leaves any other bytes after them in source.
+// gzipReader reads consecutive members with their padding of zeros, and leaves any other bytes after them in source.
 type gzipReader struct {
 	member *gzip.Reader
 	source *bufio.Reader
@@ -76,6 +76,9 @@ func (r gzipReader) Read(data []byte) (int, error) {
 	r.member.Multistream(false)
 	readBytes, err := r.member.Read(data)
 	if errors.Is(err, io.EOF) {
+		for next, _ := r.source.Peek(1); len(next) == 1 && next[0] == 0; next, _ = r.source.Peek(1) {
+			_, _ = r.source.Discard(1)
+		}
 		if next, _ := r.source.Peek(len(gzipMagic)); string(next) == gzipMagic {
 			err = r.member.Reset(r.source)
 		}

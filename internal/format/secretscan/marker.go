@@ -8,7 +8,19 @@ import (
 
 // markers are the constant parts of a key. Each has at least 2×wordSize-1
 // bytes, so one of its words lies at a multiple of wordSize in any data.
-var markers = listMarkers(derKeyPrefix, pemKeyPrefix, "PRIVATE KEY-----", "PRIVATE KEY BLOCK")
+var markers = append(listMarkers(derKeyPrefix, pemKeyPrefix, "PRIVATE KEY-----", "PRIVATE KEY BLOCK"), listReencodedMarkers(pemKeyPrefix)...)
+
+// listReencodedMarkers returns text in UTF-16, and both ends of it in two levels of base64, since a line break may split one.
+func listReencodedMarkers(text string) [][]byte {
+	const size = 2*wordSize - 1
+	listed := [][]byte{bytes.Join(bytes.Split([]byte(text), nil), []byte{0})}
+	for _, encoded := range listMarkers(text)[1:] {
+		for _, marker := range listMarkers(string(encoded))[1:] {
+			listed = append(listed, marker[:size], marker[len(marker)-size:])
+		}
+	}
+	return listed
+}
 
 // listMarkers returns texts, and the characters that they determine in base64, at each of its three alignments.
 func listMarkers(texts ...string) (listed [][]byte) {
@@ -23,15 +35,16 @@ func listMarkers(texts ...string) (listed [][]byte) {
 
 const wordSize = 8
 
-// isMarkerWord has the hash of the first wordSize words of every marker. Unlike a
-// search for each marker, one lookup per word takes the same time on any content.
-var isMarkerWord = func() (table [1 << 16]bool) {
+// markerWords has the first wordSize words of every marker, and isMarkerWord their hashes.
+// Unlike a search for each marker, one lookup per word takes the same time on any content.
+var markerWords, isMarkerWord = func() (words map[[wordSize]byte]bool, table [1 << 16]bool) {
+	words = map[[wordSize]byte]bool{}
 	for _, marker := range markers {
 		for start := range wordSize {
-			table[hashWord(marker[start:])] = true
+			words[[wordSize]byte(marker[start:])], table[hashWord(marker[start:])] = true, true
 		}
 	}
-	return table
+	return words, table
 }()
 
 func hashWord(data []byte) uint64 {
@@ -41,6 +54,9 @@ func hashWord(data []byte) uint64 {
 // findMarker returns the offset of the first marker from start on, or -1.
 func findMarker(data []byte, start int) int {
 	for index := findMarkerWord(data, min(start, len(data))); index >= 0; index = findMarkerWord(data, index+wordSize) {
+		if !markerWords[[wordSize]byte(data[index:])] {
+			continue
+		}
 		for offset := max(index-wordSize+1, start); offset <= index; offset++ {
 			for _, marker := range markers {
 				if data[offset] == marker[0] && bytes.HasPrefix(data[offset:], marker) {

@@ -9,6 +9,7 @@
 package secretscan
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -139,11 +140,15 @@ func (s *Scanner) checkData(file io.ReaderAt, offset int64, data []byte) error {
 	return nil
 }
 
-// checkText examines text, and the PEM files that it holds in base64, as a Kubernetes secret does.
+// checkText examines text, and the PEM files that it holds in up to two levels of base64, as a Kubernetes secret with a kubeconfig does.
 func (s *Scanner) checkText(text []byte) error {
-	texts := append(decodeBase64Runs(text), text)
+	texts := [][]byte{text}
+	for _, decoded := range decodeBase64Runs(text) {
+		texts = append(append(texts, decoded), decodeBase64Runs(decoded)...)
+	}
 	switch {
-	case slices.ContainsFunc(texts, s.fleet.isKeyIn):
+	// Removing zeros decodes UTF-16. It also joins the strings of a library, which privateKeyText could then match.
+	case slices.ContainsFunc(texts, s.fleet.isKeyIn), s.fleet.isKeyIn(bytes.ReplaceAll(text, []byte{0}, nil)):
 		return fmt.Errorf("it %w", ErrFleetKey)
 	case !s.allowsSecrets && slices.ContainsFunc(texts, privateKeyText.Match):
 		return newSecretError("it has a private key")
