@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestFleetKeyIsFoundInUTF16NestedBase64AndPaddedGzip(t *testing.T) {
@@ -23,12 +23,12 @@ func TestFleetKeyIsFoundInUTF16NestedBase64AndPaddedGzip(t *testing.T) {
 			"UTF-16BE":    slices.Concat([]byte("\xfe\xff\x00"), spaced),
 			"padded gzip": slices.Concat(compressContent(t, newGzipWriter, nil), make([]byte, 10240), compressContent(t, newGzipWriter, append(make([]byte, 1000), key...))),
 		} {
-			assert.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), content), ErrFleetKey, "%s as %s", path, name)
+			require.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), content), ErrFleetKey, "%s as %s", path, name)
 		}
 		for offset := range 57 {
 			content := encodeWrapped(offset, base64.StdEncoding.AppendEncode(nil, key))
-			assert.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), content), ErrFleetKey, "%s at offset %d", path, offset)
+			require.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), content), ErrFleetKey, "%s at offset %d", path, offset)
 		}
-		assert.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), encodeWrapped(0, encodeWrapped(0, key))), ErrFleetKey, path)
+		require.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), encodeWrapped(0, encodeWrapped(0, key))), ErrFleetKey, path)
 	}
 }
