@@ -91,7 +91,7 @@ type ChannelReport struct {
 	HaltingNames []string
 	// IsOnProbation is set for a minute after a successful hook. HasRestarted is set
 	// for a minute after the start of an agent that had announced no stop since its hook,
-	// and while it repeats a hook during which it has crashed.
+	// while it repeats a hook during which it has crashed, and while its crash after a trial counts as a failure.
 	IsOnProbation, HasRestarted bool
 	// HookDuration is that of the last successful hook, or zero.
 	HookDuration time.Duration

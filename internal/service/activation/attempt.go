@@ -43,6 +43,7 @@ type attempt struct {
 	revision            uint32
 	outcome             activationpb.Outcome
 	hasStopped          bool
+	isTrial             bool
 }
 
 // supersedes orders two attempts of one server. Any node may replace an outcome
@@ -68,6 +69,7 @@ func decodeAttempt(message *activationpb.Attempt) attempt {
 		revision:            message.GetRevision(),
 		outcome:             message.GetOutcome(),
 		hasStopped:          message.GetHasStopped(),
+		isTrial:             message.GetIsTrial(),
 	}
 }
 
@@ -76,7 +78,7 @@ func encodeAttempts(key rolloutKey, attempts []attempt) *activationpb.AttemptLis
 	for _, a := range attempts {
 		list.Attempts = append(list.Attempts, &activationpb.Attempt{
 			NodeName: a.nodeName, Site: a.location.Site, Rack: a.location.Rack,
-			HaltClearedPosition: record.EncodePosition(a.haltClearedPosition), Revision: a.revision, Outcome: a.outcome, HasStopped: a.hasStopped,
+			HaltClearedPosition: record.EncodePosition(a.haltClearedPosition), Revision: a.revision, Outcome: a.outcome, HasStopped: a.hasStopped, IsTrial: a.isTrial,
 		})
 	}
 	return list

@@ -15,13 +15,18 @@ func crashAndRebootHosts(t *testing.T, fleet *testFleet) int {
 	t.Helper()
 	crashedCount := fleet.runRollout(testRollout{sequence: 1, getBehavior: behaveEverywhere(hookSucceedsThenCrashesHost)}).switchCount
 	require.Less(t, crashedCount, 6)
-	for _, server := range fleet.servers {
+	fleet.rebootHosts()
+	return crashedCount
+}
+
+// rebootHosts restarts the servers that are down, whose hooks have succeeded in the rollout with sequence 1.
+func (f *testFleet) rebootHosts() {
+	for _, server := range f.servers {
 		if server.isDown.Swap(false) {
-			fleet.startServer(server)
+			f.startServer(server)
 			server.group.restoreOutcome(record.Position{Sequence: 1}, outcomeSucceeded)
 		}
 	}
-	return crashedCount
 }
 
 func TestHaltOutlastsTheRebootOfHostsThatCrashedAfterTheirHook(t *testing.T) {

@@ -92,6 +92,7 @@ type ReloadGroup struct {
 	// ownAttemptAt is when this process set ownAttempt, or restored it from the previous one.
 	ownAttemptAt         time.Time
 	isOwnAttemptRestored bool
+	trialKey             rolloutKey // of this process's last trial, or zero
 	// These two are the fields of activationpb.ReloadMessage.
 	turnPosition  record.Position
 	isInterrupted bool
@@ -204,6 +205,7 @@ func (g *ReloadGroup) acquireSlot(ctx context.Context, request turn) (err error)
 		}
 		if wait.Reason == "" {
 			if g.claimSlot(ctx, request) {
+				g.markTrial(request)
 				return nil
 			}
 			continue
@@ -233,6 +235,9 @@ func (g *ReloadGroup) checkTurn(request turn, waitTime time.Duration) (Wait, []t
 	}
 	reloading, waiting := slices.DeleteFunc(g.listPeersInPhase(phaseReloading), g.isExemptByCordon), slices.DeleteFunc(g.listPeersAhead(request.key, waitTime), g.isExemptByCordon)
 	blockers := slices.Concat(reloading, waiting)
+	if _, wait, soakingServers := g.checkTrial(request); wait.Reason != "" && len(waiting) == 0 {
+		return wait, append(soakingServers, reloading...)
+	}
 	if wait, soakingServers := g.checkSoak(request, nil); wait.Reason != "" && len(waiting) == 0 {
 		return wait, append(soakingServers, reloading...)
 	}
@@ -350,9 +355,10 @@ func (g *ReloadGroup) claimSlot(ctx context.Context, request turn) bool {
 // hasFreeSlot reports whether request may run beside blockers. Slow start counts only those with the same release.
 func (g *ReloadGroup) hasFreeSlot(request turn, blockers []topology.Member) bool {
 	hasSameRelease := func(member topology.Member) bool { return g.getPeer(member).hasTurnIn(request.key) }
-	isSlowStart := g.canHalt(request) && g.config.MaxReloadPercent < 100 && g.isInSlowStart(request.key)
+	isTrial, trial, _ := g.checkTrial(request)
+	isSlowStart := isTrial || g.canHalt(request) && g.config.MaxReloadPercent < 100 && g.isInSlowStart(request.key)
 	soak, _ := g.checkSoak(request, blockers)
-	return soak.Reason == "" && len(blockers) < g.computeSlotCount() && (!isSlowStart || !slices.ContainsFunc(blockers, hasSameRelease))
+	return soak.Reason == "" && trial.Reason == "" && len(blockers) < g.computeSlotCount() && (!isSlowStart || !slices.ContainsFunc(blockers, hasSameRelease))
 }
 
 // computeSlotCount returns how many servers may reload at once.
@@ -419,7 +425,7 @@ func (g *ReloadGroup) setOwnAttempt(key rolloutKey, outcome activationpb.Outcome
 	self := g.config.Self
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.ownKey, g.ownAttempt = key, attempt{nodeName: self.Name, location: self.Location, haltClearedPosition: haltClearedPosition, outcome: outcome}
+	g.ownKey, g.ownAttempt = key, attempt{nodeName: self.Name, location: self.Location, haltClearedPosition: haltClearedPosition, outcome: outcome, isTrial: key == g.trialKey}
 	g.ownAttemptAt, g.isOwnAttemptRestored = time.Now(), isRestored
 	g.ownAttempt.hasStopped = isRestored && outcome == outcomeSucceeded && g.config.Attempts.getAttempt(key, self.Name).hasStopped
 	g.assertOwnAttempt()
@@ -428,8 +434,10 @@ func (g *ReloadGroup) setOwnAttempt(key rolloutKey, outcome activationpb.Outcome
 // assertOwnAttempt reports whether it has changed the log. It requires g.mutex.
 func (g *ReloadGroup) assertOwnAttempt() (isChanged bool) {
 	log := g.config.Attempts
+	stored := log.getAttempt(g.ownKey, g.ownAttempt.nodeName)
+	g.ownAttempt.isTrial = g.ownAttempt.isTrial || stored.isTrial
 	mayHaveCrashed := g.isOwnAttemptRestored && !g.ownAttempt.hasStopped && time.Since(g.ownAttemptAt) < probationDuration
-	if mayHaveCrashed && log.getAttempt(g.ownKey, g.ownAttempt.nodeName).outcome == outcomeFailed {
+	if mayHaveCrashed && stored.outcome == outcomeFailed || g.hasTrialCrashed() {
 		return false
 	}
 	return log.assertAttempt(g.ownKey, g.ownAttempt)

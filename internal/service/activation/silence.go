@@ -124,7 +124,7 @@ func (g *ReloadGroup) GetProbation() (isOnProbation, hasRestarted bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	isRecent := g.ownAttempt.outcome == outcomeSucceeded && !g.ownAttempt.hasStopped && time.Since(g.ownAttemptAt) < probationDuration
-	return isRecent && !g.isOwnAttemptRestored, isRecent && g.isOwnAttemptRestored
+	return isRecent && !g.isOwnAttemptRestored, isRecent && g.isOwnAttemptRestored || g.hasTrialCrashed()
 }
 
 // AnnounceStop ends the probation of an agent that exits cleanly, and withdraws a failure that its shutdown has caused so far.

@@ -16,14 +16,23 @@ const (
 	maxSoakTime       = probationDuration / 2
 )
 
+// computeSoakTime returns zero if no soak time applies to request.
+func (g *ReloadGroup) computeSoakTime(request turn) time.Duration {
+	key, serverCount := request.key, g.computeShare(100)
+	if serverCount < minSoakServerCount || !g.canHalt(request) || request.isFirst || g.config.MaxReloadPercent == 100 || g.config.Attempts.HasSucceeded(key.channel, key.position) {
+		return 0
+	}
+	return min(time.Duration(serverCount)*soakTimePerServer, maxSoakTime)
+}
+
 // checkSoak returns a Wait if half of the group, without its dead servers, has switched or is among blockers, and none of those servers has outlived its
 // hook by the soak time: the release may yet crash them. It also returns a sample of them, whose silence would halt the rollout.
 func (g *ReloadGroup) checkSoak(request turn, blockers []topology.Member) (wait Wait, soakingServers []topology.Member) {
-	log, key, serverCount := g.config.Attempts, request.key, g.computeShare(100)
-	if serverCount < minSoakServerCount || !g.canHalt(request) || request.isFirst || g.config.MaxReloadPercent == 100 || log.HasSucceeded(key.channel, key.position) {
+	log, key, soakTime := g.config.Attempts, request.key, g.computeSoakTime(request)
+	if soakTime == 0 {
 		return Wait{}, nil
 	}
-	soakTime, exposedCount, deadCount := min(time.Duration(serverCount)*soakTimePerServer, maxSoakTime), 0, 0
+	exposedCount, deadCount := 0, 0
 	for _, member := range g.listRackPeers() {
 		known := log.getAttempt(key, member.Name)
 		if known != (attempt{}) {
@@ -45,7 +54,7 @@ func (g *ReloadGroup) checkSoak(request turn, blockers []topology.Member) (wait 
 		}
 	}
 	// Without a success, slow start applies instead.
-	if len(soakingServers) == 0 || exposedCount < (serverCount-deadCount)/2 {
+	if len(soakingServers) == 0 || exposedCount < (g.computeShare(100)-deadCount)/2 {
 		return Wait{}, nil
 	}
 	rand.Shuffle(len(soakingServers), func(i, j int) { soakingServers[i], soakingServers[j] = soakingServers[j], soakingServers[i] })

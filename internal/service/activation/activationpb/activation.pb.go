@@ -151,7 +151,9 @@ type Attempt struct {
 	Revision uint32  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	Outcome  Outcome `protobuf:"varint,6,opt,name=outcome,proto3,enum=rackswarm.activation.v2.Outcome" json:"outcome,omitempty"`
 	// The agent has exited cleanly since its hook succeeded, so its silence is no failure.
-	HasStopped    bool `protobuf:"varint,7,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	HasStopped bool `protobuf:"varint,7,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	// The rack's earlier servers had restarted since their hooks. If this one crashes too, no uptime ends its failure.
+	IsTrial       bool `protobuf:"varint,8,opt,name=is_trial,json=isTrial,proto3" json:"is_trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *Attempt) GetOutcome() Outcome {
 func (x *Attempt) GetHasStopped() bool {
 	if x != nil {
 		return x.HasStopped
+	}
+	return false
+}
+
+func (x *Attempt) GetIsTrial() bool {
+	if x != nil {
+		return x.IsTrial
 	}
 	return false
 }
@@ -469,7 +478,7 @@ var File_internal_service_activation_activationpb_activation_proto protoreflect.
 
 const file_internal_service_activation_activationpb_activation_proto_rawDesc = "" +
 	"\n" +
-	"9internal/service/activation/activationpb/activation.proto\x12\x17rackswarm.activation.v2\x1a.internal/format/record/recordpb/position.proto\"\x9a\x02\n" +
+	"9internal/service/activation/activationpb/activation.proto\x12\x17rackswarm.activation.v2\x1a.internal/format/record/recordpb/position.proto\"\xb5\x02\n" +
 	"\aAttempt\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -478,7 +487,8 @@ const file_internal_service_activation_activationpb_activation_proto_rawDesc = "
 	"\brevision\x18\x05 \x01(\rR\brevision\x12:\n" +
 	"\aoutcome\x18\x06 \x01(\x0e2 .rackswarm.activation.v2.OutcomeR\aoutcome\x12\x1f\n" +
 	"\vhas_stopped\x18\a \x01(\bR\n" +
-	"hasStopped\"\xd4\x01\n" +
+	"hasStopped\x12\x19\n" +
+	"\bis_trial\x18\b \x01(\bR\aisTrial\"\xd4\x01\n" +
 	"\vAttemptList\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12H\n" +
 	"\x10release_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\x12<\n" +

@@ -1,0 +1,35 @@
+package activation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSecondCrashesAfterRebootsHaltUntilClearHalt(t *testing.T) {
+	for _, crashDelay := range []time.Duration{2 * time.Second, 4 * time.Second} {
+		runInVirtualTime(t, crashDelay.String(), testFleetConfig{rackSizes: []int{12}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+			t.Helper()
+			crashedCount := fleet.runRolloutWithCrashes(crashDelay).switchCount
+			fleet.rebootHosts()
+			require.Equal(t, 2, fleet.runRolloutWithCrashes(crashDelay).switchCount)
+			fleet.rebootHosts()
+			require.Len(t, fleet.runRollout(testRollout{sequence: 1}).haltReasons, 10-crashedCount)
+			fleet.haltClearedPosition.Store(&laterKey.position)
+			require.Equal(t, 10-crashedCount, fleet.runRollout(testRollout{sequence: 1}).switchCount)
+		})
+	}
+}
+
+func TestRolloutResumesAfterOnePowerLoss(t *testing.T) {
+	runInVirtualTime(t, "rack", testFleetConfig{rackSizes: []int{12}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		halted := fleet.runRolloutWithCrashes(2 * time.Second)
+		require.NotEmpty(t, halted.haltReasons)
+		fleet.rebootHosts()
+		resumed := fleet.runRollout(testRollout{sequence: 1})
+		require.Equal(t, 12-halted.switchCount, resumed.switchCount)
+		require.Equal(t, 3, resumed.maxConcurrentCount)
+	})
+}

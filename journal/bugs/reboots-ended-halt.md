@@ -1,0 +1,17 @@
+# Hosts that crashed once and stayed up ended the halt
+
+**Found by.** A model, as a tester, with real processes.
+
+**Symptom.** A release crashed each host 2 s after its hook, and halted at 6 of 12. A minute after those had rebooted, it crashed the other 6, and was listed as `succeeded`. Rebooted canaries passed the soak time too.
+
+**Cause.** Uptime after a restart counted as proof of the release, although it says nothing about a switch.
+
+**Fix.** In part. If several servers of a rack have restarted since their hooks, and none has passed the soak time without a restart, one server at a time switches as a trial. If it survives the soak time, the rollout resumes. If it crashes, no uptime ends its failure, so two trials halt the rack until a command.
+
+**Still open.** The two trials crash, and racks below 10 servers have no soak time and so no trial. Some further host must be exposed: a release that crashes the first hosts once produces the same messages as a power loss of those hosts, after which a good rollout must finish without a command.
+
+**Rejected.** Never ending such a failure: `TestHaltOutlastsTheRebootOfHostsThatCrashedAfterTheirHook` and `TestRolloutResumesAfterOnePowerLoss` then fail, since one power loss halts a good release for good. By reasoning, trials in small racks: a few unrelated restarts there hit all of the servers that have switched.
+
+**Cost.** One field. Up to one hook and one soak time after such restarts, which include clean ones later than a minute after the hook, and beside agents of an earlier version. A second power loss, of both trials, needs `clear-halt`.
+
+**Tests.** `TestSecondCrashesAfterRebootsHaltUntilClearHalt`, `TestRolloutResumesAfterOnePowerLoss`; `TestHaltOutlastsHostsThatCrashedOnceAndStayUp` is expected to fail.
