@@ -21,9 +21,11 @@ func (n *NodeStatus) HasConfirmedRecord(position record.Position) bool {
 }
 
 // ListChannelHolders returns the nodes that serve channel, are not absent, and have the release
-// with digest by their last report. They may be rereading it.
+// with digest by their last report. They may be rereading it. An origin must be ready.
 func (s *Snapshot) ListChannelHolders(channel string, digest manifest.Digest) []*NodeStatus {
-	return slices.DeleteFunc(listPointers(s.Nodes), func(node *NodeStatus) bool { return s.IsAbsent(node) || !node.IsHolder(channel, digest) })
+	return slices.DeleteFunc(listPointers(s.Nodes), func(node *NodeStatus) bool {
+		return s.IsAbsent(node) || node.IsOrigin && !node.Report.IsReady || !node.IsHolder(channel, digest)
+	})
 }
 
 // IsHolder is the condition of ListChannelHolders, for a node that may be absent.
