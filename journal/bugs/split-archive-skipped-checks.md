@@ -6,7 +6,7 @@
 
 **Cause.** A truncated compressed file was excused if the name of a second volume existed. Later volumes have no header, so nothing decoded them. Uncompressed formats had no such excuse.
 
-**Fix.** A file that ends early is checked again as the concatenation of the files that continue its counter, also with `--allow-incomplete`.
+**Fix.** A file that ends early is checked again as the concatenation of the files that continue its counter, also with `--allow-incomplete`. The segments of `zip -s` had the same hole, and now need `--allow-secret` (`TestFirstSegmentOfASpannedZIPIsUnsearchable`).
 
 **Cost and limits.** The first volume is decompressed twice, and split archives are checked one after another. Every volume must be in the source, not in `--base`.
 

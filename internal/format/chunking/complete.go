@@ -63,7 +63,7 @@ var (
 	errorResponse = regexp.MustCompile(`(?i)^[[:print:]\s]*(error|not found|denied|invalid|unauthori[sz]ed|forbidden|restricted|redirect|too many requests|bad (gateway|request)|unavailable|gateway time-?out|^[45]\d\d |^\{\s*"(message|detail)")[[:print:]\s]*$`)
 	shardName     = regexp.MustCompile(`(?s)^(.*)-(\d{3,6})-of-(\d{5,6}|0\d{2,3})((?:\.\w+)?\.(?:gguf|safetensors|bin))$`)
 	// progressName matches the name of a checkpoint that counts the progress of a training, not shards.
-	progressName = regexp.MustCompile(`(?i)(step|epoch|iter(ation)?)-\d+-of-\d+[^/]*$`)
+	progressName = regexp.MustCompile(`(?i)(\b|_)(step|epoch|iter(ation)?)-\d{3,4}-of-\d+\.[^/]*$`)
 	// tensorFlowShardName has the groups of shardName. Its numbers always start at 0.
 	tensorFlowShardName = regexp.MustCompile(`(?s)^(.*\.data)-(\d{5})-of-(\d{5})()$`)
 )

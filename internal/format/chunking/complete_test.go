@@ -218,6 +218,7 @@ func TestFailedDownloadsOfArchivesAreRefused(t *testing.T) {
 	for name, content := range map[string]string{
 		"a.tar.gz": "", "a.zip": "<html>", "a.tgz": zeros, "best.pth.tar": zeros, "a.tar": "404 Not Found", "tokenizer.model": "",
 		"a.lzma": "", "a.pkl": "", "a.ort": "", "m-001-of-002.safetensors": smallSafetensors,
+		"3epoch-00001-of-00003.safetensors": smallSafetensors, "rewriter-001-of-003.safetensors": smallSafetensors, "last-step-00001-of-00002.safetensors": smallSafetensors,
 		"a.safetensors": "Too Many Requests", "a.gguf": "Bad Gateway\n", "a.onnx": "../.git/annex/objects/Xk/9z/SHA256E-s5/SHA256E-s5",
 		"variables.data-00000-of-00002": "x", "variables.data-00001-of-00002": "x",
 	} {

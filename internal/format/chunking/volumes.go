@@ -14,7 +14,7 @@ import (
 
 // firstVolumeName matches the first file that split(1) makes of an archive, also if it was compressed afterwards.
 // One of its groups is the last character of the counter.
-var firstVolumeName = regexp.MustCompile(`(?:a(a)|\.tar[._-][^/]*([01]))\.\w+$|a(a)$|([01])$`)
+var firstVolumeName = regexp.MustCompile(`(?:a(a)|\.(?:tar|tgz|zip)[._-][^/]*([01]))\.\w+$|[._a-](a)$|([01])(?:of\d+)?$`)
 
 // checkTruncatedFiles checks each file that ends early together with its later volumes, if it has any.
 func (l *Listing) checkTruncatedFiles(ctx context.Context, tables []layout.Table, inspections []inspection) error {

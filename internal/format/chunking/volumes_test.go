@@ -32,6 +32,9 @@ func TestSplitArchiveIsCheckedAsOneFile(t *testing.T) {
 		{"m.tar.gz.aa", "m.tar.gz.ab", "m.tar.gz.ac"},
 		{"m.zst.001", "m.zst.002", "m.zst.003"},
 		{"m.tar.part00.gz", "m.tar.part01.gz", "m.tar.part02.gz"},
+		{"m.tgz.a", "m.tgz.b", "m.tgz.c"},
+		{"m.tgz.00.bin", "m.tgz.01.bin", "m.tgz.02.bin"},
+		{"m.gguf.part1of3", "m.gguf.part2of3", "m.gguf.part3of3"},
 		{"xaa.gz", "xab.gz", "xac.gz"},
 	} {
 		require.NoError(t, cutTree(t, map[string]string{names[0]: "[a", names[1]: "bc", names[2]: "]"}, options, CutOptions{}), names)

@@ -115,6 +115,7 @@ func hasArchiveSignature(signature []byte) bool {
 
 // searchFile skips the large uncompressed parts of file, which CheckRead sees.
 func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
+	a.checkSpannedZip(where, file)
 	if file.Size() <= maxConfigurationSize {
 		a.searchStream(where, file)
 		return

@@ -32,3 +32,12 @@ func TestFleetKeyIsFoundInUTF16NestedBase64AndPaddedGzip(t *testing.T) {
 		require.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), encodeWrapped(0, encodeWrapped(0, key))), ErrFleetKey, path)
 	}
 }
+
+func TestFirstSegmentOfASpannedZIPIsUnsearchable(t *testing.T) {
+	scanner, _ := createScannedFleet(t)
+	for _, size := range []int{1000, 2 * maxConfigurationSize} {
+		segment := append([]byte("PK\x07\x08PK\x03\x04"), make([]byte, size)...)
+		require.ErrorIs(t, checkEncodedContent(scanner, segment), ErrSecret)
+		require.NoError(t, checkEncodedContent(scanner.AllowSecrets(), segment))
+	}
+}

@@ -147,3 +147,15 @@ func (r *delimitedReader) Read(data []byte) (int, error) {
 	r.offset += uint32(size)
 	return size, err
 }
+
+// checkSpannedZip reports the first segment of an archive of "zip -s". The later ones have no signature.
+func (a *archiveSearch) checkSpannedZip(where location, file *io.SectionReader) {
+	const segmentMagic = descriptorMagic + zipMagic
+	signature := make([]byte, len(segmentMagic))
+	if _, _ = file.ReadAt(signature, 0); string(signature) != segmentMagic { // sourceReader reports errors.
+		return
+	}
+	if archive, _ := zip.NewReader(file, file.Size()); archive == nil {
+		a.reportError(where, newSecretError("a spanned ZIP archive cannot be searched completely"))
+	}
+}
