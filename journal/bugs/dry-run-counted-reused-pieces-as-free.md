@@ -6,7 +6,7 @@
 
 **Cause.** The pieces of an evictable release were subtracted from the upload, and also added to the free space.
 
-**Fix.** Reused pieces that only evictable releases have no longer count as free.
+**Fix.** Reused pieces that only evictable releases have no longer count as free. A model that tested this showed a false shortage with two origins, since only a server's copy permits an eviction (`TestDryRunTakesNoOtherOriginForAServersCopy`).
 
 **Cost and limits.** The command infers what is evictable from the record and the reports of the holders.
 

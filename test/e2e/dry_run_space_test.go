@@ -18,3 +18,13 @@ func TestDryRunCountsNoReusedPieceAsFreeSpace(t *testing.T) {
 	require.Contains(t, planRelease(largeSize, "--allow-eviction"), "No node lacks space")
 	require.Contains(t, planRelease(smallSize), "No node lacks space")
 }
+
+func TestDryRunTakesNoOtherOriginForAServersCopy(t *testing.T) {
+	t.Parallel()
+	fleet := startFleetWithFullOrigin(t, largeSize/4)
+	fleet.StartOrigin("ams")
+	waitForHolders(t, fleet, 2, "v1", "v2", "v3")
+	source := WriteRelease(t, 1, largeSize)
+	CopyTree(t, WriteRelease(t, 9, smallSize), source+"/new")
+	require.Contains(t, fleet.MustRun("publish", source, "--name", "v4", "--dry-run").Stdout, "No node lacks space")
+}

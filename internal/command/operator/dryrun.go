@@ -187,8 +187,8 @@ func (p *publisher) omitEvictable(snapshot *fleetstatus.Snapshot, originManifest
 	isKept := map[manifest.Digest]bool{}
 	for name, channel := range p.start.Channels {
 		for _, release := range channel.Recent {
-			hasOtherHolder := slices.ContainsFunc(snapshot.ListChannelHolders(name, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool { return node.Name != p.connector.name })
-			isKept[release.ManifestDigest] = isKept[release.ManifestDigest] || !hasOtherHolder && !p.request.AllowsEviction
+			hasServerCopy := slices.ContainsFunc(snapshot.ListChannelHolders(name, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool { return !node.IsOrigin })
+			isKept[release.ManifestDigest] = isKept[release.ManifestDigest] || !hasServerCopy && !p.request.AllowsEviction
 		}
 		for _, release := range channel.ListReleases() {
 			isKept[release.ManifestDigest] = true
