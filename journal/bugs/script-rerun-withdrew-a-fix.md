@@ -6,7 +6,7 @@
 
 **Cause.** The script looked for later releases only once its own was neither active nor staged.
 
-**Fix.** If its release is already committed when the script starts, and another is staged or uploading, it does not roll back, and says so.
+**Fix.** If its release is already committed when the script starts, and another is staged or uploading, both then and at the failure, it does not roll back, and says so. A model that tested the first version, which looked only at the start, showed that a cancelled upload prevented the rollback (`TestDeploymentScriptRollsBackOnceALaterUploadHasEnded`).
 
 **Cost and limits.** The operator then decides. A release that is staged during an uninterrupted run is still withdrawn, since it predates the failure, and the fleet needs the rollback.
 

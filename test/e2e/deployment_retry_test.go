@@ -69,3 +69,12 @@ func TestRerunOfTheDeploymentScriptWithdrawsNoFix(t *testing.T) {
 		}`), expected, fields)
 	}
 }
+
+func TestDeploymentScriptRollsBackOnceALaterUploadHasEnded(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, runDeploymentScript(t, `rackswarm() {
+		[ "$1" = releases ] || { touch ended; echo '{"outcome": "activation_failed"}'; return; }
+		[ -e ended ] && action=stage || action=upload
+		echo '{"staged_release": "v2", "releases": [{"action": "'$action'", "name": "v3"}], "deployment": {"is_replaced": false, "rollback_target": "v1"}}'
+	}`), "rollback v1")
+}
