@@ -98,6 +98,9 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 	if err := found.checkConnections(ctx, addresses, addresses); err != nil {
 		return nil, fmt.Errorf("%w; list only trackers that reach each other", err)
 	}
+	if len(heads) > 1 {
+		heads = deriveEarlierRevisions(heads, o.trackers.ListRecordsOfAllHistories(ctx, found.answered))
+	}
 	startEpoch := func(next *record.State) error {
 		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
 		next.Action, next.Trackers = record.ActionRecoverGroup, newTrackerGroup(addresses)

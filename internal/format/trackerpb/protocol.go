@@ -28,6 +28,7 @@ const (
 	PathProcess    = "/v3/tracker/process"
 	PathProbe      = "/v3/tracker/probe"
 	PathAdopt      = "/v3/tracker/adopt"
+	PathForks      = "/v3/tracker/forks"
 	PathRecords    = "/v2/tracker/records"
 	PathSubmit     = "/v3/tracker/submit"
 	PathRemoveNode = "/v2/tracker/remove-node"

@@ -29,6 +29,7 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	mux.Handle("POST "+trackerpb.PathDiscovery, transport.NewHandler(maxRequestSize, t.getDiscovery))
 	mux.Handle("POST "+trackerpb.PathProbe, transport.NewHandler(maxRequestSize, t.group.ProbeAddress))
 	mux.Handle("POST "+trackerpb.PathAdopt, transport.NewHandler(maxRequestSize, t.adoptRecords))
+	mux.Handle("POST "+trackerpb.PathForks, transport.NewHandler(maxRequestSize, t.listForkEnvelopes))
 	handleReadOnly("POST "+trackerpb.PathRecords, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.listEnvelopes)))
 	mux.Handle("POST "+trackerpb.PathRemoveNode, t.requireCaughtUp(transport.NewHandler(maxRequestSize, t.removeNode)))
 	handleReadOnly("GET "+trackerpb.PathStatus, t.requireCaughtUp(http.HandlerFunc(t.serveStatusStream)))

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -142,6 +143,22 @@ func (t *Tracker) adoptRecords(_ context.Context, request *trackerpb.Records) (*
 		}
 	}
 	return &trackerpb.Empty{}, nil
+}
+
+// listForkEnvelopes returns the newest records that nodes have supplied of each other history, up to half a message in all.
+func (t *Tracker) listForkEnvelopes(context.Context, *trackerpb.Empty) (*trackerpb.Records, error) {
+	forks, records := t.findConflicts().forks, &trackerpb.Records{}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, head := range forks {
+		size := 0
+		for _, envelope := range cmp.Or(t.uploads[head.State.Position], &upload{}).envelopes {
+			if size += len(envelope); size <= trackerpb.MaxMessageSize/2/len(forks) {
+				records.Envelopes = append(records.Envelopes, envelope)
+			}
+		}
+	}
+	return records, nil
 }
 
 func (t *Tracker) enqueueAncestors(envelopes [][]byte) (isQueued bool) {

@@ -118,6 +118,27 @@ func (c *Client) requestDiscovery(ctx context.Context, address string) (tracker 
 	return tracker, err
 }
 
+// ListRecordsOfAllHistories returns, in no defined order, the records that trackers
+// have of their own histories and of the forks. It omits those of a call that fails.
+func (c *Client) ListRecordsOfAllHistories(ctx context.Context, trackers []*DiscoveredTracker) []*record.Record {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	var addresses []string
+	for _, tracker := range trackers {
+		addresses = append(addresses, tracker.Addresses[0])
+	}
+	return slices.Concat(callEach(addresses, func(address string) (records []*record.Record) {
+		for _, path := range []string{trackerpb.PathRecords, trackerpb.PathForks} {
+			var response trackerpb.Records
+			if c.call(ctx, address, path, &trackerpb.Empty{}, &response) == nil {
+				verified, _ := c.verifyRecords(response.GetEnvelopes()) // nil after an error
+				records = append(records, verified...)
+			}
+		}
+		return records
+	})...)
+}
+
 // probeAddress returns the ID of the process that source reaches at address.
 func (c *Client) probeAddress(ctx context.Context, source *DiscoveredTracker, address string) (processID uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
