@@ -22,5 +22,12 @@ func (s State) IsFallback(channel, runningName string, earlier *Release) bool {
 		return earlier == s.GetChannel(channel).Active
 	}
 	correctsRollback := slices.ContainsFunc(s.GetChannel(channel).PastRollouts, func(past PastRollout) bool { return past.Release.Name == runningName && past.Release.IsRollback })
-	return earlier.IsRollback && (correctsRollback || s.IsPublishedAfter(channel, runningName, earlier.Name))
+	return earlier.IsRollback && (correctsRollback || s.IsPublishedAfter(channel, runningName, earlier.Name) || s.GetChannel(channel).wasActiveAfter(runningName, earlier.Name))
+}
+
+// wasActiveAfter reports whether PastRollouts has the release called laterName above the one called earlierName.
+// A release that was staged again may have been published first.
+func (c Channel) wasActiveAfter(laterName, earlierName string) bool {
+	index := slices.IndexFunc(c.PastRollouts, func(past PastRollout) bool { return past.Release.Name == laterName })
+	return index >= 0 && slices.ContainsFunc(c.PastRollouts[index+1:], func(past PastRollout) bool { return past.Release.Name == earlierName })
 }

@@ -14,3 +14,10 @@ func TestRollbackToALaterReleaseIsAFallbackOnlyAfterARollback(t *testing.T) {
 		require.Equal(t, wasRollback, state.IsFallback(DefaultChannel, running.Name, &correction))
 	}
 }
+
+func TestRollbackFromARestagedReleaseIsAFallback(t *testing.T) {
+	restaged, fix := Release{Name: "v2"}, Release{Name: "v1.1"}
+	state := State{Channels: map[string]Channel{DefaultChannel: {PastRollouts: []PastRollout{{Release: restaged}, {Release: fix}}}}}
+	state.Names = state.Names.Bind(DefaultChannel, restaged).Bind(DefaultChannel, fix)
+	require.True(t, state.IsFallback(DefaultChannel, restaged.Name, &Release{Name: fix.Name, IsRollback: true}))
+}
