@@ -10,6 +10,6 @@
 
 **Other options.** Taking every broken seal for damage would refuse a rollback after `chown -R`. Rereading a copy before each commit would find bit rot too, but would double the time of every rollback.
 
-**Cost and limits.** The result is only in memory, so a rollback release whose seals are lost is read once after each start of the agent. An edit counts after up to 5 s and the time to hash the file. Bit rot changes no seal, so only the reread after the commit finds it.
+**Cost and limits.** The result is only in memory, so a rollback release whose seals are lost is read once after each start of the agent. An edit counts after up to 5 s and the time to hash the file. Bit rot changes no seal, so only the [reread after the commit](rollback-to-rotted-sole-copy.md) finds it.
 
 **Test.** `TestClosedReleaseWithAnEditedFileIsNotHeld`.

@@ -22,6 +22,10 @@ const (
 	rereadErrorTimeout = 30 * time.Second
 )
 
+func estimateRereadDuration(sizeBytes int64) time.Duration {
+	return rereadGraceTime + time.Duration(sizeBytes/minRereadBytesPerSecond)*time.Second
+}
+
 // copyRereads asks holders to reread a release, for a publication whose commit makes no node do so.
 type copyRereads struct {
 	// requestReread returns once holder has read its copy. origin, which may be nil, can forward the request.
@@ -56,7 +60,7 @@ func (p *Publication) newCopyRereads(ctx context.Context) *copyRereads {
 		return name
 	})
 	return &copyRereads{
-		expectedDuration: rereadGraceTime + time.Duration(release.SizeBytes/minRereadBytesPerSecond)*time.Second,
+		expectedDuration: estimateRereadDuration(release.SizeBytes),
 		states:           map[string]rereadState{},
 		requestReread: func(holder, origin *fleetstatus.NodeStatus) (bool, error) {
 			if holder.IsOrigin && p.publisher.isNameKnown() && holder.Name == getUploadOriginName() {

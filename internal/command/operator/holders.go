@@ -193,10 +193,19 @@ func (o *Operator) checkHeld(ctx context.Context, release *record.Release, posit
 }
 
 // confirmHeld follows the commit of a rollback to release, which pins it. Until a holder learned
-// of that, it could still delete the release: for space, or because it switched to a later one.
+// of that, it could still delete the release: for space, or because it switched to a later one. Its reread may find damage.
 func (o *Operator) confirmHeld(ctx context.Context, release *record.Release) error {
 	wait := &holderWait{channel: o.channel, release: release, position: release.Position}
 	err := wait.run(ctx, o.trackers)
+	if wait.isConfirmed && wait.awaitsReread(wait.snapshot) {
+		stopStatus := o.progress.showStatus(func() string {
+			return fmt.Sprintf("Committed; waiting for a holder to reread release %q", release.Name)
+		})
+		wait.waitForReread(ctx, o.trackers)
+		stopStatus()
+		wait.isConfirmed = false
+		err = wait.run(ctx, o.trackers)
+	}
 	switch {
 	case wait.isConfirmed || err == nil && getRetentionPosition(wait.snapshot.State.GetChannel(o.channel)).Compare(release.Position) > 0:
 	case err != nil || wait.hasUndecidedNode():

@@ -19,7 +19,7 @@ const pieceSurveyWorkerCount = 64
 func (w *holderWait) findPartialHolders(ctx context.Context, dialer *transport.Dialer) (holderAddresses []string) {
 	var addresses []string
 	for _, index := range rand.Perm(len(w.snapshot.Nodes)) {
-		if node := &w.snapshot.Nodes[index]; node.ServesChannel(w.channel) && node.IsReachable && w.hasAppliedRecords(node) {
+		if node := &w.snapshot.Nodes[index]; node.ServesChannel(w.channel) && node.IsReachable && (node.Report.IsReady || !node.IsOrigin) && w.hasAppliedRecords(node) {
 			addresses = append(addresses, node.Address)
 		}
 	}

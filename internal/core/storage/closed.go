@@ -115,6 +115,11 @@ func (s *Store) ListStoredPieces(manifestDigest manifest.Digest) (isStored []boo
 		if err != nil {
 			indexed = l.findExtentsOfFinalFiles()
 		}
+		if r := s.getOpenRelease(id); r != nil { // Its index may precede the last damage.
+			r.mutex.Lock()
+			indexed = r.written.Clone()
+			r.mutex.Unlock()
+		}
 		found := s.findStoredPieces(l, indexed)
 		for index := range isStored {
 			found[index] = found[index] || isStored[index]

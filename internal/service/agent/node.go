@@ -234,7 +234,7 @@ func (n *node) checkReadiness() error {
 		return errors.New(n.gossip.explainCatchUp())
 	}
 	if role, isOrigin := n.role.(originRole); isOrigin {
-		return role.origin.CheckHealth()
+		return errors.Join(role.origin.CheckHealth(), n.disk.GetWriteError())
 	}
 	return nil
 }

@@ -33,6 +33,9 @@ func (n *node) getReport() fleetstatus.Report {
 	if err := n.ledger.GetStoreError(); err != nil {
 		report.Reason = err.Error()
 	}
+	if err := n.disk.GetWriteError(); err != nil && n.config.Self.IsOrigin {
+		report.IsReady, report.Reason = false, err.Error() // It can store neither an upload nor a record.
+	}
 	report.Warnings = monitoring.ListLogWarnings(n.config.Logger)
 	if err := n.disk.CheckHang(); err != nil {
 		report.Reason, report.Warnings = err.Error(), append(report.Warnings, fleetstatus.Warning{Kind: fleetstatus.WarningDiskHung, Text: err.Error()})

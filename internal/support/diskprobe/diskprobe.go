@@ -1,8 +1,9 @@
-// Package diskprobe detects a disk that neither completes nor fails its requests.
+// Package diskprobe detects a disk that hangs, fails or has become read-only.
 package diskprobe
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,7 +26,8 @@ const (
 type Probe struct {
 	directories []string
 	onChange    func()
-	writeFile   func(path string)
+	writeFile   func(path string) error
+	writeError  atomic.Pointer[error]
 	hangError   atomic.Pointer[error]
 }
 
@@ -42,21 +44,39 @@ func (p *Probe) CheckHang() error {
 	return nil
 }
 
+// GetWriteError returns the EIO or EROFS of the last probe, or nil. It never blocks.
+func (p *Probe) GetWriteError() error {
+	if err := p.writeError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // Run probes each file system of the directories until ctx ends.
 func (p *Probe) Run(ctx context.Context) {
 	for wakeup.Sleep(ctx, probeInterval) {
+		var writeError error
 		isProbed := map[any]bool{} // by device number, whose type varies between architectures
 		for index, directory := range p.directories {
 			p.watchCall(directory, func() {
 				var status syscall.Stat_t
-				if syscall.Stat(directory, &status) == nil && !isProbed[status.Dev] {
+				err := os.NewSyscallError("stat "+directory, syscall.Stat(directory, &status))
+				if err == nil && !isProbed[status.Dev] {
 					isProbed[status.Dev] = true
 					path := filepath.Join(directory, fileName)
-					if p.writeFile(path); index > 0 {
+					// After a failure, a new file avoids a single bad block.
+					if err = p.writeFile(path); index > 0 || errors.Is(err, syscall.EIO) {
 						os.Remove(path)
 					}
 				}
+				if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+					writeError = fmt.Errorf("disk is not writable: %w", err)
+				}
 			})
+		}
+		hadFailed := p.GetWriteError() != nil
+		if p.writeError.Store(&writeError); hadFailed != (writeError != nil) {
+			p.onChange()
 		}
 	}
 }
@@ -76,11 +96,14 @@ func (p *Probe) watchCall(directory string, call func()) {
 }
 
 // writeFile overwrites in place, which forces no journal commit on a volume that a service shares.
-// It ignores errors: a disk that fails a request is not hung, and real writes report it.
-func writeFile(path string) {
-	if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		defer file.Close()
-		_, _ = file.Write([]byte{0})
-		_ = syscall.Fdatasync(int(file.Fd()))
+func writeFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
 	}
+	defer file.Close()
+	if _, err := file.Write([]byte{0}); err != nil {
+		return err
+	}
+	return os.NewSyscallError("fdatasync "+path, syscall.Fdatasync(int(file.Fd())))
 }

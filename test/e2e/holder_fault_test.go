@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// startFleetWithSoleHolder returns a fleet that runs v3. Only its origin, which is on the returned volume, holds v1 with model.
+func startFleetWithSoleHolder(t *testing.T, model []byte) (*Fleet, volume) {
+	t.Helper()
+	fleet := StartFleet(t, 1)
+	disk := restartOnVolume(t, fleet.Origins[0], "ext4")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+	publishSequence(t, fleet, 2, 3, smallSize, "--wait")
+	WaitUntil(t, "the server has deleted v1", func() bool { return len(listStoredReleases(t, fleet.Agents[0])) == 2 })
+	return fleet, disk
+}
+
+func TestRollbackToARottedSoleCopyFails(t *testing.T) {
+	t.Parallel()
+	model := GenerateBytes(1, 16*largeSize)
+	fleet, disk := startFleetWithSoleHolder(t, model)
+	disk.flipBit(model[len(model)-32:])
+	paths, err := filepath.Glob(filepath.Join(disk.directory, "pieces", "*.pack"))
+	require.NoError(t, err)
+	for _, path := range paths { // The origin could otherwise serve the intact piece from the page cache.
+		pack, err := os.Open(path)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(unix.Fadvise(int(pack.Fd()), 0, 0, unix.FADV_DONTNEED), pack.Close()))
+	}
+	fleet.Run("rollback", "v1").RequireFailure(t, 1, "its last holder was lost")
+}
+
+func TestOriginWithAReadOnlyDiskIsNeitherReadyNorAHolder(t *testing.T) {
+	t.Parallel()
+	fleet, disk := startFleetWithSoleHolder(t, GenerateBytes(1, smallSize))
+	output, err := exec.CommandContext(t.Context(), "mount", "-o", "remount,abort", disk.directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	WaitUntil(t, "the origin is not ready", func() bool { return !fleet.GetStatus().Origins[0].IsReady })
+	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back", "origin-1")
+	require.Equal(t, "v3", fleet.GetStatus().TargetRelease)
+	require.NotContains(t, listHeldReleases(t, fleet, "default", 1), "v1")
+}
