@@ -10,6 +10,6 @@
 
 **Cost.** One read of the active release after each reboot. The fix is partial. The service starts independently of the agent, and reads plain files, so on a file system without checksums no agent can prevent it from reading a byte that has just rotted. Rot while the host runs still waits for the throttled scrub, and runs no hook. Btrfs returns an error instead of wrong bytes.
 
-**Rejected or failed.** Removing `current` until the reread has finished would delay every service after a reboot, and still lose the race against one that starts first.
+**Rejected or failed.** Removing `current` until the reread has finished would delay every service after a reboot, and still lose the race against one that starts first. On paper, fs-verity would turn rot into a read error on ext4, but it needs a feature flag on the volume, and rules out the repair in place and direct reads.
 
 **Tests.** `TestScrubReadsTheActiveReleaseAtOnceAfterAMount`, `TestBitRotFromBeforeARebootIsRepairedAndReloaded`, and `olddamage_test.go` in `core/storage`
