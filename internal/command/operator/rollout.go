@@ -114,7 +114,7 @@ func (r *Rollout) measureProgress(snapshot *fleetstatus.Snapshot) (*rolloutProgr
 			server = snapshot.DescribeNode(server.Source, r.Channel, channel.SelectRelease(server.Source.Member))
 			applyLastHook(server, r.Channel, channel.HaltClearedPosition)
 		}
-		phase := r.confirmPhase(server, snapshot.IsAbsent(server.Source))
+		phase := r.confirmPhase(server, channel, snapshot.IsAbsent(server.Source))
 		if progress.servers[phase] = append(progress.servers[phase], server.Source); phase != fleetstatus.PhaseCordoned {
 			progress.serverCount++
 		}
@@ -159,12 +159,12 @@ func (r *Rollout) findRelease(channel record.Channel) *record.Release {
 
 // confirmPhase takes success only from a confirmed report, which the server made after the wait began,
 // and a fault only from one that also has the command's record, which may have ended that fault.
-func (r *Rollout) confirmPhase(server *fleetstatus.Node, isAbsent bool) fleetstatus.Phase {
+func (r *Rollout) confirmPhase(server *fleetstatus.Node, channel record.Channel, isAbsent bool) fleetstatus.Phase {
 	isConfirmed := server.Source.IsConfirmed
 	isFault := slices.Contains([]fleetstatus.Phase{fleetstatus.PhaseFailed, fleetstatus.PhaseHalted, fleetstatus.PhaseLost}, server.Phase)
 	isFaultCurrent := !r.IsStaged && (isAbsent || isConfirmed && server.RecordPosition.Compare(r.position) >= 0)
 	// A canary of a later release has run this one during the wait only if it became a canary after the command.
-	isSkipped := server.Phase == fleetstatus.PhaseSkipped || server.Phase == fleetstatus.PhaseActive && !server.IsSwitched && r.wasLaterCanary(server.Source)
+	isSkipped := server.Phase == fleetstatus.PhaseSkipped || server.Phase == fleetstatus.PhaseActive && !server.IsSwitched && r.wasLaterCanary(server, channel)
 	switch {
 	case server.IsCordoned:
 		return fleetstatus.PhaseCordoned
@@ -181,10 +181,14 @@ func (r *Rollout) confirmPhase(server *fleetstatus.Node, isAbsent bool) fleetsta
 	}
 }
 
-// wasLaterCanary reports whether the command's record had selected a later release for server.
-func (r *Rollout) wasLaterCanary(server *fleetstatus.NodeStatus) bool {
-	selected := r.initialChannel.SelectReleaseAfter(server.Member, record.Position{}, manifest.Digest{})
-	return selected != nil && selected.Position.Compare(r.Release.Position) > 0
+// wasLaterCanary reports whether server, which runs a later release, became its canary before the command. channel is that
+// of the newest record. No record selects a canary that has moved, or that was removed while another release was staged.
+func (r *Rollout) wasLaterCanary(server *fleetstatus.Node, channel record.Channel) bool {
+	selectsLater := func(version record.Channel) bool {
+		selected := version.SelectReleaseAfter(server.Source.Member, record.Position{}, manifest.Digest{})
+		return selected != nil && selected.Position.Compare(r.Release.Position) > 0
+	}
+	return selectsLater(r.initialChannel) || server.ActivePosition.Compare(r.position) <= 0 && !selectsLater(channel)
 }
 
 func (p *rolloutProgress) listServers(phases ...fleetstatus.Phase) []*fleetstatus.NodeStatus {
@@ -208,12 +212,13 @@ func (p *rolloutProgress) isBlockedByUnreachable() bool {
 // isHaltConfirmed reports whether every failure that halts server still stands, by the reports of the failed servers
 // themselves. A halted server learns only later that one of them retries, has succeeded, or was never silent.
 func (r *Rollout) isHaltConfirmed(snapshot *fleetstatus.Snapshot, server *fleetstatus.NodeStatus) bool {
-	release, names := snapshot.State.GetChannel(r.Channel).SelectRelease(server.Member), server.Report.FindChannel(r.Channel).HaltingNames
+	channel := snapshot.State.GetChannel(r.Channel)
+	release, names := channel.SelectRelease(server.Member), server.Report.FindChannel(r.Channel).HaltingNames
 	return !slices.ContainsFunc(snapshot.ListServers(r.Channel), func(failed *fleetstatus.NodeStatus) bool {
 		if _, isNamed := slices.BinarySearch(names, failed.Name); !isNamed || failed.IsDuplicate || snapshot.IsAbsent(failed) {
 			return false
 		}
-		phase, report := r.confirmPhase(snapshot.DescribeNode(failed, r.Channel, release), false), failed.Report.FindChannel(r.Channel)
+		phase, report := r.confirmPhase(snapshot.DescribeNode(failed, r.Channel, release), channel, false), failed.Report.FindChannel(r.Channel)
 		return phase != fleetstatus.PhaseFailed && phase != fleetstatus.PhaseHalted && (report == nil || !report.HasRestarted)
 	})
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ func (s *switcher) detectLostCanaryRelease(ctx context.Context, n *node) {
 	for wakeup.Sleep(ctx, holderSurveyInterval) {
 		state, status := s.ledger.GetNewest().GetState(), s.activator.GetStatus()
 		selected := s.selectRelease(state, status)
+		selected = cmp.Or(s.findFallback(state, status, selected), selected)
 		for _, canary := range state.GetChannel(s.channel).EarlierCanaries {
 			isAwaited := selected != nil && selected.Position == canary.Release.Position && selected.GetID() != status.LinkedDigest && !s.isLost(selected)
 			if isAwaited && n.gossip.isCaughtUp() && !n.mayHaveHolder(ctx, s.channel, &canary) {

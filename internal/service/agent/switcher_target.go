@@ -60,7 +60,7 @@ func (s *switcher) selectRelease(state record.State, status activation.Status) *
 }
 
 // findFallback returns an earlier release that the server has yet to activate, if it cannot activate selected instead; see
-// record.State.IsFallback. A former canary whose release no node holds gets the active one. Otherwise it returns nil.
+// record.State.IsFallback. An emptied former canary gets its own release, or the active one if no node holds that. Otherwise it returns nil.
 func (s *switcher) findFallback(state record.State, status activation.Status, selected *record.Release) *record.Release {
 	channel := state.GetChannel(s.channel)
 	isBlocked := func(release *record.Release) bool {
@@ -74,6 +74,9 @@ func (s *switcher) findFallback(state record.State, status activation.Status, se
 	case !isBlocked(selected), status.Name == "" && status.LinkedDigest != manifest.Digest{}: // without a history, the server may run selected already
 		return nil
 	}
+	if canary := s.findEarlierCanary(state); canary != nil && status.Name == "" && !s.isLost(canary) && !isBlocked(canary) {
+		return canary
+	}
 	for _, earlier := range channel.ListFallbackCandidates() {
 		if earlier.Name == status.Name {
 			break // it undoes any earlier rollback from the server's release
@@ -83,6 +86,11 @@ func (s *switcher) findFallback(state record.State, status activation.Status, se
 		}
 	}
 	return nil
+}
+
+// findEarlierCanary returns the release of the newest record.EarlierCanary that the server may have run, or nil.
+func (s *switcher) findEarlierCanary(state record.State) *record.Release {
+	return record.Channel{EarlierCanaries: s.getChannel(state).EarlierCanaries}.SelectReleaseAfter(s.self, record.Position{}, manifest.Digest{})
 }
 
 // isLinkOutdated reports whether the symlink names a release that is known to precede the last activation.
