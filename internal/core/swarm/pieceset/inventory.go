@@ -28,6 +28,8 @@ type Holding struct {
 	HasSeed       bool
 	BaseRank      int      // of the closest delta base; 0 for none
 	SourceSites   []string // from which a site with a delta base imports
+
+	IsSeedExhausted bool // the seed has no piece that the receiving site needs
 }
 
 // IsIncomplete reports whether the holder is downloading, and lacks a piece.
@@ -90,7 +92,7 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 		return nil
 	}
 	holding.KnownCount = holding.Pieces.Len() - min(uint(entry.GetUnknownPieceCount()), holding.Pieces.Len())
-	holding.OfferLimit = int(entry.GetOfferLimit())
+	holding.OfferLimit, holding.IsSeedExhausted = int(entry.GetOfferLimit()), entry.GetIsSeedExhausted()
 	if errors.Join(ApplyRuns(holding.Pieces, entry.GetRuns(), true), ApplyRuns(holding.Pieces, entry.GetRemovedRuns(), false)) != nil {
 		i.removeHolding(id)
 	}
@@ -118,5 +120,6 @@ func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
 func EncodeDelta(content uint64, h *Holding, runs []uint32) *swarmpb.Holdings {
 	return &swarmpb.Holdings{
 		Content: content, Runs: runs, UnknownPieceCount: uint32(h.Pieces.Len() - h.KnownCount), OfferLimit: uint32(h.OfferLimit),
+		IsSeedExhausted: h.IsSeedExhausted,
 	}
 }

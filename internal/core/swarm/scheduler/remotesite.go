@@ -297,11 +297,12 @@ func (site *remoteSite) advertiseContent(c *content) {
 		return
 	}
 	current := c.advertised
-	current.OfferLimit = site.getRequestedCount(c)
+	current.OfferLimit, current.IsSeedExhausted = site.getRequestedCount(c), c.isSeedExhausted(site)
 	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.HasSeed != current.HasSeed ||
 		!slices.Equal(sent.SourceSites, current.SourceSites) {
 		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
-	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount {
+	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount ||
+		sent.IsSeedExhausted != current.IsSeedExhausted {
 		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))
 		entry.RemovedRuns = pieceset.Encode(sent.Pieces.Difference(current.Pieces).EachSet())
 		site.addHoldings(entry)

@@ -83,6 +83,14 @@ func (s *Scheduler) listAvailableContents(m *member) (ids []uint64) {
 	return ids
 }
 
+// isSeedExhausted reports whether this site has a seed, but no piece that site needs. An origin may be incomplete.
+func (c *content) isSeedExhausted(site *remoteSite) bool {
+	remote := c.findSite(site)
+	return c.advertised.HasSeed && remote != nil && !remote.Pieces.All() && !slices.ContainsFunc(c.racks, func(state *rackContent) bool {
+		return slices.ContainsFunc(state.sources, func(source holder) bool { return !remote.Pieces.IsSuperSet(source.Pieces) })
+	})
+}
+
 func (s *Scheduler) hasWorkingSupplier(c *content, h holder) bool {
 	own := c.findRack(h.rack)
 	if own == nil || h.Holding == nil {
@@ -105,7 +113,9 @@ func (s *Scheduler) hasWorkingSupplier(c *content, h holder) bool {
 		return !failedAt.After(succeededAt)
 	}
 	return slices.ContainsFunc(c.sites, func(remote *siteContent) bool {
-		return isWorking(supplier{site: remote.site}) && (remote.HasSeed || h.lacksAnyOf(remote.Pieces))
+		// The site does not need a piece that another of its racks is importing.
+		hasUsefulSeed := remote.HasSeed && (!remote.IsSeedExhausted || h.lacksAnyOf(c.advertised.Pieces))
+		return isWorking(supplier{site: remote.site}) && (hasUsefulSeed || h.lacksAnyOf(remote.Pieces))
 	}) || slices.ContainsFunc(c.racks, func(state *rackContent) bool {
 		return state != own && isWorking(supplier{rack: state.rack}) &&
 			slices.ContainsFunc(state.sources, func(source holder) bool { return h.lacksAnyOf(source.Pieces) })

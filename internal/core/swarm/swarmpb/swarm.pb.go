@@ -454,12 +454,14 @@ type Holdings struct {
 	RemovedRuns []uint32 `protobuf:"varint,9,rep,packed,name=removed_runs,json=removedRuns,proto3" json:"removed_runs,omitempty"`
 	// Sites only: how many offers may wait at the sender.
 	OfferLimit uint32 `protobuf:"varint,10,opt,name=offer_limit,json=offerLimit,proto3" json:"offer_limit,omitempty"`
-	// Sites only, set with piece_count. A member of the site can supply every piece that the site needs.
+	// Sites only, set with piece_count. The site has an origin, or the only complete copy.
 	HasSeed bool `protobuf:"varint,12,opt,name=has_seed,json=hasSeed,proto3" json:"has_seed,omitempty"`
 	// Sites with a delta base only, set with piece_count. The sites from which the sender imports.
-	SourceSites   []string `protobuf:"bytes,13,rep,name=source_sites,json=sourceSites,proto3" json:"source_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceSites []string `protobuf:"bytes,13,rep,name=source_sites,json=sourceSites,proto3" json:"source_sites,omitempty"`
+	// Sites only. The seed has none of the pieces that the receiver needs.
+	IsSeedExhausted bool `protobuf:"varint,14,opt,name=is_seed_exhausted,json=isSeedExhausted,proto3" json:"is_seed_exhausted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -574,6 +576,13 @@ func (x *Holdings) GetSourceSites() []string {
 		return x.SourceSites
 	}
 	return nil
+}
+
+func (x *Holdings) GetIsSeedExhausted() bool {
+	if x != nil {
+		return x.IsSeedExhausted
+	}
+	return false
 }
 
 // Report goes from a member to its site's scheduler, and is also its heartbeat.
@@ -1337,7 +1346,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\x93\x03\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xbf\x03\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1355,7 +1364,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"offerLimit\x12\x19\n" +
 	"\bhas_seed\x18\f \x01(\bR\ahasSeed\x12!\n" +
-	"\fsource_sites\x18\r \x03(\tR\vsourceSitesJ\x04\b\v\x10\f\"\xbd\x03\n" +
+	"\fsource_sites\x18\r \x03(\tR\vsourceSites\x12*\n" +
+	"\x11is_seed_exhausted\x18\x0e \x01(\bR\x0fisSeedExhaustedJ\x04\b\v\x10\f\"\xbd\x03\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
