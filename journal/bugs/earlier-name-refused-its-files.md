@@ -6,7 +6,7 @@
 
 **Cause.** Its fingerprint is no longer trusted, so only the manifest's digest identifies it, and `publish` cut every file at the largest piece size.
 
-**Fix.** `publish` hashes the source at that size, with the cuts that the retained releases suggest, and at each smaller power of two. It combines these per file until the digest matches.
+**Fix.** `publish` hashes the source at that size, with the cuts that the retained releases suggest, and at each smaller power of two. It combines these per file until the digest matches. A model that tested this found two faults. A name that version 3 had staged again with other cuts was matched against its first digest, so the newest record's now counts. Other files of 800 MiB were refused only after 70 s and 600 MiB, so the search now ends after a manifest of over 131,072 pieces.
 
 **Rejected or failed.** On paper: trusting the old fingerprint for such names would again accept other files that carry their own CRC-32C.
 

@@ -5,6 +5,7 @@ import (
 
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/format/record"
 )
 
 // restoreLostCuts returns the options with which the source yields the manifest that its name has, if they are needed and can be found.
@@ -12,13 +13,16 @@ import (
 func (p *publisher) restoreLostCuts(ctx context.Context, listing *chunking.Listing, options chunking.CutOptions, base *chunking.Base) chunking.CutOptions {
 	binding, _ := p.start.Names.FindBinding(p.operator.channel, p.request.Name)
 	isMatch, maxPieceSize := binding.HasDigest, binding.PieceSize
-	if channel := p.operator.readChannel(p.start); channel.isTargetName(p.request.Name) {
-		target := channel.Active
-		if !isNamed(target, p.request.Name) {
-			target = channel.Staged
+	channel := p.operator.readChannel(p.start)
+	recent := findRecent(channel.Channel, p.request.Name)
+	for _, target := range []*record.Release{channel.Staged, channel.Active} {
+		if isNamed(target, p.request.Name) {
+			recent = target
 		}
-		isMatch, maxPieceSize = func(digest manifest.Digest) bool { return digest == target.ManifestDigest }, target.PieceSize
-	} else if binding.PieceSize == 0 || binding.Fingerprint != 0 {
+	}
+	if recent != nil && (recent.Fingerprint == 0 || channel.isTargetName(p.request.Name)) {
+		isMatch, maxPieceSize = func(digest manifest.Digest) bool { return digest == recent.ManifestDigest }, recent.PieceSize
+	} else if recent != nil || binding.PieceSize == 0 || binding.Fingerprint != 0 {
 		return options
 	}
 	for digest, held := range p.inventory.Manifests {
@@ -26,6 +30,7 @@ func (p *publisher) restoreLostCuts(ctx context.Context, listing *chunking.Listi
 			return chunking.CutOptions{History: []*manifest.Manifest{held}}
 		}
 	}
+	p.operator.progress.printLinef("The origin lacks the manifest of release %s; reading the source once for each likely piece size.", p.request.Name)
 	search := chunking.CutOptions{PieceSize: p.request.PieceSize, History: options.History}
 	if found := listing.ReconstructManifest(ctx, search, base, maxPieceSize, isMatch); found != nil {
 		return chunking.CutOptions{History: []*manifest.Manifest{found}}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ func TestNameFromVersion3AcceptsItsFilesWithOtherCuts(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}
 	cutSource := func(name string, pieceSize int, retained *manifest.Manifest) (*manifest.Manifest, record.Release) {
-		p := (&Operator{channel: record.DefaultChannel}).newPublisher(PublishRequest{Name: name, PieceSize: pieceSize})
+		p := (&Operator{channel: record.DefaultChannel, progress: newProgressPrinter(io.Discard)}).newPublisher(PublishRequest{Name: name, PieceSize: pieceSize})
 		p.start, p.inventory = model.state, &upload.Inventory{Manifests: map[manifest.Digest]*manifest.Manifest{{}: retained}}
 		p.getSnapshot = func() (*fleetstatus.Snapshot, error) { return &fleetstatus.Snapshot{}, nil }
 		listing, err := chunking.ListDirectory(t.Context(), directory, chunking.ListOptions{})
@@ -56,6 +57,12 @@ func TestNameFromVersion3AcceptsItsFilesWithOtherCuts(t *testing.T) {
 	// A fingerprint does not suffice for the staged release, whose manifest the servers await.
 	mixed.Fingerprint = 1
 	model.state.Names = record.NameTable{}.Bind(record.DefaultChannel, mixed)
+	require.NoError(t, stageSource())
+
+	// Version 3 left the first digest in the name table when it staged a name again with other cuts.
+	mixed.Fingerprint = 0
+	model.state = record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Recent: []record.Release{mixed}}}}
+	model.state.Names = model.state.Names.Bind(record.DefaultChannel, record.Release{Name: "v2", ManifestDigest: manifest.Digest{1}, PieceSize: mixed.PieceSize})
 	require.NoError(t, stageSource())
 
 	model.state = bound

@@ -16,6 +16,9 @@ const (
 	maxSearchPieceCount    = 1 << 23
 )
 
+// maxVariantPieceCount bounds the memory of ReconstructManifest, which tries no smaller size after a manifest with more pieces.
+const maxVariantPieceCount = 1 << 17
+
 // ReconstructManifest returns the manifest of the listed files whose digest satisfies isMatch, or nil if it finds none. Each file of a release
 // may have inherited another piece size, up to maxPieceSize, so it reads the source once for each likely size. Only options.PieceSize may be zero.
 func (l *Listing) ReconstructManifest(ctx context.Context, options CutOptions, base *Base, maxPieceSize int, isMatch func(manifest.Digest) bool) *manifest.Manifest {
@@ -25,6 +28,9 @@ func (l *Listing) ReconstructManifest(ctx context.Context, options CutOptions, b
 	}
 	var variants []*manifest.Manifest
 	for _, options.PieceSize = range pieceSizes {
+		if len(variants) >= 2 && len(variants[len(variants)-1].Pieces) > maxVariantPieceCount {
+			break
+		}
 		added, err := l.hashSource(ctx, options, base)
 		if err != nil { // The pieces have become too many, or the caller's own read fails too.
 			return nil
