@@ -107,6 +107,30 @@ func TestBackupFromBeforeTheFirstCommandStartsNoHistoryWithoutAServer(t *testing
 	requireRefused(t, f.runCommand(0, "pause", "--credentials", f.getPath("backup")), "another copy of these keys")
 }
 
+func TestDirectoriesThatMayHaveStartedAFleetStartNoHistoryWithoutAServer(t *testing.T) {
+	t.Parallel()
+	for name, prepareDirectory := range map[string]func(*fleet){
+		"issuer of an operator": func(f *fleet) {
+			f.runCommand(0, "certificate", "issue", "ci", "--operator", "--offline", "--output-dir", f.getPath("issued")).RequireSuccess(f.tb)
+		},
+		"used by the second version": func(f *fleet) {
+			require.NoError(f.tb, os.WriteFile(f.getPath("credentials", "operator", "fleet-started"), []byte("A command with these credentials has changed the fleet.\n"), 0o600))
+			startNodes(f.agents[0]) // Not even a server overrides this.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, oneSite)
+			prepareDirectory(f)
+			startNodes(f.trackers[0], f.origins[0])
+			f.origins[0].WaitForStderr("caught up")
+			requireRefused(t, f.runCommand(0, "pause"), "another copy of these keys")
+			f.declareNewFleet()
+			f.runCommand(0, "pause").RequireSuccess(t)
+		})
+	}
+}
+
 func TestBackupFromBeforeTheFirstCommandStartsNoHistoryWithAnEmptiedServer(t *testing.T) {
 	t.Parallel()
 	f := startFleetWithEarlyBackup(t)

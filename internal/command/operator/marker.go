@@ -12,7 +12,11 @@ import (
 	"rackswarm/internal/support/durable"
 )
 
-const markerMode = 0o644
+const (
+	markerMode = 0o644
+	// version2Marker is the content that the second version wrote after a command.
+	version2Marker = "A command with these credentials has changed the fleet.\n"
+)
 
 // historyMarker is a file in the credentials directory with a line "FLEET_ID GROUP_ID ADDRESS..." for each tracker
 // group that has committed a record for it. Trackers that have lost their disks cannot tell their fleet from a new one.
@@ -58,12 +62,12 @@ func (m historyMarker) checkTrackersAreNew(found *trackerDiscovery) error {
 	return nil
 }
 
-// checkKeysAreUnused returns an error if another copy of the keys may have started the fleet: if the file is missing, or if
-// it is an unused copy and no server has registered. Keys are often copied before a new fleet's first command.
+// checkKeysAreUnused returns an error if another copy of the keys may have started the fleet: if the file is missing or a version2Marker,
+// or if it is an unused copy and no server has registered. Keys are often copied before a new fleet's first command.
 func (m historyMarker) checkKeysAreUnused(hasServers bool) error {
 	content, err := os.ReadFile(m.getPath())
 	isUnusedCopy := strings.TrimSpace(string(content)) != "" && !m.isGroupLine(string(content)) && !durable.InodeFile(m.getPath()).IsOriginal()
-	if m.directory != "" && (err != nil || isUnusedCopy && !hasServers) {
+	if m.directory != "" && (err != nil || string(content) == version2Marker || isUnusedCopy && !hasServers) {
 		return fmt.Errorf("another copy of these keys may have been used, so %w; wait until the fleet's servers have connected, "+
 			"or make %s an empty file if this is a new fleet", errMayHaveHistory, m.getPath())
 	}
