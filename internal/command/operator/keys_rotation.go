@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"rackswarm/internal/format/credentials"
@@ -43,6 +44,9 @@ func (o *Operator) RotateKey(ctx context.Context, rotation *KeyRotation) (*recor
 			return nil, fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
 	}
+	if err := o.checkQuorum(ctx, rotation.Authority); err != nil {
+		return nil, err
+	}
 	issued, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
 		return o.prepareRotation(ctx, rotation, head.Newest, head.Forks, func(*record.State) error { return nil })
 	})
@@ -62,6 +66,27 @@ func (o *Operator) waitForHalfOfServers(ctx context.Context, head *trackerclient
 		}
 	}
 	return nil
+}
+
+// checkQuorum commits a record that changes nothing. A server that counts as reachable may have
+// just failed, have a failed disk, or run an earlier version. Its error wraps ErrUnchanged.
+func (o *Operator) checkQuorum(ctx context.Context, authority *credentials.Authority) error {
+	_, err := o.extendHistory(ctx, trackerclient.HeadOptions{NeedsGroup: true}, func(head *trackerclient.Head) (*submission, error) {
+		prepared := &submission{parent: head.Newest, submit: o.trackers.SubmitRecord}
+		return prepared, o.runWithTemporaryKey(authority, head.Newest.Signer, func(signer *Operator) (err error) {
+			prepared.child, err = signer.signChange(ctx, head.Newest, keepState)
+			return err
+		})
+	})
+	switch {
+	case errors.Is(err, ErrOutcomeUnknown):
+		cause := strings.TrimPrefix(err.Error(), ErrOutcomeUnknown.Error()+": ")
+		return fmt.Errorf("%w: a record before the rotation has no quorum: %s; if most servers are gone, run %s", ErrUnchanged, cause, rotatingRecovery)
+	case errors.Is(err, ErrUnchanged):
+		return err
+	default:
+		return nil // A stolen key may have signed a record that only a rotation can follow.
+	}
 }
 
 // prepareRotation signs the child of parent with change, and with a generation above those of parent, forks and rotation.Subject.
