@@ -20,6 +20,8 @@ type channelEdit struct {
 	isLapsed func(record.Publication) bool
 	// reserved is the channel at the command's reservation, or zero.
 	reserved record.Channel
+	// wasNameUnused is set if the name of the command's release was neither committed nor superseded at its reservation.
+	wasNameUnused bool
 	// getSnapshot returns the fleet's status, or nil. It may be nil itself.
 	getSnapshot func() *fleetstatus.Snapshot
 }
@@ -112,6 +114,9 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 	isInEffect := isActive || isNamed(c.Staged, release.Name) && isStaged
 	if !isInEffect && c.findPublication(position) == nil {
 		return c.explainEnd(position, release.Name)
+	}
+	if c.wasNameUnused { // The publication is still listed, so a mark concerns another attempt.
+		c.next.Names = c.next.Names.UnmarkSuperseded(c.next.ActionChannel, release.Name)
 	}
 	if err := c.checkName(release, isStaged); err != nil {
 		return err

@@ -35,6 +35,8 @@ type modelPublication struct {
 	reservation record.Position
 	release     record.Release
 	isStaged    bool
+	// wasNameUnused is channelEdit.wasNameUnused.
+	wasNameUnused bool
 }
 
 func (p modelPublication) announceUpload(channel *channelEdit) error {
@@ -42,15 +44,18 @@ func (p modelPublication) announceUpload(channel *channelEdit) error {
 }
 
 func (p modelPublication) commitRelease(channel *channelEdit) error {
+	channel.wasNameUnused = p.wasNameUnused
 	return channel.commitRelease(p.reservation, p.release, p.isStaged)
 }
 
 func (m *fleetModel) startPublication(name string, isStaged bool) modelPublication {
+	wasNameUnused := false
 	_ = m.applyChange(func(channel *channelEdit) error {
 		channel.addPublication(name)
+		wasNameUnused = !channel.isNameUsed(name)
 		return nil
 	})
-	return modelPublication{reservation: m.state.Position, release: newRelease(name), isStaged: isStaged}
+	return modelPublication{reservation: m.state.Position, release: newRelease(name), isStaged: isStaged, wasNameUnused: wasNameUnused}
 }
 
 func (m *fleetModel) publishRelease(t *testing.T, name string, isStaged bool) {

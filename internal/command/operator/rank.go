@@ -106,13 +106,13 @@ func (p *publisher) addSourceHashes(ctx context.Context, release record.Release)
 // supersedePublications ends the publications below rank, and marks their names, so that they stay superseded
 // when their commands are repeated. That includes lapsed ones, whose commands may only be cut off.
 func (c *channelEdit) supersedePublications(rank record.Position) {
-	listed := slices.Clone(c.Publications)
-	c.removePublications(func(publication record.Publication) bool { return publication.GetRank().Compare(rank) < 0 })
-	for _, ended := range listed {
-		if !slices.ContainsFunc(c.Publications, func(running record.Publication) bool { return running.ReleaseName == ended.ReleaseName }) {
-			c.next.Names = c.next.Names.MarkSuperseded(c.next.ActionChannel, ended.ReleaseName)
+	isSuperseded := func(publication record.Publication) bool { return publication.GetRank().Compare(rank) < 0 }
+	for _, publication := range c.Publications {
+		if isSuperseded(publication) {
+			c.next.Names = c.next.Names.MarkSuperseded(c.next.ActionChannel, publication.ReleaseName)
 		}
 	}
+	c.removePublications(isSuperseded)
 }
 
 // supersedeEarlier ends committed, its earlier attempts, and the publications that rank before it.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -170,4 +171,37 @@ func TestInterruptedPublicationsRefuseNoRepetition(t *testing.T) {
 		// Without its first attempt's files, "a" may be a new command, which "b" must not replace.
 		require.Equal(t, isAnnounced, model.applyChange(model.startPublication("b", false).commitRelease) == nil)
 	}
+}
+
+func TestAttemptStaysSupersededBesideALaterOneWithOtherFiles(t *testing.T) {
+	for _, isStaged := range []bool{false, true} {
+		var model fleetModel
+		model.announceRelease(t, "v2")
+		fix, other := model.announceRelease(t, "fix"), model.startPublication("v2", isStaged)
+		other.release.SizeBytes++
+		require.NoError(t, model.applyChange(other.announceUpload))
+		require.NoError(t, model.applyChange(fix.commitRelease))
+		require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
+
+		require.NoError(t, model.applyChange(other.commitRelease))
+		require.Equal(t, other.release.SizeBytes, getTarget(model.getChannel()).SizeBytes)
+	}
+}
+
+func TestChannelsOfAbandonedPublicationsYieldAtTheLimit(t *testing.T) {
+	state := record.State{}.Clone()
+	for index := range record.MaxChannelCount + 1 {
+		state.Position.Sequence++
+		require.NoError(t, editChannel(fmt.Sprintf("c%02d", index), func(channel *channelEdit) error {
+			if channel.addPublication("v1"); index == 0 {
+				channel.Active = new(newRelease("v0"))
+			}
+			removeAbandonedChannel(channel.next, func(publication record.Publication) bool { return publication.Position.Sequence != 2 })
+			return nil
+		})(&state))
+	}
+	require.Len(t, state.Channels, record.MaxChannelCount)
+	require.NotContains(t, state.Channels, "c02")
+	_, isSuperseded := state.Names.FindBinding("c02", "v1")
+	require.True(t, isSuperseded)
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,10 +36,12 @@ type reservation struct {
 // After an error, the result is valid only for withdrawLease.
 func (o *Operator) reserveOrder(ctx context.Context, releaseName string) (reserved *reservation, err error) {
 	reserved = &reservation{operator: o, releaseName: releaseName}
+	isLapsed := o.newLapseCheck(ctx)
 	reserved.committed, err = o.changeChannel(ctx, func(channel *channelEdit) error {
 		// An attempt that was reported as a conflict may have been committed.
 		channel.withdrawPublication(reserved.position)
 		channel.addPublication(releaseName)
+		removeAbandonedChannel(channel.next, isLapsed)
 		reserved.position = channel.next.Position
 		return nil
 	})
@@ -117,6 +120,7 @@ func (r *reservation) commitRelease(ctx context.Context, release record.Release,
 		}
 		discarded, channel.isLapsed, channel.getSnapshot = channel.Staged, isLapsed, getSnapshot
 		channel.reserved = r.committed.State.GetChannel(r.operator.channel)
+		channel.wasNameUnused = !r.operator.readChannel(r.committed.State).isNameUsed(release.Name)
 		err := channel.commitRelease(r.position, release, isStaged)
 		if isSameRelease(discarded, channel.Staged) || isSameRelease(discarded, channel.Active) {
 			discarded = nil
@@ -131,7 +135,10 @@ func (o *Operator) newLapseCheck(ctx context.Context) func(record.Publication) b
 	getSnapshot := sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return o.fetchOptionalSnapshot(ctx) })
 	return func(publication record.Publication) bool {
 		snapshot, err := getSnapshot()
-		return err == nil && snapshot.State.Position.Compare(publication.RenewedPosition) >= 0 && o.readChannel(snapshot.State).findPublication(publication.Position) == nil
+		isListedIn := func(name string) bool {
+			return (&channelEdit{Channel: snapshot.State.GetChannel(name)}).findPublication(publication.Position) != nil
+		}
+		return err == nil && snapshot.State.Position.Compare(publication.RenewedPosition) >= 0 && !slices.ContainsFunc(snapshot.State.ListChannelNames(), isListedIn)
 	}
 }
 

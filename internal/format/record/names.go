@@ -85,6 +85,14 @@ func (t NameTable) MarkSuperseded(channel, name string) NameTable {
 	return t.Merge(binary.BigEndian.AppendUint32(slices.Concat(computeNameKey(channel, name), make([]byte, namePrefixSize)), supersededTag))
 }
 
+// UnmarkSuperseded is the inverse of MarkSuperseded.
+func (t NameTable) UnmarkSuperseded(channel, name string) NameTable {
+	if offset := t.findEntry(computeNameKey(channel, name)); offset >= 0 && isSupersededValue(t[offset+namePrefixSize:]) {
+		return slices.Concat(t[:offset], t[offset+nameEntrySize:])
+	}
+	return t
+}
+
 // MarkRemoved returns t with activeName, which may be empty, as the release that was active when channel was last removed.
 func (t NameTable) MarkRemoved(channel, activeName string) NameTable {
 	key := computeNameKey(channel, removalKeyName)
