@@ -135,13 +135,15 @@ func DecompressEnvelope(compressed, previous []byte) ([]byte, error) {
 	return envelope, nil
 }
 
-// NewRecords returns the newest records of ledger above the position after, in
-// ascending order. It omits older records that would not fit in half a message.
-func NewRecords(ledger *record.Ledger, after record.Position) *Records {
-	history := ledger.ListHistory()
+// MaxRecordsSize limits the envelopes of a Records message, in bytes.
+const MaxRecordsSize = MaxMessageSize / 2
+
+// NewRecords returns the newest records of history above the position after, in
+// ascending order. It omits older records beyond MaxRecordsSize.
+func NewRecords(history []*record.Record, after record.Position) *Records {
 	first, size := len(history), 0
 	for first > 0 && history[first-1].State.Position.Compare(after) > 0 {
-		if size += len(history[first-1].Envelope); size > MaxMessageSize/2 {
+		if size += len(history[first-1].Envelope); size > MaxRecordsSize {
 			break
 		}
 		first--

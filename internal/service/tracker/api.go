@@ -3,6 +3,7 @@ package tracker
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"rackswarm/internal/format/record"
@@ -60,8 +61,11 @@ func (t *Tracker) waitUntilCaughtUp(ctx context.Context) error {
 	return newUnavailableError(errCatchingUp)
 }
 
-func (t *Tracker) listEnvelopes(context.Context, *trackerpb.Empty) (*trackerpb.Records, error) {
-	return trackerpb.NewRecords(t.ledger, record.Position{}), nil
+func (t *Tracker) listEnvelopes(_ context.Context, request *trackerpb.HistoryRequest) (*trackerpb.Records, error) {
+	history := slices.DeleteFunc(t.ledger.ListHistory(), func(stored *record.Record) bool {
+		return request.GetBefore() != nil && stored.State.Position.Compare(record.DecodePosition(request.GetBefore())) >= 0
+	})
+	return trackerpb.NewRecords(history, record.DecodePosition(request.GetAfter())), nil
 }
 
 // removeNode answers once the tombstone is durable.

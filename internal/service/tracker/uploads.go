@@ -153,7 +153,7 @@ func (t *Tracker) listForkEnvelopes(context.Context, *trackerpb.Empty) (*tracker
 	for _, head := range forks {
 		size := 0
 		for _, envelope := range cmp.Or(t.uploads[head.State.Position], &upload{}).envelopes {
-			if size += len(envelope); size <= trackerpb.MaxMessageSize/2/len(forks) {
+			if size += len(envelope); size <= trackerpb.MaxRecordsSize/len(forks) {
 				records.Envelopes = append(records.Envelopes, envelope)
 			}
 		}

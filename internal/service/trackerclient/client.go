@@ -190,8 +190,7 @@ func (c *Client) ListRecords(ctx context.Context) ([]*record.Record, error) {
 	if len(records) == 0 {
 		return nil, cmp.Or(err, conflict)
 	}
-	slices.SortFunc(records, record.ComparePositions)
-	return slices.CompactFunc(records, func(a, b *record.Record) bool { return record.ComparePositions(a, b) == 0 }), err
+	return sortDistinctRecords(records), err
 }
 
 func (c *Client) call(ctx context.Context, address, path string, request, response proto.Message) error {

@@ -230,7 +230,7 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 	c.checkCaughtUp()
 
 	if after := message.GetRecordsRequest(); after != nil {
-		response.Envelopes = trackerpb.NewRecords(c.session.config.Ledger, record.DecodePosition(after)).GetEnvelopes()
+		response.Envelopes = trackerpb.NewRecords(c.session.config.Ledger.ListHistory(), record.DecodePosition(after)).GetEnvelopes()
 	} else if !message.GetIsMembershipRequested() && !message.GetIsProbe() && response.GetProbeNumber() == 0 {
 		return nil
 	}
