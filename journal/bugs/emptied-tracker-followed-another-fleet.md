@@ -8,6 +8,8 @@
 
 **Fix.** It first probes that group's addresses. If only other trackers answer, it ignores that history for the life of the process, unless a record names it or `trackers recover` selects it.
 
+**Rejected.** On paper: adopting only by `trackers recover`. A real replacement would then list no server, and let no new one join, until an operator acts. A tracker without a disk has no input that tells the two cases apart, so each fleet needs its own `init` for that.
+
 **Cost and limits.** A replacement at a new address adopts its history up to 2.5 s later. A tracker that nodes list before `trackers add` reports them as ignored until then. If none of the other fleet's trackers answers, the inputs are those of a replacement, and it still adopts.
 
 **Tests.** `TestEmptiedTrackerDoesNotFollowARunningFleetWhoseNodesAllListIt` and `TestEmptiedTrackerDoesNotFollowAnotherFleetThatListsIt`. `TestEmptiedTrackerDoesNotFollowAnotherFleetWhoseTrackersAreDown` is expected to fail.

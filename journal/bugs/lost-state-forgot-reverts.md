@@ -10,6 +10,6 @@
 
 **Other options.** The fleet's attempt log has this server's failure, but only for current releases, and so not its last good one. Signed records give the name of the running release, but no hook's result.
 
-**Cost and limits.** One more unsynced write of a few kilobytes for each change. A server that loses all three files still keeps every earlier release as a rollback release.
+**Cost and limits.** One more unsynced write of a few kilobytes for each change. A server that loses all three files still keeps every earlier release as a rollback release. A server that joins a new authority's fleet after that has passed its positions restores the backup too; with real processes, it then ran the same hooks as the others.
 
 **Tests.** `TestLastGoodReleaseOutlastsBothHistoryFiles`, `TestCordonedServerWithoutItsStateFollowsARollback`, `TestRevertedServerWithoutItsStateDoesNotRetry`.

@@ -8,7 +8,7 @@
 
 **Fix.** A successful rotation is on half of the servers, which refuse a recovery by the earlier key. So trackers commit no publication with a key from before a recovery until half of the servers have stored that recovery. `rotate-key` and `certificate revoke` also name the unreachable nodes and members.
 
-**Rejected or failed.** On paper: records that expire would stop every isolated site, and need clocks that agree. Refusing the recovery itself, or every command after it, would deny an urgent `rollback` to the survivors of a real loss, who have the same inputs.
+**Rejected or failed.** On paper: records that expire would stop every isolated site, and need clocks that agree. Refusing the recovery itself, or every command after it, would deny an urgent `rollback` to the survivors of a real loss, who have the same inputs. Ignoring `remove-node` would keep those survivors from publishing a fix without the authority key.
 
 **Cost and limits.** After the loss of most servers and trackers, `publish` needs `remove-node` or `trackers recover --rotate-key` first. The replaced key can still select earlier releases and change settings on the cut-off site. A site with exactly half of the servers is not protected, and neither is one whose operator removes the absent servers. No fix can close that: until a message crosses the cut, the site behaves as it would without the rotation.
 
