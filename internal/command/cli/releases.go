@@ -22,7 +22,7 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	if err != nil {
 		return err
 	}
-	records, err := client.ListRecords(ctx)
+	records, err := client.ListAllRecords(ctx)
 	if err != nil {
 		return err
 	}

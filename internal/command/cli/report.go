@@ -26,7 +26,7 @@ func (c *reportCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
-	records, err := client.ListRecords(ctx)
+	records, err := client.ListAllRecords(ctx)
 	if err != nil {
 		return err
 	}
