@@ -6,9 +6,9 @@
 
 **Cause.** A signal removed the publication from the record together with its rank, so the fix had nothing to supersede.
 
-**Fix.** After a signal or `--timeout`, the publication stays listed with `is_interrupted`, which makes its lease lapse at once. It then follows the [rules for a killed one](repeated-publish-replaced-a-fix.md).
+**Fix.** After a signal or `--timeout`, the publication moves to `interrupted_publications`, where it has a rank but no lease. It then follows the [rules for a killed one](repeated-publish-replaced-a-fix.md).
 
-**Rejected.** On paper: keeping the rank after every failure. A refused source would then lose its name to the next release, and `failed` does not ask for a repetition.
+**Rejected.** A flag in `publications`: a reader that ignores it sees a live upload. On paper: keeping the rank after every failure. A refused source would then lose its name to the next release, and `failed` does not ask for a repetition.
 
 **Cost.** After an interrupted `publish v2` and another release or a rollback, v2 needs a new name. The repetition is refused if it finishes before a publication that started in between.
 

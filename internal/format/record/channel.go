@@ -107,10 +107,14 @@ func encodeChannel(name string, channel Channel) *recordpb.Channel {
 		RehashSelectors:     encodeSelectors(channel.RehashSelectors),
 	}
 	for _, publication := range channel.Publications {
-		message.Publications = append(message.Publications, &recordpb.Publication{
+		list := &message.Publications
+		if publication.IsInterrupted {
+			list = &message.InterruptedPublications // A reader that ignores the field must not find a lease.
+		}
+		*list = append(*list, &recordpb.Publication{
 			ReleaseName: publication.ReleaseName, Upload: EncodeRelease(publication.Upload),
 			Position: EncodePosition(publication.Position), RenewedPosition: EncodePosition(publication.RenewedPosition),
-			InheritedRank: EncodePosition(publication.InheritedRank), IsRankVerified: publication.IsRankVerified, IsInterrupted: publication.IsInterrupted,
+			InheritedRank: EncodePosition(publication.InheritedRank), IsRankVerified: publication.IsRankVerified,
 		})
 	}
 	for _, canary := range channel.EarlierCanaries {
@@ -146,13 +150,14 @@ func decodeChannel(message *recordpb.Channel) (Channel, error) {
 		RehashPosition:      DecodePosition(message.GetRehashPosition()),
 		RehashSelectors:     decodeSelectors(message.GetRehashSelectors()),
 	}
-	for _, publication := range message.GetPublications() {
+	for index, publication := range slices.Concat(message.GetInterruptedPublications(), message.GetPublications()) {
 		channel.Publications = append(channel.Publications, Publication{
 			ReleaseName: publication.GetReleaseName(), Upload: decodeRelease(publication.GetUpload()),
 			Position: DecodePosition(publication.GetPosition()), RenewedPosition: DecodePosition(publication.GetRenewedPosition()),
-			InheritedRank: DecodePosition(publication.GetInheritedRank()), IsRankVerified: publication.GetIsRankVerified(), IsInterrupted: publication.GetIsInterrupted(),
+			InheritedRank: DecodePosition(publication.GetInheritedRank()), IsRankVerified: publication.GetIsRankVerified(), IsInterrupted: index < len(message.GetInterruptedPublications()),
 		})
 	}
+	slices.SortStableFunc(channel.Publications, func(a, b Publication) int { return a.Position.Compare(b.Position) })
 	for _, canary := range message.GetEarlierCanaries() {
 		if release := decodeRelease(canary.GetRelease()); release != nil {
 			channel.EarlierCanaries = append(channel.EarlierCanaries, EarlierCanary{Release: *release, Selectors: decodeSelectors(canary.GetSelectors())})

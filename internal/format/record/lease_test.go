@@ -59,3 +59,17 @@ func TestRestartRevivesNoLapsedLease(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"running"}, ledger.GetLiveState().ListChannelNames())
 }
+
+func TestInterruptedPublicationKeepsItsOrderButHasNoLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := credentialstest.NewFleet(t)
+		ledger, err := OpenLedger(t.TempDir(), fleet.Node)
+		require.NoError(t, err)
+		expected := []Publication{{ReleaseName: "a", Position: Position{Sequence: 1}}, {ReleaseName: "b", Position: Position{Sequence: 2}, IsInterrupted: true}}
+		state := State{Position: Position{Sequence: 3}, Action: ActionWithdraw, Channels: map[string]Channel{DefaultChannel: {Publications: expected}}}
+		_, err = ledger.Accept(signState(t, fleet.Operator, state).Envelope)
+		require.NoError(t, err)
+		require.Equal(t, expected, ledger.GetNewest().State.GetChannel(DefaultChannel).Publications)
+		require.Equal(t, expected[:1], ledger.GetLiveState().GetChannel(DefaultChannel).Publications)
+	})
+}

@@ -306,10 +306,8 @@ type Publication struct {
 	InheritedRank *Position `protobuf:"bytes,5,opt,name=inherited_rank,json=inheritedRank,proto3" json:"inherited_rank,omitempty"`
 	// The command is known to have the files of the attempt that reserved inherited_rank.
 	IsRankVerified bool `protobuf:"varint,6,opt,name=is_rank_verified,json=isRankVerified,proto3" json:"is_rank_verified,omitempty"`
-	// The command was interrupted. Its lease has ended, and a repetition inherits its rank.
-	IsInterrupted bool `protobuf:"varint,7,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
@@ -380,13 +378,6 @@ func (x *Publication) GetInheritedRank() *Position {
 func (x *Publication) GetIsRankVerified() bool {
 	if x != nil {
 		return x.IsRankVerified
-	}
-	return false
-}
-
-func (x *Publication) GetIsInterrupted() bool {
-	if x != nil {
-		return x.IsInterrupted
 	}
 	return false
 }
@@ -587,8 +578,10 @@ type Channel struct {
 	// The selectors of the canary steps without --skip-rehash, for the release at rehash_position.
 	RehashPosition  *Position   `protobuf:"bytes,17,opt,name=rehash_position,json=rehashPosition,proto3" json:"rehash_position,omitempty"`
 	RehashSelectors []*Selector `protobuf:"bytes,18,rep,name=rehash_selectors,json=rehashSelectors,proto3" json:"rehash_selectors,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Publications without a lease, whose ranks a repetition inherits.
+	InterruptedPublications []*Publication `protobuf:"bytes,19,rep,name=interrupted_publications,json=interruptedPublications,proto3" json:"interrupted_publications,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -733,6 +726,13 @@ func (x *Channel) GetRehashSelectors() []*Selector {
 	return nil
 }
 
+func (x *Channel) GetInterruptedPublications() []*Publication {
+	if x != nil {
+		return x.InterruptedPublications
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
@@ -768,15 +768,14 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\apercent\x18\x04 \x01(\x05R\apercent\"\x82\x03\n" +
+	"\apercent\x18\x04 \x01(\x05R\apercent\"\xdb\x02\n" +
 	"\vPublication\x12!\n" +
 	"\frelease_name\x18\x01 \x01(\tR\vreleaseName\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12H\n" +
 	"\x10renewed_position\x18\x03 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0frenewedPosition\x124\n" +
 	"\x06upload\x18\x04 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06upload\x12D\n" +
 	"\x0einherited_rank\x18\x05 \x01(\v2\x1d.rackswarm.record.v1.PositionR\rinheritedRank\x12(\n" +
-	"\x10is_rank_verified\x18\x06 \x01(\bR\x0eisRankVerified\x12%\n" +
-	"\x0eis_interrupted\x18\a \x01(\bR\risInterrupted\"\x84\x01\n" +
+	"\x10is_rank_verified\x18\x06 \x01(\bR\x0eisRankVerified\"\x84\x01\n" +
 	"\rEarlierCanary\x126\n" +
 	"\arelease\x18\x01 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\arelease\x12;\n" +
 	"\tselectors\x18\x02 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\tselectors\"x\n" +
@@ -786,7 +785,7 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\ais_good\x18\x03 \x01(\bR\x06isGood\"^\n" +
 	"\tHookRetry\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06server\"\xc0\b\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\"\x9d\t\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x06active\x18\x02 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x06active\x124\n" +
@@ -804,7 +803,8 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\x14earlier_hook_retries\x18\x0f \x03(\v2\x1e.rackswarm.record.v1.HookRetryR\x12earlierHookRetries\x12I\n" +
 	"\x11replaced_rollback\x18\x10 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\x10replacedRollback\x12F\n" +
 	"\x0frehash_position\x18\x11 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erehashPosition\x12H\n" +
-	"\x10rehash_selectors\x18\x12 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\x0frehashSelectorsJ\x04\b\a\x10\bJ\x04\b\b\x10\tB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
+	"\x10rehash_selectors\x18\x12 \x03(\v2\x1d.rackswarm.record.v1.SelectorR\x0frehashSelectors\x12[\n" +
+	"\x18interrupted_publications\x18\x13 \x03(\v2 .rackswarm.record.v1.PublicationR\x17interruptedPublicationsJ\x04\b\a\x10\bJ\x04\b\b\x10\tB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 
 var (
 	file_internal_format_record_recordpb_channel_proto_rawDescOnce sync.Once
@@ -858,11 +858,12 @@ var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	0,  // 24: rackswarm.record.v1.Channel.replaced_rollback:type_name -> rackswarm.record.v1.Release
 	7,  // 25: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
 	1,  // 26: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	2,  // 27: rackswarm.record.v1.Channel.interrupted_publications:type_name -> rackswarm.record.v1.Publication
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }
