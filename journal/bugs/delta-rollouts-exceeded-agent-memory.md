@@ -20,4 +20,11 @@ Measured with `delta/lora`, 1 GB, on four or five servers of one busy machine, o
 
 **Cost and limits.** A server encodes large pieces on fewer cores: the late rack took 13.6 s instead of 10.5, under varying load. Above the budget, collections are up to four times as frequent. The agents' CPU time did not visibly change. Origins have no limit, and took up to 3.8 GiB with pieces of 16 MiB.
 
+**At the limits of a release.** The collector does not thrash. Three releases in a row, one run each, with four threads under varying load:
+
+| Release | Seconds (`8f8b83b`) | Peak MiB (`8f8b83b`) | Collector's share of the threads' time |
+|---|---|---|---|
+| 1,016,000 pieces | 91, 110, 183 (129, 131, 159) | 997 (1,802) | 1% at most |
+| 245,000 files | 31, 32, 33 (25, 28, 34) | 633 (1,030) | 3% |
+
 **Tests.** `TestServerBoundsTheBytesThatItEncodesAtOnce` failed before the fix. `TestLimitIsTheBudgetUnlessTheProcessNeedsMore` covers the limit.
