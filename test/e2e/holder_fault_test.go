@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,13 +39,32 @@ func TestRollbackToARottedSoleCopyFails(t *testing.T) {
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "its last holder was lost")
 }
 
+// abortJournal makes an ext4 volume read-only, as errors=remount-ro does.
+func (v volume) abortJournal() {
+	v.t.Helper()
+	output, err := exec.CommandContext(v.t.Context(), "mount", "-o", "remount,abort", v.directory).CombinedOutput()
+	require.NoError(v.t, err, "%s", output)
+}
+
 func TestOriginWithAReadOnlyDiskIsNeitherReadyNorAHolder(t *testing.T) {
 	t.Parallel()
 	fleet, disk := startFleetWithSoleHolder(t, GenerateBytes(1, smallSize))
-	output, err := exec.CommandContext(t.Context(), "mount", "-o", "remount,abort", disk.directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	disk.abortJournal()
 	WaitUntil(t, "the origin is not ready", func() bool { return !fleet.GetStatus().Origins[0].IsReady })
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back", "origin-1")
 	require.Equal(t, "v3", fleet.GetStatus().TargetRelease)
 	require.NotContains(t, listHeldReleases(t, fleet, "default", 1), "v1")
+}
+
+func TestServerWithAReadOnlyDiskIsNoHolderForARollback(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	disk := restartOnVolume(t, fleet.Agents[0], "ext4")
+	publishSequence(t, fleet, 1, 2, smallSize, "--wait")
+	fleet.StartAgent("ams", "r2")
+	fleet.WaitUntilRegistered()
+	fleet.Origins[0].Stop()
+	disk.abortJournal()
+	WaitUntil(t, "no node holds v1", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", 1), "v1") })
+	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back")
 }

@@ -34,7 +34,13 @@ func newReconciler(n *node) *reconciler {
 	config := n.buildReplicaConfig()
 	config.Engine, config.ChannelNames, config.BasePinDuration = treeEngine{n.store}, slices.Collect(maps.Keys(n.config.ChannelHooks)), basePinDuration
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
-	config.VerifyStored, config.ListStoredPieces = n.store.VerifyStored, n.store.ListStoredPieces
+	config.VerifyStored = n.store.VerifyStored
+	config.ListStoredPieces = func(manifestDigest manifest.Digest) []bool {
+		if n.disk.GetWriteError() != nil {
+			return nil // See getReport.
+		}
+		return n.store.ListStoredPieces(manifestDigest)
+	}
 	replicas := replica.NewSet(config)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	gates := map[string]*switchGate{}

@@ -35,6 +35,8 @@ func (n *node) getReport() fleetstatus.Report {
 	}
 	if err := n.disk.GetWriteError(); err != nil && n.config.Self.IsOrigin {
 		report.IsReady, report.Reason = false, err.Error() // It can store neither an upload nor a record.
+	} else if err != nil {
+		report.HeldDigests = nil // The server could not store the record of a rollback, and so would not offer its manifest.
 	}
 	report.Warnings = monitoring.ListLogWarnings(n.config.Logger)
 	if err := n.disk.CheckHang(); err != nil {
