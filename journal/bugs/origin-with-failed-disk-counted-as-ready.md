@@ -6,7 +6,7 @@
 
 **Cause.** The disk probe ignored errors. The search for nodes that have a release between them also asked an origin that was not ready.
 
-**Fix.** `EIO` or `EROFS` from the probe makes an origin not ready, with that reason, until a probe succeeds. Such an origin is no holder for `rollback` or `releases`. Nor is a server whose probe fails, which has the same fault.
+**Fix.** `EIO` or `EROFS` from the probe makes an origin not ready, with that reason, until a probe succeeds. Such an origin is no holder for `rollback` or `releases`. Nor is a server whose probe fails or hangs, which has the same fault.
 
 **Other options.** A read-only origin could apply the record from memory and serve the release, but a disk in that state often fails reads too.
 

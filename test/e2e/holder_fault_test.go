@@ -24,6 +24,11 @@ func startFleetWithSoleHolder(t *testing.T, model []byte) (*Fleet, volume) {
 	return fleet, disk
 }
 
+func waitForLossOfFirstRelease(t *testing.T, fleet *Fleet) {
+	t.Helper()
+	WaitUntil(t, "no node holds v1", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", 1), "v1") })
+}
+
 func TestRollbackToARottedSoleCopyFails(t *testing.T) {
 	t.Parallel()
 	model := GenerateBytes(1, 16*largeSize)
@@ -53,7 +58,7 @@ func TestOriginWithAReadOnlyDiskIsNeitherReadyNorAHolder(t *testing.T) {
 	WaitUntil(t, "the origin is not ready", func() bool { return !fleet.GetStatus().Origins[0].IsReady })
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back", "origin-1")
 	require.Equal(t, "v3", fleet.GetStatus().TargetRelease)
-	require.NotContains(t, listHeldReleases(t, fleet, "default", 1), "v1")
+	waitForLossOfFirstRelease(t, fleet)
 }
 
 func TestServerWithAReadOnlyDiskIsNoHolderForARollback(t *testing.T) {
@@ -65,6 +70,6 @@ func TestServerWithAReadOnlyDiskIsNoHolderForARollback(t *testing.T) {
 	fleet.WaitUntilRegistered()
 	fleet.Origins[0].Stop()
 	disk.abortJournal()
-	WaitUntil(t, "no node holds v1", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", 1), "v1") })
+	waitForLossOfFirstRelease(t, fleet)
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back")
 }

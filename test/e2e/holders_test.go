@@ -146,7 +146,7 @@ func TestRollbackCombinesTheFilesOfSeveralServers(t *testing.T) {
 	for index, directory := range directories {
 		require.NoError(t, os.Remove(filepath.Join(directory, names[index])))
 	}
-	WaitUntil(t, "no node holds v1", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", 1), "v1") })
+	waitForLossOfFirstRelease(t, fleet)
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back")
 
 	require.NoError(t, os.Rename(movedPath, filepath.Join(directories[0], names[1])))

@@ -64,14 +64,26 @@ func (s *Store) createMetadataReserve() {
 	}
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
-	if time.Now().Before(s.metadataReserveRetryTime) {
+	if retry := s.metadataReserveRetry; time.Now().Before(retry.minTime) && s.volume.ReadStatus().Free.Bytes < retry.minFreeBytes {
 		return
 	}
 	// The rename fails if the reserve has taken the space that state files need for theirs.
 	if nextPath := path + ".next"; writeMetadataReserve(nextPath) != nil || os.Rename(nextPath, path) != nil {
 		_ = os.Remove(nextPath) // The next attempt reuses it.
-		s.metadataReserveRetryTime = time.Now().Add(metadataReserveRetryDelay)
+		s.delayMetadataReserve()
 	}
+}
+
+// reserveRetry permits the next createMetadataReserve once either limit is reached.
+type reserveRetry struct {
+	minTime      time.Time
+	minFreeBytes int64
+}
+
+// delayMetadataReserve requires activationMutex.
+func (s *Store) delayMetadataReserve() {
+	const storedBytes = 2 * metadataReserveAttributeCount * metadataReserveAttributeSize // Btrfs stores metadata twice.
+	s.metadataReserveRetry = reserveRetry{time.Now().Add(metadataReserveRetryDelay), s.volume.ReadStatus().Free.Bytes + storedBytes}
 }
 
 func writeMetadataReserve(path string) error {
@@ -93,7 +105,7 @@ func (s *Store) releaseMetadataReserve() bool {
 	if os.Remove(filepath.Join(s.directory, metadataReserveName)) != nil {
 		return false
 	}
-	s.metadataReserveRetryTime = time.Now().Add(metadataReserveRetryDelay)
 	s.volume.Sync()
+	s.delayMetadataReserve()
 	return true
 }

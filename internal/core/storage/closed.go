@@ -24,23 +24,26 @@ const (
 // that are not open, until ctx ends. It calls onChange after each change.
 func (s *Store) WatchClosedReleases(ctx context.Context, onChange func()) {
 	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
-		startTime := time.Now()
-		if s.checkClosedReleases(ctx) {
+		hasChanged, duration := s.checkClosedReleases(ctx)
+		if hasChanged {
 			onChange()
 		}
-		delay = min(max(scrubInterval, closedCheckDelayFactor*time.Since(startTime)), maxClosedCheckDelay)
+		delay = min(max(scrubInterval, closedCheckDelayFactor*duration), maxClosedCheckDelay)
 	}
 }
 
 // checkClosedReleases relies on the seals of a rollback release, and hashes its other files. That also replaces a lost index.
-func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool) {
+// duration omits the hashing, which the next call does not repeat.
+func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool, duration time.Duration) {
 	s.mutex.Lock()
 	states, changeCount := maps.Clone(s.closed), s.changeCount
 	maps.DeleteFunc(states, func(id manifest.Digest, _ closedState) bool { return s.releases[id] != nil })
 	maps.DeleteFunc(s.unsealed, func(id manifest.Digest, _ unsealedFiles) bool { return states[id] == closedState{} })
 	s.mutex.Unlock()
 	for id, state := range states {
-		isComplete := s.checkClosedRelease(ctx, id, state)
+		startTime := time.Now()
+		isComplete, hashDuration := s.checkClosedRelease(ctx, id, state)
+		duration += time.Since(startTime) - hashDuration
 		s.mutex.Lock()
 		if isComplete != state.isComplete && s.changeCount == changeCount && s.claims[id] == nil && s.closed[id] == state {
 			state.isComplete, hasChanged = isComplete, true
@@ -48,14 +51,14 @@ func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool) {
 		}
 		s.mutex.Unlock()
 	}
-	return hasChanged
+	return hasChanged, duration
 }
 
-func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, state closedState) (isComplete bool) {
+func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, state closedState) (isComplete bool, hashDuration time.Duration) {
 	l, err := s.loadLayout(id)
 	hasAllPieces := func() bool { return !slices.Contains(s.findStoredPieces(l, l.newExtentSet().SetAll()), false) }
 	if err != nil || l.draft != nil || l.manifestDigest != state.manifestDigest || !hasAllPieces() {
-		return false
+		return false, 0
 	}
 	isIndexed, isIndexLost := state.isComplete, false
 	if !isIndexed {
@@ -63,10 +66,10 @@ func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, stat
 		isIndexed, isIndexLost = indexed.All(), err != nil
 	}
 	if !isIndexed && !isIndexLost || !s.getPolicy().IsRetained(l.manifestDigest) {
-		return isIndexed
+		return isIndexed, 0
 	}
-	hasUnreadExtents := s.hashUnsealedFiles(ctx, l)
-	return (isIndexed || !hasUnreadExtents) && hasAllPieces() // A read error may be temporary.
+	hasUnreadExtents, hashDuration := s.hashUnsealedFiles(ctx, l)
+	return (isIndexed || !hasUnreadExtents) && hasAllPieces(), hashDuration // A read error may be temporary.
 }
 
 // findStoredPieces returns, by piece index, whether an extent in indexed is within its file and has no

@@ -1,9 +1,13 @@
 package storage
 
 import (
+	"errors"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,4 +79,37 @@ func TestClosedReleaseWithAnEditedFileIsNotHeld(t *testing.T) {
 	requireHeld(true)
 	flipByte(t, previous.getPath("weights"), 50_000)
 	requireHeld(false)
+}
+
+func TestHashingDoesNotDelayTheNextCheckOfClosedReleases(t *testing.T) {
+	store, f := openTemporaryStore(t), newFixture(content{"model.bin": generateBytes(1, 1000)})
+	previous := installClosed(t, store, f)
+	store.SetPolicy(newPolicy(retention.ClassRollback, f.digest))
+	synctest.Test(t, func(t *testing.T) {
+		// Only the hashing advances the clock, when it waits for the timestamp tick after a change.
+		for startTime := time.Now(); time.Since(startTime) == 0; {
+			require.NoError(t, os.Chmod(previous.getPath("model.bin"), 0o644))
+			_, duration := store.checkClosedReleases(t.Context())
+			require.Zero(t, duration)
+		}
+	})
+}
+
+func TestClosedReleaseWithAnUnreadableFileOfAnotherUserIsNotHeld(t *testing.T) {
+	requireRoot(t)
+	if !isChildProcess() {
+		runChildTests(t, "^"+t.Name()+"$", nil, "TMPDIR=/tmp")
+		return
+	}
+	require.NoError(t, syscall.Seteuid(nobodyID))
+	t.Cleanup(func() { require.NoError(t, syscall.Seteuid(0)) })
+	store, f := openTemporaryStore(t), newFixture(content{"model.bin": generateBytes(1, 1000)})
+	path := installClosed(t, store, f).getPath("model.bin")
+	store.SetPolicy(newPolicy(retention.ClassRollback, f.digest))
+	require.NoError(t, os.Chmod(path, 0))
+	store.checkClosedReleases(t.Context())
+	require.Len(t, store.GetInventory().CompleteReleases, 1, "the store can restore the mode of its own file")
+	runAsRoot(t, func() { require.NoError(t, errors.Join(os.Chown(path, 0, -1), os.Chmod(path, 0o600))) })
+	store.checkClosedReleases(t.Context())
+	require.Empty(t, store.GetInventory().CompleteReleases)
 }

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -72,8 +71,16 @@ func TestRollbackNeedsNoFreeMetadataSpaceOnBtrfs(t *testing.T) {
 	store.releaseMetadataReserve() // in case the switch has not needed it
 	store.createMetadataReserve()  // as the scrub does
 	require.NoFileExists(t, filepath.Join(store.directory, metadataReserveName))
-	store.metadataReserveRetryTime = time.Time{}
+	store.metadataReserveRetry = reserveRetry{}
 	store.createMetadataReserve()
 	store.volume.Sync()
 	require.NoError(t, os.Rename(statePath, statePath+".new"), "a new reserve has taken the freed space")
+
+	require.NoError(t, os.Remove(filepath.Join(store.directory, "filler")))
+	waitUntilTrue(t, func() bool {
+		store.volume.Sync()
+		store.createMetadataReserve()
+		_, err := statFile(filepath.Join(store.directory, metadataReserveName))
+		return err == nil
+	})
 }

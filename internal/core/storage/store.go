@@ -115,8 +115,8 @@ type Store struct {
 	releasesDevice uint64
 
 	activationMutex sync.Mutex
-	// metadataReserveRetryTime is the earliest time of the next createMetadataReserve. activationMutex guards it.
-	metadataReserveRetryTime time.Time
+	// activationMutex guards metadataReserveRetry.
+	metadataReserveRetry reserveRetry
 	// allocationMutex hides from the planner the moment in which a file is both preallocated and reserved.
 	allocationMutex sync.RWMutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -23,11 +25,11 @@ type unsealedFile struct {
 type unsealedFiles map[int]unsealedFile
 
 // hashUnsealedFiles reads an extent again only if its file has changed since the last call, or if the read has failed.
-func (s *Store) hashUnsealedFiles(ctx context.Context, l *layout) (hasUnreadExtents bool) {
+func (s *Store) hashUnsealedFiles(ctx context.Context, l *layout) (hasUnreadExtents bool, hashDuration time.Duration) {
 	previous, files := s.getUnsealedFiles(l.id), unsealedFiles{}
 	for file := range l.manifest.Files {
 		if ctx.Err() != nil {
-			return true
+			return true, hashDuration
 		}
 		if _, isIntact := s.seals.findIntact(l.getFilePath(file), l.computeContentKey(file, nil)); isIntact {
 			continue
@@ -36,7 +38,7 @@ func (s *Store) hashUnsealedFiles(ctx context.Context, l *layout) (hasUnreadExte
 		if err != nil || !status.mode.IsRegular() {
 			continue // findStoredPieces omits it.
 		}
-		result := previous[file]
+		result, startTime := previous[file], time.Now()
 		if result.status != status {
 			result = unsealedFile{status: status}
 			for index := range l.listFileExtents(file) {
@@ -47,12 +49,13 @@ func (s *Store) hashUnsealedFiles(ctx context.Context, l *layout) (hasUnreadExte
 		}
 		files[file] = s.hashUnreadExtents(ctx, l, result)
 		s.handles.evict(l.getFilePath(file)) // The handle would keep the blocks of a file that was deleted meanwhile.
+		hashDuration += time.Since(startTime)
 		hasUnreadExtents = hasUnreadExtents || len(files[file].unreadExtents) > 0
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unsealed[l.id] = files
-	return hasUnreadExtents
+	return hasUnreadExtents, hashDuration
 }
 
 func (s *Store) hashUnreadExtents(ctx context.Context, l *layout, previous unsealedFile) unsealedFile {
@@ -68,10 +71,13 @@ func (s *Store) hashUnreadExtents(ctx context.Context, l *layout, previous unsea
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if errors.Is(check.err, manifest.ErrHashMismatch) {
+			switch {
+			case errors.Is(check.err, manifest.ErrHashMismatch):
 				s.recheckPiece(l.getExtentHash(check.index), nil)
 				result.damagedExtents = append(result.damagedExtents, int32(check.index))
-			} else {
+			case errors.Is(check.err, syscall.EACCES) && isOfAnotherUser(l.getFilePath(l.getExtentFile(check.index))):
+				result.damagedExtents = append(result.damagedExtents, int32(check.index))
+			default:
 				result.unreadExtents = append(result.unreadExtents, int32(check.index))
 			}
 		})

@@ -36,7 +36,7 @@ func newReconciler(n *node) *reconciler {
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
 	config.VerifyStored = n.store.VerifyStored
 	config.ListStoredPieces = func(manifestDigest manifest.Digest) []bool {
-		if n.disk.GetWriteError() != nil {
+		if n.hasUnusableDisk() {
 			return nil // See getReport.
 		}
 		return n.store.ListStoredPieces(manifestDigest)

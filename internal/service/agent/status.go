@@ -35,7 +35,7 @@ func (n *node) getReport() fleetstatus.Report {
 	}
 	if err := n.disk.GetWriteError(); err != nil && n.config.Self.IsOrigin {
 		report.IsReady, report.Reason = false, err.Error() // It can store neither an upload nor a record.
-	} else if err != nil {
+	} else if !n.config.Self.IsOrigin && n.hasUnusableDisk() {
 		report.HeldDigests = nil // The server could not store the record of a rollback, and so would not offer its manifest.
 	}
 	report.Warnings = monitoring.ListLogWarnings(n.config.Logger)
@@ -51,6 +51,10 @@ func (n *node) getReport() fleetstatus.Report {
 		report.IsReady = report.IsReady && (!n.config.Self.IsOrigin || !isUnreachable)
 	}
 	return report
+}
+
+func (n *node) hasUnusableDisk() bool {
+	return n.disk.GetWriteError() != nil || n.disk.CheckHang() != nil
 }
 
 func (r *reconciler) fillReport(report *fleetstatus.Report) {
