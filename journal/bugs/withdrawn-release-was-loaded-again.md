@@ -6,7 +6,7 @@
 
 **Cause.** The record has the last rollback either as its active release or as `ReplacedRollback`. The revert read only the latter, and the restart only the server's target.
 
-**Fix.** Both use `Channel.GetLastRollback`. A revert also follows a rollback that corrects a mistaken one.
+**Fix.** Both use `Channel.FindLastRollback`. A revert also follows a rollback that corrects a mistaken one.
 
 **Cost.** Such a server runs no hook, and restores no lost symlink, until it has downloaded the next release.
 

@@ -42,6 +42,9 @@ func (c *channelEdit) addPastRollout(past record.PastRollout) {
 		if slices.IndexFunc(c.PastRollouts, func(other record.PastRollout) bool { return other.IsGood }) == last {
 			last--
 		}
+		if rollback := c.ReplacedRollback; rollback != nil && rollback.Position.Compare(c.PastRollouts[last].Release.Position) < 0 {
+			c.ReplacedRollback = nil // No server could tell any more whether the dropped rollout has undone it.
+		}
 		c.PastRollouts = slices.Delete(c.PastRollouts, last, last+1)
 	}
 }

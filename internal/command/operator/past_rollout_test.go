@@ -26,3 +26,13 @@ func TestObservationOutlastsOnlyUnrelatedCommands(t *testing.T) {
 	require.True(t, cache.selectRollouts(record.Channel{Active: awaited}))
 	require.True(t, cache.selectRollouts(record.Channel{Active: awaited, Staged: &record.Release{SelectedPosition: later.Position}}))
 }
+
+func TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt(t *testing.T) {
+	var channel channelEdit
+	channel.ReplacedRollback = &record.Release{Position: record.Position{Sequence: 1}}
+	for index := range uint64(record.MaxPastRolloutCount + 2) {
+		require.NotNil(t, channel.ReplacedRollback)
+		channel.addPastRollout(record.PastRollout{Release: record.Release{Position: record.Position{Sequence: 1 + index}}, IsGood: true})
+	}
+	require.Nil(t, channel.ReplacedRollback)
+}

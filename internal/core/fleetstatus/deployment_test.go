@@ -202,3 +202,9 @@ func TestFrozenAndCrashedServersTogetherLeaveNoSuccess(t *testing.T) {
 		require.Equal(t, fleetstatus.OutcomeUnknown, snapshot.DescribeHistory(nil, record.DefaultChannel, newFinder(fleetstatus.OutcomeSucceeded)).Entries[0].Outcome, name)
 	}
 }
+
+func TestFailedHookDoesNotHideTheStallOfTheFix(t *testing.T) {
+	server := fixture.NewServer("a", fixture.WithActive(v2, fleetstatus.HookFailed), fixture.WithStall(v3, 1, "disk is full"))
+	node := fixture.NewSnapshot(record.Channel{Active: v2, Staged: v3}, server).DescribeNode(&server, record.DefaultChannel, v3)
+	require.Equal(t, "activation hook failed: exit status 1; disk is full", node.Reason)
+}

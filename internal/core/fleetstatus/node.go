@@ -138,7 +138,7 @@ func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release 
 	}
 	// No other release hides the failure of the one that the server is to run, or of a former canary.
 	if selected := channel.SelectRelease(source.Member); local.FailedPosition != (record.Position{}) && (selected == nil || local.FailedPosition.Compare(selected.Position) >= 0) {
-		node.State, node.Reason = StateFailed, local.Reason
+		node.State, node.Reason = StateFailed, joinReasons(local.Reason, cmp.Or(node.Reason, otherReason))
 	}
 	if node.IsReverted {
 		node.HookState = HookFailed

@@ -1,9 +1,15 @@
 package record
 
-// GetLastRollback returns the channel's newest rollback, which may be Active, or nil.
-func (c Channel) GetLastRollback() *Release {
-	if c.Active != nil && c.Active.IsRollback {
-		return c.Active
+// FindLastRollback returns the channel's newest rollback, which may be Active. It returns nil if there
+// is none, or if a later rollout of the release called runningName has undone it.
+func (c Channel) FindLastRollback(runningName string) *Release {
+	for _, release := range c.ListFallbackCandidates() {
+		if release == c.ReplacedRollback || release == c.Active && release.IsRollback {
+			return release
+		}
+		if release.Name == runningName {
+			break
+		}
 	}
-	return c.ReplacedRollback
+	return nil
 }

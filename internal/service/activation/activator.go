@@ -73,7 +73,7 @@ type Status struct {
 	IsHookRepeatedAfterCrash bool
 	// NeedsRevert is set if the hook has failed, and Activator.Revert applies.
 	NeedsRevert bool
-	// RevertsToRollback is set if a revert would go to the release of record.Channel.GetLastRollback.
+	// RevertsToRollback is set if a revert would go to the release of record.Channel.FindLastRollback.
 	RevertsToRollback bool
 	// LastGoodDigest identifies the last release whose hook succeeded, which the service may still run.
 	// With NeedsRevert, it identifies the target of the revert.

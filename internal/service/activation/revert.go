@@ -40,7 +40,7 @@ func (a *Activator) findRevertTarget(stored history, failed entry) (target entry
 	if lastGood.Name == "" {
 		lastGood = findEarlierEntry(channel, lastGood.getID(), failed.Position) // without a history, only the symlink's ID is known
 	}
-	rollback := channel.GetLastRollback()
+	rollback := channel.FindLastRollback(lastGood.Name)
 	if lastGood.Name == "" || rollback == nil || rollback.Position.Compare(lastGood.Position) <= 0 || rollback.Position.Compare(failed.Position) >= 0 ||
 		stored.findResult(rollback.Position).HookState == fleetstatus.HookFailed {
 		return lastGood, false

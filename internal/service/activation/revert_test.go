@@ -101,3 +101,16 @@ func TestRevertOfACanaryFollowsTheActiveRollback(t *testing.T) {
 	require.NoError(t, activator.Revert(t.Context(), activator.GetStatus().LastGoodDigest, rollback.Switch))
 	require.Equal(t, "v1", activator.GetStatus().Name)
 }
+
+func TestRevertSkipsAnUndoneRollback(t *testing.T) {
+	server := newTestDisk(t)
+	server.revertsOnFailure = true
+	activator, good, rollback := server.openActivator(`[ "$1" = v2 ]`), server.newCandidate("v2", 2), server.newCandidate("v1", 3)
+	setChannel(activator, record.Channel{
+		ReplacedRollback: rollback.Release, Recent: []record.Release{*rollback.Release},
+		PastRollouts: []record.PastRollout{{Release: *server.newCandidate("v2", 4).Release, IsGood: true}},
+	})
+	require.NoError(t, activator.Activate(t.Context(), good))
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v3", 5)))
+	require.Equal(t, good.Release.GetID(), activator.GetStatus().LastGoodDigest)
+}

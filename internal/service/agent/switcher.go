@@ -56,7 +56,7 @@ func (i activationInputs) selectAction() switchAction {
 	isPending := isSuperseded && !i.limits.IsReleasePaused(i.target) && !i.isBlockedByCordon
 	// A symlink to another release may be newer than a history that was restored from a backup.
 	isLatestKnown := status.LinkedDigest == manifest.Digest{} || i.isLinkOutdated || i.target != nil && i.target.Position == status.Position
-	canRestore := status.IsSymlinkLost() && isLatestKnown && i.isCaughtUp && i.isActiveSealed && (!isPending || i.isTargetHalted)
+	canRestore := status.IsSymlinkLost() && isLatestKnown && i.isCaughtUp && i.isActiveSealed
 	// A hook that crashes the host at each start would keep it from downloading the fix.
 	isHookWithheld := status.HasHookCrashed && (isSuperseded || i.target != nil && i.limits.IsReleasePaused(i.target))
 	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished() && !isHookWithheld
@@ -116,7 +116,7 @@ type switcher struct {
 // readInputs returns the inputs that depend only on the record and the activator.
 func (s *switcher) readInputs(state record.State, target *record.Release) activationInputs {
 	status, channel := s.activator.GetStatus(), state.GetChannel(s.channel)
-	rollback := channel.GetLastRollback()
+	rollback := channel.FindLastRollback(status.Name)
 	return activationInputs{
 		status: status, limits: state.Limits, target: target, isLinkOutdated: isLinkOutdated(channel, status),
 		isBlockedByCordon: target != nil && state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, target),

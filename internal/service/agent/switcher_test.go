@@ -89,7 +89,7 @@ func TestSelectAction(t *testing.T) {
 		"lost symlink":                          {[]change{setTarget(active), removeLink}, actionRestore},
 		"lost symlink of a damaged release":     {[]change{setTarget(active), removeLink, func(f *activationInputs) { f.isActiveSealed = false }}, actionNone},
 		"lost symlink before catching up":       {[]change{setTarget(active), removeLink, restart, timeOut, interruptHook}, actionNone},
-		"lost symlink during a download":        {[]change{unseal, removeLink}, actionNone},
+		"lost symlink during a download":        {[]change{unseal, removeLink}, actionRestore},
 		"lost symlink during a pause":           {[]change{pause, removeLink}, actionRestore},
 		"lost symlink during a halt":            {[]change{halt, removeLink}, actionRestore},
 		"redirected symlink":                    {[]change{setTarget(active), setLink(older.ManifestDigest)}, actionRestore},
@@ -175,4 +175,9 @@ func TestOnlyAnEarlierVersionOmitsCanaries(t *testing.T) {
 	require.True(t, mayOmitCanaries(channel, active.Position))
 	channel.Recent[1].IsSearched = true
 	require.False(t, mayOmitCanaries(channel, active.Position))
+}
+
+func TestReasonExplainsARevertThatAwaitsARollback(t *testing.T) {
+	status := activation.Status{HookState: fleetstatus.HookFailed, NeedsRevert: true, RevertsToRollback: true}
+	require.Contains(t, activationInputs{status: status}.explainState(activation.Wait{}), "the revert waits for")
 }
