@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,21 @@ func TestBackupFromDuringAHookCausesNoRevert(t *testing.T) {
 	replaceDataDirectory(t, agent, backupDirectory)
 	agent.Start()
 	fleet.requireWaitOutcome("succeeded", "activate", "v2")
+}
+
+func TestHistoryAboveTheNewestRecordHasAReason(t *testing.T) {
+	t.Parallel()
+	other, fleet := startHookedFleet(t, 1), startHookedFleet(t, 2)
+	for _, name := range []string{"v2", "v3", "v4"} {
+		other.publishRelease(name, "--wait")
+	}
+	other.Agents[0].Stop()
+	fleet.publishRelease("v1", "--wait")
+	restored := fleet.Agents[0]
+	replaceDataDirectory(t, restored, other.Agents[0].DataDirectory)
+	RemoveTree(t, filepath.Join(restored.DataDirectory, "state", "records"))
+	restored.Start()
+	WaitUntil(t, "the reason names the history", func() bool {
+		return strings.Contains(fleet.getServer(restored).Reason, "a record that the fleet does not have")
+	})
 }

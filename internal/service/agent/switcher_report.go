@@ -38,6 +38,10 @@ func (s *switcher) fillReport(report *fleetstatus.ChannelReport, current *plan, 
 	if err := s.switchError.Load(); err != nil {
 		wait.Reason = fleetstatus.SwitchFailurePrefix + (*err).Error()
 	}
+	if s.caughtUpPosition.Load() != nil && status.Position.Compare(s.ledger.GetNewest().GetState().Position) > 0 {
+		wait.Reason = fmt.Sprintf("release %q was activated by a record that the fleet does not have, so the server ignores commands; "+
+			"if its backup is newer than the fleet, or from another one, stop the agent and empty its data directory", status.Name)
+	}
 	if index := slices.Index(channel.releases, channel.target); index >= 0 {
 		report.Releases[index].IsHalted, report.HaltingNames = wait.IsHalted, wait.HaltingNames
 	}
