@@ -116,11 +116,9 @@ func (c *channelEdit) supersedePublications(rank record.Position) {
 }
 
 // supersedeEarlier ends committed, its earlier attempts, and the publications that rank before it.
-// The activation of a staged release is a command of its own, and inherits no rank. Nor
-// does one that may be a new command, if it then ends only interrupted publications.
+// The activation of a staged release is a command of its own, and inherits no rank.
 func (c *channelEdit) supersedeEarlier(committed record.Publication, release record.Release, isPromoted bool) error {
-	hasCompetitor := slices.ContainsFunc(c.Publications, func(other record.Publication) bool { return other.ReleaseName != release.Name && !other.IsInterrupted })
-	if c.correctRank(&committed, release); isPromoted || !committed.IsRankVerified && !hasCompetitor {
+	if c.correctRank(&committed, release); isPromoted {
 		committed.InheritedRank = record.Position{}
 	}
 	if err := c.checkRankUnambiguous(committed); err != nil {

@@ -158,7 +158,7 @@ func TestRepetitionOfAnInterruptedPublicationDoesNotEndARunningFix(t *testing.T)
 	require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
 }
 
-func TestInterruptedPublicationsRefuseNoRepetition(t *testing.T) {
+func TestRepetitionDoesNotEndALaterInterruptedPublication(t *testing.T) {
 	for _, isAnnounced := range []bool{false, true} {
 		var model fleetModel
 		first, second := model.startPublication("a", false), model.announceRelease(t, "b")
@@ -167,9 +167,9 @@ func TestInterruptedPublicationsRefuseNoRepetition(t *testing.T) {
 		}
 		require.NoError(t, model.applyChange(first.interruptPublication))
 		require.NoError(t, model.applyChange(second.interruptPublication))
-		require.NoError(t, model.applyChange(model.announceRelease(t, "a").commitRelease))
 		// Without its first attempt's files, "a" may be a new command, which "b" must not replace.
-		require.Equal(t, isAnnounced, model.applyChange(model.startPublication("b", false).commitRelease) == nil)
+		require.Equal(t, isAnnounced, model.applyChange(model.announceRelease(t, "a").commitRelease) == nil)
+		require.NoError(t, model.applyChange(model.announceRelease(t, "b").commitRelease))
 	}
 }
 
