@@ -5,18 +5,19 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// replaceDataDirectory stops agent, and gives it a copy of backupDirectory.
-func replaceDataDirectory(t *testing.T, agent *Node, backupDirectory string) {
+// replaceDataDirectory stops node, and gives it a copy of backupDirectory.
+func replaceDataDirectory(t *testing.T, node *Node, backupDirectory string) {
 	t.Helper()
-	agent.Stop()
-	RemoveTree(t, agent.DataDirectory)
-	CopyTree(t, backupDirectory, agent.DataDirectory)
+	node.Stop()
+	RemoveTree(t, node.DataDirectory)
+	CopyTree(t, backupDirectory, node.DataDirectory)
 }
 
 func TestServerThatMissedItsCanaryStepTakesTheActiveRelease(t *testing.T) {
@@ -92,4 +93,27 @@ func TestHistoryAboveTheNewestRecordHasAReason(t *testing.T) {
 	WaitUntil(t, "the reason names the history", func() bool {
 		return strings.Contains(fleet.getServer(restored).Reason, "a record that the fleet does not have")
 	})
+}
+
+func TestRollbackRunsTheHookAfterTheWholeFleetIsRestored(t *testing.T) {
+	t.Parallel()
+	fleet, backupDirectory := startHookedFleet(t, 1), CreateDirectory(t)
+	nodes := slices.Concat(fleet.Trackers, fleet.Origins, fleet.Agents)
+	fleet.publishRelease("v1", "--wait")
+	for _, node := range nodes {
+		node.Stop()
+		CopyTree(t, node.DataDirectory, filepath.Join(backupDirectory, node.Name))
+		node.Start()
+	}
+	fleet.WaitUntilRegistered()
+	fleet.publishRelease("v2", "--wait")
+	for _, node := range nodes {
+		replaceDataDirectory(t, node, filepath.Join(backupDirectory, node.Name))
+	}
+	for _, node := range nodes {
+		node.Start()
+	}
+	WaitUntil(t, "the server has caught up", func() bool { return fleet.Run("activate", "v1", "--wait").ExitCode == 0 })
+	fleet.requireWaitOutcome("succeeded", "rollback", "v1")
+	require.Equal(t, []string{"v1", "v2", "v1"}, fleet.listHookReleases(fleet.Agents[0]))
 }

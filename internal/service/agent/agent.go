@@ -43,6 +43,7 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	s := &switcher{
 		channel: channel, self: config.Self, gate: a.gates[channel], store: n.store, ledger: n.ledger,
 		logger: config.Logger, onChange: a.onChange, catchUpTimedOut: a.catchUpTimedOut, maxReloadPercent: config.MaxReloadPercent,
+		isRestored: n.gossip.hasStartedStale || n.gossip.hasStartedEmpty,
 	}
 	if channel != record.DefaultChannel {
 		s.logger = s.logger.With("channel", channel)
@@ -62,7 +63,7 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	s.activator, err = activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), Channel: channel, ActiveDigest: activeDigest, RetainedCount: config.RetainedReleaseCount,
 		Hook: hook, Group: s.group, OnChange: a.onChange, OnHookStart: n.session.FlushStatus, Logger: s.logger,
-		IsRestored: n.gossip.hasStartedStale || n.gossip.hasStartedEmpty,
+		IsRestored: s.isRestored,
 	})
 	if err != nil {
 		return nil, err

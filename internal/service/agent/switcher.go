@@ -96,6 +96,8 @@ type switcher struct {
 	maxReloadPercent int
 	// catchUpTimedOut is closed catchUpTimeout after the start.
 	catchUpTimedOut <-chan struct{}
+	// isRestored is activation.Config.IsRestored.
+	isRestored bool
 	// completePosition is activation.Activator.GetCompletePosition at the start.
 	completePosition *record.Position
 
