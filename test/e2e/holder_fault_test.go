@@ -41,7 +41,9 @@ func TestRollbackToARottedSoleCopyFails(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(unix.Fadvise(int(pack.Fd()), 0, 0, unix.FADV_DONTNEED), pack.Close()))
 	}
-	fleet.Run("rollback", "v1").RequireFailure(t, 1, "its last holder was lost")
+	for range 2 { // The repetition finds v1 active.
+		fleet.Run("rollback", "v1").RequireFailure(t, 1, "its last holder was lost")
+	}
 }
 
 // abortJournal makes an ext4 volume read-only, as errors=remount-ro does.

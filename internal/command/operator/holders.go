@@ -207,11 +207,13 @@ func (o *Operator) confirmHeld(ctx context.Context, release *record.Release) err
 		err = wait.run(ctx, o.trackers)
 	}
 	switch {
+	case wait.isConfirmed && wait.awaitsReread(wait.snapshot):
+		o.progress.warnf("no holder has finished rereading release %q", release.Name)
 	case wait.isConfirmed || err == nil && getRetentionPosition(wait.snapshot.State.GetChannel(o.channel)).Compare(release.Position) > 0:
 	case err != nil || wait.hasUndecidedNode():
 		o.progress.warnf("no node has confirmed since the rollback that it holds release %q", release.Name)
 	case wait.findPartialHolders(ctx, o.dialer) == nil:
-		return fmt.Errorf("the rollback to release %q is committed, but its last holder was lost meanwhile, so the servers keep what they run; "+
+		return fmt.Errorf("the rollback to release %q is committed, but its last holder was lost or has found damage, so the servers keep what they run; "+
 			"roll back to another release, or publish this one again: %w", release.Name, ErrOutcomeUnknown)
 	}
 	return nil

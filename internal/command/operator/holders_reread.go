@@ -25,9 +25,7 @@ func (w *holderWait) awaitsReread(snapshot *fleetstatus.Snapshot) bool {
 		if holder.Report.HoldsRelease(digest) {
 			return false
 		}
-		if local := channel.FindRelease(digest); local != nil && local.Reason == "" {
-			isReading = true
-		}
+		isReading = isReading || channel.FindRelease(digest) != nil
 	}
 	return isReading
 }

@@ -76,3 +76,18 @@ func TestRollbackNeedsAHolderThatHasAppliedTheNewestRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackAwaitsTheRereadOfAHolderThatRetriesAReadError(t *testing.T) {
+	target := fleetstatustest.NewRelease("v1", 1)
+	wait := &holderWait{channel: record.DefaultChannel, release: target, position: target.Position}
+	awaitsReread := func(nodes ...fleetstatus.NodeStatus) bool {
+		for index := range nodes {
+			nodes[index].Report.HeldDigests = []manifest.Digest{target.ManifestDigest}
+		}
+		return wait.awaitsReread(fleetstatustest.NewSnapshot(record.Channel{Active: target}, nodes...))
+	}
+	retrying := fleetstatustest.NewServer("a", fleetstatustest.WithStall(target, target.SizeBytes, "stored pieces cannot be read"))
+	require.True(t, awaitsReread(retrying))
+	require.False(t, awaitsReread(retrying, fleetstatustest.NewServer("b", fleetstatustest.WithSealed(target))))
+	require.False(t, awaitsReread(retrying, fleetstatustest.NewOrigin("origin")))
+}

@@ -41,10 +41,8 @@ func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) 
 		return nil, err
 	}
 	rollout := newRollout(committed.State, o.channel, name, nil)
-	if heldPositions != nil {
-		if err := o.confirmHeld(ctx, &rollout.Release); err != nil {
-			return nil, err
-		}
+	if err := o.confirmHeld(ctx, &rollout.Release); err != nil {
+		return nil, err
 	}
 	lease.requestLease(ctx) // After a failure it stays, since the record may still take effect.
 	return rollout, nil
