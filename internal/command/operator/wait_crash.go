@@ -31,5 +31,18 @@ func (p *rolloutProgress) hasCrashed(server *fleetstatus.NodeStatus) bool {
 	failedUnder, isListed := p.snapshot.Failures[fleetstatus.Activation{NodeName: server.Name, Channel: p.channel, ReleasePosition: p.release.Position}]
 	report := server.Report.FindChannel(p.channel)
 	return isListed && failedUnder.Compare(p.snapshot.State.GetChannel(p.channel).HaltClearedPosition) >= 0 &&
-		(p.snapshot.IsAbsent(server) || report != nil && report.HasRestarted && report.HookState.IsUnfinished())
+		(p.snapshot.IsAbsent(server) && !p.mayBeCutOff(server) || report != nil && report.HasRestarted && report.HookState.IsUnfinished())
+}
+
+// mayBeCutOff reports whether the trackers may have lost their own network when server went silent. The evidence for that
+// is other servers that went silent with it or since, without having switched; reachable ones and a closed connection contradict it.
+func (p *rolloutProgress) mayBeCutOff(server *fleetstatus.NodeStatus) bool {
+	silentCount := len(p.status.ListServers(func(other *fleetstatus.Node) bool {
+		return !other.IsSwitched && !other.HasFailed && !other.Source.IsReachable && other.Source.SilentTime < server.SilentTime+2*fleetstatus.AbsenceTimeout
+	}))
+	witnessCount := len(p.status.ListServers(func(other *fleetstatus.Node) bool { return other.Source.IsReachable }))
+	if server.HasClosedSession {
+		witnessCount++
+	}
+	return witnessCount <= silentCount
 }

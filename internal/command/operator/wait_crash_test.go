@@ -19,6 +19,8 @@ func TestCrashesDuringHooksFailTheWait(t *testing.T) {
 	type servers = []fleetstatus.NodeStatus
 	runsHook := fixture.WithActive(awaited, fleetstatus.HookRunning)
 	crashed, recentlyCrashed := fixture.NewServer("crashed", runsHook, fixture.WithSilence(time.Minute)), fixture.NewServer("crashed", runsHook, isAbsent)
+	frozen, unswitched := crashed, fixture.NewServer("fra/r1/other", fixture.WithSilence(time.Minute))
+	crashed.HasClosedSession, recentlyCrashed.HasClosedSession = true, true
 	rebooted := fixture.NewServer("crashed", runsHook, func(node *fleetstatus.NodeStatus) { node.Report.Channels[0].HasRestarted = true })
 	done, cutOff := fixture.NewServer("done", runsAwaited), fixture.NewServer("cut-off", runsHook, fixture.WithSilence(time.Minute))
 	for name, test := range map[string]struct {
@@ -31,8 +33,11 @@ func TestCrashesDuringHooksFailTheWait(t *testing.T) {
 		"one of two canaries":  {servers{crashed, done}, true, ErrActivationFailed, 0},
 		"canary may return":    {servers{recentlyCrashed}, true, ErrActivationFailed, timeout},
 		"canary repeats hook":  {servers{rebooted}, true, ErrActivationFailed, timeout},
+		"frozen canary":        {servers{frozen, fixture.NewServer("fra/r1/other")}, true, ErrActivationFailed, 0},
+		"no witness":           {servers{frozen}, true, context.DeadlineExceeded, timeout},
+		"tracker is cut off":   {servers{crashed, unswitched}, true, context.DeadlineExceeded, timeout},
 		"canary is cut off":    {servers{cutOff}, true, context.DeadlineExceeded, timeout},
-		"only live server":     {servers{crashed, fixture.NewServer("dead", isAbsent)}, false, ErrActivationFailed, 0},
+		"only live server":     {servers{crashed, fixture.NewServer("dead", fixture.WithSilence(time.Hour))}, false, ErrActivationFailed, 0},
 		"no majority":          {servers{crashed, done}, false, context.DeadlineExceeded, timeout},
 		"server still pending": {servers{crashed, fixture.NewServer("slow", runsHook)}, false, context.DeadlineExceeded, timeout},
 	} {

@@ -173,16 +173,27 @@ func (r *Rollout) IsSuccessObserved() bool {
 // called channelName stands, in ascending order. That includes those that have left the fleet or the canaries.
 func (s *Snapshot) ListFailedCanaries(channelName string) (names []string) {
 	channel, isCanary := s.State.GetChannel(channelName), map[string]bool{}
-	for _, server := range s.DescribeRollout(channelName, channel.Staged).Servers {
+	rollout, hasRestarted := s.DescribeRollout(channelName, channel.Staged), map[string]bool{}
+	for _, server := range rollout.Servers {
+		hasRestarted[server.Name] = server.local.HasRestarted
 		if isCanary[server.Name] = server.isSelected; server.HasFailed {
 			names = append(names, server.Name)
 		}
 	}
+	var rebootedNames []string
 	for failed, failedUnder := range s.Failures {
-		if failed.Channel == channelName && failed.ReleasePosition == channel.Staged.Position && !isCanary[failed.NodeName] &&
-			failedUnder.Compare(channel.HaltClearedPosition) >= 0 && !s.State.IsCordoned(failed.NodeName) {
+		switch {
+		case failed.Channel != channelName, failed.ReleasePosition != channel.Staged.Position:
+		case failedUnder.Compare(channel.HaltClearedPosition) < 0, s.State.IsCordoned(failed.NodeName):
+		case !isCanary[failed.NodeName]:
 			names = append(names, failed.NodeName)
+		case hasRestarted[failed.NodeName]:
+			rebootedNames = append(rebootedNames, failed.NodeName)
 		}
+	}
+	// One canary that runs the release again after a crash recalls nothing.
+	if len(rebootedNames) > 1 || rollout.PhaseCounts[PhaseHalted] > 0 {
+		names = append(names, rebootedNames...)
 	}
 	return record.MergeNames(names)
 }

@@ -208,3 +208,14 @@ func TestFailedHookDoesNotHideTheStallOfTheFix(t *testing.T) {
 	node := fixture.NewSnapshot(record.Channel{Active: v2, Staged: v3}, server).DescribeNode(&server, record.DefaultChannel, v3)
 	require.Equal(t, "activation hook failed: exit status 1; disk is full", node.Reason)
 }
+
+func TestCrashesOfSeveralCanariesOutlastTheirReboots(t *testing.T) {
+	snapshot := newFleetSnapshot(record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Site: "ams"}}}, "ss")
+	snapshot.Failures = map[fleetstatus.Activation]record.Position{}
+	for index, expectedCount := range []int{0, 2} {
+		server := &snapshot.Nodes[1+index]
+		server.Report.Channels[0].HasRestarted = true
+		snapshot.Failures[fleetstatus.Activation{NodeName: server.Name, Channel: record.DefaultChannel, ReleasePosition: v2.Position}] = record.Position{}
+		require.Len(t, snapshot.ListFailedCanaries(record.DefaultChannel), expectedCount)
+	}
+}

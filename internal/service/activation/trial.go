@@ -11,7 +11,7 @@ import (
 // Servers that have restarted since their hooks may have lost power, or the release may crash each host once.
 // A trial tells which: one more server switches, and the others wait for its soak time. If it crashes too, its failure stands.
 
-// checkTrial reports whether request would be a trial: several rack peers have restarted since their hooks, and none has run the
+// checkTrial reports whether request would be a trial: a rack peer has restarted since its hook, and none has run the
 // release for the soak time without a restart. While a peer is in its soak time, it also returns a Wait, and that peer.
 func (g *ReloadGroup) checkTrial(request turn) (isTrial bool, wait Wait, soakingServers []topology.Member) {
 	log, soakTime, restartedCount := g.config.Attempts, g.computeSoakTime(request), 0
@@ -26,11 +26,11 @@ func (g *ReloadGroup) checkTrial(request turn) (isTrial bool, wait Wait, soaking
 		case time.Since(log.getStorageTime(request.key, member.Name)) >= soakTime:
 			return false, Wait{}, nil
 		default:
-			wait.Reason = fmt.Sprintf("rolling activation: servers have restarted since their hooks; waiting until %s has run the release for %s", member.Name, soakTime)
+			wait.Reason = fmt.Sprintf("rolling activation: a server has restarted since its hook; waiting until %s has run the release for %s", member.Name, soakTime)
 			soakingServers = []topology.Member{member}
 		}
 	}
-	if restartedCount < minCrashCount {
+	if restartedCount == 0 {
 		return false, Wait{}, nil
 	}
 	return true, wait, soakingServers

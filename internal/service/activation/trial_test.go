@@ -33,3 +33,13 @@ func TestRolloutResumesAfterOnePowerLoss(t *testing.T) {
 		require.Equal(t, 3, resumed.maxConcurrentCount)
 	})
 }
+
+func TestOneRebootedCanaryLeadsToTrials(t *testing.T) {
+	runInVirtualTime(t, "rack", testFleetConfig{rackSizes: []int{12}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		fleet.servers[0].switchedAt.Sequence = 1
+		fleet.servers[0].isDown.Store(true)
+		fleet.rebootHosts()
+		require.Equal(t, 2, fleet.runRolloutWithCrashes(4*time.Second).switchCount)
+	})
+}
