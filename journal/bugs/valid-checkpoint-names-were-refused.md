@@ -6,8 +6,8 @@
 
 **Cause.** The pattern for shards accepted any three digits, and that for error pages any short text with the word.
 
-**Fix.** A count of under five digits needs a leading zero, and such a counter after the word `step`, `epoch` or `iter` numbers no shard. The first version also exempted `rewriter-00001-of-00003`, as a model that tested it showed. A text pickle is no error page.
+**Fix.** A count of under five digits needs a leading zero or an adjacent shard (`TestUnpaddedTotalCountsShardsIfTwoAreAdjacent`), and such a counter after the word `step`, `epoch` or `iter` numbers no shard. The first version also exempted `rewriter-00001-of-00003`, as a model that tested it showed. A text pickle is no error page.
 
-**Cost and limits.** Without an index, a missing shard of `-005-of-163` is not noticed.
+**Cost and limits.** Without an index, a lone shard such as `-005-of-163` is accepted.
 
 **Tests.** `TestProgressInANameAndTextPicklesAreNoDefects` failed before the fix.

@@ -61,7 +61,7 @@ var (
 	htmlPage   = regexp.MustCompile(`(?i)^\x{feff}?\s*<(!doctype html|html|\?xml|!--\s)`)
 	// errorResponse matches the body that curl saves without --fail or --location.
 	errorResponse = regexp.MustCompile(`(?i)^[[:print:]\s]*(error|not found|denied|invalid|unauthori[sz]ed|forbidden|restricted|redirect|too many requests|bad (gateway|request)|unavailable|gateway time-?out|^[45]\d\d |^\{\s*"(message|detail)")[[:print:]\s]*$`)
-	shardName     = regexp.MustCompile(`(?s)^(.*)-(\d{3,6})-of-(\d{5,6}|0\d{2,3})((?:\.\w+)?\.(?:gguf|safetensors|bin))$`)
+	shardName     = regexp.MustCompile(`(?s)^(.*)-(\d{3,6})-of-(\d{3,6})((?:\.\w+)?\.(?:gguf|safetensors|bin))$`)
 	// progressName matches the name of a checkpoint that counts the progress of a training, not shards.
 	progressName = regexp.MustCompile(`(?i)(\b|_)(step|epoch|iter(ation)?)-\d{3,4}-of-\d+\.[^/]*$`)
 	// tensorFlowShardName has the groups of shardName. Its numbers always start at 0.
@@ -218,6 +218,9 @@ func listAdjacentShards(filePath string, isPresent map[string]bool) []string {
 	count, _ := strconv.Atoi(match[3])
 	formatPath := func(number int) string {
 		return fmt.Sprintf("%s-%0*d-of-%s%s", match[1], len(match[2]), number, match[3], match[4])
+	}
+	if isPadded := len(match[3]) >= 5 || match[3][0] == '0'; !isPadded && !isPresent[formatPath(number-1)] && !isPresent[formatPath(number+1)] {
+		return nil // It may count training steps.
 	}
 	if isPresent[formatPath(0)] {
 		first = 0

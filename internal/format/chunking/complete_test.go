@@ -236,3 +236,10 @@ func TestProgressInANameAndTextPicklesAreNoDefects(t *testing.T) {
 		require.NoError(t, cutTree(t, map[string]string{name: content}, ListOptions{}, CutOptions{}))
 	}
 }
+
+func TestUnpaddedTotalCountsShardsIfTwoAreAdjacent(t *testing.T) {
+	files := map[string]string{"model-001-of-120.safetensors": smallSafetensors}
+	require.NoError(t, cutTree(t, files, ListOptions{}, CutOptions{}))
+	files["model-002-of-120.safetensors"] = smallSafetensors
+	require.ErrorContains(t, cutTree(t, files, ListOptions{}, CutOptions{}), "model-003-of-120")
+}
