@@ -8,7 +8,7 @@
 
 **Fix.** The release keeps its earlier position in `continued_position`. Every node and tracker moves the failures that it has for that position to the new one.
 
-**Rejected.** On paper: refusing the recovery. Two broken servers would then force the whole fleet onto another release, since `clear-halt` may need the recovery first.
+**Rejected or failed.** Moving only failures: a tester showed that one side then revived those that the other had repaired, so the successes of retries move too. On paper: refusing the recovery. Two broken servers would then force the whole fleet onto another release, since `clear-halt` may need the recovery first.
 
 **Cost and limits.** One field. A server whose hook failed runs it again at the new position if no halt stops it, as after `clear-halt`, and that failure counts anew.
 

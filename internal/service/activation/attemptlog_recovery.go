@@ -32,6 +32,9 @@ func (l *AttemptLog) moveContinuedFailures(state record.State) {
 	}
 }
 
+// filterFailures also keeps the successes that may replace a failure, which another node may still have.
 func filterFailures(attempts iter.Seq[attempt]) []attempt {
-	return slices.DeleteFunc(slices.Collect(attempts), func(a attempt) bool { return a.outcome != outcomeFailed })
+	return slices.DeleteFunc(slices.Collect(attempts), func(a attempt) bool {
+		return a.outcome != outcomeFailed && (a.outcome != outcomeSucceeded || !a.affectsHalt())
+	})
 }

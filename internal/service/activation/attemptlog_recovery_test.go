@@ -13,6 +13,8 @@ func TestLogMovesFailuresToThePositionOfARecovery(t *testing.T) {
 	state := record.State{Position: testKey.position, Channels: map[string]record.Channel{testKey.channel: {Active: active}}}
 	running := openTestLog(t, directory, &state)
 	running.mergeAttempts(testKey, newAttempt("a", outcomeFailed), newAttempt("b", outcomeSucceeded))
+	running.mergeAttempts(testKey, newAttempt("repaired", outcomeFailed))
+	running.assertAttempt(testKey, newAttempt("repaired", outcomeSucceeded))
 	require.NoError(t, running.save())
 
 	state.Position = record.Position{Epoch: 1, Sequence: 1}
@@ -22,7 +24,8 @@ func TestLogMovesFailuresToThePositionOfARecovery(t *testing.T) {
 		require.Equal(t, []attempt{newAttempt("a", outcomeFailed)}, log.listFailures(key))
 		require.Zero(t, log.getAttempt(key, "b"))
 		log.assertAttempt(key, newAttempt("a", outcomeSucceeded))
-		log.mergeAttempts(testKey, newAttempt("a", outcomeFailed)) // from a peer without the recovery
+		log.mergeAttempts(testKey, newAttempt("a", outcomeFailed))    // from a peer without the recovery
+		log.mergeAttempts(key, newAttempt("repaired", outcomeFailed)) // from a peer that has missed the retry
 		require.Empty(t, log.listFailures(key))
 	}
 }
