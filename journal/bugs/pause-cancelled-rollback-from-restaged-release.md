@@ -6,8 +6,8 @@
 
 **Cause.** A rollback withdrew only releases that were first published after its own.
 
-**Fix.** It also withdraws one that was active after its own.
+**Fix.** It also withdraws one that was staged or activated after its own was active. The first fix omitted a release that only canaries ran, as a tester showed.
 
 **Cost.** None. A cordon still compares first publications.
 
-**Tests.** `TestRollbackFromARestagedReleaseIsAFallback`.
+**Tests.** `TestRollbackFromARestagedReleaseIsAFallback`, `TestRecallOfARestagedCanaryIsAFallback`.

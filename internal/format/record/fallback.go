@@ -22,12 +22,20 @@ func (s State) IsFallback(channel, runningName string, earlier *Release) bool {
 		return earlier == s.GetChannel(channel).Active
 	}
 	correctsRollback := slices.ContainsFunc(s.GetChannel(channel).PastRollouts, func(past PastRollout) bool { return past.Release.Name == runningName && past.Release.IsRollback })
-	return earlier.IsRollback && (correctsRollback || s.IsPublishedAfter(channel, runningName, earlier.Name) || s.GetChannel(channel).wasActiveAfter(runningName, earlier.Name))
+	return earlier.IsRollback && (correctsRollback || s.IsPublishedAfter(channel, runningName, earlier.Name) || s.GetChannel(channel).wasSelectedAfter(runningName, earlier.Name))
 }
 
-// wasActiveAfter reports whether PastRollouts has the release called laterName above the one called earlierName.
-// A release that was staged again may have been published first.
-func (c Channel) wasActiveAfter(laterName, earlierName string) bool {
-	index := slices.IndexFunc(c.PastRollouts, func(past PastRollout) bool { return past.Release.Name == laterName })
-	return index >= 0 && slices.ContainsFunc(c.PastRollouts[index+1:], func(past PastRollout) bool { return past.Release.Name == earlierName })
+// wasSelectedAfter reports whether the release called laterName was staged or activated after a past rollout
+// of the one called earlierName. A release that was staged again may have been published first.
+func (c Channel) wasSelectedAfter(laterName, earlierName string) bool {
+	releases := slices.Clone(c.Recent)
+	for _, past := range c.PastRollouts {
+		if past.Release.Name == earlierName && slices.ContainsFunc(releases, func(later Release) bool {
+			return later.Name == laterName && later.Position.Compare(past.Release.Position) >= 0
+		}) {
+			return laterName != earlierName
+		}
+		releases = append(releases, past.Release)
+	}
+	return false
 }

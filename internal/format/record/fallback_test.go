@@ -21,3 +21,12 @@ func TestRollbackFromARestagedReleaseIsAFallback(t *testing.T) {
 	state.Names = state.Names.Bind(DefaultChannel, restaged).Bind(DefaultChannel, fix)
 	require.True(t, state.IsFallback(DefaultChannel, restaged.Name, &Release{Name: fix.Name, IsRollback: true}))
 }
+
+func TestRecallOfARestagedCanaryIsAFallback(t *testing.T) {
+	for sequence, expected := range map[uint64]bool{1: false, 3: true} {
+		restaged, fix := Release{Name: "v2", Position: Position{Sequence: sequence}}, Release{Name: "v1.1", Position: Position{Sequence: 2}}
+		state := State{Channels: map[string]Channel{DefaultChannel: {Recent: []Release{restaged}, PastRollouts: []PastRollout{{Release: fix}}}}}
+		state.Names = state.Names.Bind(DefaultChannel, restaged).Bind(DefaultChannel, fix)
+		require.Equal(t, expected, state.IsFallback(DefaultChannel, restaged.Name, &Release{Name: fix.Name, IsRollback: true}))
+	}
+}
