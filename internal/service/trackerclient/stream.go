@@ -98,7 +98,7 @@ func (s *stream) run(ctx context.Context) {
 			s.logger.Warn("tracker unreachable; retrying", "error", err)
 		}
 		wasRefused = isRefused || wasRefused && !isNewOutage
-		if !wakeup.Sleep(ctx, minReconnectDelay+rand.N(maxReconnectDelay-minReconnectDelay)) {
+		if !wakeup.Sleep(ctx, chooseReconnectDelay(err)) {
 			return
 		}
 	}
