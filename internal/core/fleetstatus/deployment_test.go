@@ -219,3 +219,10 @@ func TestCrashesOfSeveralCanariesOutlastTheirReboots(t *testing.T) {
 		require.Len(t, snapshot.ListFailedCanaries(record.DefaultChannel), expectedCount)
 	}
 }
+
+func TestHistoryListsAReleaseThatARecoveryHasMoved(t *testing.T) {
+	recovery := &record.Record{State: record.State{Position: v2.Position, Action: record.ActionRecoverGroup}}
+	history := newFleetSnapshot(record.Channel{Active: v2}, "s").DescribeHistory([]*record.Record{recovery}, record.DefaultChannel, newFinder(fleetstatus.OutcomeUnknown))
+	require.Len(t, history.Entries, 2)
+	require.Equal(t, []any{"v2", fleetstatus.OutcomeSucceeded}, []any{history.Entries[1].Name, history.Entries[1].Outcome})
+}

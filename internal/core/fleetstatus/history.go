@@ -73,7 +73,8 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 		release := findActionRelease(state)
 		isUploadOf := func(upload *record.Release) bool { return release != nil && upload.Position == release.Position }
 		isEndedUpload := state.Action == record.ActionUpload && !slices.ContainsFunc(uploads, isUploadOf)
-		if isListed[state.Position] = true; isEndedUpload || slices.Contains(stepActions, state.Action) || state.ActionChannel != "" && state.ActionChannel != channelName {
+		isListed[state.Position] = state.Action != record.ActionRecoverGroup // A recovery may move a release to its own position.
+		if isEndedUpload || slices.Contains(stepActions, state.Action) || state.ActionChannel != "" && state.ActionChannel != channelName {
 			continue
 		}
 		if state.Action == record.ActionUpload {
