@@ -6,7 +6,7 @@
 
 **Cause.** The result of the revert counted as that of v1, although v2 may have broken the server.
 
-**Fix.** The server counts like any other canary of a later release: the wait ends as `failed` once the others are done. `status` still shows the condition `failed`.
+**Fix.** The server counts like any other canary of a later release: the wait ends as `failed` once the others are done, also after `clear-halt`, which the first fix missed. `status` still shows the condition `failed`.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The agent left the symlink to the pending activation.
 
-**Fix.** It restores the symlink unless that activation can begin, or a rollback has withdrawn the release.
+**Fix.** It restores the symlink unless that activation can begin, or a rollback has withdrawn the release. Its history must be known to be complete: the first fix trusted a restored one, and a tester saw the service go back.
 
 **Cost.** One more hook before the next release.
 
-**Tests.** `TestSelectAction`, whose case for a lost symlink during a download expected the bug.
+**Tests.** `TestSelectAction`, `TestHistoryIsIncompleteIfNoSymlinkShowsWhetherASwitchTookPlace`.

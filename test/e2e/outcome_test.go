@@ -127,6 +127,8 @@ func TestFailedRevertFailsTheWaitForTheActiveRelease(t *testing.T) {
 	fleet.publishRelease("v3", "--stage", "--wait")
 	fleet.requireWaitOutcome("failed", "activate", "v1")
 	require.Regexp(t, `State: +failed`, fleet.MustRun("status").Stdout)
+	fleet.MustRun("clear-halt")
+	fleet.requireWaitOutcome("failed", "activate", "v1")
 	require.Equal(t, "failed", fleet.getServer(fleet.Agents[0]).State)
 }
 

@@ -223,6 +223,12 @@ func (r *Rollout) isHaltConfirmed(snapshot *fleetstatus.Snapshot, server *fleets
 	})
 }
 
+// hasFailedOnRelease reports whether the failure of server is not that of a revert to p.release.
+func (p *rolloutProgress) hasFailedOnRelease(server *fleetstatus.NodeStatus) bool {
+	node := p.snapshot.DescribeNode(server, p.channel, p.release)
+	return !node.IsSwitched || !node.IsReverted
+}
+
 // checkCompletion returns an error if the rollout needs another command in order to complete.
 func (p *rolloutProgress) checkCompletion(limit UnavailableLimit, isHaltFinal bool) (isComplete bool, err error) {
 	failed, halted, unavailable := p.servers[fleetstatus.PhaseFailed], p.servers[fleetstatus.PhaseHalted], p.servers[fleetstatus.PhaseUnavailable]
@@ -240,6 +246,9 @@ func (p *rolloutProgress) checkCompletion(limit UnavailableLimit, isHaltFinal bo
 	case len(skipped) > 0:
 		return false, errors.New("it does not run on the canaries of a later release")
 	case len(cleared) > maxCount, len(cleared) > 0 && len(cleared) == p.serverCount:
+		if !slices.ContainsFunc(cleared, p.hasFailedOnRelease) {
+			return false, errors.New("the hook of a revert to it has failed on the canaries of a later release")
+		}
 		return false, fmt.Errorf("%w: the hook failed before clear-halt on more servers than --max-unavailable covers: %s",
 			ErrActivationFailed, p.describeServers(cleared, errorNameCount))
 	default:

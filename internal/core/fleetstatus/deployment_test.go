@@ -226,3 +226,13 @@ func TestHistoryListsAReleaseThatARecoveryHasMoved(t *testing.T) {
 	require.Len(t, history.Entries, 2)
 	require.Equal(t, []any{"v2", fleetstatus.OutcomeSucceeded}, []any{history.Entries[1].Name, history.Entries[1].Outcome})
 }
+
+func TestRecordedSilenceDoesNotOverrideASignedOutcome(t *testing.T) {
+	findOutcome := func(*record.Release) fleetstatus.RecordedOutcome {
+		return fleetstatus.RecordedOutcome{Outcome: fleetstatus.OutcomeFailed, HasFailedOnlyBySilence: true}
+	}
+	for _, signed := range []fleetstatus.Outcome{fleetstatus.OutcomeRolledBack, fleetstatus.OutcomeSuperseded} {
+		snapshot := newFleetSnapshot(record.Channel{Active: v2, PastRollouts: []record.PastRollout{{Release: *v1, Outcome: string(signed)}}}, "s")
+		require.Equal(t, signed, snapshot.DescribeHistory(nil, record.DefaultChannel, findOutcome).Entries[1].Outcome)
+	}
+}

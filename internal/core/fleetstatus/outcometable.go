@@ -42,8 +42,9 @@ func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string,
 	for _, past := range collectPastRollouts(channel, records, channelName) {
 		// A hook may have ended between the command's observation and its commit.
 		signed, recorded := Outcome(past.Outcome), table.outcomes[past.Release.Position]
-		isOutdated := signed == OutcomeSuperseded && (recorded == OutcomeSucceeded || !past.IsGood && recorded == OutcomeFailed) ||
-			signed == OutcomeRolledBack && recorded == OutcomeFailed
+		hasHookFailed := recorded == OutcomeFailed && !findOutcome(&past.Release).HasFailedOnlyBySilence
+		isOutdated := signed == OutcomeSuperseded && (recorded == OutcomeSucceeded || !past.IsGood && hasHookFailed) ||
+			signed == OutcomeRolledBack && hasHookFailed
 		if signed == OutcomeUnknown && s.isSurvivalReported(channelName, past.Release.Position, recorded) {
 			table.outcomes[past.Release.Position], table.isGood[past.Release.Position] = OutcomeSucceeded, true
 		} else if signed != "" && !isOutdated {

@@ -220,6 +220,9 @@ func readHistoryFile(path string, activeDigest manifest.Digest) (history, error)
 	default:
 		return history{}, fmt.Errorf("%s has format version %d, expected %d", path, file.FormatVersion, historyFormatVersion)
 	}
+	if stored.Next != (entry{}) && activeDigest == (manifest.Digest{}) {
+		stored.CompletePosition = nil // That switch may have taken place.
+	}
 	if stored.Next.getID() != activeDigest {
 		stored.Next = entry{}
 	}

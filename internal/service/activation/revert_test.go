@@ -114,3 +114,12 @@ func TestRevertSkipsAnUndoneRollback(t *testing.T) {
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v3", 5)))
 	require.Equal(t, good.Release.GetID(), activator.GetStatus().LastGoodDigest)
 }
+
+func TestHistoryIsIncompleteIfNoSymlinkShowsWhetherASwitchTookPlace(t *testing.T) {
+	server := newTestDisk(t)
+	activator := server.openActivator("")
+	activator.StoreCompletePosition(record.Position{})
+	require.NotNil(t, server.openActivator("").GetCompletePosition())
+	require.NoError(t, activator.prepareHistory(newEntry(server.newCandidate("v1", 1).Release)))
+	require.Nil(t, server.openActivator("").GetCompletePosition())
+}

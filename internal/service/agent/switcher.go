@@ -45,6 +45,7 @@ type activationInputs struct {
 	isLastGoodSealed               bool
 	isBlockedByCordon              bool // the target
 	isLinkOutdated                 bool
+	isHistoryComplete              bool // it has missed no activation after that of status
 	isWithdrawn                    bool // the release of status, by a rollback that the server has not followed
 	isRetryRequested               bool // by a record that follows status.Failure
 	isCaughtUp, hasCatchUpTimedOut bool
@@ -56,7 +57,7 @@ func (i activationInputs) selectAction() switchAction {
 	isPending := isSuperseded && !i.limits.IsReleasePaused(i.target) && !i.isBlockedByCordon
 	// A symlink to another release may be newer than a history that was restored from a backup.
 	isLatestKnown := status.LinkedDigest == manifest.Digest{} || i.isLinkOutdated || i.target != nil && i.target.Position == status.Position
-	canRestore := status.IsSymlinkLost() && isLatestKnown && i.isCaughtUp && i.isActiveSealed
+	canRestore := status.IsSymlinkLost() && isLatestKnown && i.isCaughtUp && i.isActiveSealed && (!isPending || i.isTargetHalted || i.isHistoryComplete)
 	// A hook that crashes the host at each start would keep it from downloading the fix.
 	isHookWithheld := status.HasHookCrashed && (isSuperseded || i.target != nil && i.limits.IsReleasePaused(i.target))
 	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished() && !isHookWithheld
@@ -121,6 +122,7 @@ func (s *switcher) readInputs(state record.State, target *record.Release) activa
 	rollback := channel.FindLastRollback(status.Name)
 	return activationInputs{
 		status: status, limits: state.Limits, target: target, isLinkOutdated: isLinkOutdated(channel, status),
+		isHistoryComplete: s.completePosition != nil && s.completePosition.Compare(status.Position) <= 0,
 		isBlockedByCordon: target != nil && state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, target),
 		isWithdrawn:       rollback != nil && rollback.Name != status.Name && status.IsPending(rollback) && state.IsFallback(s.channel, status.Name, rollback),
 		isRetryRequested:  status.Failure != activation.Failure{} && channel.FindHookRetry(s.self).Compare(status.Failure.RecordPosition) > 0,
