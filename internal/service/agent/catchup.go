@@ -59,6 +59,7 @@ func (g *gossip) catchUp(ctx context.Context) {
 func (g *gossip) detectStaleDisk(stateDirectory string) {
 	g.inodeFile = durable.InodeFile(filepath.Join(stateDirectory, ledgerDirectoryName, inodeFileName))
 	g.hasStartedStale = g.ledger.GetNewest() != nil && (g.inodeFile.DetectRestore() || g.ledger.HasDamagedNewest())
+	g.mayBeRestored = g.hasStartedStale || g.inodeFile.HasAlteredDirectory()
 	if g.hasStartedStale {
 		// A peer's record removes the evidence, even if it is older than the lost one.
 		_ = g.inodeFile.Invalidate() // After a failure, only this process knows of the loss.

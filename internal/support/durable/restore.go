@@ -20,19 +20,24 @@ type InodeFile string
 // DetectRestore reports whether the directory of f has been copied or restored since the last Store. After
 // true, call Invalidate before the directory changes. It cannot detect a snapshot of the block device.
 func (f InodeFile) DetectRestore() (isRestored bool) {
-	var file, directory unix.Stat_t
-	if unix.Stat(string(f), &file) != nil || unix.Stat(filepath.Dir(string(f)), &directory) != nil {
+	if _, err := os.Stat(string(f)); err != nil {
 		return false
 	}
 	if !f.IsOriginal() {
 		return true
 	}
 	if tokens := f.listTokens(); len(tokens) > 0 {
-		return !slices.ContainsFunc(tokens, func(path string) bool { return path == f.buildTokenPath(path) })
+		return slices.ContainsFunc(tokens, func(path string) bool { return path != f.buildTokenPath(path) })
 	}
-	// Each change of an entry sets both times of the directory. A restore in place then sets back
-	// its modification time. A chown or chmod, which may hide one, has the same result.
-	return directory.Ctim != directory.Mtim
+	return f.HasAlteredDirectory()
+}
+
+// HasAlteredDirectory reports whether the two times of the directory of f differ. Each change of an entry sets both. A restore
+// in place then sets the modification time, even if the backup has the current token. A chown or chmod has the same result.
+func (f InodeFile) HasAlteredDirectory() bool {
+	var directory unix.Stat_t
+	_, err := os.Stat(string(f))
+	return err == nil && unix.Stat(filepath.Dir(string(f)), &directory) == nil && directory.Ctim != directory.Mtim
 }
 
 // Invalidate makes DetectRestore return true until the next Store.

@@ -31,3 +31,20 @@ func TestInodeFileDetectsCopiesAndRestoresInPlace(t *testing.T) {
 	require.NoError(t, file.Store())
 	require.False(t, file.DetectRestore())
 }
+
+func TestInodeFileDetectsARestoreThatDeletesNothing(t *testing.T) {
+	file := durable.InodeFile(filepath.Join(t.TempDir(), "inode"))
+	require.NoError(t, file.Store())
+	file.RenewToken()
+	backupTokens, err := filepath.Glob(string(file) + "-*")
+	require.NoError(t, err)
+	require.Len(t, backupTokens, 1)
+	file.RenewToken()
+	require.False(t, file.DetectRestore())
+	require.False(t, file.HasAlteredDirectory())
+
+	require.NoError(t, os.Chtimes(filepath.Dir(string(file)), time.Time{}, time.Now().Add(-time.Hour)))
+	require.True(t, file.HasAlteredDirectory())
+	require.NoError(t, os.WriteFile(backupTokens[0], nil, 0o600))
+	require.True(t, file.DetectRestore())
+}
