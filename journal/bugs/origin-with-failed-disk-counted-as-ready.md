@@ -6,10 +6,10 @@
 
 **Cause.** The disk probe ignored errors. The search for nodes that have a release between them also asked an origin that was not ready.
 
-**Fix.** `EIO` or `EROFS` from the probe makes an origin not ready, with that reason, until a probe succeeds. Such an origin is no holder for `rollback` or `releases`. Nor is a server whose probe fails or hangs, which has the same fault.
+**Fix.** `EIO` or `EROFS` from the probe makes an origin not ready, with that reason, until a probe succeeds. Such an origin is no holder for `rollback` or `releases`. Nor is a server whose probe fails or hangs, which has the same fault. A full origin evicts nothing because of its copy, but can still refill from it.
 
 **Other options.** A read-only origin could apply the record from memory and serve the release, but a disk in that state often fails reads too.
 
 **Cost and limits.** A rollback to a release that only such a node holds is refused until its disk is repaired. The probe runs every 2 s.
 
-**Tests.** `TestOriginWithAReadOnlyDiskIsNeitherReadyNorAHolder`, `TestServerWithAReadOnlyDiskIsNoHolderForARollback`, `TestProbeReportsOnlyAFailedOrReadOnlyDisk`.
+**Tests.** `TestOriginWithAReadOnlyDiskIsNeitherReadyNorAHolder`, `TestServerWithAReadOnlyDiskIsNoHolderForARollback`, `TestUploadEvictsNothingThatOnlyAReadOnlyServerKeeps`, `TestProbeReportsOnlyAFailedOrReadOnlyDisk`.

@@ -24,9 +24,10 @@ func startFleetWithSoleHolder(t *testing.T, model []byte) (*Fleet, volume) {
 	return fleet, disk
 }
 
-func waitForLossOfFirstRelease(t *testing.T, fleet *Fleet) {
+// waitForLossOfFirstRelease returns once fewer than holderCount nodes hold v1.
+func waitForLossOfFirstRelease(t *testing.T, fleet *Fleet, holderCount int) {
 	t.Helper()
-	WaitUntil(t, "no node holds v1", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", 1), "v1") })
+	WaitUntil(t, "v1 has lost a holder", func() bool { return !slices.Contains(listHeldReleases(t, fleet, "default", holderCount), "v1") })
 }
 
 func TestRollbackToARottedSoleCopyFails(t *testing.T) {
@@ -60,7 +61,7 @@ func TestOriginWithAReadOnlyDiskIsNeitherReadyNorAHolder(t *testing.T) {
 	WaitUntil(t, "the origin is not ready", func() bool { return !fleet.GetStatus().Origins[0].IsReady })
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back", "origin-1")
 	require.Equal(t, "v3", fleet.GetStatus().TargetRelease)
-	waitForLossOfFirstRelease(t, fleet)
+	waitForLossOfFirstRelease(t, fleet, 1)
 }
 
 func TestServerWithAReadOnlyDiskIsNoHolderForARollback(t *testing.T) {
@@ -72,6 +73,19 @@ func TestServerWithAReadOnlyDiskIsNoHolderForARollback(t *testing.T) {
 	fleet.WaitUntilRegistered()
 	fleet.Origins[0].Stop()
 	disk.abortJournal()
-	waitForLossOfFirstRelease(t, fleet)
+	waitForLossOfFirstRelease(t, fleet, 1)
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back")
+}
+
+func TestUploadEvictsNothingThatOnlyAReadOnlyServerKeeps(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	disk := restartOnVolume(t, fleet.Agents[0], "ext4")
+	restartOnSmallDisk(t, fleet.Origins[0], 2*largeSize+largeSize/2)
+	publishSequence(t, fleet, 1, 2, largeSize, "--wait")
+	fleet.StartAgent("ams", "r2")
+	fleet.WaitUntilRegistered()
+	disk.abortJournal()
+	waitForLossOfFirstRelease(t, fleet, 2)
+	fleet.Run("publish", WriteRelease(t, 3, largeSize), "--name", "v3", "--stage").RequireFailure(t, 1, "disk is full", "default/v1")
 }

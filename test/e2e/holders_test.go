@@ -146,7 +146,7 @@ func TestRollbackCombinesTheFilesOfSeveralServers(t *testing.T) {
 	for index, directory := range directories {
 		require.NoError(t, os.Remove(filepath.Join(directory, names[index])))
 	}
-	waitForLossOfFirstRelease(t, fleet)
+	waitForLossOfFirstRelease(t, fleet, 1)
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back")
 
 	require.NoError(t, os.Rename(movedPath, filepath.Join(directories[0], names[1])))

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -70,21 +71,28 @@ func (w *holderWait) hasAppliedRecords(node *fleetstatus.NodeStatus) bool {
 
 // hasUndecidedNode reports whether a node that is not absent has yet to report, or is reading its copy.
 func (w *holderWait) hasUndecidedNode() bool {
+	return w.hasPresentNode(func(node *fleetstatus.NodeStatus) bool { return !w.hasCurrentReport(node) || w.isVerifying(node) })
+}
+
+// hasPossibleHolder is hasUndecidedNode without the nodes whose last report lacks the release.
+func (w *holderWait) hasPossibleHolder() bool {
+	return w.hasPresentNode(func(node *fleetstatus.NodeStatus) bool {
+		return !node.HasReport || node.IsHolder(w.channel, w.release.ManifestDigest) || w.isVerifying(node)
+	})
+}
+
+func (w *holderWait) hasPresentNode(isMatch func(*fleetstatus.NodeStatus) bool) bool {
 	for index := range w.snapshot.Nodes {
-		node := &w.snapshot.Nodes[index]
-		if !node.ServesChannel(w.channel) || w.snapshot.IsAbsent(node) {
-			continue
-		}
-		if !w.hasCurrentReport(node) {
+		if node := &w.snapshot.Nodes[index]; node.ServesChannel(w.channel) && !w.snapshot.IsAbsent(node) && isMatch(node) {
 			return true
-		}
-		if channel := node.Report.FindChannel(w.channel); channel != nil {
-			if local := channel.FindRelease(w.release.ManifestDigest); local != nil && local.State == fleetstatus.StateVerifying {
-				return true
-			}
 		}
 	}
 	return false
+}
+
+func (w *holderWait) isVerifying(node *fleetstatus.NodeStatus) bool {
+	local := cmp.Or(node.Report.FindChannel(w.channel), &fleetstatus.ChannelReport{}).FindRelease(w.release.ManifestDigest)
+	return local != nil && local.State == fleetstatus.StateVerifying
 }
 
 // getRetentionPosition returns the position of the last record that can have displaced a release of channel.
@@ -210,7 +218,7 @@ func (o *Operator) confirmHeld(ctx context.Context, release *record.Release) err
 	case wait.isConfirmed && wait.awaitsReread(wait.snapshot):
 		o.progress.warnf("no holder has finished rereading release %q", release.Name)
 	case wait.isConfirmed || err == nil && getRetentionPosition(wait.snapshot.State.GetChannel(o.channel)).Compare(release.Position) > 0:
-	case err != nil || wait.hasUndecidedNode():
+	case err != nil || wait.hasPossibleHolder():
 		o.progress.warnf("no node has confirmed since the rollback that it holds release %q", release.Name)
 	case wait.findPartialHolders(ctx, o.dialer) == nil:
 		return fmt.Errorf("the rollback to release %q is committed, but its last holder was lost or has found damage, so the servers keep what they run; "+

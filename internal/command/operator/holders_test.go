@@ -91,3 +91,14 @@ func TestRollbackAwaitsTheRereadOfAHolderThatRetriesAReadError(t *testing.T) {
 	require.False(t, awaitsReread(retrying, fleetstatustest.NewServer("b", fleetstatustest.WithSealed(target))))
 	require.False(t, awaitsReread(retrying, fleetstatustest.NewOrigin("origin")))
 }
+
+func TestLaggingServerWithoutTheReleaseIsNoPossibleHolder(t *testing.T) {
+	target, server := fleetstatustest.NewRelease("v1", 9), fleetstatustest.NewServer("a")
+	server.Report.RecordPosition = record.Position{Generation: 1, Sequence: 8}
+	wait := &holderWait{channel: record.DefaultChannel, release: target, position: target.Position}
+	wait.snapshot = fleetstatustest.NewSnapshot(record.Channel{Active: target}, server)
+	require.True(t, wait.hasUndecidedNode())
+	require.False(t, wait.hasPossibleHolder())
+	wait.snapshot.Nodes[0].Report.HeldDigests = []manifest.Digest{target.ManifestDigest}
+	require.True(t, wait.hasPossibleHolder())
+}

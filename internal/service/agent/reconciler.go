@@ -34,7 +34,10 @@ func newReconciler(n *node) *reconciler {
 	config := n.buildReplicaConfig()
 	config.Engine, config.ChannelNames, config.BasePinDuration = treeEngine{n.store}, slices.Collect(maps.Keys(n.config.ChannelHooks)), basePinDuration
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
-	config.VerifyStored = n.store.VerifyStored
+	// With an unusable disk, the holdings stay listed: an origin may still refill from them, but evicts nothing on their word.
+	config.VerifyStored = func(ctx context.Context, manifestDigest manifest.Digest) bool {
+		return !n.hasUnusableDisk() && n.store.VerifyStored(ctx, manifestDigest)
+	}
 	config.ListStoredPieces = func(manifestDigest manifest.Digest) []bool {
 		if n.hasUnusableDisk() {
 			return nil // See getReport.
