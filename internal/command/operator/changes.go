@@ -40,11 +40,15 @@ func editChannel(name string, edit func(*channelEdit) error) stateChange {
 }
 
 // addPublication ranks a publication after every earlier record, or with a listed attempt of the same name.
-// At the limit, it displaces the one that was renewed least recently.
+// At the limit, it displaces the first interrupted one, or else the one that was renewed least recently.
 func (c *channelEdit) addPublication(releaseName string) {
 	inheritedRank := findAttemptRank(c.listEarlierAttempts(releaseName, c.next.Position))
 	if len(c.Publications) == record.MaxPublicationCount {
-		c.withdrawPublication(slices.MinFunc(c.Publications, func(a, b record.Publication) int { return a.RenewedPosition.Compare(b.RenewedPosition) }).Position)
+		displaced := slices.MinFunc(c.Publications, func(a, b record.Publication) int { return a.RenewedPosition.Compare(b.RenewedPosition) })
+		if index := slices.IndexFunc(c.Publications, func(other record.Publication) bool { return other.IsInterrupted }); index >= 0 {
+			displaced = c.Publications[index]
+		}
+		c.withdrawPublication(displaced.Position)
 	}
 	c.next.Action = record.ActionReserve
 	c.Publications = append(c.Publications, record.Publication{

@@ -205,3 +205,12 @@ func TestChannelsOfAbandonedPublicationsYieldAtTheLimit(t *testing.T) {
 	_, isSuperseded := state.Names.FindBinding("c02", "v1")
 	require.True(t, isSuperseded)
 }
+
+func TestInterruptedPublicationsDisplaceNoRunningOne(t *testing.T) {
+	var model fleetModel
+	running := model.startPublication("running", false)
+	for index := range record.MaxPublicationCount + 1 {
+		require.NoError(t, model.applyChange(model.startPublication(fmt.Sprint("v", index), false).interruptPublication))
+	}
+	require.NoError(t, model.applyChange(running.commitRelease))
+}
