@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/service/trackerclient"
@@ -65,6 +66,8 @@ type rolloutWait struct {
 	outage   atomic.Pointer[error]           // set while no tracker answers
 
 	hasPrintedPending, hasPrintedBlock bool
+	// crashSuspectedAt is the time since which only crashed servers have remained, or zero.
+	crashSuspectedAt time.Time
 }
 
 func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitResult, error) {
@@ -82,7 +85,7 @@ func (w *rolloutWait) run(ctx context.Context, trackers snapshotWatcher) (*WaitR
 	}
 	if ctx.Err() != nil {
 		if err = context.Cause(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) && progress != nil && w.outage.Load() == nil {
-			err = cmp.Or(progress.checkCrashes(true), err)
+			err = cmp.Or(w.confirmCrashes(progress, true), err)
 		}
 	} else if errors.Is(err, trackerclient.ErrUnreachable) {
 		err = fmt.Errorf("%w; %w; the servers continue without a tracker, and with --timeout the command waits for one", err, ErrOutcomeUnknown)
@@ -112,7 +115,7 @@ func (w *rolloutWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone boo
 	if isComplete, err := progress.checkCompletion(w.limit, isHaltFinal); isComplete || err != nil {
 		return isComplete, err
 	}
-	if err := progress.checkCrashes(false); err != nil {
+	if err := w.confirmCrashes(progress, false); err != nil {
 		return false, err
 	}
 	if !w.hasPrintedPending || !w.hasPrintedBlock && progress.isBlockedByUnreachable() {

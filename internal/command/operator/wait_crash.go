@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,21 @@ import (
 
 // crashTimeout is how long a wait lets a server that went silent during its activation return and report its result.
 const crashTimeout = time.Minute
+
+// crashConfirmationTime is how long the evidence of a crash must last. After an outage, servers reconnect one by one.
+const crashConfirmationTime = fleetstatus.AbsenceTimeout
+
+// confirmCrashes returns the result of checkCrashes once its evidence has lasted for crashConfirmationTime.
+func (w *rolloutWait) confirmCrashes(progress *rolloutProgress, hasTimedOut bool) error {
+	if progress.checkCrashes(true) == nil {
+		w.crashSuspectedAt = time.Time{}
+		return nil
+	}
+	if w.crashSuspectedAt = cmp.Or(w.crashSuspectedAt, time.Now()); time.Since(w.crashSuspectedAt) < crashConfirmationTime {
+		return nil
+	}
+	return progress.checkCrashes(hasTimedOut)
+}
 
 // checkCrashes returns ErrActivationFailed if only servers that crashed during their activation are left to wait for, and they are canaries or outnumber
 // those that are done. No halted server reports such a failure. Unless hasTimedOut is set, each must have been silent for crashTimeout.

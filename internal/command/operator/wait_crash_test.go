@@ -12,7 +12,21 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/support/wakeup"
 )
+
+// repeatedSnapshot yields its snapshot once a second.
+type repeatedSnapshot struct{ snapshot *fleetstatus.Snapshot }
+
+func (r repeatedSnapshot) WatchSnapshots(ctx context.Context, _ trackerclient.WatchOptions, handle func(*fleetstatus.Snapshot) (bool, error)) error {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, time.Second) {
+		if isDone, err := handle(r.snapshot); isDone || err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
 
 func TestCrashesDuringHooksFailTheWait(t *testing.T) {
 	const timeout = time.Minute
@@ -29,15 +43,15 @@ func TestCrashesDuringHooksFailTheWait(t *testing.T) {
 		expectedError    error
 		expectedDuration time.Duration
 	}{
-		"sole canary":          {servers{crashed}, true, ErrActivationFailed, 0},
-		"one of two canaries":  {servers{crashed, done}, true, ErrActivationFailed, 0},
+		"sole canary":          {servers{crashed}, true, ErrActivationFailed, crashConfirmationTime},
+		"one of two canaries":  {servers{crashed, done}, true, ErrActivationFailed, crashConfirmationTime},
 		"canary may return":    {servers{recentlyCrashed}, true, ErrActivationFailed, timeout},
 		"canary repeats hook":  {servers{rebooted}, true, ErrActivationFailed, timeout},
-		"frozen canary":        {servers{frozen, fixture.NewServer("fra/r1/other")}, true, ErrActivationFailed, 0},
+		"frozen canary":        {servers{frozen, fixture.NewServer("fra/r1/other")}, true, ErrActivationFailed, crashConfirmationTime},
 		"no witness":           {servers{frozen}, true, context.DeadlineExceeded, timeout},
 		"tracker is cut off":   {servers{crashed, unswitched}, true, context.DeadlineExceeded, timeout},
 		"canary is cut off":    {servers{cutOff}, true, context.DeadlineExceeded, timeout},
-		"only live server":     {servers{crashed, fixture.NewServer("dead", fixture.WithSilence(time.Hour))}, false, ErrActivationFailed, 0},
+		"only live server":     {servers{crashed, fixture.NewServer("dead", fixture.WithSilence(time.Hour))}, false, ErrActivationFailed, crashConfirmationTime},
 		"no majority":          {servers{crashed, done}, false, context.DeadlineExceeded, timeout},
 		"server still pending": {servers{crashed, fixture.NewServer("slow", runsHook)}, false, context.DeadlineExceeded, timeout},
 	} {
@@ -52,7 +66,7 @@ func TestCrashesDuringHooksFailTheWait(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				defer cancel()
 				wait, startedAt := &rolloutWait{rollout: newAwaitedRollout(channel, channel.Canaries...), printer: newProgressPrinter(io.Discard)}, time.Now()
-				_, err := wait.run(ctx, snapshotSequence{snapshot})
+				_, err := wait.run(ctx, repeatedSnapshot{snapshot})
 				require.ErrorIs(t, err, test.expectedError)
 				require.Equal(t, test.expectedDuration, time.Since(startedAt))
 			})
