@@ -176,13 +176,15 @@ func (state *rackContent) recordImporter(now time.Time, t *transfer) {
 	state.importerBypass.recordImport(now, t.startedAt, kind)
 }
 
-// chooseSources takes the most preferred members, and any other that holds further pieces.
+// chooseSources takes the most preferred members, and any other that holds further pieces or will import them.
 func (s *Scheduler) chooseSources(c *content, state *rackContent, holders []holder) {
 	state.sources = state.sources[:0]
 	supplied := c.scratch.ClearAll()
 	for _, h := range holders {
 		isPreferred := h.isHealthy() && h.BaseRank == holders[0].BaseRank && (len(state.sources) < state.rack.getGatewayCount())
-		if h.isResponsive && (isPreferred || h.member == state.seed || !supplied.IsSuperSet(h.Pieces)) {
+		// The preferred members may never get the imports, for example if their disks are full.
+		willImport := slices.Contains(state.importers, h) && !supplied.All()
+		if h.isResponsive && (isPreferred || willImport || h.member == state.seed || !supplied.IsSuperSet(h.Pieces)) {
 			state.sources = append(state.sources, h)
 			supplied.InPlaceUnion(h.Pieces)
 		}
