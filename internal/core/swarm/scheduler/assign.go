@@ -174,7 +174,8 @@ func (p *pass) leaseFromEligibleRack(state *rackContent, isEligible func(*rackCo
 		return false
 	}
 	t := p.chooseSource(&state.receiver, func(other *rackContent) bool {
-		return isEligible(other) && p.hasPathRoom(state, supplier{rack: other.rack}) && (!other.isBlocked || p.canUseBlockedRack(state, other))
+		return isEligible(other) && p.hasPathRoom(state, supplier{rack: other.rack}) && (!other.isBlocked || p.canUseBlockedRack(state, other)) &&
+			!p.hasHealthierSupplier(state, other)
 	})
 	return t != nil && p.leasePiece(state, t)
 }

@@ -12,6 +12,9 @@ import (
 // failureQuorum is how many rack peers must report that a member does not deliver.
 const failureQuorum = 2
 
+// failedImporterPeriod is how long the reports of a member are ignored after its imports have failed repeatedly.
+const failedImporterPeriod = time.Minute
+
 // activePeriod is how long a member reports often after the start of its latest transfer.
 const activePeriod = 2 * time.Second
 
@@ -119,13 +122,21 @@ func (s *Scheduler) updateHealth(reporter *member, isResponsive bool, failingNam
 	s.updateSuspects(reporter.rack)
 }
 
+// listCredibleReports returns the peers that m reports, unless m cannot fetch from outside its rack either.
+func (m *member) listCredibleReports(now time.Time) []*member {
+	if m.imports.failureCount > 1 && now.Sub(m.imports.failedAt) < failedImporterPeriod {
+		return nil
+	}
+	return m.failingPeers
+}
+
 // updateSuspects suspects the unresponsive members of r, and those that enough others report.
 // A slow member finds its neighbors slow too, so a suspect's own reports do not count.
 func (s *Scheduler) updateSuspects(r *rack) {
 	r.suspectsUpdatedAt = s.now
 	reportCounts := map[*member]int{}
 	for _, m := range r.members {
-		for _, failing := range m.failingPeers {
+		for _, failing := range m.listCredibleReports(s.now) {
 			reportCounts[failing]++
 		}
 	}
@@ -134,7 +145,7 @@ func (s *Scheduler) updateSuspects(r *rack) {
 			m.suspectedAt = time.Time{}
 			continue
 		}
-		for _, failing := range m.failingPeers {
+		for _, failing := range m.listCredibleReports(s.now) {
 			reportCounts[failing]--
 		}
 		if m.suspectedAt.IsZero() {

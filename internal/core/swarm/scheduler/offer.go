@@ -86,8 +86,7 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*siteContent) boo
 			continue
 		}
 		for index, offer := range remote.offers {
-			isNeeded := offer.piece < state.KnownCount && !p.advertised.Pieces.Test(offer.piece) &&
-				!state.Pieces.Test(offer.piece) && !state.pending.Test(offer.piece) && !p.hasHealthierSite(state, remote, offer.piece)
+			isNeeded := p.needsPiece(state, offer.piece) && !p.hasHealthierSite(state, remote, offer.piece)
 			if isNeeded && (best == nil || cmp.Or(
 				compareTrueFirst(remote.isNearest == prefersNearest, best.isNearest == prefersNearest),
 				compareTrueFirst(state.sourceCounts[offer.sourceName] > 0, state.sourceCounts[best.offers[bestIndex].sourceName] > 0),
@@ -98,6 +97,11 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*siteContent) boo
 		}
 	}
 	return best, bestIndex
+}
+
+// needsPiece reports whether state's rack needs piece from another site.
+func (c *content) needsPiece(state *rackContent, piece uint) bool {
+	return piece < state.KnownCount && !c.advertised.Pieces.Test(piece) && !state.Pieces.Test(piece) && !state.pending.Test(piece)
 }
 
 // countDistantImports returns the running imports from sites that are not nearest.

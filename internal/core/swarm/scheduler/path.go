@@ -152,6 +152,22 @@ func (p *pass) hasHealthierSite(state *rackContent, remote *siteContent, piece u
 	})
 }
 
+// hasHealthierSupplier reports whether state's rack should avoid source, whose path fails. An importer
+// that has failed gets one transfer at a time, and the retries of two such paths would take every one.
+func (p *pass) hasHealthierSupplier(state, source *rackContent) bool {
+	failureCount := state.getPath(supplier{rack: source.rack}).failureCount
+	if failureCount <= 1 || slices.ContainsFunc(state.importers, func(h holder) bool { return h.imports.failureCount == 0 }) {
+		return false
+	}
+	return slices.ContainsFunc(p.content.racks, func(other *rackContent) bool {
+		return other != state && !other.isBlocked && state.getPath(supplier{rack: other.rack}).failureCount < failureCount &&
+			slices.ContainsFunc(other.sources, func(h holder) bool { return h.isReliableSource() && p.collectCandidates(h, &state.receiver, 0) })
+	}) || slices.ContainsFunc(p.sites, func(remote *siteContent) bool {
+		return state.getPath(supplier{site: remote.site}).failureCount == 0 &&
+			slices.ContainsFunc(remote.offers, func(offer waitingOffer) bool { return p.needsPiece(state, offer.piece) })
+	})
+}
+
 // canSupply reports whether the site may import piece from remote.
 func (c *content) canSupply(remote *siteContent, piece uint) bool {
 	return c.isSourceSite(remote) && (remote.HasSeed || remote.Pieces.Test(piece))
