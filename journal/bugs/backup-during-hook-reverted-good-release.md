@@ -12,4 +12,4 @@
 
 **Cost.** A real crash that is followed by a restore or `chown -R` repeats the hook instead of reverting. A snapshot of the block device still looks like a crash unless `state/records` is deleted, as the manual requires.
 
-**Tests.** `TestBackupFromDuringAHookCausesNoRevert`.
+**Tests.** `TestBackupFromDuringAHookCausesNoRevert`; `TestRunningHookInTheHistorysBackupCausesNoRevert`, for a backup without `state/`, which the first fix missed.

@@ -65,7 +65,7 @@ func (l *AttemptLog) applyReport(key rolloutKey, stored attempt, status ServerSt
 	switch {
 	case !isNewer || !status.HasSucceeded:
 		return stored
-	case stored.outcome == outcomeFailed && !status.HasRestarted:
+	case stored.outcome == outcomeFailed && !status.HasRestarted && !stored.isTrial: // HasRestarted ends with the server's next activation
 		stored.revision++
 	case stored.outcome != outcomeStarted:
 		return stored

@@ -45,8 +45,9 @@ func (a *Activator) RestoreBackup(backup *Backup, state record.State) {
 	switch {
 	case stored.belongsTo(state, a.config.Channel):
 		a.config.Logger.Warn("lost activation history restored from its backup", "release", latest.Name)
-		a.history = stored
-		a.resumeHook(latest)
+		a.history = stored.markRestored() // an operator's backup may omit the state directory
+		a.resumeHook(a.history.getLatest())
+		a.hasHookCrashed = latest.HookState.IsUnfinished()
 	case latest.getID() == a.linkedDigest && stored.LastGood != entry{}:
 		a.history.LastGood = entry{ManifestDigest: stored.LastGood.getID()}
 	}

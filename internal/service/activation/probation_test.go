@@ -123,3 +123,13 @@ func TestSoakTimeSparesHalfOfTheLiveServers(t *testing.T) {
 		require.LessOrEqual(t, fleet.runRolloutWithCrashes(14*time.Second).switchCount, 10)
 	})
 }
+
+func TestSoakTimeSparesHalfOfTheUncordonedServers(t *testing.T) {
+	runInVirtualTime(t, "rack", testFleetConfig{rackSizes: []int{20}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		for _, server := range fleet.servers[10:] {
+			fleet.cordonedNames, server.switchedAt.Sequence = append(fleet.cordonedNames, server.member.Name), 1
+		}
+		require.LessOrEqual(t, fleet.runRolloutWithCrashes(8*time.Second).switchCount, 5)
+	})
+}

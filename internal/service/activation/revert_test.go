@@ -123,3 +123,14 @@ func TestHistoryIsIncompleteIfNoSymlinkShowsWhetherASwitchTookPlace(t *testing.T
 	require.NoError(t, activator.prepareHistory(newEntry(server.newCandidate("v1", 1).Release)))
 	require.Nil(t, server.openActivator("").GetCompletePosition())
 }
+
+func TestRunningHookInTheHistorysBackupCausesNoRevert(t *testing.T) {
+	server := newTestDisk(t)
+	server.revertsOnFailure = true
+	activator, release := server.openActivator("true"), server.newCandidate("v2", 2).Release
+	running := newEntry(release)
+	running.HookState = fleetstatus.HookRunning
+	stored := history{}.addEntry(newEntry(server.newCandidate("v1", 1).Release)).addEntry(running)
+	activator.RestoreBackup(&Backup{stored}, record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Recent: []record.Release{*release}}}})
+	require.Equal(t, fleetstatus.HookPending, activator.GetStatus().HookState)
+}

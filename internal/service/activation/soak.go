@@ -25,20 +25,20 @@ func (g *ReloadGroup) computeSoakTime(request turn) time.Duration {
 	return min(time.Duration(serverCount)*soakTimePerServer, maxSoakTime)
 }
 
-// checkSoak returns a Wait if half of the group, without its dead servers, has switched or is among blockers, and none of those servers has outlived its
+// checkSoak returns a Wait if half of the group, without its dead and cordoned servers, has switched or is among blockers, and none of those servers has outlived its
 // hook by the soak time: the release may yet crash them. It also returns a sample of them, whose silence would halt the rollout.
 func (g *ReloadGroup) checkSoak(request turn, blockers []topology.Member) (wait Wait, soakingServers []topology.Member) {
 	log, key, soakTime := g.config.Attempts, request.key, g.computeSoakTime(request)
 	if soakTime == 0 {
 		return Wait{}, nil
 	}
-	exposedCount, deadCount := 0, 0
+	exposedCount, excludedCount := 0, 0
 	for _, member := range g.listRackPeers() {
 		known := log.getAttempt(key, member.Name)
 		if known != (attempt{}) {
 			exposedCount++
-		} else if g.getPeer(member).isSilent {
-			deadCount++
+		} else if g.getPeer(member).isSilent || g.getState().IsCordoned(member.Name) {
+			excludedCount++
 		}
 		switch peer := g.getPeer(member); {
 		case known.outcome != outcomeSucceeded, known.hasStopped && peer.isSilent:
@@ -54,7 +54,7 @@ func (g *ReloadGroup) checkSoak(request turn, blockers []topology.Member) (wait 
 		}
 	}
 	// Without a success, slow start applies instead.
-	if len(soakingServers) == 0 || exposedCount < (g.computeShare(100)-deadCount)/2 {
+	if len(soakingServers) == 0 || exposedCount < (g.computeShare(100)-excludedCount)/2 {
 		return Wait{}, nil
 	}
 	rand.Shuffle(len(soakingServers), func(i, j int) { soakingServers[i], soakingServers[j] = soakingServers[j], soakingServers[i] })

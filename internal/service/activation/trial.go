@@ -21,12 +21,12 @@ func (g *ReloadGroup) checkTrial(request turn) (isTrial bool, wait Wait, soaking
 	for _, member := range g.listPeersInPhase(phaseIdle, phaseWaiting, phaseReloading) {
 		switch known := log.getAttempt(request.key, member.Name); {
 		case known.outcome != outcomeSucceeded, known.hasStopped:
-		case !g.getPeer(member).hasTurn:
+		case !g.getPeer(member).hasTurn, !g.getPeer(member).hasTurnIn(request.key): // a turn for another release hides a restart
 			restartedCount++
 		case time.Since(log.getStorageTime(request.key, member.Name)) >= soakTime:
 			return false, Wait{}, nil
 		default:
-			wait.Reason = fmt.Sprintf("rolling activation: a server has restarted since its hook; waiting until %s has run the release for %s", member.Name, soakTime)
+			wait.Reason = fmt.Sprintf("rolling activation: a server may have restarted since its hook; waiting until %s has run the release for %s", member.Name, soakTime)
 			soakingServers = []topology.Member{member}
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
 )
 
 func TestSecondCrashesAfterRebootsHaltUntilClearHalt(t *testing.T) {
@@ -42,4 +44,24 @@ func TestOneRebootedCanaryLeadsToTrials(t *testing.T) {
 		fleet.rebootHosts()
 		require.Equal(t, 2, fleet.runRolloutWithCrashes(4*time.Second).switchCount)
 	})
+}
+
+func TestCanaryOfAFixDoesNotProveTheReleaseThatCrashedIt(t *testing.T) {
+	runInVirtualTime(t, "rack", testFleetConfig{rackSizes: []int{12}, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		fleet.servers[0].switchedAt.Sequence = 1
+		fleet.servers[0].isDown.Store(true)
+		fleet.rebootHosts()
+		fleet.servers[0].group.turnPosition = laterKey.position
+		require.Equal(t, 2, fleet.runRolloutWithCrashes(4*time.Second).switchCount)
+	})
+}
+
+func TestReportDoesNotWithdrawTheFailureOfATrial(t *testing.T) {
+	log, trial := openTestLog(t, t.TempDir(), &record.State{}), newAttempt("a", outcomeFailed)
+	trial.isTrial = true
+	log.mergeAttempts(testKey, trial)
+	require.Len(t, log.ListFailed(mockMonitor(func(string) ServerStatus {
+		return ServerStatus{ReportedAt: time.Now().Add(time.Hour), HasSucceeded: true}
+	})), 1)
 }
