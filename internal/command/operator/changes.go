@@ -49,6 +49,11 @@ func (c *channelEdit) addPublication(releaseName string) {
 			displaced = c.Publications[index]
 		}
 		c.withdrawPublication(displaced.Position)
+		// Without a rank, the repetition of an ended command could replace a later release.
+		isLastAttempt := displaced.ReleaseName != releaseName && len(c.listEarlierAttempts(displaced.ReleaseName, c.next.Position)) == 0
+		if isLastAttempt && !c.isLive(displaced) {
+			c.next.Names = c.next.Names.MarkSuperseded(c.next.ActionChannel, displaced.ReleaseName)
+		}
 	}
 	c.next.Action = record.ActionReserve
 	c.Publications = append(c.Publications, record.Publication{

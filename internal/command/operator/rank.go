@@ -69,20 +69,21 @@ func (c *channelEdit) correctRank(publication *record.Publication, release recor
 // files are unknown. As a repetition it must not end a publication that has started since, and as a new command it must.
 func (c *channelEdit) checkRankUnambiguous(publication record.Publication) error {
 	attempts := c.listEarlierAttempts(publication.ReleaseName, publication.Position)
-	isLive := func(other record.Publication) bool {
-		return !other.IsInterrupted && (c.isLapsed == nil || !c.isLapsed(other))
-	}
 	for _, other := range c.Publications {
 		isBetween := other.GetRank().Compare(publication.GetRank()) > 0 && other.Position.Compare(publication.Position) < 0
 		switch {
 		case !isBetween || other.ReleaseName == publication.ReleaseName:
 		case !publication.IsRankVerified:
 			return newAmbiguousRankError(publication, other, "may have had other files")
-		case len(attempts) > 0 && isLive(other) && !slices.ContainsFunc(attempts, isLive):
+		case len(attempts) > 0 && c.isLive(other) && !slices.ContainsFunc(attempts, c.isLive):
 			return newAmbiguousRankError(publication, other, "has lapsed")
 		}
 	}
 	return nil
+}
+
+func (c *channelEdit) isLive(publication record.Publication) bool {
+	return !publication.IsInterrupted && (c.isLapsed == nil || !c.isLapsed(publication))
 }
 
 func newAmbiguousRankError(publication, other record.Publication, cause string) error {

@@ -214,3 +214,12 @@ func TestInterruptedPublicationsDisplaceNoRunningOne(t *testing.T) {
 	}
 	require.NoError(t, model.applyChange(running.commitRelease))
 }
+
+func TestDisplacedPublicationDoesNotReplaceALaterFix(t *testing.T) {
+	var model fleetModel
+	for _, name := range append([]string{"v2"}, slices.Repeat([]string{"fix"}, record.MaxPublicationCount+1)...) {
+		require.NoError(t, model.applyChange(model.startPublication(name, false).interruptPublication))
+	}
+	model.publishRelease(t, "fix", false)
+	require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
+}

@@ -40,6 +40,7 @@ func (o *Operator) reserveOrder(ctx context.Context, releaseName string) (reserv
 	reserved.committed, err = o.changeChannel(ctx, func(channel *channelEdit) error {
 		// An attempt that was reported as a conflict may have been committed.
 		channel.withdrawPublication(reserved.position)
+		channel.isLapsed = isLapsed
 		channel.addPublication(releaseName)
 		removeAbandonedChannel(channel.next, isLapsed)
 		reserved.position = channel.next.Position
