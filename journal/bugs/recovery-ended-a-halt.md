@@ -6,7 +6,7 @@
 
 **Cause.** If servers of the other history have passed a release's position, the recovery gives it a new one. Failures are stored by position, so that started a rollout without any.
 
-**Fix.** The release keeps its earlier position in `continued_position`. Every node and tracker moves the failures that it has for that position to the new one.
+**Fix.** The release keeps its earlier position in `continued_position`. Every node and tracker moves the failures that it has for that position to the new one. A halted server is shown with its result at the earlier position.
 
 **Rejected or failed.** Moving only failures: a tester showed that one side then revived those that the other had repaired, so the successes of retries move too. On paper: refusing the recovery. Two broken servers would then force the whole fleet onto another release, since `clear-halt` may need the recovery first.
 

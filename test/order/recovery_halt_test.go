@@ -1,6 +1,7 @@
 package order
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -46,6 +47,12 @@ func TestHaltOutlastsARecoveryThatMovesItsRelease(t *testing.T) {
 
 	startNodes(failed...)
 	f.waitUntilRegistered()
+	e2e.WaitUntil(t, "a wait names both failed servers", func() bool {
+		var result struct {
+			FailedServers []any `json:"failed_servers"`
+		}
+		return json.Unmarshal([]byte(f.runCommand(0, "activate", "bad", "--wait", "--json").Stdout), &result) == nil && len(result.FailedServers) == len(failed)
+	})
 	require.NoError(t, os.Mkdir(f.getPath("repaired"), 0o700))
 	f.runCommand(0, "retry-hook", "--wait").RequireSuccess(t)
 	f.waitUntilActive("bad", f.agents...)

@@ -137,7 +137,8 @@ func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release 
 		}
 	}
 	// No other release hides the failure of the one that the server is to run, or of a former canary.
-	if selected := channel.SelectRelease(source.Member); local.FailedPosition != (record.Position{}) && (selected == nil || local.FailedPosition.Compare(selected.Position) >= 0) {
+	if selected := channel.SelectRelease(source.Member); local.FailedPosition != (record.Position{}) &&
+		(selected == nil || local.FailedPosition.Compare(selected.Position) >= 0 || node.IsHalted && local.FailedPosition == selected.ContinuedPosition) {
 		node.State, node.Reason = StateFailed, joinReasons(local.Reason, cmp.Or(node.Reason, otherReason))
 	}
 	if node.IsReverted {
@@ -201,6 +202,9 @@ func (s *Snapshot) describeActivation(node *Node, channel record.Channel, releas
 
 	// failedUnder is the position of a record that the server had when it failed. A clear-halt record above it clears the failure.
 	failedUnder, hasFailed := s.Failures[Activation{NodeName: node.Name, Channel: local.Name, ReleasePosition: release.Position}]
+	if node.Phase == PhaseHalted && release.ContinuedPosition != (record.Position{}) {
+		result = local.FindResult(release.ContinuedPosition) // The halt keeps the server from the position of the recovery.
+	}
 	isHookFailed := result.HookState == HookFailed || hasFailed && node.Phase == PhaseSkipped
 	switch {
 	case isHookFailed:
