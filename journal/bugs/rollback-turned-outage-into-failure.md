@@ -6,8 +6,8 @@
 
 **Cause.** A tracker's report counts silence as a failure, and overrode the signed outcome.
 
-**Fix.** Only a failure that a server has reported overrides it.
+**Fix.** Only a failure that a server has reported overrides it, and only from a tracker that saw the end: one that was down had missed a successful retry.
 
 **Cost.** None.
 
-**Tests.** `TestRecordedSilenceDoesNotOverrideASignedOutcome`.
+**Tests.** `TestRecordedSilenceDoesNotOverrideASignedOutcome`, `TestFailureIsUnconfirmedIfTheTrackerMissedTheEnd`.

@@ -20,8 +20,8 @@ type RecordedOutcome struct {
 	Outcome Outcome
 	// HasSucceeded is set if Outcome is OutcomeSucceeded, or was before an absent server returned.
 	HasSucceeded bool
-	// HasFailedOnlyBySilence is set if Outcome is OutcomeFailed, but no server has reported a failure.
-	HasFailedOnlyBySilence bool
+	// IsFailureUnconfirmed is set if Outcome is OutcomeFailed, but no server has reported a failure, or the tracker has missed the end.
+	IsFailureUnconfirmed bool
 	// IsPartial is set if no report covers the start of the rollout.
 	IsPartial bool
 }

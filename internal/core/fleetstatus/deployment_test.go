@@ -229,7 +229,7 @@ func TestHistoryListsAReleaseThatARecoveryHasMoved(t *testing.T) {
 
 func TestRecordedSilenceDoesNotOverrideASignedOutcome(t *testing.T) {
 	findOutcome := func(*record.Release) fleetstatus.RecordedOutcome {
-		return fleetstatus.RecordedOutcome{Outcome: fleetstatus.OutcomeFailed, HasFailedOnlyBySilence: true}
+		return fleetstatus.RecordedOutcome{Outcome: fleetstatus.OutcomeFailed, IsFailureUnconfirmed: true}
 	}
 	for _, signed := range []fleetstatus.Outcome{fleetstatus.OutcomeRolledBack, fleetstatus.OutcomeSuperseded} {
 		snapshot := newFleetSnapshot(record.Channel{Active: v2, PastRollouts: []record.PastRollout{{Release: *v1, Outcome: string(signed)}}}, "s")

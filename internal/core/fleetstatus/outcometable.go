@@ -42,7 +42,7 @@ func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string,
 	for _, past := range collectPastRollouts(channel, records, channelName) {
 		// A hook may have ended between the command's observation and its commit.
 		signed, recorded := Outcome(past.Outcome), table.outcomes[past.Release.Position]
-		hasHookFailed := recorded == OutcomeFailed && !findOutcome(&past.Release).HasFailedOnlyBySilence
+		hasHookFailed := recorded == OutcomeFailed && !findOutcome(&past.Release).IsFailureUnconfirmed
 		isOutdated := signed == OutcomeSuperseded && (recorded == OutcomeSucceeded || !past.IsGood && hasHookFailed) ||
 			signed == OutcomeRolledBack && hasHookFailed
 		if signed == OutcomeUnknown && s.isSurvivalReported(channelName, past.Release.Position, recorded) {

@@ -23,7 +23,7 @@ func NewOutcomeFinder(reports []Report) fleetstatus.OutcomeFinder {
 			if report := &reports[index]; report.Position == release.Position && report.ServerCount > 0 && !report.isUnprovenCompletion() {
 				return fleetstatus.RecordedOutcome{
 					Outcome: cmp.Or(outcomes[report.State], fleetstatus.OutcomeUnknown), HasSucceeded: report.HasCompleted || report.State == StateCompleted,
-					IsPartial: report.IsPartial, HasFailedOnlyBySilence: report.State == StateFailed && report.FailedCount == 0,
+					IsPartial: report.IsPartial, IsFailureUnconfirmed: report.State == StateFailed && (report.FailedCount == 0 || report.IsEndUnobserved),
 				}
 			}
 		}
