@@ -8,7 +8,7 @@
 
 **Fix.** Each start and each new record replaces an empty file that is named after its own inode and birth time. A restore of any earlier state has to recreate that file, which gives it another inode. The directory's times count only where the file is absent.
 
-**Rejected or failed.** An exemption for directories whose files had all changed let a tester hide a restore behind a `chown`. At first one valid file sufficed, and a tester showed that a restore which deletes nothing leaves one; now each must be valid. Activation still distrusts its history after a `chown`, since that can be restored without a record in between. On paper: the identity in the file's content costs another sync for each record, and `rsync` skips a file of equal size and second.
+**Rejected or failed.** An exemption for directories whose files had all changed let a tester hide a restore behind a `chown`. At first one valid file sufficed, and a tester showed that a restore which deletes nothing leaves one; now each must be valid. On paper: the identity in the file's content costs another sync for each record, and `rsync` skips a file of equal size and second.
 
 **Cost and limits.** Three changes of a directory for each record, which the record's own sync covers. On a file system without birth times, or without a free inode at the last record, a `chown` still counts as a restore.
 

@@ -117,3 +117,16 @@ func TestRollbackRunsTheHookAfterTheWholeFleetIsRestored(t *testing.T) {
 	fleet.requireWaitOutcome("succeeded", "rollback", "v1")
 	require.Equal(t, []string{"v1", "v2", "v1"}, fleet.listHookReleases(fleet.Agents[0]))
 }
+
+func TestChownAfterACrashDuringTheHookKeepsTheRevert(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1, "--activation-hook", `[ "$1" = v1 ] || sleep 600`, "--revert-on-hook-failure")
+	agent := fleet.Agents[0]
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
+	fleet.waitForServer(agent, "active", "hook is running")
+	agent.Kill()
+	require.NoError(t, exec.CommandContext(t.Context(), "chown", "-R", "--reference", agent.DataDirectory, agent.DataDirectory).Run())
+	agent.Start()
+	fleet.waitForServer(agent, "failed", `reverted to release "v1"`)
+}

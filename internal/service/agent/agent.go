@@ -43,7 +43,7 @@ func (a *agentRole) newSwitcher(n *node, channel string, hook activation.Hook) (
 	s := &switcher{
 		channel: channel, self: config.Self, gate: a.gates[channel], store: n.store, ledger: n.ledger,
 		logger: config.Logger, onChange: a.onChange, catchUpTimedOut: a.catchUpTimedOut, maxReloadPercent: config.MaxReloadPercent,
-		isRestored: n.gossip.mayBeRestored || n.gossip.hasStartedEmpty,
+		isRestored: n.gossip.hasStartedStale || n.gossip.hasStartedEmpty, renewRestoreToken: n.gossip.renewRestoreToken,
 	}
 	if channel != record.DefaultChannel {
 		s.logger = s.logger.With("channel", channel)

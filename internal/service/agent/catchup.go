@@ -59,13 +59,19 @@ func (g *gossip) catchUp(ctx context.Context) {
 func (g *gossip) detectStaleDisk(stateDirectory string) {
 	g.inodeFile = durable.InodeFile(filepath.Join(stateDirectory, ledgerDirectoryName, inodeFileName))
 	g.hasStartedStale = g.ledger.GetNewest() != nil && (g.inodeFile.DetectRestore() || g.ledger.HasDamagedNewest())
-	g.mayBeRestored = g.hasStartedStale || g.inodeFile.HasAlteredDirectory()
 	if g.hasStartedStale {
 		// A peer's record removes the evidence, even if it is older than the lost one.
 		_ = g.inodeFile.Invalidate() // After a failure, only this process knows of the loss.
 	}
+	g.renewRestoreToken()
+	g.ledger.SetBeforeStore(g.renewRestoreToken)
+}
+
+// renewRestoreToken lets detectStaleDisk recognize a restore in place of any backup from before the call.
+func (g *gossip) renewRestoreToken() {
+	g.tokenMutex.Lock()
+	defer g.tokenMutex.Unlock()
 	g.inodeFile.RenewToken()
-	g.ledger.SetBeforeStore(g.inodeFile.RenewToken)
 }
 
 // loadUnconfirmedMarker makes hasStartedEmpty outlast a restart, since an emptied node may first copy an old record from a peer.

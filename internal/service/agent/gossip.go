@@ -67,7 +67,7 @@ type gossip struct {
 	hasStartedEmpty           bool              // the ledger had no record at startedAt, or none that was ever confirmed
 	markerPath                string            // of the file that exists while hasLostDisk; may be empty
 	hasStartedStale           bool              // the ledger may have lost records that it had stored
-	mayBeRestored             bool              // other state may be from a backup, even if the ledger has lost nothing
+	tokenMutex                sync.Mutex        // serializes renewRestoreToken
 	inodeFile                 durable.InodeFile // may be empty
 	merged                    mergedSet
 	hasLoggedConflict         atomic.Bool

@@ -99,6 +99,8 @@ type switcher struct {
 	catchUpTimedOut <-chan struct{}
 	// isRestored is activation.Config.IsRestored.
 	isRestored bool
+	// renewRestoreToken follows each task, so that a backup from during its hook does not look like a crash.
+	renewRestoreToken func()
 	// completePosition is activation.Activator.GetCompletePosition at the start.
 	completePosition *record.Position
 
@@ -172,6 +174,7 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channe
 	s.taskPosition = position
 	s.task = startTask(ctx, func(ctx context.Context) {
 		context.AfterFunc(ctx, s.onChange)
+		defer s.renewRestoreToken()
 		switch action {
 		case actionActivate:
 			s.retrySwitch(ctx, candidate, func(switchSymlink activation.SwitchFunc) error {
