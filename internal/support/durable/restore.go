@@ -29,15 +29,10 @@ func (f InodeFile) DetectRestore() (isRestored bool) {
 	if tokens := f.listTokens(); len(tokens) > 0 {
 		return slices.ContainsFunc(tokens, func(path string) bool { return path != f.buildTokenPath(path) })
 	}
-	return f.HasAlteredDirectory()
-}
-
-// HasAlteredDirectory reports whether the two times of the directory of f differ. Each change of an entry sets both. A restore
-// in place then sets the modification time, even if the backup has the current token. A chown or chmod has the same result.
-func (f InodeFile) HasAlteredDirectory() bool {
+	// Each change of an entry sets both times of the directory. A restore in place then sets back
+	// its modification time. A chown or chmod, which may hide one, has the same result.
 	var directory unix.Stat_t
-	_, err := os.Stat(string(f))
-	return err == nil && unix.Stat(filepath.Dir(string(f)), &directory) == nil && directory.Ctim != directory.Mtim
+	return unix.Stat(filepath.Dir(string(f)), &directory) == nil && directory.Ctim != directory.Mtim
 }
 
 // Invalidate makes DetectRestore return true until the next Store.

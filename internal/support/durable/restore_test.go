@@ -41,10 +41,9 @@ func TestInodeFileDetectsARestoreThatDeletesNothing(t *testing.T) {
 	require.Len(t, backupTokens, 1)
 	file.RenewToken()
 	require.False(t, file.DetectRestore())
-	require.False(t, file.HasAlteredDirectory())
 
 	require.NoError(t, os.Chtimes(filepath.Dir(string(file)), time.Time{}, time.Now().Add(-time.Hour)))
-	require.True(t, file.HasAlteredDirectory())
+	require.False(t, file.DetectRestore())
 	require.NoError(t, os.WriteFile(backupTokens[0], nil, 0o600))
 	require.True(t, file.DetectRestore())
 }
