@@ -9,9 +9,10 @@ import (
 
 // markRestored returns h without the claims that only a current history supports. A hook
 // that was unfinished in the backup may have succeeded since, so it is pending, and no failure.
+// That applies once, so that a false sign of a restore at every start causes no crash loop.
 func (h history) markRestored() history {
 	h.CompletePosition = nil
-	if latest := h.getLatest(); latest.HookState.IsUnfinished() {
+	if latest := h.getLatest(); latest.HookState.IsUnfinished() && !latest.IsExemptFromHalt {
 		latest.HookState, latest.IsExemptFromHalt = fleetstatus.HookPending, true
 		return h.addEntry(latest)
 	}

@@ -134,3 +134,9 @@ func TestRunningHookInTheHistorysBackupCausesNoRevert(t *testing.T) {
 	activator.RestoreBackup(&Backup{stored}, record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Recent: []record.Release{*release}}}})
 	require.Equal(t, fleetstatus.HookPending, activator.GetStatus().HookState)
 }
+
+func TestRestoreExcusesAnUnfinishedHookOnlyOnce(t *testing.T) {
+	repeated := history{}.addEntry(entry{Name: "v2", HookState: fleetstatus.HookRunning}).markRestored().getLatest()
+	repeated.HookState = fleetstatus.HookRunning
+	require.Equal(t, repeated, history{}.addEntry(repeated).markRestored().getLatest())
+}
