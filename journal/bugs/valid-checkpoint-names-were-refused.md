@@ -6,7 +6,7 @@
 
 **Cause.** The pattern for shards accepted any three digits, and that for error pages any short text with the word.
 
-**Fix.** A count of under five digits needs a leading zero or an adjacent shard (`TestUnpaddedTotalCountsShardsIfTwoAreAdjacent`), and such a counter after the word `step`, `epoch` or `iter` numbers no shard. The first version also exempted `rewriter-00001-of-00003`, as a model that tested it showed. A text pickle is no error page.
+**Fix.** A count of under five digits needs a leading zero or an adjacent shard (`TestUnpaddedTotalCountsShardsIfTwoAreAdjacent`), and such a counter after the word `step`, `epoch` or `iter` numbers no shard. The first version also exempted `rewriter-00001-of-00003`, as a model that tested it showed. Another then showed that `model-100-of-120` required a padded `099` (`TestShardNumbersNeedNoLeadingZeros`). A text pickle is no error page.
 
 **Cost and limits.** Without an index, a lone shard such as `-005-of-163` is accepted.
 

@@ -217,6 +217,9 @@ func listAdjacentShards(filePath string, isPresent map[string]bool) []string {
 	number, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
 	count, _ := strconv.Atoi(match[3])
 	formatPath := func(number int) string {
+		if unpadded := fmt.Sprintf("%s-%d-of-%s%s", match[1], number, match[3], match[4]); isPresent[unpadded] {
+			return unpadded
+		}
 		return fmt.Sprintf("%s-%0*d-of-%s%s", match[1], len(match[2]), number, match[3], match[4])
 	}
 	if isPadded := len(match[3]) >= 5 || match[3][0] == '0'; !isPadded && !isPresent[formatPath(number-1)] && !isPresent[formatPath(number+1)] {

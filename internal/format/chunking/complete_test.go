@@ -243,3 +243,13 @@ func TestUnpaddedTotalCountsShardsIfTwoAreAdjacent(t *testing.T) {
 	files["model-002-of-120.safetensors"] = smallSafetensors
 	require.ErrorContains(t, cutTree(t, files, ListOptions{}, CutOptions{}), "model-003-of-120")
 }
+
+func TestShardNumbersNeedNoLeadingZeros(t *testing.T) {
+	for first := range 2 {
+		files := map[string]string{}
+		for index := range 101 {
+			files[fmt.Sprintf("model-%d-of-101.safetensors", first+index)] = smallSafetensors
+		}
+		require.NoError(t, cutTree(t, files, ListOptions{}, CutOptions{}))
+	}
+}
