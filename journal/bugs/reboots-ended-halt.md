@@ -10,8 +10,8 @@
 
 **Still open.** The two trials crash, and racks below 10 servers have no soak time and so no trial. Canaries whose crash no waiting peer saw refuse a promotion only until they report again. Some further host must be exposed: a release that crashes the first hosts once produces the same messages as a power loss of those hosts, after which a good rollout must finish without a command.
 
-**Rejected.** Never ending such a failure: `TestHaltOutlastsTheRebootOfHostsThatCrashedAfterTheirHook` and `TestRolloutResumesAfterOnePowerLoss` then fail, since one power loss halts a good release for good. By reasoning, trials in small racks: a few unrelated restarts there hit all of the servers that have switched.
+**Rejected.** Never ending such a failure: `TestHaltOutlastsTheRebootOfHostsThatCrashedAfterTheirHook` and `TestRolloutResumesAfterOnePowerLoss` then fail, since one power loss halts a good release for good. By reasoning, trials in small racks: a few unrelated restarts there hit all of the servers that have switched. Also by reasoning, refusing to promote restarted canaries: a report cannot tell that crash from a routine restart a day later.
 
 **Cost.** One field. Up to one hook and one soak time after such restarts, which include clean ones later than a minute after the hook, and beside agents of an earlier version. A second power loss, of both trials, needs `clear-halt`.
 
-**Tests.** `TestReportDoesNotWithdrawTheFailureOfATrial`, `TestCanaryOfAFixDoesNotProveTheReleaseThatCrashedIt`, `TestOneRebootedCanaryLeadsToTrials`, `TestCrashesOfSeveralCanariesOutlastTheirReboots`, `TestSecondCrashesAfterRebootsHaltUntilClearHalt`, `TestRolloutResumesAfterOnePowerLoss`; `TestHaltOutlastsHostsThatCrashedOnceAndStayUp` is expected to fail.
+**Tests.** `TestReportDoesNotWithdrawTheFailureOfATrial`, `TestCanaryOfAFixDoesNotProveTheReleaseThatCrashedIt`, `TestOneRebootedCanaryLeadsToTrials`, `TestCrashesOfSeveralCanariesOutlastTheirReboots`, `TestSecondCrashesAfterRebootsHaltUntilClearHalt`, `TestRolloutResumesAfterOnePowerLoss`; `TestHaltOutlastsHostsThatCrashedOnceAndStayUp` and `TestCanariesThatCrashedAndRebootedRefuseThePromotion` are expected to fail.
