@@ -245,6 +245,7 @@ func (a *Activator) Activate(ctx context.Context, candidate Candidate) error {
 	}
 	a.config.Logger.Info("release activated", "release", release.Name, "path", path)
 	if next.HookState == fleetstatus.HookSucceeded {
+		a.ConfirmLoaded(next.Position)
 		a.config.Group.setFailedPosition(record.Position{})
 		a.config.Group.recordOutcome(next.Position, outcomeSucceeded)
 	}

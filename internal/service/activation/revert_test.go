@@ -140,3 +140,12 @@ func TestRestoreExcusesAnUnfinishedHookOnlyOnce(t *testing.T) {
 	repeated.HookState = fleetstatus.HookRunning
 	require.Equal(t, repeated, history{}.addEntry(repeated).markRestored().getLatest())
 }
+
+func TestRepeatedRollbackToTheLoadedReleaseRunsNoHook(t *testing.T) {
+	server := newTestDisk(t)
+	activator := server.openActivator(fmt.Sprintf(`mkdir '%s/loaded'`, server.directory)) // fails on its second run
+	for index := range uint64(3) {
+		require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 1+index)))
+		require.Equal(t, fleetstatus.HookSucceeded, activator.GetStatus().HookState)
+	}
+}
