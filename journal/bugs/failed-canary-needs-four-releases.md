@@ -1,0 +1,13 @@
+# A failed canary needs room for four releases
+
+**Found by.** A model, testing the unchanged binary as separate processes.
+
+**How it showed.** v1 was active. A canary ran v2, and then failed the hook of v3. The staged fix v4 never fitted on its disk, which had room for 3.6 releases, so `publish --stage --wait` timed out.
+
+**Cause.** The server pins the active release, its last good one, the one that it runs and the staged one. Here those are four. The promise that none of them is deleted conflicts with the promise that room for three suffices.
+
+**Not fixed.** No fix was built. On paper, only the active release could go, since the service may use either of the others. The canary would then have to download it for a rollback, just when it has failed.
+
+**Workaround.** A `rollback` to the active release frees the space. The fix then fitted.
+
+**Test.** `TestFailedCanaryNeedsRoomForOnlyThreeReleases` is an expected failure.
