@@ -17,6 +17,7 @@ import (
 func TestPublishNeverSendsTheFleetsKeys(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1)
+	fleet.MustRun("resume") // The first command writes fleet-started, which is in the source below.
 	credentialsDirectory := filepath.Join(fleet.directory, "credentials")
 	fleet.Run("publish", credentialsDirectory, "--name", "keys", "--allow-incomplete").RequireFailure(t, 1, "private key of this fleet", "--exclude")
 	backupDirectory := t.TempDir()
