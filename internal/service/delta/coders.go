@@ -78,7 +78,7 @@ func (s *Service) installCoders(id manifest.Digest, state *releaseCoders) {
 	var coders []exchange.DeltaCoder
 	for index, named := range state.release.Bases {
 		current := &state.bases[index]
-		if encoded := s.sharedMaps[named.MapDigest].document.GetBytes(); current.needsCoder && encoded != nil {
+		if encoded := s.sharedMaps[named.MapDigest].encoded; current.needsCoder && encoded != nil {
 			current.needsCoder, state.hasChanged = false, true
 			logger := s.config.Logger.With("release_id", id.String(), "base_digest", named.BaseDigest.String())
 			if coder, err := state.buildCoder(index, encoded); err != nil {
