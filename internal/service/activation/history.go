@@ -49,6 +49,8 @@ type entry struct {
 	// IsExemptFromHalt marks an activation whose failure says nothing about the release: a rollback on a server
 	// that the previous release may have broken, or a new server's first one after the rollout has succeeded.
 	IsExemptFromHalt bool `json:"is_exempt_from_halt,omitzero"`
+	// IsRestored is set once a restore has made the unfinished hook pending.
+	IsRestored bool `json:"is_restored,omitzero"`
 }
 
 func newEntry(release *record.Release) entry {

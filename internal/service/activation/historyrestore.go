@@ -12,8 +12,8 @@ import (
 // That applies once, so that a false sign of a restore at every start causes no crash loop.
 func (h history) markRestored() history {
 	h.CompletePosition = nil
-	if latest := h.getLatest(); latest.HookState.IsUnfinished() && !latest.IsExemptFromHalt {
-		latest.HookState, latest.IsExemptFromHalt = fleetstatus.HookPending, true
+	if latest := h.getLatest(); latest.HookState.IsUnfinished() && !latest.IsRestored {
+		latest.HookState, latest.IsExemptFromHalt, latest.IsRestored = fleetstatus.HookPending, true, true
 		return h.addEntry(latest)
 	}
 	return h

@@ -149,3 +149,8 @@ func TestRepeatedRollbackToTheLoadedReleaseRunsNoHook(t *testing.T) {
 		require.Equal(t, fleetstatus.HookSucceeded, activator.GetStatus().HookState)
 	}
 }
+
+func TestRestoreExcusesAnUnfinishedHookThatIsExemptFromHalts(t *testing.T) {
+	stored := history{}.addEntry(entry{Name: "v1", HookState: fleetstatus.HookRunning, IsExemptFromHalt: true})
+	require.Equal(t, fleetstatus.HookPending, stored.markRestored().getLatest().HookState)
+}
