@@ -133,3 +133,20 @@ func TestSoakTimeSparesHalfOfTheUncordonedServers(t *testing.T) {
 		require.LessOrEqual(t, fleet.runRolloutWithCrashes(8*time.Second).switchCount, 5)
 	})
 }
+
+func TestAnswerFromWithinTheSoakTimeDoesNotEndIt(t *testing.T) {
+	runInVirtualTime(t, "rack", testFleetConfig{rackSizes: []int{12}, maxReloadPercent: 50, hasTracker: true}, func(t *testing.T, fleet *testFleet) {
+		t.Helper()
+		last := fleet.servers[11].group
+		for _, server := range fleet.servers[:6] {
+			server.group.turnPosition = testKey.position
+			server.group.recordOutcome(testKey.position, outcomeSucceeded)
+			last.HandleRequest(server.group.buildMessage(testKey, nil))
+		}
+		fleet.servers[10].isDown.Store(true) // The claim waits for it beyond the end of the soak time.
+		time.Sleep(11 * soakTimePerServer)
+		require.False(t, last.claimSlot(t.Context(), newSwitchTurn(testKey)))
+		require.True(t, last.claimSlot(t.Context(), newSwitchTurn(testKey)))
+		last.calls.Wait()
+	})
+}

@@ -154,6 +154,8 @@ type turn struct {
 	ignoresHalt bool
 	// isFirst is set if the server has never run a release, so that a halt protects nothing on it.
 	isFirst bool
+	// answerAge is the duration of a claim. Its answers show only that the peers were alive at its start.
+	answerAge time.Duration
 }
 
 func (t turn) isSwitch() bool { return t.isSelected != nil }
@@ -339,6 +341,7 @@ func (g *ReloadGroup) checkHalt(request turn) (wait Wait, failedServers []topolo
 // claimSlot reports whether this server keeps the slot that it claims.
 func (g *ReloadGroup) claimSlot(ctx context.Context, request turn) bool {
 	g.setPhase(phaseReloading)
+	startedAt := time.Now()
 	var blockers []topology.Member
 	for _, result := range g.exchangeWithAll(ctx, request, append(g.listRackPeers(), g.listTrackers()...)) {
 		if (result.message.GetPhase() == phaseReloading || g.isInterruptedAhead(result.node)) && !g.isExemptByCordon(result.node) {
@@ -348,6 +351,7 @@ func (g *ReloadGroup) claimSlot(ctx context.Context, request turn) bool {
 	if g.canHalt(request) && g.checkIsolation() {
 		return false
 	}
+	request.answerAge = time.Since(startedAt)
 	wait, _ := g.checkHalt(request)
 	return ctx.Err() == nil && !wait.IsHalted && g.hasFreeSlot(request, blockers)
 }

@@ -42,7 +42,7 @@ func (g *ReloadGroup) checkSoak(request turn, blockers []topology.Member) (wait 
 		}
 		switch peer := g.getPeer(member); {
 		case known.outcome != outcomeSucceeded, known.hasStopped && peer.isSilent:
-		case !peer.isSilent && min(time.Since(log.getStorageTime(key, member.Name)), time.Since(peer.returnedAt)) >= soakTime:
+		case !peer.isSilent && min(time.Since(log.getStorageTime(key, member.Name)), time.Since(peer.returnedAt)) >= soakTime+request.answerAge:
 			return Wait{}, nil
 		case !peer.isSilent, known.haltClearedPosition.Compare(log.getHaltClearedPosition(key.channel)) >= 0 && !g.getState().IsCordoned(member.Name):
 			soakingServers = append(soakingServers, member)

@@ -23,7 +23,7 @@ func (g *ReloadGroup) checkTrial(request turn) (isTrial bool, wait Wait, soaking
 		case known.outcome != outcomeSucceeded, known.hasStopped:
 		case !g.getPeer(member).hasTurn, !g.getPeer(member).hasTurnIn(request.key): // a turn for another release hides a restart
 			restartedCount++
-		case time.Since(log.getStorageTime(request.key, member.Name)) >= soakTime:
+		case time.Since(log.getStorageTime(request.key, member.Name)) >= soakTime+request.answerAge:
 			return false, Wait{}, nil
 		default:
 			wait.Reason = fmt.Sprintf("rolling activation: a server may have restarted since its hook; waiting until %s has run the release for %s", member.Name, soakTime)
