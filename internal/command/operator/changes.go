@@ -49,9 +49,8 @@ func (c *channelEdit) addPublication(releaseName string) {
 			displaced = c.Publications[index]
 		}
 		c.withdrawPublication(displaced.Position)
-		// Without a rank, the repetition of an ended command could replace a later release.
-		isLastAttempt := displaced.ReleaseName != releaseName && len(c.listEarlierAttempts(displaced.ReleaseName, c.next.Position)) == 0
-		if isLastAttempt && !c.isLive(displaced) {
+		// Without a rank, the repetition of an ended command could replace a later release. A killed one is still live.
+		if displaced.ReleaseName != releaseName && len(c.listEarlierAttempts(displaced.ReleaseName, c.next.Position)) == 0 {
 			c.next.Names = c.next.Names.MarkSuperseded(c.next.ActionChannel, displaced.ReleaseName)
 		}
 	}

@@ -223,3 +223,12 @@ func TestDisplacedPublicationDoesNotReplaceALaterFix(t *testing.T) {
 	model.publishRelease(t, "fix", false)
 	require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
 }
+
+func TestKilledPublicationThatIsDisplacedDoesNotReplaceALaterFix(t *testing.T) {
+	var model fleetModel
+	for _, name := range append([]string{"v2"}, slices.Repeat([]string{"fix"}, record.MaxPublicationCount)...) {
+		model.startPublication(name, false)
+	}
+	model.publishRelease(t, "fix", false)
+	require.ErrorIs(t, model.applyChange(model.startPublication("v2", false).commitRelease), ErrSuperseded)
+}
