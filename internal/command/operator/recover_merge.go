@@ -111,10 +111,16 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 	for _, version := range versions[1:] {
 		c.addVersion(version)
 	}
+	chosenVersions := versions
 	if selectedName != "" {
 		if err := c.selectRelease(releases, versions, selectedName); err != nil {
 			return err
 		}
+		// Positions do not order the commands of two histories, so another's rollback or clear-halt must not apply to this rollout.
+		chosenVersions = slices.DeleteFunc(slices.Clone(versions), func(version record.Channel) bool {
+			return !isSameRelease(c.Active, version.Active) && !isSameRelease(c.Active, version.Staged)
+		})
+		c.replaceHookCommands(chosenVersions)
 	}
 	// A server switches only to a release above its last activation.
 	if c.Staged != nil && c.Active != nil && c.Staged.Position.Compare(c.Active.Position) <= 0 {
@@ -124,7 +130,7 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 		c.Staged, c.Canaries = nil, nil // it stays among the recent releases
 	}
 	c.AddEarlierCanaries() // drops those that the active release replaces
-	c.keepLastRollback(versions...)
+	c.keepLastRollback(chosenVersions...)
 	c.rebuildRecent(releases, versions)
 	c.mergePastRollouts(versions)
 	c.endPublications(versions)
@@ -265,6 +271,9 @@ func (c *channelEdit) selectRelease(releases []record.Release, versions []record
 		selected.Position, selected.ContinuedPosition = c.next.Position, selected.Position
 	}
 	selected.SelectedPosition, selected.SkipsRehash, selected.IsOnlyStaged = c.next.Position, false, false
+	if len(c.Canaries) > 0 {
+		c.Staged = nil // as after a rollback, since activate would not see the canaries' failures
+	}
 	c.Active, c.Canaries = selected, nil
 	return nil
 }

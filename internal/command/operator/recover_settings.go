@@ -70,6 +70,16 @@ func listChannelHeads(heads []*record.Record, name string) []*record.Record {
 	return slices.DeleteFunc(slices.Clone(selected), func(head *record.Record) bool { return head.State.GetChannel(name).IsEmpty() })
 }
 
+// replaceHookCommands keeps only the clear-halt and retry-hook commands of versions, unless versions is empty.
+func (c *channelEdit) replaceHookCommands(versions []record.Channel) {
+	if len(versions) > 0 {
+		c.HaltClearedPosition, c.HookRetryPosition, c.HookRetrySelectors, c.EarlierHookRetries = record.Position{}, record.Position{}, nil, nil
+	}
+	for _, version := range versions {
+		c.mergeHookCommands(version)
+	}
+}
+
 // mergeHookCommands adds the clear-halt and retry-hook commands of other.
 func (c *channelEdit) mergeHookCommands(other record.Channel) {
 	if other.HaltClearedPosition.Compare(c.HaltClearedPosition) > 0 {

@@ -1,0 +1,13 @@
+# A rejected history's commands changed the chosen rollout
+
+**Found by.** A model, testing the unchanged binary as separate processes.
+
+**How it showed.** The cut-off side of a fork ran `rollback v1`, and the other side published v3 and v4. After `trackers recover --release v4`, every paused, halted or cordoned server went from v3 back to v1. A `clear-halt` of the cut-off side likewise ended the halt of a release that it had never seen.
+
+**Cause.** The merge kept those commands of every side, and compared their positions, which do not order two histories.
+
+**Fix.** With `--release`, the merge keeps the last rollback, `clear-halt` and `retry-hook` only of the sides on which that release is active or staged.
+
+**Cost and limits.** A paused server of the rejected side no longer follows that side's rollback. If both sides select the release, one side's `clear-halt` still applies to the other's failures. [The rollback target](rejected-rollback-changes-the-rollback-target.md) has the same cause, and is open.
+
+**Test.** `TestMergeKeepsTheRollbackAndClearHaltOfOnlyTheChosenHistory`.
