@@ -10,6 +10,6 @@
 
 **Rejected or failed.** The first fix noted only changed values, and a tester showed that a repeated `pause` or `cordon` then lost to the other side's `resume`. Commands now note what they assign. A side that has not changed a channel no longer unstages its release. On paper: comparing with the ancestor's state. The ledger keeps only 512 records, and a value that was changed and changed back would look untouched.
 
-**Cost and limits.** Up to 2,048 revisions in a record. The stricter value wins for changes from before the upgrade, for unrelated histories, and if both sides have records in an epoch whose fork is over 1,024 records back. A `clear-halt` also clears the other side's failures at lower positions, if [both sides select the release](rejected-history-changed-the-chosen-rollout.md). `--release` also [ended a halt](recovery-ended-a-halt.md).
+**Cost and limits.** Up to 2,048 revisions in a record. The stricter value wins for changes from before the upgrade, for unrelated histories, and if both sides have records in an epoch whose fork is over 1,024 records back. A `clear-halt` also clears the other side's failures at lower positions, if [both sides have had the release](rejected-history-changed-the-chosen-rollout.md). `--release` also [ended a halt](recovery-ended-a-halt.md).
 
 **Tests.** Three tests in `recover_settings_test.go` fail with these rules disabled. The first reproduction of the staged release made its fork with an emptied tracker, new nodes and the fleet's own operator directory. That is [itself a bug](emptied-tracker-started-second-history.md), and no input tells the two apart, so it is now refused. `TestRecoveryKeepsTheStagedReleaseOfTheSelectedHistory` has the same steps and checks, after it has emptied `fleet-started`. Commands from before the upgrade needed [another fix](recovery-undid-commands-of-version-3.md).

@@ -36,3 +36,14 @@ func TestMergeUnstagesAReleaseWhoseCanariesItRecalls(t *testing.T) {
 	require.Nil(t, actual.GetChannel(record.DefaultChannel).Staged)
 	require.NotNil(t, findRecent(actual.GetChannel(record.DefaultChannel), "v4"))
 }
+
+func TestMergeKeepsTheClearHaltOfAHistoryThatHasReplacedTheChosenRelease(t *testing.T) {
+	common := new(testHistory).publishRelease("v1", "1").publishRelease("v2", "2")
+	cleared := common.fork().publishRelease("v3", "3")
+	channel := cleared.GetChannel(record.DefaultChannel)
+	channel.HaltClearedPosition = cleared.Position
+	cleared.Channels[record.DefaultChannel] = channel
+	actual, err := mergeTestHistories(common.fork(), cleared, "v2")
+	require.NoError(t, err)
+	require.Equal(t, cleared.Position, actual.GetChannel(record.DefaultChannel).HaltClearedPosition)
+}

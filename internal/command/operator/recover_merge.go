@@ -120,7 +120,7 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 		chosenVersions = slices.DeleteFunc(slices.Clone(versions), func(version record.Channel) bool {
 			return !isSameRelease(c.Active, version.Active) && !isSameRelease(c.Active, version.Staged)
 		})
-		c.replaceHookCommands(chosenVersions)
+		c.replaceHookCommands(versions)
 	}
 	// A server switches only to a release above its last activation.
 	if c.Staged != nil && c.Active != nil && c.Staged.Position.Compare(c.Active.Position) <= 0 {

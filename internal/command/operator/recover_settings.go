@@ -70,13 +70,13 @@ func listChannelHeads(heads []*record.Record, name string) []*record.Record {
 	return slices.DeleteFunc(slices.Clone(selected), func(head *record.Record) bool { return head.State.GetChannel(name).IsEmpty() })
 }
 
-// replaceHookCommands keeps only the clear-halt and retry-hook commands of versions, unless versions is empty.
+// replaceHookCommands keeps only the clear-halt and retry-hook commands of the versions that have had the active release.
 func (c *channelEdit) replaceHookCommands(versions []record.Channel) {
-	if len(versions) > 0 {
-		c.HaltClearedPosition, c.HookRetryPosition, c.HookRetrySelectors, c.EarlierHookRetries = record.Position{}, record.Position{}, nil, nil
-	}
+	c.HaltClearedPosition, c.HookRetryPosition, c.HookRetrySelectors, c.EarlierHookRetries = record.Position{}, record.Position{}, nil, nil
 	for _, version := range versions {
-		c.mergeHookCommands(version)
+		if isSameRelease(c.Active, findRecent(version, c.Active.Name)) {
+			c.mergeHookCommands(version)
+		}
 	}
 }
 
