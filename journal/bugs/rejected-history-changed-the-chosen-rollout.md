@@ -6,8 +6,10 @@
 
 **Cause.** The merge kept those commands of every side, and compared their positions, which do not order two histories.
 
-**Fix.** With `--release`, the merge keeps the last rollback only of the sides on which that release is active or staged, and `clear-halt` and `retry-hook` only of those that have had it. The first fix used the first rule for all three. A tester showed that this revived a halt which a side had cleared before its next release.
+**Fix.** With `--release`, the merge keeps a rollback only if it precedes that release, or if the release is active or staged on its side, and `clear-halt` and `retry-hook` only of those that have had it.
+
+**Faults of the first fix.** It kept all three only from the sides that selected the release. A model, as a tester, showed that this revived a cleared halt and dropped a rollback from before the fork. It also left a rejected rollback among the past rollouts, where a cordoned server followed it.
 
 **Cost and limits.** A paused server of the rejected side no longer follows that side's rollback. If both sides have had the release, one side's `clear-halt` still applies to the other's failures. [The rollback target](rejected-rollback-changes-the-rollback-target.md) has the same cause, and is open.
 
-**Tests.** `TestMergeKeepsTheRollbackAndClearHaltOfOnlyTheChosenHistory`, `TestMergeKeepsTheClearHaltOfAHistoryThatHasReplacedTheChosenRelease`.
+**Tests.** `TestMergeKeepsTheRollbackAndClearHaltOfOnlyTheChosenHistory`, `TestMergeKeepsTheClearHaltOfAHistoryThatHasReplacedTheChosenRelease`, `TestMergeKeepsOnlyTheRollbacksThatPrecedeAReplacedChoice`.

@@ -6,6 +6,6 @@
 
 **Cause.** `listActivated` sorts the rollouts of both histories by position, so the rejected rollback seems to withdraw v3.
 
-**State.** Open; no fix was tried. The rejected rollouts come both from the merged record and from the stored records of that side, so both would have to be filtered.
+**State.** Open. The merged record omits the rejected rollback, but `listActivated` also finds it in the stored records of that side. No fix of that was tried.
 
 **Test.** `TestRollbackTargetIgnoresARollbackThatARecoveryRejected`, an expected failure.

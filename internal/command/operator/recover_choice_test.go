@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,30 @@ func TestMergeKeepsTheClearHaltOfAHistoryThatHasReplacedTheChosenRelease(t *test
 	actual, err := mergeTestHistories(common.fork(), cleared, "v2")
 	require.NoError(t, err)
 	require.Equal(t, cleared.Position, actual.GetChannel(record.DefaultChannel).HaltClearedPosition)
+}
+
+func TestMergeKeepsOnlyTheRollbacksThatPrecedeAReplacedChoice(t *testing.T) {
+	// rollBackAndPublish leaves a successful rollback to v1 among the past rollouts.
+	rollBackAndPublish := func(history *testHistory, name string) (*testHistory, record.Position) {
+		rollback := *history.publishRelease("v1", "1").GetChannel(record.DefaultChannel).Active
+		rollback.IsRollback = true
+		channel := history.publishRelease(name, name).GetChannel(record.DefaultChannel)
+		channel.ReplacedRollback, channel.PastRollouts = &rollback, slices.Insert(channel.PastRollouts, 0, record.PastRollout{Release: rollback, IsGood: true})
+		history.Channels[record.DefaultChannel] = channel
+		return history, rollback.Position
+	}
+	common, commonPosition := rollBackAndPublish(new(testHistory).publishRelease("v1", "1").publishRelease("v2", "2"), "v3")
+	rejected, rejectedPosition := rollBackAndPublish(common.fork(), "a")
+	state, err := mergeTestHistories(rejected, common.fork().publishRelease("b", "b"), "v3")
+	require.NoError(t, err)
+	actual := state.GetChannel(record.DefaultChannel)
+	t.Run("common", func(t *testing.T) {
+		require.NotNil(t, actual.ReplacedRollback)
+		require.Equal(t, commonPosition, actual.ReplacedRollback.Position)
+	})
+	t.Run("rejected", func(t *testing.T) {
+		for _, candidate := range actual.ListFallbackCandidates() {
+			require.NotEqual(t, rejectedPosition, candidate.Position)
+		}
+	})
 }

@@ -111,15 +111,13 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 	for _, version := range versions[1:] {
 		c.addVersion(version)
 	}
-	chosenVersions := versions
+	trimmedVersions := versions
 	if selectedName != "" {
 		if err := c.selectRelease(releases, versions, selectedName); err != nil {
 			return err
 		}
 		// Positions do not order the commands of two histories, so another's rollback or clear-halt must not apply to this rollout.
-		chosenVersions = slices.DeleteFunc(slices.Clone(versions), func(version record.Channel) bool {
-			return !isSameRelease(c.Active, version.Active) && !isSameRelease(c.Active, version.Staged)
-		})
+		trimmedVersions = c.removeRejectedRollbacks(versions)
 		c.replaceHookCommands(versions)
 	}
 	// A server switches only to a release above its last activation.
@@ -130,11 +128,30 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 		c.Staged, c.Canaries = nil, nil // it stays among the recent releases
 	}
 	c.AddEarlierCanaries() // drops those that the active release replaces
-	c.keepLastRollback(chosenVersions...)
+	c.keepLastRollback(trimmedVersions...)
 	c.rebuildRecent(releases, versions)
-	c.mergePastRollouts(versions)
+	c.mergePastRollouts(trimmedVersions)
 	c.endPublications(versions)
 	return nil
+}
+
+// removeRejectedRollbacks returns a copy of versions. In it, those that do not select the active release keep only the rollbacks that precede it.
+func (c *channelEdit) removeRejectedRollbacks(versions []record.Channel) (trimmed []record.Channel) {
+	for _, version := range versions {
+		own, isChosen := findRecent(version, c.Active.Name), isSameRelease(c.Active, version.Active) || isSameRelease(c.Active, version.Staged)
+		isRejected := func(release *record.Release) bool {
+			return !isChosen && release != nil && release.IsRollback && (!isSameRelease(c.Active, own) || release.Position.Compare(own.Position) > 0)
+		}
+		if isRejected(version.Active) {
+			version.Active = nil
+		}
+		if isRejected(version.ReplacedRollback) {
+			version.ReplacedRollback = nil
+		}
+		version.PastRollouts = slices.DeleteFunc(slices.Clone(version.PastRollouts), func(past record.PastRollout) bool { return isRejected(&past.Release) })
+		trimmed = append(trimmed, version)
+	}
+	return trimmed
 }
 
 // endPublications ends the publications of versions, so that no repetition replaces a later release. Those of a version

@@ -21,17 +21,18 @@ func moveRelease(release record.Release, offset uint64) *record.Release {
 func TestRollbackTargetIgnoresARollbackThatARecoveryRejected(t *testing.T) {
 	active, rejected := moveRelease(*v3, 2), *v1
 	rejected.Position, rejected.IsRollback = moveRelease(*v3, 1).Position, true
-	findTarget := func(releases ...record.Release) string {
+	findTarget := func(records ...*record.Record) string {
 		channel := record.Channel{Active: active}
-		for _, release := range releases {
+		for _, release := range []record.Release{*v2, *v1} {
 			channel.PastRollouts = append(channel.PastRollouts, record.PastRollout{Release: release, Outcome: "succeeded", IsGood: true})
 		}
 		snapshot := fixture.NewSnapshot(channel, fixture.NewOrigin("origin", fixture.WithSealed(v1), fixture.WithSealed(v2)),
 			fixture.NewServer("a", fixture.WithActive(active, fleetstatus.HookFailed)))
-		return snapshot.DescribeDeployment(nil, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeUnknown)).RollbackTarget
+		return snapshot.DescribeDeployment(records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeUnknown)).RollbackTarget
 	}
-	require.Equal(t, "v2", findTarget(*v2, *v1))
-	knownissue.ExpectFailure(t, "a rollback of the history that a recovery rejected withdraws the chosen history's good releases", findTarget(rejected, *v2, *v1) == "v1")
+	require.Equal(t, "v2", findTarget())
+	stored := &record.Record{State: record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: &rejected}}}}
+	knownissue.ExpectFailure(t, "a rollback of the history that a recovery rejected withdraws the chosen history's good releases", findTarget(stored) == "v1")
 }
 
 func TestFailedServersOfAHaltAreNamedAfterTwoRecoveries(t *testing.T) {
