@@ -28,7 +28,7 @@ func TestRollbackTargetIgnoresARollbackThatARecoveryRejected(t *testing.T) {
 		}
 		snapshot := fixture.NewSnapshot(channel, fixture.NewOrigin("origin", fixture.WithSealed(v1), fixture.WithSealed(v2)),
 			fixture.NewServer("a", fixture.WithActive(active, fleetstatus.HookFailed)))
-		return snapshot.DescribeDeployment(records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeUnknown)).RollbackTarget
+		return snapshot.DescribeDeployment(records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeSuperseded)).RollbackTarget
 	}
 	require.Equal(t, "v2", findTarget())
 	stored := &record.Record{State: record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: &rejected}}}}
