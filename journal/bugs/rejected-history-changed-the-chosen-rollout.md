@@ -6,7 +6,7 @@
 
 **Cause.** The merge kept those commands of every side, and compared their positions, which do not order two histories.
 
-**Fix.** With `--release`, the merge keeps a rollback only if it precedes that release, or if the release is active or staged on its side, and `clear-halt` and `retry-hook` only of those that have had it.
+**Fix.** With `--release`, the merge keeps a rollback only if it precedes that release or the fork, or if the release is active or staged on its side, and `clear-halt` and `retry-hook` only of those that have had it.
 
 **Faults of the first fix.** It kept all three only from the sides that selected the release. A model, as a tester, showed that this revived a cleared halt and dropped a rollback from before the fork. It also left a rejected rollback among the past rollouts, where a cordoned server followed it.
 

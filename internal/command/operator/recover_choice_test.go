@@ -68,6 +68,11 @@ func TestMergeKeepsOnlyTheRollbacksThatPrecedeAReplacedChoice(t *testing.T) {
 		require.NotNil(t, actual.ReplacedRollback)
 		require.Equal(t, commonPosition, actual.ReplacedRollback.Position)
 	})
+	t.Run("common, after the choice", func(t *testing.T) {
+		state, err := mergeTestHistories(common.fork(), common.fork().publishRelease("b", "b"), "v2")
+		require.NoError(t, err)
+		require.NotNil(t, state.GetChannel(record.DefaultChannel).ReplacedRollback)
+	})
 	t.Run("rejected", func(t *testing.T) {
 		for _, candidate := range actual.ListFallbackCandidates() {
 			require.NotEqual(t, rejectedPosition, candidate.Position)

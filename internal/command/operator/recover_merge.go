@@ -135,12 +135,17 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 	return nil
 }
 
-// removeRejectedRollbacks returns a copy of versions. In it, those that do not select the active release keep only the rollbacks that precede it.
+// removeRejectedRollbacks returns a copy of versions. In it, those that do not select the active release keep only the rollbacks that precede it or the fork.
 func (c *channelEdit) removeRejectedRollbacks(versions []record.Channel) (trimmed []record.Channel) {
+	isAfterFork := func(rollback *record.Release) bool {
+		return slices.ContainsFunc(versions, func(version record.Channel) bool {
+			return version.Active != nil && !slices.ContainsFunc(version.ListFallbackCandidates(), func(own *record.Release) bool { return own.Position == rollback.Position })
+		})
+	}
 	for _, version := range versions {
 		own, isChosen := findRecent(version, c.Active.Name), isSameRelease(c.Active, version.Active) || isSameRelease(c.Active, version.Staged)
 		isRejected := func(release *record.Release) bool {
-			return !isChosen && release != nil && release.IsRollback && (!isSameRelease(c.Active, own) || release.Position.Compare(own.Position) > 0)
+			return !isChosen && release != nil && release.IsRollback && isAfterFork(release) && (!isSameRelease(c.Active, own) || release.Position.Compare(own.Position) > 0)
 		}
 		if isRejected(version.Active) {
 			version.Active = nil
