@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -100,7 +101,15 @@ func publishAfterBitRot(t *testing.T, damagedIndex int, name string, args ...str
 	fleet.MustRun(append([]string{"publish", source, "--name", "v1", "--copies", "3"}, args...)...)
 	disk.flipBit(model[len(model)/2:][:64])
 	fleet.MustRun(append([]string{"publish", source, "--name", name, "--copies", "3"}, args...)...)
-	return strings.Contains(damaged.ReadStderr(), "stored piece is damaged")
+	// A node writes its log asynchronously, so the time in the line decides, not that of its arrival.
+	endTime := time.Now()
+	damaged.WaitForStderr(`msg="stored piece is damaged"`)
+	match := regexp.MustCompile(`time=(\S+) level=WARN msg="stored piece is damaged"`).FindStringSubmatch(damaged.ReadStderr())
+	require.NotNil(t, match)
+	foundTime, err := time.Parse(time.RFC3339, match[1])
+	require.NoError(t, err)
+	t.Logf("the damage was found at %s, and the command ended at %s", foundTime, endTime)
+	return foundTime.Before(endTime)
 }
 
 func TestOriginCountsAsACopyOnlyAfterItsReread(t *testing.T) {
