@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,6 +35,26 @@ func measurePacks(t *testing.T, origin *Node) (allocatedBytes int64) {
 		}
 	}
 	return allocatedBytes
+}
+
+// waitUntilPacksContain returns once the packs of origin have every piece of source, a result of WriteRelease.
+// Their size proves no such thing: it reaches that of the model without the small config.json.
+func waitUntilPacksContain(t *testing.T, origin *Node, source string) {
+	t.Helper()
+	const pieceSize = 64 << 10
+	var missingPieces [][]byte
+	for _, name := range []string{"model.bin", "config.json"} {
+		content, err := os.ReadFile(filepath.Join(source, name))
+		require.NoError(t, err)
+		missingPieces = slices.AppendSeq(missingPieces, slices.Chunk(content, pieceSize))
+	}
+	WaitUntil(t, "the packs of "+origin.Name+" contain every piece", func() bool {
+		for _, path := range listPacks(t, origin) {
+			pack, _ := os.ReadFile(path) // The origin may have deleted it.
+			missingPieces = slices.DeleteFunc(missingPieces, func(piece []byte) bool { return bytes.Contains(pack, piece) })
+		}
+		return len(missingPieces) == 0
+	})
 }
 
 func TestOriginSpaceFollowsNewBytes(t *testing.T) {
@@ -80,7 +102,7 @@ func TestOriginRefillsDamagedPiecesFromFleet(t *testing.T) {
 		require.NoError(t, os.Truncate(path, 1000))
 	}
 	origin.WaitForStderr("stored pieces are damaged")
-	WaitUntil(t, "the origin has refilled", func() bool { return measurePacks(t, origin) >= largeSize })
+	waitUntilPacksContain(t, origin, source)
 
 	fleet.Agents[0].Kill()
 	fleet.Agents[0].EraseDataDirectory()
@@ -91,13 +113,12 @@ func TestOriginRefillsDamagedPiecesFromFleet(t *testing.T) {
 
 func TestOriginRecoversFromDeletedPieceStore(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 1)
+	fleet, source := StartFleet(t, 1), WriteRelease(t, 1, largeSize)
 	origin := fleet.Origins[0]
-	fleet.MustRun("publish", WriteRelease(t, 1, largeSize), "--name", "v1", "--wait")
+	fleet.MustRun("publish", source, "--name", "v1", "--wait")
 	require.NoError(t, os.RemoveAll(filepath.Join(origin.DataDirectory, "pieces")))
-	WaitUntil(t, "the origin has refilled", func() bool {
-		return measurePacks(t, origin) >= largeSize && len(listOriginManifests(t, origin)) == 1
-	})
+	waitUntilPacksContain(t, origin, source)
+	WaitUntil(t, "the origin has the manifest", func() bool { return len(listOriginManifests(t, origin)) == 1 })
 	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"new": []byte("file")}), "--name", "v2", "--base", "v1", "--wait")
 }
 
