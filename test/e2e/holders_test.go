@@ -1,15 +1,15 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/record"
 )
@@ -85,9 +85,32 @@ func TestOriginsThatAreReplacedInTurnKeepEveryRollbackRelease(t *testing.T) {
 	fleet.RequireActive(WriteRelease(t, 1, smallSize))
 }
 
+// containsBytes reports whether the device has content. It skips the holes of the image.
+func (v volume) containsBytes(content []byte) bool {
+	v.t.Helper()
+	image, err := os.Open(v.imagePath)
+	require.NoError(v.t, err)
+	defer image.Close()
+	for end := int64(0); ; {
+		start, err := image.Seek(end, unix.SEEK_DATA)
+		if err != nil {
+			require.ErrorIs(v.t, err, unix.ENXIO)
+			return false
+		}
+		end, err = image.Seek(start, unix.SEEK_HOLE)
+		require.NoError(v.t, err)
+		extent := make([]byte, end-start)
+		_, err = image.ReadAt(extent, start)
+		require.NoError(v.t, err)
+		if bytes.Contains(extent, content) {
+			return true
+		}
+	}
+}
+
 // publishAfterBitRot publishes v1 to two origins and a server, flips a bit on one of them, and
-// publishes the same files as name. It reports whether that node found the damage before the command ended.
-func publishAfterBitRot(t *testing.T, damagedIndex int, name string, args ...string) (isFound bool) {
+// publishes the same files as name. It reports whether that node had repaired its disk when the command ended.
+func publishAfterBitRot(t *testing.T, damagedIndex int, name string, firstArgs, secondArgs []string) (isRepaired bool) {
 	t.Helper()
 	fleet, model := NewFleet(t), GenerateBytes(1, largeSize)
 	fleet.StartTracker()
@@ -98,18 +121,15 @@ func publishAfterBitRot(t *testing.T, damagedIndex int, name string, args ...str
 	damaged := slices.Concat(fleet.Origins, fleet.Agents)[damagedIndex]
 	disk, source := restartOnVolume(t, damaged, "ext4"), WriteFiles(t, map[string][]byte{"model.bin": model})
 	fleet.WaitUntilRegistered()
-	fleet.MustRun(append([]string{"publish", source, "--name", "v1", "--copies", "3"}, args...)...)
-	disk.flipBit(model[len(model)/2:][:64])
-	fleet.MustRun(append([]string{"publish", source, "--name", name, "--copies", "3"}, args...)...)
-	// A node writes its log asynchronously, so the time in the line decides, not that of its arrival.
-	endTime := time.Now()
-	damaged.WaitForStderr(`msg="stored piece is damaged"`)
-	match := regexp.MustCompile(`time=(\S+) level=WARN msg="stored piece is damaged"`).FindStringSubmatch(damaged.ReadStderr())
-	require.NotNil(t, match)
-	foundTime, err := time.Parse(time.RFC3339, match[1])
-	require.NoError(t, err)
-	t.Logf("the damage was found at %s, and the command ended at %s", foundTime, endTime)
-	return foundTime.Before(endTime)
+	fleet.MustRun(append([]string{"publish", source, "--name", "v1", "--copies", "3"}, firstArgs...)...)
+	intactBytes := model[len(model)/2:][:64]
+	disk.flipBit(intactBytes)
+	for disk.containsBytes(intactBytes) { // A node may have written a piece twice.
+		disk.flipBit(intactBytes)
+	}
+	fleet.MustRun(append([]string{"publish", source, "--name", name, "--copies", "3"}, secondArgs...)...)
+	damaged.Kill() // A copy that has counted is already durable.
+	return disk.containsBytes(intactBytes)
 }
 
 func TestOriginCountsAsACopyOnlyAfterItsReread(t *testing.T) {
@@ -117,10 +137,14 @@ func TestOriginCountsAsACopyOnlyAfterItsReread(t *testing.T) {
 	for name, test := range map[string]struct {
 		damagedIndex int
 		releaseName  string
-	}{"origin of the upload": {0, "v2"}, "second origin": {1, "v2"}, "repeated command": {0, "v1"}} {
+		firstArgs    []string
+	}{
+		"origin of the upload": {0, "v2", nil}, "second origin": {1, "v2", nil}, "repeated command": {0, "v1", nil},
+		"staged release": {1, "v1", []string{"--stage"}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			require.True(t, publishAfterBitRot(t, test.damagedIndex, test.releaseName))
+			require.True(t, publishAfterBitRot(t, test.damagedIndex, test.releaseName, test.firstArgs, nil))
 		})
 	}
 }
@@ -131,7 +155,7 @@ func TestRepeatedPublicationRereadsEveryCopy(t *testing.T) {
 		for kind, args := range map[string][]string{"active": nil, "staged": {"--stage"}} {
 			t.Run(name+"/"+kind, func(t *testing.T) {
 				t.Parallel()
-				require.True(t, publishAfterBitRot(t, damagedIndex, "v1", args...))
+				require.True(t, publishAfterBitRot(t, damagedIndex, "v1", args, args))
 			})
 		}
 	}
@@ -250,7 +274,7 @@ func TestPauseDelaysNoRepairOfAnOrigin(t *testing.T) {
 	for _, path := range listPacks(t, origin) {
 		require.NoError(t, os.Remove(path))
 	}
-	WaitUntil(t, "the origin has refilled", func() bool { return measurePacks(t, origin) >= largeSize })
+	waitUntilPacksContain(t, origin, WriteRelease(t, 1, largeSize))
 }
 
 func TestNewAuthorityKeepsTheCutsOfTheRunningRelease(t *testing.T) {

@@ -86,6 +86,10 @@ func (w *copiesWait) run(ctx context.Context, trackers snapshotWatcher) ([]strin
 func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
 	var known, holders, unverified, others []*fleetstatus.NodeStatus
 	var origin *fleetstatus.NodeStatus
+	position := w.rollout.Release.Position
+	if w.rereads == nil && w.rollout.Release.SelectedPosition.Compare(position) > 0 {
+		position = w.rollout.position // A promoted release keeps the position of its staging, which precedes the reread.
+	}
 	for index := range snapshot.Nodes {
 		node := &snapshot.Nodes[index]
 		if !node.ServesChannel(w.rollout.Channel) {
@@ -95,7 +99,7 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 			origin = node
 		}
 		switch {
-		case !node.HasConfirmedRecord(w.rollout.Release.Position) || !node.Report.HoldsRelease(w.rollout.Release.ManifestDigest):
+		case !node.HasConfirmedRecord(position) || !node.Report.HoldsRelease(w.rollout.Release.ManifestDigest):
 			others = append(others, node)
 		case w.rereads.isVerified(node.Name):
 			holders = append(holders, node)

@@ -74,3 +74,16 @@ func TestCopiesWaitFailsOnceReleaseIsSuperseded(t *testing.T) {
 		fleetstatustest.NewOrigin("origin", fleetstatustest.WithSealed(release)), fleetstatustest.NewServer("a")))
 	require.ErrorIs(t, err, ErrSuperseded)
 }
+
+func TestCopiesWaitOfAPromotionIgnoresReportsFromBeforeItsRecord(t *testing.T) {
+	release := fleetstatustest.NewRelease("v1", 1)
+	release.SelectedPosition = record.Position{Generation: 1, Sequence: 2}
+	sealed := fleetstatustest.WithSealed(release)
+	for reportPosition, expectedIsDone := range map[record.Position]bool{release.Position: false, release.SelectedPosition: false, fleetstatustest.NewestPosition: true} {
+		wait, server := newCopiesWait(release, 0), fleetstatustest.NewServer("a", sealed)
+		wait.rollout.position, server.Report.RecordPosition = fleetstatustest.NewestPosition, reportPosition
+		isDone, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: release}, fleetstatustest.NewOrigin("origin", sealed), server))
+		require.NoError(t, err)
+		require.Equal(t, expectedIsDone, isDone, reportPosition)
+	}
+}
