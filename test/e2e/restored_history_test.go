@@ -130,3 +130,37 @@ func TestChownAfterACrashDuringTheHookKeepsTheRevert(t *testing.T) {
 	agent.Start()
 	fleet.waitForServer(agent, "failed", `reverted to release "v1"`)
 }
+
+func TestRestoreRunsNoHookOfAReplacedRelease(t *testing.T) {
+	t.Parallel()
+	for name, hasFailed := range map[string]bool{"failed hook": true, "no symlink": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log, backupDirectory := newHookLog(t), filepath.Join(CreateDirectory(t), "backup")
+			fleet := StartFleet(t, 1, "--activation-hook", fmt.Sprintf(`%s; [ "$1" != v1 ] || %t`, log.buildCommand("$1"), !hasFailed))
+			agent := fleet.Agents[0]
+			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1")
+			agent.WaitForStderr(map[bool]string{true: "activation hook failed", false: "activation hook succeeded"}[hasFailed])
+			agent.Stop()
+			CopyTree(t, agent.DataDirectory, backupDirectory)
+			agent.Start()
+			fleet.WaitUntilRegistered()
+			fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
+			fleet.MustRun("cordon", agent.Name)
+			expected := append(log.readLines(), "v2")
+			replaceDataDirectory(t, agent, backupDirectory)
+			if !hasFailed {
+				require.NoError(t, os.Remove(filepath.Join(agent.DataDirectory, "current")))
+			}
+			for range 2 { // The second process detects no restore.
+				agent.Stop()
+				fleet.WaitUntilServers("is unreachable", func(server ServerStatus) bool { return server.State == "unreachable" })
+				agent.Start()
+				fleet.WaitUntilServers("links v1 and holds v2", func(server ServerStatus) bool { return server.State == "staged" && server.ActiveRelease == "v1" })
+			}
+			fleet.MustRun("uncordon", agent.Name)
+			fleet.requireWaitOutcome("succeeded", "activate", "v2")
+			require.Equal(t, expected, log.readLines())
+		})
+	}
+}

@@ -71,6 +71,8 @@ type Status struct {
 	HasHookCrashed bool
 	// IsHookRepeatedAfterCrash is set with HasHookCrashed, and stays so until a hook has ended.
 	IsHookRepeatedAfterCrash bool
+	// IsFromBackup is set if this activation was the last of a restored history, so that later ones may be missing.
+	IsFromBackup bool
 	// NeedsRevert is set if the hook has failed, and Activator.Revert applies.
 	NeedsRevert bool
 	// RevertsToRollback is set if a revert would go to the release of record.Channel.FindLastRollback.
@@ -202,6 +204,7 @@ func (a *Activator) GetStatus() Status {
 		Name: latest.Name, ManifestDigest: latest.ManifestDigest, ReleaseID: latest.getID(), Position: latest.Position, LinkedDigest: a.linkedDigest,
 		HookState: latest.HookState, Failure: a.history.Failure, HasHookCrashed: a.hasHookCrashed, IsHookRepeatedAfterCrash: a.isHookRepeatedAfterCrash,
 		NeedsRevert: latest.HookState == fleetstatus.HookFailed && a.canRevert(latest), LastGoodDigest: lastGood.getID(), HookDuration: lastGood.HookDuration,
+		IsFromBackup: latest.Position == a.history.RestoredPosition && latest.Position != record.Position{},
 	}
 	if a.canRevert(latest) {
 		var target entry
@@ -303,6 +306,16 @@ func (a *Activator) Restore(switchSymlink SwitchFunc) error {
 	if a.config.Hook.Command != "" {
 		latest.HookState = fleetstatus.HookPending
 	}
+	return a.restoreSymlink(latest, switchSymlink)
+}
+
+// RestoreWithoutHook is Restore for a service that may run a later release. The state of the hook does not change.
+func (a *Activator) RestoreWithoutHook(switchSymlink SwitchFunc) error {
+	defer a.saveHistory() // switchRelease stores a pending hook as running.
+	return a.restoreSymlink(a.getHistory().getLatest(), switchSymlink)
+}
+
+func (a *Activator) restoreSymlink(latest entry, switchSymlink SwitchFunc) error {
 	path, err := a.switchRelease(latest, Candidate{IsSelected: func() bool { return true }, Switch: switchSymlink})
 	if err == nil {
 		a.config.Logger.Warn("lost symlink restored", "release", latest.Name, "path", path)

@@ -90,6 +90,8 @@ type history struct {
 	// CompletePosition is that of the newest record when the server first caught up with this file, or nil.
 	// The file has not been lost, outdated or restored since, so it has missed no activation of a later release.
 	CompletePosition *record.Position `json:"complete_position,omitempty"`
+	// RestoredPosition is that of the newest activation when the file was last restored from a backup, or zero.
+	RestoredPosition record.Position `json:"restored_position,omitzero"`
 }
 
 // historyFile is the stored form of a history.

@@ -38,6 +38,7 @@ func TestLastGoodReleaseOutlastsBothHistoryFiles(t *testing.T) {
 			activator.RestoreBackup(backup, state)
 			require.Equal(t, good.Release.GetID(), activator.GetStatus().LastGoodDigest)
 			if test.isSameFleet {
+				expected.IsFromBackup = true
 				require.Equal(t, expected, activator.GetStatus())
 			} else {
 				require.Zero(t, activator.GetStatus().Position)

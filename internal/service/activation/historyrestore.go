@@ -11,7 +11,7 @@ import (
 // that was unfinished in the backup may have succeeded since, so it is pending, and no failure.
 // That applies once, so that a false sign of a restore at every start causes no crash loop.
 func (h history) markRestored() history {
-	h.CompletePosition = nil
+	h.CompletePosition, h.RestoredPosition = nil, h.getLatest().Position
 	if latest := h.getLatest(); latest.HookState.IsUnfinished() && !latest.IsRestored {
 		latest.HookState, latest.IsExemptFromHalt, latest.IsRestored = fleetstatus.HookPending, true, true
 		return h.addEntry(latest)

@@ -65,7 +65,12 @@ func (a *testAgent) start(config Config) {
 	}
 }
 
-func (a *testAgent) catchUp() { close(a.gossip.recordConfirmed) }
+// catchUp has the effects of gossip.catchUp, so that the next start does not count as a restore.
+func (a *testAgent) catchUp() {
+	require.NoError(a.t, os.RemoveAll(a.gossip.markerPath))
+	require.NoError(a.t, a.gossip.inodeFile.Store())
+	close(a.gossip.recordConfirmed)
+}
 
 // newTestManifest returns the manifest of the release called name, whose one file contains that name.
 func newTestManifest(name string) *manifest.Manifest {

@@ -46,9 +46,17 @@ type activationInputs struct {
 	isBlockedByCordon              bool // the target
 	isLinkOutdated                 bool
 	isHistoryComplete              bool // it has missed no activation after that of status
+	hasPendingFromBeforeCatchUp    bool // see switcher.hasPendingFromBeforeCatchUp
+	hasEverCaughtUp                bool // with the present history
 	isWithdrawn                    bool // the release of status, by a rollback that the server has not followed
 	isRetryRequested               bool // by a record that follows status.Failure
 	isCaughtUp, hasCatchUpTimedOut bool
+}
+
+// mayRunLaterRelease reports whether the service may have loaded a later release than that of status
+// between a backup and its restore. The hook of status, or a revert from it, would then move the service backwards.
+func (i activationInputs) mayRunLaterRelease() bool {
+	return i.status.IsFromBackup && (!i.isCaughtUp && !i.hasEverCaughtUp || i.target != nil && i.status.IsPending(i.target) && i.hasPendingFromBeforeCatchUp)
 }
 
 func (i activationInputs) selectAction() switchAction {
@@ -59,9 +67,9 @@ func (i activationInputs) selectAction() switchAction {
 	isLatestKnown := status.LinkedDigest == manifest.Digest{} || i.isLinkOutdated || i.target != nil && i.target.Position == status.Position
 	canRestore := status.IsSymlinkLost() && isLatestKnown && i.isCaughtUp && i.isActiveSealed && (!isPending || i.isTargetHalted || i.isHistoryComplete)
 	// A hook that crashes the host at each start would keep it from downloading the fix.
-	isHookWithheld := status.HasHookCrashed && (isSuperseded || i.target != nil && i.limits.IsReleasePaused(i.target))
+	isHookWithheld := status.HasHookCrashed && (isSuperseded || i.target != nil && i.limits.IsReleasePaused(i.target)) || i.mayRunLaterRelease()
 	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished() && !isHookWithheld
-	canRevert := status.NeedsRevert && i.isCaughtUp && i.isLastGoodSealed
+	canRevert := status.NeedsRevert && i.isCaughtUp && i.isLastGoodSealed && !i.mayRunLaterRelease()
 	// A halt can last for days, so a server first repairs the release that it stays on.
 	isRepairFirst := i.isTargetHalted && (canRevert || canRestore || isHookUnfinished)
 	switch {
@@ -128,6 +136,7 @@ func (s *switcher) readInputs(state record.State, target *record.Release) activa
 		isBlockedByCordon: target != nil && state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, target),
 		isWithdrawn:       rollback != nil && rollback.Name != status.Name && status.IsPending(rollback) && state.IsFallback(s.channel, status.Name, rollback),
 		isRetryRequested:  status.Failure != activation.Failure{} && channel.FindHookRetry(s.self).Compare(status.Failure.RecordPosition) > 0,
+		hasEverCaughtUp:   s.completePosition != nil, hasPendingFromBeforeCatchUp: s.hasPendingFromBeforeCatchUp(state, status),
 	}
 }
 
@@ -181,7 +190,11 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channe
 				return s.activator.Activate(ctx, activation.Candidate{Release: target, IsSelected: func() bool { return s.isSelected(target) }, Switch: switchSymlink})
 			})
 		case actionRestore:
-			s.retrySwitch(ctx, active.release, s.activator.Restore)
+			if inputs.mayRunLaterRelease() {
+				s.retrySwitch(ctx, active.release, s.activator.RestoreWithoutHook)
+			} else {
+				s.retrySwitch(ctx, active.release, s.activator.Restore)
+			}
 		case actionRevert:
 			s.retrySwitch(ctx, lastGood.release, func(switchSymlink activation.SwitchFunc) error {
 				return s.activator.Revert(ctx, status.LastGoodDigest, switchSymlink)

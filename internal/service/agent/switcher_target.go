@@ -50,6 +50,27 @@ func (s *switcher) confirmHistory(state record.State, status activation.Status) 
 	}
 }
 
+// hasPendingFromBeforeCatchUp reports whether a release that follows status, and that state selects or
+// has selected for the server, was committed before the server first caught up with its present history.
+func (s *switcher) hasPendingFromBeforeCatchUp(state record.State, status activation.Status) bool {
+	channel, caughtUpPosition := state.GetChannel(s.channel), cmp.Or(s.completePosition, s.caughtUpPosition.Load())
+	releases := []*record.Release{channel.Active, channel.SelectRelease(s.self), s.findEarlierCanary(state)}
+	for index := range channel.PastRollouts {
+		releases = append(releases, &channel.PastRollouts[index].Release)
+	}
+	return slices.ContainsFunc(releases, func(release *record.Release) bool {
+		return release != nil && status.IsPending(release) &&
+			(caughtUpPosition == nil || release.Position.Compare(*caughtUpPosition) <= 0 || mayOmitRollouts(channel, *caughtUpPosition))
+	})
+}
+
+// mayOmitRollouts reports whether PastRollouts may have dropped the rollout that was active at position.
+// Its last element is no evidence, since that may be a much older good one.
+func mayOmitRollouts(channel record.Channel, position record.Position) bool {
+	past := channel.PastRollouts
+	return len(past) == record.MaxPastRolloutCount && past[len(past)-2].Release.Position.Compare(position) > 0
+}
+
 // mayOmitCanaries reports whether a release above position may have been unstaged before version 4, which is the first with EarlierCanaries.
 func mayOmitCanaries(channel record.Channel, position record.Position) bool {
 	return slices.ContainsFunc(channel.Recent, func(release record.Release) bool {

@@ -46,6 +46,8 @@ func TestSelectAction(t *testing.T) {
 	crashHook := func(f *activationInputs) { f.status.HookState, f.status.HasHookCrashed = fleetstatus.HookPending, true }
 	cordon := func(f *activationInputs) { f.isBlockedByCordon = true }
 	needRevert := func(f *activationInputs) { f.status.NeedsRevert, f.isLastGoodSealed = true, true }
+	restoreBackup := func(f *activationInputs) { f.status.IsFromBackup, f.hasPendingFromBeforeCatchUp = true, true }
+	publishAfterCatchUp := func(f *activationInputs) { f.hasEverCaughtUp, f.hasPendingFromBeforeCatchUp = true, false }
 	interruptHook, removeLink := setHook(fleetstatus.HookPending), setLink(manifest.Digest{})
 
 	// Each case starts from a server that runs v2, has caught up, and has sealed v3, its target.
@@ -85,6 +87,13 @@ func TestSelectAction(t *testing.T) {
 		"crashed hook":                           {[]change{setTarget(active), crashHook}, actionRepeatHook},
 		"crashed hook during a pause":            {[]change{setTarget(active), pause, crashHook}, actionNone},
 		"crashed hook during a download":         {[]change{unseal, crashHook}, actionNone},
+
+		"restored hook":                       {[]change{restoreBackup, setTarget(active), interruptHook}, actionRepeatHook},
+		"restored hook during a download":     {[]change{restoreBackup, unseal, interruptHook}, actionNone},
+		"restored hook during a halt":         {[]change{restoreBackup, halt, interruptHook}, actionActivate},
+		"restored hook on an isolated server": {[]change{restoreBackup, setTarget(active), restart, timeOut, interruptHook}, actionNone},
+		"restored revert during a pause":      {[]change{restoreBackup, pause, needRevert}, actionNone},
+		"release that follows the restore":    {[]change{restoreBackup, publishAfterCatchUp, restart, timeOut, interruptHook}, actionRepeatHook},
 
 		"lost symlink":                          {[]change{setTarget(active), removeLink}, actionRestore},
 		"lost symlink of a damaged release":     {[]change{setTarget(active), removeLink, func(f *activationInputs) { f.isActiveSealed = false }}, actionNone},
