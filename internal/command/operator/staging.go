@@ -33,7 +33,7 @@ func (c *channelEdit) resolveCanaries() (selectors []record.Selector) {
 	for _, server := range servers {
 		report := server.Report.FindChannel(c.next.ActionChannel)
 		// Any other server may still switch before it receives this record.
-		isHeldBack := report != nil && report.ActiveRelease != c.Staged.Name && (hasFailure || c.next.IsCordoned(server.Name) || c.next.Limits.IsPaused)
+		isHeldBack := report != nil && report.ActiveRelease != c.Staged.Name && (hasFailure || len(report.HaltingNames) > 0 || c.next.IsCordoned(server.Name) || c.next.Limits.IsPaused)
 		if c.SelectRelease(server.Member) == c.Staged && !isHeldBack {
 			selectors = append(selectors, record.Selector{Server: server.Name})
 		}

@@ -58,6 +58,24 @@ func TestNewOrRevertedServerIsNoFormerCanary(t *testing.T) {
 	}
 }
 
+func TestServerThatCrashesHaveHaltedIsNoFormerCanary(t *testing.T) {
+	var model fleetModel
+	model.publishRelease(t, "v1", false)
+	model.publishRelease(t, "v2", true)
+	require.NoError(t, model.activateRelease("v2", record.Selector{Percent: 100}))
+	halted := fleetstatus.ChannelReport{Name: record.DefaultChannel, ActiveRelease: "v1", HaltingNames: []string{"crashed"}}
+	snapshot := &fleetstatus.Snapshot{Nodes: []fleetstatus.NodeStatus{
+		{Member: topology.Member{Name: "crashed"}},
+		{Member: topology.Member{Name: "halted"}, Report: fleetstatus.Report{Channels: []fleetstatus.ChannelReport{halted}}},
+	}}
+	staged := model.startPublication("v3", true)
+	require.NoError(t, model.applyChange(func(channel *channelEdit) error {
+		channel.getSnapshot = func() *fleetstatus.Snapshot { return snapshot }
+		return staged.commitRelease(channel)
+	}))
+	require.Equal(t, []record.Selector{{Server: "crashed"}}, model.getChannel().EarlierCanaries[0].Selectors)
+}
+
 func TestRestagingIsNoActivation(t *testing.T) {
 	var model fleetModel
 	model.publishRelease(t, "v1", false)
