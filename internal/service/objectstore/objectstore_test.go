@@ -221,6 +221,22 @@ func TestReadOutlastsResponsesWithoutABody(t *testing.T) {
 	require.NoError(t, bucket.ReadObject(t.Context(), testObject, 0, make([]byte, 1)))
 }
 
+func TestListingOutlastsResponsesThatBreakOff(t *testing.T) {
+	var requestCount atomic.Int32
+	objects, err := listObjects(t, openTestBucket(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch index := requestCount.Add(1) - 1; {
+		case index == 0: // OpenBucket
+		case index <= maxListAttemptCount:
+			writer = truncatingWriter{writer}
+		case index <= 2*maxListAttemptCount:
+			writer = headerOnlyWriter{writer}
+		}
+		newListingHandler(strings.Repeat(" ", 1000)+"<Contents><Key>run/a</Key></Contents>")(writer, request)
+	}, http.NotFound))
+	require.NoError(t, err)
+	require.Len(t, objects, 1)
+}
+
 type headerOnlyWriter struct{ http.ResponseWriter }
 
 func (w headerOnlyWriter) Write([]byte) (int, error) {

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
@@ -15,13 +16,13 @@ const (
 	outageRetryDelay = 500 * time.Millisecond
 )
 
-// callDuringOutage repeats call while the SDK gives up on an error that it considers temporary.
+// callDuringOutage repeats call while the SDK gives up on an error that it considers temporary, or the response breaks off.
 func callDuringOutage[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for startTime := time.Now(); ; {
 		result, err := call()
 		_, lacksAttempts := errors.AsType[*retry.MaxAttemptsError](err)
 		_, lacksRetryQuota := errors.AsType[ratelimit.QuotaExceededError](err)
-		if !lacksAttempts && !lacksRetryQuota || time.Since(startTime) > outageTimeout {
+		if !lacksAttempts && !lacksRetryQuota && !errors.Is(err, io.ErrUnexpectedEOF) || time.Since(startTime) > outageTimeout {
 			return result, err
 		}
 		select {
