@@ -296,3 +296,22 @@ func TestTritonHookUnloadsTheStepsOfAFailedRelease(t *testing.T) {
 	}
 	require.Equal(t, map[string]string{"translate": "v1", "encoder": "v1"}, triton.listServedVersions())
 }
+
+func TestTritonHookRequiresNoModelThatOnlyAFailedReleaseUsed(t *testing.T) {
+	t.Parallel()
+	files, releasesDirectory := buildTritonRelease("v1"), t.TempDir()
+	older, newer := filepath.Join(releasesDirectory, "v1"), filepath.Join(releasesDirectory, "v2")
+	files["conformer/1/model"] = []byte("corrupt")
+	require.NoError(t, os.Symlink(WriteFiles(t, files), older))
+	files["translate/1/model"] = []byte("v2 steps: conformer")
+	require.NoError(t, os.Symlink(WriteFiles(t, files), newer))
+	triton, url := startTriton(t, older)
+	for _, directory := range []string{older, newer, older, older} {
+		triton.mutex.Lock()
+		triton.repository = directory
+		triton.mutex.Unlock()
+		output, err := runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + directory}, "translate", url)
+		require.Equal(t, directory == newer, err != nil, output)
+	}
+	require.Equal(t, map[string]string{"translate": "v1", "encoder": "v1"}, triton.listServedVersions())
+}
