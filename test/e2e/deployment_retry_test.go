@@ -78,3 +78,17 @@ func TestDeploymentScriptRollsBackOnceALaterUploadHasEnded(t *testing.T) {
 		echo '{"staged_release": "v2", "releases": [{"action": "'$action'", "name": "v3"}], "deployment": {"is_replaced": false, "rollback_target": "v1"}}'
 	}`), "rollback v1")
 }
+
+func TestRerunOfTheDeploymentScriptRollsBackBesideACrashedCanary(t *testing.T) {
+	t.Parallel()
+	for newestAction, expected := range map[string]string{"stage": "--stage: timed_out", "activate": "rollback v1"} {
+		require.Contains(t, runDeploymentScript(t, `rackswarm() {
+			case $* in
+			releases*) echo '{"staged_release": "v2", "releases": [{"action": "`+newestAction+`", "name": "v2"}], "deployment": {"is_replaced": false, "rollback_target": "v1"}}' ;;
+			*--wait=false*) echo '{"outcome": "succeeded"}' ;;
+			publish*) echo '{"outcome": "timed_out"}' ;;
+			*) echo '{"outcome": "activation_failed"}' ;;
+			esac
+		}`), expected)
+	}
+}
