@@ -28,7 +28,7 @@ func (c *rolloutCache[T]) selectRollouts(channel record.Channel) (isStale bool) 
 // changeRollout is changeChannel for an edit that may replace the active release, or activate the staged one on more servers.
 func (o *Operator) changeRollout(ctx context.Context, edit func(*channelEdit) error) (*record.Record, error) {
 	var canaries rolloutCache[*fleetstatus.Snapshot]
-	var replacement rolloutCache[record.PastRollout]
+	var replacement rolloutCache[replacementObservation]
 	return o.changeChannel(ctx, func(channel *channelEdit) error {
 		previous := channel.next.Clone()
 		if err := edit(channel); err != nil {
@@ -41,7 +41,11 @@ func (o *Operator) changeRollout(ctx context.Context, edit func(*channelEdit) er
 			if replacement.selectRollouts(previous.GetChannel(o.channel)) {
 				replacement.value = o.observeReplacement(ctx, previous, channel.Active)
 			}
-			channel.addPastRollout(replacement.value)
+			if err := replacement.value.checkRepetition(previous.GetChannel(o.channel), channel.Active); err != nil {
+				return err
+			}
+			channel.markSucceeded(replacement.value.survivedPositions)
+			channel.addPastRollout(replacement.value.past)
 		}
 		return nil
 	})

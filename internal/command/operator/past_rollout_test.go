@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
 )
@@ -35,4 +36,14 @@ func TestReplacedRollbackExpiresWithARolloutThatMayHaveUndoneIt(t *testing.T) {
 		channel.addPastRollout(record.PastRollout{Release: record.Release{Position: record.Position{Sequence: 1 + index}}, IsGood: true})
 	}
 	require.Nil(t, channel.ReplacedRollback)
+}
+
+func TestResolvedUnknownOutcomeOutlastsTheReportsOfTheServers(t *testing.T) {
+	channel := channelEdit{Channel: record.Channel{Active: awaited, PastRollouts: []record.PastRollout{{Release: *earlier, Outcome: "unknown"}}}}
+	snapshot := fixture.NewSnapshot(channel.Channel, fixture.NewServer("server"))
+	findOutcome := func(*record.Release) fleetstatus.RecordedOutcome { return fleetstatus.RecordedOutcome{} }
+	require.Empty(t, snapshot.ListSurvivedPositions(record.DefaultChannel, findOutcome))
+	snapshot.Nodes[0].Report.Channels[0].SurvivedPosition = earlier.Position
+	channel.markSucceeded(snapshot.ListSurvivedPositions(record.DefaultChannel, findOutcome))
+	require.Equal(t, []record.PastRollout{{Release: *earlier, Outcome: "succeeded", IsGood: true}}, channel.PastRollouts)
 }

@@ -148,6 +148,27 @@ func (r *Rollout) DescribeReplacement(recorded RecordedOutcome, successor *recor
 	return record.PastRollout{Release: *r.Release, Outcome: string(outcome), IsGood: isGood}
 }
 
+// IsHalted reports whether a server reports a halt of the active release of the channel
+// called channelName, and has processed every command that may have ended that halt.
+func (s *Snapshot) IsHalted(channelName string) bool {
+	channel := s.State.GetChannel(channelName)
+	minPosition := slices.MaxFunc([]record.Position{channel.Active.Position, channel.HaltClearedPosition, channel.HookRetryPosition}, record.Position.Compare)
+	return slices.ContainsFunc(s.DescribeRollout(channelName, channel.Active).Servers, func(server *Node) bool {
+		return server.Phase == PhaseHalted && server.RecordPosition.Compare(minPosition) >= 0 && !slices.ContainsFunc(server.local.HaltingNames, s.State.IsCordoned)
+	})
+}
+
+// ListSurvivedPositions returns the positions of the past rollouts of the channel
+// called channelName whose signed outcome is OutcomeUnknown, and has since become OutcomeSucceeded.
+func (s *Snapshot) ListSurvivedPositions(channelName string, findOutcome OutcomeFinder) (positions []record.Position) {
+	for _, past := range s.State.GetChannel(channelName).PastRollouts {
+		if Outcome(past.Outcome) == OutcomeUnknown && s.isSurvivalReported(channelName, past.Release.Position, findOutcome(&past.Release).Outcome) {
+			positions = append(positions, past.Release.Position)
+		}
+	}
+	return positions
+}
+
 func isRollbackFrom(release, successor *record.Release) bool {
 	return successor.IsRollback && successor.Name != release.Name
 }
