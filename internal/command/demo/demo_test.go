@@ -2,8 +2,11 @@ package demo
 
 import (
 	"io"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/fstest"
 
@@ -38,4 +41,18 @@ func TestFailedNodeIsNamedAndFilesAreRemoved(t *testing.T) {
 	entries, err := os.ReadDir(temporaryDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestTrackerPortStaysBoundUntilTheTrackerListens(t *testing.T) {
+	address, err := reserveAddress(t.Context())
+	require.NoError(t, err)
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, syscall.Close(socket)) })
+	parsed := netip.MustParseAddrPort(address)
+	require.ErrorIs(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: parsed.Addr().As4(), Port: int(parsed.Port())}), syscall.EADDRINUSE)
+
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
 }

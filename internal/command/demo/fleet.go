@@ -2,8 +2,8 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,13 +50,13 @@ func (f *fleet) startNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if f.trackerAddress, err = findFreeAddress(); err != nil {
+	if f.trackerAddress, err = reserveAddress(ctx); err != nil {
 		return err
 	}
 	f.client = trackerclient.NewClient([]string{f.trackerAddress}, transport.NewDialer(operator, transport.Options{}))
 
 	f.startNode(ctx, "tracker", "tracker", "--listen", f.trackerAddress)
-	// Nodes that start first would back off, and one could take the tracker's port.
+	// Nodes that start first would back off.
 	if _, err := f.client.GetStatus(ctx); err != nil {
 		return fmt.Errorf("wait for the tracker: %w", err)
 	}
@@ -74,12 +74,21 @@ func (f *fleet) startNodes(ctx context.Context) error {
 	return nil
 }
 
-func findFreeAddress() (string, error) {
-	listener, err := net.Listen("tcp", anyLoopbackPort)
+// reserveAddress returns a loopback HOST:PORT that stays bound, without a listener, until ctx ends.
+// Linux skips that port when it assigns ephemeral ports, but lets a listener with SO_REUSEADDR bind to it.
+func reserveAddress(ctx context.Context) (string, error) {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return "", fmt.Errorf("find a free port: %w", err)
+		return "", fmt.Errorf("reserve a port: %w", err)
 	}
-	return listener.Addr().String(), listener.Close()
+	bindError := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
+	address, err := syscall.Getsockname(socket)
+	err = errors.Join(bindError, err, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	context.AfterFunc(ctx, func() { _ = syscall.Close(socket) })
+	if err != nil {
+		return "", fmt.Errorf("reserve a port: %w", err)
+	}
+	return fmt.Sprintf("127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port), nil //nolint:forcetypeassert // The socket is AF_INET.
 }
 
 func (f *fleet) startNode(ctx context.Context, name string, args ...string) {
