@@ -118,7 +118,7 @@ func TestStagedBaseLostMidRolloutFallsBackToActiveRelease(t *testing.T) {
 	require.NoError(t, os.Truncate(paths[0], 0))
 	f.removeCap()
 	f.requireCleanRollout("v2", final)
-	require.Contains(t, damaged.ReadStderr(), "delta base is unusable")
+	damaged.WaitForStderr("delta base is unusable")
 	f.requireWireSharesBelow(maxHeavyShare, damaged)
 	f.requireWireSharesBelow(2*maxCheckpointShare, f.Agents[1])
 }

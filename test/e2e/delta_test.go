@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/test/synthetic"
 )
 
@@ -108,7 +110,23 @@ func (f *deltaFleet) startSlowRollout() {
 	WaitUntil(f.t, "the rollout has begun", func() bool { return f.measureWireShare(f.Agents[0]) > 0.03 })
 }
 
-func (f *deltaFleet) removeCap() { f.MustRun("limit", "--rack-ingress", "unlimited") }
+// getFullStatus is GetStatus with every field of status --json.
+func (f *deltaFleet) getFullStatus() (status fleetstatus.Fleet) {
+	f.t.Helper()
+	require.NoError(f.t, json.Unmarshal([]byte(f.MustRun("status", "--json").Stdout), &status))
+	return status
+}
+
+// removeCap first waits until every server has applied the newest record. A command waits only until half of them have
+// stored it, and any other would complete the replaced release, for which no node encodes deltas any more.
+func (f *deltaFleet) removeCap() {
+	f.t.Helper()
+	WaitUntil(f.t, "every server has applied the newest record", func() bool {
+		status := f.getFullStatus()
+		return !slices.ContainsFunc(status.Servers, func(server fleetstatus.Node) bool { return server.RecordPosition != status.RecordPosition })
+	})
+	f.MustRun("limit", "--rack-ingress", "unlimited")
+}
 
 type sizeReport struct {
 	ReusedBytes float64 `json:"reused_bytes"`

@@ -13,6 +13,7 @@ func TestReportedSizeAllowsForAnEvictedCheckpoint(t *testing.T) {
 	restartOnSmallDisk(t, agent, modelSize*5/2)
 	agent.WaitForStderr("release activated")
 	f.stageCheckpoint(0)
+	WaitUntil(t, "the server's free space excludes the checkpoint", func() bool { return f.getFullStatus().Servers[0].FreeBytes < modelSize })
 	report := f.publishWithReport(writeCheckpoint(t, 1), "v2", "--wait")
 	require.LessOrEqual(t, f.measureWireShare(agent), 1.2*report.WireBytes/modelSize)
 }

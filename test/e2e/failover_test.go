@@ -57,13 +57,13 @@ func TestRollbackNeedsAHolderThatServesTheChannel(t *testing.T) {
 	holder.Stop()
 	holder.Args = append(holder.Args, "--channel", "other")
 	holder.Start()
+	fleet.Origins[0].Stop() // before the new server can download v1 from it
+	fleet.Origins[0].EraseDataDirectory()
 	remaining := fleet.StartAgent("ams", "r1")
 	WaitUntil(t, "only the new server is in the channel", func() bool {
 		status := fleet.MustRun("status", "--json", "--channel", "default").Stdout
 		return strings.Contains(status, remaining.Name) && !strings.Contains(status, holder.Name)
 	})
-	fleet.Origins[0].Stop()
-	fleet.Origins[0].EraseDataDirectory()
 	fleet.Origins[0].Start()
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
 

@@ -5,15 +5,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// waitForRelease returns once the latest process of each agent has activated source, without asking a tracker.
+// waitForRelease returns once the last activation by the latest process of each agent is that of name, without
+// asking a tracker. It requires that the release has the files of source.
 func waitForRelease(name, source string, agents ...*Node) {
 	for _, agent := range agents {
-		agent.WaitForStderr(`msg="release activated" release=` + name)
+		WaitUntil(agent.tb, "the last activation of "+agent.Name+" is "+name, func() bool {
+			activations := strings.Split(agent.ReadStderr(), `msg="release activated" release=`)
+			return strings.HasPrefix(activations[len(activations)-1], name+" ")
+		})
 		agent.RequireActive(source)
 	}
 }

@@ -154,10 +154,12 @@ func TestSourceIsNotReleasedWithoutACopy(t *testing.T) {
 			fleet, source := StartFleet(t, 0), WriteRelease(t, 1, largeSize/4)
 			publish := fleet.StartCommand("publish", source, "--name", "v1", "--copies", "1", "--upload-rate", "2Mbit")
 			WaitUntil(t, "the upload is announced", func() bool { return strings.Contains(fleet.MustRun("status", "--json").Stdout, `"v1"`) })
+			publish.SendSignal(syscall.SIGSTOP) // so that the upload outlasts the next command
 			fleet.Run("publish", t.TempDir(), "--name", "later").RequireFailure(t, 1, "is empty")
 
 			// The stopped tracker holds the commit back while the origin fails.
 			fleet.Trackers[0].SendSignal(syscall.SIGSTOP)
+			publish.SendSignal(syscall.SIGCONT)
 			publish.WaitForStderr("Uploaded")
 			fleet.Origins[0].Kill()
 			fleet.Origins[0].EraseDataDirectory()

@@ -29,7 +29,7 @@ func TestPublishReplacesADamagedPieceThatOnlyTheOriginHolds(t *testing.T) {
 	fleet := startFleetWithDamagedOrigin(t, model)
 	source := WriteFiles(t, map[string][]byte{"model.bin": model, "config.json": []byte("{}")})
 	fleet.MustRun("publish", source, "--name", "v2")
-	require.Contains(t, fleet.Origins[0].ReadStderr(), "stored piece is damaged")
+	fleet.Origins[0].WaitForStderr("stored piece is damaged")
 
 	agent := fleet.StartAgent("ams", "r1")
 	fleet.WaitUntilServers("v2 is active", func(server ServerStatus) bool { return server.ActiveRelease == "v2" })

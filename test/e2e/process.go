@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // DefaultTimeout bounds every wait of the harness. It detects hangs, not slowness.
@@ -123,11 +124,22 @@ func (p *Process) IsRunning() bool {
 	}
 }
 
-// SendSignal sends signal to the process, unless it has exited.
+// SendSignal sends signal to the process, unless it has exited. After SIGSTOP, it returns once
+// every thread has stopped: they all keep running until the one that receives the signal is scheduled.
 func (p *Process) SendSignal(signal syscall.Signal) {
 	if err := p.command.Process.Signal(signal); err != nil {
 		require.ErrorIs(p.tb, err, os.ErrProcessDone)
 	}
+	if signal == syscall.SIGSTOP {
+		WaitUntil(p.tb, "the process has stopped", func() bool { return !p.IsRunning() || p.isStopped() })
+	}
+}
+
+// isStopped reports whether a signal has stopped every thread of the process.
+func (p *Process) isStopped() bool {
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, p.command.Process.Pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil)
+	return err == nil && info.Signo != 0
 }
 
 // Kill sends SIGKILL and returns once the process has exited.

@@ -1,0 +1,21 @@
+# Tests assumed an order between independent processes
+
+**Found by.** A model, which read the end-to-end tests, and ran them on builds with injected delays.
+
+**How it showed.** Each test below failed with its delay. None is known to have failed without one.
+
+**Cause and fix.** The product's answers were correct in each order. The tests now establish the order that they need.
+
+| Test | Injected delay | Cause | Fix |
+|---|---|---|---|
+| `TestRollbackNeedsAHolderThatServesTheChannel` | 1.2 s before each step of the test | The new server downloaded v1 before the origin stopped, so it was a holder. | The origin stops before that server starts. |
+| `TestCordonedServerWithoutItsStateFollowsARollback` | 0.7 s in each reconciliation of the second server | `waitForRelease` matched the log line of the first activation of v1. | It matches only the last activation. |
+| `TestFixOnUnfinishedDeltaKeepsItsBase`, `TestPartialFixOnUnfinishedDeltaInheritsItsBase` | 0.25 s in each write and reconciliation of one server | The cap ended before that server had applied the fix, so it completed the replaced release from plain pieces. | `removeCap` waits until every server has applied the newest record. |
+
+Four such assumptions were removed without a failing run:
+
+- `Process.SendSignal` returned up to 11 ms before SIGSTOP had stopped every thread. It now waits for that.
+- `TestSourceIsNotReleasedWithoutACopy` needed a command to end within an upload of 4 s. It now suspends the publisher meanwhile.
+- `TestPublishReplacesADamagedPieceThatOnlyTheOriginHolds` and `TestStagedBaseLostMidRolloutFallsBackToActiveRelease` read a line of an asynchronous log. They now wait for it.
+
+**Cost and limits.** The product and the asserted values are unchanged.
