@@ -11,6 +11,8 @@
 | `TestRollbackNeedsAHolderThatServesTheChannel` | 1.2 s before each step of the test | The new server downloaded v1 before the origin stopped, so it was a holder. | The origin stops before that server starts. |
 | `TestCordonedServerWithoutItsStateFollowsARollback` | 0.7 s in each reconciliation of the second server | `waitForRelease` matched the log line of the first activation of v1. | It matches only the last activation. |
 | `TestFixOnUnfinishedDeltaKeepsItsBase`, `TestPartialFixOnUnfinishedDeltaInheritsItsBase` | 0.25 s in each write and reconciliation of one server | The cap ended before that server had applied the fix, so it completed the replaced release from plain pieces. | `removeCap` waits until every server has applied the newest record. |
+| `TestDeadServerStaysInItsChannelAfterTrackerIsReplaced` | 0.3 s in each write and report of one server | That server had no confirmed record when the tracker lost its disk, so the new tracker lacked a majority of witnesses. | The test waits until every server has applied the newest record. |
+| `TestOriginRecoversFromDeletedPieceStore` | The same, in one run | The deletion of the running origin's piece store failed with ENOTEMPTY. | The test repeats the deletion until it succeeds. |
 
 Four such assumptions were removed without a failing run:
 

@@ -302,6 +302,7 @@ func TestDeadServerStaysInItsChannelAfterTrackerIsReplaced(t *testing.T) {
 	dead := fleet.StartAgent("ams", "r1", "--channel", "tts")
 	voice := WriteRelease(t, 1, smallSize)
 	fleet.MustRun("publish", voice, "--name", "v1", "--channel", "tts", "--wait")
+	fleet.waitUntilRecordApplied() // The new tracker needs both other servers as witnesses, and --wait covers neither.
 	dead.Kill()
 	fleet.Trackers[0].Kill()
 	fleet.Trackers[0].EraseDataDirectory()

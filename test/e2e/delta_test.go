@@ -111,20 +111,28 @@ func (f *deltaFleet) startSlowRollout() {
 }
 
 // getFullStatus is GetStatus with every field of status --json.
-func (f *deltaFleet) getFullStatus() (status fleetstatus.Fleet) {
-	f.t.Helper()
-	require.NoError(f.t, json.Unmarshal([]byte(f.MustRun("status", "--json").Stdout), &status))
+func (f *Fleet) getFullStatus() (status fleetstatus.Fleet) {
+	f.tb.Helper()
+	require.NoError(f.tb, json.Unmarshal([]byte(f.MustRun("status", "--json").Stdout), &status))
 	return status
+}
+
+// waitUntilRecordApplied returns once every server has caught up, and has applied the newest record.
+func (f *Fleet) waitUntilRecordApplied() {
+	f.tb.Helper()
+	WaitUntil(f.tb, "every server has applied the newest record", func() bool {
+		status := f.getFullStatus()
+		return !slices.ContainsFunc(status.Servers, func(server fleetstatus.Node) bool {
+			return !server.IsReady || server.RecordPosition != status.RecordPosition
+		})
+	})
 }
 
 // removeCap first waits until every server has applied the newest record. A command waits only until half of them have
 // stored it, and any other would complete the replaced release, for which no node encodes deltas any more.
 func (f *deltaFleet) removeCap() {
 	f.t.Helper()
-	WaitUntil(f.t, "every server has applied the newest record", func() bool {
-		status := f.getFullStatus()
-		return !slices.ContainsFunc(status.Servers, func(server fleetstatus.Node) bool { return server.RecordPosition != status.RecordPosition })
-	})
+	f.waitUntilRecordApplied()
 	f.MustRun("limit", "--rack-ingress", "unlimited")
 }
 

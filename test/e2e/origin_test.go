@@ -116,7 +116,8 @@ func TestOriginRecoversFromDeletedPieceStore(t *testing.T) {
 	fleet, source := StartFleet(t, 1), WriteRelease(t, 1, largeSize)
 	origin := fleet.Origins[0]
 	fleet.MustRun("publish", source, "--name", "v1", "--wait")
-	require.NoError(t, os.RemoveAll(filepath.Join(origin.DataDirectory, "pieces")))
+	// RemoveAll fails with ENOTEMPTY if the origin creates a file meanwhile.
+	WaitUntil(t, "the piece store is deleted", func() bool { return os.RemoveAll(filepath.Join(origin.DataDirectory, "pieces")) == nil })
 	waitUntilPacksContain(t, origin, source)
 	WaitUntil(t, "the origin has the manifest", func() bool { return len(listOriginManifests(t, origin)) == 1 })
 	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"new": []byte("file")}), "--name", "v2", "--base", "v1", "--wait")
