@@ -1,4 +1,4 @@
-# A rejected rollback changes the rollback target
+# A rejected rollback changed the rollback target
 
 **Found by.** A model, testing the unchanged binary as separate processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `listActivated` sorts the rollouts of both histories by position, so the rejected rollback seems to withdraw v3.
 
-**State.** Open. The merged record omits the rejected rollback, but `listActivated` also finds it in the stored records of that side. No fix of that was tried.
+The merge also took `rolled_back` from that side for the release that was active at the fork. And a rollback marked the canary release of the record just below its position, which may belong to the other history.
 
-**Test.** `TestRollbackTargetIgnoresARollbackThatARecoveryRejected`, an expected failure.
+**Fix.** `findRejectedRollouts` derives from the stored records' ancestry which rollbacks a recovery has rejected. The outcome table omits them, and the releases that they withdrew on their own side only, which would otherwise become targets. The merge keeps the other side's good outcome against the `rolled_back` of a rejected rollback, but not against a failure. A rollback recalls the canaries of its own ancestor.
+
+**Cost and limits.** No change of format. A release from before the fork can be a target although the rejected side rolled back from it. If the trackers lack every record of the other side, the rollback still counts. A good release of the rejected side remains a target, since most servers may run it.
+
+**Tests.** `TestRollbackTargetIgnoresARollbackThatARecoveryRejected`, `TestRollbackTargetRespectsARollbackThatARecoveryKept`, `TestRollbackRecallsNoCanaryOfAnotherHistory`, `TestMergeTakesNoOutcomeFromARejectedRollback`.

@@ -1,4 +1,4 @@
-# A second recovery hides the failed servers of a halt
+# A second recovery hid the failed servers of a halt
 
 **Found by.** A model, testing the unchanged binary as separate processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A release names only the position of its last move, and the servers report their failures at the first.
 
-**State.** Open; no fix was tried.
+**Fix.** The trackers carry each failure through every move. If they list a halted server's failure for a moved release, `findContinuedPosition` takes the server's failed hook at an earlier position as its result.
 
-**Test.** `TestFailedServersOfAHaltAreNamedAfterTwoRecoveries`, an expected failure.
+**Cost and limits.** No change of format. A server whose hook failed on an earlier release, and which went silent before it switched to the moved one, is shown with that earlier failure.
+
+**Test.** `TestFailedServersOfAHaltAreNamedAfterTwoRecoveries`.

@@ -138,7 +138,7 @@ func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release 
 	}
 	// No other release hides the failure of the one that the server is to run, or of a former canary.
 	if selected := channel.SelectRelease(source.Member); local.FailedPosition != (record.Position{}) &&
-		(selected == nil || local.FailedPosition.Compare(selected.Position) >= 0 || node.IsHalted && local.FailedPosition == selected.ContinuedPosition) {
+		(selected == nil || local.FailedPosition.Compare(selected.Position) >= 0 || node.IsHalted && local.FailedPosition == s.findContinuedPosition(node, selected)) {
 		node.State, node.Reason = StateFailed, joinReasons(local.Reason, cmp.Or(node.Reason, otherReason))
 	}
 	if node.IsReverted {
@@ -203,7 +203,7 @@ func (s *Snapshot) describeActivation(node *Node, channel record.Channel, releas
 	// failedUnder is the position of a record that the server had when it failed. A clear-halt record above it clears the failure.
 	failedUnder, hasFailed := s.Failures[Activation{NodeName: node.Name, Channel: local.Name, ReleasePosition: release.Position}]
 	if node.Phase == PhaseHalted && release.ContinuedPosition != (record.Position{}) {
-		result = local.FindResult(release.ContinuedPosition) // The halt keeps the server from the position of the recovery.
+		result = local.FindResult(s.findContinuedPosition(node, release)) // The halt keeps the server from the position of the recovery.
 	}
 	isHookFailed := result.HookState == HookFailed || hasFailed && node.Phase == PhaseSkipped
 	switch {
@@ -228,6 +228,16 @@ func (s *Snapshot) describeActivation(node *Node, channel record.Channel, releas
 	case !isReachable:
 		node.Phase = PhaseActivating // until it is absent
 	}
+}
+
+// findContinuedPosition returns the position at which node has its result for release, if recoveries have moved that, or zero.
+// release names only its last move, but the trackers have carried each failure through all of them.
+func (s *Snapshot) findContinuedPosition(node *Node, release *record.Release) record.Position {
+	_, isListed := s.Failures[Activation{NodeName: node.Name, Channel: node.local.Name, ReleasePosition: release.Position}]
+	if failed := node.local.FailedPosition; isListed && failed != (record.Position{}) && failed.Compare(release.ContinuedPosition) < 0 {
+		return failed
+	}
+	return release.ContinuedPosition
 }
 
 // isLaterRelease reports whether the release at position follows release, and the snapshot's record covers it.

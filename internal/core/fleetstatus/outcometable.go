@@ -11,7 +11,7 @@ import (
 // of the record's releases, and the signed record.PastRollout those of earlier ones. Reports fill the gaps.
 type outcomeTable struct {
 	findOutcome OutcomeFinder
-	// activated lists the releases that are or were active, newest first.
+	// activated lists the releases that are or were active, newest first, except those of findRejectedRollouts.
 	activated []*record.Release
 	// The keys are the positions of releases.
 	outcomes map[record.Position]Outcome
@@ -26,9 +26,13 @@ func (s *Snapshot) newOutcomeTable(records []*record.Record, channelName string,
 		findOutcome: findOutcome, activated: listActivated(channel, records, channelName), outcomes: map[record.Position]Outcome{},
 		isGood: map[record.Position]bool{}, isUnconfirmed: map[record.Position]bool{},
 	}
-	for index := 1; index < len(records); index++ {
-		previous, state := records[index-1].State.GetChannel(channelName), &records[index].State
-		if state.Action == record.ActionRollback && state.ActionChannel == channelName && previous.Staged != nil && len(previous.Canaries) > 0 {
+	isRejected := findRejectedRollouts(records, channelName)
+	table.activated = slices.DeleteFunc(table.activated, func(release *record.Release) bool { return release != channel.Active && isRejected[release.Position] })
+	for index, signed := range records {
+		if signed.State.Action != record.ActionRollback || signed.State.ActionChannel != channelName {
+			continue
+		}
+		if previous := findPreviousState(records, index).GetChannel(channelName); previous.Staged != nil && len(previous.Canaries) > 0 {
 			table.outcomes[previous.Staged.Position] = applyRollback(findOutcome(previous.Staged).Outcome)
 		}
 	}

@@ -1,6 +1,8 @@
 package fleetstatus_test
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +10,6 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 // moveRelease returns release as a recovery continues it, offset records later.
@@ -18,32 +19,110 @@ func moveRelease(release record.Release, offset uint64) *record.Release {
 	return &release
 }
 
-func TestRollbackTargetIgnoresARollbackThatARecoveryRejected(t *testing.T) {
-	active, rejected := moveRelease(*v3, 2), *v1
-	rejected.Position, rejected.IsRollback = moveRelease(*v3, 1).Position, true
-	findTarget := func(records ...*record.Record) string {
-		channel := record.Channel{Active: active}
-		for _, release := range []record.Release{*v2, *v1} {
-			channel.PastRollouts = append(channel.PastRollouts, record.PastRollout{Release: release, Outcome: "succeeded", IsGood: true})
-		}
-		snapshot := fixture.NewSnapshot(channel, fixture.NewOrigin("origin", fixture.WithSealed(v1), fixture.WithSealed(v2)),
-			fixture.NewServer("a", fixture.WithActive(active, fleetstatus.HookFailed)))
-		return snapshot.DescribeDeployment(records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeSuperseded)).RollbackTarget
+// forkedHistory holds the unsigned records of a fleet with several histories.
+type forkedHistory struct{ records []*record.Record }
+
+// addRecord adds a child of parents that activates release, or keeps the active one of the first parent if release is nil.
+func (h *forkedHistory) addRecord(action record.Action, release *record.Release, parents ...*record.Record) *record.Record {
+	parent := parents[0].GetState()
+	state := record.State{Position: parent.Position, Action: action, ActionChannel: record.DefaultChannel, ParentDigest: parents[0].GetDigest(), Lineage: record.NewLineage(parents...)}
+	if state.Position.Sequence++; action == record.ActionRecoverGroup {
+		state.Position, state.ActionChannel = record.Position{Epoch: uint64(len(h.records)), Sequence: 1}, ""
 	}
-	require.Equal(t, "v2", findTarget())
-	stored := &record.Record{State: record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: &rejected}}}}
-	knownissue.ExpectFailure(t, "a rollback of the history that a recovery rejected withdraws the chosen history's good releases", findTarget(stored) == "v1")
+	channel := parent.GetChannel(record.DefaultChannel)
+	if release != nil {
+		if channel.Active != nil {
+			past := record.PastRollout{Release: *channel.Active, Outcome: "succeeded", IsGood: true}
+			if action == record.ActionRollback {
+				past.Outcome, past.IsGood = "rolled_back", false
+			}
+			channel.PastRollouts = append([]record.PastRollout{past}, channel.PastRollouts...)
+		}
+		channel.Active = new(*release)
+		channel.Active.Position, channel.Active.SelectedPosition, channel.Active.IsRollback = state.Position, state.Position, action == record.ActionRollback
+	}
+	state.Trackers.ID, state.Channels = 1+state.Position.Epoch, map[string]record.Channel{record.DefaultChannel: channel}
+	added := &record.Record{State: state}
+	h.records = append(h.records, added)
+	binary.BigEndian.PutUint32(added.Digest[:], uint32(len(h.records)))
+	slices.SortFunc(h.records, record.ComparePositions)
+	return added
+}
+
+// newFailedSnapshot returns the snapshot of a fleet whose server has failed on the active release of head.
+func newFailedSnapshot(head *record.Record) *fleetstatus.Snapshot {
+	channel := head.State.GetChannel(record.DefaultChannel)
+	return fixture.NewSnapshot(channel, fixture.NewOrigin("origin", fixture.WithSealed(v1), fixture.WithSealed(v2)),
+		fixture.NewServer("a", fixture.WithActive(channel.Active, fleetstatus.HookFailed)))
+}
+
+func (h *forkedHistory) findRollbackTarget(head *record.Record) string {
+	return newFailedSnapshot(head).DescribeDeployment(h.records, record.DefaultChannel, "v3", newFinder(fleetstatus.OutcomeSuperseded)).RollbackTarget
+}
+
+// newCommonHistory returns a history that has published v1 and v2, and its head.
+func newCommonHistory() (*forkedHistory, *record.Record) {
+	h := new(forkedHistory)
+	return h, h.addRecord(record.ActionPublish, v2, h.addRecord(record.ActionPublish, v1, nil))
+}
+
+func TestRollbackTargetIgnoresARollbackThatARecoveryRejected(t *testing.T) {
+	for name, withdrawnNames := range map[string][]string{"only a rollback": nil, "withdrawn releases": {"a", "b"}} {
+		t.Run(name, func(t *testing.T) {
+			h, common := newCommonHistory()
+			chosen, rejected := h.addRecord(record.ActionPublish, v3, common), h.addRecord(record.ActionRecoverGroup, nil, common)
+			for _, withdrawnName := range withdrawnNames {
+				rejected = h.addRecord(record.ActionPublish, &record.Release{Name: withdrawnName, ManifestDigest: v2.ManifestDigest}, rejected)
+			}
+			rejected = h.addRecord(record.ActionRollback, v1, rejected)
+			require.Equal(t, "v2", h.findRollbackTarget(h.addRecord(record.ActionRecoverGroup, v3, chosen, rejected)))
+		})
+	}
+}
+
+func TestRollbackTargetRespectsARollbackThatARecoveryKept(t *testing.T) {
+	for name, isBeforeFork := range map[string]bool{"before the fork": true, "in the chosen history": false} {
+		t.Run(name, func(t *testing.T) {
+			h, common := newCommonHistory()
+			common = h.addRecord(record.ActionPublish, &record.Release{Name: "a"}, common)
+			rollback := h.addRecord(record.ActionRollback, v1, common)
+			if isBeforeFork {
+				common = rollback
+			}
+			recovery := h.addRecord(record.ActionRecoverGroup, v3, h.addRecord(record.ActionPublish, v3, rollback), h.addRecord(record.ActionRecoverGroup, nil, common))
+			recovery.State.Channels[record.DefaultChannel] = record.Channel{Active: recovery.State.GetChannel(record.DefaultChannel).Active} // as from version 3 parents
+			require.Equal(t, "v1", h.findRollbackTarget(recovery))
+		})
+	}
+}
+
+func TestRollbackRecallsNoCanaryOfAnotherHistory(t *testing.T) {
+	h, common := newCommonHistory()
+	canaryStep := h.addRecord(record.ActionActivate, nil, common)
+	canaryStep.State.Position.Nonce++ // above its sibling
+	staged := new(*v3)
+	staged.Position = canaryStep.State.Position
+	canaryStep.State.Channels[record.DefaultChannel] = record.Channel{Staged: staged, Canaries: []record.Selector{{Server: "a"}}}
+	rollback := h.addRecord(record.ActionRollback, v1, h.addRecord(record.ActionLimit, nil, common))
+	require.NotContains(t, newFailedSnapshot(rollback).ListOutcomes(h.records, record.DefaultChannel, newFinder(fleetstatus.OutcomeSuperseded)), staged.Position)
 }
 
 func TestFailedServersOfAHaltAreNamedAfterTwoRecoveries(t *testing.T) {
-	getState := func(active *record.Release) fleetstatus.State {
-		snapshot := fixture.NewSnapshot(record.Channel{Active: active}, fixture.NewServer("a", fixture.WithActive(v2, fleetstatus.HookFailed)))
+	describeServer := func(failed, active *record.Release) *fleetstatus.Node {
+		snapshot := fixture.NewSnapshot(record.Channel{Active: active}, fixture.NewServer("a", fixture.WithActive(failed, fleetstatus.HookFailed), fixture.WithSealed(active)))
 		for index := range snapshot.Nodes[0].Report.Channels[0].Releases {
 			snapshot.Nodes[0].Report.Channels[0].Releases[index].IsHalted = true
 		}
-		return snapshot.DescribeNode(&snapshot.Nodes[0], record.DefaultChannel, active).State
+		if failed.Name == active.Name { // The trackers move a failure with its release.
+			snapshot.Failures = map[fleetstatus.Activation]record.Position{{NodeName: "a", Channel: record.DefaultChannel, ReleasePosition: active.Position}: {}}
+		}
+		return snapshot.DescribeNode(&snapshot.Nodes[0], record.DefaultChannel, active)
 	}
 	movedOnce := moveRelease(*v2, 1)
-	require.Equal(t, fleetstatus.StateFailed, getState(movedOnce))
-	knownissue.ExpectFailure(t, "a release names only the position of its last move", getState(moveRelease(*movedOnce, 1)) != fleetstatus.StateFailed)
+	for _, active := range []*record.Release{movedOnce, moveRelease(*movedOnce, 1)} {
+		require.Equal(t, fleetstatus.StateFailed, describeServer(v2, active).State)
+		require.Equal(t, fleetstatus.PhaseFailed, describeServer(v2, active).Phase)
+		require.Equal(t, fleetstatus.StateStaged, describeServer(v1, active).State)
+		require.Equal(t, fleetstatus.PhaseHalted, describeServer(v1, active).Phase)
+	}
 }

@@ -1,0 +1,88 @@
+package fleetstatus
+
+import (
+	"slices"
+
+	"rackswarm/internal/format/record"
+)
+
+// Positions do not order the commands of two histories. The stored records include those of a
+// history that "trackers recover --release" has rejected, whose rollbacks withdraw nothing of the chosen one.
+
+// findRejectedRollouts returns the positions of the rollbacks that the recoveries in records have
+// rejected, and of the rollouts that those withdraw in their own history. records are in ascending order.
+func findRejectedRollouts(records []*record.Record, channelName string) map[record.Position]bool {
+	isRejected := map[record.Position]bool{}
+	for index, recovery := range records {
+		chosen := recovery.State.GetChannel(channelName).Active
+		if recovery.State.Action != record.ActionRecoverGroup || chosen == nil || chosen.SelectedPosition != recovery.State.Position {
+			continue
+		}
+		merged := listAncestors(records[:index], recovery)
+		parents := record.ListHeads(merged...)
+		for _, rollback := range merged {
+			if rollback.State.Action != record.ActionRollback || rollback.State.ActionChannel != channelName {
+				continue
+			}
+			position := rollback.State.Position
+			otherParents := slices.DeleteFunc(slices.Clone(parents), func(parent *record.Record) bool { return parent.DescendsFrom(rollback) })
+			isKept := len(otherParents) == 0 || slices.ContainsFunc(parents, func(parent *record.Record) bool {
+				return parent.DescendsFrom(rollback) && hasSelectedSince(parent.State.GetChannel(channelName), chosen, position)
+			}) || slices.ContainsFunc(records[index:], func(later *record.Record) bool { return hasRollout(later.State.GetChannel(channelName), position) })
+			if isKept {
+				continue
+			}
+			for _, withdrawn := range listWithdrawnPositions(listAncestors(merged, rollback), listAncestors(merged, otherParents...), channelName) {
+				isRejected[withdrawn] = true
+			}
+			isRejected[position] = true
+		}
+	}
+	return isRejected
+}
+
+// listAncestors returns those of records from which one of heads descends, which includes the heads.
+func listAncestors(records []*record.Record, heads ...*record.Record) []*record.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(candidate *record.Record) bool {
+		return !slices.ContainsFunc(heads, func(head *record.Record) bool { return head.DescendsFrom(candidate) })
+	})
+}
+
+// findPreviousState returns the state of the last ancestor of records[index] before it, or the zero value.
+func findPreviousState(records []*record.Record, index int) record.State {
+	for _, earlier := range slices.Backward(records[:index]) {
+		if records[index].DescendsFrom(earlier) {
+			return earlier.State
+		}
+	}
+	return record.State{}
+}
+
+// hasSelectedSince reports whether channel has activated or staged release at or above position.
+func hasSelectedSince(channel record.Channel, release *record.Release, position record.Position) bool {
+	return slices.ContainsFunc(append(listPointers(channel.Recent), channel.Active, channel.Staged), func(own *record.Release) bool {
+		return own != nil && own.Name == release.Name && own.ManifestDigest == release.ManifestDigest && own.Position.Compare(position) >= 0
+	})
+}
+
+// hasRollout reports whether channel names an activation at position.
+func hasRollout(channel record.Channel, position record.Position) bool {
+	hasPosition := func(release *record.Release) bool { return release != nil && release.Position == position }
+	return hasPosition(channel.Active) || hasPosition(channel.ReplacedRollback) ||
+		slices.ContainsFunc(channel.PastRollouts, func(past record.PastRollout) bool { return hasPosition(&past.Release) })
+}
+
+// listWithdrawnPositions returns the positions of the rollouts that the rollback at the end of history withdraws, except those of otherHistories.
+func listWithdrawnPositions(history, otherHistories []*record.Record, channelName string) (positions []record.Position) {
+	isShared := map[record.Position]bool{}
+	for _, release := range listActivated(record.Channel{}, otherHistories, channelName) {
+		isShared[release.Position] = true
+	}
+	activated := listActivated(record.Channel{}, history, channelName)
+	for index := 1; index < len(activated) && activated[index].Name != activated[0].Name; index++ {
+		if position := activated[index].Position; !isShared[position] {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
