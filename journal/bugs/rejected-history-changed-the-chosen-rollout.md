@@ -6,10 +6,12 @@
 
 **Cause.** The merge kept those commands of every side, and compared their positions, which do not order two histories.
 
-**Fix.** With `--release`, the merge keeps a rollback only if it precedes that release or the fork, or if the release is active or staged on its side, and `clear-halt` and `retry-hook` only of those that have had it.
+**Fix.** With `--release`, the merge keeps a rollback only if it precedes that release or the fork, or if the release is active or staged on its side, and `clear-halt` and `retry-hook` only of those that have activated it on any server, or else staged it.
 
 **Faults of the first fix.** It kept all three only from the sides that selected the release. A model, as a tester, showed that this revived a cleared halt and dropped a rollback from before the fork. It also left a rejected rollback among the past rollouts, where a cordoned server followed it.
 
-**Cost and limits.** A paused server of the rejected side no longer follows that side's rollback. If both sides have had the release, one side's `clear-halt` still applies to the other's failures. [The rollback target](rejected-rollback-changes-the-rollback-target.md) has the same cause, and is open.
+**Fault of the second fix.** A side that had only staged the release counted as having had it. A model showed with real processes that its `clear-halt` then let a third server run a release that had halted on the other side.
 
-**Tests.** `TestMergeKeepsTheRollbackAndClearHaltOfOnlyTheChosenHistory`, `TestMergeKeepsTheClearHaltOfAHistoryThatHasReplacedTheChosenRelease`, `TestMergeKeepsOnlyTheRollbacksThatPrecedeAReplacedChoice`.
+**Cost and limits.** A paused server of the rejected side no longer follows that side's rollback. If both sides have activated the release, one side's `clear-halt` still applies to the other's failures. [The rollback target](rejected-rollback-changes-the-rollback-target.md) had the same cause.
+
+**Tests.** `TestMergeKeepsTheRollbackAndClearHaltOfOnlyTheChosenHistory`, `TestMergeKeepsTheClearHaltOfAHistoryThatHasReplacedTheChosenRelease`, `TestMergeKeepsOnlyTheRollbacksThatPrecedeAReplacedChoice`, `TestMergeDropsTheClearHaltOfAHistoryThatHasOnlyStagedTheChosenRelease`.

@@ -48,7 +48,8 @@ func (c *channelEdit) addPublication(releaseName string) {
 		if index := slices.IndexFunc(c.Publications, func(other record.Publication) bool { return other.IsInterrupted }); index >= 0 {
 			displaced = c.Publications[index]
 		}
-		c.withdrawPublication(displaced.Position)
+		index := slices.Index(c.Publications, displaced) // Those that one recovery has ended share a position.
+		c.Publications = slices.Delete(c.Publications, index, index+1)
 		// Without a rank, the repetition of an ended command could replace a later release. A killed one is still live.
 		if displaced.ReleaseName != releaseName && len(c.listEarlierAttempts(displaced.ReleaseName, c.next.Position)) == 0 {
 			c.next.Names = c.next.Names.MarkSuperseded(c.next.ActionChannel, displaced.ReleaseName)

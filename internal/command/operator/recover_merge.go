@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 )
 
@@ -40,8 +41,9 @@ func mergeHistories(next *record.State, heads []*record.Record, releases []strin
 			problems = append(problems, checkSelectedByCurrentKey(channelHeads, heads[0].State.Position.Generation, name))
 		}
 		problems = append(problems, editChannel(name, func(channel *channelEdit) error {
-			defer channel.unstageSuperseded(listDecidingHeads(heads, record.NewChannelSetting(name)))
-			return channel.mergeVersions(append(versions, record.Channel{}), selectedNames[name]) // never empty
+			decidingHeads := listDecidingHeads(heads, record.NewChannelSetting(name))
+			defer channel.unstageSuperseded(decidingHeads)
+			return channel.mergeVersions(append(versions, record.Channel{}), selectedNames[name], decidingHeads) // never empty
 		})(next))
 	}
 	// The names that mergeVersions has bound take precedence. Cordons depend on the order of publication.
@@ -98,13 +100,13 @@ func checkReleasesActive(state record.State, choices []string) error {
 }
 
 // mergeVersions makes c the union of versions, with the release called selectedName active.
-// selectedName may be empty if the versions agree. Running publications end.
-func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName string) error {
+// selectedName may be empty if the versions agree. Running publications end. decidingHeads may supersede a staged release.
+func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName string, decidingHeads []*record.Record) error {
 	c.Channel = versions[0]
 	c.Publications = nil
 	releases := listMergedReleases(versions)
 	if selectedName == "" {
-		if err := c.checkAgreement(versions); err != nil {
+		if err := cmp.Or(c.checkAgreement(versions), c.checkCanariesAgree(versions)); err != nil {
 			return err
 		}
 	}
@@ -119,6 +121,9 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 		// Positions do not order the commands of two histories, so another's rollback or clear-halt must not apply to this rollout.
 		trimmedVersions = c.removeRejectedRollbacks(versions)
 		c.replaceHookCommands(versions)
+	}
+	if len(c.Canaries) == 0 {
+		c.Staged = cmp.Or(c.findNewestStaged(versions, decidingHeads), c.Staged)
 	}
 	// A server switches only to a release above its last activation.
 	if c.Staged != nil && c.Active != nil && c.Staged.Position.Compare(c.Active.Position) <= 0 {
@@ -147,29 +152,49 @@ func (c *channelEdit) removeRejectedRollbacks(versions []record.Channel) (trimme
 		isRejected := func(release *record.Release) bool {
 			return !isChosen && release != nil && release.IsRollback && isAfterFork(release) && (!isSameRelease(c.Active, own) || release.Position.Compare(own.Position) > 0)
 		}
+		version.PastRollouts = omitRejectedOutcomes(version, versions, isRejected)
 		if isRejected(version.Active) {
 			version.Active = nil
 		}
 		if isRejected(version.ReplacedRollback) {
 			version.ReplacedRollback = nil
 		}
-		version.PastRollouts = slices.DeleteFunc(slices.Clone(version.PastRollouts), func(past record.PastRollout) bool { return isRejected(&past.Release) })
 		trimmed = append(trimmed, version)
 	}
 	return trimmed
 }
 
+// omitRejectedOutcomes returns the past rollouts of version without the rollbacks that satisfy
+// isRejected, and without the rollouts that one of those has rolled back while another of versions calls them good.
+func omitRejectedOutcomes(version record.Channel, versions []record.Channel, isRejected func(*record.Release) bool) (kept []record.PastRollout) {
+	successor := version.Active
+	for _, past := range version.PastRollouts {
+		isGood := func(other record.PastRollout) bool {
+			return other.IsGood && other.Release.Position == past.Release.Position
+		}
+		isOverruled := past.Outcome == string(fleetstatus.OutcomeRolledBack) && isRejected(successor) &&
+			slices.ContainsFunc(versions, func(other record.Channel) bool { return slices.ContainsFunc(other.PastRollouts, isGood) })
+		if successor = &past.Release; !isOverruled && !isRejected(&past.Release) {
+			kept = append(kept, past)
+		}
+	}
+	return kept
+}
+
 // endPublications ends the publications of versions, so that no repetition replaces a later release. Those of a version
-// that lacks a merged release are superseded. The others stay listed with their ranks, at a position that no command has.
+// that lacks a merged release, or beyond the limit, are superseded. The others stay listed with their ranks, at a position that no command has.
 func (c *channelEdit) endPublications(versions []record.Channel) {
 	isNew := func(merged, own *record.Release) bool {
 		return merged != nil && (own == nil || own.Position != merged.Position)
 	}
 	for _, version := range versions {
 		for _, ended := range version.Publications {
-			if isNew(c.Active, version.Active) || isNew(c.Staged, version.Staged) {
+			isListed := slices.ContainsFunc(c.Publications, func(listed record.Publication) bool {
+				return listed.ReleaseName == ended.ReleaseName && listed.InheritedRank == ended.GetRank()
+			})
+			if isNew(c.Active, version.Active) || isNew(c.Staged, version.Staged) || !isListed && len(c.Publications) == record.MaxPublicationCount {
 				c.next.Names = c.next.Names.MarkSuperseded(c.next.ActionChannel, ended.ReleaseName)
-			} else if len(c.Publications) < record.MaxPublicationCount {
+			} else if !isListed {
 				ended.InheritedRank = ended.GetRank()
 				ended.Position, ended.Upload = c.next.Position, nil
 				c.Publications = append(c.Publications, ended)
@@ -201,13 +226,29 @@ func (c *channelEdit) mergePastRollouts(versions []record.Channel) {
 // unstageSuperseded unstages a release without canaries that one of heads has published and no
 // longer stages. Otherwise a repetition of its publish command would activate it.
 func (c *channelEdit) unstageSuperseded(heads []*record.Record) {
-	hasSuperseded := func(head *record.Record) bool {
-		_, isBound := head.State.Names.FindBinding(c.next.ActionChannel, c.Staged.Name)
-		return isBound && !isNamed(head.State.GetChannel(c.next.ActionChannel).Staged, c.Staged.Name)
-	}
-	if c.Active != nil && c.Staged != nil && len(c.Canaries) == 0 && slices.ContainsFunc(heads, hasSuperseded) {
+	if c.Active != nil && c.Staged != nil && len(c.Canaries) == 0 && c.isStagingSuperseded(c.Staged.Name, heads) {
 		c.Staged = nil // it stays among the recent releases
 	}
+}
+
+// isStagingSuperseded reports whether one of heads has published the release called name, and does not stage it.
+func (c *channelEdit) isStagingSuperseded(name string, heads []*record.Record) bool {
+	return slices.ContainsFunc(heads, func(head *record.Record) bool {
+		_, isBound := head.State.Names.FindBinding(c.next.ActionChannel, name)
+		return isBound && !isNamed(head.State.GetChannel(c.next.ActionChannel).Staged, name)
+	})
+}
+
+// findNewestStaged returns the highest staged release of versions that
+// is not active, has canaries in no version, and is superseded by none of heads, or nil.
+func (c *channelEdit) findNewestStaged(versions []record.Channel, heads []*record.Record) (newest *record.Release) {
+	for _, version := range versions {
+		hasCanaries := func(other record.Channel) bool { return isNamed(getCanaryRelease(other), version.Staged.Name) }
+		if version.Staged != nil && !isNamed(c.Active, version.Staged.Name) && !slices.ContainsFunc(versions, hasCanaries) && !c.isStagingSuperseded(version.Staged.Name, heads) {
+			newest = selectHigher(newest, version.Staged)
+		}
+	}
+	return newest
 }
 
 // listMergedReleases returns the releases of versions: the active and staged ones first, and otherwise the highest position first.
@@ -255,6 +296,22 @@ func (c *channelEdit) checkAgreement(versions []record.Channel) error {
 	}
 	return fmt.Errorf("the histories select different releases in channel %q: %s; choose one with --release %s=NAME, "+
 		"where the digest after \"~\" is needed only if two have one name", c.next.ActionChannel, strings.Join(selections, ", or "), c.next.ActionChannel)
+}
+
+// checkCanariesAgree returns an error if two of versions have different canaries on different rollouts
+// of the active release. One of those rollouts may have recalled a canary that the other version still has.
+func (c *channelEdit) checkCanariesAgree(versions []record.Channel) error {
+	versions = slices.DeleteFunc(slices.Clone(versions), func(version record.Channel) bool { return version.Active == nil })
+	for _, version := range versions {
+		for _, other := range versions {
+			isMissing := func(canary record.Selector) bool { return !slices.Contains(other.Canaries, canary) }
+			if version.Active.Position != other.Active.Position && slices.ContainsFunc(version.Canaries, isMissing) {
+				return fmt.Errorf("the histories select different canaries in channel %q; recall all of them with --release %s=%s, and then stage their release again",
+					c.next.ActionChannel, c.next.ActionChannel, version.Active.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // addVersion keeps the higher of two releases, except that a staged one with canaries takes precedence.

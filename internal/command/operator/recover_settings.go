@@ -70,14 +70,24 @@ func listChannelHeads(heads []*record.Record, name string) []*record.Record {
 	return slices.DeleteFunc(slices.Clone(selected), func(head *record.Record) bool { return head.State.GetChannel(name).IsEmpty() })
 }
 
-// replaceHookCommands keeps only the clear-halt and retry-hook commands of the versions that have had the active release.
+// replaceHookCommands keeps only the clear-halt and retry-hook commands of the versions
+// that have activated the active release on any server, or else of those that have staged it.
 func (c *channelEdit) replaceHookCommands(versions []record.Channel) {
 	c.HaltClearedPosition, c.HookRetryPosition, c.HookRetrySelectors, c.EarlierHookRetries = record.Position{}, record.Position{}, nil, nil
+	hasAnyActivation := slices.ContainsFunc(versions, func(version record.Channel) bool { return hasActivationOf(version, c.Active) })
 	for _, version := range versions {
-		if isSameRelease(c.Active, findRecent(version, c.Active.Name)) {
+		if hasActivationOf(version, c.Active) || !hasAnyActivation && isSameRelease(c.Active, findRecent(version, c.Active.Name)) {
 			c.mergeHookCommands(version)
 		}
 	}
+}
+
+// hasActivationOf reports whether version is known to have selected release for any server.
+func hasActivationOf(version record.Channel, release *record.Release) bool {
+	own := findRecent(version, release.Name)
+	return isSameRelease(release, own) && (!own.IsOnlyStaged || isSameRelease(release, getCanaryRelease(version)) ||
+		slices.ContainsFunc(version.EarlierCanaries, func(canary record.EarlierCanary) bool { return isSameRelease(release, &canary.Release) }) ||
+		slices.ContainsFunc(version.PastRollouts, func(past record.PastRollout) bool { return isSameRelease(release, &past.Release) }))
 }
 
 // mergeHookCommands adds the clear-halt and retry-hook commands of other.
