@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -16,4 +19,37 @@ func TestRollbackToTheHaltedReleaseKeepsTheHalt(t *testing.T) {
 	fleet.Run("rollback", "v2").RequireFailure(t, 1, "its activation has halted")
 	fleet.MustRun("clear-halt")
 	fleet.MustRun("rollback", "v2")
+}
+
+func TestCanariesThatCrashedAndRebootedRefuseThePromotion(t *testing.T) {
+	t.Parallel()
+	for name, hasCrashed := range map[string]bool{"crash": true, "clean exit": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := StartFleet(t, 2, "--activation-hook", "true") // in two racks, so no peer waits
+			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--stage", "--wait")
+			fleet.MustRun("activate", "v1", "--site", "ams", "--wait")
+			for _, agent := range fleet.Agents {
+				WaitUntil(t, "the success is stored", func() bool {
+					history, err := os.ReadFile(filepath.Join(agent.DataDirectory, "history-backup.json"))
+					return err == nil && strings.Contains(string(history), `"last_good"`)
+				})
+				if hasCrashed {
+					agent.Kill()
+				} else {
+					agent.Stop()
+				}
+			}
+			fleet.WaitUntilServers("is unreachable", func(server ServerStatus) bool { return server.State == "unreachable" })
+			for _, agent := range fleet.Agents {
+				agent.Start()
+			}
+			fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.State == "active" })
+			if hasCrashed {
+				fleet.Run("activate", "v1").RequireFailure(t, 1, `cannot activate release "v1" on more servers`)
+				fleet.MustRun("clear-halt")
+			}
+			fleet.MustRun("activate", "v1")
+		})
+	}
 }

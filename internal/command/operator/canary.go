@@ -69,7 +69,8 @@ func (o *Operator) checkCanaries(ctx context.Context, previous record.State, nex
 	cache.value.State = previous
 	names := cache.value.ListFailedCanaries(o.channel)
 	if silentNames := cache.value.ListUnconfirmedCanaries(o.channel); len(names) == 0 && len(silentNames) > 0 {
-		return fmt.Errorf("cannot activate release %q on more servers: the canaries %s went silent just after their hooks; repeat the command once they report, or run cordon or clear-halt",
+		return fmt.Errorf("cannot activate release %q on more servers: the canaries %s went silent or crashed just after their hooks; "+
+			"repeat the command once a network fault has ended, or run rollback, cordon or clear-halt",
 			staged.Name, fleetstatus.EscapeText(fleetstatus.JoinNames(silentNames, errorNameCount)))
 	}
 	if len(names) == 0 {

@@ -221,13 +221,18 @@ func (s *Snapshot) ListFailedCanaries(channelName string) (names []string) {
 	return record.MergeNames(names)
 }
 
-// ListUnconfirmedCanaries returns the canaries of the channel called channelName that timed out just after their hooks,
-// if they are several and outnumber the others. A frozen host and a network fault look alike.
+// ListUnconfirmedCanaries returns the canaries of the channel called channelName that timed out or crashed just after their hooks,
+// if they are several and outnumber the others. A network fault or a power loss has the same effect as such a release.
 func (s *Snapshot) ListUnconfirmedCanaries(channelName string) (names []string) {
 	channel := s.State.GetChannel(channelName)
-	canaries := s.DescribeRollout(channelName, channel.Staged).ListServers(func(server *Node) bool { return server.Phase == PhaseActive })
+	hasCrashed := func(server *Node) bool {
+		return server.IsSwitched && !server.IsCordoned && server.local.HasCrashedOnProbation
+	}
+	canaries := s.DescribeRollout(channelName, channel.Staged).ListServers(func(server *Node) bool { return server.Phase == PhaseActive || hasCrashed(server) })
+	hasAnyCrashed := slices.ContainsFunc(canaries, hasCrashed) // Others may still be rebooting.
 	for _, canary := range canaries {
-		if canary.hasTimedOutOnProbation() && canary.RecordPosition.Compare(channel.HaltClearedPosition) >= 0 {
+		isSuspected := canary.hasTimedOutOnProbation() || hasCrashed(canary) || hasAnyCrashed && canary.isSilentOnProbation()
+		if isSuspected && canary.RecordPosition.Compare(channel.HaltClearedPosition) >= 0 {
 			names = append(names, canary.Name)
 		}
 	}

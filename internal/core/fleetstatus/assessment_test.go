@@ -21,3 +21,13 @@ func TestHaltThatACommandMayHaveEndedDoesNotCount(t *testing.T) {
 	snapshot.State.CordonedNames = []string{"server-0"}
 	require.False(t, snapshot.IsHalted(record.DefaultChannel))
 }
+
+func TestOnlyCrashesOfMostCanariesOnProbationRefuseThePromotion(t *testing.T) {
+	snapshot := newFleetSnapshot(record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Site: "ams"}}}, "ssss")
+	for index, expectedCount := range []int{0, 0, 3, 4} {
+		snapshot.Nodes[1+index].Report.Channels[0].HasCrashedOnProbation = true
+		require.Len(t, snapshot.ListUnconfirmedCanaries(record.DefaultChannel), expectedCount)
+	}
+	snapshot.State.CordonedNames = []string{"server-0", "server-1", "server-2"}
+	require.Empty(t, snapshot.ListUnconfirmedCanaries(record.DefaultChannel))
+}

@@ -93,6 +93,8 @@ type ChannelReport struct {
 	// for a minute after the start of an agent that had announced no stop since its hook,
 	// while it repeats a hook during which it has crashed, and while its crash after a trial counts as a failure.
 	IsOnProbation, HasRestarted bool
+	// HasCrashedOnProbation is set, until clear-halt, if an earlier process died within a minute of the staged release's successful hook.
+	HasCrashedOnProbation bool
 	// HookDuration is that of the last successful hook, or zero.
 	HookDuration time.Duration
 	// MaxReloadPercent is the server's --max-reload-percent, or zero if it has no hook.

@@ -57,7 +57,7 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 			HookState:      string(channel.HookState), Reason: truncateReason(channel.Reason, reasonSize),
 			HookMilliseconds: uint32(channel.HookDuration.Milliseconds()), MaxReloadPercent: uint32(channel.MaxReloadPercent),
 			HaltingNames:  channel.HaltingNames[:min(len(channel.HaltingNames), maxHaltingNameCount/len(report.Channels))],
-			IsOnProbation: channel.IsOnProbation, HasRestarted: channel.HasRestarted,
+			IsOnProbation: channel.IsOnProbation, HasRestarted: channel.HasRestarted, HasCrashedOnProbation: channel.HasCrashedOnProbation,
 		}
 		if channel.SurvivedPosition != (record.Position{}) {
 			encoded.SurvivedPosition = record.EncodePosition(channel.SurvivedPosition)
@@ -183,7 +183,7 @@ func DecodeActivation(channel *trackerpb.ChannelDetails) ChannelReport {
 		FailedPosition: record.DecodePosition(channel.GetFailedPosition()), FailureRecordPosition: record.DecodePosition(channel.GetFailureRecordPosition()),
 		HookDuration: time.Duration(channel.GetHookMilliseconds()) * time.Millisecond, MaxReloadPercent: int(min(channel.GetMaxReloadPercent(), 100)),
 		HaltingNames: channel.GetHaltingNames(), IsOnProbation: channel.GetIsOnProbation(), HasRestarted: channel.GetHasRestarted(),
-		SurvivedPosition: record.DecodePosition(channel.GetSurvivedPosition()),
+		SurvivedPosition: record.DecodePosition(channel.GetSurvivedPosition()), HasCrashedOnProbation: channel.GetHasCrashedOnProbation(),
 	}
 	if decoded.HookState == HookFailed {
 		decoded.FailedPosition = cmp.Or(decoded.FailedPosition, decoded.ActivePosition)

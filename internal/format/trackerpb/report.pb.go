@@ -282,8 +282,10 @@ type ChannelDetails struct {
 	HasRestarted bool `protobuf:"varint,23,opt,name=has_restarted,json=hasRestarted,proto3" json:"has_restarted,omitempty"`
 	// The newest past rollout of unknown outcome whose hook has succeeded in this process, which it therefore has not crashed.
 	SurvivedPosition *recordpb.Position `protobuf:"bytes,24,opt,name=survived_position,json=survivedPosition,proto3" json:"survived_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An earlier process died within a minute of the staged release's successful hook, and no clear-halt has followed.
+	HasCrashedOnProbation bool `protobuf:"varint,25,opt,name=has_crashed_on_probation,json=hasCrashedOnProbation,proto3" json:"has_crashed_on_probation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ChannelDetails) Reset() {
@@ -426,6 +428,13 @@ func (x *ChannelDetails) GetSurvivedPosition() *recordpb.Position {
 		return x.SurvivedPosition
 	}
 	return nil
+}
+
+func (x *ChannelDetails) GetHasCrashedOnProbation() bool {
+	if x != nil {
+		return x.HasCrashedOnProbation
+	}
+	return false
 }
 
 // HookResult is how the activation of one release has ended on a server.
@@ -915,7 +924,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xb2\x06\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xeb\x06\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -934,7 +943,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rhalting_names\x18\x15 \x03(\tR\fhaltingNames\x12&\n" +
 	"\x0fis_on_probation\x18\x16 \x01(\bR\risOnProbation\x12#\n" +
 	"\rhas_restarted\x18\x17 \x01(\bR\fhasRestarted\x12J\n" +
-	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPosition\"\xcc\x01\n" +
+	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPosition\x127\n" +
+	"\x18has_crashed_on_probation\x18\x19 \x01(\bR\x15hasCrashedOnProbation\"\xcc\x01\n" +
 	"\n" +
 	"HookResult\x12H\n" +
 	"\x10release_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0freleasePosition\x12\x1d\n" +

@@ -115,6 +115,9 @@ type Candidate struct {
 type Activator struct {
 	config      Config
 	historyPath string
+	probation   probation
+	// crashedProbation is the marker that an earlier process has left, or zero.
+	crashedProbation probationMarker
 
 	mutex                    sync.Mutex
 	history                  history
@@ -134,6 +137,7 @@ type Activator struct {
 // up with the fleet before it activates.
 func Open(config Config) (*Activator, error) {
 	a := &Activator{config: config, linkedDigest: config.ActiveDigest, historyPath: getHistoryPath(config.StateDirectory, config.Channel)}
+	a.loadProbationMarker()
 	var err error
 	if a.history, err = readHistory(a.historyPath, config.ActiveDigest); errors.Is(err, errDamagedHistory) {
 		config.Logger.Warn("activation history discarded", "error", err)
@@ -446,6 +450,9 @@ func (a *Activator) runHook(ctx context.Context, path string) {
 			latest.HookState, a.history.Failure = fleetstatus.HookFailed, cmp.Or(a.history.Failure, a.newFailure(activated, err.Error()))
 		}
 	})
+	if err == nil {
+		a.startProbation(activated.Position)
+	}
 	a.saveHistory()
 }
 

@@ -2,10 +2,12 @@ package activation
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/test/knownissue"
 )
@@ -149,4 +151,21 @@ func TestAnswerFromWithinTheSoakTimeDoesNotEndIt(t *testing.T) {
 		require.True(t, last.claimSlot(t.Context(), newSwitchTurn(testKey)))
 		last.calls.Wait()
 	})
+}
+
+func TestOnlyACrashWithinTheProbationOfACanaryIsRemembered(t *testing.T) {
+	for uptime, expected := range map[time.Duration]bool{probationDuration - time.Second: true, probationDuration + time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			channel := record.Channel{Staged: &record.Release{Name: "v2", Position: testKey.position}}
+			log := openTestLog(t, t.TempDir(), &record.State{Channels: map[string]record.Channel{testKey.channel: channel}})
+			config := Config{StateDirectory: t.TempDir(), Channel: testKey.channel, Group: NewReloadGroup(ReloadGroupConfig{Attempts: log}), Logger: log.logger}
+			(&Activator{config: config}).startProbation(testKey.position)
+			time.Sleep(uptime)
+			for _, config.IsRestored = range []bool{false, true} {
+				restarted := &Activator{config: config, history: history{}.addEntry(entry{Position: testKey.position, HookState: fleetstatus.HookSucceeded})}
+				restarted.loadProbationMarker()
+				require.Equal(t, expected && !config.IsRestored, restarted.HasCrashedOnProbation(channel))
+			}
+		})
+	}
 }

@@ -102,6 +102,7 @@ func (a *agentRole) run(ctx context.Context) error {
 	for _, s := range a.switchers {
 		if s.group != nil {
 			announcements.Go(func() { s.group.AnnounceStop(serviceContext) })
+			announcements.Go(s.activator.EndProbation)
 		}
 	}
 	announcements.Wait()

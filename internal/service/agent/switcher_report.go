@@ -33,6 +33,7 @@ func (s *switcher) fillReport(report *fleetstatus.ChannelReport, current *plan, 
 	if s.group != nil {
 		report.IsOnProbation, report.HasRestarted = s.group.GetProbation()
 		report.HasRestarted = report.HasRestarted || status.IsHookRepeatedAfterCrash
+		report.HasCrashedOnProbation = s.activator.HasCrashedOnProbation(current.state.GetChannel(s.channel))
 		wait, report.HookDuration, report.MaxReloadPercent = s.group.GetWait(), status.HookDuration, s.maxReloadPercent
 	}
 	if err := s.switchError.Load(); err != nil {
