@@ -23,12 +23,23 @@ const (
 // WatchClosedReleases keeps Inventory.CompleteReleases in step with the files of the releases
 // that are not open, until ctx ends. It calls onChange after each change.
 func (s *Store) WatchClosedReleases(ctx context.Context, onChange func()) {
-	for delay := time.Duration(0); wakeup.Sleep(ctx, delay); {
+	repeatClosedCheck(ctx, func() time.Duration {
 		hasChanged, duration := s.checkClosedReleases(ctx)
 		if hasChanged {
 			onChange()
 		}
-		delay = min(max(scrubInterval, closedCheckDelayFactor*duration), maxClosedCheckDelay)
+		return duration
+	})
+}
+
+// repeatClosedCheck derives each delay from the shorter of the last two durations that runCheck has
+// returned, since one may include a stall of the process or the disk.
+func repeatClosedCheck(ctx context.Context, runCheck func() time.Duration) {
+	var delay, previousDuration time.Duration
+	for wakeup.Sleep(ctx, delay) {
+		duration := runCheck()
+		delay = min(max(scrubInterval, closedCheckDelayFactor*min(duration, previousDuration)), maxClosedCheckDelay)
+		previousDuration = duration
 	}
 }
 

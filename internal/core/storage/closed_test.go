@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -112,4 +113,23 @@ func TestClosedReleaseWithAnUnreadableFileOfAnotherUserIsNotHeld(t *testing.T) {
 	runAsRoot(t, func() { require.NoError(t, errors.Join(os.Chown(path, 0, -1), os.Chmod(path, 0o600))) })
 	store.checkClosedReleases(t.Context())
 	require.Empty(t, store.GetInventory().CompleteReleases)
+}
+
+func TestOneStalledCheckDoesNotDelayTheNextCheckOfClosedReleases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		durations := []time.Duration{0, time.Minute, 0, time.Second, time.Second, 0}
+		var delays []time.Duration
+		endTime := time.Now()
+		repeatClosedCheck(ctx, func() time.Duration {
+			duration := durations[len(delays)]
+			if delays = append(delays, time.Since(endTime)); len(delays) == len(durations) {
+				cancel()
+			}
+			endTime = time.Now()
+			return duration
+		})
+		require.Equal(t, []time.Duration{0, scrubInterval, scrubInterval, scrubInterval, scrubInterval, closedCheckDelayFactor * time.Second}, delays)
+	})
 }
