@@ -12,4 +12,4 @@
 
 **Cost and limits.** One more read of the source for each size tried, so other files under such a name are refused later. One search tries up to 4,096 combinations, and fewer for a large manifest; beyond that, files whose paths differ only in digits share a size. A release that needs more, or a size that is no power of two and is not given as `--piece-size`, needs a new name.
 
-**Tests.** `TestNameFromVersion3AcceptsItsFilesWithOtherCuts`.
+**Tests.** `TestNameFromVersion3AcceptsItsFilesWithOtherCuts`, `TestReconstructionTriesNoSmallerSizeAfterALargeManifest`.

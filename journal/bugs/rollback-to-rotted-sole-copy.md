@@ -14,4 +14,4 @@
 
 **Cost and limits.** Without `--wait`, such a command returns one read of the release later. `--skip-rehash` omits the read, and so this check. The record stays committed, so the servers keep what they run until the next command.
 
-**Tests.** `TestRollbackToARottedSoleCopyFails`, `TestRollbackAwaitsTheRereadOfAHolderThatRetriesAReadError`, `TestLaggingServerWithoutTheReleaseIsNoPossibleHolder`.
+**Tests.** `TestRollbackToARottedSoleCopyFails`, `TestRollbackAwaitsTheRereadOfAHolderThatRetriesAReadError`, `TestLaggingServerWithoutTheReleaseIsNoPossibleHolder`. `TestRollbackToARottedSoleCopyIsRefused` is an expected failure, since the command still commits.

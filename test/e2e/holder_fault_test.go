@@ -6,10 +6,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"rackswarm/test/knownissue"
 )
 
 // startFleetWithSoleHolder returns a fleet that runs v3. Only its origin, which is on the returned volume, holds v1 with model.
@@ -45,6 +48,15 @@ func TestRollbackToARottedSoleCopyFails(t *testing.T) {
 	for range 2 { // The repetition finds v1 active.
 		fleet.Run("rollback", "v1").RequireFailure(t, 1, "its last holder was lost")
 	}
+}
+
+func TestRollbackToARottedSoleCopyIsRefused(t *testing.T) {
+	t.Parallel()
+	model := GenerateBytes(1, smallSize)
+	fleet, disk := startFleetWithSoleHolder(t, model)
+	disk.flipBit(model[len(model)-32:])
+	fleet.Run("rollback", "v1")
+	knownissue.ExpectFailure(t, "a rollback commits before the only holder has reread its copy", fleet.GetStatus().TargetRelease == "v1")
 }
 
 // abortJournal makes an ext4 volume read-only, as errors=remount-ro does.
@@ -88,4 +100,26 @@ func TestUploadEvictsNothingThatOnlyAReadOnlyServerKeeps(t *testing.T) {
 	disk.abortJournal()
 	waitForLossOfFirstRelease(t, fleet, 2)
 	fleet.Run("publish", WriteRelease(t, 3, largeSize), "--name", "v3", "--stage").RequireFailure(t, 1, "disk is full", "default/v1")
+}
+
+func TestRepeatedRollbacksSucceedOnAFullBtrfs(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	disk := restartOnVolume(t, fleet.Agents[0], "btrfs")
+	publishSequence(t, fleet, 1, 2, smallSize, "--wait")
+	filler, err := os.Create(filepath.Join(disk.directory, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	isUnstored := false
+	for rollbackCount := 0; rollbackCount < 30 && !isUnstored; rollbackCount++ {
+		for _, size := range []int{1 << 20, 4 << 10} {
+			require.NoError(t, unix.Syncfs(int(filler.Fd())))
+			for err = nil; err == nil; {
+				_, err = filler.WriteString(strings.Repeat("x", size))
+			}
+			require.ErrorIs(t, err, unix.ENOSPC)
+		}
+		isUnstored = strings.Contains(fleet.Run("rollback", []string{"v1", "v2"}[rollbackCount%2]).Stderr, "only 0 of 1 servers have stored it")
+	}
+	knownissue.ExpectFailure(t, "a server on a full Btrfs stores no further record once its reserve file is spent", isUnstored)
 }
