@@ -1,10 +1,14 @@
 package order
 
 import (
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/e2e"
 )
 
 func TestEmptiedCanaryWaitsForAnAbsentHolderOfItsRelease(t *testing.T) {
@@ -31,4 +35,31 @@ func TestEmptiedCanaryWhoseReleaseIsLostActivatesTheActiveOne(t *testing.T) {
 	rebuildNodes(slices.Concat(f.origins, f.agents)...)
 	f.publish(0, "v1").RequireSuccess(t)
 	f.waitUntilActive("v1", f.agents...)
+}
+
+func TestFailureOfAnAbsentCanaryOutlastsTheReplacementOfTheTracker(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, oneSite)
+	f.addPeer(&f.agents, "agent", 0, "--rack", "r2", "--activation-hook", `test "$1" != bad`) // no rack peer stores its failure
+	f.startWithFirstRelease()
+	canary, replaced := f.agents[3], f.trackers[0]
+	f.publish(0, "bad", "--stage", "--wait").RequireSuccess(t)
+	require.Contains(t, f.runCommand(0, "activate", "bad", "--server", canary.name, "--wait", "--json").Stdout, "activation_failed")
+	canary.Kill()
+
+	added := f.addTracker(0)
+	startNodes(added)
+	added.WaitForStderr("caught up")
+	f.runCommand(0, "trackers", "add", added.address, "--tracker", replaced.address).RequireSuccess(t)
+	e2e.WaitUntil(t, "the new member has stored the canary's attempt", func() bool {
+		stored, _ := os.ReadFile(f.getPath(added.name, "attempts.pb"))
+		return strings.Contains(string(stored), canary.name)
+	})
+	f.waitForMembers(replaced, added)
+	f.trackers = []*node{added}
+	f.waitForStatus("3 staged, 1 unreachable") // The removal is refused until the servers report to the new member.
+	f.runCommand(0, append([]string{"trackers", "remove", replaced.address}, listTrackerArgs(replaced, added)...)...).RequireSuccess(t)
+	replaced.Kill()
+	f.waitForMembers(added)
+	require.Contains(t, f.runCommand(0, "activate", "bad").Stderr, "activation failed on "+canary.name)
 }

@@ -60,9 +60,7 @@ func OpenAttemptLog(stateDirectory string, getState func() record.State, logger 
 	} else if err != nil {
 		return nil, err
 	}
-	for _, list := range file.GetAttemptLists() {
-		log.mergeList(list)
-	}
+	log.MergeFile(&file)
 	return log, nil
 }
 
@@ -90,7 +88,10 @@ func (l *AttemptLog) Run(ctx context.Context) {
 	}
 }
 
-func (l *AttemptLog) save() error {
+func (l *AttemptLog) save() error { return trackerpb.WriteFile(l.path, l.EncodeFile()) }
+
+// EncodeFile returns every attempt of the log.
+func (l *AttemptLog) EncodeFile() *activationpb.AttemptFile {
 	file := &activationpb.AttemptFile{FormatVersion: trackerpb.FileFormatVersion}
 	l.mutex.Lock()
 	for key, attempts := range l.rollouts {
@@ -99,7 +100,14 @@ func (l *AttemptLog) save() error {
 		file.AttemptLists = append(file.AttemptLists, list)
 	}
 	l.mutex.Unlock()
-	return trackerpb.WriteFile(l.path, file)
+	return file
+}
+
+// MergeFile merges the result of an EncodeFile into the log.
+func (l *AttemptLog) MergeFile(file *activationpb.AttemptFile) {
+	for _, list := range file.GetAttemptLists() {
+		l.mergeList(list)
+	}
 }
 
 func (l *AttemptLog) mergeList(list *activationpb.AttemptList) {

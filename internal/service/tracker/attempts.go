@@ -34,6 +34,10 @@ func (t *Tracker) addReloadRoute(handler http.Handler) http.Handler {
 		func(ctx context.Context, request *activationpb.ReloadMessage) (*activationpb.ReloadMessage, error) {
 			return t.attempts.HandleTrackerRequest(ctx, request, t), nil
 		}))
+	mux.Handle("POST "+trackerpb.PathAttempts, transport.NewHandler(activation.MaxMessageSize,
+		func(context.Context, *trackerpb.Empty) (*activationpb.AttemptFile, error) {
+			return t.attempts.EncodeFile(), nil
+		}))
 	return mux
 }
 

@@ -144,6 +144,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })
 	workers.Go(func() { t.attempts.Run(ctx) })
+	workers.Go(func() { t.runAttemptCopier(ctx) })
 	t.runSaver(ctx)
 	workers.Wait()
 	return t.save()
