@@ -200,3 +200,33 @@ func TestMergeTakesNoOutcomeFromARejectedRollback(t *testing.T) {
 		require.Equal(t, test.expected, actual.GetChannel(record.DefaultChannel).PastRollouts[0].Outcome, test)
 	}
 }
+
+func TestMergeMovesReleasesAboveARevertedCanary(t *testing.T) {
+	common := new(testHistory).publishRelease("v1", "1")
+	longer := common.fork()
+	longer.Position.Sequence += 10
+	failedPosition := longer.stageRelease("v2").Position
+	replaceFailedCanary := func(skipsRehash bool) *testHistory {
+		return longer.fork().applyEdit(func(channel *channelEdit) {
+			channel.addCanary(record.Selector{Server: "canary"}, skipsRehash)
+			channel.Canaries = nil // as resolveCanaries omits a server that has reverted
+		}).stageRelease("v3")
+	}
+	published := common.fork().publishRelease("v4", "4")
+	for name, test := range map[string]struct {
+		a, b    *testHistory
+		choices []string
+		isMoved bool
+	}{
+		"chosen":                 {published, replaceFailedCanary(true), []string{"v4"}, true},
+		"chosen after restaging": {published, replaceFailedCanary(false).stageRelease("v2"), []string{"v4"}, true},
+		"staged":                 {common.fork().stageRelease("v3").stageRelease("v4"), replaceFailedCanary(true), nil, true},
+		"no canary":              {published, longer.fork().stageRelease("v3"), []string{"v4"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			actual, err := mergeTestHistories(test.a, test.b, test.choices...)
+			require.NoError(t, err)
+			require.Equal(t, test.isMoved, findRecent(actual.GetChannel(record.DefaultChannel), "v4").Position.Compare(failedPosition) > 0)
+		})
+	}
+}

@@ -126,7 +126,10 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 		c.Staged = cmp.Or(c.findNewestStaged(versions, decidingHeads), c.Staged)
 	}
 	// A server switches only to a release above its last activation.
-	if c.Staged != nil && c.Active != nil && c.Staged.Position.Compare(c.Active.Position) <= 0 {
+	hasPassedStaged := func(version record.Channel) bool {
+		return len(c.Canaries) == 0 && hasActivationAbove(version, c.Staged.Position)
+	}
+	if c.Staged != nil && (c.Active != nil && c.Staged.Position.Compare(c.Active.Position) <= 0 || slices.ContainsFunc(versions, hasPassedStaged)) {
 		c.Staged.Position, c.Staged.ContinuedPosition = c.next.Position, c.Staged.Position
 	}
 	if c.Staged != nil && c.Active != nil && (c.Staged.Name == c.Active.Name || c.Staged.Position == c.Active.Position) {
@@ -360,11 +363,13 @@ func (c *channelEdit) selectRelease(releases []record.Release, versions []record
 // hasActivationAbove reports whether a server that follows version may have activated a release above position.
 func hasActivationAbove(version record.Channel, position record.Position) bool {
 	isAbove := func(release *record.Release) bool { return release != nil && release.Position.Compare(position) > 0 }
-	return isAbove(version.Active) || isAbove(getCanaryRelease(version)) ||
+	return isAbove(version.Active) || isAbove(getCanaryRelease(version)) || version.RehashPosition.Compare(position) > 0 ||
 		slices.ContainsFunc(version.EarlierCanaries, func(canary record.EarlierCanary) bool { return isAbove(&canary.Release) }) ||
-		// Before version 4, a record did not say which replaced releases had canaries.
+		// Before version 4, a record did not say which replaced releases had canaries. EarlierCanaries
+		// also omits those that have reverted, whose canary steps remain in SelectedPosition and RehashPosition.
 		slices.ContainsFunc(version.Recent, func(recent record.Release) bool {
-			return isAbove(&recent) && !recent.IsOnlyStaged && !isNamed(version.Staged, recent.Name)
+			hasHadCanaries := recent.SelectedPosition.Compare(recent.Position) > 0
+			return isAbove(&recent) && (!recent.IsOnlyStaged || hasHadCanaries) && !isNamed(version.Staged, recent.Name)
 		})
 }
 
