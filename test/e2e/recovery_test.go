@@ -50,7 +50,8 @@ func TestAgentFollowsARollbackAfterItsRecordsWereRemoved(t *testing.T) {
 	fleet := StartFleet(t, 1)
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait")
-	RemoveTree(t, filepath.Join(fleet.Agents[0].DataDirectory, "state", "records"))
+	// A recursive removal would fail if the agent renewed its restore token meanwhile.
+	require.NoError(t, os.Rename(filepath.Join(fleet.Agents[0].DataDirectory, "state", "records"), filepath.Join(t.TempDir(), "records")))
 	fleet.MustRun("rollback", "v1", "--wait")
 }
 

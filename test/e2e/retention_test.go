@@ -174,5 +174,5 @@ func TestPreviousReleaseYieldsItsSpaceOnlyIfThatHelps(t *testing.T) {
 	fleet.MustRun("publish", source, "--name", "v3", "--wait")
 	agent.RequireActive(source)
 	require.NoDirExists(t, firstPath)
-	require.Contains(t, agent.ReadStderr(), "another release needs its space")
+	agent.WaitForStderr("another release needs its space")
 }

@@ -77,7 +77,7 @@ func TestDownloadThatLacksInodesDoesNotBlockARollback(t *testing.T) {
 	})
 	fleet.MustRun("rollback", "v1", "--wait")
 	agent.RequireActive(source)
-	require.Contains(t, agent.ReadStderr(), "free inodes")
+	agent.WaitForStderr("free inodes")
 }
 
 func TestAgentExitsWhenItsDataDirectoryIsGone(t *testing.T) {

@@ -91,7 +91,7 @@ func TestMaxUnavailableExcusesDeadServer(t *testing.T) {
 
 	fleet.MustRun("publish", WriteRelease(t, 2, smallSize), "--name", "v2")
 	require.Equal(t, "superseded", decodeWaitDocument(t, blocked.Wait()).Outcome)
-	require.Contains(t, fleet.Trackers[0].ReadStderr(), `msg="node unreachable" node_name=agent-3`)
+	fleet.Trackers[0].WaitForStderr(`msg="node unreachable" node_name=agent-3`)
 	fleet.Agents[2].Start()
 	fleet.Trackers[0].WaitForStderr(`msg="node returned" node_name=agent-3`)
 }

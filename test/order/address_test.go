@@ -84,9 +84,9 @@ func TestTrackerThatOnlyTheOperatorReachesIsNotAdded(t *testing.T) {
 	f.startWithFirstRelease()
 	added := f.addTracker(0)
 	added.setAddress("added.test", "127.0.0.1", added.getPort())
-	startNodes(added)
 	require.NoError(t, os.Remove(f.getPath("hosts"))) // the member keeps the file in which the name leads nowhere
 	writeHosts("127.0.0.1 member.test added.test")
+	startTrackers(added)
 
 	f.runCommand(0, "trackers", "add", added.address).RequireFailure(t, 1, "cannot reach tracker "+added.address)
 	f.requireFinal("v1")
@@ -96,7 +96,7 @@ func TestNodesFollowTheGroupWithoutARestart(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, oneSite)
 	first, second := f.trackers[0], f.addTracker(0)
-	startNodes(second)
+	startTrackers(second)
 	f.runCommand(0, "trackers", "add", second.address).RequireSuccess(t)
 	f.runCommand(0, "trackers", "remove", first.address, "--tracker", first.address).RequireFailure(t, 1, "stays in the group")
 	f.runCommand(0, "trackers", "remove", first.address).RequireSuccess(t)

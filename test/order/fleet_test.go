@@ -206,6 +206,14 @@ func startNodes(nodes ...*node) {
 	}
 }
 
+// startTrackers returns once trackers listen. A discovery waits only 2 s for one that does not.
+func startTrackers(trackers ...*node) {
+	startNodes(trackers...)
+	for _, tracker := range trackers {
+		tracker.WaitForStderr("tracker started")
+	}
+}
+
 func killNodes(nodes ...*node) {
 	for _, killed := range nodes {
 		killed.Kill()
@@ -301,6 +309,14 @@ func (f *fleet) waitUntilRegistered() {
 		return len(status.Servers) == len(f.agents) && len(status.Origins) == len(f.origins) &&
 			!slices.ContainsFunc(status.Servers, func(server e2e.ServerStatus) bool { return server.State == "unreachable" }) &&
 			!slices.ContainsFunc(status.Origins, func(origin e2e.OriginStatus) bool { return !origin.IsReady })
+	})
+}
+
+// waitUntilReachable returns once agent reports. The text of status names only the servers that need attention.
+func (f *fleet) waitUntilReachable(agent *node) {
+	f.tb.Helper()
+	e2e.WaitUntil(f.tb, agent.name+" is reachable", func() bool {
+		return slices.ContainsFunc(f.getStatus().Servers, func(server e2e.ServerStatus) bool { return server.Name == agent.name && server.State != "unreachable" })
 	})
 }
 

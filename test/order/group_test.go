@@ -167,7 +167,7 @@ func TestFleetWithoutServersAcceptsCommands(t *testing.T) {
 	f := newFleet(t, layout{siteCount: 3, trackerCount: 3, originCount: 1})
 	startNodes(slices.Concat(f.trackers[1:], f.origins)...)
 	requireRefused(t, f.runCommand(0, "pause"), "of which 3 must answer", f.trackers[0].address)
-	startNodes(f.trackers[0])
+	startTrackers(f.trackers[0])
 	f.runCommand(0, "pause").RequireSuccess(t)
 	killNodes(f.trackers...)
 	startNodes(f.trackers...)
@@ -213,8 +213,8 @@ func TestTrackerOutsideTheGroupFormsNoSecondOne(t *testing.T) {
 		agent.Stop()
 		agent.args = append(agent.args, listTrackerArgs(outsider)...)
 	}
+	f.trackers[0].Kill() // outsider ignores the history of a group that has answered its probe.
 	startNodes(append(f.agents, outsider)...)
-	f.trackers[0].Kill()
 	requireRefused(t, f.runCommand(0, "pause", "--tracker", outsider.address), "not a member", f.trackers[0].address)
 }
 
@@ -224,7 +224,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	first, second, third := f.trackers[0], f.addTracker(0), f.addTracker(0)
 	f.runCommand(0, "trackers", "add", second.address).RequireFailure(t, 1, "start the tracker")
 	f.runCommand(0, "trackers", "remove", first.address).RequireFailure(t, 1, "last member")
-	startNodes(second, third)
+	startTrackers(second, third)
 	for _, added := range []*node{second, third, third} {
 		f.runCommand(0, "trackers", "add", added.address).RequireSuccess(t)
 	}

@@ -252,7 +252,7 @@ func TestRollbackWorksOnAFullTrackerDisk(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 	require.Equal(t, "v1", f.getStatus().TargetRelease)
 
-	require.NoError(t, unix.Unmount(filepath.Join(directory, "records"), 0))
+	require.NoError(t, unix.Unmount(filepath.Join(directory, "records"), unix.MNT_DETACH)) // The tracker may be retrying its write.
 	f.runCommand(0, "rollback", "v2", "--wait").RequireSuccess(t)
 }
 

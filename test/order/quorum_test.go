@@ -28,6 +28,7 @@ func TestRecordOnTheSoleTrackerAloneHasAnUnknownOutcome(t *testing.T) {
 	requireUnknown(t, f.runCommand(0, "limit", "--site-link", "1Gbit", "--json"), "only 0 of 3 servers have stored it")
 
 	startNodes(f.origins[0], f.agents[0])
+	f.waitUntilReachable(f.agents[0])
 	requireUnknown(t, f.runCommand(0, "rollback", "v1", "--json"), "only 1 of 3 servers have stored it")
 	f.waitUntilActive("v1", f.agents[0])
 	startNodes(f.agents[1])

@@ -33,7 +33,7 @@ func TestHaltOutlastsARecoveryThatMovesItsRelease(t *testing.T) {
 	rebuildNodes(f.trackers...)
 	startNodes(f.origins[1], f.agents[5])
 	f.declareNewFleet()
-	f.waitForStatus(f.agents[5].name)
+	f.waitUntilReachable(f.agents[5])
 	for _, name := range []string{"a", "b", "c", "d", "e", "other"} {
 		f.publish(0, name, "--wait").RequireSuccess(t)
 	}

@@ -97,7 +97,7 @@ func TestRecoveryKeepsTheStagedReleaseOfTheSelectedHistory(t *testing.T) {
 	rebuildNodes(f.trackers...)
 	startNodes(f.origins[1], f.agents[3])
 	f.declareNewFleet()
-	f.waitForStatus(f.agents[3].name)
+	f.waitUntilReachable(f.agents[3])
 	f.publish(0, "other", "--wait").RequireSuccess(t)
 	startNodes(original...)
 	f.waitForStatus("commands fail: the fleet has two histories")

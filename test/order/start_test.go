@@ -68,7 +68,7 @@ func TestEmptiedTrackerAndNewNodesStartNoHistory(t *testing.T) {
 	f := startFleet(t, oneSite)
 	killNodes(f.listNodes()...)
 	rebuildNodes(f.trackers[0], f.origins[0], f.agents[0])
-	f.waitForStatus(f.agents[0].name)
+	f.waitUntilReachable(f.agents[0])
 	requireRefused(t, f.runCommand(0, "pause"), "nothing was changed", f.getPath("credentials", "operator", "fleet-started"))
 	startNodes(f.agents[1:]...)
 	f.requireFinal("v1")
@@ -80,7 +80,7 @@ func TestKeysWithoutTheMarkerStartNoSecondHistory(t *testing.T) {
 	f.runCommand(0, "certificate", "issue", "ci", "--operator", "--output-dir", f.getPath("issued")).RequireSuccess(t)
 	killNodes(f.listNodes()...)
 	rebuildNodes(f.trackers[0], f.agents[0])
-	f.waitForStatus(f.agents[0].name)
+	f.waitUntilReachable(f.agents[0])
 	for _, directory := range []string{f.copyCredentials()[1], f.getPath("issued", "ci")} {
 		requireRefused(t, f.runCommand(0, "pause", "--credentials", directory), "nothing was changed", "fleet-started")
 	}
@@ -135,7 +135,7 @@ func TestBackupFromBeforeTheFirstCommandStartsNoHistoryWithAnEmptiedServer(t *te
 	t.Parallel()
 	f := startFleetWithEarlyBackup(t)
 	rebuildNodes(f.trackers[0], f.agents[0])
-	f.waitForStatus(f.agents[0].name)
+	f.waitUntilReachable(f.agents[0])
 	result := f.runCommand(0, "pause", "--credentials", f.getPath("backup"))
 	knownissue.ExpectFailure(t, "an unused copy of the operator's directory starts a second history", strings.Contains(result.Stderr, "Formed the tracker group"))
 }

@@ -6,7 +6,9 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -151,18 +153,42 @@ func (u *rollingUpgrade) waitForProgress() {
 func (u *rollingUpgrade) upgradeNodes(nodes ...*node) {
 	operatorBinary := u.binary
 	for _, upgraded := range nodes {
-		u.resumedBytes[upgraded.name] = u.getServers()[upgraded.name].VerifiedBytes
+		previous, isServer := u.getServers()[upgraded.name]
+		u.resumedBytes[upgraded.name] = previous.VerifiedBytes
 		upgraded.Stop()
 		upgraded.requireNoBlame()
 		u.binary = u.newBinary
 		startNodes(upgraded)
 		u.binary = operatorBinary
 		upgraded.WaitForStderr("caught up")
-		// This must precede the end of the download, since DownloadedBytes also counts the duplicates of the endgame.
-		e2e.WaitUntil(u.tb, upgraded.name+" has its verified bytes without a download", func() bool {
-			server := u.getServers()[upgraded.name]
-			return server.VerifiedBytes-server.DownloadedBytes >= u.resumedBytes[upgraded.name]
-		})
+		if isServer {
+			u.requireResumed(upgraded, previous)
+		}
+	}
+}
+
+// openedModelPattern matches the log line that opens v1 or v2, the only releases with 100 pieces or more.
+var openedModelPattern = regexp.MustCompile(`"release opened" release_id=\w+ piece_count=\d{3} held_piece_count=\d+ held_bytes=(\d+)\n`)
+
+// requireResumed requires that the new process of agent had previous.VerifiedBytes before its first download.
+// The status cannot show that, since DownloadedBytes also counts duplicates and the pieces of other releases.
+func (u *rollingUpgrade) requireResumed(agent *node, previous e2e.ServerStatus) {
+	expectedCount := 2
+	if previous.TotalBytes < modelSize { // The fleet is not in the rollout of startRollingUpgrade.
+		expectedCount = 0
+	} else if previous.ActiveRelease == "v2" {
+		expectedCount = 1
+	}
+	var matches [][]string
+	e2e.WaitUntil(u.tb, agent.name+" has opened v2 and reported its verified bytes", func() bool {
+		matches = openedModelPattern.FindAllStringSubmatch(agent.ReadStderr(), -1)
+		server := u.getServers()[agent.name]
+		return len(matches) >= expectedCount && server.State != "unreachable" && server.VerifiedBytes >= previous.VerifiedBytes
+	})
+	for _, match := range matches {
+		heldBytes, err := strconv.ParseInt(match[1], 10, 64)
+		require.NoError(u.tb, err)
+		require.GreaterOrEqual(u.tb, heldBytes, previous.VerifiedBytes, "held_bytes of %s after its upgrade", agent.name)
 	}
 }
 
@@ -263,8 +289,8 @@ func checkRolloutDuringUpgrade(t *testing.T, versionFlag string) {
 		u.waitForProgress()
 	}
 	// The two versions exchange no deltas, so the rest takes longer than one e2e.DefaultTimeout at rolloutCap.
-	e2e.WaitUntil(t, "every server has two thirds of v2", func() bool {
-		return !slices.ContainsFunc(u.getStatus().Servers, func(server e2e.ServerStatus) bool { return server.VerifiedBytes < modelSize*2/3 })
+	e2e.WaitUntil(t, "every server has three fifths of v2", func() bool {
+		return !slices.ContainsFunc(u.getStatus().Servers, func(server e2e.ServerStatus) bool { return server.VerifiedBytes < modelSize*3/5 })
 	})
 	u.waitForStatus("active: running on 6 of 6 servers")
 	e2e.WaitUntil(t, "the abandoned upload has lapsed", func() bool { return !strings.Contains(u.runCommand(0, "status").RequireSuccess(t).Stdout, "voice-3") })

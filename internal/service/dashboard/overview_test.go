@@ -93,6 +93,7 @@ func TestBrowserShowsDeadTrackersBeforeFirstCommand(t *testing.T) {
 	second, third := fleet.StartTracker(), fleet.StartTracker()
 	fleet.StartAgent("ams", "r1")
 	tab := startBrowser(t)
+	fleet.WaitUntilRegistered()
 	tab.runSteps(chromedp.Navigate("http://" + address))
 	second.Kill()
 	third.Kill()

@@ -62,9 +62,12 @@ func openContent(ctx context.Context, config *Config, id manifest.Digest, descri
 		config.Logger.Info("draft opened", "release_id", id.String(), "piece_count", c.GetPieceCount())
 		return c, nil
 	}
-	held := c.takeHeldPieces()
+	held, heldBytes := c.takeHeldPieces(), int64(0)
+	for index := range held.EachSet() {
+		heldBytes += int64(c.layout.Pieces[index].Size)
+	}
 	c.exchange.AddContent(c.id, c, held, c.isDownloading)
-	config.Logger.Info("release opened", "release_id", id.String(), "piece_count", c.GetPieceCount(), "held_piece_count", held.Count())
+	config.Logger.Info("release opened", "release_id", id.String(), "piece_count", c.GetPieceCount(), "held_piece_count", held.Count(), "held_bytes", heldBytes)
 	return c, nil
 }
 

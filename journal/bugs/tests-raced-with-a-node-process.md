@@ -1,0 +1,22 @@
+# Tests raced with the start or the background work of a node
+
+**Found by.** A model, which read the process-level tests, and ran them on builds with injected delays.
+
+**How it showed, cause and fix.** The product's answers were correct in each order. The tests now establish the order that they need.
+
+| Test | Injected delay that failed it | Cause | Fix |
+|---|---|---|---|
+| `TestFleetWithoutServersAcceptsCommands`, `TestMembersAreAddedAndRemoved`, `TestNodesFollowTheGroupWithoutARestart`, `TestTrackerThatOnlyTheOperatorReachesIsNotAdded` | 2.8 s at each node's start; for the last, also 0.5 s in each write | A discovery waits 2 s for a tracker that does not listen yet. | `startTrackers` waits for `tracker started`. |
+| `TestRecordOnTheSoleTrackerAloneHasAnUnknownOutcome` | 2.8 s at each node's start | `rollback` found no reachable holder. | It waits until the server is reachable. |
+| `TestTrackerOutsideTheGroupFormsNoSecondOne` | 1.2 s before each step | The new tracker probed the member before that was killed, so the refusal had another reason. | The member is killed first. |
+
+These were changed without a failing run:
+
+- `TestTrackerThatOnlyTheOperatorReachesIsNotAdded` replaced the hosts file while a starting tracker mounted it. That tracker now starts afterwards.
+- `TestAgentFollowsARollbackAfterItsRecordsWereRemoved` deleted a directory in which the agent may create a file. It now renames it away.
+- `TestRollbackWorksOnAFullTrackerDisk` unmounted a directory in which the tracker retries a write. It now detaches the mount.
+- `TestBrowserShowsDeadTrackersBeforeFirstCommand` loaded the dashboard without waiting for the tracker.
+- Three end-to-end tests read a line of a node's queued log. They now wait for it.
+- `TestRolloutContinuesWhileTheFleetIsUpgraded` split a capped download into waits of 75 s and 61 s, each with a timeout of 90 s. A faster upgrade lengthens the first, so the split is now at three fifths instead of two thirds.
+
+**Cost and limits.** No asserted value or timeout has changed. `startPartialUpload` in `test/e2e` still has to stop a publisher within the last second of its upload; two of its tests fail with 1.2 s before each signal.
