@@ -8,8 +8,10 @@
 
 **Fix.** The release keeps its earlier position in `continued_position`. Every node and tracker moves the failures that it has for that position to the new one. A halted server is shown with its result at the earlier position.
 
+A model, as a tester, then showed the same loss without `--release`: both sides had published one release, and the merge kept only the higher position. The lower one now becomes `continued_position`, unless a side has replaced that rollout.
+
 **Rejected or failed.** Moving only failures: a tester showed that one side then revived those that the other had repaired, so the successes of retries move too. On paper: refusing the recovery. Two broken servers would then force the whole fleet onto another release, since `clear-halt` may need the recovery first.
 
-**Cost and limits.** One field. A server whose hook failed runs it again at the new position if no halt stops it, as after `clear-halt`, and that failure counts anew.
+**Cost and limits.** One field, so a release that is moved from two positions at once keeps the failures of only one. A server whose hook failed runs it again at the new position if no halt stops it, as after `clear-halt`, and that failure counts anew.
 
-**Tests.** `TestHaltOutlastsARecoveryThatMovesItsRelease` and `TestLogMovesFailuresToThePositionOfARecovery`.
+**Tests.** `TestHaltOutlastsARecoveryThatMovesItsRelease`, `TestMergeContinuesBothRolloutsOfOneRelease`, `TestRevertedServerHasFailedOnAContinuedRelease` and `TestLogMovesFailuresToThePositionOfARecovery`.

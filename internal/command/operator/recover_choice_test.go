@@ -230,3 +230,34 @@ func TestMergeMovesReleasesAboveARevertedCanary(t *testing.T) {
 		})
 	}
 }
+
+func TestMergeContinuesBothRolloutsOfOneRelease(t *testing.T) {
+	canary := record.Selector{Server: "canary"}
+	common := new(testHistory).publishRelease("v1", "1")
+	longer := common.fork()
+	longer.Position.Sequence += 10
+	staged := common.fork().stageRelease("v2", canary)
+	promoted := staged.fork().applyEdit((*channelEdit).promoteStaged)
+	lower := *promoted.GetChannel(record.DefaultChannel).Active
+	repeated := promoted.fork().applyEdit(func(channel *channelEdit) {
+		require.NoError(t, channel.rollBackTo(lower, false))
+		channel.addPastRollout(record.PastRollout{Release: lower})
+	})
+	for name, test := range map[string]struct {
+		a, b     *testHistory
+		choices  []string
+		expected record.Position
+	}{
+		"active on both sides":   {promoted, longer.fork().stageRelease("v2").applyEdit((*channelEdit).promoteStaged), nil, lower.Position},
+		"canaries on both sides": {staged, longer.fork().stageRelease("v2", canary), nil, lower.Position},
+		"staged on one side":     {promoted, longer.fork().stageRelease("v2"), []string{"v2"}, lower.Position},
+		"one rollout":            {promoted, promoted.fork(), nil, record.Position{}},
+		"replaced by a rollback": {promoted, repeated, nil, record.Position{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			actual, err := mergeTestHistories(test.a, test.b, test.choices...)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, getTarget(actual.GetChannel(record.DefaultChannel)).ContinuedPosition)
+		})
+	}
+}

@@ -135,12 +135,29 @@ func (c *channelEdit) mergeVersions(versions []record.Channel, selectedName stri
 	if c.Staged != nil && c.Active != nil && (c.Staged.Name == c.Active.Name || c.Staged.Position == c.Active.Position) {
 		c.Staged, c.Canaries = nil, nil // it stays among the recent releases
 	}
+	c.continueOtherRollout(c.Active, versions)
+	c.continueOtherRollout(c.Staged, versions)
 	c.AddEarlierCanaries() // drops those that the active release replaces
 	c.keepLastRollback(trimmedVersions...)
 	c.rebuildRecent(releases, versions)
 	c.mergePastRollouts(trimmedVersions)
 	c.endPublications(versions)
 	return nil
+}
+
+// continueOtherRollout gives release, which may be nil, the failures of its rollout at another position
+// in one of versions, unless a version has replaced that rollout. A release that this record moves continues its own.
+func (c *channelEdit) continueOtherRollout(release *record.Release, versions []record.Channel) {
+	for _, version := range slices.Backward(versions) {
+		for _, other := range []*record.Release{version.Active, getCanaryRelease(version)} {
+			hasReplaced := func(version record.Channel) bool {
+				return slices.ContainsFunc(version.PastRollouts, func(past record.PastRollout) bool { return past.Release.Position == other.Position })
+			}
+			if isSameRelease(release, other) && release.Position != other.Position && release.Position != c.next.Position && !slices.ContainsFunc(versions, hasReplaced) {
+				release.ContinuedPosition = other.Position
+			}
+		}
+	}
 }
 
 // removeRejectedRollbacks returns a copy of versions. In it, those that do not select the active release keep only the rollbacks that precede it or the fork.

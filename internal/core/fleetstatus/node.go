@@ -202,7 +202,7 @@ func (s *Snapshot) describeActivation(node *Node, channel record.Channel, releas
 
 	// failedUnder is the position of a record that the server had when it failed. A clear-halt record above it clears the failure.
 	failedUnder, hasFailed := s.Failures[Activation{NodeName: node.Name, Channel: local.Name, ReleasePosition: release.Position}]
-	if node.Phase == PhaseHalted && release.ContinuedPosition != (record.Position{}) {
+	if node.Phase == PhaseHalted && result == (HookResult{}) && release.ContinuedPosition != (record.Position{}) {
 		result = local.FindResult(s.findContinuedPosition(node, release)) // The halt keeps the server from the position of the recovery.
 	}
 	isHookFailed := result.HookState == HookFailed || hasFailed && node.Phase == PhaseSkipped

@@ -126,3 +126,11 @@ func TestFailedServersOfAHaltAreNamedAfterTwoRecoveries(t *testing.T) {
 		require.Equal(t, fleetstatus.PhaseHalted, describeServer(v1, active).Phase)
 	}
 }
+
+func TestRevertedServerHasFailedOnAContinuedRelease(t *testing.T) {
+	active := moveRelease(*v2, 1)
+	snapshot := fixture.NewSnapshot(record.Channel{Active: active}, fixture.NewServer("a", fixture.WithActive(v1, fleetstatus.HookSucceeded), fixture.WithSealed(active)))
+	report := &snapshot.Nodes[0].Report.Channels[0]
+	report.FailedPosition, report.FindRelease(active.ManifestDigest).IsHalted = active.Position, true
+	require.Equal(t, fleetstatus.PhaseFailed, snapshot.DescribeNode(&snapshot.Nodes[0], record.DefaultChannel, active).Phase)
+}

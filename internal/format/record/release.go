@@ -19,7 +19,8 @@ type Release struct {
 	// assigns a new one. A server switches only to a release whose Position is
 	// above that of its last activation.
 	Position Position
-	// ContinuedPosition is the Position from which a recovery has moved the release, or zero. Its failed activations still count.
+	// ContinuedPosition is the Position from which a recovery has moved the release, or at which
+	// a merged history had it, or zero. Its failed activations still count.
 	ContinuedPosition Position
 	// IsRollback is set if the record at Position is a rollback.
 	IsRollback bool
