@@ -164,3 +164,24 @@ func TestRestoreRunsNoHookOfAReplacedRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredServerRepeatsNoReplacedRollback(t *testing.T) {
+	t.Parallel()
+	fleet, backupDirectory := startHookedFleet(t, 1), filepath.Join(CreateDirectory(t), "backup")
+	agent := fleet.Agents[0]
+	fleet.publishRelease("v1", "--wait")
+	fleet.publishRelease("v2", "--wait")
+	agent.Stop()
+	CopyTree(t, agent.DataDirectory, backupDirectory)
+	agent.Start()
+	fleet.WaitUntilRegistered()
+	fleet.requireWaitOutcome("succeeded", "rollback", "v1")
+	fleet.publishRelease("v3", "--wait")
+	fleet.MustRun("cordon", agent.Name)
+	replaceDataDirectory(t, agent, backupDirectory)
+	agent.Start()
+	fleet.WaitUntilServers("holds v3", func(server ServerStatus) bool { return server.State == "staged" && server.Reason == "cordoned" })
+	fleet.MustRun("uncordon", agent.Name)
+	fleet.requireWaitOutcome("succeeded", "activate", "v3")
+	require.Equal(t, []string{"v1", "v2", "v1", "v3"}, fleet.listHookReleases(agent))
+}

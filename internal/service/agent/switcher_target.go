@@ -105,11 +105,18 @@ func (s *switcher) findFallback(state record.State, status activation.Status, se
 		if earlier.Name == status.Name {
 			break // it undoes any earlier rollback from the server's release
 		}
-		if status.IsPending(earlier) && state.IsFallback(s.channel, status.Name, earlier) && !isBlocked(earlier) {
+		if status.IsPending(earlier) && state.IsFallback(s.channel, status.Name, earlier) && !isBlocked(earlier) && !s.mayHavePassed(state, status, earlier) {
 			return earlier
 		}
 	}
 	return nil
+}
+
+// mayHavePassed reports whether the server may have activated a release above earlier between a backup and its restore.
+func (s *switcher) mayHavePassed(state record.State, status activation.Status, earlier *record.Release) bool {
+	caughtUpPosition := cmp.Or(s.completePosition, s.caughtUpPosition.Load())
+	return status.IsFromBackup && (caughtUpPosition == nil || earlier.Position.Compare(*caughtUpPosition) < 0) &&
+		s.hasPendingFromBeforeCatchUp(state, activation.Status{Position: earlier.Position})
 }
 
 // findEarlierCanary returns the release of the newest record.EarlierCanary that the server may have run, or nil.
