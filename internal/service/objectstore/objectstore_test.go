@@ -230,6 +230,9 @@ func TestListingOutlastsResponsesThatBreakOff(t *testing.T) {
 			writer = truncatingWriter{writer}
 		case index <= 2*maxListAttemptCount:
 			writer = headerOnlyWriter{writer}
+		case index <= 3*maxListAttemptCount:
+			fmt.Fprint(writer, "<ListBucketResult><Contents>")
+			return
 		}
 		newListingHandler(strings.Repeat(" ", 1000)+"<Contents><Key>run/a</Key></Contents>")(writer, request)
 	}, http.NotFound))

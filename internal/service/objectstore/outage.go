@@ -2,8 +2,10 @@ package objectstore
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
@@ -22,7 +24,7 @@ func callDuringOutage[T any](ctx context.Context, call func() (T, error)) (T, er
 		result, err := call()
 		_, lacksAttempts := errors.AsType[*retry.MaxAttemptsError](err)
 		_, lacksRetryQuota := errors.AsType[ratelimit.QuotaExceededError](err)
-		if !lacksAttempts && !lacksRetryQuota && !errors.Is(err, io.ErrUnexpectedEOF) || time.Since(startTime) > outageTimeout {
+		if !lacksAttempts && !lacksRetryQuota && !isTruncatedResponse(err) || time.Since(startTime) > outageTimeout {
 			return result, err
 		}
 		select {
@@ -31,4 +33,10 @@ func callDuringOutage[T any](ctx context.Context, call func() (T, error)) (T, er
 		case <-time.After(outageRetryDelay):
 		}
 	}
+}
+
+// isTruncatedResponse also covers a response without a length, whose early end only its parser detects.
+func isTruncatedResponse(err error) bool {
+	syntaxError, isInvalid := errors.AsType[*xml.SyntaxError](err)
+	return errors.Is(err, io.ErrUnexpectedEOF) || isInvalid && strings.HasPrefix(syntaxError.Msg, "unexpected EOF")
 }
