@@ -315,3 +315,23 @@ func TestTritonHookRequiresNoModelThatOnlyAFailedReleaseUsed(t *testing.T) {
 	}
 	require.Equal(t, map[string]string{"translate": "v1", "encoder": "v1"}, triton.listServedVersions())
 }
+
+func TestTritonHookRequiresNoStepThatTheReleaseDoesNotUse(t *testing.T) {
+	t.Parallel()
+	releasesDirectory := t.TempDir()
+	triton, url := startTriton(t, releasesDirectory)
+	for index, release := range []struct {
+		steps, corruptModel string
+		isFailureExpected   bool
+	}{{"encoder", "decoder", false}, {"decoder", "encoder", false}, {"encoder vad", "vad", true}, {"decoder", "encoder", false}} {
+		files, directory := buildTritonRelease("v1"), filepath.Join(releasesDirectory, fmt.Sprint("v", index))
+		files["translate/1/model"], files[release.corruptModel+"/1/model"] = []byte("v1 steps: "+release.steps), []byte("corrupt")
+		require.NoError(t, os.Symlink(WriteFiles(t, files), directory))
+		triton.mutex.Lock()
+		triton.repository = directory
+		triton.mutex.Unlock()
+		output, err := runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + directory}, "translate", url)
+		require.Equal(t, release.isFailureExpected, err != nil, output)
+	}
+	require.Equal(t, map[string]string{"translate": "v1", "decoder": "v1"}, triton.listServedVersions())
+}
