@@ -337,12 +337,12 @@ func (a *Activator) RetryHook() {
 	})
 }
 
-// RepeatHook waits for this server's turn, and runs a pending hook for the active release at path, if that is then intact.
-func (a *Activator) RepeatHook(ctx context.Context, path string, isIntact func() bool) {
+// RepeatHook waits for this server's turn, and runs a pending hook for the active release at path, if isPermitted then reports true.
+func (a *Activator) RepeatHook(ctx context.Context, path string, isPermitted func() bool) {
 	status, group := a.GetStatus(), a.config.Group
 	if status.HookState == fleetstatus.HookPending && group.acquireSlot(ctx, turn{key: group.getKey(status.Position)}) == nil {
 		defer a.holdSlot(ctx, status.Position)()
-		if !isIntact() {
+		if !isPermitted() {
 			return
 		}
 		a.updateHistory(func(latest *entry) { latest.HookRunID = rand.Text() })

@@ -200,7 +200,7 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channe
 				return s.activator.Revert(ctx, status.LastGoodDigest, switchSymlink)
 			})
 		default:
-			s.activator.RepeatHook(ctx, s.store.GetReleasePath(status.ReleaseID), active.isSealed)
+			s.activator.RepeatHook(ctx, s.store.GetReleasePath(status.ReleaseID), func() bool { return active.isSealed() && s.mayRepeatHook(inputs) })
 		}
 	})
 }
@@ -211,10 +211,10 @@ type repairedRelease interface {
 	ClearOldDamage()
 }
 
-// reloadAfterRepair repeats the hook if the service may have loaded damaged bytes of active. A cordon defers that.
+// reloadAfterRepair repeats the hook if the service may have loaded damaged bytes of active. A cordon or a running hook defers that.
 func (s *switcher) reloadAfterRepair(state record.State, status activation.Status, active repairedRelease) {
 	switch damageCount := active.GetOldDamageCount(); {
-	case state.IsCordoned(s.self.Name):
+	case state.IsCordoned(s.self.Name), status.HookState == fleetstatus.HookRunning:
 	case damageCount > s.reloadedDamageCount:
 		s.reloadedDamageCount = damageCount
 		s.activator.ReloadRepairedRelease(status.ReleaseID) // wakes the reconciler

@@ -150,3 +150,14 @@ func (s *switcher) isSelected(target *record.Release) bool {
 	return selected != nil && selected.Position == target.Position && !state.Limits.IsReleasePaused(selected) &&
 		!state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, selected)
 }
+
+// mayRepeatHook reports whether the ledger, which may have changed while the server waited for its turn,
+// still permits the actionRepeatHook that previous selected.
+func (s *switcher) mayRepeatHook(previous activationInputs) bool {
+	state, status := s.ledger.GetNewest().GetState(), s.activator.GetStatus()
+	selected := s.selectRelease(state, status)
+	inputs := s.readInputs(state, cmp.Or(s.findFallback(state, status, selected), selected))
+	inputs.isActiveSealed, inputs.isCaughtUp, inputs.hasCatchUpTimedOut = true, previous.isCaughtUp, previous.hasCatchUpTimedOut
+	inputs.isTargetHalted = inputs.target != nil && s.activator.IsHalted(inputs.target)
+	return inputs.selectAction() == actionRepeatHook
+}

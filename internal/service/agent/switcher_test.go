@@ -169,6 +169,17 @@ func TestCordonDefersTheHookAfterARepair(t *testing.T) {
 	require.EqualValues(t, 1, s.reloadedDamageCount)
 }
 
+func TestRunningHookDefersTheHookAfterARepair(t *testing.T) {
+	activator, err := activation.Open(activation.Config{StateDirectory: t.TempDir(), Channel: record.DefaultChannel, RetainedCount: 1, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	s, release := &switcher{activator: activator}, &mockRepairedRelease{}
+	s.reloadAfterRepair(record.State{}, activation.Status{HookState: fleetstatus.HookRunning}, release)
+	require.Zero(t, s.reloadedDamageCount)
+	s.reloadAfterRepair(record.State{}, activation.Status{HookState: fleetstatus.HookSucceeded}, release)
+	require.EqualValues(t, 1, s.reloadedDamageCount)
+	require.False(t, release.isCleared)
+}
+
 func TestRunningServerTakesNoEarlierCanaryRelease(t *testing.T) {
 	active, canary := newRelease("v2", 2), record.EarlierCanary{Release: *newRelease("v3", 3), Selectors: []record.Selector{{Server: "a"}}}
 	state := record.State{Channels: map[string]record.Channel{record.DefaultChannel: {Active: active, EarlierCanaries: []record.EarlierCanary{canary}}}}
