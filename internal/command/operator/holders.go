@@ -21,7 +21,7 @@ const (
 	holderTimeout = time.Second
 	// holderConfirmationTimeout is how long it waits for a node whose last report has the release.
 	holderConfirmationTimeout = fleetstatus.AbsenceTimeout
-	// maxLeasedCheckCount is the number of checks after which a rollback relies on its lease against other channels' releases.
+	// maxLeasedCheckCount is the number of checks after which a rollback relies on its lease against later releases.
 	maxLeasedCheckCount = 2
 )
 
@@ -116,22 +116,21 @@ func listRetentionPositions(state *record.State) map[string]record.Position {
 	return positions
 }
 
-// holderLease keeps the servers that are the last holders of a release from displacing it by an activation.
+// holderLease keeps the holders of a release from displacing it by a later one.
 type holderLease struct {
 	dialer       *transport.Dialer
 	requesterID  uint64
-	channel      string // of the rollback
 	addresses    []string
 	requestCount int                       // of the calls of requestLease
 	holders      []*fleetstatus.NodeStatus // on which the last checkHeld has relied
 }
 
 // isOutdated reports whether a channel of one of the holders has another position than at the last checkHeld, if any.
-// A check can take seconds, so without maxLeasedCheckCount another channel's publications would starve the rollback.
+// A check can take seconds, so without maxLeasedCheckCount frequent publications would starve the rollback.
 func (l *holderLease) isOutdated(checkedPositions, positions map[string]record.Position) bool {
 	for _, listed := range []map[string]record.Position{checkedPositions, positions} {
 		for channel := range listed {
-			if positions[channel] == checkedPositions[channel] || channel != l.channel && l.requestCount >= maxLeasedCheckCount {
+			if positions[channel] == checkedPositions[channel] || l.requestCount >= maxLeasedCheckCount {
 				continue
 			}
 			if slices.ContainsFunc(l.holders, func(node *fleetstatus.NodeStatus) bool { return node.ServesChannel(channel) }) {
@@ -140,6 +139,22 @@ func (l *holderLease) isOutdated(checkedPositions, positions map[string]record.P
 		}
 	}
 	return len(l.holders) == 0
+}
+
+// setHolders reports whether the caller must request the lease. An origin needs none unless a conflict has repeated the check.
+func (l *holderLease) setHolders(holders []*fleetstatus.NodeStatus) (needsLease bool) {
+	isRepeated := len(l.holders) > 0
+	l.holders = holders
+	leased := slices.DeleteFunc(slices.Clone(holders), func(node *fleetstatus.NodeStatus) bool { return !node.IsOrigin })
+	if len(leased) == 0 {
+		leased = holders[:min(len(holders), maxAskedServerCount)]
+	} else if !isRepeated {
+		return false
+	}
+	for _, node := range leased {
+		l.addresses = append(l.addresses, node.Address)
+	}
+	return true
 }
 
 // requestLease replaces the lease. A server that does not answer is still a holder, and one that misses the end lets it expire.
@@ -155,7 +170,7 @@ func (l *holderLease) requestLease(ctx context.Context, manifestDigests ...manif
 }
 
 // checkHeld returns an error unless a holder of release confirms that it keeps it under the records
-// at positions. If only servers do, they confirm again after they have been asked for lease.
+// at positions. If only servers do, or the check is repeated, they confirm again after they have been asked for lease.
 // Nodes that together retain every piece count as a holder.
 func (o *Operator) checkHeld(ctx context.Context, release *record.Release, positions map[string]record.Position, lease *holderLease) error {
 	wait := &holderWait{channel: o.channel, release: release, position: positions[o.channel], positions: positions}
@@ -164,10 +179,7 @@ func (o *Operator) checkHeld(ctx context.Context, release *record.Release, posit
 		holders := slices.DeleteFunc(wait.snapshot.ListChannelHolders(o.channel, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool {
 			return !node.IsReachable || node.IsOrigin && !wait.hasAppliedRecords(node)
 		})
-		if lease.holders = holders; !slices.ContainsFunc(holders, func(node *fleetstatus.NodeStatus) bool { return node.IsOrigin }) {
-			for _, server := range holders[:min(len(holders), maxAskedServerCount)] {
-				lease.addresses = append(lease.addresses, server.Address)
-			}
+		if lease.setHolders(holders) {
 			lease.requestLease(ctx, release.ManifestDigest)
 			err = wait.run(ctx, o.trackers)
 		}

@@ -33,23 +33,24 @@ func TestRollbackChecksAgainOnlyForAChannelOfItsHolders(t *testing.T) {
 // With an unresponsive holder, each checkHeld takes holderTimeout, during which the next publication causes another conflict.
 func TestRollbackIsNotStarvedByAnotherChannelOfItsHolders(t *testing.T) {
 	const conflictCount = 100
-	holder := fleetstatustest.NewServer("a")
-	holder.Report.Channels = []fleetstatus.ChannelReport{{Name: record.DefaultChannel}, {Name: "other"}}
-	countChecks := func(channel string, requestsLease bool) (checkCount int) {
-		lease := &holderLease{channel: record.DefaultChannel, holders: []*fleetstatus.NodeStatus{&holder}}
-		var checkedPositions map[string]record.Position
-		for index := range uint64(conflictCount) {
-			if positions := (map[string]record.Position{channel: {Sequence: 1 + index}}); lease.isOutdated(checkedPositions, positions) {
-				if checkedPositions, checkCount = positions, checkCount+1; requestsLease {
-					lease.requestLease(t.Context(), fleetstatustest.NewRelease("v1", 1).ManifestDigest)
+	for _, channel := range []string{"other", record.DefaultChannel} {
+		for isOrigin, expectedCheckCount := range map[bool]int{false: maxLeasedCheckCount, true: 1 + maxLeasedCheckCount} {
+			holder := fleetstatustest.NewServer("a")
+			holder.IsOrigin, holder.Report.Channels = isOrigin, []fleetstatus.ChannelReport{{Name: record.DefaultChannel}, {Name: "other"}}
+			var checkedPositions map[string]record.Position
+			lease, checkCount := &holderLease{}, 0
+			for index := range uint64(conflictCount) {
+				if positions := (map[string]record.Position{channel: {Sequence: 1 + index}}); lease.isOutdated(checkedPositions, positions) {
+					if checkedPositions, checkCount = positions, checkCount+1; lease.setHolders([]*fleetstatus.NodeStatus{&holder}) {
+						require.Equal(t, []string{holder.Address}, lease.addresses)
+						lease.addresses = nil // The test dials no node.
+						lease.requestLease(t.Context(), fleetstatustest.NewRelease("v1", 1).ManifestDigest)
+					}
 				}
 			}
+			require.Equal(t, expectedCheckCount, checkCount, "channel %q, isOrigin %t", channel, isOrigin)
 		}
-		return checkCount
 	}
-	require.Equal(t, maxLeasedCheckCount, countChecks("other", true))
-	require.Equal(t, conflictCount, countChecks("other", false))
-	require.Equal(t, conflictCount, countChecks(record.DefaultChannel, true))
 }
 
 func TestRollbackNeedsAHolderThatHasAppliedTheNewestRelease(t *testing.T) {

@@ -18,7 +18,7 @@ const maxAskedServerCount = 4
 // RollBack makes the earlier release called name active again, and supersedes every
 // running publication. It needs no origin, but some node that holds the release.
 func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) (*Rollout, error) {
-	lease := &holderLease{dialer: o.dialer, requesterID: rand.Uint64(), channel: o.channel}
+	lease := &holderLease{dialer: o.dialer, requesterID: rand.Uint64()}
 	var heldPositions map[string]record.Position // nil until a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
 	committed, err := o.changeRollout(ctx, func(channel *channelEdit) error {
@@ -30,6 +30,7 @@ func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) 
 		positions := listRetentionPositions(channel.next)
 		if !isSameRelease(release, channel.Active) && !isSameRelease(release, channel.Staged) && lease.isOutdated(heldPositions, positions) {
 			if err := o.checkHeld(ctx, release, positions, lease); err != nil {
+				lease.holders = nil // extendHistory repeats a refused change, which must not skip the check.
 				return err
 			}
 			heldPositions = positions
