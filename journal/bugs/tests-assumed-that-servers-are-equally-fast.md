@@ -13,6 +13,7 @@
 | `TestFixOnUnfinishedDeltaKeepsItsBase`, `TestPartialFixOnUnfinishedDeltaInheritsItsBase` | 0.25 s in each write and reconciliation of one server | The cap ended before that server had applied the fix, so it completed the replaced release from plain pieces. | `removeCap` waits until every server has applied the newest record. |
 | `TestDeadServerStaysInItsChannelAfterTrackerIsReplaced` | 0.3 s in each write and report of one server | That server had no confirmed record when the tracker lost its disk, so the new tracker lacked a majority of witnesses. | The test waits until every server has applied the newest record. |
 | `TestOriginRecoversFromDeletedPieceStore` | The same, in one run | The deletion of the running origin's piece store failed with ENOTEMPTY. | The test repeats the deletion until it succeeds. |
+| `TestOldDiskActivatesNothingBeforeItCatchesUp` | 9 s between the starts of the tracker and the origin | The server caught up before it had downloaded v2. Its history was complete, so it restored `current` to v1 meanwhile, as designed. | The old disk is a restored copy, with which the server must wait for v2. |
 
 Four such assumptions were removed without a failing run:
 

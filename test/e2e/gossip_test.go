@@ -72,6 +72,10 @@ func TestOldDiskActivatesNothingBeforeItCatchesUp(t *testing.T) {
 	// The disk now holds all of v1 and the record that selects it, as just before an activation.
 	current := filepath.Join(agent.DataDirectory, "current")
 	require.NoError(t, os.Remove(current))
+	// Only a restored history may lack an activation. With its own, the server would restore current while it downloads v2.
+	backup := filepath.Join(CreateDirectory(t), "backup")
+	CopyTree(t, agent.DataDirectory, backup)
+	CopyTree(t, backup, agent.DataDirectory)
 	source := WriteRelease(t, 2, smallSize)
 	fleet.mustRunWithWitness("publish", source, "--name", "v2", "--copies", "1")
 	others := slices.Concat(fleet.Trackers, fleet.Origins)
