@@ -180,7 +180,10 @@ func (a *Activator) resumeHook(latest entry) {
 			group.restoreOutcome(latest.Position, outcomeFailed)
 		}
 		hasCrashed := latest.HookState == fleetstatus.HookRunning
-		if latest.HookState == fleetstatus.HookPending || !a.canRevert(latest) {
+		// During a rollback, the withdrawn release is the likelier cause of a crash.
+		isExcused := hasCrashed && !latest.IsCrashExcused && slices.Contains(a.history.ProvenIDs, latest.ManifestDigest.GetContentID())
+		latest.IsCrashExcused = latest.IsCrashExcused || isExcused
+		if latest.HookState == fleetstatus.HookPending || isExcused || !a.canRevert(latest) {
 			a.hasHookCrashed, a.isHookRepeatedAfterCrash, latest.HookState = hasCrashed, hasCrashed, fleetstatus.HookPending
 		} else if hasCrashed || a.history.Failure == (Failure{}) {
 			a.history.Failure, latest.HookState = a.newFailure(latest, "the agent restarted before the hook succeeded"), fleetstatus.HookFailed

@@ -51,6 +51,8 @@ type entry struct {
 	IsExemptFromHalt bool `json:"is_exempt_from_halt,omitzero"`
 	// IsRestored is set once a restore has made the unfinished hook pending.
 	IsRestored bool `json:"is_restored,omitzero"`
+	// IsCrashExcused is set once a crash during the hook has caused no revert, since the release is proven here.
+	IsCrashExcused bool `json:"is_crash_excused,omitzero"`
 }
 
 func newEntry(release *record.Release) entry {

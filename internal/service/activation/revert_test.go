@@ -154,3 +154,19 @@ func TestRestoreExcusesAnUnfinishedHookThatIsExemptFromHalts(t *testing.T) {
 	stored := history{}.addEntry(entry{Name: "v1", HookState: fleetstatus.HookRunning, IsExemptFromHalt: true})
 	require.Equal(t, fleetstatus.HookPending, stored.markRestored().getLatest().HookState)
 }
+
+func TestFirstCrashDuringTheHookOfAProvenReleaseCausesNoRevert(t *testing.T) {
+	server := newTestDisk(t)
+	server.revertsOnFailure = true
+	activator, rollback := server.openActivator("true"), server.newCandidate("v1", 3)
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 1)))
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v2", 2)))
+	next := newEntry(rollback.Release)
+	next.HookState, server.activeDigest = fleetstatus.HookPending, rollback.Release.GetID()
+	for _, expected := range []bool{false, true} {
+		require.NoError(t, activator.prepareHistory(next)) // The process crashes after this write.
+		activator = server.openActivator("true")
+		require.Equal(t, expected, activator.GetStatus().NeedsRevert)
+		next = activator.getHistory().getLatest()
+	}
+}
