@@ -92,3 +92,11 @@ func TestRerunOfTheDeploymentScriptRollsBackBesideACrashedCanary(t *testing.T) {
 		}`), expected)
 	}
 }
+
+func TestDeploymentScriptActsOnNoUnconfirmedHistory(t *testing.T) {
+	t.Parallel()
+	require.NotContains(t, runDeploymentScript(t, `rackswarm() {
+		[ "$1" = releases ] || { echo "ran $1" >&2; echo '{"outcome": "failed"}'; return; }
+		echo '{"deployment": {"is_confirmed": false, "is_replaced": false}}'
+	}`), "ran publish")
+}

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestRollbackToTheHaltedReleaseKeepsTheHalt(t *testing.T) {
@@ -52,4 +54,22 @@ func TestCanariesThatCrashedAndRebootedRefuseThePromotion(t *testing.T) {
 			fleet.MustRun("activate", "v1")
 		})
 	}
+}
+
+func TestOnlyATrackerMajorityConfirmsADeployment(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	stopped := fleet.StartTracker()
+	fleet.StartOrigin("ams")
+	fleet.StartAgent("ams", "r1")
+	fleet.WaitUntilRegistered()
+	isConfirmed := func() bool {
+		return strings.Contains(fleet.MustRun("releases", "v1", "--json").Stdout, `"is_confirmed": true`)
+	}
+	WaitUntil(t, "a new fleet confirms the deployment", isConfirmed)
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	WaitUntil(t, "the group confirms the deployment", isConfirmed)
+	stopped.Stop()
+	require.False(t, isConfirmed())
 }

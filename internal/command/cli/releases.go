@@ -8,7 +8,11 @@ import (
 	"rackswarm/internal/core/rolloutreport"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/support/wakeup"
 )
+
+// snapshotRetryDelay follows a snapshot that precedes the confirmed record.
+const snapshotRetryDelay = 200 * time.Millisecond
 
 type releasesCommand struct {
 	operatorFlags
@@ -22,6 +26,10 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	if err != nil {
 		return err
 	}
+	var confirmedHead *trackerclient.Head
+	if c.Name != "" {
+		confirmedHead, _ = client.GetWritableHead(ctx, trackerclient.HeadOptions{IsConfirmed: true}) // A read needs no majority.
+	}
 	records, err := client.ListAllRecords(ctx)
 	if err != nil {
 		return err
@@ -30,6 +38,10 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 		environment.warnf("the list is incomplete: the trackers lack commands before record %s, whose effects the newest record has", position)
 	}
 	snapshot, err := readHistorySnapshot(ctx, environment, client)
+	for deadline := time.Now().Add(trackerclient.RetryTimeout); err == nil && confirmedHead != nil && !includesHead(snapshot, confirmedHead) &&
+		time.Now().Before(deadline) && wakeup.Sleep(ctx, snapshotRetryDelay); {
+		snapshot, err = client.GetSnapshot(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -45,9 +57,20 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	text := fleetstatus.FormatHistory(history)
 	if c.Name != "" {
 		history.Deployment = snapshot.DescribeDeployment(records, string(c.Channel), string(c.Name), findOutcome)
+		if history.Deployment.IsConfirmed = confirmedHead != nil && includesHead(snapshot, confirmedHead); !history.Deployment.IsConfirmed {
+			environment.warnf("no majority of the trackers has confirmed the state of release %q", c.Name)
+		}
 		text += "\n" + history.Deployment.String() + "\n"
 	}
 	return environment.printResult(text, history)
+}
+
+// includesHead reports whether snapshot has every record of head. A tracker without a group confirms only a new fleet.
+func includesHead(snapshot *fleetstatus.Snapshot, head *trackerclient.Head) bool {
+	if !head.HasGroup() {
+		return snapshot.Group.Problem == "" || len(snapshot.State.Trackers.Addresses) == 0
+	}
+	return snapshot.State.Position.Compare(head.Newest.State.Position) >= 0
 }
 
 // readHistorySnapshot returns a snapshot, and warns if part of the fleet has another history.

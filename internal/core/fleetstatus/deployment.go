@@ -10,6 +10,8 @@ import (
 // Deployment holds what a deployment script needs to know about the release that it deploys.
 type Deployment struct {
 	Name string `json:"name"`
+	// IsConfirmed is set by the caller if the other fields reflect every command that was committed before its own.
+	IsConfirmed bool `json:"is_confirmed"`
 	// IsReplaced is set if the release was committed, and is neither active nor staged.
 	IsReplaced bool `json:"is_replaced"`
 	// RollbackTarget is the release to roll back to if the activation has failed. If it is empty, Reason says why.
