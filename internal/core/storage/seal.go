@@ -239,6 +239,8 @@ func (r *Release) setFinalMode(file int) (status fileStatus, isReady bool, err e
 	if status.mode != mode {
 		if err = r.store.disk.chmod(path, mode); errors.Is(err, syscall.EPERM) {
 			return status, r.reclaimFile(file), nil
+		} else if errors.Is(err, syscall.ENOENT) {
+			return status, false, nil // The next attempt finds the file deleted.
 		} else if err != nil {
 			return status, false, err
 		}
