@@ -253,3 +253,11 @@ func TestWaitAgreesWithStatus(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitDoesNotCallAClearedServerUnreachable(t *testing.T) {
+	channel := record.Channel{Active: awaited, HaltClearedPosition: fixture.NewestPosition}
+	progress, err := newAwaitedRollout(channel).measureProgress(fixture.NewSnapshot(channel,
+		fixture.NewServer("done", runsAwaited), fixture.NewServer("dead", isAbsent), fixture.NewServer("cleared", fixture.WithActive(awaited, fleetstatus.HookFailed))))
+	require.NoError(t, err)
+	require.Contains(t, progress.describePending(statusNameCount), "all unreachable or excused by clear-halt (--max-unavailable 2")
+}

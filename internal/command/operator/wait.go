@@ -183,7 +183,11 @@ func (p *rolloutProgress) describePending(maxNameCount int) string {
 	count, names := fmt.Sprintf("%d of %s", len(unfinished), fleetstatus.FormatCount(p.serverCount, "server")), p.describeServers(unfinished, maxNameCount)
 	switch {
 	case p.isBlockedByUnreachable():
-		return fmt.Sprintf("%s, all unreachable (--max-unavailable %d succeeds without them, and remove-node forgets a retired one): %s", count, len(unfinished), names)
+		cause := "unreachable"
+		if slices.ContainsFunc(unfinished, func(server *fleetstatus.NodeStatus) bool { return server.IsReachable }) {
+			cause += " or excused by clear-halt"
+		}
+		return fmt.Sprintf("%s, all %s (--max-unavailable %d succeeds without them, and remove-node forgets a retired one): %s", count, cause, len(unfinished), names)
 	case len(p.servers[fleetstatus.PhaseLost]) > 0:
 		return fmt.Sprintf("%s (--max-unavailable covers one that went silent during its activation only after clear-halt): %s", count, names)
 	default:

@@ -1,10 +1,12 @@
 package fleetstatus_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
 )
@@ -30,4 +32,11 @@ func TestOnlyCrashesOfMostCanariesOnProbationRefuseThePromotion(t *testing.T) {
 	}
 	snapshot.State.CordonedNames = []string{"server-0", "server-1", "server-2"}
 	require.Empty(t, snapshot.ListUnconfirmedCanaries(record.DefaultChannel))
+}
+
+func TestFailureOnACanaryOfTheFixHasAReason(t *testing.T) {
+	server := fixture.NewServer("canary", fixture.WithSealed(v2), fixture.WithActive(v3, fleetstatus.HookSucceeded))
+	server.Report.Channels[0].EarlierResult = fleetstatus.HookResult{ReleasePosition: v2.Position, HookState: fleetstatus.HookFailed}
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Staged: v3, Canaries: []record.Selector{{Server: "canary"}}}, server)
+	require.Contains(t, fmt.Sprint(snapshot.DescribeChannel(record.DefaultChannel).Condition), `failed on canary, which now runs release "v3"`)
 }

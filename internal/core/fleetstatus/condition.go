@@ -130,6 +130,8 @@ func (r *Rollout) describeReasons(servers []*Node) string {
 	largest := slices.MaxFunc(groups, func(a, b []*Node) int { return len(a) - len(b) })
 	reason := largest[0].Explanation
 	switch server := largest[0]; {
+	case reason == "" && server.local.FindResult(r.Release.Position).HookState == HookFailed:
+		reason = fmt.Sprintf("the activation hook failed on %s, which now runs release %q", server.Name, server.ActiveRelease)
 	case server.Source.IsReachable:
 	case server.IsSwitched && server.HookState == HookSucceeded:
 		reason = "went silent during or just after the activation; " + reason
