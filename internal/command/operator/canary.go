@@ -3,11 +3,18 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/support/wakeup"
 )
+
+// staleSnapshotDelay separates the attempts of readCurrentSnapshot.
+const staleSnapshotDelay = 200 * time.Millisecond
 
 // rolloutCache keeps an observation of a channel's rollouts across the attempts of one command. With a silent
 // tracker, a command that observed them again after each conflict would lose every race against other commands.
@@ -61,7 +68,7 @@ func (o *Operator) checkCanaries(ctx context.Context, previous record.State, nex
 		return nil
 	}
 	if cache.selectRollouts(previous.GetChannel(o.channel)) || cache.value == nil {
-		if cache.value, err = o.trackers.GetSnapshot(ctx); err != nil {
+		if cache.value, err = readCurrentSnapshot(ctx, o.trackers.GetSnapshot, staged.SelectedPosition); err != nil {
 			return fmt.Errorf("%w: cannot check the canaries of release %q: %w", ErrUnchanged, staged.Name, err)
 		}
 	}
@@ -79,4 +86,17 @@ func (o *Operator) checkCanaries(ctx context.Context, previous record.State, nex
 	return fmt.Errorf("cannot activate release %q on more servers: %w on %s, where the hook failed or the server went silent; "+
 		"run rollback, publish a newer release, repair them and run retry-hook, or run cordon or clear-halt",
 		staged.Name, ErrActivationFailed, fleetstatus.EscapeText(fleetstatus.JoinNames(names, errorNameCount)))
+}
+
+// readCurrentSnapshot repeats getSnapshot until its result covers position, and a tracker that can commit has contributed to it.
+func readCurrentSnapshot(ctx context.Context, getSnapshot func(context.Context) (*fleetstatus.Snapshot, error), position record.Position) (*fleetstatus.Snapshot, error) {
+	for deadline := time.Now().Add(trackerclient.RetryTimeout); ; {
+		snapshot, err := getSnapshot(ctx)
+		if err != nil || snapshot.Group.Problem == "" && snapshot.State.Position.Compare(position) >= 0 {
+			return snapshot, err
+		}
+		if time.Now().After(deadline) || !wakeup.Sleep(ctx, staleSnapshotDelay) {
+			return nil, cmp.Or(ctx.Err(), errors.New("only trackers with a stale status have answered"))
+		}
+	}
 }

@@ -1,8 +1,10 @@
 package operator
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,15 @@ func TestResolvedUnknownOutcomeOutlastsTheReportsOfTheServers(t *testing.T) {
 	snapshot.Nodes[0].Report.Channels[0].SurvivedPosition = earlier.Position
 	channel.markSucceeded(snapshot.ListSurvivedPositions(record.DefaultChannel, findOutcome))
 	require.Equal(t, []record.PastRollout{{Release: *earlier, Outcome: "succeeded", IsGood: true}}, channel.PastRollouts)
+}
+
+func TestStaleSnapshotDoesNotClearCanaries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current, isolated := fixture.NewSnapshot(record.Channel{}), fixture.NewSnapshot(record.Channel{})
+		isolated.Group.Problem = "no leader"
+		for _, snapshot := range []*fleetstatus.Snapshot{current, isolated, {}} {
+			_, err := readCurrentSnapshot(t.Context(), func(context.Context) (*fleetstatus.Snapshot, error) { return snapshot, nil }, fixture.NewestPosition)
+			require.Equal(t, snapshot == current, err == nil)
+		}
+	})
 }

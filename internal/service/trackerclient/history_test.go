@@ -35,6 +35,17 @@ func TestFirstReadWaitsForASlowTrackerOutsideTheGroup(t *testing.T) {
 	})
 }
 
+func TestCommandWaitsForTheMajorityAfterAStaleSnapshot(t *testing.T) {
+	client, snapshot := NewClient(nil, nil), fleetstatus.AgedSnapshot{Snapshot: &fleetstatus.Snapshot{}}
+	head := &record.Record{State: record.State{Position: record.Position{Sequence: 2}}}
+	client.history.selectRecord(head)
+	require.Equal(t, outsiderTimeout, client.selectSnapshotGracePeriod(snapshot))
+	snapshot.State = head.State
+	require.Equal(t, answerGracePeriod, client.selectSnapshotGracePeriod(snapshot))
+	snapshot.Group.Problem = "no leader"
+	require.Equal(t, outsiderTimeout, client.selectSnapshotGracePeriod(snapshot))
+}
+
 func TestReadsStayOnTheHistoryOfTheCommand(t *testing.T) {
 	t.Parallel()
 	f, addresses := newFixture(t), []string{e2e.ReserveAddress(t), e2e.ReserveAddress(t)}

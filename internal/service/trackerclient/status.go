@@ -23,8 +23,7 @@ const firstAnswerTimeout = time.Second
 // GetSnapshot returns the merged snapshots of the trackers. No node of it is confirmed.
 func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error) {
 	revokedCount := c.dialer.GetCredentials().CountRevokedSerials()
-	selectGracePeriod := func(snapshot fleetstatus.AgedSnapshot) time.Duration { return c.selectGracePeriod(snapshot.State) }
-	snapshots, err := callTrackersWithGrace(ctx, c.addresses, selectGracePeriod, func(ctx context.Context, address string) (fleetstatus.AgedSnapshot, error) {
+	snapshots, err := callTrackersWithGrace(ctx, c.addresses, c.selectSnapshotGracePeriod, func(ctx context.Context, address string) (fleetstatus.AgedSnapshot, error) {
 		snapshot, err := c.readSnapshot(ctx, address)
 		return fleetstatus.AgedSnapshot{Snapshot: snapshot}, err
 	})
@@ -41,6 +40,16 @@ func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error)
 		return c.GetSnapshot(ctx)
 	}
 	return c.history.mergeSnapshots(snapshots, fleetstatus.AgedSnapshot{})
+}
+
+// selectSnapshotGracePeriod is longer after a stale snapshot, if a tracker that can commit has answered an earlier call.
+func (c *Client) selectSnapshotGracePeriod(snapshot fleetstatus.AgedSnapshot) time.Duration {
+	c.history.mutex.Lock()
+	defer c.history.mutex.Unlock()
+	if head := c.history.selected; head != nil && (snapshot.Group.Problem != "" || snapshot.State.Position.Compare(head.State.Position) < 0) {
+		return outsiderTimeout
+	}
+	return c.selectGracePeriod(snapshot.State)
 }
 
 func (c *Client) readSnapshot(ctx context.Context, address string) (first *fleetstatus.Snapshot, err error) {
