@@ -9,6 +9,7 @@
 | `TestFleetWithoutServersAcceptsCommands`, `TestMembersAreAddedAndRemoved`, `TestNodesFollowTheGroupWithoutARestart`, `TestTrackerThatOnlyTheOperatorReachesIsNotAdded` | 2.8 s at each node's start; for the last, also 0.5 s in each write | A discovery waits 2 s for a tracker that does not listen yet. | `startTrackers` waits for `tracker started`. |
 | `TestRecordOnTheSoleTrackerAloneHasAnUnknownOutcome` | 2.8 s at each node's start | `rollback` found no reachable holder. | It waits until the server is reachable. |
 | `TestTrackerOutsideTheGroupFormsNoSecondOne` | 1.2 s before each step | The new tracker probed the member before that was killed, so the refusal had another reason. | The member is killed first. |
+| `TestCommandThatReachesNoServerCausesNoFork` | 0.5 s before a tracker closes a session | The trackers still took the killed nodes for reachable, and committed the record. | It waits until they reach no node. |
 
 These were changed without a failing run:
 

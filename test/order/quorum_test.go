@@ -118,6 +118,10 @@ func TestCommandThatReachesNoServerCausesNoFork(t *testing.T) {
 	f.waitForMembers(f.trackers...)
 	killNodes(append(slices.Concat(f.agents, f.origins), f.trackers[2])...)
 	f.waitForStatus(f.trackers[2].address + " is unreachable")
+	e2e.WaitUntil(t, "neither tracker reaches a node", func() bool {
+		status := f.getStatus()
+		return !status.Origins[0].IsReady && !slices.ContainsFunc(status.Servers, func(server e2e.ServerStatus) bool { return server.State != "unreachable" })
+	})
 	requireUnknown(t, f.runCommand(0, "pause", "--json"))
 	killNodes(f.trackers[:2]...)
 	f.trackers[1].eraseDisk()
