@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -72,4 +73,24 @@ func TestOnlyATrackerMajorityConfirmsADeployment(t *testing.T) {
 	WaitUntil(t, "the group confirms the deployment", isConfirmed)
 	stopped.Stop()
 	require.False(t, isConfirmed())
+}
+
+func TestRemoveChannelListsSubscribersAfterItsWaitForAMajority(t *testing.T) {
+	t.Parallel()
+	fleet := NewFleet(t)
+	fleet.StartTracker()
+	stopped := fleet.StartTracker()
+	fleet.StartOrigin("ams")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--channel", "asr")
+	stopped.Stop()
+	WaitUntil(t, "the other tracker knows that it cannot commit", func() bool { return strings.Contains(fleet.Run("releases").Stderr, "may be stale") })
+	removal := fleet.StartCommand("remove-channel", "asr")
+	fleet.StartAgent("ams", "r1", "--channel", "asr")
+	WaitUntil(t, "the tracker has a report of the subscriber", func() bool {
+		var status struct{ Servers []struct{ Channels []string } }
+		return json.Unmarshal([]byte(fleet.Run("status", "--channel", "asr", "--json").Stdout), &status) == nil && len(status.Servers) == 1 && len(status.Servers[0].Channels) == 1
+	})
+	stopped.Start()
+	require.Equal(t, 1, removal.Wait().ExitCode)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -68,7 +69,10 @@ func (o *Operator) checkCanaries(ctx context.Context, previous record.State, nex
 		return nil
 	}
 	if cache.selectRollouts(previous.GetChannel(o.channel)) || cache.value == nil {
-		if cache.value, err = readCurrentSnapshot(ctx, o.trackers.GetSnapshot, staged.SelectedPosition); err != nil {
+		getSnapshot := func(ctx context.Context) (*fleetstatus.Snapshot, error) {
+			return o.trackers.GetSufficientSnapshot(ctx, func(snapshot *fleetstatus.Snapshot) bool { return reachesEveryCanary(snapshot, o.channel) })
+		}
+		if cache.value, err = readCurrentSnapshot(ctx, getSnapshot, staged.SelectedPosition); err != nil {
 			return fmt.Errorf("%w: cannot check the canaries of release %q: %w", ErrUnchanged, staged.Name, err)
 		}
 	}
@@ -99,4 +103,12 @@ func readCurrentSnapshot(ctx context.Context, getSnapshot func(context.Context) 
 			return nil, cmp.Or(ctx.Err(), errors.New("only trackers with a stale status have answered"))
 		}
 	}
+}
+
+// reachesEveryCanary is false if only another tracker may know the result of a canary.
+func reachesEveryCanary(snapshot *fleetstatus.Snapshot, channelName string) bool {
+	channel := snapshot.State.GetChannel(channelName)
+	return !slices.ContainsFunc(snapshot.ListServers(channelName), func(server *fleetstatus.NodeStatus) bool {
+		return !server.IsReachable && channel.SelectRelease(server.Member) == channel.Staged
+	})
 }

@@ -60,3 +60,10 @@ func TestStaleSnapshotDoesNotClearCanaries(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAnUnreachableCanaryMakesASnapshotInsufficient(t *testing.T) {
+	channel := record.Channel{Active: earlier, Staged: awaited, Canaries: []record.Selector{{Server: "canary"}}}
+	for name, expected := range map[string]bool{"canary": false, "other": true} {
+		require.Equal(t, expected, reachesEveryCanary(fixture.NewSnapshot(channel, fixture.NewServer(name, isAbsent)), record.DefaultChannel))
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestCancelledRevertLeavesTheServiceOfAFinishedHook(t *testing.T) {
@@ -169,4 +170,24 @@ func TestFirstCrashDuringTheHookOfAProvenReleaseCausesNoRevert(t *testing.T) {
 		require.Equal(t, expected, activator.GetStatus().NeedsRevert)
 		next = activator.getHistory().getLatest()
 	}
+}
+
+func TestRevertFollowsAMissedRollbackBeforeARecall(t *testing.T) {
+	server := newTestDisk(t)
+	server.revertsOnFailure = true
+	activator, withdrawn := server.openActivator(`[ "$1" = v2 ]`), server.newCandidate("v2", 2)
+	rollback, recall := server.newCandidate("v1", 3).Release, server.newCandidate("v3", 5).Release
+	rollback.IsRollback, recall.IsRollback = true, true
+	setChannel(activator, record.Channel{ReplacedRollback: recall, Recent: []record.Release{*recall, *rollback, *withdrawn.Release}, PastRollouts: []record.PastRollout{
+		{Release: *rollback, IsGood: true}, {Release: *withdrawn.Release}, {Release: *server.newCandidate("v1", 1).Release},
+	}})
+	state := activator.config.Group.getState()
+	for _, release := range []*record.Release{rollback, withdrawn.Release, recall} {
+		state.Names = state.Names.Bind(record.DefaultChannel, *release)
+	}
+	activator.config.Group.config.Attempts.getState = func() record.State { return state }
+	require.NoError(t, activator.Activate(t.Context(), withdrawn))
+	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v5", 6)))
+	require.True(t, activator.GetStatus().NeedsRevert)
+	knownissue.ExpectFailure(t, "a revert considers only the last rollback", activator.GetStatus().LastGoodDigest == withdrawn.Release.GetID())
 }

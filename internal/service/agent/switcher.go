@@ -129,12 +129,11 @@ type switcher struct {
 // readInputs returns the inputs that depend only on the record and the activator.
 func (s *switcher) readInputs(state record.State, target *record.Release) activationInputs {
 	status, channel := s.activator.GetStatus(), state.GetChannel(s.channel)
-	rollback := channel.FindLastRollback(status.Name)
 	return activationInputs{
 		status: status, limits: state.Limits, target: target, isLinkOutdated: isLinkOutdated(channel, status),
 		isHistoryComplete: s.completePosition != nil && s.completePosition.Compare(status.Position) <= 0,
 		isBlockedByCordon: target != nil && state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, target),
-		isWithdrawn:       rollback != nil && rollback.Name != status.Name && status.IsPending(rollback) && state.IsFallback(s.channel, status.Name, rollback),
+		isWithdrawn:       s.isWithdrawn(state, status),
 		isRetryRequested:  status.Failure != activation.Failure{} && channel.FindHookRetry(s.self).Compare(status.Failure.RecordPosition) > 0,
 		hasEverCaughtUp:   s.completePosition != nil, hasPendingFromBeforeCatchUp: s.hasPendingFromBeforeCatchUp(state, status),
 	}

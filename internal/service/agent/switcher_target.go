@@ -161,3 +161,16 @@ func (s *switcher) mayRepeatHook(previous activationInputs) bool {
 	inputs.isTargetHalted = inputs.target != nil && s.activator.IsHalted(inputs.target)
 	return inputs.selectAction() == actionRepeatHook
 }
+
+// isWithdrawn reports whether a rollback that the server has not followed has withdrawn the release of status.
+func (s *switcher) isWithdrawn(state record.State, status activation.Status) bool {
+	for _, release := range state.GetChannel(s.channel).ListFallbackCandidates() {
+		if release.Name == status.Name {
+			break
+		}
+		if release.IsRollback && status.IsPending(release) && state.IsFallback(s.channel, status.Name, release) {
+			return true
+		}
+	}
+	return false
+}

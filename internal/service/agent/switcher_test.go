@@ -202,3 +202,12 @@ func TestReasonExplainsARevertThatAwaitsARollback(t *testing.T) {
 	status := activation.Status{HookState: fleetstatus.HookFailed, NeedsRevert: true, RevertsToRollback: true}
 	require.Contains(t, activationInputs{status: status}.explainState(activation.Wait{}), "the revert waits for")
 }
+
+func TestReleaseStaysWithdrawnAfterTheRecallOfLaterCanaries(t *testing.T) {
+	withdrawn := newRelease("v2", 2)
+	channel := record.Channel{Active: newRelease("v5", 6), ReplacedRollback: newRollback("v3", 5), PastRollouts: []record.PastRollout{
+		{Release: *newRollback("v1", 3), IsGood: true}, {Release: *withdrawn}, {Release: *newRelease("v1", 1)},
+	}}
+	s := &switcher{channel: record.DefaultChannel}
+	require.True(t, s.isWithdrawn(record.State{Channels: map[string]record.Channel{s.channel: channel}}, newStatus(withdrawn, fleetstatus.HookPending)))
+}

@@ -22,8 +22,19 @@ const firstAnswerTimeout = time.Second
 
 // GetSnapshot returns the merged snapshots of the trackers. No node of it is confirmed.
 func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error) {
+	return c.GetSufficientSnapshot(ctx, func(*fleetstatus.Snapshot) bool { return true })
+}
+
+// GetSufficientSnapshot is GetSnapshot, but waits longer for the other trackers until one tracker's snapshot satisfies isSufficient.
+func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*fleetstatus.Snapshot) bool) (*fleetstatus.Snapshot, error) {
 	revokedCount := c.dialer.GetCredentials().CountRevokedSerials()
-	snapshots, err := callTrackersWithGrace(ctx, c.addresses, c.selectSnapshotGracePeriod, func(ctx context.Context, address string) (fleetstatus.AgedSnapshot, error) {
+	selectGracePeriod := func(snapshot fleetstatus.AgedSnapshot) time.Duration {
+		if !isSufficient(snapshot.Snapshot) {
+			return outsiderTimeout
+		}
+		return c.selectSnapshotGracePeriod(snapshot)
+	}
+	snapshots, err := callTrackersWithGrace(ctx, c.addresses, selectGracePeriod, func(ctx context.Context, address string) (fleetstatus.AgedSnapshot, error) {
 		snapshot, err := c.readSnapshot(ctx, address)
 		return fleetstatus.AgedSnapshot{Snapshot: snapshot}, err
 	})
@@ -37,7 +48,7 @@ func (c *Client) GetSnapshot(ctx context.Context) (*fleetstatus.Snapshot, error)
 		return nil, err
 	}
 	if c.dialer.GetCredentials().CountRevokedSerials() > revokedCount { // A revoked tracker may be among those that answered.
-		return c.GetSnapshot(ctx)
+		return c.GetSufficientSnapshot(ctx, isSufficient)
 	}
 	return c.history.mergeSnapshots(snapshots, fleetstatus.AgedSnapshot{})
 }
