@@ -22,3 +22,4 @@ Four such assumptions were removed without a failing run:
 - `TestPublishReplacesADamagedPieceThatOnlyTheOriginHolds` and `TestStagedBaseLostMidRolloutFallsBackToActiveRelease` read a line of an asynchronous log. They now wait for it.
 
 **Cost and limits.** The product and the asserted values are unchanged.
+`TestStagedBaseLostMidRolloutFallsBackToActiveRelease` exceeded its limit of 0.57 once, with 0.63, while functions of the nodes stalled at random for up to 0.3 s. Duplicated requests are the likely cause, which was not confirmed. Without injected delays, 168 runs on a loaded machine stayed below 0.56, so the limit stays.
