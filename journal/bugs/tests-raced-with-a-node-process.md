@@ -2,7 +2,7 @@
 
 **Found by.** A model, which read the process-level tests, and ran them on builds with injected delays.
 
-**How it showed, cause and fix.** The product's answers were correct in each order. The tests now establish the order that they need.
+**How it showed, cause and fix.** The product behaved as documented in each order. The tests now establish the order that they need.
 
 | Test | Injected delay that failed it | Cause | Fix |
 |---|---|---|---|
@@ -10,6 +10,8 @@
 | `TestRecordOnTheSoleTrackerAloneHasAnUnknownOutcome` | 2.8 s at each node's start | `rollback` found no reachable holder. | It waits until the server is reachable. |
 | `TestTrackerOutsideTheGroupFormsNoSecondOne` | 1.2 s before each step | The new tracker probed the member before that was killed, so the refusal had another reason. | The member is killed first. |
 | `TestCommandThatReachesNoServerCausesNoFork` | 0.5 s before a tracker closes a session | The trackers still took the killed nodes for reachable, and committed the record. | It waits until they reach no node. |
+| `TestRackCapIsLiftedMidRollout` | 0.3 s in each write, message and reconciliation of one server (2 of 6 runs) | That server applied `limit` 2 s late, and the other received twice the allowed bytes. By reading, the late one was the scheduler. | It waits until every server has applied the cap; 40 of 40 runs then passed. |
+| `TestRecoveryMergesTheHistoryOfRebuiltTrackers` | 0.5 s in each write and message of one server | That server already ran the selected release, and still reported two histories. | It waits until every server has applied the newest record. |
 
 These were changed without a failing run:
 

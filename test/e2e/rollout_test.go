@@ -162,6 +162,7 @@ func TestRackCapIsLiftedMidRollout(t *testing.T) {
 	fleet := StartFleet(t, 2)
 	source := WriteRelease(t, 1, 4*largeSize) // needs longer than DefaultTimeout under the cap
 	fleet.MustRun("limit", "--rack-uplink", "1Mbit")
+	fleet.waitUntilRecordApplied() // Either server may be the scheduler.
 	start := time.Now()
 	publish := fleet.StartCommand("publish", source, "--name", "v1", "--wait")
 	fleet.WaitUntilServers("has downloaded for 4 s", func(server ServerStatus) bool { return server.DownloadedBytes >= 4*capBytesPerSecond })

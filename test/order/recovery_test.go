@@ -1,6 +1,7 @@
 package order
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/test/e2e"
 )
 
@@ -74,6 +76,11 @@ func TestRecoveryMergesTheHistoryOfRebuiltTrackers(t *testing.T) {
 				f.runCommand(0, "trackers", "recover", "--release", test.selected).RequireSuccess(t)
 			}
 			f.requireFinal(test.selected)
+			e2e.WaitUntil(t, "every server has applied the newest record", func() bool {
+				var status fleetstatus.Fleet
+				require.NoError(t, json.Unmarshal([]byte(f.runCommand(0, "status", "--json").RequireSuccess(t).Stdout), &status))
+				return !slices.ContainsFunc(status.Servers, func(server fleetstatus.Node) bool { return server.RecordPosition != status.RecordPosition })
+			})
 			require.NotContains(t, f.runCommand(0, "status").Stdout, "two histories")
 			require.Equal(t, limits{rackIngress: "300 Mbit/s", siteLink: "500 Mbit/s"}, parseLimits(f.runCommand(0, "limit").Stdout))
 			require.Contains(t, f.runCommand(0, append([]string{"certificate", "revoke", "3f"}, f.copyCredentials()...)...).Stdout, "in total: 3")
