@@ -13,7 +13,7 @@
 | `TestFixOnUnfinishedDeltaKeepsItsBase`, `TestPartialFixOnUnfinishedDeltaInheritsItsBase` | 0.25 s in each write and reconciliation of one server | The cap ended before that server had applied the fix, so it completed the replaced release from plain pieces. | `removeCap` waits until every server has applied the newest record. |
 | `TestDeadServerStaysInItsChannelAfterTrackerIsReplaced` | 0.3 s in each write and report of one server | That server had no confirmed record when the tracker lost its disk, so the new tracker lacked a majority of witnesses. | The test waits until every server has applied the newest record. |
 | `TestOriginRecoversFromDeletedPieceStore` | The same, in one run | The deletion of the running origin's piece store failed with ENOTEMPTY. | The test repeats the deletion until it succeeds. |
-| `TestOldDiskActivatesNothingBeforeItCatchesUp` | 9 s between the starts of the tracker and the origin | The server caught up before it had downloaded v2. Its history was complete, so it restored `current` to v1 meanwhile, as designed. | The old disk is a restored copy, with which the server must wait for v2. |
+| `TestOldDiskActivatesNothingBeforeItCatchesUp` | 9 s between the starts of the tracker and the origin | The server caught up before it had downloaded v2. Its history was complete, so it restored `current` to v1 meanwhile, as designed. | It permits that, but only after the log line of the catch-up. `TestRestoredDiskActivatesNothingBeforeItCatchesUp` has a restored copy, with which the server must wait for v2. |
 
 Four such assumptions were removed without a failing run:
 
@@ -21,5 +21,5 @@ Four such assumptions were removed without a failing run:
 - `TestSourceIsNotReleasedWithoutACopy` needed a command to end within an upload of 4 s. It now suspends the publisher meanwhile.
 - `TestPublishReplacesADamagedPieceThatOnlyTheOriginHolds` and `TestStagedBaseLostMidRolloutFallsBackToActiveRelease` read a line of an asynchronous log. They now wait for it.
 
-**Cost and limits.** The product and the asserted values are unchanged.
+**Cost and limits.** The product and the limits are unchanged.
 `TestStagedBaseLostMidRolloutFallsBackToActiveRelease` exceeded its limit of 0.57 once, with 0.63, while functions of the nodes stalled at random for up to 0.3 s. Duplicated requests are the likely cause, which was not confirmed. Without injected delays, 168 runs on a loaded machine stayed below 0.56, so the limit stays.

@@ -12,6 +12,6 @@ With 1.2 s before each step, `TestEmptiedTrackerAndNewNodesStartNoHistory`, `Tes
 
 **Fix.** The log line `release opened` has `held_bytes`, counted before the release joins the swarm. The upgrade tests compare that value, and `verified_bytes`, with the bytes from before the restart. The five tests wait until `status --json` lists the server as reachable.
 
-**Cost and limits.** One more field in a log line. `TestCommandThatIsNotUpgradedChangesNothing`, whose release has 2 bytes, compares only `verified_bytes`.
+**Cost and limits.** One more field in a log line.
 
 **Tests.** `requireResumed` and `waitUntilReachable` in `test/order`.

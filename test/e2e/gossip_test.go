@@ -64,6 +64,18 @@ func TestEmptyServerRejoinsWithoutTracker(t *testing.T) {
 
 func TestOldDiskActivatesNothingBeforeItCatchesUp(t *testing.T) {
 	t.Parallel()
+	// With its own history, a server that has caught up restores current to v1 while it downloads v2.
+	require.Contains(t, [][]string{{"v1", "v2"}, {"v1", "v1", "v2"}}, checkCatchUpOfOldDisk(t, false))
+}
+
+func TestRestoredDiskActivatesNothingBeforeItCatchesUp(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []string{"v1", "v2"}, checkCatchUpOfOldDisk(t, true))
+}
+
+// checkCatchUpOfOldDisk starts a server that has missed v2 and lost its symlink. It returns the releases of its hooks.
+func checkCatchUpOfOldDisk(t *testing.T, isRestored bool) []string {
+	t.Helper()
 	log, metricsAddress := newHookLog(t), ReserveAddress(t)
 	fleet := StartFleet(t, 1, "--activation-hook", log.buildCommand("$1"), "--metrics-listen", metricsAddress)
 	agent := fleet.Agents[0]
@@ -72,10 +84,11 @@ func TestOldDiskActivatesNothingBeforeItCatchesUp(t *testing.T) {
 	// The disk now holds all of v1 and the record that selects it, as just before an activation.
 	current := filepath.Join(agent.DataDirectory, "current")
 	require.NoError(t, os.Remove(current))
-	// Only a restored history may lack an activation. With its own, the server would restore current while it downloads v2.
-	backup := filepath.Join(CreateDirectory(t), "backup")
-	CopyTree(t, agent.DataDirectory, backup)
-	CopyTree(t, backup, agent.DataDirectory)
+	if isRestored {
+		backup := filepath.Join(CreateDirectory(t), "backup")
+		CopyTree(t, agent.DataDirectory, backup)
+		CopyTree(t, backup, agent.DataDirectory)
+	}
 	source := WriteRelease(t, 2, smallSize)
 	fleet.mustRunWithWitness("publish", source, "--name", "v2", "--copies", "1")
 	others := slices.Concat(fleet.Trackers, fleet.Origins)
@@ -93,7 +106,9 @@ func TestOldDiskActivatesNothingBeforeItCatchesUp(t *testing.T) {
 	for _, node := range others {
 		node.Start()
 	}
-	log.waitForLineCount(t, 2)
-	require.Equal(t, []string{"v1", "v2"}, log.readLines())
+	agent.WaitForStderr(`msg="activation hook succeeded" release=v2`)
+	logBeforeCatchUp, _, _ := strings.Cut(agent.ReadStderr(), "caught up with the fleet")
+	require.NotRegexp(t, "lost symlink restored|release activated", logBeforeCatchUp)
 	agent.RequireActive(source)
+	return log.readLines()
 }

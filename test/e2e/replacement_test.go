@@ -82,6 +82,9 @@ func TestRemoveChannelListsSubscribersAfterItsWaitForAMajority(t *testing.T) {
 	stopped := fleet.StartTracker()
 	fleet.StartOrigin("ams")
 	fleet.WaitUntilRegistered()
+	for _, tracker := range fleet.Trackers { // A discovery waits only 2 s for a tracker that does not listen.
+		tracker.WaitForStderr("tracker started")
+	}
 	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--channel", "asr")
 	stopped.Stop()
 	WaitUntil(t, "the other tracker knows that it cannot commit", func() bool { return strings.Contains(fleet.Run("releases").Stderr, "may be stale") })

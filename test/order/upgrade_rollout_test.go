@@ -345,6 +345,7 @@ func TestCommandThatIsNotUpgradedChangesNothing(t *testing.T) {
 	u.binary = u.newBinary
 	require.Equal(t, "v1", u.getStatus().TargetRelease)
 	u.upgradeNodes(u.agents...)
+	u.agents[0].WaitForStderr("piece_count=1 held_piece_count=1 held_bytes=2\n") // It has opened v1 without a download.
 	u.runCommand(0, "publish", u.sources["v2"], "--name", "v2", "--allow-incomplete", "--wait").RequireSuccess(t)
 	u.requireContent("default", "v2")
 }
