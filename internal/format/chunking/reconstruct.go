@@ -16,14 +16,18 @@ const (
 	maxSearchPieceCount    = 1 << 23
 )
 
-// maxVariantPieceCount bounds the memory of ReconstructManifest, which tries no smaller size after a manifest with more pieces.
+// maxVariantPieceCount bounds the memory of ReconstructManifest, which tries no further size after a manifest with more pieces.
 const maxVariantPieceCount = 1 << 17
 
 // ReconstructManifest returns the manifest of the listed files whose digest satisfies isMatch, or nil if it finds none. Each file of a release
-// may have inherited another piece size, up to maxPieceSize, so it reads the source once for each likely size. Only options.PieceSize may be zero.
+// may have inherited another piece size than maxPieceSize, so it reads the source once for each likely size. Only options.PieceSize may be zero.
 func (l *Listing) ReconstructManifest(ctx context.Context, options CutOptions, base *Base, maxPieceSize int, isMatch func(manifest.Digest) bool) *manifest.Manifest {
 	pieceSizes := []int{maxPieceSize, options.PieceSize}
 	for size := 1 << bits.Len(uint(maxPieceSize-1)) / 2; size >= MinPieceSize; size /= 2 {
+		pieceSizes = append(pieceSizes, size)
+	}
+	// A file from a base release may have been cut with a larger size than any of its pieces has, which selects other tensor boundaries.
+	for size := 1 << bits.Len(uint(maxPieceSize)); size <= manifest.MaxPieceSize; size *= 2 {
 		pieceSizes = append(pieceSizes, size)
 	}
 	var variants []*manifest.Manifest

@@ -2,8 +2,12 @@ package chunking
 
 import (
 	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +31,29 @@ func TestReconstructionTriesNoSmallerSizeAfterALargeManifest(t *testing.T) {
 		return false
 	}))
 	require.Len(t, isTried, 2)
+}
+
+// The piece size also selects the tensor boundaries at which a file is cut, so no piece may have that size.
+func TestReconstructionTriesSizesAboveTheLargestPiece(t *testing.T) {
+	t.Parallel()
+	const tensorCount, tensorSize = 30, 30_001
+	directory, content := t.TempDir(), make([]byte, tensorCount*tensorSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for modelIndex := range 20 {
+		var entries []string
+		for index := range tensorCount {
+			entries = append(entries, fmt.Sprintf(`"m%d.t%d":{"dtype":"U8","shape":[%d],"data_offsets":[%d,%d]}`,
+				modelIndex, index, tensorSize, index*tensorSize, (index+1)*tensorSize))
+		}
+		header := []byte("{" + strings.Join(entries, ",") + "}")
+		model := slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header, content)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "model.safetensors"), model, 0o600))
+		listing, err := ListDirectory(t.Context(), directory, ListOptions{})
+		require.NoError(t, err)
+		expected, err := listing.hashSource(t.Context(), CutOptions{PieceSize: 1 << 20}, nil)
+		require.NoError(t, err)
+		expectedDigest := manifest.ComputeDigest(expected.Marshal())
+		isMatch := func(digest manifest.Digest) bool { return digest == expectedDigest }
+		require.NotNil(t, listing.ReconstructManifest(t.Context(), CutOptions{}, nil, getLargestSize(expected.Pieces), isMatch), "model %d", modelIndex)
+	}
 }
