@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ type Client struct {
 	history   historySelection
 	// hasAwaitedOutsiders is set once a call has waited for the addresses that are not members of the group.
 	hasAwaitedOutsiders atomic.Bool
+	// isStaleByAddress reports whether the last snapshot of a tracker had a group that it cannot commit with.
+	isStaleByAddress sync.Map
 }
 
 // NewClient returns a client of the trackers at addresses. dialer must hold operator credentials.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/rolloutreport"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/support/wakeup"
 	"rackswarm/test/e2e"
@@ -119,4 +120,21 @@ func TestNodeWithoutARecordDropsThePeersOfItsFormerFleet(t *testing.T) {
 	require.Positive(t, node.countNodes())
 	node.stop()
 	require.Zero(t, f.startNode("moved", directory, e2e.ReserveAddress(t)).countNodes())
+}
+
+func TestReportsAwaitTheMajorityAfterAStaleTracker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := NewClient([]string{"fast", "slow"}, nil)
+		for _, isStale := range []bool{true, false} {
+			client.isStaleByAddress.Store("fast", isStale)
+			reports, err := client.collectReports(t.Context(), func(ctx context.Context, address string) ([]rolloutreport.Report, error) {
+				if address == "fast" || !wakeup.Sleep(ctx, 10*answerGracePeriod) {
+					return nil, ctx.Err()
+				}
+				return []rolloutreport.Report{{}}, nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, isStale, len(reports) == 1)
+		}
+	})
 }

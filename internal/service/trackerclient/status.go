@@ -66,6 +66,7 @@ func (c *Client) selectSnapshotGracePeriod(snapshot fleetstatus.AgedSnapshot) ti
 func (c *Client) readSnapshot(ctx context.Context, address string) (first *fleetstatus.Snapshot, err error) {
 	err = c.readStatusStream(ctx, address, trackerpb.PathStatus, func(snapshot *fleetstatus.Snapshot) bool {
 		first = snapshot
+		c.isStaleByAddress.Store(address, snapshot.Group.Problem != "" && len(snapshot.State.Trackers.Addresses) > 0)
 		return false
 	})
 	return first, err
