@@ -12,9 +12,6 @@ import (
 	"rackswarm/internal/format/record"
 )
 
-// digestSuffixLength is the number of hexadecimal digits that tell two releases with one name apart.
-const digestSuffixLength = 8
-
 // mergeHistories makes next continue the states of heads, which are in descending order.
 // releases are as in RecoveryOptions. The functions of this file perform no I/O.
 func mergeHistories(next *record.State, heads []*record.Record, releases []string) error {
@@ -416,8 +413,6 @@ func wasActivated(recent []record.Release, position record.Position) bool {
 	return slices.ContainsFunc(recent, func(release record.Release) bool { return release.Position == position && !release.IsOnlyStaged })
 }
 
-// qualifyName returns NAME~DIGEST, with as much of the name as record.MaxNameLength allows.
 func qualifyName(release *record.Release) string {
-	name := release.Name[:min(len(release.Name), record.MaxNameLength-1-digestSuffixLength)]
-	return strings.ToValidUTF8(name, "") + "~" + release.ManifestDigest.String()[:digestSuffixLength]
+	return record.QualifyName(release.Name, release.ManifestDigest)
 }

@@ -113,7 +113,7 @@ func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release 
 	node := &Node{
 		Name: source.Name, Site: source.Site, Rack: source.Rack, Address: source.Address, State: StateIdle,
 		IsReady: report.IsReady, IsScheduler: report.IsScheduler, IsCordoned: s.State.IsCordoned(source.Name), Channels: []string{},
-		ActiveRelease: local.ActiveRelease, ActivePosition: local.ActivePosition, RecordPosition: report.RecordPosition, HookState: local.HookState,
+		ActiveRelease: resolveActiveName(local, channel.Recent), ActivePosition: local.ActivePosition, RecordPosition: report.RecordPosition, HookState: local.HookState,
 		IsReverted: local.FailedPosition.Compare(local.ActivePosition) > 0, DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes,
 		CertificateSerial: report.CertificateSerial, CertificateExpiresAt: report.CertificateExpiresAt, Source: source, local: local,
 	}
@@ -147,6 +147,22 @@ func (s *Snapshot) DescribeNode(source *NodeStatus, channelName string, release 
 	node.Reason = joinReasons(report.Reason, cmp.Or(node.Reason, local.Reason, otherReason, s.describeFormerCanary(local, channel.SelectRelease(source.Member))))
 	s.describeAvailability(node)
 	return node
+}
+
+// resolveActiveName returns the name of the release that local runs. A server keeps reporting the name that
+// it has activated, although a recovery may have given that name to another release of recent.
+func resolveActiveName(local *ChannelReport, recent []record.Release) string {
+	name := local.ActiveRelease
+	for index := range recent {
+		switch release := &recent[index]; {
+		case release.ManifestDigest != local.ActiveDigest:
+		case release.Name == local.ActiveRelease:
+			return release.Name
+		case release.Name == record.QualifyName(local.ActiveRelease, local.ActiveDigest):
+			name = release.Name
+		}
+	}
+	return name
 }
 
 func (n *Node) describeDownload(release *record.Release) {
