@@ -10,4 +10,4 @@
 
 **Cost and limits.** It needs that release's source. `status` shows no active release for that server until its next activation.
 
-**Test.** None in the repository. The tester's script passed with the added step.
+**Test.** `TestNewAuthoritySignsTheReleaseOfACordonedServer` follows the manual and runs `verify`. With the added step, the tester's script also saw the repair.

@@ -241,3 +241,37 @@ func TestNewAuthorityKeepsTheReleases(t *testing.T) {
 	}
 	publishEverywhere(t, fleet, "v2", 2)
 }
+
+func TestNewAuthoritySignsTheReleaseOfACordonedServer(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 2)
+	cordoned, olderSource := fleet.Agents[0], WriteRelease(t, 1, smallSize)
+	fleet.MustRun("publish", olderSource, "--name", "v1", "--wait")
+	fleet.MustRun("cordon", cordoned.Name)
+	activeSource := WriteRelease(t, 2, smallSize)
+	fleet.MustRun("publish", activeSource, "--name", "v2", "--wait")
+
+	nodes, replacement := slices.Concat(fleet.Trackers, fleet.Origins, fleet.Agents), NewFleet(t)
+	fleet.OperatorCredentials = replacement.OperatorCredentials
+	for _, node := range nodes {
+		node.Stop()
+		node.Args = append(node.Args, "--credentials", replacement.NodeCredentials)
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "state")))
+	}
+	fleet.Trackers[0].EraseDataDirectory()
+	for _, node := range nodes {
+		node.Start()
+	}
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("cordon", cordoned.Name)
+	fleet.MustRun("publish", olderSource, "--name", "v1", "--stage")
+	fleet.WaitUntilServers("has staged v1", func(server ServerStatus) bool { return server.State == "staged" })
+	fleet.MustRun("publish", activeSource, "--name", "v2", "--wait")
+	WaitUntil(t, "the cordoned server has staged v2", func() bool {
+		return slices.ContainsFunc(fleet.GetStatus().Servers, func(server ServerStatus) bool { return server.Name == cordoned.Name && server.State == "staged" })
+	})
+	WaitUntil(t, "verify accepts v1 on the cordoned server", func() bool {
+		result := Run(t, "verify", "--data-dir", cordoned.DataDirectory, "--credentials", replacement.NodeCredentials)
+		return result.ExitCode == 0 && strings.Contains(result.Stdout, `Release "v1" matches`)
+	})
+}
