@@ -10,8 +10,8 @@
 
 A tester then saw such a server repeat its failed hook of v2; that decision now considers them too.
 
-**Still open.** With `--revert-on-hook-failure`, a server that missed both rollbacks reverts to v2 if its next release fails. A fix was only reasoned about: it must also download and retain v1, which the fleet may have deleted by then, and the service would stay down while the revert waited for it.
+With `--revert-on-hook-failure`, a server that missed both rollbacks also reverted to v2 when its next release failed. The revert now considers them too. It goes to the release of the newest rollback, v3, since the fleet may have deleted v1.
 
-**Cost.** None.
+**Cost.** That revert waits for a download.
 
-**Tests.** `TestMissedRollbackOutlastsTheRecallOfLaterCanaries`, `TestReleaseStaysWithdrawnAfterTheRecallOfLaterCanaries`; `TestRevertFollowsAMissedRollbackBeforeARecall` is expected to fail.
+**Tests.** `TestMissedRollbackOutlastsTheRecallOfLaterCanaries`, `TestReleaseStaysWithdrawnAfterTheRecallOfLaterCanaries`, `TestRevertFollowsAMissedRollbackBeforeARecall`.

@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -75,8 +76,11 @@ type Status struct {
 	IsFromBackup bool
 	// NeedsRevert is set if the hook has failed, and Activator.Revert applies.
 	NeedsRevert bool
-	// RevertsToRollback is set if a revert would go to the release of record.Channel.FindLastRollback.
-	RevertsToRollback bool
+	// RevertPosition is that of the element of record.Channel.ListFallbackCandidates to which a revert
+	// would go, and which the server may lack. It is zero if the target is the history's last good release.
+	RevertPosition record.Position
+	// BackupDigest identifies the last good release of a restored history while Activator.PermitRevertToBackup may select it, or is zero.
+	BackupDigest manifest.Digest
 	// LastGoodDigest identifies the last release whose hook succeeded, which the service may still run.
 	// With NeedsRevert, it identifies the target of the revert.
 	LastGoodDigest manifest.Digest
@@ -118,6 +122,8 @@ type Activator struct {
 	probation   probation
 	// crashedProbation is the marker that an earlier process has left, or zero.
 	crashedProbation probationMarker
+	// backupRevertPosition is the last argument of PermitRevertToBackup.
+	backupRevertPosition atomic.Pointer[record.Position]
 
 	mutex                    sync.Mutex
 	history                  history
@@ -214,8 +220,14 @@ func (a *Activator) GetStatus() Status {
 		IsFromBackup: latest.Position == a.history.RestoredPosition && latest.Position != record.Position{},
 	}
 	if a.canRevert(latest) {
-		var target entry
-		if target, status.RevertsToRollback = a.findRevertTarget(a.history, latest); status.NeedsRevert {
+		target, isFromRecord := a.findRevertTarget(a.history, latest)
+		if isFromRecord {
+			status.RevertPosition = target.Position
+		}
+		if isFromRecord && a.avoidsBackup(a.history, latest) {
+			status.BackupDigest = lastGood.getID()
+		}
+		if status.NeedsRevert {
 			status.LastGoodDigest = target.getID()
 		}
 	}

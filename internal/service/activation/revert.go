@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -32,24 +33,82 @@ func (a *Activator) canRevert(latest entry) bool {
 	return target.Name != "" && (target.Name != latest.Name || target.ManifestDigest != latest.ManifestDigest)
 }
 
-// findRevertTarget returns stored.LastGood, unless a rollback that precedes failed has
-// withdrawn it. It then returns that rollback, if it is recent and its hook has not failed here.
-func (a *Activator) findRevertTarget(stored history, failed entry) (target entry, isRollback bool) {
+// findRevertTarget returns stored.LastGood, unless findMissedRollback or findRolloutAfterBackup replaces it with a release of the record.
+func (a *Activator) findRevertTarget(stored history, failed entry) (target entry, isFromRecord bool) {
 	state := a.config.Group.getState()
-	channel, lastGood := state.GetChannel(a.config.Channel), stored.LastGood
-	if lastGood.Name == "" {
-		lastGood = findEarlierEntry(channel, lastGood.getID(), failed.Position) // without a history, only the symlink's ID is known
+	channel, target := state.GetChannel(a.config.Channel), stored.LastGood
+	if target.Name == "" {
+		target = findEarlierEntry(channel, target.getID(), failed.Position) // without a history, only the symlink's ID is known
 	}
-	rollback := channel.FindLastRollback(lastGood.Name)
-	if lastGood.Name == "" || rollback == nil || rollback.Position.Compare(lastGood.Position) <= 0 || rollback.Position.Compare(failed.Position) >= 0 ||
-		stored.findResult(rollback.Position).HookState == fleetstatus.HookFailed {
-		return lastGood, false
+	if target.Name == "" {
+		return target, false
 	}
-	isRetained := slices.ContainsFunc(channel.Recent, func(release record.Release) bool { return release.Name == rollback.Name })
-	if !isRetained || state.IsPublishedAfter(a.config.Channel, rollback.Name, lastGood.Name) && !state.IsFallback(a.config.Channel, lastGood.Name, rollback) {
-		return lastGood, false
+	isUsable := func(release *record.Release) bool {
+		return release != nil && stored.findResult(release.Position).HookState != fleetstatus.HookFailed &&
+			slices.ContainsFunc(channel.Recent, func(recent record.Release) bool { return recent.Name == release.Name })
 	}
-	return newEntry(rollback), true
+	if rollout := findRolloutAfterBackup(channel, stored, failed); a.avoidsBackup(stored, failed) && isUsable(rollout) {
+		target, isFromRecord = newEntry(rollout), true
+	}
+	if rollback := findMissedRollback(state, a.config.Channel, target, failed); isUsable(rollback) {
+		return newEntry(rollback), true
+	}
+	return target, isFromRecord
+}
+
+// findMissedRollback returns the newest rollback between lastGood and failed, if it selects lastGood, or if it or
+// an earlier one has withdrawn lastGood. Otherwise it returns nil. The fleet may have deleted the release of an earlier one.
+func findMissedRollback(state record.State, channelName string, lastGood, failed entry) *record.Release {
+	var newest *record.Release
+	channel, failedRollbackName := state.GetChannel(channelName), ""
+	for _, release := range channel.ListFallbackCandidates() {
+		if release.IsRollback && release.Position == failed.Position {
+			failedRollbackName = release.Name
+		}
+		isInRange := release.Position.Compare(lastGood.Position) > 0 && release.Position.Compare(failed.Position) < 0
+		if isInRange && release.Name != failedRollbackName && (release.IsRollback || release == channel.ReplacedRollback) {
+			newest = cmp.Or(newest, release)
+			if release == newest && !state.IsPublishedAfter(channelName, release.Name, lastGood.Name) ||
+				release.Name != lastGood.Name && state.IsFallback(channelName, lastGood.Name, release) {
+				return newest
+			}
+		}
+		if release.Name == lastGood.Name {
+			break // it undoes any earlier rollback from lastGood
+		}
+	}
+	return nil
+}
+
+// PermitRevertToBackup lets the revert from the activation at failedPosition go to the release of Status.BackupDigest, unless a rollback has withdrawn that.
+func (a *Activator) PermitRevertToBackup(failedPosition record.Position) {
+	a.backupRevertPosition.Store(&failedPosition)
+	a.config.OnChange()
+}
+
+// avoidsBackup reports whether stored.LastGood is from a backup, and the revert from failed prefers a later rollout.
+func (a *Activator) avoidsBackup(stored history, failed entry) bool {
+	permitted := a.backupRevertPosition.Load()
+	return failed.HookState == fleetstatus.HookFailed && stored.LastGood.Name != "" &&
+		stored.LastGood.Position.Compare(stored.RestoredPosition) <= 0 && (permitted == nil || *permitted != failed.Position)
+}
+
+// findRolloutAfterBackup returns the newest good past rollout between stored.LastGood and failed, if any of
+// those preceded the restore. Otherwise it returns nil. The fleet may have deleted the release of an older one.
+func findRolloutAfterBackup(channel record.Channel, stored history, failed entry) *record.Release {
+	var newest *record.Release
+	for index := range channel.PastRollouts {
+		past := &channel.PastRollouts[index]
+		position := past.Release.Position
+		isInRange := position.Compare(stored.LastGood.Position) > 0 && position.Compare(failed.Position) < 0
+		if isInRange && past.IsGood && past.Release.Name != failed.Name && stored.findResult(position).HookState != fleetstatus.HookFailed {
+			newest = cmp.Or(newest, &past.Release)
+			if stored.CompletePosition == nil || position.Compare(*stored.CompletePosition) <= 0 {
+				return newest
+			}
+		}
+	}
+	return nil
 }
 
 // findEarlierEntry returns an entry for the release of channel with id that precedes position, or zero.

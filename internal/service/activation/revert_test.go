@@ -10,7 +10,6 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
-	"rackswarm/test/knownissue"
 )
 
 func TestCancelledRevertLeavesTheServiceOfAFinishedHook(t *testing.T) {
@@ -189,5 +188,37 @@ func TestRevertFollowsAMissedRollbackBeforeARecall(t *testing.T) {
 	require.NoError(t, activator.Activate(t.Context(), withdrawn))
 	require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v5", 6)))
 	require.True(t, activator.GetStatus().NeedsRevert)
-	knownissue.ExpectFailure(t, "a revert considers only the last rollback", activator.GetStatus().LastGoodDigest == withdrawn.Release.GetID())
+	require.Equal(t, recall.GetID(), activator.GetStatus().LastGoodDigest)
+	require.Equal(t, rollback, findMissedRollback(state, record.DefaultChannel, newEntry(withdrawn.Release), newEntry(recall)), "the hook of the recall has failed")
+}
+
+func TestRestoredServerRevertsToAGoodRolloutAfterItsBackup(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRestored, isGood bool
+		caughtUpSequence   uint64
+		expectedName       string
+	}{
+		"good rollout before the restore":   {true, true, 2, "v2"},
+		"good rollout after the restore":    {true, true, 1, "v1"},
+		"failed rollout before the restore": {true, false, 2, "v1"},
+		"no restore":                        {false, true, 2, "v1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := newTestDisk(t)
+			server.revertsOnFailure = true
+			activator, later := server.openActivator(`[ "$1" != v3 ]`), *server.newCandidate("v2", 2).Release
+			setChannel(activator, record.Channel{Recent: []record.Release{later}, PastRollouts: []record.PastRollout{{Release: later, IsGood: test.isGood}}})
+			require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v1", 1)))
+			if test.isRestored {
+				activator.mutex.Lock()
+				activator.history = activator.history.markRestored()
+				activator.mutex.Unlock()
+			}
+			activator.StoreCompletePosition(server.newCandidate("v1", test.caughtUpSequence).Release.Position)
+			require.NoError(t, activator.Activate(t.Context(), server.newCandidate("v3", 3)))
+			require.Equal(t, computeDigests(test.expectedName)[0], activator.GetStatus().LastGoodDigest)
+			activator.PermitRevertToBackup(activator.GetStatus().Position)
+			require.Equal(t, computeDigests("v1")[0], activator.GetStatus().LastGoodDigest)
+		})
+	}
 }

@@ -91,6 +91,7 @@ func (a *agentRole) run(ctx context.Context) error {
 	defer stopServices()
 	services.Go(func() { a.attempts.Run(serviceContext) })
 	services.Go(func() { preserveActiveRecords(serviceContext, a.store, a.ledger) })
+	services.Go(func() { a.fetchRevertManifests(ctx, a.node) })
 	for _, s := range a.switchers {
 		services.Go(func() { s.detectLostCanaryRelease(ctx, a.node) })
 		if s.group != nil {

@@ -44,7 +44,7 @@ func newChannelPlan(name string, channel record.Channel, self topology.Member, s
 // describeNeeds returns the replicas and the retention that the channel needs.
 func (c *channelPlan) describeNeeds() replica.Channel {
 	status := c.activation
-	runningIDs := []manifest.Digest{status.LinkedDigest, status.ReleaseID, status.LastGoodDigest}
+	runningIDs := []manifest.Digest{status.LinkedDigest, status.ReleaseID, status.LastGoodDigest, status.BackupDigest}
 	needs := replica.Channel{
 		Name: c.name, Releases: c.releases, IsSequential: true, RetainedIDs: status.RetainedDigests,
 		RunningIDs: slices.DeleteFunc(runningIDs, func(id manifest.Digest) bool { return id == manifest.Digest{} }),
@@ -61,6 +61,12 @@ type replicaStatus struct {
 }
 
 func (s replicaStatus) isSealed() bool { return s.release != nil && s.release.IsSealed() }
+
+// isDownloadStalled reports whether the replica with id lacks pieces, and receives none.
+func (p *plan) isDownloadStalled(id manifest.Digest) bool {
+	status := p.replicas.GetStatus(id)
+	return status.IsStalled() && status.GetProgress().DurableBytes < status.Release.SizeBytes
+}
 
 func (p *plan) getStatus(id manifest.Digest) replicaStatus {
 	if pieces, isOpen := p.replicas.GetStatus(id).Pieces.(*treePieces); isOpen {

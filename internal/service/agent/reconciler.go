@@ -23,6 +23,7 @@ const basePinDuration = 10 * time.Minute
 type reconciler struct {
 	self      topology.Member
 	store     *storage.Store
+	engine    *revertEngine
 	replicas  *replica.Set
 	switchers map[string]*switcher   // by subscribed channel
 	gates     map[string]*switchGate // by subscribed channel
@@ -31,8 +32,8 @@ type reconciler struct {
 
 // newReconciler returns a reconciler without switchers.
 func newReconciler(n *node) *reconciler {
-	config := n.buildReplicaConfig()
-	config.Engine, config.ChannelNames, config.BasePinDuration = treeEngine{n.store}, slices.Collect(maps.Keys(n.config.ChannelHooks)), basePinDuration
+	config, engine := n.buildReplicaConfig(), &revertEngine{treeEngine: treeEngine{n.store}}
+	config.Engine, config.ChannelNames, config.BasePinDuration = engine, slices.Collect(maps.Keys(n.config.ChannelHooks)), basePinDuration
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
 	// With an unusable disk, the holdings stay listed: an origin may still refill from them, but evicts nothing on their word.
 	config.VerifyStored = func(ctx context.Context, manifestDigest manifest.Digest) bool {
@@ -50,7 +51,7 @@ func newReconciler(n *node) *reconciler {
 	for _, name := range config.ChannelNames {
 		gates[name] = new(switchGate)
 	}
-	return &reconciler{self: n.config.Self, gates: gates, store: n.store, replicas: replicas, switchers: map[string]*switcher{}}
+	return &reconciler{self: n.config.Self, gates: gates, store: n.store, engine: engine, replicas: replicas, switchers: map[string]*switcher{}}
 }
 
 // onChange requests another pass. It never blocks.

@@ -148,6 +148,9 @@ func (s *switcher) reconcile(ctx context.Context, current *plan, channel *channe
 		return
 	}
 	status, target := inputs.status, channel.target
+	if status.BackupDigest != (manifest.Digest{}) && isCaughtUp && current.isDownloadStalled(status.LastGoodDigest) {
+		s.activator.PermitRevertToBackup(status.Position) // wakes the reconciler
+	}
 	active, lastGood := current.getStatus(status.ReleaseID), current.getStatus(status.LastGoodDigest)
 	inputs.isActiveSealed, inputs.isLastGoodSealed = active.isSealed(), lastGood.isSealed()
 	inputs.isCaughtUp, inputs.hasCatchUpTimedOut = isCaughtUp, wakeup.IsClosed(s.catchUpTimedOut)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/activation"
 )
 
@@ -66,8 +67,8 @@ func (i activationInputs) explainState(wait activation.Wait) string {
 		return fmt.Sprintf("%s; reverted to release %q (hook %s)", failure, status.Name, status.HookState)
 	case status.HookState == fleetstatus.HookRunning:
 		return "activation hook is running"
-	case status.NeedsRevert && status.RevertsToRollback:
-		return failure + "; the revert waits for the release of the last rollback, which a reachable node must hold"
+	case status.NeedsRevert && status.RevertPosition != record.Position{}:
+		return failure + "; the revert waits for the release of the last rollback or good rollout, which a reachable node must hold"
 	case status.HookState == fleetstatus.HookFailed:
 		return failure
 	case i.target != nil && (status.IsPending(i.target) || status.HasHookCrashed) && i.limits.IsReleasePaused(i.target):

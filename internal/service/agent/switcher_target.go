@@ -16,8 +16,12 @@ func (s *switcher) planChannel(state record.State) channelPlan {
 	if fallback := s.findFallback(state, status, result.target); fallback != nil {
 		others := slices.DeleteFunc(result.releases, func(release *record.Release) bool { return release == fallback })
 		result.target, result.releases = fallback, slices.Insert(others, 0, fallback)
-	} else if rollback := state.GetChannel(s.channel).ReplacedRollback; rollback != nil && status.RevertsToRollback {
-		result.releases = append(result.releases, rollback)
+	} else if status.RevertPosition != (record.Position{}) {
+		for _, release := range state.GetChannel(s.channel).ListFallbackCandidates() {
+			if release.Position == status.RevertPosition && !slices.ContainsFunc(result.releases, func(listed *record.Release) bool { return listed.GetID() == release.GetID() }) {
+				result.releases = append(result.releases, release)
+			}
+		}
 	}
 	return result
 }

@@ -199,7 +199,7 @@ func TestOnlyAnEarlierVersionOmitsCanaries(t *testing.T) {
 }
 
 func TestReasonExplainsARevertThatAwaitsARollback(t *testing.T) {
-	status := activation.Status{HookState: fleetstatus.HookFailed, NeedsRevert: true, RevertsToRollback: true}
+	status := activation.Status{HookState: fleetstatus.HookFailed, NeedsRevert: true, RevertPosition: record.Position{Sequence: 1}}
 	require.Contains(t, activationInputs{status: status}.explainState(activation.Wait{}), "the revert waits for")
 }
 

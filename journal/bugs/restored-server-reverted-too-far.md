@@ -1,0 +1,15 @@
+# A restored server reverted past the release that its service ran
+
+**Found by.** A model, as a tester, with real processes.
+
+**How it showed.** A server was backed up on v1, ran v2, and was cordoned and restored. After `uncordon` its hook of v3 failed, and it reverted to v1.
+
+**Cause.** The last good release came from the backup's history.
+
+**Fix.** If the record has a good past rollout between the backup and the restore, the revert goes to the newest good past rollout, which the fleet retains. The backup's release stays pinned, and is the target if that download stalls for 10 s.
+
+**Failed attempt.** With only the new target, the revert [waited indefinitely](revert-never-downloaded-its-target.md).
+
+**Cost and limits.** The revert waits for a download. The server cannot know which hooks succeeded after its backup, so the target may never have run there, or have failed. The record has no outcome for the active release, so a restored canary does not revert to that one.
+
+**Tests.** `TestRestoredServerRevertsToAGoodRolloutAfterItsBackup`. On real processes, the hooks were v1, v2, v3, v1 before the fix, and v1, v2, v3, v2 after it; with every holder stopped, v1 followed 10 s after the failure.
