@@ -139,6 +139,7 @@ func TestRestartedAgentReadsNoUnchangedFileIfRehashIsSkipped(t *testing.T) {
 	agent.Kill()
 	agent.Start()
 	agent.WaitForStderr("release sealed")
+	agent.WaitForStderr("caught up") // Until then it has no retention policy, and so makes no hard links.
 	files["config.json"] = []byte("2")
 	source := WriteFiles(t, files)
 	fleet.MustRun("publish", source, "--name", "v2", "--wait", "--skip-rehash")
