@@ -14,6 +14,7 @@
 | `TestDeadServerStaysInItsChannelAfterTrackerIsReplaced` | 0.3 s in each write and report of one server | That server had no confirmed record when the tracker lost its disk, so the new tracker lacked a majority of witnesses. | The test waits until every server has applied the newest record. |
 | `TestOriginRecoversFromDeletedPieceStore` | The same, in one run | The deletion of the running origin's piece store failed with ENOTEMPTY. | The test repeats the deletion until it succeeds. |
 | `TestOldDiskActivatesNothingBeforeItCatchesUp` | 9 s between the starts of the tracker and the origin | The server caught up before it had downloaded v2. Its history was complete, so it restored `current` to v1 meanwhile, as designed. | It permits that, but only after the log line of the catch-up. `TestRestoredDiskActivatesNothingBeforeItCatchesUp` has a restored copy, with which the server must wait for v2. |
+| `TestRollbackIsRefusedWhileItsOnlyHolderIsUnreachable` | 0.6 s in each reconciliation | The server still held v1, so the rollback succeeded. | The test waits until the server has deleted v1. |
 
 Four such assumptions were removed without a failing run:
 

@@ -21,6 +21,9 @@ func TestDryRunComparesABaseFileThatIsCutDifferently(t *testing.T) {
 }
 
 func TestDryRunCountsAReleaseWithALargeManifest(t *testing.T) {
+	if hasRaceDetector() {
+		t.Skip("with the race detector, matching 8 MiB of paths against regular expressions can exceed DefaultTimeout")
+	}
 	t.Parallel()
 	fleet := StartFleet(t, 1)
 	files := map[string][]byte{"weights": bytes.Repeat([]byte("weights"), 1000)}

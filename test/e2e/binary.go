@@ -35,7 +35,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	path := filepath.Join(buildDirectory, "rackswarm")
 	args := []string{"build", "-buildvcs=false", "-o", path}
-	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if hasRaceDetector() {
 		args = append(args, "-race")
 	}
 	if output, err := exec.Command("go", append(args, "rackswarm/cmd/rackswarm")...).CombinedOutput(); err != nil {
@@ -43,6 +43,11 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+func hasRaceDetector() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
 
 // TrackSources makes go test discard the cached result of the running test when a file
 // of the product changes. go test tracks the directories that a test opens, but

@@ -191,6 +191,7 @@ func TestRollbackIsRefusedWhileItsOnlyHolderIsUnreachable(t *testing.T) {
 	t.Parallel()
 	fleet := StartFleet(t, 1)
 	publishSequence(t, fleet, 1, 3, smallSize, "--wait")
+	waitForStoredCount(t, fleet.Agents[0], 2) // The server holds v1 until its next reconciliation, which --wait does not cover.
 	fleet.Origins[0].Kill()
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "cannot roll back", "origin-1")
 	require.Equal(t, "v3", fleet.GetStatus().TargetRelease)
