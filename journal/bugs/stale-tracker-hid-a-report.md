@@ -6,7 +6,7 @@
 
 **Cause.** The read of the reports waited 250 ms after the first answer.
 
-**Fix.** It waits up to 3 s after the answer of a tracker whose last status said that it cannot commit. `report` also warns of a stale status, as `releases` does. `retry-hook` needed no change, since a command [already waits](stale-tracker-cleared-a-failed-canary.md) for a current status.
+**Fix.** It waits up to 3 s after the answer of a tracker whose last status said that it cannot commit. `retry-hook` needed no change, since a command [already waits](stale-tracker-cleared-a-failed-canary.md) for a current status.
 
 **Cost and limits.** Up to 3 s more for `report` and `releases` at a cut-off site.
 

@@ -34,9 +34,6 @@ func (c *reportCommand) Run(ctx context.Context, environment *environment) error
 	if err != nil {
 		return err
 	}
-	if problem := snapshot.Group.Problem; problem != "" {
-		environment.warnf("the history may be stale: %s", problem)
-	}
 	reports, err := client.ListReports(ctx, string(c.Channel), string(c.Name))
 	if err != nil {
 		return err
