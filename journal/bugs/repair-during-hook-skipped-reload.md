@@ -6,8 +6,8 @@
 
 **Cause.** Only a successful hook is made pending again, but the repair counted as handled in any state.
 
-**Fix.** A running hook defers that decision until it has ended.
+**Fix.** A running hook defers that decision until it has ended. A hook that had failed on the rotted bytes then still stayed `failed`, as real processes confirmed. It now runs again too.
 
-**Cost and limits.** One hook that may be needless. A hook that has failed on the rotted bytes stays `failed` until `retry-hook`.
+**Cost and limits.** One hook that may be needless. With `--revert-on-hook-failure`, a failure on rotted bytes causes a revert, and needs `retry-hook`.
 
-**Tests.** `TestRunningHookDefersTheHookAfterARepair` failed before the fix.
+**Tests.** `TestRunningHookDefersTheHookAfterARepair` and `TestRepairRepeatsAFailedHookUnlessARevertIsDue` failed before the fix.

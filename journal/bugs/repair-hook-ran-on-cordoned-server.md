@@ -6,8 +6,8 @@
 
 **Cause.** That hook did not check the cordon.
 
-**Fix.** It runs after `uncordon`. Its marker outlasts restarts.
+**Fix.** It runs after `uncordon`. Its marker outlasts restarts. That missed a cordon which arrived while the hook waited for its turn, as real processes confirmed; it now withholds the hook too.
 
 **Cost.** A cordoned service keeps damaged bytes that it has loaded until then.
 
-**Tests.** `TestCordonDefersTheHookAfterARepair`.
+**Tests.** `TestCordonDefersTheHookAfterARepair`, `TestSelectAction`.

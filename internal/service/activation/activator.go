@@ -72,6 +72,8 @@ type Status struct {
 	HasHookCrashed bool
 	// IsHookRepeatedAfterCrash is set with HasHookCrashed, and stays so until a hook has ended.
 	IsHookRepeatedAfterCrash bool
+	// IsRepairHookPending is set from Activator.ReloadRepairedRelease until its hook starts.
+	IsRepairHookPending bool
 	// IsFromBackup is set if this activation was the last of a restored history, so that later ones may be missing.
 	IsFromBackup bool
 	// NeedsRevert is set if the hook has failed, and Activator.Revert applies.
@@ -130,6 +132,7 @@ type Activator struct {
 	linkedDigest             manifest.Digest
 	hasHookCrashed           bool
 	isHookRepeatedAfterCrash bool
+	isRepairHookPending      bool
 	retriedPosition          record.Position // of the release whose failure RetryHook has cleared
 	// loadedPosition is that of the activation which the service is known to run. The history
 	// does not prove that, since it may have been restored from a backup.
@@ -217,7 +220,7 @@ func (a *Activator) GetStatus() Status {
 		Name: latest.Name, ManifestDigest: latest.ManifestDigest, ReleaseID: latest.getID(), Position: latest.Position, LinkedDigest: a.linkedDigest,
 		HookState: latest.HookState, Failure: a.history.Failure, HasHookCrashed: a.hasHookCrashed, IsHookRepeatedAfterCrash: a.isHookRepeatedAfterCrash,
 		NeedsRevert: latest.HookState == fleetstatus.HookFailed && a.canRevert(latest), LastGoodDigest: lastGood.getID(), HookDuration: lastGood.HookDuration,
-		IsFromBackup: latest.Position == a.history.RestoredPosition && latest.Position != record.Position{},
+		IsFromBackup: latest.Position == a.history.RestoredPosition && latest.Position != record.Position{}, IsRepairHookPending: a.isRepairHookPending,
 	}
 	if a.canRevert(latest) {
 		target, isFromRecord := a.findRevertTarget(a.history, latest)
@@ -480,6 +483,7 @@ func (a *Activator) computeHookID(activated entry) string {
 func (a *Activator) updateHistory(update func(latest *entry)) {
 	a.mutex.Lock()
 	latest := a.history.getLatest()
+	a.isRepairHookPending = false
 	update(&latest)
 	a.history, a.hasHookCrashed = a.history.addEntry(latest), false
 	a.history.Activations = a.history.Activations[:min(len(a.history.Activations), a.config.RetainedCount)]

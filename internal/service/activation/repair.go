@@ -5,16 +5,19 @@ import (
 	"rackswarm/internal/format/manifest"
 )
 
-// ReloadRepairedRelease makes a successful hook pending again if the release with the given ID is active,
-// since the service may have loaded its damaged bytes. A failure of that hook halts no rollout.
+// ReloadRepairedRelease makes a finished hook pending again if the release with the given ID is active and needs no revert,
+// since the service may have loaded its damaged bytes. A failure that follows a success halts no rollout.
 func (a *Activator) ReloadRepairedRelease(id manifest.Digest) {
 	a.config.Logger.Warn("bit rot in the active release was repaired; the service may have loaded it", "release_id", id.String())
-	if a.GetStatus().HookState != fleetstatus.HookSucceeded {
+	status := a.GetStatus()
+	hasSucceeded := status.HookState == fleetstatus.HookSucceeded
+	if !hasSucceeded && (status.HookState != fleetstatus.HookFailed || status.NeedsRevert) {
 		return
 	}
 	a.updateHistory(func(latest *entry) {
-		if latest.getID() == id && latest.HookState == fleetstatus.HookSucceeded {
-			latest.HookState, latest.IsExemptFromHalt = fleetstatus.HookPending, true
+		if latest.getID() == id && latest.Position == status.Position && latest.HookState == status.HookState {
+			latest.HookState, latest.IsExemptFromHalt = fleetstatus.HookPending, latest.IsExemptFromHalt || hasSucceeded
+			a.isRepairHookPending = true
 		}
 	})
 }

@@ -44,6 +44,7 @@ type activationInputs struct {
 	isActiveSealed                 bool // the release of status
 	isLastGoodSealed               bool
 	isBlockedByCordon              bool // the target
+	isCordoned                     bool
 	isLinkOutdated                 bool
 	isHistoryComplete              bool // it has missed no activation after that of status
 	hasPendingFromBeforeCatchUp    bool // see switcher.hasPendingFromBeforeCatchUp
@@ -67,7 +68,8 @@ func (i activationInputs) selectAction() switchAction {
 	isLatestKnown := status.LinkedDigest == manifest.Digest{} || i.isLinkOutdated || i.target != nil && i.target.Position == status.Position
 	canRestore := status.IsSymlinkLost() && isLatestKnown && i.isCaughtUp && i.isActiveSealed && (!isPending || i.isTargetHalted || i.isHistoryComplete)
 	// A hook that crashes the host at each start would keep it from downloading the fix.
-	isHookWithheld := status.HasHookCrashed && (isSuperseded || i.target != nil && i.limits.IsReleasePaused(i.target)) || i.mayRunLaterRelease()
+	isHookWithheld := status.HasHookCrashed && (isSuperseded || i.target != nil && i.limits.IsReleasePaused(i.target)) || i.mayRunLaterRelease() ||
+		status.IsRepairHookPending && i.isCordoned
 	isHookUnfinished := !status.IsSymlinkLost() && status.HookState.IsUnfinished() && !isHookWithheld
 	canRevert := status.NeedsRevert && i.isCaughtUp && i.isLastGoodSealed && !i.mayRunLaterRelease()
 	// A halt can last for days, so a server first repairs the release that it stays on.
@@ -133,6 +135,7 @@ func (s *switcher) readInputs(state record.State, target *record.Release) activa
 		status: status, limits: state.Limits, target: target, isLinkOutdated: isLinkOutdated(channel, status),
 		isHistoryComplete: s.completePosition != nil && s.completePosition.Compare(status.Position) <= 0,
 		isBlockedByCordon: target != nil && state.IsBlockedByCordon(s.self.Name, s.channel, status.Name, target),
+		isCordoned:        state.IsCordoned(s.self.Name),
 		isWithdrawn:       s.isWithdrawn(state, status),
 		isRetryRequested:  status.Failure != activation.Failure{} && channel.FindHookRetry(s.self).Compare(status.Failure.RecordPosition) > 0,
 		hasEverCaughtUp:   s.completePosition != nil, hasPendingFromBeforeCatchUp: s.hasPendingFromBeforeCatchUp(state, status),

@@ -44,7 +44,10 @@ func TestSelectAction(t *testing.T) {
 	restart := func(f *activationInputs) { f.isCaughtUp = false }
 	timeOut := func(f *activationInputs) { f.hasCatchUpTimedOut = true }
 	crashHook := func(f *activationInputs) { f.status.HookState, f.status.HasHookCrashed = fleetstatus.HookPending, true }
-	cordon := func(f *activationInputs) { f.isBlockedByCordon = true }
+	cordon := func(f *activationInputs) { f.isCordoned, f.isBlockedByCordon = true, true }
+	queueRepairHook := func(f *activationInputs) {
+		f.status.HookState, f.status.IsRepairHookPending = fleetstatus.HookPending, true
+	}
 	needRevert := func(f *activationInputs) { f.status.NeedsRevert, f.isLastGoodSealed = true, true }
 	restoreBackup := func(f *activationInputs) { f.status.IsFromBackup, f.hasPendingFromBeforeCatchUp = true, true }
 	publishAfterCatchUp := func(f *activationInputs) { f.hasEverCaughtUp, f.hasPendingFromBeforeCatchUp = true, false }
@@ -87,6 +90,9 @@ func TestSelectAction(t *testing.T) {
 		"crashed hook":                           {[]change{setTarget(active), crashHook}, actionRepeatHook},
 		"crashed hook during a pause":            {[]change{setTarget(active), pause, crashHook}, actionNone},
 		"crashed hook during a download":         {[]change{unseal, crashHook}, actionNone},
+
+		"repair hook":                      {[]change{setTarget(active), queueRepairHook}, actionRepeatHook},
+		"repair hook of a cordoned server": {[]change{setTarget(active), queueRepairHook, cordon}, actionNone},
 
 		"restored hook":                       {[]change{restoreBackup, setTarget(active), interruptHook}, actionRepeatHook},
 		"restored hook during a download":     {[]change{restoreBackup, unseal, interruptHook}, actionNone},
