@@ -6,7 +6,7 @@
 
 **Cause.** Every crash during a hook counted as a failure of that hook's release.
 
-**Fix.** If the release's hook has succeeded on the server before, the first crash only repeats the hook. A second one reverts, which bounds a crash loop.
+**Fix.** If the release's hook has succeeded on the server before, the first crash only repeats the hook. A second one reverts, which bounds a crash loop. A tester then showed that a halted fix withheld the repeated hook, so the server neither repeated nor reverted. Like a revert, that hook now waits for no pause, cordon or halt.
 
 **Cost and limits.** One field. A proven release that now crashes its host does so twice.
 

@@ -6,10 +6,10 @@
 
 **Cause.** The agent runs the hook after it restores a lost symlink, and repeats one that has not succeeded. It withheld only an unfinished hook, and only in the process that detected the restore.
 
-**Fix.** The history stores the position of its restored activation. While a later release is selected, and one was selected before the server caught up, that activation causes no hook and no revert. A lost symlink is restored without the hook. Before the first catch-up, the hook waits too. A tester passed the first fix with a rollback between the backup and the later release: the server followed it again. It now follows none that it may have passed.
+**Fix.** The history stores the position of its restored activation. While a later release is selected, and one was selected before the server caught up, that activation causes no hook and no revert. A lost symlink is restored, and its hook stays pending: with the earlier `succeeded`, a tester saw a rebuilt host never get its model once the later release was replaced. Before the first catch-up, the hook waits too. A tester passed the first fix with a rollback between the backup and the later release: the server followed it again. It now follows none that it may have passed.
 
 **Rejected.** By reasoning: leaving `current` missing. A cordon or a halt can last for days, and a service that restarts would have no model.
 
 **Cost and limits.** One field, which earlier versions ignore. If the service never got the later release and has no model, it waits for the next activation or a `rollback`; `retry-hook` does not help. Likewise, `current` can name a release that such a rollback withdrew. The server cannot tell whether it missed that rollback or passed it, and the order takes precedence. The restore of a block device is detected only if `state/records` is deleted, as the manual requires. A former canary that is restored to the active release may still run that hook.
 
-**Tests.** `TestRestoreRunsNoHookOfAReplacedRelease`, `TestRestoredServerRepeatsNoReplacedRollback`, `TestSelectAction`.
+**Tests.** `TestRestoreRunsNoHookOfAReplacedRelease`, `TestRestoredServerRepeatsNoReplacedRollback`, `TestRestoreWithoutHookLeavesTheHookPending`, `TestSelectAction`. `TestRestoredServerFollowsARollbackThatItMissed` is expected to fail; a tester showed that cost with real processes, also after `cp -a` of the data directory.

@@ -68,7 +68,7 @@ type Status struct {
 	// Failure is that of this activation, or of the later one from which the server has reverted to it.
 	Failure Failure
 	// HasHookCrashed is set if an earlier process died during the pending hook, which may have been the cause.
-	// A pending hook of a restored history sets it too.
+	// A pending hook of a restored history sets it too. A hook that is repeated instead of a revert does not.
 	HasHookCrashed bool
 	// IsHookRepeatedAfterCrash is set with HasHookCrashed, and stays so until a hook has ended.
 	IsHookRepeatedAfterCrash bool
@@ -193,7 +193,8 @@ func (a *Activator) resumeHook(latest entry) {
 		isExcused := hasCrashed && !latest.IsCrashExcused && slices.Contains(a.history.ProvenIDs, latest.ManifestDigest.GetContentID())
 		latest.IsCrashExcused = latest.IsCrashExcused || isExcused
 		if latest.HookState == fleetstatus.HookPending || isExcused || !a.canRevert(latest) {
-			a.hasHookCrashed, a.isHookRepeatedAfterCrash, latest.HookState = hasCrashed, hasCrashed, fleetstatus.HookPending
+			replacesRevert := isExcused && a.canRevert(latest) // Like a revert, that hook waits for no pause or halt.
+			a.hasHookCrashed, a.isHookRepeatedAfterCrash, latest.HookState = hasCrashed && !replacesRevert, hasCrashed, fleetstatus.HookPending
 		} else if hasCrashed || a.history.Failure == (Failure{}) {
 			a.history.Failure, latest.HookState = a.newFailure(latest, "the agent restarted before the hook succeeded"), fleetstatus.HookFailed
 		}
@@ -331,10 +332,14 @@ func (a *Activator) Restore(switchSymlink SwitchFunc) error {
 	return a.restoreSymlink(latest, switchSymlink)
 }
 
-// RestoreWithoutHook is Restore for a service that may run a later release. The state of the hook does not change.
+// RestoreWithoutHook is Restore for a service that may run a later release. The caller withholds the pending hook, which halts no rollout.
 func (a *Activator) RestoreWithoutHook(switchSymlink SwitchFunc) error {
 	defer a.saveHistory() // switchRelease stores a pending hook as running.
-	return a.restoreSymlink(a.getHistory().getLatest(), switchSymlink)
+	latest := a.getHistory().getLatest()
+	if latest.HookState == fleetstatus.HookSucceeded {
+		latest.HookState, latest.IsExemptFromHalt = fleetstatus.HookPending, true
+	}
+	return a.restoreSymlink(latest, switchSymlink)
 }
 
 func (a *Activator) restoreSymlink(latest entry, switchSymlink SwitchFunc) error {

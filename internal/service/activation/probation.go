@@ -25,8 +25,9 @@ type probationMarker struct {
 
 // probation is the state of the marker that this process has stored.
 type probation struct {
-	mutex sync.Mutex
-	timer *time.Timer // nil if there is none
+	mutex  sync.Mutex
+	timer  *time.Timer // nil if there is none
+	marker probationMarker
 }
 
 func (a *Activator) getProbationPath() string {
@@ -54,7 +55,22 @@ func (a *Activator) startProbation(position record.Position) {
 		a.probation.timer.Stop()
 	}
 	a.probation.timer = time.AfterFunc(probationDuration, a.EndProbation)
-	encoded, err := json.Marshal(probationMarker{ReleasePosition: position, HaltClearedPosition: channel.HaltClearedPosition})
+	a.storeProbationMarker(position)
+}
+
+// UpdateProbation rewrites the marker of this process after a clear-halt, which excuses no later crash.
+func (a *Activator) UpdateProbation() {
+	a.probation.mutex.Lock()
+	defer a.probation.mutex.Unlock()
+	if a.probation.timer != nil && a.probation.marker.HaltClearedPosition != a.config.Group.getState().GetChannel(a.config.Channel).HaltClearedPosition {
+		a.storeProbationMarker(a.probation.marker.ReleasePosition)
+	}
+}
+
+// storeProbationMarker requires a.probation.mutex.
+func (a *Activator) storeProbationMarker(position record.Position) {
+	a.probation.marker = probationMarker{ReleasePosition: position, HaltClearedPosition: a.config.Group.getState().GetChannel(a.config.Channel).HaltClearedPosition}
+	encoded, err := json.Marshal(a.probation.marker)
 	if err == nil {
 		err = durable.WriteFile(a.getProbationPath(), encoded, 0o600)
 	}

@@ -169,3 +169,20 @@ func TestOnlyACrashWithinTheProbationOfACanaryIsRemembered(t *testing.T) {
 		})
 	}
 }
+
+func TestClearHaltExcusesNoLaterCrashOnProbation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		channel := record.Channel{Staged: &record.Release{Name: "v2", Position: testKey.position}}
+		state := &record.State{Channels: map[string]record.Channel{testKey.channel: channel}}
+		log := openTestLog(t, t.TempDir(), state)
+		config := Config{StateDirectory: t.TempDir(), Channel: testKey.channel, Group: NewReloadGroup(ReloadGroupConfig{Attempts: log}), Logger: log.logger}
+		crashed := &Activator{config: config}
+		crashed.startProbation(testKey.position)
+		channel.HaltClearedPosition = laterKey.position
+		state.Channels[testKey.channel] = channel
+		crashed.UpdateProbation()
+		restarted := &Activator{config: config, history: history{}.addEntry(entry{Position: testKey.position, HookState: fleetstatus.HookSucceeded})}
+		restarted.loadProbationMarker()
+		require.True(t, restarted.HasCrashedOnProbation(channel))
+	})
+}

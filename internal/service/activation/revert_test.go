@@ -167,6 +167,7 @@ func TestFirstCrashDuringTheHookOfAProvenReleaseCausesNoRevert(t *testing.T) {
 		require.NoError(t, activator.prepareHistory(next)) // The process crashes after this write.
 		activator = server.openActivator("true")
 		require.Equal(t, expected, activator.GetStatus().NeedsRevert)
+		require.False(t, activator.GetStatus().HasHookCrashed, "a pause or a halt would withhold the hook that replaces the revert")
 		next = activator.getHistory().getLatest()
 	}
 }
@@ -221,4 +222,15 @@ func TestRestoredServerRevertsToAGoodRolloutAfterItsBackup(t *testing.T) {
 			require.Equal(t, computeDigests("v1")[0], activator.GetStatus().LastGoodDigest)
 		})
 	}
+}
+
+func TestRestoreWithoutHookLeavesTheHookPending(t *testing.T) {
+	server := newTestDisk(t)
+	activator, candidate := server.openActivator("true"), server.newCandidate("v1", 1)
+	require.NoError(t, activator.Activate(t.Context(), candidate))
+	require.NoError(t, activator.RestoreWithoutHook(candidate.Switch))
+	restarted := server.openActivator("true")
+	require.Equal(t, fleetstatus.HookPending, restarted.GetStatus().HookState)
+	require.False(t, restarted.GetStatus().HasHookCrashed)
+	require.True(t, restarted.getHistory().getLatest().IsExemptFromHalt)
 }

@@ -96,6 +96,7 @@ func (a *agentRole) run(ctx context.Context) error {
 		services.Go(func() { s.detectLostCanaryRelease(ctx, a.node) })
 		if s.group != nil {
 			services.Go(func() { s.group.Run(serviceContext) })
+			services.Go(func() { s.runProbationUpdates(ctx) })
 		}
 	}
 	a.reconciler.run(ctx)

@@ -262,3 +262,15 @@ func (s *switcher) retrySwitch(ctx context.Context, release *storage.Release, at
 		wakeup.Sleep(ctx, switchRetryDelay)
 	}
 }
+
+// runProbationUpdates calls activation.Activator.UpdateProbation after each new record, until ctx ends.
+func (s *switcher) runProbationUpdates(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := s.ledger.WatchChanges()
+		s.activator.UpdateProbation()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

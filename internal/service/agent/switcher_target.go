@@ -44,8 +44,8 @@ func omitCanariesAfter(channel record.Channel, position *record.Position) record
 // activation unless state has ever selected a later release, which a restored history would lack.
 func (s *switcher) confirmHistory(state record.State, status activation.Status) {
 	s.caughtUpPosition.CompareAndSwap(nil, new(s.ledger.GetNewest().GetState().Position))
-	if s.isRestored {
-		return // If the whole fleet was restored, state lacks that release too.
+	if s.isRestored || status.IsFromBackup {
+		return // state lacks that release too if the whole fleet was restored, or if a command took the restored server for no canary.
 	}
 	// completePosition does not apply: after an undetected restore, it would skip the hook of a rollback.
 	channel := omitCanariesAfter(state.GetChannel(s.channel), s.caughtUpPosition.Load())

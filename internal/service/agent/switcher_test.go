@@ -11,6 +11,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
+	"rackswarm/test/knownissue"
 )
 
 // newStatus returns the status of a server that has activated release.
@@ -216,4 +217,30 @@ func TestReleaseStaysWithdrawnAfterTheRecallOfLaterCanaries(t *testing.T) {
 	}}
 	s := &switcher{channel: record.DefaultChannel}
 	require.True(t, s.isWithdrawn(record.State{Channels: map[string]record.Channel{s.channel: channel}}, newStatus(withdrawn, fleetstatus.HookPending)))
+}
+
+func TestRestoredActivationIsNotConfirmedAfterARestart(t *testing.T) {
+	disk, active := newLedgerDisk(t), newRelease("v1", 1)
+	ledger, err := openLedger(disk.directory, disk.credentials.Node)
+	require.NoError(t, err)
+	s, status := &switcher{channel: record.DefaultChannel, ledger: ledger, activator: &activation.Activator{}}, newStatus(active, fleetstatus.HookSucceeded)
+	state := record.State{Channels: map[string]record.Channel{s.channel: {Active: active}}}
+	status.IsFromBackup = true
+	s.confirmHistory(state, status)
+	require.Equal(t, &activation.Activator{}, s.activator, "ConfirmLoaded was called")
+	status.IsFromBackup = false
+	s.confirmHistory(state, status)
+	require.NotEqual(t, &activation.Activator{}, s.activator, "ConfirmLoaded was not called")
+}
+
+func TestRestoredServerFollowsARollbackThatItMissed(t *testing.T) {
+	withdrawn, rollback, active := newRelease("v2", 2), newRollback("v1", 3), newRelease("v3", 4)
+	s := &switcher{channel: record.DefaultChannel, self: topology.Member{Name: "a"}, activator: &activation.Activator{}, completePosition: &active.Position}
+	state := record.State{CordonedNames: []string{"a"}, Channels: map[string]record.Channel{s.channel: {
+		Active: active, ReplacedRollback: rollback, PastRollouts: []record.PastRollout{{Release: *withdrawn}, {Release: *newRelease("v1", 1)}},
+	}}}
+	status := newStatus(withdrawn, fleetstatus.HookSucceeded)
+	require.Equal(t, rollback, s.findFallback(state, status, active))
+	status.IsFromBackup = true
+	knownissue.ExpectFailure(t, "a restored server cannot tell a missed rollback from one that it has passed", s.findFallback(state, status, active) == nil)
 }
