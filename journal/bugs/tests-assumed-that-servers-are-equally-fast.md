@@ -15,6 +15,7 @@
 | `TestOriginRecoversFromDeletedPieceStore` | The same, in one run | The deletion of the running origin's piece store failed with ENOTEMPTY. | The test repeats the deletion until it succeeds. |
 | `TestOldDiskActivatesNothingBeforeItCatchesUp` | 9 s between the starts of the tracker and the origin | The server caught up before it had downloaded v2. Its history was complete, so it restored `current` to v1 meanwhile, as designed. | It permits that, but only after the log line of the catch-up. `TestRestoredDiskActivatesNothingBeforeItCatchesUp` has a restored copy, with which the server must wait for v2. |
 | `TestRollbackIsRefusedWhileItsOnlyHolderIsUnreachable` | 0.6 s in each reconciliation | The server still held v1, so the rollback succeeded. | The test waits until the server has deleted v1. |
+| `TestFailuresInTwoRacksHaltTheFleet` | 0.6 s in each write and call of one server | A server reports a failure at once, but announces it only after it has saved its history. The new server switched in between. | The test waits until the tracker lists both failures. |
 
 Four such assumptions were removed without a failing run:
 

@@ -9,6 +9,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/credentials"
+	"rackswarm/internal/service/trackerclient"
+	"rackswarm/internal/service/transport"
 )
 
 // crashCommand ends the agent that runs it as a hook, without a last message, as a crash of its host would.
@@ -138,6 +142,22 @@ func TestClearHaltContinuesTheRolloutWithoutTheFailedServers(t *testing.T) {
 	}
 }
 
+// waitForListedFailures returns once the tracker lists expectedCount failures for other racks. status shows
+// a failure earlier, since a server announces it only after it has saved its activation history.
+func waitForListedFailures(t *testing.T, fleet *Fleet, expectedCount int) {
+	t.Helper()
+	operator, err := credentials.Load(fleet.OperatorCredentials)
+	require.NoError(t, err)
+	dialer := transport.NewDialer(operator, transport.Options{})
+	defer dialer.Close()
+	tracker := trackerclient.NewClient([]string{fleet.Trackers[0].Address}, dialer)
+	WaitUntil(t, fmt.Sprintf("the tracker lists %d failures", expectedCount), func() bool {
+		snapshot, err := tracker.GetSnapshot(t.Context())
+		require.NoError(t, err)
+		return len(snapshot.Failures) == expectedCount
+	})
+}
+
 func TestFailuresInTwoRacksHaltTheFleet(t *testing.T) {
 	t.Parallel()
 	for name, hook := range map[string]string{"failed hooks": "false", "crashes": crashCommand} {
@@ -146,6 +166,7 @@ func TestFailuresInTwoRacksHaltTheFleet(t *testing.T) {
 			fleet := StartFleet(t, 2, "--activation-hook", hook)
 			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--copies", "1") // Every server may crash before it counts as a copy.
 			fleet.WaitUntilServers("has failed", func(server ServerStatus) bool { return server.State == "failed" || server.State == "unreachable" })
+			waitForListedFailures(t, fleet, 2)
 
 			late := fleet.StartAgent("fra", "r1", "--activation-hook", hook)
 			_, halted := waitForHalt(t, fleet, "v1")
