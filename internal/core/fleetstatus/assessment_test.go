@@ -9,6 +9,7 @@ import (
 	"rackswarm/internal/core/fleetstatus"
 	fixture "rackswarm/internal/core/fleetstatus/fleetstatustest"
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 func TestHaltThatACommandMayHaveEndedDoesNotCount(t *testing.T) {
@@ -39,4 +40,14 @@ func TestFailureOnACanaryOfTheFixHasAReason(t *testing.T) {
 	server.Report.Channels[0].EarlierResult = fleetstatus.HookResult{ReleasePosition: v2.Position, HookState: fleetstatus.HookFailed}
 	snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Staged: v3, Canaries: []record.Selector{{Server: "canary"}}}, server)
 	require.Contains(t, fmt.Sprint(snapshot.DescribeChannel(record.DefaultChannel).Condition), `failed on canary, which now runs release "v3"`)
+}
+
+func TestCrashOnProbationOutlastsTheRemovalOfTheCanary(t *testing.T) {
+	snapshot := newFleetSnapshot(record.Channel{Active: v1, Staged: v2, Canaries: []record.Selector{{Site: "ams"}}}, "ss")
+	for index := range 2 {
+		snapshot.Nodes[1+index].Report.Channels[0].HasCrashedOnProbation = true
+	}
+	require.Len(t, snapshot.ListUnconfirmedCanaries(record.DefaultChannel), 2)
+	snapshot.Nodes = snapshot.Nodes[:2] // the effect of remove-node server-1
+	knownissue.ExpectFailure(t, "only the report of a canary holds its crash", len(snapshot.ListUnconfirmedCanaries(record.DefaultChannel)) == 0)
 }
