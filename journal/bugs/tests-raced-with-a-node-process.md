@@ -8,7 +8,7 @@
 |---|---|---|---|
 | `TestFleetWithoutServersAcceptsCommands`, `TestMembersAreAddedAndRemoved`, `TestNodesFollowTheGroupWithoutARestart`, `TestTrackerThatOnlyTheOperatorReachesIsNotAdded` | 2.8 s at each node's start; for the last, also 0.5 s in each write | A discovery waits 2 s for a tracker that does not listen yet. | `startTrackers` waits for `tracker started`. |
 | `TestRecordOnTheSoleTrackerAloneHasAnUnknownOutcome` | 2.8 s at each node's start | `rollback` found no reachable holder. | It waits until the server is reachable. |
-| `TestTrackerOutsideTheGroupFormsNoSecondOne` | 1.2 s before each step | The new tracker probed the member before that was killed, so the refusal had another reason. | The member is killed first. |
+| `TestTrackerOutsideTheGroupFormsNoSecondOne` | 1.2 s before each step, or 3 s before one server connects | The new tracker had not adopted the history, so the refusal had another reason. | The member is killed first, and the test waits for the adoption. |
 | `TestCommandThatReachesNoServerCausesNoFork` | 0.5 s before a tracker closes a session | The trackers still took the killed nodes for reachable, and committed the record. | It waits until they reach no node. |
 | `TestRestartedAgentReadsNoUnchangedFileIfRehashIsSkipped` | 1.5 s before an agent has caught up | Until then the agent has no retention policy, so it copied the file instead of linking it. | It waits for `caught up`. |
 | `TestRackCapIsLiftedMidRollout` | 0.3 s in each write, message and reconciliation of one server (2 of 6 runs) | That server applied `limit` 2 s late, and the other received twice the allowed bytes. By reading, the late one was the scheduler. | It waits until every server has applied the cap; 40 of 40 runs then passed. |

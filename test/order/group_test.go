@@ -215,6 +215,7 @@ func TestTrackerOutsideTheGroupFormsNoSecondOne(t *testing.T) {
 	}
 	f.trackers[0].Kill() // outsider ignores the history of a group that has answered its probe.
 	startNodes(append(f.agents, outsider)...)
+	outsider.WaitForStderr("newest record") // It adopts the history once all three servers have connected.
 	requireRefused(t, f.runCommand(0, "pause", "--tracker", outsider.address), "not a member", f.trackers[0].address)
 }
 
