@@ -8,8 +8,10 @@
 
 **Fix.** `releases NAME` first asks a majority for the newest record, and sets `is_confirmed` only if its answer includes that. The script acts on no other answer.
 
+A testing model found two gaps. The list of commands still came from the stale tracker, so a rerun rolled back during a fix's upload; the list must now reach the confirmed record too. And one emptied, cut-off tracker passed for a new fleet; that now takes most of the listed trackers.
+
 **Rejected.** By reasoning: testing for the warning of a stale history. A tracker notices its isolation only after some seconds.
 
 **Cost and limits.** One round trip between the trackers. Without a majority, `releases NAME` answers 10 s later. A release that is committed between the guard and the next command is still missed.
 
-**Tests.** `TestDeploymentScriptActsOnNoUnconfirmedHistory` failed before the fix; `TestOnlyATrackerMajorityConfirmsADeployment`.
+**Tests.** `TestDeploymentScriptActsOnNoUnconfirmedHistory` failed before the fix; `TestOnlyATrackerMajorityConfirmsADeployment`, `TestStaleRecordsConfirmNoDeployment`, `TestMinorityOfEmptyTrackersConfirmsNoHead`.

@@ -28,9 +28,9 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	}
 	var confirmedHead *trackerclient.Head
 	if c.Name != "" {
-		confirmedHead, _ = client.GetWritableHead(ctx, trackerclient.HeadOptions{IsConfirmed: true}) // A read needs no majority.
+		confirmedHead, _ = client.GetConfirmedHead(ctx) // A read needs no majority.
 	}
-	records, err := client.ListAllRecords(ctx)
+	records, areRecordsConfirmed, err := listConfirmedRecords(ctx, client.ListAllRecords, confirmedHead)
 	if err != nil {
 		return err
 	}
@@ -57,12 +57,26 @@ func (c *releasesCommand) Run(ctx context.Context, environment *environment) err
 	text := fleetstatus.FormatHistory(history)
 	if c.Name != "" {
 		history.Deployment = snapshot.DescribeDeployment(records, string(c.Channel), string(c.Name), findOutcome)
-		if history.Deployment.IsConfirmed = confirmedHead != nil && includesHead(snapshot, confirmedHead); !history.Deployment.IsConfirmed {
+		if history.Deployment.IsConfirmed = areRecordsConfirmed && includesHead(snapshot, confirmedHead); !history.Deployment.IsConfirmed {
 			environment.warnf("no majority of the trackers has confirmed the state of release %q", c.Name)
 		}
 		text += "\n" + history.Deployment.String() + "\n"
 	}
 	return environment.printResult(text, history)
+}
+
+// listConfirmedRecords repeats listRecords for up to trackerclient.RetryTimeout, until its result reaches head, which may be nil.
+func listConfirmedRecords(ctx context.Context, listRecords func(context.Context) ([]*record.Record, error), head *trackerclient.Head,
+) (records []*record.Record, isConfirmed bool, err error) {
+	for deadline := time.Now().Add(trackerclient.RetryTimeout); ; {
+		if records, err = listRecords(ctx); err != nil || head == nil {
+			return records, false, err
+		}
+		isConfirmed = !head.HasGroup() || len(records) > 0 && record.ComparePositions(records[len(records)-1], head.Newest) >= 0
+		if isConfirmed || time.Now().After(deadline) || !wakeup.Sleep(ctx, snapshotRetryDelay) {
+			return records, isConfirmed, nil
+		}
+	}
 }
 
 // includesHead reports whether snapshot has every record of head. A tracker without a group confirms only a new fleet.

@@ -163,7 +163,9 @@ func (c *Client) ListRecords(ctx context.Context) ([]*record.Record, error) {
 		records []*record.Record
 		newest  *record.Record
 	}
-	selectGracePeriod := func(history trackerHistory) time.Duration { return c.selectGracePeriod(history.newest.GetState()) }
+	selectGracePeriod := func(history trackerHistory) time.Duration {
+		return c.selectReadGracePeriod(history.newest.GetState(), "")
+	}
 	histories, err := callTrackersWithGrace(ctx, c.addresses, selectGracePeriod, func(ctx context.Context, address string) (history trackerHistory, err error) {
 		var response trackerpb.Records
 		if err := c.call(ctx, address, trackerpb.PathRecords, &trackerpb.Empty{}, &response); err != nil {

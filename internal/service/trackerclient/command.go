@@ -48,6 +48,25 @@ func (c *Client) GetWritableHead(ctx context.Context, options HeadOptions) (*Hea
 	return head, err
 }
 
+// GetConfirmedHead returns a head that includes every record committed before the call. A tracker
+// without a group may have lost its disk, so its head counts only if most of the client's trackers have none.
+func (c *Client) GetConfirmedHead(ctx context.Context) (*Head, error) {
+	head, err := c.GetWritableHead(ctx, HeadOptions{IsConfirmed: true})
+	if err != nil || head.HasGroup() || len(c.addresses) == 1 {
+		return head, err
+	}
+	trackers, emptyCount := c.DiscoverTrackers(ctx), 0
+	for _, tracker := range trackers {
+		if tracker.Err == nil && !tracker.Head.HasGroup() {
+			emptyCount++
+		}
+	}
+	if 2*emptyCount > len(trackers) {
+		return head, nil
+	}
+	return c.GetWritableHead(ctx, HeadOptions{IsConfirmed: true, NeedsGroup: true})
+}
+
 // Receipt is the certain outcome of a submission.
 type Receipt struct {
 	IsCommitted bool

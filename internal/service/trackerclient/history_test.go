@@ -138,3 +138,16 @@ func TestReportsAwaitTheMajorityAfterAStaleTracker(t *testing.T) {
 		}
 	})
 }
+
+func TestMinorityOfEmptyTrackersConfirmsNoHead(t *testing.T) {
+	t.Parallel()
+	f, addresses := newFixture(t), []string{e2e.ReserveAddress(t), e2e.ReserveAddress(t), e2e.ReserveAddress(t)}
+	f.startTracker(addresses[0])
+	e2e.WaitUntil(t, "the empty tracker confirms its head if it is the only one", func() bool {
+		_, err := f.newClient(addresses[0]).GetConfirmedHead(t.Context())
+		return err == nil
+	})
+	head, err := f.newClient(addresses...).GetConfirmedHead(t.Context())
+	require.Error(t, err)
+	require.Nil(t, head)
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
@@ -55,12 +56,17 @@ func (c *Client) GetSufficientSnapshot(ctx context.Context, isSufficient func(*f
 
 // selectSnapshotGracePeriod is longer after a stale snapshot, if a tracker that can commit has answered an earlier call.
 func (c *Client) selectSnapshotGracePeriod(snapshot fleetstatus.AgedSnapshot) time.Duration {
+	return c.selectReadGracePeriod(snapshot.State, snapshot.Group.Problem)
+}
+
+// selectReadGracePeriod is selectSnapshotGracePeriod for any answer of a tracker with state and groupProblem.
+func (c *Client) selectReadGracePeriod(state record.State, groupProblem string) time.Duration {
 	c.history.mutex.Lock()
 	defer c.history.mutex.Unlock()
-	if head := c.history.selected; head != nil && (snapshot.Group.Problem != "" || snapshot.State.Position.Compare(head.State.Position) < 0) {
+	if head := c.history.selected; head != nil && (groupProblem != "" || state.Position.Compare(head.State.Position) < 0) {
 		return outsiderTimeout
 	}
-	return c.selectGracePeriod(snapshot.State)
+	return c.selectGracePeriod(state)
 }
 
 func (c *Client) readSnapshot(ctx context.Context, address string) (first *fleetstatus.Snapshot, err error) {
