@@ -6,10 +6,10 @@
 
 **Cause.** A server switches only above its last failure. The merge raises the chosen release above the earlier canaries, but those omit a server that has reverted.
 
-**Fix.** `hasActivationAbove` also counts every release that has had a canary step. A staged release without canaries is raised by the same rule.
+**Fix.** `hasActivationAbove` also counts every release that has had a canary step. A staged release without canaries is raised by the same rule. A testing model showed that this also raised the active release of that canary's own side, which unstaged its fix. Reverted canaries therefore count only in other versions.
 
 **Rejected.** Counting every replaced staged release. After two staged checkpoints, a recovery would run every hook again, and unstage the newer one.
 
 **Cost and limits.** The raised release runs every server's hook again. The record has no trace of a canary step with `--skip-rehash` once its release is staged again.
 
-**Test.** `TestMergeMovesReleasesAboveARevertedCanary`.
+**Tests.** `TestMergeMovesReleasesAboveARevertedCanary`, `TestMergeKeepsTheStagedFixOfARevertedCanary`.

@@ -261,3 +261,14 @@ func TestMergeContinuesBothRolloutsOfOneRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestMergeKeepsTheStagedFixOfARevertedCanary(t *testing.T) {
+	common := new(testHistory).publishRelease("v1", "1")
+	fixed := common.fork().publishRelease("v2", "2").stageRelease("v3").applyEdit(func(channel *channelEdit) {
+		channel.addCanary(record.Selector{Server: "canary"}, false)
+		channel.Canaries = nil // as resolveCanaries omits a server that has reverted
+	}).stageRelease("v4")
+	actual, err := mergeTestHistories(common, fixed, "v2")
+	require.NoError(t, err)
+	require.True(t, isNamed(actual.GetChannel(record.DefaultChannel).Staged, "v4"))
+}

@@ -377,12 +377,14 @@ func (c *channelEdit) selectRelease(releases []record.Release, versions []record
 // hasActivationAbove reports whether a server that follows version may have activated a release above position.
 func hasActivationAbove(version record.Channel, position record.Position) bool {
 	isAbove := func(release *record.Release) bool { return release != nil && release.Position.Compare(position) > 0 }
-	return isAbove(version.Active) || isAbove(getCanaryRelease(version)) || version.RehashPosition.Compare(position) > 0 ||
+	// A canary that has reverted needs no new position to stay under the active release of its own version.
+	countsReverted := version.Active == nil || version.Active.Position != position
+	return isAbove(version.Active) || isAbove(getCanaryRelease(version)) || countsReverted && version.RehashPosition.Compare(position) > 0 ||
 		slices.ContainsFunc(version.EarlierCanaries, func(canary record.EarlierCanary) bool { return isAbove(&canary.Release) }) ||
 		// Before version 4, a record did not say which replaced releases had canaries. EarlierCanaries
 		// also omits those that have reverted, whose canary steps remain in SelectedPosition and RehashPosition.
 		slices.ContainsFunc(version.Recent, func(recent record.Release) bool {
-			hasHadCanaries := recent.SelectedPosition.Compare(recent.Position) > 0
+			hasHadCanaries := countsReverted && recent.SelectedPosition.Compare(recent.Position) > 0
 			return isAbove(&recent) && (!recent.IsOnlyStaged || hasHadCanaries) && !isNamed(version.Staged, recent.Name)
 		})
 }
