@@ -6,8 +6,8 @@
 
 **Cause.** The hook counted a model that had failed to load as loaded, and listed it as pending until a run succeeded.
 
-**Fix.** Only models that were loaded before a run are required. One that has failed to load gets a single attempt, whose failure is ignored, and none if a failed run has listed the loaded models. A tester then failed a good release that only switched its ensemble to another step, on a GPU with room for one. So a former step, and a model that a failed run has loaded, also get only that attempt. The list keeps its disk block between runs.
+**Fix.** Only models that were loaded before a run are required. One that has failed to load gets a single attempt, whose failure is ignored, and none if a failed run has listed the loaded models. A tester then failed a good release that only switched its ensemble to another step, on a GPU with room for one. So a former step, and a model that a failed run has loaded, also get only that attempt. A failed run then forgot the former steps that it had unloaded, so the list now names them as optional. The list keeps its disk block between runs.
 
 **Cost and limits.** Tested only against mocks. If the list could not be written, a retry can succeed without a model that the hook's arguments do not name.
 
-**Tests.** `TestTritonHookRequiresNoModelThatOnlyAFailedReleaseUsed` and `TestTritonHookRequiresNoStepThatTheReleaseDoesNotUse` failed before the fix.
+**Tests.** `TestTritonHookReloadsAFormerStepAfterAFailedRun`, `TestTritonHookRequiresNoModelThatOnlyAFailedReleaseUsed` and `TestTritonHookRequiresNoStepThatTheReleaseDoesNotUse` failed before the fix.

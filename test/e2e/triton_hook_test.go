@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
 )
 
 // mockTriton behaves as the model repository manager of Triton does in explicit mode:
@@ -334,4 +336,48 @@ func TestTritonHookRequiresNoStepThatTheReleaseDoesNotUse(t *testing.T) {
 		require.Equal(t, release.isFailureExpected, err != nil, output)
 	}
 	require.Equal(t, map[string]string{"translate": "v1", "decoder": "v1"}, triton.listServedVersions())
+}
+
+// newTritonActivator returns a function that runs the hook on a release whose ensemble has steps, and whose corruptModel, if any, cannot load.
+func newTritonActivator(t *testing.T) (activateRelease func(steps, corruptModel string) (string, error), listServedVersions func() map[string]string) {
+	releasesDirectory, releaseCount := t.TempDir(), 0
+	triton, url := startTriton(t, releasesDirectory)
+	return func(steps, corruptModel string) (string, error) {
+		releaseCount++
+		files, directory := buildTritonRelease("v1"), filepath.Join(releasesDirectory, fmt.Sprint("v", releaseCount))
+		if files["translate/1/model"] = []byte("v1 steps: " + steps); corruptModel != "" {
+			files[corruptModel+"/1/model"] = []byte("corrupt")
+		}
+		require.NoError(t, os.Symlink(WriteFiles(t, files), directory))
+		triton.mutex.Lock()
+		triton.repository = directory
+		triton.mutex.Unlock()
+		return runHook(t, "reload-triton", []string{"RACKSWARM_RELEASE_PATH=" + directory}, "translate", url)
+	}, triton.listServedVersions
+}
+
+func TestTritonHookReloadsAFormerStepAfterAFailedRun(t *testing.T) {
+	t.Parallel()
+	activateRelease, listServedVersions := newTritonActivator(t)
+	output, err := activateRelease("encoder vad", "")
+	require.NoError(t, err, output)
+	_, err = activateRelease("encoder", "encoder")
+	require.Error(t, err)
+	output, err = activateRelease("encoder", "")
+	require.NoError(t, err, output)
+	require.Contains(t, listServedVersions(), "vad")
+}
+
+func TestTritonHookRequiresNoStepOfAnOlderRelease(t *testing.T) {
+	t.Parallel()
+	activateRelease, _ := newTritonActivator(t)
+	for _, steps := range []string{"encoder", "decoder"} {
+		output, err := activateRelease(steps, "")
+		require.NoError(t, err, output)
+	}
+	output, err := activateRelease("decoder", "encoder")
+	if err != nil {
+		require.Contains(t, output, "encoder/load")
+	}
+	knownissue.ExpectFailure(t, "the hook requires a former step that its previous run has loaded by name", err != nil)
 }
