@@ -23,5 +23,7 @@ Four such assumptions were removed without a failing run:
 - `TestSourceIsNotReleasedWithoutACopy` needed a command to end within an upload of 4 s. It now suspends the publisher meanwhile.
 - `TestPublishReplacesADamagedPieceThatOnlyTheOriginHolds` and `TestStagedBaseLostMidRolloutFallsBackToActiveRelease` read a line of an asynchronous log. They now wait for it.
 
+`TestHookOfAKilledAgentDoesNotRunBesideItsRepetition` passed, but leaked a polling shell whenever its cleanup deleted the gate file first. It now waits for that shell's exit.
+
 **Cost and limits.** The product and the limits are unchanged.
 `TestStagedBaseLostMidRolloutFallsBackToActiveRelease` exceeded its limit of 0.57 once, with 0.63, while functions of the nodes stalled at random for up to 0.3 s. Duplicated requests are the likely cause, which was not confirmed. Without injected delays, 168 runs on a loaded machine stayed below 0.56, so the limit stays.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -26,7 +27,8 @@ func TestHookOfAKilledAgentDoesNotRunBesideItsRepetition(t *testing.T) {
 			t.Parallel()
 			log, gate := newHookLog(t), newGateFile(t)
 			defer gate.create(t)
-			child := fmt.Sprintf(`%s flock --nonblock '%s' sh -c "echo locked >> '%s'; %s"`, prefix, filepath.Join(t.TempDir(), "lock"), log, gate.buildWait())
+			lockPath := filepath.Join(t.TempDir(), "lock")
+			child := fmt.Sprintf(`%s flock --nonblock '%s' sh -c "echo locked >> '%s'; %s"`, prefix, lockPath, log, gate.buildWait())
 			fleet := StartFleet(t, 1, "--activation-hook", child+" || "+log.buildCommand("busy"))
 			fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1")
 			log.waitForLineCount(t, 1)
@@ -34,6 +36,12 @@ func TestHookOfAKilledAgentDoesNotRunBesideItsRepetition(t *testing.T) {
 			fleet.Agents[0].Start()
 			log.waitForLineCount(t, 2)
 			require.Equal(t, []string{"locked", "locked"}, log.readLines())
+
+			// A child in a new session would poll forever if the cleanup deleted the gate before its next check.
+			gate.create(t)
+			WaitUntil(t, "the child has exited", func() bool {
+				return exec.CommandContext(t.Context(), "flock", "--nonblock", lockPath, "true").Run() == nil
+			})
 		})
 	}
 }
