@@ -340,6 +340,7 @@ func TestTritonHookRequiresNoStepThatTheReleaseDoesNotUse(t *testing.T) {
 
 // newTritonActivator returns a function that runs the hook on a release whose ensemble has steps, and whose corruptModel, if any, cannot load.
 func newTritonActivator(t *testing.T) (activateRelease func(steps, corruptModel string) (string, error), listServedVersions func() map[string]string) {
+	t.Helper()
 	releasesDirectory, releaseCount := t.TempDir(), 0
 	triton, url := startTriton(t, releasesDirectory)
 	return func(steps, corruptModel string) (string, error) {
