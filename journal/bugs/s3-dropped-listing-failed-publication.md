@@ -11,3 +11,5 @@
 **Cost and limits.** A store that breaks off every listing fails the command a minute later. A complete document that is no listing still fails it after three attempts, and so does any fault of the command's first request.
 
 **Tests.** `TestListingOutlastsResponsesThatBreakOff` failed before the fix.
+
+**Still open.** A testing model saw `publish` fail at once if a listing ends within a UTF-8 character, or has no length and ends before its root element. The parser reports neither as an early end. No fix was attempted. `TestListingOutlastsAResponseThatEndsWithinACharacter` is an expected failure.
