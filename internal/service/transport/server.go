@@ -114,11 +114,7 @@ func (s *Server) reserveSlots(ctx context.Context, socket net.Conn) (isReserved 
 		socket.Close()
 		return false
 	}
-	eviction := time.AfterFunc(maxHandshakeSlotWait, func() {
-		for pending := range s.pendingSockets.Range {
-			pending.(net.Conn).Close()
-		}
-	})
+	eviction := time.AfterFunc(maxHandshakeSlotWait, s.evictPendingSockets)
 	err := s.handshakeSlots.Acquire(ctx, 1)
 	if eviction.Stop(); err != nil {
 		s.connectionSlots.Release(1)
@@ -127,6 +123,13 @@ func (s *Server) reserveSlots(ctx context.Context, socket net.Conn) (isReserved 
 	}
 	s.pendingSockets.Store(socket, nil)
 	return true
+}
+
+// evictPendingSockets lists the sockets before it closes any, since each freed slot admits a new client.
+func (s *Server) evictPendingSockets() {
+	for pending := range maps.Collect(s.pendingSockets.Range) {
+		pending.(net.Conn).Close()
+	}
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *tls.Config) {

@@ -217,6 +217,31 @@ func TestHandshakeLimitDelaysFurtherClients(t *testing.T) {
 	require.NoError(t, exchangeMessage(dialStream(t, fleet.Node, address)))
 }
 
+type closeRecorder struct {
+	net.Conn
+
+	onClose func()
+}
+
+func (c *closeRecorder) Close() error {
+	c.onClose()
+	return nil
+}
+
+func TestEvictionSparesTheClientsThatItAdmits(t *testing.T) {
+	server := newServer(credentialstest.NewFleet(t).Node)
+	var closedIdleCount, closedAdmittedCount int
+	for range MaxHandshakeCount {
+		server.pendingSockets.Store(&closeRecorder{onClose: func() {
+			closedIdleCount++
+			server.pendingSockets.Store(&closeRecorder{onClose: func() { closedAdmittedCount++ }}, nil)
+		}}, nil)
+	}
+	server.evictPendingSockets()
+	require.Equal(t, MaxHandshakeCount, closedIdleCount)
+	require.Zero(t, closedAdmittedCount)
+}
+
 func readSocketOption(t *testing.T, conn *Conn, level, option int) int {
 	t.Helper()
 	socket, err := conn.GetSocket().(*net.TCPConn).SyscallConn()
