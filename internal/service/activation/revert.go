@@ -47,7 +47,7 @@ func (a *Activator) findRevertTarget(stored history, failed entry) (target entry
 		return release != nil && stored.findResult(release.Position).HookState != fleetstatus.HookFailed &&
 			slices.ContainsFunc(channel.Recent, func(recent record.Release) bool { return recent.Name == release.Name })
 	}
-	if rollout := findRolloutAfterBackup(channel, stored, failed); a.avoidsBackup(stored, failed) && isUsable(rollout) {
+	if rollout := findRolloutAfterBackup(state, a.config.Channel, stored, failed); a.avoidsBackup(stored, failed) && isUsable(rollout) {
 		target, isFromRecord = newEntry(rollout), true
 	}
 	if rollback := findMissedRollback(state, a.config.Channel, target, failed); isUsable(rollback) {
@@ -95,13 +95,17 @@ func (a *Activator) avoidsBackup(stored history, failed entry) bool {
 
 // findRolloutAfterBackup returns the newest good past rollout between stored.LastGood and failed, if any of
 // those preceded the restore. Otherwise it returns nil. The fleet may have deleted the release of an older one.
-func findRolloutAfterBackup(channel record.Channel, stored history, failed entry) *record.Release {
+func findRolloutAfterBackup(state record.State, channelName string, stored history, failed entry) *record.Release {
 	var newest *record.Release
+	channel := state.GetChannel(channelName)
 	for index := range channel.PastRollouts {
 		past := &channel.PastRollouts[index]
 		position := past.Release.Position
 		isInRange := position.Compare(stored.LastGood.Position) > 0 && position.Compare(failed.Position) < 0
-		if isInRange && past.IsGood && past.Release.Name != failed.Name && stored.findResult(position).HookState != fleetstatus.HookFailed {
+		isWithdrawn := slices.ContainsFunc(channel.ListFallbackCandidates(), func(later *record.Release) bool {
+			return later.IsRollback && later.Position.Compare(position) > 0 && state.IsPublishedAfter(channelName, past.Release.Name, later.Name)
+		})
+		if isInRange && past.IsGood && !isWithdrawn && past.Release.Name != failed.Name && stored.findResult(position).HookState != fleetstatus.HookFailed {
 			newest = cmp.Or(newest, &past.Release)
 			if stored.CompletePosition == nil || position.Compare(*stored.CompletePosition) <= 0 {
 				return newest

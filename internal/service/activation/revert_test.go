@@ -234,3 +234,19 @@ func TestRestoreWithoutHookLeavesTheHookPending(t *testing.T) {
 	require.False(t, restarted.GetStatus().HasHookCrashed)
 	require.True(t, restarted.getHistory().getLatest().IsExemptFromHalt)
 }
+
+func TestRestoredServerRevertsToNoWithdrawnRollout(t *testing.T) {
+	server := newTestDisk(t)
+	activator := server.openActivator("true")
+	first, withdrawn, rollback := server.newCandidate("v1", 1).Release, server.newCandidate("v2", 2).Release, server.newCandidate("v1", 4).Release
+	rollback.IsRollback = true
+	state := record.State{Channels: map[string]record.Channel{record.DefaultChannel: {
+		Active: rollback, Recent: []record.Release{*rollback, *withdrawn}, PastRollouts: []record.PastRollout{{Release: *withdrawn, IsGood: true}},
+	}}}
+	state.Names = state.Names.Bind(record.DefaultChannel, *first).Bind(record.DefaultChannel, *withdrawn)
+	activator.config.Group.config.Attempts.getState = func() record.State { return state }
+	failed := newEntry(rollback)
+	failed.HookState = fleetstatus.HookFailed
+	target, _ := activator.findRevertTarget(history{}.addEntry(newEntry(first)).markRestored(), failed)
+	require.Equal(t, "v1", target.Name)
+}
