@@ -13,3 +13,5 @@
 **Cost and limits.** The raised release runs every server's hook again. The record has no trace of a canary step with `--skip-rehash` once its release is staged again.
 
 **Tests.** `TestMergeMovesReleasesAboveARevertedCanary`, `TestMergeKeepsTheStagedFixOfARevertedCanary`.
+
+**Still open.** A canary of the chosen history that skipped the chosen release, and reverted past it, stays behind. The record does not say to which release it reverted. Raising the release for every such canary reached it, but unstaged the fix, as above. `TestMergeReachesARevertedCanaryThatSkippedTheChosenRelease` is an expected failure.

@@ -59,10 +59,20 @@ func TestEmptiedTrackerRecoversRecordsAndServers(t *testing.T) {
 	fleet.interruptBlockedWait(`all unreachable.*agent-2`, "rollback", "v1")
 
 	var history fleetstatus.History
-	require.NoError(t, json.Unmarshal([]byte(fleet.MustRun("releases", "--json").Stdout), &history))
+	WaitUntil(t, "the tracker has stored the older records, which name their operator", func() bool {
+		result := fleet.MustRun("releases", "--json")
+		history = fleetstatus.History{}
+		require.NoError(t, json.Unmarshal([]byte(result.Stdout), &history))
+		for _, entry := range history.Entries {
+			if entry.Operator == "" {
+				require.Contains(t, result.Stderr, "the list is incomplete")
+				return false
+			}
+		}
+		return true
+	})
 	var actual []string
 	for _, entry := range history.Entries {
-		require.NotEmpty(t, entry.Operator)
 		actual = append(actual, string(entry.Action)+" "+entry.Name)
 	}
 	require.Equal(t, []string{"rollback v1", "publish v2", "publish v1"}, actual)
