@@ -103,7 +103,7 @@ func findRolloutAfterBackup(state record.State, channelName string, stored histo
 		position := past.Release.Position
 		isInRange := position.Compare(stored.LastGood.Position) > 0 && position.Compare(failed.Position) < 0
 		isWithdrawn := slices.ContainsFunc(channel.ListFallbackCandidates(), func(later *record.Release) bool {
-			return later.IsRollback && later.Position.Compare(position) > 0 && state.IsPublishedAfter(channelName, past.Release.Name, later.Name)
+			return later.Name != past.Release.Name && later.Position.Compare(position) > 0 && state.IsFallback(channelName, past.Release.Name, later)
 		})
 		if isInRange && past.IsGood && !isWithdrawn && past.Release.Name != failed.Name && stored.findResult(position).HookState != fleetstatus.HookFailed {
 			newest = cmp.Or(newest, &past.Release)
