@@ -91,6 +91,12 @@ func (d *trackerDiscovery) hasServers() bool {
 	return slices.ContainsFunc(d.answered, func(tracker *trackerclient.DiscoveredTracker) bool { return tracker.Head.ServerCount > 0 })
 }
 
+// AreTrackersNew reports whether trackers answer, and the history marker lists none of them as a member of a group.
+func (o *Operator) AreTrackersNew(ctx context.Context) bool {
+	found, err := discoverTrackers(ctx, o.trackers)
+	return err == nil && o.marker.checkTrackersAreNew(found) == nil
+}
+
 // checkFleetIsNew returns an error unless a node reports that it has no record, and
 // nothing shows that one exists. Trackers without a record may have lost their disks.
 func (o *Operator) checkFleetIsNew(ctx context.Context, found *trackerDiscovery) error {
