@@ -35,6 +35,7 @@ type fetch struct {
 	// isFinished is set with FetchFinished. A cancelled fetch finishes at once,
 	// but stays listed until the peer answers it.
 	isFinished  bool
+	isResumed   bool // it was cancelled and started again, so the peer may still confirm the cancellation
 	isWithdrawn bool // WithdrawPieces named the piece during its write
 }
 
@@ -65,6 +66,9 @@ type downloader struct {
 // The functions of this file are called under Exchange.mutex, except runConnection.
 
 func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
+	if e.resumeFetch(action.Transfer) {
+		return
+	}
 	fetch := &fetch{
 		Transfer:    action.Transfer,
 		request:     header{kind: kindRequestInRack, key: pieceKey{action.Content, action.Piece}},
@@ -86,12 +90,44 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		d.lastActiveTime = now
 		d.window.MarkIdle()
 	}
-	if d.budgetBytes += fetch.budgetBytes; fetch.budgetBytes > 0 {
+	if fetch.budgetBytes > 0 {
 		e.ensureProber(now, d.peer, &d.path.prober)
 	}
+	d.enqueueFetch(fetch)
+}
+
+func (d *downloader) enqueueFetch(fetch *fetch) {
+	d.budgetBytes += fetch.budgetBytes
 	d.wasOnlyCancelled = false
 	d.waiting = append(d.waiting, fetch)
 	d.fillPipeline()
+}
+
+// resumeFetch reports whether a cancelled fetch of transfer was still unanswered or being written,
+// and now stands for a new one. A peer that was only paused would answer a second request too.
+func (e *Exchange) resumeFetch(transfer swarm.Transfer) bool {
+	content := e.contents[transfer.Content]
+	resumeIfMatch := func(fetch *fetch) bool {
+		isMatch := fetch.isFinished && fetch.Transfer == transfer && fetch.content == content
+		if isMatch {
+			fetch.isFinished, fetch.isResumed = false, true
+		}
+		return isMatch
+	}
+	for index := range flowcontrol.MaxStripeCount {
+		if d := e.downloaders[stripeKey{transfer.Peer, index}]; d != nil && slices.ContainsFunc(d.sent, resumeIfMatch) {
+			d.wasOnlyCancelled = false
+			return true
+		}
+	}
+	if content != nil {
+		for fetch := range content.writes {
+			if resumeIfMatch(fetch) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // cancelFetch finishes the fetch of transfer at once, whatever the state of the

@@ -117,22 +117,22 @@ func TestCancelledFetchFinishesOnce(t *testing.T) {
 			node.injectActions(cancellation, cancellation, fetch, buildFetch("mock", 1, false))
 			require.Equal(t, swarm.OutcomeCancelled, receiveValue(t, node.fetches).Outcome)
 			require.Equal(t, kindCancel, conn.receiveFrame().kind)
-			require.Equal(t, kindRequestInRack, conn.receiveFrame().kind)
+			require.Equal(t, 1, conn.receiveFrame().key.index, "piece 0 has only one unanswered request")
 
-			expected := swarm.OutcomeStored
 			if crossesCancellation {
 				conn.sendFrame(kindRawPiece, 0, smallPieceBytes, content.pieces[0])
-				waitUntil(t, func() bool { return content.writeCount.Load() > 0 })
-				node.injectActions(cancellation) // as swarm.Node does on PiecesAcquired
-				expected = swarm.OutcomeCancelled
+				conn.sendFrame(kindRawPiece, 1, smallPieceBytes, content.pieces[1])
 			} else {
 				conn.sendFrame(kindCancelled, 0, 0, nil)
+				conn.sendFrame(kindRawPiece, 1, smallPieceBytes, content.pieces[1])
+				require.Equal(t, 0, conn.receiveFrame().key.index, "the request is repeated")
+				conn.sendFrame(kindRawPiece, 0, smallPieceBytes, content.pieces[0])
 			}
-			conn.sendFrame(kindRawPiece, 0, smallPieceBytes, content.pieces[0])
-			conn.sendFrame(kindBusy, 1, 0, nil) // It is read after any write of piece 0.
-			require.Equal(t, expected, receiveValue(t, node.fetches).Outcome)
-			require.Equal(t, swarm.OutcomeBusy, receiveValue(t, node.fetches).Outcome)
-			require.EqualValues(t, 1, content.writeCount.Load())
+			for range 2 {
+				require.Equal(t, swarm.OutcomeStored, receiveValue(t, node.fetches).Outcome)
+			}
+			require.EqualValues(t, 2, content.writeCount.Load())
+			require.EqualValues(t, 2*smallPieceBytes, node.GetStatistics().DownloadedBytes)
 			require.Empty(t, node.fetches)
 		})
 	}
@@ -143,7 +143,7 @@ func TestPieceThatCrossesItsCancellationIsStoredOnce(t *testing.T) {
 	fetch := buildFetch("mock", 0, false)
 	cancellation := swarm.CancelFetch{Transfer: fetch.Transfer}
 	node.injectActions(cancellation, fetch, cancellation, buildFetch("mock", 1, false))
-	for _, index := range []int{0, 0, 1} {
+	for index := range 2 {
 		conn.sendFrame(kindRawPiece, index, smallPieceBytes, content.pieces[index])
 	}
 	for _, expected := range []swarm.Outcome{swarm.OutcomeCancelled, swarm.OutcomeCancelled, swarm.OutcomeStored} {

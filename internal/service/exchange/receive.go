@@ -76,8 +76,12 @@ func (d *downloader) matchResponse(response header) (*fetch, error) {
 	if response.payloadBytes > 0 {
 		return fetch, nil
 	}
-	d.removeAnswered()
-	e.finishFetch(fetch, refusalOutcomes[response.kind], 0)
+	if d.removeAnswered(); response.kind == kindCancelled && fetch.isResumed && !fetch.isFinished {
+		fetch.isResumed = false
+		d.enqueueFetch(fetch)
+	} else {
+		e.finishFetch(fetch, refusalOutcomes[response.kind], 0)
+	}
 	return nil, nil //nolint:nilnil // A refusal is neither a piece nor an error.
 }
 
