@@ -75,6 +75,7 @@ func TestAgentRefusesInvalidFlags(t *testing.T) {
 	fleet := NewFleet(t)
 	for flag, value := range map[string]string{
 		"--dscp": "64", "--max-reload-percent": "0", "--hook-timeout": "0s", "--scrub-rate": "fast", "--advertise": "host", "--listen": "7071", "--rack": "",
+		"--expire-after": "1m",
 	} {
 		agent := fleet.StartAgent("ams", "r1", "--tracker", ReserveAddress(t), flag, value)
 		agent.Wait().RequireFailure(t, 2, flag)

@@ -1,27 +1,36 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
 
+const defaultExpireAfter = 5 * time.Minute
+
 // ephemeralFlags are those of an agent whose host is not expected to return.
 type ephemeralFlags struct {
-	Ephemeral   bool     `help:"Leave the fleet on a clean exit, and expire when silent. No command waits for an ephemeral server that is unreachable, but its crash can still fail a release."`
-	ExpireAfter duration `default:"5m" help:"With --ephemeral, the silence after which the trackers remove the server."`
+	Ephemeral   bool      `help:"Leave the fleet on a clean exit, and expire when silent. No command waits for an ephemeral server that is unreachable, but its crash can still fail a release."`
+	ExpireAfter *duration `help:"With --ephemeral, the silence after which the trackers remove the server (default: 5m)." placeholder:"DURATION"`
 }
 
 func (f *ephemeralFlags) checkExpiry() error {
-	if expireAfter := time.Duration(f.ExpireAfter); expireAfter < time.Second {
-		return fmt.Errorf("--expire-after %s: expected at least 1s", expireAfter)
+	switch {
+	case f.ExpireAfter != nil && !f.Ephemeral:
+		return errors.New("--expire-after requires --ephemeral; other servers never expire")
+	case f.Ephemeral && f.getExpireAfter() < time.Second:
+		return fmt.Errorf("--expire-after %s: expected at least 1s", f.getExpireAfter())
 	}
 	return nil
 }
 
 // getExpireAfter returns agent.Config.ExpireAfter.
 func (f *ephemeralFlags) getExpireAfter() time.Duration {
-	if !f.Ephemeral {
+	switch {
+	case !f.Ephemeral:
 		return 0
+	case f.ExpireAfter == nil:
+		return defaultExpireAfter
 	}
-	return time.Duration(f.ExpireAfter)
+	return time.Duration(*f.ExpireAfter)
 }
