@@ -58,6 +58,9 @@ What can be detected is: a sole tracker stores every record first, so a later on
 
 **Activation without trackers.** In the same pair, only A and B start. They must finish record 1 without the tracker and the origin, so they activate it in both.
 
+**A sole tracker that is replaced while the origin is cut off.** The tracker, the origin and server A are cut off from B and C, and the tracker's disk is lost. In the first execution they had confirmed a command, as they must if B and C have lost power. In the second they had not.
+An empty tracker with B and C sees the same in both, so it waits for the origin or for `trackers recover`. To let all servers outside the origin's site resume by themselves would help only fleets without a dead server, and make commands fail whenever the larger of two sites is dark.
+
 **Holders that nobody knows.** Some nodes are cut off, new or returning nodes confirm a command without them, and are down when the trackers are replaced. The former cannot tell that from an execution without the latter.
 An ephemeral server that holds the only copy is also forgotten once it leaves or expires.
 
