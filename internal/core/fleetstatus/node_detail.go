@@ -111,16 +111,18 @@ func FormatNodeDetail(detail *NodeDetail) string {
 		{"Certificate", cmp.Or(detail.CertificateSerial, "-")},
 	}
 	for _, channel := range listPointers(detail.Channels) {
-		rows = append(append(rows, nil), channel.formatRows()...)
+		rows = append(append(rows, nil), channel.formatRows(detail.IsOrigin)...)
 	}
 	return FormatTable(rows)
 }
 
 // formatRows omits the empty values.
-func (c *NodeChannel) formatRows() [][]string {
+func (c *NodeChannel) formatRows(isOrigin bool) [][]string {
 	state, target := string(c.State), c.TargetRelease
 	if c.State == StateActive && c.HookState.IsUnfinished() {
 		state = "activating"
+	} else if c.State == StateStaged && isOrigin {
+		state = "stored"
 	}
 	if c.StateSeconds != nil {
 		state += " for " + (time.Duration(*c.StateSeconds) * time.Second).String()
