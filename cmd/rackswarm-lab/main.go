@@ -34,6 +34,9 @@ type commandLine struct {
 	Sweep    sweepCommand    `cmd:"" help:"Simulate a rollout on each of many generated networks, and compare its time with the bound."`
 	List     listCommand     `cmd:"" help:"List the built-in scenarios."`
 
+	TrackerLoad       trackerLoadCommand       `cmd:"" help:"Measure real trackers under thousands of protocol-level agents."`
+	TrackerLoadWorker trackerLoadWorkerCommand `cmd:"" hidden:""`
+
 	HTTPNode httpNodeCommand `cmd:"" name:"http-node" hidden:""`
 	MockPeer mockPeerCommand `cmd:"" hidden:""`
 }

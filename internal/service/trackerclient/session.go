@@ -64,6 +64,7 @@ type Config struct {
 	OnFleet func(*topology.Fleet)
 	// OnAssignments, if not nil, is called after the result of GetAssignment may have changed. It must not block.
 	OnAssignments func()
+	ExternalTable ExternalTable // nil in an agent or an origin
 	Logger        *slog.Logger
 }
 
@@ -205,6 +206,9 @@ func (s *Session) mergeFleet(message *trackerpb.TrackerMessage, address string, 
 	if s.dropUncertainPeers(own); isLedgerEmpty && message.GetMembership() != nil && own.HasGroup() && !slices.Contains(own.State.Trackers.Addresses, address) {
 		return errors.New("the tracker has no record, and is not a member of the node's group")
 	}
+	if external := s.config.ExternalTable; external != nil {
+		return external.MergeMessage(message)
+	}
 	version := s.table.GetVersion()
 	err := s.table.Merge(message.GetMembership())
 	if isLedgerEmpty && message.GetMembership() != nil && own == nil {
@@ -261,8 +265,11 @@ func (s *Session) getInventory(isTableRequested bool) (*trackerpb.Inventory, *tr
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropUncertainPeers(s.config.Ledger.GetNewest())
-	inventory.MembershipDigest = s.table.GetDigest()
-	if isTableRequested {
+	if external := s.config.ExternalTable; external != nil {
+		if inventory.MembershipDigest = external.GetDigest(); isTableRequested {
+			return inventory, external.ListEntries()
+		}
+	} else if inventory.MembershipDigest = s.table.GetDigest(); isTableRequested {
 		return inventory, s.table.ListChanges(0)
 	}
 	return inventory, nil

@@ -1,0 +1,82 @@
+package trackerload
+
+import (
+	"math/big"
+	"sync"
+
+	"rackswarm/internal/core/membership"
+	"rackswarm/internal/format/trackerpb"
+)
+
+// entryPool holds each membership entry once for all agents of a process. A table for each of 10,000 would take 40 GB.
+type entryPool struct {
+	mutex   sync.RWMutex
+	entries []*trackerpb.Member
+	indexes map[entryKey]int
+	digests sync.Map // from the bytes of a set of indexes to a func() uint64
+}
+
+type entryKey struct {
+	name                   string
+	generation, shardEpoch uint64
+	isRemoved              bool
+}
+
+// addEntries returns the set of the indexes of entries.
+func (p *entryPool) addEntries(entries []*trackerpb.Member) *big.Int {
+	set := new(big.Int)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.indexes == nil {
+		p.indexes = map[entryKey]int{}
+	}
+	for _, entry := range entries {
+		key := entryKey{entry.GetName(), entry.GetGeneration(), entry.GetShardEpoch(), entry.GetIsRemoved()}
+		index, isKnown := p.indexes[key]
+		if !isKnown {
+			index = len(p.entries)
+			p.indexes[key], p.entries = index, append(p.entries, entry)
+		}
+		set.SetBit(set, index, 1)
+	}
+	return set
+}
+
+// pooledTable is the set of entries that one agent has received. Merging is commutative, so the set determines its table.
+type pooledTable struct {
+	pool     *entryPool
+	received big.Int
+	digest   uint64 // 0 until it is computed
+}
+
+func (t *pooledTable) MergeMessage(message *trackerpb.TrackerMessage) error {
+	if entries := message.GetMembership().GetMembers(); len(entries) > 0 {
+		t.received.Or(&t.received, t.pool.addEntries(entries))
+		t.digest = 0
+	}
+	return nil
+}
+
+func (t *pooledTable) GetDigest() uint64 {
+	if t.digest == 0 {
+		computeDigest, _ := t.pool.digests.LoadOrStore(string(t.received.Bytes()), sync.OnceValue(func() uint64 { return t.buildTable().GetDigest() }))
+		t.digest = computeDigest.(func() uint64)() //nolint:forcetypeassert // the map holds no other type
+	}
+	return t.digest
+}
+
+func (t *pooledTable) ListEntries() *trackerpb.Membership { return t.buildTable().ListChanges(0) }
+
+func (t *pooledTable) buildTable() *membership.Table {
+	t.pool.mutex.RLock()
+	entries := t.pool.entries
+	t.pool.mutex.RUnlock()
+	table, received := &membership.Table{}, &trackerpb.Membership{}
+	for index, entry := range entries {
+		if t.received.Bit(index) == 1 {
+			received.Members = append(received.Members, entry)
+		}
+	}
+	_ = table.Merge(received) // a tracker has validated every entry
+	return table
+}
