@@ -113,7 +113,7 @@ func TestActivationWithDeadAndCordonedServersOutlastsTheUpgrade(t *testing.T) {
 		u.publish(0, "slow").RequireSuccess(t)
 		interrupted := u.waitForSlowHooks(racks)
 
-		u.runCommand(0, "pause").RequireSuccess(t)
+		u.runCommand(0, "pause").RequireSuccess(t) // Otherwise an old agent may start a hook, which its upgrade then interrupts.
 		u.upgradeRunningNodes()
 		u.runCommand(0, "resume").RequireSuccess(t)
 		require.NoError(t, os.WriteFile(u.getPath("gate"), nil, 0o600))
@@ -145,7 +145,6 @@ func (u *rollingUpgrade) waitForSlowHooks(racks [][]*node) (running []*node) {
 	return running
 }
 
-// The two versions do not share the slots of a rack, so the upgrade of a fleet with hooks starts with a pause.
 func TestPausedRacksWithBothVersionsReloadOneServerAtATime(t *testing.T) {
 	t.Parallel()
 	runForEachGroupSize(t, 3, func(t *testing.T, u *rollingUpgrade) {
@@ -206,18 +205,22 @@ func TestFailedCanaryOutlastsTheUpgrade(t *testing.T) {
 	})
 }
 
+func (u *rollingUpgrade) publishReleaseThatFailsInTwoRacks() {
+	u.publish(0, "bad").RequireSuccess(u.tb)
+	for _, rack := range [][]*node{u.agents[:2], u.agents[2:4]} {
+		e2e.WaitUntil(u.tb, "the hook has failed in two racks", func() bool {
+			return slices.ContainsFunc(rack, func(agent *node) bool { return u.getServers()[agent.name].State == "failed" })
+		})
+	}
+}
+
 func TestHaltOfEveryRackOutlastsTheUpgrade(t *testing.T) {
 	t.Parallel()
 	runForEachGroupSize(t, 2, func(t *testing.T, u *rollingUpgrade) {
 		t.Helper()
 		protected := u.agents[4:] // Their rack has no failure, so only the trackers halt it.
 		killNodes(protected...)
-		u.publish(0, "bad").RequireSuccess(t)
-		for _, rack := range [][]*node{u.agents[:2], u.agents[2:4]} {
-			e2e.WaitUntil(t, "the hook has failed in two racks", func() bool {
-				return slices.ContainsFunc(rack, func(agent *node) bool { return u.getServers()[agent.name].State == "failed" })
-			})
-		}
+		u.publishReleaseThatFailsInTwoRacks()
 		startNodes(protected...)
 		waitUntilHalted := func() {
 			for _, agent := range protected {

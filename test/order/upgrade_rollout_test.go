@@ -299,18 +299,18 @@ func checkRolloutDuringUpgrade(t *testing.T, versionFlag string) {
 	t.Helper()
 	u := startRollingUpgrade(t, versionFlag, rolloutCap)
 	u.upgradeControlPlane()
-	// Each rack has both versions during the download.
+	// Each rack has both versions until the rollout has ended.
 	for _, index := range []int{0, 1, 5} {
 		u.upgradeNodes(u.agents[index])
 		u.waitForProgress()
 	}
-	u.upgradeNodes(u.agents[2:5]...)
 	// The rest can take longer than one e2e.DefaultTimeout at rolloutCap.
 	e2e.WaitUntil(t, "every server has three fifths of v2", func() bool {
 		return !slices.ContainsFunc(u.getStatus().Servers, func(server e2e.ServerStatus) bool { return server.VerifiedBytes < modelSize*3/5 })
 	})
 	u.waitForStatus("active: activated on 6 of 6 servers")
 	e2e.WaitUntil(t, "the abandoned upload has lapsed", func() bool { return !strings.Contains(u.runCommand(0, "status").RequireSuccess(t).Stdout, "voice-3") })
+	u.upgradeNodes(u.agents[2:5]...)
 	u.requireCompletion()
 }
 

@@ -11,5 +11,6 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 		FailedPosition: c.FailedPosition, FailedName: c.FailedRelease, FailureCause: c.Reason, FailureRecordPosition: c.FailureRecordPosition,
 		Fault: c.Fault, FaultRecordPosition: c.FaultRecordPosition, IsConfirmed: c.IsConfirmed,
 		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures,
+		PredatesController: c.PredatesController, IsHookRunning: c.HookState == HookRunning,
 	}
 }

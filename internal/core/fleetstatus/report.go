@@ -82,7 +82,7 @@ type ChannelReport struct {
 	Health                               rollout.Health
 	Fault                                string
 	IsConfirmed                          bool
-	IsActivating                         bool
+	IsActivating, PredatesController     bool
 	// SurvivedPosition is that of the newest record.PastRollout of unknown outcome whose activation has succeeded in this process, or zero.
 	SurvivedPosition record.Position
 	// FailedRelease is the name of the release at FailedPosition.

@@ -188,6 +188,7 @@ func DecodeActivation(channel *trackerpb.ChannelDetails) ChannelReport {
 		Fault: channel.GetFault(), FaultRecordPosition: record.DecodePosition(channel.GetFaultRecordPosition()),
 	}
 	if channel.MaxHookFailures == nil && (decoded.MaxReloadPercent > 0 || decoded.HookState != HookNone) {
+		decoded.PredatesController = true
 		decoded.MaxHookFailures, decoded.MaxReloadPercent = defaultMaxHookFailures, cmp.Or(decoded.MaxReloadPercent, defaultMaxReloadPercent)
 	}
 	if decoded.HookState == HookFailed {

@@ -95,7 +95,7 @@ func (s State) Assign(fleet record.State, channelName string, member topology.Me
 	controlled, channel := s.Channels[channelName], fleet.GetChannel(channelName)
 	assignment := Assignment{RollbackPosition: controlled.RollbackPosition, BlockedPositions: controlled.listBlockedPositions(channel, member, report)}
 	for _, rollout := range controlled.Rollouts {
-		if rollout.Entries[member.Name].Phase == PhaseGranted {
+		if rollout.Entries[member.Name].hasGrant() {
 			assignment.GrantedPosition = rollout.Position
 		}
 	}
@@ -145,7 +145,7 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 	}
 	own, effective := rollout.Entries[member.Name], c.getEffectiveEntry(rollout, member.Name)
 	switch {
-	case own.Phase == PhaseGranted, own.Phase == PhaseObserved, own.Phase == PhaseConfirmed, isRetryRequested(channel, member, effective):
+	case own.Phase == PhaseGranted && (own.hasGrant() || report.RunningPosition == release.Position), own.Phase == PhaseObserved, own.Phase == PhaseConfirmed, isRetryRequested(channel, member, effective):
 		return BlockNone
 	case effective.Cause != "":
 		return BlockFailure

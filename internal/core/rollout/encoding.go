@@ -77,6 +77,7 @@ func encodeEntry(nodeName string, entry Entry) *trackerpb.RolloutEntry {
 		NodeName: nodeName, Phase: uint32(entry.Phase), Presence: uint32(entry.Presence), Site: entry.Location.Site, Rack: entry.Location.Rack,
 		Cause: entry.Cause, RecordPosition: record.EncodeOptionalPosition(entry.RecordPosition),
 		IsCanary: entry.IsCanary, IsLate: entry.IsLate, IsExempt: entry.IsExempt, IsRetry: entry.IsRetry, IsEphemeral: entry.IsEphemeral,
+		IsSelfGranted: entry.IsSelfGranted,
 	}
 }
 
@@ -85,6 +86,7 @@ func decodeEntry(encoded *trackerpb.RolloutEntry) Entry {
 		Phase: Phase(encoded.GetPhase()), Presence: Presence(encoded.GetPresence()), Location: topology.Location{Site: encoded.GetSite(), Rack: encoded.GetRack()},
 		Cause: encoded.GetCause(), RecordPosition: record.DecodePosition(encoded.GetRecordPosition()),
 		IsCanary: encoded.GetIsCanary(), IsLate: encoded.GetIsLate(), IsExempt: encoded.GetIsExempt(), IsRetry: encoded.GetIsRetry(), IsEphemeral: encoded.GetIsEphemeral(),
+		IsSelfGranted: encoded.GetIsSelfGranted(),
 	}
 }
 

@@ -137,7 +137,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 	if server.IsReachable && (entry.Phase == PhaseAbsent || entry.Phase == PhaseUnknown) {
 		entry = p.deriveEntry(rollout, server, p.isOpen(rollout))
 	}
-	entry = p.applyFailures(rollout, server, entry)
+	entry = p.applyFailures(rollout, server, p.applyUngrantedActivation(rollout, server, entry))
 	if server.IsReachable {
 		entry = p.applySuccess(rollout, server, entry)
 	} else if entry.Phase == PhaseGranted && server.Report.RunningPosition == rollout.Position && server.Report.IsHealthy() && server.HasDeparted {

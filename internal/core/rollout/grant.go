@@ -31,7 +31,7 @@ func (p *pass) selectRelease(server *Server) *record.Release {
 // findRequest returns the rollout in which server requests a grant that only a slot may withhold, or nil.
 func (p *pass) findRequest(server *Server) *Rollout {
 	rollout := p.FindRollout(server.Report.AwaitedPosition)
-	if rollout == nil || !server.IsReachable || rollout.Entries[server.Name].Phase == PhaseGranted || rollout.Result == ResultRolledBack {
+	if rollout == nil || !server.IsReachable || rollout.Entries[server.Name].hasGrant() || rollout.Result == ResultRolledBack {
 		return nil
 	}
 	if server.Report.RunningPosition == rollout.Position { // to repeat its hook
@@ -64,7 +64,8 @@ func (p *pass) grantActivations() {
 			key := rackRollout{server.Location, rollout, p.occupiesSlot(rollout, server)}
 			if !p.needsSlot(rollout, server) {
 				p.grantActivation(rollout, server)
-			} else if isFull[key] = isFull[key] || !p.hasFreeSlot(rollout, server.Location, key.isTransfer); !isFull[key] && !p.awaitsSoak(rollout, server) && !p.yieldsSlot(rollout, server) {
+			} else if isFull[key] = isFull[key] || !p.hasFreeSlot(rollout, server.Location, key.isTransfer); !isFull[key] &&
+				!p.awaitsSoak(rollout, server) && !p.yieldsSlot(rollout, server) && !p.awaitsUngrantedClaims(server) {
 				p.grantActivation(rollout, server)
 			}
 		}
@@ -101,6 +102,7 @@ func (p *pass) grantActivation(rollout *Rollout, server *Server) {
 		entry.Cause, entry.RecordPosition, entry.IsRetry = previous.Cause, p.channel.FindHookRetry(server.Member), true
 		entry.IsCanary = entry.IsCanary || previous.IsCanary
 	}
+	entry.IsSelfGranted = false
 	entry.Phase, entry.IsExempt = PhaseGranted, entry.IsExempt && entry.Phase != PhaseObserved || isExempt(rollout, server)
 	for _, other := range p.Rollouts {
 		if earlier := other.Entries[server.Name]; earlier.Phase == PhaseGranted {
@@ -115,6 +117,9 @@ func (p *pass) grantActivation(rollout *Rollout, server *Server) {
 func (p *pass) occupiesSlot(rollout *Rollout, server *Server) bool {
 	if p.fleet.IsCordoned(server.Name) {
 		return false
+	}
+	if server.Report.PredatesController && (server.IsReachable || server.Report.IsHookRunning && !server.isAbsent()) {
+		return server.Report.IsHookRunning
 	}
 	if !server.IsReachable {
 		entry := p.getEffectiveEntry(rollout, server.Name)
@@ -132,7 +137,7 @@ func (p *pass) occupiesSlot(rollout *Rollout, server *Server) bool {
 // hasFreeSlot disregards the grants of other rollouts if isTransfer is set, for a server that gives up such a grant.
 func (p *pass) hasFreeSlot(rollout *Rollout, location topology.Location, isTransfer bool) bool {
 	return p.computeSlotCount(rollout, location) > countFunc(p.racks[location], func(server *Server) bool {
-		return p.occupiesSlot(rollout, server) && (!isTransfer || !server.IsReachable || rollout.Entries[server.Name].Phase == PhaseGranted)
+		return p.occupiesSlot(rollout, server) && (!isTransfer || !server.IsReachable || server.runsUngrantedHook() || rollout.Entries[server.Name].hasGrant())
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // ImportRollout returns s with a rollout that a version before the controller has recorded. unfinished
-// says for each server without a success whether it has failed. It gets a grant, which its next report resolves.
+// says for each server without a success whether it has failed. It gets a self-granted entry, which its next report resolves.
 func (s State) ImportRollout(fleet record.State, channelName string, position record.Position, hasSucceeded bool, unfinished map[topology.Member]bool) State {
 	channel := fleet.GetChannel(channelName)
 	release := findRelease(channel, position)
@@ -21,7 +21,7 @@ func (s State) ImportRollout(fleet record.State, channelName string, position re
 		rollout.Result = ResultSucceeded
 	}
 	for member, hasFailed := range unfinished {
-		entry := Entry{Phase: PhaseGranted, Location: member.Location, IsCanary: release == channel.Staged}
+		entry := Entry{Phase: PhaseGranted, IsSelfGranted: true, Location: member.Location, IsCanary: release == channel.Staged}
 		if hasFailed {
 			entry.Presence = PresenceLost
 		}

@@ -48,6 +48,8 @@ type Report struct {
 	MaxReloadPercent int
 	// MaxFailureCount is the number of failures that halts the server's rack; 0 never does.
 	MaxFailureCount int
+	// PredatesController is set for an agent that requests no grants, and IsHookRunning shows its activations instead.
+	PredatesController, IsHookRunning bool
 }
 
 // HasHooks reports whether the server has a hook or a health check.

@@ -66,10 +66,15 @@ type Entry struct {
 	IsLate bool
 	// IsExempt is set if a successful rollout supplies the server's first release, or still observes it. It has no slot, and counts in no halt.
 	IsExempt bool
-	// IsRetry is set while the grant follows a retry-hook. Its success clears Cause.
+	// IsRetry is set while the grant follows a retry-hook, or is self-granted and follows a silence. Its success clears Cause.
 	IsRetry     bool
 	IsEphemeral bool
+	// IsSelfGranted is set if an agent that predates the controller has started the activation. After its upgrade, it needs a slot to continue.
+	IsSelfGranted bool
 }
+
+// hasGrant reports whether the controller permits the server to activate.
+func (e Entry) hasGrant() bool { return e.Phase == PhaseGranted && !e.IsSelfGranted }
 
 // IsSilent reports whether the release may have stopped the server.
 func (e Entry) IsSilent() bool { return e.Phase == PhaseUnknown || e.Presence >= PresenceSilent }

@@ -180,6 +180,7 @@ type RolloutEntry struct {
 	IsExempt       bool               `protobuf:"varint,10,opt,name=is_exempt,json=isExempt,proto3" json:"is_exempt,omitempty"`
 	IsRetry        bool               `protobuf:"varint,11,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	IsEphemeral    bool               `protobuf:"varint,12,opt,name=is_ephemeral,json=isEphemeral,proto3" json:"is_ephemeral,omitempty"`
+	IsSelfGranted  bool               `protobuf:"varint,13,opt,name=is_self_granted,json=isSelfGranted,proto3" json:"is_self_granted,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -294,6 +295,13 @@ func (x *RolloutEntry) GetIsRetry() bool {
 func (x *RolloutEntry) GetIsEphemeral() bool {
 	if x != nil {
 		return x.IsEphemeral
+	}
+	return false
+}
+
+func (x *RolloutEntry) GetIsSelfGranted() bool {
+	if x != nil {
+		return x.IsSelfGranted
 	}
 	return false
 }
@@ -860,7 +868,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\xf4\x02\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\x9c\x03\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
@@ -874,7 +882,8 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\tis_exempt\x18\n" +
 	" \x01(\bR\bisExempt\x12\x19\n" +
 	"\bis_retry\x18\v \x01(\bR\aisRetry\x12!\n" +
-	"\fis_ephemeral\x18\f \x01(\bR\visEphemeral\"F\n" +
+	"\fis_ephemeral\x18\f \x01(\bR\visEphemeral\x12&\n" +
+	"\x0fis_self_granted\x18\r \x01(\bR\risSelfGranted\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"rackswarm/internal/core/legacyreload"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/eventlog"
@@ -42,6 +43,7 @@ func (t *Tracker) newAPIHandler(server *transport.Server) http.Handler {
 	server.AllowPublishers(trackerpb.PathSubmit, trackerpb.PathDiscovery, trackerpb.PathProcess)
 	routes := http.NewServeMux()
 	routes.Handle("/", transport.RequireOperator(mux))
+	routes.Handle("POST "+legacyreload.Path, transport.NewHandler(legacyreload.MaxMessageSize, t.answerLegacyAgent))
 	routes.Handle("POST "+trackerpb.PathRelay, transport.NewHandler(trackerpb.MaxMessageSize, t.listRelayedReports))
 	handleReadOnly("GET "+eventlog.Path, t.events)
 	routes.Handle("GET "+eventlog.Path, t.events) // for the other members

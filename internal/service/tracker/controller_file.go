@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/legacyreload"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -51,7 +52,7 @@ func (t *Tracker) migrateAttempts(file *trackerpb.AttemptFile) (state rollout.St
 		unfinished := map[topology.Member]bool{}
 		for _, attempt := range list.GetAttempts() {
 			isCleared := record.DecodePosition(attempt.GetHaltClearedPosition()).Compare(fleet.GetChannel(list.GetChannel()).HaltClearedPosition) < 0
-			if !isCleared && slices.Contains([]trackerpb.Attempt_Outcome{trackerpb.Attempt_OUTCOME_STARTED, trackerpb.Attempt_OUTCOME_FAILED}, attempt.GetOutcome()) {
+			if !isCleared && !legacyreload.IsHaltMarker(attempt) && slices.Contains([]trackerpb.Attempt_Outcome{trackerpb.Attempt_OUTCOME_STARTED, trackerpb.Attempt_OUTCOME_FAILED}, attempt.GetOutcome()) {
 				server := topology.Member{Name: attempt.GetNodeName(), Location: topology.Location{Site: attempt.GetSite(), Rack: attempt.GetRack()}}
 				unfinished[server] = attempt.GetOutcome() == trackerpb.Attempt_OUTCOME_FAILED
 			}
