@@ -66,7 +66,7 @@ func TestChartDeliversReleaseToExamplePod(t *testing.T) {
 	r.runProgram("kubectl", "create", "secret", "generic", "operator", "--from-literal=authority.key=dummy")
 	r.runHelm("install", "--set=credentialsSecret=operator").RequireFailure(t, 1, "holds the operator directory")
 	const hookValue = "--set=agent.extraArgs={--activation-hook=echo $NODE_NAME $RACKSWARM_RELEASE_NAME >/tmp/hook}"
-	require.Contains(t, r.runHelm("install", hookValue).RequireSuccess(t).Stdout, "RACKSWARM_TRACKER="+trackerAddresses)
+	require.Contains(t, r.runHelm("install", hookValue, "--set=agent.labelsFromNode.gpu=nvidia.com/gpu.product").RequireSuccess(t).Stdout, "RACKSWARM_TRACKER="+trackerAddresses)
 
 	trackers := r.preparePods("app.kubernetes.io/component=tracker", 3)
 	origins := r.preparePods("app.kubernetes.io/component=origin", 1)
@@ -76,12 +76,13 @@ func TestChartDeliversReleaseToExamplePod(t *testing.T) {
 	}
 	topologyContainer := agents[2].pod.Spec.InitContainers[0]
 	r.startContainer(*agents[2], topologyContainer).Wait().RequireFailure(t, 1, `label "topology.kubernetes.io/zone" of Node "node-3" is missing`)
-	r.runProgram("kubectl", "label", "node", "node-3", "topology.kubernetes.io/zone=007")
+	r.runProgram("kubectl", "label", "node", "node-3", "topology.kubernetes.io/zone=007", "nvidia.com/gpu.product=H100")
 	allPods := slices.Concat(trackers, origins, agents)
 	r.startPods(allPods...)
 	r.waitUntilReady(allPods...) // helm install --wait needs this before trackers init.
 	r.runOperator("trackers", "init", "--fleet=production")
 	r.waitForServers("node-1 ams/r1 ", "node-2 ams/r2 ", "node-3 fra/007 ")
+	require.Regexp(t, `Labels +gpu=H100\n`, r.runOperator("status", "node-3"))
 
 	r.runProgram("kubectl", "apply", "--filename", packagingDirectory+"/helm/examples/inference.yaml")
 	inference := r.preparePods("app=inference", 1)[0]

@@ -18,6 +18,7 @@ type activateCommand struct {
 	Site    []string    `env:"RACKSWARM_ACTIVATE_SITE" help:"Activate only at this site. Repeatable." placeholder:"SITE" nonempty:"" scoped:"" sep:"none"`
 	Rack    []string    `env:"RACKSWARM_ACTIVATE_RACK" help:"Activate only in this rack of each --site. Repeatable." placeholder:"RACK" nonempty:"" scoped:"" sep:"none"`
 	Server  []string    `env:"RACKSWARM_ACTIVATE_SERVER" help:"Activate only on this server. Repeatable." placeholder:"NAME" nonempty:"" scoped:"" sep:"none"`
+	Label   labelList   `env:"RACKSWARM_ACTIVATE_LABEL" help:"Activate only on servers with this label. If repeated, they need all." placeholder:"KEY=VALUE" nonempty:"" scoped:"" sep:"none"`
 	Percent *int        `env:"RACKSWARM_ACTIVATE_PERCENT" help:"Activate only on about this share of the selected servers, 1 to 100." placeholder:"N" nonempty:"" scoped:"" single:""`
 
 	SkipSteps bool `help:"End the running plan of the release, and activate it on every server." scoped:""`
@@ -76,7 +77,7 @@ func (c *activateCommand) listSelectors() []record.Selector {
 	for _, site := range getValuesOrWildcard(c.Site) {
 		for _, rack := range getValuesOrWildcard(c.Rack) {
 			for _, server := range getValuesOrWildcard(c.Server) {
-				if selector := (record.Selector{Site: site, Rack: rack, Server: server, Percent: percent}); selector != (record.Selector{}) {
+				if selector := (record.Selector{Site: site, Rack: rack, Server: server, Labels: c.Label.getLabels(), Percent: percent}); selector != (record.Selector{}) {
 					selectors = append(selectors, selector)
 				}
 			}

@@ -21,14 +21,15 @@ type agentCommand struct {
 	peerFlags
 	ephemeralFlags
 
-	Rack             string   `help:"Rack of the server. Rack names are scoped to their site." placeholder:"NAME" required:""`
-	Channel          []string `default:"default" help:"Channel to subscribe to; repeatable. Default: default." placeholder:"NAME"`
-	RetainReleases   int      `default:"2" help:"Number of activated releases to keep in each channel, the active one included. The last one whose hook succeeded is always kept."`
-	ActivationHook   string   `help:"Shell command to run after each switch, with RACKSWARM_RELEASE_NAME, RACKSWARM_RELEASE_PATH, RACKSWARM_PREVIOUS_RELEASE_NAME and RACKSWARM_CHANNEL in its environment." placeholder:"COMMAND"`
-	ChannelHook      []string `help:"Replaces --activation-hook for one channel; repeatable. An empty COMMAND means no hook." placeholder:"CHANNEL=COMMAND" sep:"none"`
-	HookTimeout      duration `default:"10m" help:"Time after which a hook is killed and counts as failed. That of the activation hook includes the first successful health check."`
-	MaxReloadPercent int      `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
-	MaxHookFailures  int      `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one, at least two, that halt it everywhere; 0 never halts."`
+	Rack             string    `help:"Rack of the server. Rack names are scoped to their site." placeholder:"NAME" required:""`
+	Channel          []string  `default:"default" help:"Channel to subscribe to; repeatable. Default: default." placeholder:"NAME"`
+	Label            labelList `help:"Label of the server, such as gpu=h100, for selectors and variants; repeatable." placeholder:"KEY=VALUE"`
+	RetainReleases   int       `default:"2" help:"Number of activated releases to keep in each channel, the active one included. The last one whose hook succeeded is always kept."`
+	ActivationHook   string    `help:"Shell command to run after each switch, with RACKSWARM_RELEASE_NAME, RACKSWARM_RELEASE_PATH, RACKSWARM_PREVIOUS_RELEASE_NAME and RACKSWARM_CHANNEL in its environment." placeholder:"COMMAND"`
+	ChannelHook      []string  `help:"Replaces --activation-hook for one channel; repeatable. An empty COMMAND means no hook." placeholder:"CHANNEL=COMMAND" sep:"none"`
+	HookTimeout      duration  `default:"10m" help:"Time after which a hook is killed and counts as failed. That of the activation hook includes the first successful health check."`
+	MaxReloadPercent int       `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
+	MaxHookFailures  int       `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one, at least two, that halt it everywhere; 0 never halts."`
 
 	RevertOnHookFailure bool `help:"If a hook fails, switch back to the fallback release, normally the last whose hook succeeded, and run the hook for it. The server still counts as failed."`
 
@@ -113,7 +114,7 @@ func (c *agentCommand) Run(ctx context.Context, environment *environment) error 
 	}
 	go memorylimit.Run(ctx, agentHeapBudgetBytes)
 	return c.runNode(ctx, environment, agent.Config{
-		Self:                 topology.Member{Location: topology.Location{Rack: c.Rack}},
+		Self:                 topology.Member{Location: topology.Location{Rack: c.Rack}, Labels: c.Label.getLabels()},
 		ChannelHooks:         hooks,
 		ExpireAfter:          c.getExpireAfter(),
 		RetainedReleaseCount: c.RetainReleases,

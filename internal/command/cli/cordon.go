@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -12,9 +13,18 @@ import (
 
 // cordonFlags are common to cordon and uncordon.
 type cordonFlags struct {
-	Names []string `arg:"" help:"Names of servers." name:"node" sep:"none"`
+	Names []string  `arg:"" help:"Names of servers." name:"node" optional:"" sep:"none"`
+	Label labelList `env:"RACKSWARM_CORDON_LABEL" help:"Select the servers that have this label now. If repeated, they need all." placeholder:"KEY=VALUE" nonempty:"" scoped:"" sep:"none"`
 
 	operatorFlags
+}
+
+// Validate is called by kong after it has applied the flags.
+func (f cordonFlags) Validate() error {
+	if len(f.Names) == 0 && len(f.Label) == 0 {
+		return errors.New(`expected "<node> ..." or --label`)
+	}
+	return nil
 }
 
 type cordonCommand struct{ cordonFlags }
@@ -35,8 +45,11 @@ func (f cordonFlags) changeCordons(ctx context.Context, environment *environment
 		return err
 	}
 	defer operatorClient.Close()
-	names, err := change(operatorClient, ctx, f.Names)
+	names, err := operatorClient.SelectServerNames(ctx, f.Names, f.Label.getLabels())
 	if err != nil {
+		return err
+	}
+	if names, err = change(operatorClient, ctx, names); err != nil {
 		return err
 	}
 	text := fmt.Sprintf("Cordoned servers: %s.\n", cmp.Or(fleetstatus.EscapeText(strings.Join(names, ", ")), "none"))

@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 // planFlags describe a record.Plan.
 type planFlags struct {
-	Step        []planStep   `help:"Servers of the next step: server=NAME, rack=SITE/RACK, site=SITE, percent=N or all, or several with commas. Repeatable. A last step has every server." placeholder:"SELECTOR" nonempty:"" scoped:"" sep:"none"`
+	Step        []planStep   `help:"Servers of the next step: server=NAME, rack=SITE/RACK, site=SITE, label=KEY=VALUE, percent=N or all. A plus sign intersects selectors, and a comma unites them. Repeatable. A last step has every server." placeholder:"SELECTOR" nonempty:"" scoped:"" sep:"none"`
 	Bake        duration     `default:"1m" help:"Time for which the servers of each step, the last included, must be healthy." placeholder:"DURATION"`
 	OnFailure   string       `default:"halt" enum:"halt,rollback" help:"What follows a failure: halt, or rollback to the newest release that is known to be good." placeholder:"POLICY"`
 	MaxFailures failureLimit `help:"Continue although this many servers, or this share such as 1%, have failed. Default: 0." placeholder:"N"`
@@ -57,28 +58,37 @@ func (s *planStep) UnmarshalText(text []byte) error {
 	for field := range strings.SplitSeq(string(text), ",") {
 		selector := parseSelector(field)
 		if selector == (record.Selector{}) {
-			return fmt.Errorf("selector %q: expected server=NAME, rack=SITE/RACK, site=SITE, percent=N from 1 to 100, or all by itself", field)
+			return fmt.Errorf("selector %q: expected server=NAME, rack=SITE/RACK, site=SITE, label=KEY=VALUE, percent=N from 1 to 100, or all by itself", field)
 		}
 		s.selectors = append(s.selectors, selector)
 	}
 	return nil
 }
 
-// parseSelector returns zero if text is invalid.
+// parseSelector returns the intersection of the terms that plus signs separate, or zero if text is invalid.
 func parseSelector(text string) (selector record.Selector) {
-	key, value, _ := strings.Cut(text, "=")
-	switch value = strings.TrimSpace(value); strings.ToLower(strings.TrimSpace(key)) {
-	case "server":
-		selector.Server = value
-	case "site":
-		selector.Site = value
-	case "rack":
-		if site, rack, _ := strings.Cut(value, "/"); site != "" && rack != "" {
-			selector.Site, selector.Rack = site, rack
+	var pairs []string
+	for term := range strings.SplitSeq(text, "+") {
+		key, value, _ := strings.Cut(term, "=")
+		isValid := false
+		switch value = strings.TrimSpace(value); strings.ToLower(strings.TrimSpace(key)) {
+		case "server":
+			isValid, selector.Server = selector.Server == "", value
+		case "site":
+			isValid, selector.Site = selector.Site == "", value
+		case "rack":
+			site, rack, _ := strings.Cut(value, "/")
+			isValid, selector.Site, selector.Rack = selector.Site == "" && site != "" && rack != "", site, rack
+		case "label":
+			pairs = append(pairs, value)
+			labels, err := topology.ParseLabels(pairs...)
+			isValid, selector.Labels = err == nil, labels
+		case "percent":
+			percent, err := strconv.Atoi(strings.TrimSuffix(value, "%"))
+			isValid, selector.Percent = selector.Percent == 0 && err == nil && percent >= 1 && percent <= 100, percent
 		}
-	case "percent":
-		if percent, err := strconv.Atoi(strings.TrimSuffix(value, "%")); err == nil && percent >= 1 && percent <= 100 {
-			selector.Percent = percent
+		if !isValid || value == "" {
+			return record.Selector{}
 		}
 	}
 	return selector

@@ -108,7 +108,7 @@ func (o *Operator) checkSelectors(ctx context.Context, selectors []record.Select
 
 func describeSelector(selector record.Selector) string {
 	var flags []string
-	for _, field := range [][2]string{{"site", selector.Site}, {"rack", selector.Rack}, {"server", selector.Server}} {
+	for _, field := range [][2]string{{"site", selector.Site}, {"rack", selector.Rack}, {"server", selector.Server}, {"label", string(selector.Labels)}} {
 		if field[1] != "" {
 			flags = append(flags, fmt.Sprintf("--%s %q", field[0], field[1]))
 		}

@@ -179,6 +179,9 @@ func describeSelectors(selectors []record.Selector) string {
 	for index, selector := range selectors {
 		fields := slices.DeleteFunc([]string{selector.Site, selector.Rack, selector.Server}, func(field string) bool { return field == "" })
 		descriptions[index] = cmp.Or(strings.Join(fields, "/"), "all")
+		if selector.Labels != "" {
+			descriptions[index] += " with " + string(selector.Labels)
+		}
 		if selector.Percent > 0 {
 			descriptions[index] = fmt.Sprintf("%d%% of %s", selector.Percent, descriptions[index])
 		}

@@ -7,6 +7,7 @@ import (
 
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 )
 
 // State is what a node is doing, as operators see it.
@@ -48,12 +49,13 @@ const (
 
 // Node is the status of a server or an origin, relative to one release.
 type Node struct {
-	Name    string `json:"name"`
-	Site    string `json:"site"`
-	Rack    string `json:"rack"`
-	Address string `json:"address"`
-	State   State  `json:"state"`
-	Reason  string `json:"reason"` // why the node is not making progress, on any release of the channel
+	Name    string          `json:"name"`
+	Site    string          `json:"site"`
+	Rack    string          `json:"rack"`
+	Address string          `json:"address"`
+	State   State           `json:"state"`
+	Reason  string          `json:"reason"` // why the node is not making progress, on any release of the channel
+	Labels  topology.Labels `json:"labels"`
 	// IsReady reports that the node is reachable and has caught up. A ready origin accepts publications.
 	IsReady     bool `json:"is_ready"`
 	IsScheduler bool `json:"is_scheduler"`
@@ -142,7 +144,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 		local = &ChannelReport{Name: channelName}
 	}
 	node := &Node{
-		Name: source.Name, Site: source.Site, Rack: source.Rack, Address: source.Address, State: StateIdle,
+		Name: source.Name, Site: source.Site, Rack: source.Rack, Address: source.Address, Labels: source.Labels, State: StateIdle,
 		IsReady: report.IsReady, IsScheduler: report.IsScheduler, IsCordoned: s.State.IsCordoned(source.Name), Channels: []string{},
 		ActiveRelease: resolveActiveName(local, channel.Recent), ActivePosition: local.ActivePosition, RecordPosition: report.RecordPosition, HookState: local.HookState,
 		IsReverted: local.FailedPosition.Compare(local.ActivePosition) > 0, DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes,

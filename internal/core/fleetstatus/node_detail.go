@@ -8,20 +8,22 @@ import (
 	"time"
 
 	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/topology"
 )
 
 // NodeDetail is the output of "rackswarm status NODE --json".
 type NodeDetail struct {
-	FormatVersion     int    `json:"format_version"`
-	Name              string `json:"name"`
-	Site              string `json:"site"`
-	Rack              string `json:"rack"`
-	Address           string `json:"address"`
-	IsOrigin          bool   `json:"is_origin"`
-	IsReachable       bool   `json:"is_reachable"`
-	IsCordoned        bool   `json:"is_cordoned"`
-	FreeBytes         int64  `json:"free_bytes"`
-	CertificateSerial string `json:"certificate_serial"`
+	FormatVersion     int             `json:"format_version"`
+	Name              string          `json:"name"`
+	Site              string          `json:"site"`
+	Rack              string          `json:"rack"`
+	Address           string          `json:"address"`
+	Labels            topology.Labels `json:"labels"`
+	IsOrigin          bool            `json:"is_origin"`
+	IsReachable       bool            `json:"is_reachable"`
+	IsCordoned        bool            `json:"is_cordoned"`
+	FreeBytes         int64           `json:"free_bytes"`
+	CertificateSerial string          `json:"certificate_serial"`
 	// Channels of an unreachable node have the values of its last report, except for the state and the reason.
 	Channels []NodeChannel `json:"channels"`
 }
@@ -61,7 +63,7 @@ func (s *Snapshot) DescribeNodeDetail(nodeName, channelName string, now time.Tim
 	detail := &NodeDetail{
 		FormatVersion: FormatVersion, Name: source.Name, Site: source.Site, Rack: source.Rack, Address: source.Address, IsOrigin: source.IsOrigin,
 		IsReachable: source.IsReachable, IsCordoned: s.State.IsCordoned(nodeName), FreeBytes: source.Report.FreeBytes,
-		CertificateSerial: source.Report.CertificateSerial, Channels: []NodeChannel{},
+		CertificateSerial: source.Report.CertificateSerial, Labels: source.Labels, Channels: []NodeChannel{},
 	}
 	for _, local := range listPointers(source.Report.Channels) {
 		if channelName == "" || local.Name == channelName {
@@ -109,6 +111,9 @@ func FormatNodeDetail(detail *NodeDetail) string {
 		{role, fmt.Sprintf("%s in %s, at %s", detail.Name, strings.TrimSuffix(detail.Site+"/"+detail.Rack, "/"), detail.Address)},
 		{"Free space", FormatSize(detail.FreeBytes)},
 		{"Certificate", cmp.Or(detail.CertificateSerial, "-")},
+	}
+	if detail.Labels != "" {
+		rows = slices.Insert(rows, 1, []string{"Labels", string(detail.Labels)})
 	}
 	for _, channel := range listPointers(detail.Channels) {
 		rows = append(append(rows, nil), channel.formatRows(detail.IsOrigin)...)

@@ -237,6 +237,15 @@ func formatServers(rollout *Rollout) string {
 			cmp.Or(server.ActiveRelease, "-"), FormatPercentage(server.GetFraction()), cmp.Or(string(server.HookState), "-"), cmp.Or(string(server.Health), "-"),
 		})
 	}
+	addOptionalColumn := func(header string, getCell func(*Node) string) {
+		if slices.ContainsFunc(rollout.Servers, func(server *Node) bool { return getCell(server) != "" }) {
+			rows[0] = append(rows[0], header)
+			for index, server := range rollout.Servers {
+				rows[index+1] = append(rows[index+1], cmp.Or(getCell(server), "-"))
+			}
+		}
+	}
+	addOptionalColumn("LABELS", func(server *Node) string { return string(server.Labels) })
 	return FormatTable(rows)
 }
 

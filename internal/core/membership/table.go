@@ -270,7 +270,7 @@ func ValidateMember(member topology.Member) error {
 	if _, _, err := net.SplitHostPort(member.Address); err != nil {
 		return fmt.Errorf("node %q: address %q: expected HOST:PORT", member.Name, member.Address)
 	}
-	return nil
+	return member.Labels.Validate()
 }
 
 func validateFields(member topology.Member) error {

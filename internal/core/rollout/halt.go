@@ -144,7 +144,12 @@ func (p *pass) exceedsPlanLimit(rollout *Rollout, failures []Failure) bool {
 		return plan.IsInStep(server.Member, rollout.StepIndex) && !p.fleet.IsCordoned(server.Name)
 	})
 	failedCount := countFunc(failures, func(failure Failure) bool {
-		return plan.IsInStep(topology.Member{Location: failure.Location, Name: failure.NodeName}, rollout.StepIndex)
+		member := topology.Member{Location: failure.Location, Name: failure.NodeName}
+		if server := p.byName[failure.NodeName]; server != nil {
+			member.Labels = server.Labels
+			return plan.IsInStep(member, rollout.StepIndex)
+		}
+		return plan.MayBeInStep(member, rollout.StepIndex)
 	})
 	return len(failures) > max(plan.MaxFailureCount, len(p.servers)*plan.MaxFailurePercent/100) || 2*failedCount > serverCount
 }

@@ -15,6 +15,7 @@ type Selector struct {
 	Site    string
 	Rack    string
 	Server  string
+	Labels  topology.Labels
 	Percent int // 1 to 100, by a hash of the server's name, so a larger share includes a smaller one
 }
 
@@ -23,6 +24,7 @@ func (s Selector) Matches(member topology.Member) bool {
 	return (s.Site == "" || s.Site == member.Site) &&
 		(s.Rack == "" || s.Rack == member.Rack) &&
 		(s.Server == "" || s.Server == member.Name) &&
+		member.Labels.Includes(s.Labels) &&
 		(s.Percent == 0 || computePercentile(member.Name) < s.Percent)
 }
 
@@ -34,14 +36,18 @@ func computePercentile(serverName string) int {
 
 func encodeSelectors(selectors []Selector) (messages []*recordpb.Selector) {
 	for _, selector := range selectors {
-		messages = append(messages, &recordpb.Selector{Site: selector.Site, Rack: selector.Rack, Server: selector.Server, Percent: int32(selector.Percent)})
+		messages = append(messages, &recordpb.Selector{
+			Site: selector.Site, Rack: selector.Rack, Server: selector.Server, Labels: string(selector.Labels), Percent: int32(selector.Percent),
+		})
 	}
 	return messages
 }
 
 func decodeSelectors(messages []*recordpb.Selector) (selectors []Selector) {
 	for _, message := range messages {
-		selectors = append(selectors, Selector{Site: message.GetSite(), Rack: message.GetRack(), Server: message.GetServer(), Percent: int(message.GetPercent())})
+		selectors = append(selectors, Selector{
+			Site: message.GetSite(), Rack: message.GetRack(), Server: message.GetServer(), Labels: topology.Labels(message.GetLabels()), Percent: int(message.GetPercent()),
+		})
 	}
 	return selectors
 }
@@ -50,5 +56,5 @@ func (s Selector) validate() error {
 	if s.Percent < 0 || s.Percent > 100 {
 		return fmt.Errorf("canary percentage %d is outside 1 to 100", s.Percent)
 	}
-	return errors.Join(validateText("canary site", s.Site), validateText("canary rack", s.Rack), validateText("canary server", s.Server))
+	return errors.Join(validateText("canary site", s.Site), validateText("canary rack", s.Rack), validateText("canary server", s.Server), s.Labels.Validate())
 }

@@ -40,6 +40,7 @@ type Member struct {
 	Name     string
 	Address  string // HOST:PORT that peers dial
 	IsOrigin bool
+	Labels   Labels
 }
 
 // HasHost reports whether Address names a host, unlike "0.0.0.0:7071" and ":7071".

@@ -80,7 +80,7 @@ func IsLoopbackAddress(address string) bool {
 
 // NewMember converts member to its wire form, without a generation.
 func NewMember(member topology.Member) *Member {
-	return &Member{Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address, IsOrigin: member.IsOrigin}
+	return &Member{Name: member.Name, Site: member.Site, Rack: member.Rack, Address: member.Address, IsOrigin: member.IsOrigin, Labels: string(member.Labels)}
 }
 
 // ToTopologyMember is the inverse of NewMember.
@@ -90,6 +90,7 @@ func (x *Member) ToTopologyMember() topology.Member {
 		Name:     x.GetName(),
 		Address:  x.GetAddress(),
 		IsOrigin: x.GetIsOrigin(),
+		Labels:   topology.Labels(x.GetLabels()),
 	}
 }
 

@@ -96,7 +96,9 @@ type Member struct {
 	// The silence after which a tracker removes an ephemeral node; 0 for any other node.
 	ExpireAfterMilliseconds uint64 `protobuf:"varint,32,opt,name=expire_after_milliseconds,json=expireAfterMilliseconds,proto3" json:"expire_after_milliseconds,omitempty"`
 	// An ephemeral entry supersedes all ephemeral entries of its shard that have a lower epoch.
-	ShardEpoch    uint64 `protobuf:"varint,33,opt,name=shard_epoch,json=shardEpoch,proto3" json:"shard_epoch,omitempty"`
+	ShardEpoch uint64 `protobuf:"varint,33,opt,name=shard_epoch,json=shardEpoch,proto3" json:"shard_epoch,omitempty"`
+	// KEY=VALUE pairs, sorted and joined by commas.
+	Labels        string `protobuf:"bytes,34,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Member) GetShardEpoch() uint64 {
 		return x.ShardEpoch
 	}
 	return 0
+}
+
+func (x *Member) GetLabels() string {
+	if x != nil {
+		return x.Labels
+	}
+	return ""
 }
 
 type SiteLink struct {
@@ -1302,7 +1311,7 @@ var File_internal_format_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\"\xa4\x03\n" +
+	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\"\xbc\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -1319,7 +1328,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x12departure_position\x18\x1f \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11departurePosition\x12:\n" +
 	"\x19expire_after_milliseconds\x18  \x01(\x04R\x17expireAfterMilliseconds\x12\x1f\n" +
 	"\vshard_epoch\x18! \x01(\x04R\n" +
-	"shardEpoch\"&\n" +
+	"shardEpoch\x12\x16\n" +
+	"\x06labels\x18\" \x01(\tR\x06labels\"&\n" +
 	"\bSiteLink\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\"D\n" +

@@ -53,6 +53,8 @@ origin:
 
 agent:
   channels: [default]
+  # The agent's labels, each with the Node label that has its value, such as {gpu: nvidia.com/gpu.product}.
+  labelsFromNode: {}
   # The data directory on each node. Its owner becomes user 65532.
   hostPath: /var/lib/rackswarm-agent
   # An ephemeral agent leaves the fleet when it stops, or after expireAfter without a report.

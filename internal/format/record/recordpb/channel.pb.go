@@ -225,11 +225,13 @@ func (x *Release) GetContinuedPosition() *Position {
 
 // Selector matches the servers that satisfy every field that is set.
 type Selector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Rack          string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
-	Percent       int32                  `protobuf:"varint,4,opt,name=percent,proto3" json:"percent,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Site    string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Rack    string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Server  string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
+	Percent int32                  `protobuf:"varint,4,opt,name=percent,proto3" json:"percent,omitempty"`
+	// KEY=VALUE pairs that the server must all have, sorted and joined by commas. Since version 5.
+	Labels        string `protobuf:"bytes,5,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *Selector) GetPercent() int32 {
 		return x.Percent
 	}
 	return 0
+}
+
+func (x *Selector) GetLabels() string {
+	if x != nil {
+		return x.Labels
+	}
+	return ""
 }
 
 // Publication is the lease of a running publish command.
@@ -916,12 +925,13 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"sampleHash\x12\x1f\n" +
 	"\vis_searched\x18\x13 \x01(\bR\n" +
 	"isSearched\x12L\n" +
-	"\x12continued_position\x18\x14 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11continuedPositionJ\x04\b\r\x10\x0e\"d\n" +
+	"\x12continued_position\x18\x14 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11continuedPositionJ\x04\b\r\x10\x0e\"|\n" +
 	"\bSelector\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\apercent\x18\x04 \x01(\x05R\apercent\"\xdb\x02\n" +
+	"\apercent\x18\x04 \x01(\x05R\apercent\x12\x16\n" +
+	"\x06labels\x18\x05 \x01(\tR\x06labels\"\xdb\x02\n" +
 	"\vPublication\x12!\n" +
 	"\frelease_name\x18\x01 \x01(\tR\vreleaseName\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12H\n" +

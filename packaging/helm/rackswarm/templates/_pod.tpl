@@ -91,6 +91,9 @@ spec:
         - {{ printf "--%s=%s" (kebabcase $key) $value | quote }}
         {{- end }}
         {{- end }}
+        {{- range $key, $nodeLabel := $values.labelsFromNode }}
+        - {{ printf "--copy-label=%s=%s" $key $nodeLabel | quote }}
+        {{- end }}
       env:
         - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
       volumeMounts:
