@@ -64,7 +64,8 @@ machine's memory at its first touch, and the guest counts that as busy. The seco
 two changes were not measured apart. Shaping and sampling therefore cost at most one core.
 
 Filling 110 GB of tmpfs before a series did not remove the steal time of later runs; the machine seems to return free pages to its host.
-A reserve file, with holes punched just ahead of the fleet's writes, might. It was not built, since the fleet now needs only 8 cores.
+Eight writers filled tmpfs at 2.8 GB/s, at 27 GB/s directly after deleting those files, and at 5.4 GB/s ten seconds later (measured, one run).
+At 25 Gbit that was the limit: `59e263a` took 5.3 and 7.9 floors on `fast-server`. With `fleet.reserve_memory`, which frees touched memory 2 GiB ahead of the fleet's writes, the same binary took 1.33 and 1.54 (24 cores).
 
 ## Labs side by side
 

@@ -57,6 +57,11 @@ func (r *run) publishRelease(ctx context.Context, step scenario.Step, nodes []*t
 			return err
 		}
 	}
+	if fleet := r.scenario.Fleet; fleet.ReservesMemory && fleet.Storage == "tmpfs" {
+		if err := r.reserve.fill(ctx, r.bed.Directory, int64(r.scenario.Release.Size)*int64(len(r.bed.Servers)+1)); err != nil {
+			return err
+		}
+	}
 	release := r.releases[step.Release]
 	if slices.Contains(step.Args, "--stage") {
 		step.Release = "" // No server may activate it, so it has no clock and no entry in the history.

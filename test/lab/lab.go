@@ -63,6 +63,7 @@ type run struct {
 	verified map[*testbed.Node]history.Activation // the latest that was rehashed
 	resumes  map[*testbed.Node]resumePoint
 	commands backgroundCommands
+	reserve  memoryReserve
 
 	channelClocks map[string]*snapshot // the start of each channel's publication
 	channelLinks  map[string]string    // the channel of each symlink that is yet to be rehashed
@@ -177,6 +178,7 @@ func (r *run) execute(ctx context.Context) (err error) {
 		return err
 	}
 	defer stopService()
+	defer r.reserve.release()
 	r.startLoads()
 	defer startStalls(ctx, r.bed).stop()
 	r.sampler = startSampler(ctx, r.bed, r.clock, r.getFloor())

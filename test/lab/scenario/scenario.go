@@ -68,6 +68,8 @@ type Fleet struct {
 	AgentArgs    []string `toml:"agent_args"    json:"agent_args,omitempty"`
 	OriginArgs   []string `toml:"origin_args"   json:"origin_args,omitempty"`
 	Storage      string   `toml:"storage"       json:"storage"` // tmpfs or disk
+	// ReservesMemory touches the memory for each publication on tmpfs before its clock starts.
+	ReservesMemory bool `toml:"reserve_memory" json:"reserve_memory,omitempty"`
 
 	// The following hold patterns of node names.
 	Offline     []string `toml:"offline"      json:"offline,omitempty"`      // not started until a step starts them
