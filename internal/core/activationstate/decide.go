@@ -112,7 +112,7 @@ func (v *View) prependDrain(attempt Attempt) Attempt {
 }
 
 func (v *View) isVerified(release Release) bool {
-	return release != Release{} && slices.Contains(v.inputs.VerifiedIDs, release.GetID())
+	return release != Release{} && slices.Contains(v.inputs.VerifiedIDs, release.GetID()) && !v.isWrongVariant(release)
 }
 
 func (v *View) isPermitted(attempt Attempt) bool {

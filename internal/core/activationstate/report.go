@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 )
 
 // ReasonPaused explains a download or an activation that a pause holds.
@@ -25,6 +27,10 @@ func (v *View) GetReport() fleetstatus.ChannelReport {
 		if report.HookState, report.IsConfirmed = v.HookState, v.IsConfirmed; v.IsDrained && v.hasSucceeded() {
 			report.HookState = fleetstatus.HookPending
 		}
+	}
+	if v.HasWrongVariant() {
+		report.ActivePosition, report.IsConfirmed = record.Position{}, false
+		report.Reason = strings.TrimSuffix(v.explainWrongVariant()+"; "+report.Reason, "; ")
 	}
 	for _, past := range slices.Backward(v.Channel.PastRollouts) {
 		if past.Outcome == string(fleetstatus.OutcomeUnknown) && slices.Contains(v.survivedPositions[:], past.Release.Position) {

@@ -24,13 +24,16 @@ type Release struct {
 	DraftDigest    manifest.Digest `json:"draft_digest,omitzero"`
 	Position       record.Position `json:"position"`
 	IsRollback     bool            `json:"is_rollback,omitzero"`
+	Variant        string          `json:"variant,omitzero"`
 }
 
 func newRelease(release *record.Release) Release {
 	if release == nil {
 		return Release{}
 	}
-	return Release{Name: release.Name, ManifestDigest: release.ManifestDigest, DraftDigest: release.DraftDigest, Position: release.Position, IsRollback: release.IsRollback}
+	return Release{
+		Name: release.Name, ManifestDigest: release.ManifestDigest, DraftDigest: release.DraftDigest, Position: release.Position, IsRollback: release.IsRollback, Variant: release.Variant,
+	}
 }
 
 // GetID returns the result of record.Release.GetID.

@@ -50,8 +50,15 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 
 	assignment := rollout.Assignment{BlockedPositions: append(slices.Clip(inputs.Assignment.BlockedPositions), inputs.LostPosition)}
 	report := rollout.Report{RunningName: v.Current.Name, RunningPosition: v.Current.Position, FailedPosition: v.Failure.ReleasePosition}
+	if v.isWrongVariant(v.Fallback) {
+		v.Fallback = Release{}
+	}
+	minPosition := getMaxPosition(v.Current.Position, v.linked.Position)
+	if v.HasWrongVariant() {
+		report.RunningPosition = record.Position{}
+	}
 	// A symlink that is newer than the State shows an activation, which no earlier release may follow.
-	if assigned := rollout.SelectRelease(fleet, name, self, report, assignment); assigned != nil && assigned.Position.Compare(v.linked.Position) >= 0 {
+	if assigned := rollout.SelectRelease(fleet, name, self, report, assignment); assigned != nil && assigned.Position.Compare(minPosition) >= 0 {
 		v.Assigned = assigned
 	}
 	return v
@@ -135,7 +142,7 @@ func (v *View) isWithdrawn(release Release, endPosition record.Position) bool {
 // selectFallback returns the release to which a failed activation of target reverts, or zero.
 func (v *View) selectFallback(target Release) Release {
 	isUsable := func(release Release) bool {
-		return release.Name != "" && release.Position.Compare(target.Position) < 0 && !release.hasNameAndIDOf(target)
+		return release.Name != "" && release.Position.Compare(target.Position) < 0 && !release.hasNameAndIDOf(target) && !v.isWrongVariant(release)
 	}
 	own := v.LastGood
 	if own.Name == "" {

@@ -10,7 +10,7 @@ import (
 // describeActivation completes node, which is to run the release unless it is a canary of a later one.
 func (c *controlledRelease) describeActivation(node *Node) {
 	local, release, entry := node.local, c.release, c.state.GetEntry(node.Name)
-	node.isSelected, node.IsSwitched = c.channel.SelectRelease(node.Source.Member) == release, local.HasSwitchedTo(release)
+	node.isSelected, node.IsSwitched = c.channel.SelectRelease(node.Source.Member) == release, local.HasSwitchedTo(node.Source.ResolveVariant(release))
 	hasMovedOn := !node.IsSwitched && (c.snapshot.isLaterRelease(local.ActivePosition, release) || c.snapshot.isLaterRelease(local.FailedPosition, release))
 	if hasMovedOn && !node.isSelected {
 		node.State = StateActive

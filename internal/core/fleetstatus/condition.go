@@ -52,7 +52,7 @@ func (r *Rollout) findFault() Condition {
 	})
 	// A reachable server stays broken after clear-halt, and one with an invalid manifest never completes its download.
 	failed := r.ListServers(func(server *Node) bool {
-		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && server.local.findReplica(r.Release).State == StateFailed
+		isBroken := server.Phase == PhaseCleared || server.Phase == PhaseDownloading && server.cannotDownload(r.Release)
 		hasRevertFailed := server.Phase == PhaseSkipped && server.IsSwitched
 		return slices.Contains([]Phase{PhaseFailed, PhaseLost, PhaseSilent, PhaseUnhealthy}, server.Phase) || hasRevertFailed || server.IsDuplicate ||
 			server.Source.UnreachableReason == ReasonFirstVersion || server.Source.IsReachable && isBroken

@@ -56,7 +56,7 @@ func (s *Snapshot) findRollbackTarget(table *outcomeTable, channelName, name str
 		switch outcome := table.getOutcome(release); {
 		case isRejected[release.Name]:
 		case table.isGood[release.Position]:
-			if canRollBack(s.State.GetChannel(channelName), release.Name, len(s.ListChannelHolders(channelName, release.ManifestDigest))) {
+			if canRollBack(s.State.GetChannel(channelName), release.Name, s.countHolders(channelName, release)) {
 				return release, ""
 			}
 		case outcome == OutcomeUnknown && !table.isUnprovable[release.Position], table.isUnconfirmed[release.Position]:

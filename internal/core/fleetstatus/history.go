@@ -28,9 +28,10 @@ type HistoryEntry struct {
 	Position record.Position `json:"position"`
 	Action   record.Action   `json:"action"`
 	// Name, SizeBytes and ManifestDigest describe the release that Action concerns, if any.
-	Name           string `json:"name"`
-	SizeBytes      int64  `json:"size_bytes"`
-	ManifestDigest string `json:"manifest_digest"`
+	Name           string   `json:"name"`
+	SizeBytes      int64    `json:"size_bytes"`
+	ManifestDigest string   `json:"manifest_digest"`
+	Variants       []string `json:"variants,omitempty"`
 	// Outcome is that of the release's rollout; empty if the record concerns no release.
 	Outcome Outcome `json:"outcome"`
 	// HolderCount counts the results of Snapshot.ListChannelHolders. A rollback needs one, unless the release is active.
@@ -57,11 +58,12 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 	addEntry := func(entry HistoryEntry, release *record.Release) {
 		if release != nil {
 			entry.Name, entry.SizeBytes, entry.ManifestDigest = release.Name, release.SizeBytes, release.ManifestDigest.String()
+			entry.Variants = release.ListVariantNames()
 			entry.Outcome, isListed[release.Position] = outcomes.getOutcome(release), true
 		}
 		if release != nil && entry.Action != record.ActionUpload {
 			if _, isCounted := holderCounts[release.ManifestDigest]; !isCounted {
-				holderCounts[release.ManifestDigest] = len(s.ListChannelHolders(channelName, release.ManifestDigest))
+				holderCounts[release.ManifestDigest] = s.countHolders(channelName, release)
 			}
 			entry.HolderCount = holderCounts[release.ManifestDigest]
 			entry.CanRollBack = canRollBack(channel, release.Name, entry.HolderCount)

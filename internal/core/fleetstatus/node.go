@@ -79,9 +79,11 @@ type Node struct {
 	AssignedRelease string `json:"assigned_release"`
 	FallbackRelease string `json:"fallback_release"`
 
-	VerifiedBytes   int64 `json:"verified_bytes"` // verified and durable bytes of the release
-	TotalBytes      int64 `json:"total_bytes"`
-	DownloadedBytes int64 `json:"downloaded_bytes"` // piece bytes received since the process started
+	// Variant is the one of the release that Labels select, or empty.
+	Variant         string `json:"variant"`
+	VerifiedBytes   int64  `json:"verified_bytes"` // verified and durable bytes of the release
+	TotalBytes      int64  `json:"total_bytes"`
+	DownloadedBytes int64  `json:"downloaded_bytes"` // piece bytes received since the process started
 	// UploadingVerifiedBytes is the progress on Fleet.UploadingRelease.
 	UploadingVerifiedBytes int64 `json:"uploading_verified_bytes"`
 	BytesPerSecond         int64 `json:"bytes_per_second"` // recent growth of the verified bytes
@@ -156,7 +158,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	}
 	var otherReason string // of any release that the record names
 	for _, other := range channel.ListReleases() {
-		replica := local.findReplica(other)
+		replica := local.sumReplicas(source.ResolveVariant(other))
 		if !local.isDeferred(replica) {
 			otherReason = cmp.Or(otherReason, replica.Reason)
 		}
@@ -165,7 +167,9 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 		}
 	}
 	if release != nil {
-		node.describeDownload(release, FindRolledBackRelease(channel, release) != nil)
+		content := source.ResolveVariant(release)
+		node.describeDownload(content, FindRolledBackRelease(channel, release) != nil)
+		node.describeVariant(content)
 		if !source.IsOrigin && (release == channel.Active || release == channel.SelectRelease(source.Member)) {
 			c.describeActivation(node)
 		} else if !source.IsOrigin {
@@ -181,7 +185,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 	if node.IsReverted {
 		node.HookState = HookFailed
 	}
-	node.Reason = joinReasons(report.Reason, cmp.Or(node.Reason, local.Reason, otherReason, s.describeFormerCanary(local, channel.SelectRelease(source.Member))))
+	node.Reason = joinReasons(report.Reason, cmp.Or(node.Reason, local.Reason, otherReason, s.describeFormerCanary(local, source.ResolveVariant(selected))))
 	s.describeAvailability(node)
 	return node
 }
@@ -203,7 +207,7 @@ func resolveActiveName(local *ChannelReport, recent []record.Release) string {
 }
 
 func (n *Node) describeDownload(release *record.Release, isPlanRollback bool) {
-	replica := n.local.findReplica(release)
+	replica := n.local.sumReplicas(release)
 	if isPlanRollback && n.local.FindRelease(release.ManifestDigest) == nil && n.Source.Report.HoldsRelease(release.ManifestDigest) {
 		replica = ReleaseReport{State: StateStaged, VerifiedBytes: release.SizeBytes} // No record has told the node to open it.
 	}

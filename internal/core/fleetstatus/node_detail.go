@@ -37,6 +37,7 @@ type NodeChannel struct {
 	Reason       string   `json:"reason"`
 	// TargetRelease is the one that the record selects for the server, or the staged one while only that is incomplete.
 	TargetRelease   string         `json:"target_release"`
+	Variant         string         `json:"variant"`
 	VerifiedBytes   int64          `json:"verified_bytes"`
 	TotalBytes      int64          `json:"total_bytes"`
 	BytesPerSecond  int64          `json:"bytes_per_second"`
@@ -83,7 +84,7 @@ func (s *Snapshot) describeNodeChannel(source *NodeStatus, local *ChannelReport,
 		}
 	}
 	described := NodeChannel{
-		Name: local.Name, State: node.State, Reason: node.Reason, TargetRelease: getReleaseName(target),
+		Name: local.Name, State: node.State, Reason: node.Reason, TargetRelease: getReleaseName(target), Variant: node.Variant,
 		VerifiedBytes: node.VerifiedBytes, TotalBytes: node.TotalBytes, BytesPerSecond: node.BytesPerSecond,
 		ActiveRelease: node.ActiveRelease, AssignedRelease: node.AssignedRelease, FallbackRelease: node.FallbackRelease,
 		Health: node.Health, HookState: node.HookState, HookOutput: local.HookOutput,
@@ -92,8 +93,8 @@ func (s *Snapshot) describeNodeChannel(source *NodeStatus, local *ChannelReport,
 	switch {
 	case !source.IsReachable:
 		since = now.Add(-source.SilentTime)
-	case target != nil && !local.IsActivating && node.State == local.findReplica(target).State:
-		since = local.findReplica(target).StateSince
+	case target != nil && !local.IsActivating && node.State == local.sumReplicas(source.ResolveVariant(target)).State:
+		since = local.sumReplicas(source.ResolveVariant(target)).StateSince
 	}
 	if !since.IsZero() {
 		described.StateSeconds = new(max(now.Sub(since), 0).Round(time.Millisecond).Seconds())
@@ -139,7 +140,7 @@ func (c *NodeChannel) formatRows(isOrigin bool) [][]string {
 		target += ", at " + FormatRate(c.BytesPerSecond)
 	}
 	rows := [][]string{
-		{"Channel", c.Name}, {"State", state}, {"Reason", c.Reason}, {"Target", target}, {"Active", c.ActiveRelease},
+		{"Channel", c.Name}, {"State", state}, {"Reason", c.Reason}, {"Target", target}, {"Variant", c.Variant}, {"Active", c.ActiveRelease},
 		{"Assigned", c.AssignedRelease}, {"Fallback", c.FallbackRelease}, {"Health", string(c.Health)}, {"Hook", string(c.HookState)},
 	}
 	label := "Hook output"

@@ -121,7 +121,11 @@ func (r *Rollout) DescribeTarget() string {
 	if r.Release == nil {
 		return "none published"
 	}
-	notes := FormatSize(r.Release.SizeBytes) + map[Role]string{RoleStaged: ", staged", RoleUpload: ", upload not committed"}[r.Role]
+	notes := FormatSize(r.Release.SizeBytes)
+	if r.Release.HasVariants() {
+		notes += " in " + FormatCount(len(r.Release.ListVariantNames()), "variant")
+	}
+	notes += map[Role]string{RoleStaged: ", staged", RoleUpload: ", upload not committed"}[r.Role]
 	if r.IsPaused {
 		notes += ", paused"
 	}
@@ -245,6 +249,7 @@ func formatServers(rollout *Rollout) string {
 			}
 		}
 	}
+	addOptionalColumn("VARIANT", func(server *Node) string { return server.Variant })
 	addOptionalColumn("LABELS", func(server *Node) string { return string(server.Labels) })
 	return FormatTable(rows)
 }

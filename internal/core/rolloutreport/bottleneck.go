@@ -47,7 +47,7 @@ func (p *progress) findBottleneck(current *step, view *fleetstatus.Rollout, coun
 	}
 	// A server that retains the release of a rollback has no progress on it until it has processed the record.
 	receivers := view.ListServers(func(server *fleetstatus.Node) bool {
-		return server.Phase == fleetstatus.PhaseDownloading && server.GetFraction() < 1 && !server.Source.Report.HoldsRelease(view.Release.ManifestDigest)
+		return server.Phase == fleetstatus.PhaseDownloading && server.GetFraction() < 1 && !server.Source.Report.HoldsRelease(server.Source.ResolveVariant(view.Release).ManifestDigest)
 	})
 	downloadingCount, reachedCap := counts[fleetstatus.PhaseDownloading], findReachedCap(snapshot, receivers, p.CauseDetail)
 	switch condition := view.Condition; condition.Kind {

@@ -194,7 +194,8 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 		if !server.DownloadedAt.IsZero() {
 			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+current.release.SizeBytes, state.ParticipantCount+1
 		} else if node.Source.IsReachable {
-			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+node.VerifiedBytes, state.ParticipantCount+1
+			scaledBytes := int64(math.Round(node.GetFraction() * float64(current.release.SizeBytes))) // A variant is smaller than its release.
+			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+scaledBytes, state.ParticipantCount+1
 		}
 	}
 	r.Report.ServerCount, r.Report.ActivatedCount = len(state.Servers), counts[fleetstatus.PhaseActive]

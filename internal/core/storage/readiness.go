@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -19,7 +20,7 @@ func (s *Store) CheckActiveComplete(channel string) error {
 	if r := s.getOpenRelease(id); r == nil || !r.isComplete() {
 		return ErrIncomplete
 	}
-	return nil
+	return checkVariant(getSymlinkPath(s.directory, channel))
 }
 
 // ResolveActive returns the symlink of channel, if it names a release whose files are all sealed. It needs only the
@@ -43,5 +44,5 @@ func ResolveActive(dataDirectory, channel string) (symlinkPath string, err error
 	if errors.Is(err, fs.ErrNotExist) || err == nil && fileCount == 0 {
 		err = ErrNoActiveRelease
 	}
-	return symlinkPath, err
+	return symlinkPath, cmp.Or(err, checkVariant(symlinkPath))
 }

@@ -149,7 +149,7 @@ func (s *Source) ReadSample(ctx context.Context, index, offset int, data []byte)
 
 // getWorkerCount returns the number of files or blocks that may be read at once.
 func (l *Listing) getWorkerCount() int {
-	if _, isBucket := l.tree.(bucketTree); isBucket {
+	if len(l.files) > 0 && l.files[0].storage == storageBucket {
 		return maxReadCount
 	}
 	return min(max(runtime.GOMAXPROCS(0), minWorkerCount), maxReadCount)

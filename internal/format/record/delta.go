@@ -40,7 +40,7 @@ func (d Delta) ListBases() []DeltaBase {
 func (s State) ListDeltaBases(release *Release) (bases []DeltaBase) {
 	releases := []*Release{release}
 	for _, name := range s.ListChannelNames() {
-		for _, other := range s.GetChannel(name).ListReleases() {
+		for _, other := range ListContents(s.GetChannel(name).ListReleases()...) {
 			if other.GetID() == release.GetID() {
 				releases = append(releases, other)
 			}

@@ -46,6 +46,9 @@ type Release struct {
 	// Source is the directory or the URL from which the whole release was read, or empty.
 	Source string
 	Delta  Delta
+	// Variants is zero if every server gets the same files. Variant names the one to which the release is resolved, or is empty.
+	Variants Variants
+	Variant  string
 }
 
 // GetID returns the digest of the first document that a record named for the content: its draft, or else
@@ -76,6 +79,8 @@ func EncodeRelease(release *Release) *recordpb.Release {
 		SampleHash:        release.SampleHash,
 		Source:            release.Source,
 		Delta:             encodeDelta(release.Delta),
+		Variants:          encodeVariants(release.Variants),
+		Variant:           release.Variant,
 	}
 	if release.DraftDigest != (manifest.Digest{}) {
 		message.DraftDigest = release.DraftDigest[:]
@@ -88,6 +93,15 @@ func DecodeRelease(message *recordpb.Release) (*Release, error) {
 	if message == nil {
 		return nil, nil
 	}
+	release, err := decodeReleaseFields(message)
+	if err != nil {
+		return nil, err
+	}
+	return decodeVariants(release, message)
+}
+
+// decodeReleaseFields omits the variants.
+func decodeReleaseFields(message *recordpb.Release) (*Release, error) {
 	manifestDigest, manifestErr := decodeOptionalDigest("manifest", message.GetManifestDigest())
 	draftDigest, draftErr := decodeOptionalDigest("draft", message.GetDraftDigest())
 	delta, deltaErr := decodeDelta(message.GetDelta())
@@ -141,7 +155,7 @@ func (r *Release) validate(recordPosition Position) error {
 		// Otherwise a stolen key could activate a release that no later one can follow.
 		return fmt.Errorf("release %q has position %s, above its record's position %s", r.Name, r.Position, recordPosition)
 	default:
-		return cmp.Or(ValidateReleaseName(r.Name), ValidateSource(r.Source))
+		return cmp.Or(ValidateReleaseName(r.Name), ValidateSource(r.Source), r.validateVariants(recordPosition))
 	}
 }
 

@@ -106,9 +106,9 @@ func (r *Record) hasOtherNamesIn(child *Record) bool {
 
 // checkReleaseIDs refuses a release of the signer's channel that has the ID, and so the directory, of other content.
 func (r *Record) checkReleaseIDs() error {
-	own := r.State.GetChannel(r.Signer.Channel).listKnownReleases()
+	own := ListContents(r.State.GetChannel(r.Signer.Channel).listKnownReleases()...)
 	for name, channel := range r.State.Channels {
-		for _, other := range channel.listKnownReleases() {
+		for _, other := range ListContents(channel.listKnownReleases()...) {
 			isColliding := func(release *Release) bool {
 				return release.GetID() == other.GetID() && (release.ManifestDigest != other.ManifestDigest || release.ManifestSize != other.ManifestSize || release.SizeBytes != other.SizeBytes)
 			}

@@ -41,7 +41,7 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 func (a *Activator) newHookInput(release activationstate.Release, previousName, runID string) hookInput {
 	return hookInput{
 		id: a.computeHookID(a.machine.Current, runID), channel: a.config.Channel,
-		releaseName: release.Name, releasePath: a.config.Server.GetReleasePath(release.GetID()), previousName: previousName,
+		releaseName: release.Name, releasePath: a.config.Server.GetReleasePath(release.GetID()), previousName: previousName, variant: release.Variant,
 	}
 }
 

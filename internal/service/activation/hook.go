@@ -48,6 +48,7 @@ type Hook struct {
 type hookInput struct {
 	id                                              string // unique to one run
 	channel, releaseName, releasePath, previousName string
+	variant                                         string          // empty for a release without variants
 	output                                          *outputRecorder // may be nil
 }
 
@@ -84,7 +85,7 @@ func runCommand(ctx context.Context, name, script string, timeout time.Duration,
 
 	command := exec.CommandContext(ctx, "/bin/sh", "-c", script, name, input.releaseName, input.releasePath, input.channel)
 	command.Env = append(os.Environ(), "RACKSWARM_RELEASE_NAME="+input.releaseName, "RACKSWARM_RELEASE_PATH="+input.releasePath,
-		"RACKSWARM_CHANNEL="+input.channel, "RACKSWARM_PREVIOUS_RELEASE_NAME="+input.previousName, hookIDVariable+"="+input.id)
+		"RACKSWARM_CHANNEL="+input.channel, "RACKSWARM_PREVIOUS_RELEASE_NAME="+input.previousName, "RACKSWARM_RELEASE_VARIANT="+input.variant, hookIDVariable+"="+input.id)
 	command.Stdout, command.Stderr = supervisor.hookOutput, supervisor.hookOutput
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }

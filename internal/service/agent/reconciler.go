@@ -30,6 +30,7 @@ type reconciler struct {
 func newReconciler(n *node) *reconciler {
 	config, engine := n.buildReplicaConfig(), &fallbackEngine{treeEngine: treeEngine{n.store}}
 	config.Engine, config.ChannelNames, config.BasePinDuration = engine, slices.Collect(maps.Keys(n.config.ChannelHooks)), basePinDuration
+	config.Labels = &n.config.Self.Labels
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
 	// With an unusable disk, the holdings stay listed: an origin may still refill from them, but evicts nothing on their word.
 	config.VerifyStored = func(ctx context.Context, manifestDigest manifest.Digest) bool {
@@ -79,6 +80,7 @@ func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest
 	inputs := s.readInputs(state)
 	view := s.activator.GetMachine().Evaluate(inputs)
 	channel := &channelPlan{inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), currentID: view.Current.GetID()}
+	s.markWrongVariant(view.HasWrongVariant(), state)
 	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, state.GetChannel(s.channel), time.Now())
 	return channel
 }

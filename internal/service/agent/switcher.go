@@ -23,8 +23,9 @@ type switcher struct {
 	// lostPosition is activationstate.Inputs.LostPosition, or nil.
 	lostPosition atomic.Pointer[record.Position]
 
-	gate    switchGate     // owned by the reconciler's goroutine
-	repairs repairObserver // owned by the activator's goroutine
+	gate          switchGate     // owned by the reconciler's goroutine
+	isMarkedWrong *bool          // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
+	repairs       repairObserver // owned by the activator's goroutine
 }
 
 // readInputs returns the inputs for state, without IsCaughtUp and VerifiedIDs.
@@ -35,6 +36,18 @@ func (s *switcher) readInputs(state record.State) activationstate.Inputs {
 		inputs.LostPosition = *position
 	}
 	return inputs
+}
+
+// markWrongVariant stores isWrong for the readiness checks. Without a record in state, it removes no mark. The next pass repeats a failed call.
+func (s *switcher) markWrongVariant(isWrong bool, state record.State) {
+	if s.isMarkedWrong != nil && *s.isMarkedWrong == isWrong || !isWrong && state.Position == (record.Position{}) {
+		return
+	}
+	if err := s.node.store.MarkWrongVariant(s.channel, isWrong); err == nil {
+		s.isMarkedWrong = &isWrong
+	} else if isWrong {
+		s.node.config.Logger.Warn("the active release is not marked as a wrong variant", "channel", s.channel, "error", err)
+	}
 }
 
 func (s *switcher) PrepareDecision(machine *activationstate.Machine) activationstate.Inputs {
@@ -48,7 +61,7 @@ func (s *switcher) PrepareDecision(machine *activationstate.Machine) activations
 func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
 	attempt := machine.Attempt
 	// The ledger is ahead of the plan.
-	assigned := machine.Evaluate(s.readInputs(s.node.ledger.GetNewest().GetState())).Assigned
+	assigned := machine.Evaluate(s.readInputs(s.node.ledger.GetNewest().GetState().ResolveVariants(s.node.config.Self.Labels))).Assigned
 	release := s.plan.Load().usable[attempt.Release.GetID()]
 	if release == nil || attempt.Purpose == activationstate.PurposeActivate && (assigned == nil || assigned.Position != attempt.Release.Position) {
 		return activation.ErrSuperseded

@@ -131,18 +131,20 @@ func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 	// A copy counts for a publication only once it is reread, even if the origin held the content before.
 	needs.Pending = channel.Active
 	for index := range channel.EarlierCanaries {
-		needs.RunningIDs = append(needs.RunningIDs, channel.EarlierCanaries[index].Release.GetID())
+		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(&channel.EarlierCanaries[index].Release)...)
 	}
 	if plan := channel.GetPlan(); plan != nil && plan.Fallback != nil {
-		needs.RunningIDs = append(needs.RunningIDs, plan.Fallback.GetID())
+		needs.RunningIDs = append(needs.RunningIDs, listContentIDs(plan.Fallback)...)
 	}
 	for _, release := range o.replicas.ListNewest(needs.Name) {
 		needs.RetainedIDs = append(needs.RetainedIDs, release.GetID())
 	}
 	// Failed releases do not displace the last good one, unless the origin keeps none for a rollback.
 	if index := slices.IndexFunc(channel.PastRollouts, func(past record.PastRollout) bool { return past.IsGood }); index >= 0 && o.config.RetainedReleaseCount > 1 {
-		if id := channel.PastRollouts[index].Release.GetID(); !slices.Contains(needs.RetainedIDs, id) {
-			needs.RetainedIDs = append(needs.RetainedIDs, id)
+		for _, id := range listContentIDs(&channel.PastRollouts[index].Release) {
+			if !slices.Contains(needs.RetainedIDs, id) {
+				needs.RetainedIDs = append(needs.RetainedIDs, id)
+			}
 		}
 	}
 	if running := o.engine.refill.Load(); running != nil && slices.Contains(needs.RetainedIDs, running.GetID()) && allowsRefill(state) {
@@ -150,9 +152,16 @@ func (o *Origin) addNeeds(needs *replica.Channel, state record.State) {
 	}
 }
 
+func listContentIDs(release *record.Release) (ids []manifest.Digest) {
+	for _, content := range record.ListContents(release) {
+		ids = append(ids, content.GetID())
+	}
+	return ids
+}
+
 func listChannels(state record.State) (channels []replica.Channel) {
 	for _, name := range state.ListChannelNames() {
-		channels = append(channels, replica.Channel{Name: name, Releases: state.GetChannel(name).ListReleases()})
+		channels = append(channels, replica.Channel{Name: name, Releases: record.ListContents(state.GetChannel(name).ListReleases()...)})
 	}
 	return channels
 }

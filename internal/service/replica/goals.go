@@ -119,8 +119,8 @@ func (d *decisionInputs) selectMode(release *record.Release, isDeferred bool) Mo
 // the node reports it complete or activates it. It is zero if any earlier verification suffices.
 func (d *decisionInputs) selectRehashTime(channel *Channel, release *record.Release) time.Time {
 	isReported := d.statuses[release.GetID()].wasComplete() || slices.Contains(channel.RunningIDs, release.GetID())
-	isForActivation := release == d.state.GetChannel(channel.Name).Active || release.IsRollback || release.SelectedPosition.Compare(release.Position) > 0
-	if release.SkipsRehash || isReported && isForActivation && release != channel.Pending {
+	isForActivation := d.state.GetChannel(channel.Name).Active.IncludesContent(release) || release.IsRollback || release.SelectedPosition.Compare(release.Position) > 0
+	if release.SkipsRehash || isReported && isForActivation && !channel.Pending.IncludesContent(release) {
 		return time.Time{}
 	}
 	if selectedAt, isKnown := d.list.findSelectionTime(release); isKnown {

@@ -39,7 +39,7 @@ type Holding struct {
 // IsBoundIn reports whether the signed state binds the name of the release to its manifest.
 func (h *Holding) IsBoundIn(state record.State) bool {
 	binding, _ := state.Names.FindBinding(h.Channel, h.Name)
-	return !h.IsDraft && binding.HasDigest(h.ManifestDigest)
+	return !h.IsDraft && binding.HasDigest(h.JoinVariants().ManifestDigest)
 }
 
 // FetchHoldings returns what the node at address retains in channel, or in every channel if that is empty.
@@ -134,7 +134,7 @@ func (p *Plan) ListRetained() (holdings []Holding) {
 	for _, channel := range p.channels {
 		// A switch to a release that is not retained displaces the last that is.
 		lastingCount, state := p.config.RetainedReleaseCount, p.State.GetChannel(channel.Name)
-		for _, release := range []*record.Release{state.Active, state.Staged} {
+		for _, release := range record.ListContents(state.Active, state.Staged) {
 			if release != nil && !slices.Contains(channel.RetainedIDs, release.GetID()) {
 				lastingCount--
 			}
@@ -180,7 +180,9 @@ func (l releaseList) addHoldings(holdings []Holding, state record.State) release
 	l = slices.Clone(l)
 	for _, holding := range holdings {
 		if !isListed[holding.Position] && !isActivated[key{holding.Channel, holding.Name}] && holding.precedesRecent(state.GetChannel(holding.Channel).Recent) && holding.IsBoundIn(state) {
-			l = append(l, listEntry{Release: holding.Release, channel: holding.Channel, isOnlyStaged: holding.isOnlyStaged, selectedAt: time.Unix(0, 0)})
+			for _, content := range record.ListContents(holding.JoinVariants()) {
+				l = append(l, listEntry{Release: *content, channel: holding.Channel, isOnlyStaged: holding.isOnlyStaged, selectedAt: time.Unix(0, 0)})
+			}
 			markListed(&l[len(l)-1])
 		}
 	}

@@ -70,8 +70,11 @@ func (l releaseList) addChannel(name string, channel record.Channel, retainedCou
 		isCorrected := func(listed listEntry) bool {
 			return release.IsOnlyStaged && listed.Position == release.Position && listed.SelectedPosition == release.SelectedPosition && !listed.isOnlyStaged && !listed.isUpload
 		}
-		if l = slices.DeleteFunc(l, isCorrected); !slices.ContainsFunc(l, func(listed listEntry) bool { return listed.replaces(added) }) {
-			l = append(slices.DeleteFunc(l, added.replaces), added)
+		l = slices.DeleteFunc(l, isCorrected)
+		for _, content := range record.ListContents(release) {
+			if added.Release = *content; !slices.ContainsFunc(l, func(listed listEntry) bool { return listed.replaces(added) }) {
+				l = append(slices.DeleteFunc(l, added.replaces), added)
+			}
 		}
 	}
 	for index, entry := range l {
@@ -82,21 +85,25 @@ func (l releaseList) addChannel(name string, channel record.Channel, retainedCou
 	slices.SortStableFunc(l, func(a, b listEntry) int { return b.Position.Compare(a.Position) })
 
 	uploadCount, activatedCounts, stagedCounts := 0, map[manifest.Digest]int{}, map[manifest.Digest]int{}
+	isCounted := map[record.Position]bool{} // The variants of a release count once.
 	return slices.DeleteFunc(l, func(entry listEntry) bool {
-		nameCounts := activatedCounts
+		if entry.channel != name {
+			return false
+		}
+		nameCounts, digest := activatedCounts, entry.JoinVariants().ManifestDigest
 		if entry.isOnlyStaged {
 			nameCounts = stagedCounts
 		}
 		switch {
-		case entry.channel != name:
-			return false
+		case entry.HasVariants() && isCounted[entry.Position]:
 		case entry.isUpload:
 			uploadCount++
 		default:
-			nameCounts[entry.ManifestDigest]++
+			nameCounts[digest]++
 		}
+		isCounted[entry.Position] = true
 		isExcess := entry.isUpload && uploadCount > maxExpiredCount ||
-			!entry.isUpload && max(len(nameCounts)-retainedCount, nameCounts[entry.ManifestDigest]) > maxExpiredCount
+			!entry.isUpload && max(len(nameCounts)-retainedCount, nameCounts[digest]) > maxExpiredCount
 		return isExcess && !slices.ContainsFunc(named, func(release *record.Release) bool { return release.Position == entry.Position })
 	})
 }
@@ -130,9 +137,9 @@ func (l releaseList) listNewest(channel string, contentCount int) []record.Relea
 		if entry.channel != channel || entry.isUpload {
 			continue
 		}
-		if addContent(isCommitted, entry.ManifestDigest) && entry.isOnlyStaged {
+		if digest := entry.JoinVariants().ManifestDigest; addContent(isCommitted, digest) && entry.isOnlyStaged {
 			staged = append(staged, entry.Release)
-		} else if !entry.isOnlyStaged && addContent(isActivated, entry.ManifestDigest) {
+		} else if !entry.isOnlyStaged && addContent(isActivated, digest) {
 			activated = append(activated, entry.Release)
 		}
 	}

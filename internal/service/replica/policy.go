@@ -66,7 +66,8 @@ func (d *decisionInputs) listNamed() (entries []retention.Entry) {
 		committed, uploads = append(committed, channel.Releases...), append(uploads, d.state.GetChannel(channel.Name).ListUploads()...)
 	}
 	for _, release := range committed {
-		if entry := newPolicyEntry(*release, retention.ClassPinned); !slices.Contains(uploads, release) {
+		isUpload := slices.ContainsFunc(uploads, func(upload *record.Release) bool { return upload.IncludesContent(release) })
+		if entry := newPolicyEntry(*release, retention.ClassPinned); !isUpload {
 			// A closing replica is still pinned, but may be about to free the space.
 			entry.IsProvisional = d.state.Limits.IsReleasePaused(release) || d.isAnyClosing
 			entry.HeadroomBytes = headroomBytes[release]
@@ -74,7 +75,7 @@ func (d *decisionInputs) listNamed() (entries []retention.Entry) {
 		}
 	}
 	slices.SortFunc(uploads, func(a, b *record.Release) int { return b.Position.Compare(a.Position) })
-	for _, release := range uploads {
+	for _, release := range record.ListContents(uploads...) {
 		entry := newPolicyEntry(*release, retention.ClassUpload)
 		entry.IsProvisional = true
 		entries = append(entries, entry)
@@ -160,7 +161,7 @@ func (d *decisionInputs) isOpeningRelease(channel Channel) bool {
 	state := d.state.GetChannel(channel.Name)
 	return slices.ContainsFunc(channel.Releases, func(release *record.Release) bool {
 		status := d.statuses[release.GetID()]
-		return (release == state.Active || release == state.Staged) && !status.hasManifest && status.documentError == nil
+		return (state.Active.IncludesContent(release) || state.Staged.IncludesContent(release)) && !status.hasManifest && status.documentError == nil
 	})
 }
 

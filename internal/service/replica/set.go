@@ -18,6 +18,7 @@ import (
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/delta"
 	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/support/durable"
@@ -45,6 +46,8 @@ type Config struct {
 
 	// ChannelNames are the channels that the node follows; nil for all.
 	ChannelNames []string
+	// Labels select the one variant of each release that the node stores. If nil, the node stores all.
+	Labels *topology.Labels
 	// RetainedReleaseCount is the number of releases of each channel that are kept while they fit.
 	RetainedReleaseCount int
 	// BasePinDuration is how long a delta base outlasts the download that needed it. Zero
@@ -157,7 +160,7 @@ func (s *Set) loadState() {
 		s.storeList(s.list.Load().addHoldings(*offered, state))
 	}
 	previous := s.state.Position
-	if s.state = s.config.Ledger.GetLiveState(); s.state.Position == previous {
+	if s.state = s.resolveVariants(s.config.Ledger.GetLiveState()); s.state.Position == previous {
 		return
 	}
 	if s.state.Action != record.ActionRenew {
@@ -165,6 +168,13 @@ func (s *Set) loadState() {
 	}
 	s.config.Exchange.SetLimits(s.state.Limits, s.state.Position)
 	s.addToList(s.state)
+}
+
+func (s *Set) resolveVariants(state record.State) record.State {
+	if s.config.Labels == nil {
+		return state
+	}
+	return state.ResolveVariants(*s.config.Labels)
 }
 
 // loadList is repeated until the stored list is read, or is found absent or damaged. Until
@@ -196,7 +206,7 @@ func (s *Set) loadList() error {
 	// The last process may have stored records after the list.
 	for _, stored := range s.config.Ledger.ListHistory() {
 		if len(list) == 0 || stored.State.Position.Compare(list[0].Position) >= 0 {
-			s.addToList(stored.State)
+			s.addToList(s.resolveVariants(stored.State))
 		}
 	}
 	s.addToList(s.state)

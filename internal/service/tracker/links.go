@@ -60,8 +60,10 @@ func (l *linkCounters) followRecord(newest *record.Record) {
 			if index := slices.IndexFunc(previous, isSame); index >= 0 {
 				counters = previous[index]
 			}
-			if id := release.GetID().GetContentID(); !slices.Contains(counters.contentIDs, id) {
-				counters.contentIDs = append(counters.contentIDs, id)
+			for _, content := range record.ListContents(release) {
+				if id := content.GetID().GetContentID(); !slices.Contains(counters.contentIDs, id) {
+					counters.contentIDs = append(counters.contentIDs, id)
+				}
 			}
 			if !slices.Contains(l.releases, counters) {
 				l.releases = append(l.releases, counters)

@@ -56,8 +56,12 @@ type Release struct {
 	IsSearched bool `protobuf:"varint,19,opt,name=is_searched,json=isSearched,proto3" json:"is_searched,omitempty"`
 	// The position from which a recovery has moved the release. Failed activations at that position count at the new one.
 	ContinuedPosition *Position `protobuf:"bytes,20,opt,name=continued_position,json=continuedPosition,proto3" json:"continued_position,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 5. Each has only variant, the manifest, draft and size fields, fingerprint and delta, from which those of the release are derived.
+	Variants []*Release `protobuf:"bytes,30,rep,name=variants,proto3" json:"variants,omitempty"`
+	// The name of the variant that the message describes. In a record, only an element of variants has it.
+	Variant       string `protobuf:"bytes,31,opt,name=variant,proto3" json:"variant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
@@ -221,6 +225,20 @@ func (x *Release) GetContinuedPosition() *Position {
 		return x.ContinuedPosition
 	}
 	return nil
+}
+
+func (x *Release) GetVariants() []*Release {
+	if x != nil {
+		return x.Variants
+	}
+	return nil
+}
+
+func (x *Release) GetVariant() string {
+	if x != nil {
+		return x.Variant
+	}
+	return ""
 }
 
 // Selector matches the servers that satisfy every field that is set.
@@ -899,7 +917,7 @@ var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescript
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\n" +
-	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\xfd\x05\n" +
+	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\xd1\x06\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12#\n" +
@@ -925,7 +943,9 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"sampleHash\x12\x1f\n" +
 	"\vis_searched\x18\x13 \x01(\bR\n" +
 	"isSearched\x12L\n" +
-	"\x12continued_position\x18\x14 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11continuedPositionJ\x04\b\r\x10\x0e\"|\n" +
+	"\x12continued_position\x18\x14 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x11continuedPosition\x128\n" +
+	"\bvariants\x18\x1e \x03(\v2\x1c.rackswarm.record.v1.ReleaseR\bvariants\x12\x18\n" +
+	"\avariant\x18\x1f \x01(\tR\avariantJ\x04\b\r\x10\x0e\"|\n" +
 	"\bSelector\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x16\n" +
@@ -1012,40 +1032,41 @@ var file_internal_format_record_recordpb_channel_proto_depIdxs = []int32{
 	10, // 1: rackswarm.record.v1.Release.delta:type_name -> rackswarm.record.v1.Delta
 	9,  // 2: rackswarm.record.v1.Release.selected_position:type_name -> rackswarm.record.v1.Position
 	9,  // 3: rackswarm.record.v1.Release.continued_position:type_name -> rackswarm.record.v1.Position
-	9,  // 4: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
-	9,  // 5: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
-	0,  // 6: rackswarm.record.v1.Publication.upload:type_name -> rackswarm.record.v1.Release
-	9,  // 7: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
-	0,  // 8: rackswarm.record.v1.EarlierCanary.release:type_name -> rackswarm.record.v1.Release
-	1,  // 9: rackswarm.record.v1.EarlierCanary.selectors:type_name -> rackswarm.record.v1.Selector
-	0,  // 10: rackswarm.record.v1.PastRollout.release:type_name -> rackswarm.record.v1.Release
-	9,  // 11: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
-	1,  // 12: rackswarm.record.v1.Step.selectors:type_name -> rackswarm.record.v1.Selector
-	9,  // 13: rackswarm.record.v1.Plan.release_position:type_name -> rackswarm.record.v1.Position
-	6,  // 14: rackswarm.record.v1.Plan.steps:type_name -> rackswarm.record.v1.Step
-	0,  // 15: rackswarm.record.v1.Plan.fallback:type_name -> rackswarm.record.v1.Release
-	0,  // 16: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
-	0,  // 17: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
-	1,  // 18: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
-	0,  // 19: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
-	0,  // 20: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
-	9,  // 21: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
-	2,  // 22: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
-	9,  // 23: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
-	1,  // 24: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
-	3,  // 25: rackswarm.record.v1.Channel.earlier_canaries:type_name -> rackswarm.record.v1.EarlierCanary
-	4,  // 26: rackswarm.record.v1.Channel.past_rollouts:type_name -> rackswarm.record.v1.PastRollout
-	5,  // 27: rackswarm.record.v1.Channel.earlier_hook_retries:type_name -> rackswarm.record.v1.HookRetry
-	0,  // 28: rackswarm.record.v1.Channel.replaced_rollback:type_name -> rackswarm.record.v1.Release
-	9,  // 29: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
-	1,  // 30: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
-	2,  // 31: rackswarm.record.v1.Channel.interrupted_publications:type_name -> rackswarm.record.v1.Publication
-	7,  // 32: rackswarm.record.v1.Channel.plan:type_name -> rackswarm.record.v1.Plan
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	0,  // 4: rackswarm.record.v1.Release.variants:type_name -> rackswarm.record.v1.Release
+	9,  // 5: rackswarm.record.v1.Publication.position:type_name -> rackswarm.record.v1.Position
+	9,  // 6: rackswarm.record.v1.Publication.renewed_position:type_name -> rackswarm.record.v1.Position
+	0,  // 7: rackswarm.record.v1.Publication.upload:type_name -> rackswarm.record.v1.Release
+	9,  // 8: rackswarm.record.v1.Publication.inherited_rank:type_name -> rackswarm.record.v1.Position
+	0,  // 9: rackswarm.record.v1.EarlierCanary.release:type_name -> rackswarm.record.v1.Release
+	1,  // 10: rackswarm.record.v1.EarlierCanary.selectors:type_name -> rackswarm.record.v1.Selector
+	0,  // 11: rackswarm.record.v1.PastRollout.release:type_name -> rackswarm.record.v1.Release
+	9,  // 12: rackswarm.record.v1.HookRetry.position:type_name -> rackswarm.record.v1.Position
+	1,  // 13: rackswarm.record.v1.Step.selectors:type_name -> rackswarm.record.v1.Selector
+	9,  // 14: rackswarm.record.v1.Plan.release_position:type_name -> rackswarm.record.v1.Position
+	6,  // 15: rackswarm.record.v1.Plan.steps:type_name -> rackswarm.record.v1.Step
+	0,  // 16: rackswarm.record.v1.Plan.fallback:type_name -> rackswarm.record.v1.Release
+	0,  // 17: rackswarm.record.v1.Channel.active:type_name -> rackswarm.record.v1.Release
+	0,  // 18: rackswarm.record.v1.Channel.staged:type_name -> rackswarm.record.v1.Release
+	1,  // 19: rackswarm.record.v1.Channel.canaries:type_name -> rackswarm.record.v1.Selector
+	0,  // 20: rackswarm.record.v1.Channel.uploading:type_name -> rackswarm.record.v1.Release
+	0,  // 21: rackswarm.record.v1.Channel.recent:type_name -> rackswarm.record.v1.Release
+	9,  // 22: rackswarm.record.v1.Channel.halt_cleared_position:type_name -> rackswarm.record.v1.Position
+	2,  // 23: rackswarm.record.v1.Channel.publications:type_name -> rackswarm.record.v1.Publication
+	9,  // 24: rackswarm.record.v1.Channel.hook_retry_position:type_name -> rackswarm.record.v1.Position
+	1,  // 25: rackswarm.record.v1.Channel.hook_retry_selectors:type_name -> rackswarm.record.v1.Selector
+	3,  // 26: rackswarm.record.v1.Channel.earlier_canaries:type_name -> rackswarm.record.v1.EarlierCanary
+	4,  // 27: rackswarm.record.v1.Channel.past_rollouts:type_name -> rackswarm.record.v1.PastRollout
+	5,  // 28: rackswarm.record.v1.Channel.earlier_hook_retries:type_name -> rackswarm.record.v1.HookRetry
+	0,  // 29: rackswarm.record.v1.Channel.replaced_rollback:type_name -> rackswarm.record.v1.Release
+	9,  // 30: rackswarm.record.v1.Channel.rehash_position:type_name -> rackswarm.record.v1.Position
+	1,  // 31: rackswarm.record.v1.Channel.rehash_selectors:type_name -> rackswarm.record.v1.Selector
+	2,  // 32: rackswarm.record.v1.Channel.interrupted_publications:type_name -> rackswarm.record.v1.Publication
+	7,  // 33: rackswarm.record.v1.Channel.plan:type_name -> rackswarm.record.v1.Plan
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_record_recordpb_channel_proto_init() }

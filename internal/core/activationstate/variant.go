@@ -1,0 +1,26 @@
+package activationstate
+
+import (
+	"fmt"
+
+	"rackswarm/internal/format/record"
+)
+
+// A server that restarts with other labels may have releases whose variants those no longer select. It keeps
+// the symlink, since the labels may be the mistake, but neither loads such a release again nor reports it as
+// active. It activates the selected variant at the position of Current, or a later release.
+
+// HasWrongVariant reports whether the server's labels do not select the variant of Current.
+func (v *View) HasWrongVariant() bool { return v.isWrongVariant(v.Current) }
+
+func (v *View) isWrongVariant(release Release) bool {
+	if release.Variant == "" {
+		return false
+	}
+	known := v.Channel.FindCommittedRelease(release.Name)
+	return !v.config.Self.Labels.Includes(record.GetVariantLabels(release.Variant)) || known.HasVariants() && known.Variant != release.Variant
+}
+
+func (v *View) explainWrongVariant() string {
+	return fmt.Sprintf("current has variant %q of release %q, which labels %q do not select", v.Current.Variant, v.Current.Name, v.config.Self.Labels)
+}
