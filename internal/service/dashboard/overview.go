@@ -12,6 +12,7 @@ import (
 
 const (
 	maxStragglerRowCount = 6
+	maxSiteLinkRowCount  = 12
 	// maxRecentCount limits the rollouts and the commands on the overview.
 	maxRecentCount = 6
 	// maxNamedCount limits the servers that are named for a release which few of them run.
@@ -22,9 +23,9 @@ const (
 type overviewPage struct {
 	*page
 
-	Notices []notice
-	Sites   []site
-	Charts  []*chart
+	Notices  []notice
+	Sections []section
+	Charts   []*chart
 	// ReportURL is that of the rollout which Charts show.
 	ReportURL string
 
@@ -36,27 +37,12 @@ type notice struct {
 	Class, Title, Text string
 }
 
-type site struct {
-	*fleetstatus.Group
-
-	Racks []rack
-}
-
-type rack struct {
-	*fleetstatus.Group
-
-	IsSlowest       bool
-	Ingress, Egress fleetstatus.Link
-	// CellClasses has the classes of one square for each server.
-	CellClasses []string
-}
-
 func buildOverviewPage(base *page) (string, any) {
 	rollout, reports := base.Rollout, base.listReports()
 	base.Path, base.Title = overviewPath, string(rollout.Condition.Kind)
 	view := &overviewPage{
-		page: base, Notices: listNotices(base), Sites: listSites(rollout),
-		Stragglers: buildStragglerTable(base), Infrastructure: buildInfrastructureTable(base), SiteLinks: buildSiteLinkTable(rollout, reports),
+		page: base, Notices: listNotices(base), Sections: listSections(base),
+		Stragglers: buildStragglerTable(base), Infrastructure: buildInfrastructureTable(base), SiteLinks: buildSiteLinkTable(rollout, reports, base.query.Get("site")),
 		History: buildHistoryTable(base, reports, maxRecentCount), Reports: buildReportTable(base, reports[:min(len(reports), maxRecentCount)]),
 	}
 	if len(reports) > maxRecentCount {
@@ -101,34 +87,6 @@ func listNotices(base *page) []notice {
 // IsMinority reports whether so few servers run release that the overview names them.
 func (p *overviewPage) IsMinority(release fleetstatus.ActiveRelease) bool {
 	return len(release.ServerNames) <= maxNamedCount && len(release.ServerNames) < len(p.Rollout.Servers)
-}
-
-func listSites(rollout *fleetstatus.Rollout) []site {
-	links := map[fleetstatus.LinkID]fleetstatus.Link{}
-	for _, link := range rollout.Links {
-		links[link.LinkID] = link
-	}
-	var sites []site
-	for _, siteGroup := range rollout.Children {
-		described := site{Group: siteGroup}
-		for _, group := range siteGroup.Children {
-			added := rack{
-				Group: group, IsSlowest: group == rollout.SlowestRack,
-				Ingress: links[fleetstatus.LinkID{Kind: fleetstatus.LinkRackIngress, From: group.Site, To: group.String()}],
-				Egress:  links[fleetstatus.LinkID{Kind: fleetstatus.LinkRackEgress, From: group.String(), To: group.Site}],
-			}
-			for _, server := range group.Servers {
-				classes := fmt.Sprintf("%s decile-%d", server.State, int(server.GetFraction()*10))
-				if server.Reason != "" {
-					classes += " blocked"
-				}
-				added.CellClasses = append(added.CellClasses, classes)
-			}
-			described.Racks = append(described.Racks, added)
-		}
-		sites = append(sites, described)
-	}
-	return sites
 }
 
 // ListStates returns the states that any server has.
@@ -207,7 +165,8 @@ func buildInfrastructureTable(base *page) table {
 	return result
 }
 
-func buildSiteLinkTable(rollout *fleetstatus.Rollout, reports []rolloutreport.Report) table {
+// buildSiteLinkTable lists the links of site or, if it is empty, up to maxSiteLinkRowCount of all sites.
+func buildSiteLinkTable(rollout *fleetstatus.Rollout, reports []rolloutreport.Report, site string) table {
 	isTrafficUnknown := rollout.Release != nil && slices.ContainsFunc(reports, func(report rolloutreport.Report) bool {
 		return report.IsOfRollout(rollout.Release) && report.IsTrafficUnknown
 	})
@@ -215,14 +174,20 @@ func buildSiteLinkTable(rollout *fleetstatus.Rollout, reports []rolloutreport.Re
 		Title: "Site links", EmptyText: "This release has crossed no site link.",
 		Columns: []column{{"Direction", "name"}, {"Rate", "number"}, {"This release", "number"}, {"Copies", "number"}},
 	}
-	for _, link := range rollout.Links {
-		if link.Kind == fleetstatus.LinkSite && (link.ReleaseBytes > 0 || link.BytesPerSecond > 0) {
-			size, copyCount := fleetstatus.FormatSize(link.ReleaseBytes), fmt.Sprintf("%.2f", link.Copies)
-			if isTrafficUnknown {
-				size, copyCount = "unknown", "unknown"
-			}
-			result.Rows = append(result.Rows, row{Key: link.String(), Cells: []string{link.String(), fleetstatus.FormatRate(link.BytesPerSecond), size, copyCount}})
+	links := slices.DeleteFunc(slices.Clone(rollout.Links), func(link fleetstatus.Link) bool {
+		return link.Kind != fleetstatus.LinkSite || link.ReleaseBytes <= 0 && link.BytesPerSecond <= 0 || site != "" && link.From != site && link.To != site
+	})
+	if site == "" && rollout.HasManyRacks() && len(links) > maxSiteLinkRowCount {
+		slices.SortStableFunc(links, func(a, b fleetstatus.Link) int { return cmp.Compare(b.ReleaseBytes, a.ReleaseBytes) })
+		result.Note = fmt.Sprintf("The %d of %d directions with most bytes of this release.", maxSiteLinkRowCount, len(links))
+		links = links[:maxSiteLinkRowCount]
+	}
+	for _, link := range links {
+		size, copyCount := fleetstatus.FormatSize(link.ReleaseBytes), fmt.Sprintf("%.2f", link.Copies)
+		if isTrafficUnknown {
+			size, copyCount = "unknown", "unknown"
 		}
+		result.Rows = append(result.Rows, row{Key: link.String(), Cells: []string{link.String(), fleetstatus.FormatRate(link.BytesPerSecond), size, copyCount}})
 	}
 	return result
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/monitoring"
 )
 
@@ -58,7 +57,27 @@ type fleetCollector struct{ *Tracker }
 // Describe describes nothing, which makes the collector unchecked: its set of metrics varies.
 func (fleetCollector) Describe(chan<- *prometheus.Desc) {}
 
-// Collect labels by rack and never by server, which bounds the number of series.
+// maxGroupCount bounds the series: it limits the racks, summed over the channels, that have labels of their own.
+const maxGroupCount = 2500
+
+// groupLister returns the groups of servers that have series of their own.
+type groupLister func(*fleetstatus.Rollout) []*fleetstatus.Group
+
+// selectGrouping returns racks, sites or whole channels, whichever is the first to stay within maxGroupCount.
+func selectGrouping(channels []*fleetstatus.Channel) groupLister {
+	for _, listGroups := range []groupLister{(*fleetstatus.Rollout).ListRacks, func(rollout *fleetstatus.Rollout) []*fleetstatus.Group { return rollout.Children }} {
+		groupCount := 0
+		for _, channel := range channels {
+			groupCount += len(listGroups(channel.Target))
+		}
+		if groupCount <= maxGroupCount {
+			return listGroups
+		}
+	}
+	return func(rollout *fleetstatus.Rollout) []*fleetstatus.Group { return []*fleetstatus.Group{&rollout.Group} }
+}
+
+// Collect never labels by server.
 func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(metric *prometheus.Desc, value int64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
@@ -83,8 +102,9 @@ func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, kind := range fleetstatus.WarningKinds {
 		sendGauge(warningsMetric, countMatches(warnings, func(warning fleetstatus.Warning) bool { return warning.Kind == kind }), string(kind))
 	}
+	listGroups := selectGrouping(fleet.Channels)
 	for _, channel := range fleet.Channels {
-		collectChannel(channel, sendGauge)
+		collectChannel(channel, listGroups, sendGauge)
 	}
 	for _, link := range fleet.Links {
 		sendGauge(yieldingMetric, countIf(link.IsYielding), string(link.Kind), link.From, link.To)
@@ -92,7 +112,7 @@ func (t fleetCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func collectChannel(channel *fleetstatus.Channel, sendGauge func(metric *prometheus.Desc, value int64, labels ...string)) {
+func collectChannel(channel *fleetstatus.Channel, listGroups groupLister, sendGauge func(metric *prometheus.Desc, value int64, labels ...string)) {
 	newChannelMetric := func(name, help string, labels ...string) *prometheus.Desc {
 		return monitoring.NewChannelMetric(channel.Name, metricPrefix+name, help, labels...)
 	}
@@ -123,26 +143,30 @@ func collectChannel(channel *fleetstatus.Channel, sendGauge func(metric *prometh
 	}
 	sendGauge(stepMetric, stepNumber)
 	sendGauge(rollbackMetric, countIf(channel.RolledBackRelease != ""))
-	missingBytes, isQueued := map[topology.Location]int64{}, map[string]bool{}
+	missingBytes, isQueued := map[*fleetstatus.NodeStatus]int64{}, map[string]bool{}
 	for _, rollout := range channel.Rollouts {
 		for _, server := range rollout.ListServers(func(server *fleetstatus.Node) bool { return server.Phase == fleetstatus.PhaseDownloading }) {
-			missingBytes[server.Source.Location] += server.TotalBytes - server.VerifiedBytes
+			missingBytes[server.Source] += server.TotalBytes - server.VerifiedBytes
 			isQueued[server.Name] = isQueued[server.Name] || rollout.IsQueued(server)
 		}
 	}
-	for _, rack := range channel.Target.ListRacks() {
-		servers := rack.ListServers(func(server *fleetstatus.Node) bool { return !server.IsCordoned })
+	for _, group := range listGroups(channel.Target) {
+		servers := group.ListServers(func(server *fleetstatus.Node) bool { return !server.IsCordoned })
 		for _, state := range fleetstatus.States {
-			sendGauge(serversMetric, countMatches(servers, func(server *fleetstatus.Node) bool { return server.State == state }), rack.Site, rack.Rack, string(state))
+			sendGauge(serversMetric, countMatches(servers, func(server *fleetstatus.Node) bool { return server.State == state }), group.Site, group.Rack, string(state))
 		}
-		sendGauge(verifiedMetric, rack.VerifiedBytes, rack.Site, rack.Rack)
-		sendGauge(missingMetric, missingBytes[rack.Location], rack.Site, rack.Rack)
-		sendGauge(queuedMetric, countMatches(servers, func(server *fleetstatus.Node) bool { return isQueued[server.Name] }), rack.Site, rack.Rack)
+		sendGauge(verifiedMetric, group.VerifiedBytes, group.Site, group.Rack)
+		var groupMissingBytes int64
+		for _, server := range group.Servers {
+			groupMissingBytes += missingBytes[server.Source]
+		}
+		sendGauge(missingMetric, groupMissingBytes, group.Site, group.Rack)
+		sendGauge(queuedMetric, countMatches(servers, func(server *fleetstatus.Node) bool { return isQueued[server.Name] }), group.Site, group.Rack)
 		hasFailed := func(server *fleetstatus.Node) bool {
 			return server.HookState == fleetstatus.HookFailed && server.Source.IsReachable
 		}
-		sendGauge(hooksMetric, countMatches(servers, hasFailed), rack.Site, rack.Rack)
-		sendGauge(healthMetric, countMatches(servers, (*fleetstatus.Node).IsUnhealthy), rack.Site, rack.Rack)
+		sendGauge(hooksMetric, countMatches(servers, hasFailed), group.Site, group.Rack)
+		sendGauge(healthMetric, countMatches(servers, (*fleetstatus.Node).IsUnhealthy), group.Site, group.Rack)
 	}
 }
 
