@@ -46,6 +46,4 @@ A backup of the whole directory has that key, so the recovered group also refuse
 That count only catches mistakes: a rotation needs no majority of the servers, so a site with half of them obeys the backup.
 Both rules cost the survivors of a real loss the authority key, and one more step before an urgent rollback.
 
-A program can still sign a record with the replaced key, and pass it to a cut-off node through gossip, an upload or a tracker's API. Commit signatures would stop that only if trackers had keys that other nodes lack.
-With the shared node certificate they cannot: a tracker that is replaced with an empty disk must rejoin with that certificate alone, so any node of the site can prove as much as a member can.
-Against a thief without node credentials they would work. They were not built, since every stored and relayed record would need them.
+A record that is passed around the trackers is the subject of [commit-evidence.md](commit-evidence.md).

@@ -14,6 +14,6 @@
 
 **Second fix.** Two of the rejected options were taken after all, since the survivors of a real loss can have the authority key. A recovery without a majority of the members needs that key, and the refusal then covers every change ([fleet-identity.md](../fleet-identity.md#a-replaced-key-in-a-cut-off-site)). The limits above now apply only to a holder of the authority key.
 
-**Still open.** A program can pass a record that it has signed with the replaced key to a cut-off node.
+**Third fix.** A program could still pass a record that it had signed with the replaced key to a cut-off node or tracker. Records are now [adopted only from holders of node credentials](../commit-evidence.md). No system with the fleet's recovery promises can stop a thief who has those too.
 
-**Tests.** `TestReplacedKeyCannotChangeASiteThatMissedTheRotation` requires the warning, and the refusal of the recovery, the publication and the rollback. `TestNodeRefusesARecordThatNoTrackerHasCommitted` is an expected failure.
+**Tests.** `TestReplacedKeyCannotChangeASiteThatMissedTheRotation` requires the warning, and the refusal of the recovery, the publication and the rollback. `TestNodeRefusesARecordThatNoTrackerHasCommitted` tries the paths around the consensus, and `TestOriginTakesNoRecordFromAnOperator` the upload. Both fail without the third fix.

@@ -130,12 +130,16 @@ func TestKeyRotationRecoversFromHighestSequenceNumber(t *testing.T) {
 	channel.Active.Position = state.Position
 	highest, err := record.Sign(stolen, state)
 	require.NoError(t, err)
-	// The group commits no such record, but a tracker takes it from a poll, as it would from a node.
-	submitHighest := func() error {
+	// The group commits no such record, but a tracker takes it from a poll with node credentials.
+	node, err := credentials.Load(fleet.NodeCredentials)
+	require.NoError(t, err)
+	nodeDialer := transport.NewDialer(node, transport.Options{})
+	defer nodeDialer.Close()
+	submitHighest := func(dialer *transport.Dialer) error {
 		request := &consensuspb.PollRequest{Envelope: highest.Envelope}
 		return dialer.Call(t.Context(), fleet.Trackers[0].Address, trackerpb.PathPoll, request, &consensuspb.Status{}, trackerpb.MaxMessageSize)
 	}
-	require.NoError(t, submitHighest())
+	require.NoError(t, submitHighest(nodeDialer))
 	fleet.WaitUntilServers("runs the unauthorized release", func(server ServerStatus) bool { return server.ActiveRelease == "unauthorized" })
 	fleet.RequireActive(unauthorized)
 	fleet.Run("rollback", "v1").RequireFailure(t, 1, "rotate-key")
@@ -143,14 +147,14 @@ func TestKeyRotationRecoversFromHighestSequenceNumber(t *testing.T) {
 	require.Contains(t, fleet.MustRun("rotate-key").Stdout, `"unauthorized" stays active`)
 	fleet.MustRun("rollback", "v1", "--wait")
 	fleet.RequireActive(legitimate)
-	require.True(t, transport.IsAuthenticationError(submitHighest()))
+	require.True(t, transport.IsAuthenticationError(submitHighest(dialer)))
 
 	// An emptied tracker learns the rotation from the nodes.
 	fleet.Trackers[0].Kill()
 	fleet.Trackers[0].EraseDataDirectory()
 	fleet.Trackers[0].Start()
 	fleet.WaitUntilRegistered()
-	require.True(t, transport.IsAuthenticationError(submitHighest()))
+	require.True(t, transport.IsAuthenticationError(submitHighest(dialer)))
 	publishEverywhere(t, fleet, "v2", 3)
 }
 

@@ -141,7 +141,7 @@ func TestStatusWatchFollowsARollout(t *testing.T) {
 func TestMisdirectedCredentialsAndAddressAreNamed(t *testing.T) {
 	t.Parallel()
 	fleet := NewFleet(t)
-	agent := fleet.StartAgent("ams", "r1", "--tracker", ReserveAddress(t), "--credentials", fleet.OperatorCredentials)
-	agent.WaitForStderr("the node runs with operator credentials")
+	fleet.StartAgent("ams", "r1", "--tracker", ReserveAddress(t), "--credentials", fleet.OperatorCredentials).Wait().RequireFailure(t, 1, "use node credentials")
+	agent := fleet.StartAgent("ams", "r1", "--tracker", ReserveAddress(t))
 	fleet.Run("status", "--tracker", agent.Address).RequireFailure(t, 1, agent.Address, "not a tracker")
 }

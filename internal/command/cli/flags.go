@@ -30,19 +30,16 @@ type credentialsFlags struct {
 	Credentials string `help:"Credentials directory written by init: DIR/operator for operator commands, DIR/node for nodes." placeholder:"DIR" required:""`
 }
 
-// loadNodeCredentials refuses viewer and publisher credentials. It warns of operator credentials, with which a compromised node could publish.
-func (f credentialsFlags) loadNodeCredentials(environment *environment) (*credentials.Credentials, error) {
+// loadNodeCredentials refuses the credentials of every other role.
+func (f credentialsFlags) loadNodeCredentials() (*credentials.Credentials, error) {
 	loaded, err := credentials.Load(f.Credentials)
-	if err == nil && loaded.GetIdentity().IsViewer() {
-		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrViewer)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && loaded.GetIdentity().IsPublisher() {
-		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, credentials.ErrPublisher)
+	if err := loaded.GetIdentity().CheckNodeRole(); err != nil {
+		return nil, fmt.Errorf("--credentials %s: %w", f.Credentials, err)
 	}
-	if err == nil && loaded.IsOperator() {
-		environment.logger.Warn("the node runs with operator credentials, which can sign releases; use the node directory", "credentials", f.Credentials)
-	}
-	return loaded, err
+	return loaded, nil
 }
 
 // dataDirectoryFlags are embedded by commands that use the data directory of a node.

@@ -40,7 +40,7 @@ func (f *peerFlags) runNode(ctx context.Context, environment *environment, confi
 		return exitError{err, exitUsage}
 	}
 	var err error
-	if config.Credentials, err = f.loadNodeCredentials(environment); err != nil {
+	if config.Credentials, err = f.loadNodeCredentials(); err != nil {
 		return err
 	}
 	config.Logger, config.FleetName = environment.logger, string(f.Fleet)

@@ -44,7 +44,7 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 	if config.Webhook, err = c.loadWebhook(); err != nil {
 		return exitError{err, exitUsage}
 	}
-	if config.Credentials, err = c.loadNodeCredentials(environment); err != nil {
+	if config.Credentials, err = c.loadNodeCredentials(); err != nil {
 		return err
 	}
 	if os.Getenv("GOMAXPROCS") == "" {

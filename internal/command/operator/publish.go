@@ -161,7 +161,7 @@ func (p *publisher) commitPublication(ctx context.Context) (*Publication, error)
 		return nil, err
 	}
 	p.latest = committed
-	// The origin then serves the release without waiting for a tracker. repairOrigin handles a failure.
+	// The origin then protects the release from eviction. repairOrigin handles a failure.
 	handoverCtx, cancelHandover := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancelHandover()
 	_ = p.connector.client.AddRecord(handoverCtx, committed)

@@ -35,6 +35,9 @@ type RecoveryOptions struct {
 	LoadAuthority func() (*credentials.Authority, error)
 	// Rotation, if not nil, makes the recovery rotate the key. The Operator must then come from NewAuthorityOperator.
 	Rotation *KeyRotation
+
+	// newest is the trackers' newest committed record, whose members may differ from those of a pending parent. It may be nil.
+	newest *record.Record
 }
 
 // Recovery is the result of RecoverGroup.
@@ -143,6 +146,7 @@ func (o *Operator) prepareRecovery(ctx context.Context, found *trackerDiscovery,
 	if err := found.checkConnections(ctx, addresses, addresses); err != nil {
 		return nil, fmt.Errorf("%w; list only trackers that reach each other", err)
 	}
+	options.newest = found.newest
 	return o.signRecovery(ctx, addresses, selected, heads, options)
 }
 
@@ -158,7 +162,7 @@ func (o *Operator) signRecovery(ctx context.Context, addresses []string, selecte
 		}
 		next.Position.Epoch, next.Position.Sequence = heads[0].State.Position.Epoch+1, 1
 		next.Action, next.Trackers, next.RecoveryApproval = record.ActionRecoverGroup, newTrackerGroup(addresses), nil
-		if parent.NeedsRecoveryApproval(*next) {
+		if parent.NeedsRecoveryApproval(*next) || parent.State.ParentDigest == options.newest.GetDigest() && options.newest.NeedsRecoveryApproval(*next) {
 			authority, err := options.LoadAuthority()
 			if err != nil {
 				return fmt.Errorf("a recovery without a majority of the members %q needs --authority-key, since they may have replaced the signing key: %w",
@@ -206,12 +210,15 @@ func (d *trackerDiscovery) adoptAbandonedHistory(ctx context.Context, historyID 
 	if index < 0 && (historyID != "" || slices.ContainsFunc(heads, func(head *record.Record) bool { return !head.HasFleetOf(heads[0]) })) {
 		return fmt.Errorf("%w: %w", ErrUnchanged, &SelectionError{Histories: describeHistories(heads, nil, nil)})
 	}
+	// A tracker adopts only what its own nodes hold, and one tracker suffices for the recovery.
+	var failures []error
 	for _, tracker := range d.answered {
-		if err := d.client.AdoptRecord(ctx, tracker, heads[max(index, 0)]); err != nil {
-			return fmt.Errorf("%w: %w", ErrUnchanged, err)
-		}
+		failures = append(failures, d.client.AdoptRecord(ctx, tracker, heads[max(index, 0)]))
 	}
-	return nil
+	if slices.Contains(failures, nil) {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrUnchanged, errors.Join(failures...))
 }
 
 // listHeads returns the last committed record of each history of the fleet, in descending order.

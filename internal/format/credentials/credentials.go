@@ -136,7 +136,7 @@ func (c *Credentials) readIdentity() error {
 	if err != nil {
 		return fmt.Errorf("%s does not match %s: %w", IdentityFile, AuthorityCertificateFile, err)
 	}
-	if c.nodeName != "" && (identity.IsViewer() || identity.IsPublisher() || identity.CheckNodeName(c.nodeName) != nil) {
+	if c.nodeName != "" && (identity.CheckNodeRole() != nil || identity.CheckNodeName(c.nodeName) != nil) {
 		return fmt.Errorf("%s is not valid for node %q", IdentityFile, c.nodeName)
 	}
 	c.keyPair = &keyPair{certificate: loaded.Leaf, privateKey: privateKey, identity: identity}

@@ -160,7 +160,12 @@ func TestHandshakeChecksBothCertificates(t *testing.T) {
 			peerClient.VerifyConnection, peerServer.VerifyConnection = nil, nil
 			_, serverErr := performHandshake(t, peerClient, fleet.Node.ServerTLSConfig())
 			clientErr, _ := performHandshake(t, fleet.Node.ClientTLSConfig(), peerServer)
-			for _, actual := range []error{serverErr, clientErr} {
+			verdicts := []error{serverErr, clientErr}
+			if testCase.peer.IsOperator() {
+				require.ErrorIs(t, clientErr, credentials.ErrOperator)
+				verdicts = verdicts[:1]
+			}
+			for _, actual := range verdicts {
 				if testCase.expected == "" {
 					require.NoError(t, actual)
 				} else {

@@ -54,11 +54,8 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState, isPeerClient bool) e
 	if err != nil {
 		return err
 	}
-	if identity.IsViewer() && !isPeerClient {
-		return ErrViewer
-	}
-	if identity.IsPublisher() && !isPeerClient {
-		return ErrPublisher
+	if err := identity.CheckNodeRole(); err != nil && !isPeerClient {
+		return err
 	}
 	if err := checkValidity(certificate, time.Now()); err != nil {
 		return err

@@ -142,7 +142,10 @@ func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *age
 	return response
 }
 
-func (g *gossip) handleRequest(_ context.Context, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+	if err := transport.CheckPeerIsNode(ctx); err != nil {
+		return nil, err
+	}
 	if err := g.checkCaller(request); err != nil {
 		return nil, transport.NewStatusError(http.StatusConflict, "%v", err)
 	}

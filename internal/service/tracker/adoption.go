@@ -2,11 +2,13 @@ package tracker
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -74,9 +76,17 @@ func (t *Tracker) updateOwnAddresses(reachesSelf func(address string) bool) {
 }
 
 // adoptRecords stores committed records that the tracker has declined, and from which an operator recovers the group.
-func (t *Tracker) adoptRecords(_ context.Context, request *trackerpb.Records) (*trackerpb.Empty, error) {
+func (t *Tracker) adoptRecords(ctx context.Context, request *trackerpb.Records) (*trackerpb.Empty, error) {
 	for _, envelope := range request.GetEnvelopes() {
-		if _, err := t.ledger.Accept(envelope); err != nil {
+		claimed, err := record.Verify(t.credentials, envelope)
+		if err != nil {
+			return nil, err
+		}
+		committed, err := t.findCommitted(ctx, claimed)
+		if err != nil {
+			return nil, transport.NewStatusError(http.StatusConflict, "%v", err)
+		}
+		if _, err := t.ledger.Accept(committed.Envelope); err != nil {
 			return nil, err
 		}
 	}

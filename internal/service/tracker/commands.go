@@ -148,6 +148,9 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 	if err := t.checkKeyIsCurrent(submitted); err != nil {
 		return nil, newUnavailableError(err)
 	}
+	if err := t.checkRecoveryBase(ctx, parent, submitted); err != nil {
+		return nil, newUnavailableError(err)
+	}
 	forks := t.ledger.ListForks()
 	groupContext, cancel := context.WithTimeout(ctx, groupWaitTimeout)
 	defer cancel()

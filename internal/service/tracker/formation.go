@@ -63,6 +63,9 @@ func (t *Tracker) listPinnedFleetNames() []string {
 
 // checkAuthorization returns an error unless the signer of child may continue parent with it, or form a fleet if parent is nil.
 func (t *Tracker) checkAuthorization(parent, child *record.Record) error {
+	if err := checkNewGroup(parent, child); err != nil {
+		return err
+	}
 	if parent == nil {
 		return cmp.Or(record.CheckFormationSigner(child.Signer), t.ledger.CheckPinnedFleet(child))
 	}

@@ -118,6 +118,9 @@ func (t *Tracker) openSession(conn *transport.Conn, cancel context.CancelFunc) (
 	if err := conn.SetReadDeadline(time.Time{}); err != nil { // reconcile closes a silent session
 		return nil, err
 	}
+	if err := conn.GetPeer().CheckNodeRole(); err != nil {
+		return nil, err
+	}
 	if err := conn.GetPeer().CheckNodeName(message.GetHello().GetMember().GetName()); err != nil {
 		return nil, err
 	}

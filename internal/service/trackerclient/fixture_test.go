@@ -117,6 +117,9 @@ func (f *fixture) signRecord(sequence uint64, name string) *record.Record {
 
 // relayRecord gives the first tracker of client that answers a record as one that is committed already.
 func (f *fixture) relayRecord(client *Client, relayed *record.Record) error {
+	dialer := transport.NewDialer(f.Node, transport.Options{})
+	defer dialer.Close()
+	client = NewClient(client.addresses, dialer)
 	_, err := raceTrackers(f.t.Context(), client.addresses, e2e.DefaultTimeout, func(ctx context.Context, address string) (bool, error) {
 		var status consensuspb.Status
 		err := client.call(ctx, address, trackerpb.PathPoll, &consensuspb.PollRequest{Envelope: relayed.Envelope}, &status)

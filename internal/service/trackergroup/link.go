@@ -118,7 +118,10 @@ func (g *Group) selectPollInterval(address string, pollError error) time.Duratio
 	}
 }
 
-func (g *Group) answerPoll(_ context.Context, request *consensuspb.PollRequest) (status *consensuspb.Status, _ error) {
+func (g *Group) answerPoll(ctx context.Context, request *consensuspb.PollRequest) (status *consensuspb.Status, _ error) {
+	if err := transport.CheckPeerIsNode(ctx); err != nil {
+		return nil, err
+	}
 	g.applyInput(func(now time.Time) { status = g.replica.HandlePoll(now, request) })
 	status.NodeCount = uint32(g.config.CountNodes())
 	return status, nil

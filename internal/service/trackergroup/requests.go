@@ -51,7 +51,7 @@ func (g *Group) Commit(ctx context.Context, parent, proposed *record.Record, own
 	// The operator has read parent from a tracker, which may be ahead of this one. That of a recovery may be pending.
 	// An empty ledger receives a group's records only from its members, since the operator may list two fleets.
 	if proposed.State.Action != record.ActionRecoverGroup && (ledger.GetNewest() != nil || !parent.HasGroup()) {
-		g.applyInput(func(now time.Time) { g.replica.AddCommitted(now, parent) })
+		g.fetchParent(ctx, parent, proposed)
 	}
 	_ = g.repeatUntil(ctx, func(now time.Time) {
 		g.replica.Propose(now, proposed)

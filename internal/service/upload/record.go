@@ -5,19 +5,14 @@ import (
 	"fmt"
 )
 
-// addRecord returns once the origin's ledger includes envelope. A publisher's must arrive from the
-// fleet, since one that the trackers have not committed would start a second history.
+// addRecord returns once the origin's ledger includes envelope. The record must arrive from a
+// tracker or a node, since the client's signature does not prove that the trackers have committed it.
 func (s *session) addRecord(ctx context.Context, envelope []byte) error {
-	ledger := s.server.config.Ledger
-	if s.conn.IsOperator() {
-		_, err := ledger.Accept(envelope)
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
-	err := ledger.WaitForRecord(ctx, envelope)
+	err := s.server.config.Ledger.WaitForRecord(ctx, envelope)
 	if err != nil && ctx.Err() != nil {
-		return transientError{fmt.Errorf("the origin has not received the publisher's record from a tracker within %s", silenceTimeout)}
+		return transientError{fmt.Errorf("the origin has not received the publication's record from a tracker within %s", silenceTimeout)}
 	}
 	return err
 }
