@@ -28,13 +28,14 @@ No search can both accept model weights and refuse every encoding of a key. Take
 The search sees the same bytes whether or not someone holds that pad, so it would have to refuse every file. For a practical cipher, a search that told an encrypted key from other encrypted data would break the cipher.
 An unknown encoding is the same case, with its decoder in place of the pad. So the search guards against mistakes, and its coverage is a list of formats.
 
-That argument does not cover a known format without a decoder. Such a file is refused by default, and is the operator's decision with `--allow-secret`. Decoders narrow that case:
+That argument does not cover a known format without a decoder. `--allow-secret` once published such a file unread. It is now refused with that flag too, and decoders keep the refusal rare:
 
 | Format | State |
 |---|---|
-| RAR | Decoded by `rardecode`, except encrypted members and later volumes. Tested on a generated RAR 5 archive, not on the output of `rar`. |
+| RAR | Decoded by `rardecode`, except encrypted members. An error of the decoder refuses the file. Tested on a generated RAR 5 archive, not on the output of `rar`. |
 | `compress` | Decoded in 90 lines, since the standard library has only GIF's variant. Tested against `compress` itself, and fuzzed. |
-| 7-Zip after its first stream, or with another method than LZMA | Not decoded. `bodgit/sevenzip` could, but one of its dependencies was not available. `TestFleetKeyIsFoundInALaterStreamOfAnAllowedSevenZipArchive` is an expected failure. |
-| ZIP with LZMA, Deflate64 or PPMd; SquashFS with LZO or LZ4 | Not tried |
+| 7-Zip | Decoded by `bodgit/sevenzip`, and tested on the output of `7zz`. A nested or small archive is first copied to an unlinked temporary file. Deflate64, rare filters and damaged archives are refused. Decoding only the first LZMA stream had missed the key with 6 of 8 option sets. |
+| ZIP with LZMA, Deflate64 or PPMd, or in segments; xz with a filter that the library lacks | Refused. No decoder was tried. |
+| SquashFS | Refused. A search for its compressed blocks cannot show that it has found all, and LZO and LZ4 blocks have no magic number. No parser was tried. |
 
 A file of an earlier version's `--base` is on the fleet's origin already, so a search can only reveal that leak. Reading all of them took 43 s for a fix that needs 1 s.

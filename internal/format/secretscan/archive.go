@@ -43,6 +43,7 @@ type archiveSearch struct {
 	remainingBytes   int64
 	isTruncated      bool
 	hasDamagedMember bool
+	undecodableErr   error // of the first call of reportUndecodable
 	reservedBytes    int64 // of Scanner.dictionaryMemory
 }
 
@@ -64,12 +65,17 @@ func (a *archiveSearch) reportError(where location, err error) {
 	if err == nil || a.scanner.allowsSecrets && errors.Is(err, ErrSecret) {
 		return
 	}
-	for _, name := range slices.Backward(where[1:]) {
+	a.cancel(where.wrapError(err))
+}
+
+// wrapError adds the names of the members in l to err.
+func (l location) wrapError(err error) error {
+	for _, name := range slices.Backward(l[1:]) {
 		if name != "" {
 			err = fmt.Errorf("member %q: %w", name, err)
 		}
 	}
-	a.cancel(err)
+	return err
 }
 
 // checkLocation reports whether the search continues at where.
@@ -136,6 +142,8 @@ func (a *archiveSearch) searchFile(where location, file *io.SectionReader) {
 		} else if isCheckpoint := bytes.Contains(signature, []byte("/data.pkl")); !isCheckpoint {
 			a.searchStream(where, file)
 		}
+	case bytes.HasPrefix(signature, []byte(sevenZipMagic)) && a.scanner.allowsSecrets:
+		a.searchSevenZipFile(where, file)
 	case hasArchiveSignature(signature), bytes.HasPrefix(signature, []byte(scriptMagic)), isText(signature) && isSearchedText(file):
 		a.searchContainer(where, bufio.NewReaderSize(file, chunkSize))
 	}

@@ -146,7 +146,8 @@ func TestScannerRefusesWhatItCannotSearch(t *testing.T) {
 		"SquashFS":           compressContent(t, newGzipWriter, encodeTar(t, 1, "image", []byte("hsqs"))),
 	} {
 		require.ErrorContains(t, checkEncodedContent(scanner, content), name)
-		require.NoError(t, checkEncodedContent(scanner.AllowSecrets(), content), name)
+		expected := map[string]error{"7-Zip": ErrUnsearchable}[name]
+		require.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), content), expected, name)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"compress/bzip2"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"strings"
@@ -56,7 +57,7 @@ var compressions = []compression{
 	{"compress", compressMagic, nil},
 	{"lzip", lzipMagic, nil},
 	{"RPM", "\xed\xab\xee\xdb", nil},
-	{"SquashFS", "hsqs", nil},
+	{"SquashFS", squashFSMagic, nil},
 	{"7-Zip", sevenZipMagic, nil},
 	{"RAR", rarMagic, nil},
 }
@@ -147,7 +148,7 @@ func convertDecoderError(err error) error {
 	if err == nil || errors.Is(err, io.EOF) || isUnexpectedEnd(err) {
 		return err
 	}
-	return newSecretError("its compressed data cannot be searched: %v", err)
+	return fmt.Errorf("%w: %w", newSecretError("its compressed data cannot be searched"), err)
 }
 
 // hasLZMASignature requires the default properties, a dictionary in multiples of 4 KiB, an unknown or

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math"
 
@@ -15,11 +16,11 @@ import (
 // ordinary compressed streams, but nothing proves that all were found, so they still need to be allowed.
 
 const (
-	sevenZipMagic, sevenZipHeaderSize = "7z\xbc\xaf\x27\x1c", 32
-	lzipMagic, lzipHeaderSize         = "LZIP\x01", 6
-	rarMagic                          = "Rar!\x1a\x07"
-	// rawDictionarySize covers the default levels of 7-Zip, which stores the real size at the end of the file.
-	rawDictionarySize = 64 << 20
+	lzipMagic, lzipHeaderSize, lzipTrailerSize = "LZIP\x01", 6, 20
+	// maxLzipDictionaryBits is the binary logarithm of the largest dictionary of lzip.
+	maxLzipDictionaryBits                                    = 29
+	rarMagic                                                 = "Rar!\x1a\x07"
+	squashFSMagic, squashFSVersionOffset, maxSquashFSVersion = "hsqs", 28, 4
 )
 
 // isMagicStart marks the first byte of the magic number of each format that has a decoder.
@@ -30,13 +31,16 @@ var isMagicStart = func() (table [256]bool) {
 	return table
 }()
 
-// searchUnparsedArchive searches the members of RAR, the data of compress, the first stream of 7-Zip or lzip, and the streams that Git, RPM and SquashFS embed.
+// searchUnparsedArchive searches the members of 7-Zip, RAR and lzip, the data of compress, and the streams that Git, RPM and SquashFS embed.
 func (a *archiveSearch) searchUnparsedArchive(where location, stream *bufio.Reader) {
-	switch signature, _ := stream.Peek(sevenZipHeaderSize); {
+	switch signature, _ := stream.Peek(signatureSize); {
+	case a.ctx.Err() != nil:
 	case bytes.HasPrefix(signature, []byte(sevenZipMagic)):
-		a.searchRawLZMA(where, stream, sevenZipHeaderSize)
+		a.searchSevenZipStream(where, stream)
 	case bytes.HasPrefix(signature, []byte(lzipMagic)):
-		a.searchRawLZMA(where, stream, lzipHeaderSize)
+		a.searchLzip(where, stream)
+	case hasSquashFSSignature(signature):
+		a.reportUndecodable(where, "a SquashFS image cannot be searched completely")
 	case bytes.HasPrefix(signature, []byte(compressMagic)):
 		_, _ = stream.Discard(compressHeaderSize)
 		a.searchStream(where.enterMember(""), newLZWReader(stream))
@@ -49,34 +53,45 @@ func (a *archiveSearch) searchUnparsedArchive(where location, stream *bufio.Read
 	a.isTruncated = false // The end of a stream is not known.
 }
 
+// hasSquashFSSignature checks the major version too, since text can start with the magic number.
+func hasSquashFSSignature(signature []byte) bool {
+	if !bytes.HasPrefix(signature, []byte(squashFSMagic)) || len(signature) < squashFSVersionOffset+2 {
+		return false
+	}
+	version := binary.LittleEndian.Uint16(signature[squashFSVersionOffset:])
+	return version > 0 && version <= maxSquashFSVersion
+}
+
 // searchRAR searches the members in stream that are not encrypted.
 func (a *archiveSearch) searchRAR(where location, stream io.Reader) {
 	defer a.reserveMemory(maxDictionaryMemory)()
 	archive, err := rardecode.NewReader(stream, rardecode.MaxDictionarySize(maxXZDictionarySize))
 	for err == nil && a.ctx.Err() == nil {
 		var header *rardecode.FileHeader
-		if header, err = archive.Next(); err == nil && !header.IsDir {
-			a.searchStream(where.enterMember(header.Name), archive)
+		if header, err = archive.Next(); err == nil && !header.IsDir && !header.Encrypted {
+			err = a.searchDecoded(where.enterMember(header.Name), archive)
 		}
+	}
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, rardecode.ErrArchiveEncrypted) && !errors.Is(err, rardecode.ErrArchivedFileEncrypted) {
+		a.reportUndecodable(where, "its RAR data cannot be searched (%v)", err)
 	}
 }
 
-// searchRawLZMA searches the LZMA2 data after headerSize bytes, or the LZMA data with the default properties.
-func (a *archiveSearch) searchRawLZMA(where location, stream *bufio.Reader, headerSize int) {
-	defer a.reserveMemory(rawDictionarySize)()
-	_, _ = stream.Discard(headerSize)
-	var content io.Reader
-	first, err := stream.Peek(1)
-	switch {
-	case err != nil:
-	case first[0] == 0:
-		header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{0x5d}, rawDictionarySize), math.MaxUint64)
-		content, err = lzma.NewReader(io.MultiReader(bytes.NewReader(header), stream))
-	default:
-		content, err = lzma.Reader2Config{DictCap: rawDictionarySize}.NewReader2(stream)
-	}
-	if err == nil {
-		a.searchStream(where.enterMember(""), &drainingReader{decoder: content})
+// searchLzip searches the consecutive members in stream, each of which is LZMA data with the default properties.
+func (a *archiveSearch) searchLzip(where location, stream *bufio.Reader) {
+	defer a.reserveMemory(maxDictionaryMemory)()
+	for a.ctx.Err() == nil {
+		signature, err := stream.Peek(lzipHeaderSize)
+		if err != nil || !bytes.HasPrefix(signature, []byte(lzipMagic)) {
+			return
+		}
+		dictionarySize := uint32(1) << min(signature[len(lzipMagic)]&0x1f, maxLzipDictionaryBits)
+		_, _ = stream.Discard(lzipHeaderSize)
+		header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{0x5d}, dictionarySize), math.MaxUint64)
+		if content, err := lzma.NewReader(io.MultiReader(bytes.NewReader(header), stream)); err == nil {
+			a.searchStream(where.enterMember(""), &drainingReader{decoder: content})
+		}
+		_, _ = stream.Discard(lzipTrailerSize)
 	}
 }
 

@@ -38,6 +38,6 @@ func TestFirstSegmentOfASpannedZIPIsUnsearchable(t *testing.T) {
 	for _, size := range []int{1000, 2 * maxConfigurationSize} {
 		segment := append([]byte("PK\x07\x08PK\x03\x04"), make([]byte, size)...)
 		require.ErrorIs(t, checkEncodedContent(scanner, segment), ErrSecret)
-		require.NoError(t, checkEncodedContent(scanner.AllowSecrets(), segment))
+		require.ErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), segment), ErrUnsearchable)
 	}
 }

@@ -10,6 +10,7 @@ package secretscan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -24,7 +25,7 @@ import (
 var (
 	// ErrFleetKey reports content that holds one of the fleet's private keys.
 	ErrFleetKey = errors.New("contains a private key of this fleet")
-	// ErrUnsearchable reports an archive that nests or expands beyond the limits of the search.
+	// ErrUnsearchable reports an archive that nests or expands beyond the limits of the search, or has a stream without a decoder.
 	ErrUnsearchable = errors.New("cannot be searched for the private keys of this fleet")
 	// ErrSecret reports any other secret, or an archive that cannot be searched completely.
 	ErrSecret = errors.New("may disclose a secret")
@@ -122,7 +123,7 @@ func (s *Scanner) runSearch(ctx context.Context, file *io.SectionReader, run fun
 	}
 	search := &archiveSearch{scanner: s, ctx: ctx, cancel: cancel, remainingBytes: minDecodedSizeLimit + expansion*file.Size()}
 	run(search, io.NewSectionReader(sourceReader{file, search}, 0, file.Size()))
-	return search.isTruncated || search.hasDamagedMember, context.Cause(ctx)
+	return search.isTruncated || search.hasDamagedMember, cmp.Or(context.Cause(ctx), search.undecodableErr)
 }
 
 // checkData examines the surroundings of each marker in data, which was read from file at offset.

@@ -7,13 +7,17 @@ import (
 	"errors"
 	"io"
 	"sync"
+
+	"github.com/mikelolasagasti/xz"
 )
 
 // chunkSize is the amount of a stream that is searched at once.
 const chunkSize = 256 << 10
 
 func (a *archiveSearch) reportDecoderError(where location, err error) {
-	if errors.Is(err, ErrSecret) {
+	if errors.Is(err, xz.ErrOptions) {
+		a.reportUndecodable(where, "xz data with this filter cannot be searched")
+	} else if errors.Is(err, ErrSecret) {
 		a.reportError(where, err)
 	}
 }

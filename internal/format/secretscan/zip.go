@@ -80,7 +80,7 @@ func (a *archiveSearch) searchZipMember(where location, flags, method uint16, co
 	case zip.Store, methodBzip2, methodZstd, methodXZ:
 		a.searchStream(where, content)
 	default:
-		a.reportError(where, newSecretError("ZIP compression method %d cannot be searched", method))
+		a.reportUndecodable(where, "ZIP compression method %d cannot be searched", method)
 	}
 }
 
@@ -156,6 +156,6 @@ func (a *archiveSearch) checkSpannedZip(where location, file *io.SectionReader) 
 		return
 	}
 	if archive, _ := zip.NewReader(file, file.Size()); archive == nil {
-		a.reportError(where, newSecretError("a spanned ZIP archive cannot be searched completely"))
+		a.reportUndecodable(where, "a spanned ZIP archive cannot be searched completely")
 	}
 }
