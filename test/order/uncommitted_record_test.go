@@ -106,9 +106,9 @@ func TestNodeRefusesARecordThatNoTrackerHasCommitted(t *testing.T) {
 	require.ErrorContains(t, site.submitRecord(site.committed, site.signChild(site.committed, record.ActionConfirm, newGroup)), "is no recovery")
 
 	for _, directory := range []string{site.getPath(site.tracker.name, "records"), site.getPath(site.origin.name, "state", "records"), site.getPath(site.server.name, "state", "records")} {
-		history, err := record.ReadHistory(directory, site.key)
+		history, err := record.ReadEntries(directory, site.key)
 		require.NoError(t, err)
 		require.NotEmpty(t, history, directory)
-		require.True(t, site.committed.Includes(history[len(history)-1]), directory)
+		require.True(t, site.committed.Includes(history[len(history)-1].Load()), directory)
 	}
 }

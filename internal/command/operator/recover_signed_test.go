@@ -3,6 +3,7 @@ package operator
 import (
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -140,6 +141,10 @@ func TestFullRecordRefusesPublicationsButNotARollback(t *testing.T) {
 		next.Action, next.Names = record.ActionCordon, append(make(record.NameTable, 600_000), next.Names...)
 		for index := range record.MaxCordonCount {
 			next.CordonedNames = append(next.CordonedNames, fmt.Sprintf("%0*d", record.MaxNameLength, index))
+		}
+		selectors := slices.Repeat([]record.Selector{{Server: next.CordonedNames[0]}}, record.MaxCanaryCount)
+		for index := range maxPublicationEnvelopeSize / (record.MaxCanaryCount * record.MaxNameLength) {
+			next.Channels[fmt.Sprint("c", index)] = record.Channel{HookRetrySelectors: selectors}
 		}
 		return nil
 	})

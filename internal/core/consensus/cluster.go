@@ -232,7 +232,7 @@ func (r *Replica) findPendingInLog() (pending *record.Record, lastTerm uint64, e
 	entries, lastTerm, err := storage.listUnapplied()
 	head := storage.head
 	for _, entry := range entries {
-		if proposed := r.decodeEntry(entry); storage.isSuccessor(head, proposed, entry.GetIndex()) {
+		if proposed := r.decodeEntry(entry, head); storage.isSuccessor(head, proposed, entry.GetIndex()) {
 			r.storeCommitted(head)
 			head, pending = proposed, proposed
 		}
@@ -265,11 +265,12 @@ func (r *Replica) markCaughtUp() {
 	r.isCurrent = r.isCurrent || r.cluster.log.appliedIndex > adoptedEntryIndex
 }
 
-func (r *Replica) decodeEntry(entry *raftpb.Entry) *record.Record {
+// decodeEntry may return nil for a record that is no child of head, since an entry is a patch against its parent.
+func (r *Replica) decodeEntry(entry *raftpb.Entry, head *record.Record) *record.Record {
 	if entry.GetType() != raftpb.EntryNormal || isControllerEntry(entry) {
 		return nil
 	}
-	return r.decodeRecord(entry.GetData())
+	return r.decodeRecord(entry.GetData(), head)
 }
 
 func (r *Replica) applyEntry(entry *raftpb.Entry) error {
@@ -285,7 +286,7 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 		}
 	} else if isControllerEntry(entry) {
 		r.applyControllerEntry(entry)
-	} else if proposed := r.decodeEntry(entry); storage.isSuccessor(storage.head, proposed, entry.GetIndex()) {
+	} else if proposed := r.decodeEntry(entry, storage.head); storage.isSuccessor(storage.head, proposed, entry.GetIndex()) {
 		r.storeCommitted(proposed)
 		storage.head = proposed
 	}

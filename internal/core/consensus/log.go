@@ -61,7 +61,7 @@ func (l *log) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Data: data, Metadata: metadata}, err
 }
 
-func (l *log) restoreSnapshot(snapshot *raftpb.Snapshot, decodeRecord func([]byte) *record.Record) error {
+func (l *log) restoreSnapshot(snapshot *raftpb.Snapshot, decodeRecord func([]byte, ...*record.Record) *record.Record) error {
 	var state consensuspb.Snapshot
 	if err := proto.Unmarshal(snapshot.GetData(), &state); err != nil {
 		return fmt.Errorf("decode snapshot: %w", err)

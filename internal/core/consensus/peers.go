@@ -31,22 +31,38 @@ func (r *Replica) NewPollRequest(address string) *consensuspb.PollRequest {
 	if known := r.peers[address]; known != nil {
 		request.Position = record.EncodePosition(known.newest.GetState().Position)
 		if newest := r.config.Ledger.GetNewest(); !known.newest.Includes(newest) {
-			request.Envelope = newest.Envelope
+			request.Envelope = encodeForPeer(newest, known.newest)
 		}
 	}
 	return request
 }
 
+// encodeForPeer returns newest for a member that has base. Only one that has read version 5 reads patches.
+func encodeForPeer(newest, base *record.Record) []byte {
+	if base == nil || base.PredatesVersion5 {
+		return newest.GetEnvelope()
+	}
+	return newest.EncodePatch(base)
+}
+
+// decodeProposal is decodeEntry for an entry that would follow the whole log.
+func (r *Replica) decodeProposal(entry *raftpb.Entry) *record.Record {
+	pending, _, _ := r.findPendingInLog() // appendEntries reports an error
+	return r.decodeEntry(entry, cmp.Or(pending, r.cluster.log.head))
+}
+
 // HandlePoll answers a poll, from a member or from any other holder of node credentials.
 func (r *Replica) HandlePoll(now time.Time, request *consensuspb.PollRequest) *consensuspb.Status {
 	r.now = now
-	r.storeCommitted(r.decodeRecord(request.GetEnvelope()))
+	r.storeCommitted(r.decodeRecord(request.GetEnvelope(), r.config.Ledger.GetNewest()))
 	r.advance()
 	status := r.getStatus()
 	newest := r.config.Ledger.GetNewest()
 	status.Position = record.EncodePosition(newest.GetState().Position)
-	if newest.GetState().Position != record.DecodePosition(request.GetPosition()) {
-		status.Envelope = newest.GetEnvelope()
+	if position := record.DecodePosition(request.GetPosition()); position != newest.GetState().Position {
+		if status.Envelope = newest.GetEnvelope(); r.config.FindRecord != nil {
+			status.Envelope = encodeForPeer(newest, r.config.FindRecord(position))
+		}
 	}
 	// Nodes take every signed record as committed, so only members may receive a pending one.
 	if !r.IsMemberToken(request.GetToken()) {
@@ -90,7 +106,7 @@ func (r *Replica) HandleStatus(now time.Time, address string, status *consensusp
 func (r *Replica) updatePeer(address string, status *consensuspb.Status) {
 	known := cmp.Or(r.peers[address], &peer{})
 	if position := record.DecodePosition(status.GetPosition()); position != known.newest.GetState().Position {
-		newest := r.decodeRecord(status.GetEnvelope())
+		newest := r.decodeRecord(status.GetEnvelope(), known.newest)
 		if position != newest.GetState().Position {
 			return
 		}
@@ -167,7 +183,7 @@ func (r *Replica) HandleMessage(now time.Time, message *consensuspb.Message) {
 		return
 	}
 	if entries := step.GetEntries(); step.GetType() == raftpb.MsgProp && len(entries) == 1 && !isControllerEntry(entries[0]) &&
-		r.isProposalRedundant(r.decodeEntry(entries[0])) {
+		r.isProposalRedundant(r.decodeProposal(entries[0])) {
 		return
 	}
 	r.cluster.stepMessage(step)

@@ -55,6 +55,8 @@ type Ledger interface {
 type Config struct {
 	Ledger       Ledger
 	VerifyRecord func(envelope []byte) (*record.Record, error)
+	// FindRecord, which may be nil, is record.Ledger.FindRecord. It supplies the bases of patches.
+	FindRecord func(position record.Position) *record.Record
 	// AcceptorState is the last one stored, or nil. StoreAcceptorState returns once its argument is durable.
 	AcceptorState      *consensuspb.AcceptorState
 	StoreAcceptorState func(*consensuspb.AcceptorState) error
@@ -167,7 +169,7 @@ func (r *Replica) Propose(now time.Time, proposed *record.Record) {
 	case proposed.State.Trackers.ID != r.GetNewest().GetState().Trackers.ID:
 		r.acceptOffer(proposed)
 	case r.cluster != nil && !r.isProposalRedundant(proposed):
-		_ = r.cluster.node.Propose(proposed.Envelope) // dropped while there is no leader
+		_ = r.cluster.node.Propose(proposed.EncodePatch(r.GetNewest())) // dropped while there is no leader
 	}
 	r.advance()
 }
@@ -241,9 +243,10 @@ func (r *Replica) decodePending(acceptorState *consensuspb.AcceptorState) *recor
 	return pending
 }
 
-// decodeRecord returns nil for an empty or invalid envelope.
-func (r *Replica) decodeRecord(envelope []byte) *record.Record {
-	if len(envelope) == 0 {
+// decodeRecord returns nil for an empty or invalid envelope. encoded may also be a patch against one of bases.
+func (r *Replica) decodeRecord(encoded []byte, bases ...*record.Record) *record.Record {
+	envelope, err := record.ApplyPatch(encoded, bases...)
+	if err != nil || len(envelope) == 0 {
 		return nil
 	}
 	verified, err := r.config.VerifyRecord(envelope)

@@ -433,7 +433,7 @@ func (w *world) signRecord(parent *record.Record, action record.Action, addresse
 	if action == record.ActionRecoverGroup || action == record.ActionFormGroup {
 		state.Trackers.ID = 1 + w.random.Uint64N(1<<63)
 	}
-	envelope := fmt.Appendf(nil, "record %s (#%d, %s)", state.Position, len(w.records), action)
+	envelope := fmt.Appendf(nil, "record %s (#%d, %s)%100s", state.Position, len(w.records), action, "") // The padding makes patches smaller than envelopes.
 	signed := &record.Record{State: state, Envelope: envelope, Digest: sha256.Sum256(envelope)}
 	w.records[string(envelope)], w.parents[signed] = signed, parents
 	return signed

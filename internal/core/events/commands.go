@@ -15,7 +15,7 @@ func (x *Index) ListNewCommands(history []*record.Record, expiredPosition record
 	byPrefix := make(map[uint32]*record.Record, len(history))
 	for _, signed := range history {
 		byPrefix[signed.GetDigestPrefix()] = signed
-		id := signed.State.Position.String() + "-" + formatCommandSuffix(signed.GetDigestPrefix())
+		id := formatCommandID(signed.State.Position, signed.GetDigestPrefix())
 		if signed.IsProvisional() || x.ids[id] || signed.State.Position.Compare(expiredPosition) <= 0 {
 			continue
 		}
@@ -27,6 +27,15 @@ func (x *Index) ListNewCommands(history []*record.Record, expiredPosition record
 		commands = append(commands, event)
 	}
 	return commands
+}
+
+// HasCommand reports whether x has the event of the record with position and digestPrefix.
+func (x *Index) HasCommand(position record.Position, digestPrefix uint32) bool {
+	return x.ids[formatCommandID(position, digestPrefix)]
+}
+
+func formatCommandID(position record.Position, digestPrefix uint32) string {
+	return position.String() + "-" + formatCommandSuffix(digestPrefix)
 }
 
 // describeCommand returns the event of signed. previous is the record of the preceding command, or nil if that is not stored.

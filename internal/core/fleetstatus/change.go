@@ -45,7 +45,8 @@ type subjectState struct {
 	isActedOn bool
 }
 
-func describeSubjects(state *record.State) map[string]subjectState {
+// describeSubjects returns the subjects of the whole fleet, and those of channelNames.
+func describeSubjects(state *record.State, channelNames []string) map[string]subjectState {
 	caps := state.Limits
 	caps.IsPaused = false
 	subjects := map[string]subjectState{
@@ -58,7 +59,8 @@ func describeSubjects(state *record.State) map[string]subjectState {
 			subjects[getCapSubject(kind)] = subjectState{strconv.FormatInt(rate, 10), state.Action == record.ActionLimit && state.Position.Sequence == 1}
 		}
 	}
-	for name, channel := range state.Channels {
+	for _, name := range channelNames {
+		channel := state.GetChannel(name)
 		for _, release := range slices.Backward(channel.ListReleases()) { // a committed release hides its repeated upload
 			if FindRolledBackRelease(channel, release) != nil {
 				continue // No command has started it.
@@ -73,23 +75,35 @@ func describeSubjects(state *record.State) map[string]subjectState {
 	return subjects
 }
 
-// ListChanges returns the last change of each subject of the last of records, oldest first. records are
-// in ascending order, and may have gaps. It omits a change that a missing record may have made.
-func ListChanges(records []*record.Record) (changes []Change) {
-	previous, previousPosition := describeSubjects(&record.State{}), record.Position{}
-	for _, signed := range records {
-		state := &signed.State
-		subjects := describeSubjects(state)
-		changes = slices.DeleteFunc(changes, func(change Change) bool { return subjects[change.Subject].value != previous[change.Subject].value })
-		for _, name := range slices.Sorted(maps.Keys(subjects)) {
-			isCause := subjects[name].isActedOn || state.Position.IsSuccessorOf(previousPosition) && state.Position.Sequence > 1
-			if subjects[name].value != previous[name].value && isCause {
-				changes = append(changes, Change{Subject: name, Action: state.Action, Operator: state.Operator, CreatedAt: state.CreatedAt})
-			}
+// ChangeLog derives changes from records, which are in ascending order, and may have gaps. The zero value precedes a fleet's first record.
+type ChangeLog struct {
+	// Changes has the last change of each subject of the last record, oldest first. It omits one that a missing record may have made.
+	Changes []Change
+
+	last *record.Record
+}
+
+// AddRecord updates Changes in place.
+func (l *ChangeLog) AddRecord(signed *record.Record) {
+	state, previousState, channelNames := &signed.State, l.last.GetState(), signed.ListChangedChannels(l.last)
+	subjects, previous := describeSubjects(state, channelNames), describeSubjects(&previousState, channelNames)
+	l.Changes = slices.DeleteFunc(l.Changes, func(change Change) bool { return subjects[change.Subject].value != previous[change.Subject].value })
+	for _, name := range slices.Sorted(maps.Keys(subjects)) {
+		isCause := subjects[name].isActedOn || state.Position.IsSuccessorOf(previousState.Position) && state.Position.Sequence > 1
+		if subjects[name].value != previous[name].value && isCause {
+			l.Changes = append(l.Changes, Change{Subject: name, Action: state.Action, Operator: state.Operator, CreatedAt: state.CreatedAt})
 		}
-		previous, previousPosition = subjects, state.Position
 	}
-	return changes
+	l.last = signed
+}
+
+// ListChanges returns the ChangeLog.Changes of records.
+func ListChanges(records []*record.Record) []Change {
+	var log ChangeLog
+	for _, signed := range records {
+		log.AddRecord(signed)
+	}
+	return log.Changes
 }
 
 // findChannelChange returns the last change of a rollout of channel, or nil if it is not known.

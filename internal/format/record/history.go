@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"os"
@@ -12,9 +13,14 @@ import (
 )
 
 // omitAbandoned returns history without the provisional records at its end that a lower record includes.
-func omitAbandoned(history []*Record) []*Record {
-	for last := len(history) - 1; history[last].IsProvisional(); last-- {
-		if !slices.ContainsFunc(history[:last], func(lower *Record) bool { return lower.Includes(history[last]) }) {
+func omitAbandoned(history []*Entry) []*Entry {
+	for last := len(history) - 1; history[last].IsProvisional; last-- {
+		highest := history[last].Load()
+		ancestors := highest.getParentSegment().DigestPrefixes
+		includesHighest := func(lower *Entry) bool {
+			return !slices.Contains(ancestors, lower.Digest.getPrefix()) && lower.Load().Includes(highest)
+		}
+		if !slices.ContainsFunc(history[:last], includesHighest) {
 			break
 		}
 		history = history[:last]
@@ -22,31 +28,31 @@ func omitAbandoned(history []*Record) []*Record {
 	return history
 }
 
-// removeAbove removes the records of history above newest, which includes them.
-func (l *Ledger) removeAbove(history []*Record, newest *Record) []*Record {
-	index, _ := slices.BinarySearchFunc(history, newest, ComparePositions)
-	for _, abandoned := range history[index:] {
-		if l.GetStoreError() == nil { // They may otherwise be the only files with the last command.
-			_ = os.Remove(l.buildPath(abandoned)) // omitAbandoned skips a leftover file
-		}
-	}
-	return history[:index]
-}
+// minFullMessageSize is the size of envelopes beyond which a message may have omitted older ones.
+const minFullMessageSize = 2 << 20
 
 // Gap is a range of positions, without its bounds, in which a history lacks a command.
 type Gap struct{ After, Before Position }
 
 // ListGaps returns the gaps in the newest record's history, highest first. It disregards the commands that a full history has dropped.
 func (l *Ledger) ListGaps() []Gap {
-	return listGaps(l.snapshot.Load().history, l.maxSize-MaxEnvelopeSize)
+	history := l.snapshot.Load().history
+	if len(history) == 0 {
+		return nil
+	}
+	return listGaps(history, l.maxSize-2*history[len(history)-1].EnvelopeSize)
 }
 
 // FindGap returns the upper bound of the first of ListGaps.
 func (l *Ledger) FindGap() (position Position, hasGap bool) { return getFirstBound(l.ListGaps()) }
 
-// FindGap is Ledger.FindGap for the records of a message, in ascending order. Beyond MaxEnvelopeSize, that may omit the oldest.
+// FindGap is Ledger.FindGap for the records of a message, in ascending order. That may omit the oldest.
 func FindGap(records []*Record) (position Position, hasGap bool) {
-	return getFirstBound(listGaps(records, MaxEnvelopeSize))
+	var history []*Entry
+	for _, listed := range records {
+		history = append(history, newEntry(listed, nil))
+	}
+	return getFirstBound(listGaps(history, minFullMessageSize))
 }
 
 func getFirstBound(gaps []Gap) (position Position, hasGap bool) {
@@ -57,29 +63,21 @@ func getFirstBound(gaps []Gap) (position Position, hasGap bool) {
 }
 
 // listGaps takes a history of over fullSize bytes as full.
-func listGaps(history []*Record, fullSize int) (gaps []Gap) {
-	isStored, size := make(map[uint32]bool, len(history)), 0
-	for _, stored := range history {
-		isStored[stored.Digest.getPrefix()], size = true, size+len(stored.Envelope)
+func listGaps(history []*Entry, fullSize int) (gaps []Gap) {
+	stored, size := make(map[uint32]bool, len(history)), 0
+	for _, entry := range history {
+		stored[entry.Digest.getPrefix()], size = true, size+len(entry.encoded)
 	}
+	isStored, isMissing := func(prefix uint32) bool { return stored[prefix] }, func(prefix uint32) bool { return !stored[prefix] }
 	isFull := len(history) >= MaxHistoryCount || size > fullSize
-	for index, stored := range slices.Backward(history) {
-		state := &stored.State
-		hasGap := state.ParentDigest != (Digest{}) && !isStored[state.ParentDigest.getPrefix()]
-		if hasGap && len(state.Lineage) > 0 { // The parent may be a pruned renewal.
-			commands := stored.getParentSegment().CommandPrefixes
-			hasGap = len(commands) == 0 || !isStored[commands[len(commands)-1]]
-		}
-		if state.Action == ActionRecoverGroup { // it may have several parents
-			hasGap = hasGap || slices.ContainsFunc(state.Lineage, func(segment Segment) bool {
-				return !isFull && !isStored[segment.DigestPrefixes[len(segment.DigestPrefixes)-1]]
-			})
-		}
-		if hasGap && (!isFull || slices.ContainsFunc(history[:index], func(older *Record) bool { return !older.IsProvisional() })) {
-			gap := Gap{Before: state.Position}
+	for index, entry := range slices.Backward(history) {
+		// The parent may be a pruned renewal, and a recovery may have several.
+		hasGap := len(entry.predecessors) > 0 && !slices.ContainsFunc(entry.predecessors, isStored) || !isFull && slices.ContainsFunc(entry.recoveredHeads, isMissing)
+		if hasGap && (!isFull || slices.ContainsFunc(history[:index], func(older *Entry) bool { return !older.IsProvisional })) {
+			gap := Gap{Before: entry.Position}
 			for _, older := range history[:index] {
-				if older.State.Trackers.ID == state.Trackers.ID { // The records of one group are one chain.
-					gap.After = older.State.Position
+				if older.groupID == entry.groupID { // The records of one group are one chain.
+					gap.After = older.Position
 				}
 			}
 			gaps = append(gaps, gap)
@@ -88,7 +86,7 @@ func listGaps(history []*Record, fullSize int) (gaps []Gap) {
 	return gaps
 }
 
-// AddAncestors adds to the history those of envelopes from which the newest record descends.
+// AddAncestors adds to the history those of envelopes, or of patches against retained records, from which the newest record descends.
 func (l *Ledger) AddAncestors(ctx context.Context, envelopes [][]byte) error {
 	for _, envelope := range envelopes {
 		if err := cmp.Or(l.addAncestor(envelope), ctx.Err()); err != nil {
@@ -99,28 +97,36 @@ func (l *Ledger) AddAncestors(ctx context.Context, envelopes [][]byte) error {
 }
 
 func (l *Ledger) addAncestor(envelope []byte) error {
-	ancestor, err := Verify(l.trusted, envelope)
+	ancestor, err := l.Verify(envelope)
 	if err != nil {
 		return err
 	}
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
 	snapshot := l.snapshot.Load()
-	index, isPresent := slices.BinarySearchFunc(snapshot.history, ancestor, ComparePositions)
+	index, isPresent := searchEntries(snapshot.history, ancestor.State.Position)
 	if isPresent || !l.GetNewest().DescendsFrom(ancestor) {
 		return nil
 	}
 	l.trusted.Revoke(ancestor.State.Position.Generation, ancestor.RevokedSerials)
-	if err := l.writes.Run(func() error { return durable.WriteFile(l.buildPath(ancestor), ancestor.Envelope, recordFileMode) }); err != nil {
+	entry, path := snapshot.findBase(ancestor.Digest), l.buildPath(ancestor.State.Position)
+	err = l.writes.Run(func() error {
+		if entry == nil {
+			entry = l.encodeEntry(ancestor, snapshot.lastWhole)
+		}
+		return durable.WriteFile(path, entry.encoded, recordFileMode)
+	})
+	if err != nil {
 		return err
 	}
 	// restoreLeases takes a file's modification time as that at which the node learned of its renewals.
-	if successor, err := os.Stat(l.buildPath(snapshot.history[index])); err == nil {
-		_ = os.Chtimes(l.buildPath(ancestor), time.Time{}, successor.ModTime())
+	if successor, err := os.Stat(l.buildPath(snapshot.history[index].Position)); err == nil {
+		_ = os.Chtimes(path, time.Time{}, successor.ModTime())
 	}
-	ancestor.State.shareEqualParts(snapshot.history[index].State)
-	history := l.pruneHistory(slices.Insert(slices.Clone(snapshot.history), index, ancestor))
-	l.snapshot.Store(&ledgerSnapshot{history: history, storedPosition: snapshot.storedPosition, changed: snapshot.changed})
+	next := *snapshot
+	next.history = slices.Insert(slices.Clone(snapshot.history), index, entry)
+	l.pruneHistory(&next, snapshot)
+	l.snapshot.Store(&next)
 	return nil
 }
 
@@ -128,7 +134,7 @@ func (l *Ledger) addAncestor(envelope []byte) error {
 func (l *Ledger) HasDamagedNewest() bool {
 	isLoaded := map[string]bool{}
 	for _, stored := range l.snapshot.Load().history {
-		isLoaded[filepath.Base(l.buildPath(stored))] = true
+		isLoaded[filepath.Base(l.buildPath(stored.Position))] = true
 	}
 	lastWrites := map[bool]time.Time{}    // by isLoaded
 	entries, _ := os.ReadDir(l.directory) // OpenLedger has read it.
@@ -140,13 +146,29 @@ func (l *Ledger) HasDamagedNewest() bool {
 	return !lastWrites[false].IsZero() && !lastWrites[false].Before(lastWrites[true])
 }
 
-// FindRecord returns the retained record at position, or nil.
-func (l *Ledger) FindRecord(position Position) *Record {
+// FindEntry returns the entry of the retained record at position, or nil.
+func (l *Ledger) FindEntry(position Position) *Entry {
 	history := l.snapshot.Load().history
-	if index, isFound := slices.BinarySearchFunc(history, position, func(stored *Record, sought Position) int {
-		return stored.State.Position.Compare(sought)
-	}); isFound {
+	if index, isFound := searchEntries(history, position); isFound {
 		return history[index]
+	}
+	return nil
+}
+
+// FindRecord loads the result of FindEntry, or returns nil.
+func (l *Ledger) FindRecord(position Position) *Record {
+	if entry := l.FindEntry(position); entry != nil {
+		return entry.Load()
+	}
+	return nil
+}
+
+// FindByDigest loads the retained record with digest, or returns nil.
+func (l *Ledger) FindByDigest(digest []byte) *Record {
+	for _, entry := range slices.Backward(l.snapshot.Load().history) {
+		if bytes.Equal(entry.Digest[:], digest) {
+			return entry.Load()
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"crypto/rand"
 	"os"
 	"testing"
 
@@ -29,9 +30,9 @@ func TestCommandReplacesProvisionalRecordsAtHigherPositions(t *testing.T) {
 	requireAccept(t, ledger, command, true)
 	requireAccept(t, ledger, abandoned, false)
 	require.Equal(t, command.State.Position, ledger.GetStoredPosition())
-	require.NoFileExists(t, ledger.buildPath(abandoned))
+	require.NoFileExists(t, ledger.buildPath(abandoned.State.Position))
 
-	require.NoError(t, os.WriteFile(ledger.buildPath(abandoned), abandoned.Envelope, recordFileMode)) // as after a power loss
+	require.NoError(t, os.WriteFile(ledger.buildPath(abandoned.State.Position), abandoned.Envelope, recordFileMode)) // as after a power loss
 	require.Equal(t, command.Digest, openLedger(t, directory, fleet.Node).GetNewest().Digest)
 }
 
@@ -71,11 +72,14 @@ func TestLedgerKeepsOneCopyOfAnUnchangedChannel(t *testing.T) {
 func TestLedgerPrunesToItsOwnSizeLimit(t *testing.T) {
 	fleet := credentialstest.NewFleet(t)
 	ledger := openLedger(t, t.TempDir(), fleet.Node)
-	ledger.LimitSize(MaxEnvelopeSize)
+	ledger.LimitSize(2 << 20)
 	var newest *Record
-	for range 5 {
-		newest = signChild(t, fleet.Operator, newest, func(state *State) { state.Names = make(NameTable, MaxNameCount*nameEntrySize) })
+	for range 7 {
+		newest = signChild(t, fleet.Operator, newest, func(state *State) {
+			state.Names = make(NameTable, MaxNameCount*nameEntrySize)
+			_, _ = rand.Read(state.Names)
+		})
 		requireAccept(t, ledger, newest, true)
 	}
-	require.Len(t, ledger.ListHistory(), 3)
+	require.Len(t, ledger.ListHistory(), 3+minWholeCount)
 }

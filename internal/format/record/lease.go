@@ -80,11 +80,11 @@ func (l *Ledger) updateLeases() {
 // restoreLeases times each renewal from the modification time of the first stored record that
 // has it, so that a restart revives no lapsed publication.
 func (l *Ledger) restoreLeases() {
-	history, deadlines := l.ListHistory(), map[Position]time.Time{}
+	history, deadlines := l.ListEntries(), map[Position]time.Time{}
 	for _, channel := range l.GetNewest().GetState().Channels {
 		for _, publication := range channel.Publications {
-			index := slices.IndexFunc(history, func(stored *Record) bool { return stored.State.Position.Compare(publication.RenewedPosition) >= 0 })
-			if info, err := os.Stat(l.buildPath(history[index])); err == nil {
+			index, _ := searchEntries(history, publication.RenewedPosition)
+			if info, err := os.Stat(l.buildPath(history[index].Position)); err == nil {
 				deadlines[publication.RenewedPosition] = time.Now().Add(LeaseDuration - max(time.Since(info.ModTime()), 0))
 			}
 		}

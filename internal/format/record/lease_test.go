@@ -52,7 +52,7 @@ func TestRestartRevivesNoLapsedLease(t *testing.T) {
 	ledger, err := OpenLedger(directory, fleet.Node)
 	require.NoError(t, err)
 	acceptPublications(t, fleet, ledger, 1, map[string]uint64{"killed": 1})
-	require.NoError(t, os.Chtimes(ledger.buildPath(ledger.GetNewest()), time.Time{}, time.Now().Add(-LeaseDuration)))
+	require.NoError(t, os.Chtimes(ledger.buildPath(ledger.GetNewestPosition()), time.Time{}, time.Now().Add(-LeaseDuration)))
 	acceptPublications(t, fleet, ledger, 2, map[string]uint64{"killed": 1, "running": 2})
 
 	ledger, err = OpenLedger(directory, fleet.Node)

@@ -3,19 +3,12 @@ package record
 import (
 	"bytes"
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
-
-	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/support/durable"
@@ -24,7 +17,7 @@ import (
 // A Ledger retains its newest records, up to both of these limits.
 const (
 	MaxHistoryCount = 512
-	maxHistorySize  = 16 << 20 // bytes
+	maxHistorySize  = 16 << 20 // bytes; see LimitSize
 )
 
 const (
@@ -40,13 +33,15 @@ const (
 type Ledger struct {
 	directory       string
 	trusted         *credentials.Credentials
+	verifier        *Verifier
 	pinnedFleetName string
 
 	acceptMutex sync.Mutex // serializes writers; readers never wait for the disk
 	// allowsUnstored is set by AllowUnstored.
 	allowsUnstored bool
-	beforeStore    func() // may be nil
-	maxSize        int    // of the envelopes of the history, in bytes
+	beforeStore    func()  // may be nil
+	maxSize        int     // see LimitSize
+	patchBase      *Record // the last of ledgerSnapshot.lastWhole that was used, so that Entry.Load finds it in memory
 	leases         leaseTable
 	forks          forkSet
 	writes         durable.Watchdog
@@ -56,7 +51,9 @@ type Ledger struct {
 
 // ledgerSnapshot is immutable.
 type ledgerSnapshot struct {
-	history        []*Record     // ascending
+	newest         *Record
+	history        []*Entry      // ascending
+	lastWhole      []*Entry      // the last two with a whole envelope on the disk, which history may have dropped
 	storedPosition Position      // of the newest record on the disk
 	changed        chan struct{} // closed when the snapshot is replaced
 }
@@ -68,14 +65,18 @@ func OpenLedger(directory string, trusted *credentials.Credentials) (*Ledger, er
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return nil, fmt.Errorf("create record ledger: %w", err)
 	}
-	history, err := ReadHistory(directory, trusted)
+	ledger := &Ledger{directory: directory, trusted: trusted, verifier: NewVerifier(trusted), maxSize: maxHistorySize}
+	history, err := readEntries(directory, ledger.verifier)
 	if err != nil {
 		return nil, fmt.Errorf("open record ledger %s: %w", directory, err)
 	}
-	ledger, snapshot := &Ledger{directory: directory, trusted: trusted, maxSize: maxHistorySize}, &ledgerSnapshot{history: history, changed: make(chan struct{})}
+	snapshot := &ledgerSnapshot{history: history, changed: make(chan struct{})}
 	for _, stored := range history {
-		trusted.Revoke(stored.State.Position.Generation, stored.RevokedSerials)
-		snapshot.storedPosition = stored.State.Position
+		trusted.Revoke(stored.Position.Generation, stored.revokedSerials)
+		snapshot.storedPosition, snapshot.lastWhole = stored.Position, appendWhole(snapshot.lastWhole, stored)
+	}
+	if len(history) > 0 {
+		snapshot.newest = history[len(history)-1].Load()
 	}
 	ledger.snapshot.Store(snapshot)
 	ledger.restoreLeases()
@@ -87,65 +88,27 @@ func OpenLedger(directory string, trusted *credentials.Credentials) (*Ledger, er
 // the shortage. The caller then calls RetryStore periodically. Call it before Accept.
 func (l *Ledger) AllowUnstored() { l.allowsUnstored = true }
 
-// LimitSize makes the next Accept prune the history to sizeBytes of envelopes, which must be at least MaxEnvelopeSize. Call it before Accept.
+// LimitSize makes the next Accept prune the history to sizeBytes of files, besides the last two whole envelopes. Call it before Accept.
 func (l *Ledger) LimitSize(sizeBytes int) { l.maxSize = sizeBytes }
 
-// ReadHistory returns the records that OpenLedger would load, oldest first. It changes nothing, so
-// another process may have the ledger open.
-func ReadHistory(directory string, trusted *credentials.Credentials) ([]*Record, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+// Verify is Verifier.Verify, and also takes the base of a patch from the history.
+func (l *Ledger) Verify(encoded []byte, bases ...*Record) (*Record, error) {
+	verified, err := l.verifier.Verify(encoded, bases...)
+	if errors.Is(err, ErrUnknownBase) {
+		digest, _ := getPatchBase(encoded)
+		return l.verifier.Verify(encoded, l.FindByDigest(digest[:]))
 	}
-	var history []*Record
-	var foreignErr error
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), recordFileSuffix) {
-			continue
-		}
-		envelope, err := durable.ReadReplaceableFile(filepath.Join(directory, entry.Name()))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		stored, err := Verify(trusted, envelope)
-		if err == nil {
-			if len(history) > 0 {
-				stored.State.shareEqualParts(history[len(history)-1].State)
-			}
-			history = append(history, stored)
-		} else if errors.Is(err, credentials.ErrForeignFleet) && isIntact(envelope) {
-			foreignErr = fmt.Errorf("the data directory was used with other credentials: %s: %w", entry.Name(), err)
-		}
-	}
-	if len(history) == 0 {
-		return nil, foreignErr
-	}
-	slices.SortFunc(history, ComparePositions)
-	return omitAbandoned(history), nil
+	return verified, err
 }
 
-// isIntact reports whether an envelope matches the key in its own certificate,
-// which distinguishes another fleet's record from a damaged one.
-func isIntact(encoded []byte) bool {
-	envelope, message, err := parseEnvelope(encoded)
-	if err != nil {
-		return false
-	}
-	certificate, err := x509.ParseCertificate(message.GetSignerCertificate())
-	if err != nil {
-		return false
-	}
-	return certificate.CheckSignature(x509.PureEd25519, dsse.PAE(envelope.GetPayloadType(), envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) == nil
-}
-
-// Accept verifies envelope and, if it descends from the newest record, makes it
+// Accept verifies envelope, which may be a patch against a retained record, and, if it descends from the newest record, makes it
 // durable and then the newest. An error wraps ErrInvalid if the envelope is at fault,
 // ErrForked if it belongs to another history, and is otherwise a local disk error.
 func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 	if newest := l.GetNewest(); newest != nil && bytes.Equal(newest.Envelope, envelope) {
 		return false, nil // the common case in gossip needs no signature check
 	}
-	candidate, err := Verify(l.trusted, envelope)
+	candidate, err := l.Verify(envelope)
 	if err != nil {
 		return false, err
 	}
@@ -155,29 +118,25 @@ func (l *Ledger) Accept(envelope []byte) (isNewer bool, err error) {
 
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
-	previous := l.snapshot.Load()
 	if err := l.GetNewest().CheckPublisherChild(candidate); err != nil {
 		return false, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if err := l.DetectFork(candidate); err != nil || l.GetNewest().Includes(candidate) {
 		return false, err
 	}
-	candidate.State.shareEqualParts(l.GetNewest().GetState())
 	// A full disk must not keep a revoked peer connected.
 	l.trusted.Revoke(candidate.State.Position.Generation, candidate.RevokedSerials)
-	storedPosition := previous.storedPosition
-	if err := l.storeRecord(candidate, previous.history); err == nil {
-		storedPosition = candidate.State.Position
-	} else if !l.allowsUnstored || !isShortage(err) {
+	entry, err := l.storeNewest(candidate)
+	if err != nil && (!l.allowsUnstored || !isShortage(err)) {
 		return false, err
 	}
-	l.replaceSnapshot(l.pruneHistory(slices.Concat(l.removeAbove(previous.history, candidate), []*Record{candidate})), storedPosition)
+	l.replaceNewest(candidate, entry, err == nil)
 	return true, nil
 }
 
 // WaitForRecord returns once the newest record includes the one in envelope, which it does not accept itself.
 func (l *Ledger) WaitForRecord(ctx context.Context, envelope []byte) error {
-	awaited, err := Verify(l.trusted, envelope)
+	awaited, err := l.Verify(envelope)
 	for changed := l.WatchChanges(); err == nil && !l.GetNewest().Includes(awaited); changed = l.WatchChanges() {
 		select {
 		case <-changed:
@@ -192,109 +151,31 @@ func (l *Ledger) WaitForRecord(ctx context.Context, envelope []byte) error {
 func (l *Ledger) RetryStore() {
 	l.acceptMutex.Lock()
 	defer l.acceptMutex.Unlock()
-	history, newest := l.snapshot.Load().history, l.GetNewest()
-	if newest != nil && l.GetStoreError() != nil && l.storeRecord(newest, history[:len(history)-1]) == nil {
-		l.replaceSnapshot(history, newest.State.Position)
+	if newest := l.GetNewest(); newest != nil && l.GetStoreError() != nil {
+		if entry, err := l.storeNewest(newest); err == nil {
+			l.replaceNewest(newest, entry, true)
+		}
 	}
 }
 
-func (l *Ledger) replaceSnapshot(history []*Record, storedPosition Position) {
-	previous := l.snapshot.Swap(&ledgerSnapshot{history: history, storedPosition: storedPosition, changed: make(chan struct{})})
+// replaceNewest makes entry, which holds newest, replace the entries at or above its position.
+func (l *Ledger) replaceNewest(newest *Record, entry *Entry, isStored bool) {
+	previous := l.snapshot.Load()
+	next := &ledgerSnapshot{
+		newest: newest, history: append(listBelow(previous.history, entry.Position), entry), lastWhole: listBelow(previous.lastWhole, entry.Position),
+		storedPosition: previous.storedPosition, changed: make(chan struct{}),
+	}
+	if isStored {
+		next.storedPosition, next.lastWhole = entry.Position, appendWhole(next.lastWhole, entry)
+	}
+	l.pruneHistory(next, previous)
+	l.snapshot.Store(next)
 	l.updateLeases()
 	close(previous.changed)
 }
 
-func isShortage(err error) bool {
-	return durable.IsOutOfSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
-}
-
-// storeRecord writes stored. On a full disk it uses the reserve file, and once that
-// is spent, the file of the oldest record in older that the ledger can do without.
-func (l *Ledger) storeRecord(stored *Record, older []*Record) error {
-	reservePath := filepath.Join(l.directory, reserveFileName)
-	writeRecord := func() error {
-		return l.writes.Run(func() error {
-			if l.beforeStore != nil {
-				l.beforeStore()
-			}
-			return durable.WriteFileWithReserve(l.buildPath(stored), reservePath, stored.Envelope, recordFileMode)
-		})
-	}
-	err := writeRecord()
-	// Another program may have removed the directory.
-	isRecreated := errors.Is(err, fs.ErrNotExist) && os.Mkdir(l.directory, directoryMode) == nil && durable.SyncDirectory(filepath.Dir(l.directory)) == nil
-	if isRecreated || durable.IsOutOfSpace(err) && l.recycleRecord(older, stored, reservePath) {
-		err = writeRecord()
-	}
-	if err != nil {
-		err = fmt.Errorf("store record %s: %w", stored.State.Position, err)
-		l.storeError.Store(&err)
-		return err
-	}
-	l.storeError.Store(nil)
-	return nil
-}
-
-// recycleRecord renames a record's file to reservePath, unless that exists. It spares
-// the newest record on the disk, and any with a revocation that successor lacks.
-func (l *Ledger) recycleRecord(history []*Record, successor *Record, reservePath string) (isRecycled bool) {
-	if _, err := os.Lstat(reservePath); err == nil {
-		return false
-	}
-	return slices.ContainsFunc(history, func(stored *Record) bool {
-		return stored.State.Position.Compare(l.GetStoredPosition()) < 0 && successor.hasRevocationsOf(stored) &&
-			os.Rename(l.buildPath(stored), reservePath) == nil
-	})
-}
-
-// pruneHistory removes the records beyond the limits of the history, except
-// those that hold a revocation which no newer record repeats. A stolen signing
-// key therefore cannot undo a revocation by signing many records without it.
-func (l *Ledger) pruneHistory(history []*Record) []*Record {
-	history = l.pruneRenewals(history)
-	isRepeated, size := map[string]bool{}, 0
-	for index, stored := range slices.Backward(history) {
-		size += len(stored.Envelope)
-		isNeeded := len(history)-index <= MaxHistoryCount && size <= l.maxSize
-		for _, serial := range stored.RevokedSerials {
-			isNeeded = isNeeded || !isRepeated[serial]
-			isRepeated[serial] = true
-		}
-		if !isNeeded {
-			_ = os.Remove(l.buildPath(stored)) // a leftover file is pruned after the next restart
-			history[index] = nil
-		}
-	}
-	return slices.DeleteFunc(history, func(stored *Record) bool { return stored == nil })
-}
-
-// pruneRenewals removes the oldest superseded renewal from a history that is too long, so
-// that a long upload displaces no command.
-func (l *Ledger) pruneRenewals(history []*Record) []*Record {
-	if len(history) <= MaxHistoryCount {
-		return history
-	}
-	index := slices.IndexFunc(history[:len(history)-1], func(stored *Record) bool { return stored.State.Action == ActionRenew })
-	if index < 0 || history[index].State.Position == l.GetStoredPosition() {
-		return history
-	}
-	_ = os.Remove(l.buildPath(history[index])) // as in pruneHistory
-	return slices.Delete(history, index, index+1)
-}
-
-func (l *Ledger) buildPath(stored *Record) string {
-	position := stored.State.Position
-	return filepath.Join(l.directory, fmt.Sprintf("%s.%016x%s", position, position.Nonce, recordFileSuffix))
-}
-
 // GetNewest returns the highest accepted record, or nil if there is none.
-func (l *Ledger) GetNewest() *Record {
-	history := l.snapshot.Load().history
-	if len(history) == 0 {
-		return nil
-	}
-	return history[len(history)-1]
-}
+func (l *Ledger) GetNewest() *Record { return l.snapshot.Load().newest }
 
 // GetNewestPosition returns the position of the highest accepted record, or zero if there is none.
 func (l *Ledger) GetNewestPosition() Position { return l.GetNewest().GetState().Position }
@@ -315,5 +196,13 @@ func (l *Ledger) GetStoreError() error {
 // To miss no record, call WatchChanges before GetNewest, and again after each wake-up.
 func (l *Ledger) WatchChanges() <-chan struct{} { return l.snapshot.Load().changed }
 
-// ListHistory returns the retained records, oldest first.
-func (l *Ledger) ListHistory() []*Record { return slices.Clone(l.snapshot.Load().history) }
+// ListEntries returns the retained records, oldest first. Callers must not modify the slice.
+func (l *Ledger) ListEntries() []*Entry { return slices.Clip(l.snapshot.Load().history) }
+
+// ListHistory loads all of ListEntries at once, which suits only small records.
+func (l *Ledger) ListHistory() (records []*Record) {
+	for _, entry := range l.ListEntries() {
+		records = append(records, entry.Load())
+	}
+	return records
+}

@@ -122,7 +122,7 @@ func TestOpenLedgerSkipsDamagedFile(t *testing.T) {
 	older, newer := signAt(t, fleet.Operator, 1), signAt(t, fleet.Operator, 2)
 	requireAccept(t, ledger, older, true)
 	requireAccept(t, ledger, newer, true)
-	require.NoError(t, os.Truncate(ledger.buildPath(newer), 10))
+	require.NoError(t, os.Truncate(ledger.buildPath(newer.State.Position), 10))
 
 	reopened := openLedger(t, directory, fleet.Node)
 	require.Equal(t, older, reopened.GetNewest())
@@ -145,7 +145,7 @@ func TestOpenLedgerSkipsDamagedSignerCertificate(t *testing.T) {
 	require.NoError(t, err)
 	damaged := slices.Clone(only.Envelope)
 	damaged[len(envelope.GetPayload())-1] ^= 1 // the payload ends with the authority's signature
-	require.NoError(t, os.WriteFile(ledger.buildPath(only), damaged, 0o600))
+	require.NoError(t, os.WriteFile(ledger.buildPath(only.State.Position), damaged, 0o600))
 
 	require.Nil(t, openLedger(t, directory, fleet.Node).GetNewest())
 }

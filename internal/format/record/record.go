@@ -7,11 +7,11 @@
 package record
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
@@ -51,6 +51,7 @@ type Record struct {
 	// PredatesVersion4 and PredatesVersion5 describe the payload type of the envelope.
 	PredatesVersion4, PredatesVersion5 bool
 
+	parts      []part // in ascending order of key; none before version 5
 	provenance provenance
 }
 
@@ -112,7 +113,7 @@ func SignChild(operator *credentials.Credentials, parent *Record, state State) (
 	if state.Position.Generation == 0 {
 		state.Position.Generation = key.Identity.Generation
 	}
-	if err := state.validate(); err != nil {
+	if err := cmp.Or(state.validateFleet(), state.validateChannels()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	message := encodeState(state, key.Certificate)
@@ -123,34 +124,44 @@ func SignChild(operator *credentials.Credentials, parent *Record, state State) (
 	if err != nil {
 		return nil, fmt.Errorf("sign record %s: %w", state.Position, err)
 	}
-	return Verify(operator, envelope)
+	return verifyAgainst(operator, envelope, parent)
 }
 
 func signPayload(privateKey ed25519.PrivateKey, message *recordpb.State) ([]byte, error) {
+	parts, err := detachParts(message)
+	if err != nil {
+		return nil, err
+	}
 	payload, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
 		return nil, err
 	}
 	signature := ed25519.Sign(privateKey, dsse.PAE(PayloadType, payload))
-	return encodeEnvelope(PayloadType, payload, signature)
-}
-
-func encodeEnvelope(payloadType string, payload, signature []byte) ([]byte, error) {
-	return proto.Marshal(&recordpb.Envelope{Payload: payload, PayloadType: payloadType, Signatures: []*recordpb.Signature{{Sig: signature}}})
+	return encodeEnvelope(PayloadType, payload, signature, parts...)
 }
 
 // Verify checks that an operator of the fleet signed envelope, or a publisher within its channel. The result does
 // not depend on the time or on other records: a record of a replaced key is
 // valid, and is below every record of the new key.
+// The record may refer to envelope, which the caller must not modify afterwards.
 func Verify(trusted *credentials.Credentials, envelope []byte) (*Record, error) {
-	verified, err := verifyEnvelope(trusted, envelope)
+	return verifyAgainst(trusted, envelope, nil)
+}
+
+// verifyAgainst is Verify, and takes the unchanged parts from base, which is nil or a result of it.
+func verifyAgainst(trusted *credentials.Credentials, envelope []byte, base *Record) (*Record, error) {
+	verified, err := decodeRecord(trusted, envelope, base)
+	if err == nil && (verified.PredatesVersion5 || ComparePositions(verified, base) < 0) {
+		err = verified.State.validateChannels() // One that is valid in a later record may name later positions.
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return verified, nil
 }
 
-func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, error) {
+// decodeRecord is verifyAgainst, but validates only the channels in parts that base lacks.
+func decodeRecord(trusted *credentials.Credentials, encoded []byte, base *Record) (*Record, error) {
 	envelope, message, err := parseEnvelope(encoded)
 	if err != nil {
 		return nil, err
@@ -159,8 +170,7 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 	if err != nil {
 		return nil, err
 	}
-	signature := envelope.GetSignatures()[0].GetSig()
-	if !ed25519.Verify(publicKey, dsse.PAE(envelope.GetPayloadType(), envelope.GetPayload()), signature) {
+	if !ed25519.Verify(publicKey, dsse.PAE(envelope.GetPayloadType(), envelope.GetPayload()), envelope.GetSignatures()[0].GetSig()) {
 		return nil, errors.New("signature does not match the payload")
 	}
 
@@ -174,49 +184,19 @@ func verifyEnvelope(trusted *credentials.Credentials, encoded []byte) (*Record, 
 	if state.Position.Generation != signer.Generation {
 		return nil, fmt.Errorf("position %s is signed by a key of generation %d", state.Position, signer.Generation)
 	}
-	if err := state.validate(); err != nil {
-		return nil, err
-	}
-	revokedSerials, err := trusted.VerifyRevocationList(state.RevocationList)
-	if err != nil {
-		return nil, err
-	}
-	// The envelope's own fields are unsigned, so a relaying node could pad them.
-	canonical, err := encodeEnvelope(envelope.GetPayloadType(), envelope.GetPayload(), signature)
-	if err != nil {
-		return nil, err
-	}
 	verified := &Record{
-		State: state, Envelope: canonical, Digest: sha256.Sum256(envelope.GetPayload()), Signer: signer, RevokedSerials: revokedSerials,
+		State: state, Digest: sha256.Sum256(envelope.GetPayload()), Signer: signer,
 		PredatesVersion4: envelope.GetPayloadType() != PayloadType && envelope.GetPayloadType() != version4PayloadType,
 		PredatesVersion5: envelope.GetPayloadType() != PayloadType,
 	}
-	return verified, verified.wrapScopeError(verified.verifyProvenance(trusted, message))
-}
-
-// parseEnvelope decodes without verifying, since the payload holds the signer's certificate.
-func parseEnvelope(encoded []byte) (*recordpb.Envelope, *recordpb.State, error) {
-	if len(encoded) > MaxEnvelopeSize {
-		return nil, nil, fmt.Errorf("envelope of %d bytes exceeds the limit of %d", len(encoded), MaxEnvelopeSize)
+	if verified.Envelope, verified.parts, err = envelope.canonicalize(); err == nil && !verified.PredatesVersion5 {
+		err = verified.attachParts(trusted, message, base)
 	}
-	var envelope recordpb.Envelope
-	if err := proto.Unmarshal(encoded, &envelope); err != nil {
-		return nil, nil, fmt.Errorf("parse envelope: %w", err)
+	if err := cmp.Or(verified.State.validateFleet(), err); err != nil {
+		return nil, err
 	}
-	if !slices.Contains([]string{PayloadType, version4PayloadType, version3PayloadType, version2PayloadType, version1PayloadType}, envelope.GetPayloadType()) {
-		return nil, nil, fmt.Errorf("unsupported payload type %.100q, expected %q", envelope.GetPayloadType(), PayloadType)
+	if verified.RevokedSerials, err = trusted.VerifyRevocationList(state.RevocationList); err != nil {
+		return nil, err
 	}
-	if len(envelope.GetSignatures()) != 1 {
-		return nil, nil, fmt.Errorf("envelope has %d signatures, expected 1", len(envelope.GetSignatures()))
-	}
-	var message recordpb.State
-	if err := proto.Unmarshal(envelope.GetPayload(), &message); err != nil {
-		return nil, nil, fmt.Errorf("parse payload: %w", err)
-	}
-	if envelope.GetPayloadType() == version1PayloadType {
-		upgradeVersion1(&message)
-	} else if envelope.GetPayloadType() == version4PayloadType {
-		message.SettingsPosition = message.GetPosition()
-	}
-	return &envelope, &message, nil
+	return verified, verified.wrapScopeError(verified.verifyProvenance(message))
 }

@@ -326,7 +326,7 @@ func FuzzDecodeState(f *testing.F) {
 			return
 		}
 		expected, err := decodeState(&message)
-		if err != nil || expected.validate() != nil {
+		if err != nil || expected.validateFleet() != nil || expected.validateChannels() != nil {
 			return
 		}
 		actual, err := decodeState(encodeState(expected, nil))

@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"reflect"
 	"slices"
+
+	"rackswarm/internal/format/manifest"
 )
 
 // revertsCommandOf reports whether adopting r in place of other would let its publisher undo a command outside its channel.
@@ -36,7 +37,7 @@ func (r *Record) computeCommandDigests() map[string][]byte {
 			delete(state.Channels, name)
 		}
 	}
-	computed, _ := computeDigests(encodeState(state, nil)) // A verified state can be encoded.
+	computed, _ := computeDigests(encodeState(state, nil), "") // A verified state can be encoded.
 	digests := computed.GetChannelDigests()
 	digests[""] = computed.GetFleetDigest()
 	return digests
@@ -59,11 +60,11 @@ func (r *Record) CheckPublisherChild(child *Record) error {
 	}
 	var err error
 	switch {
-	case r == nil || !child.State.Position.IsSuccessorOf(r.State.Position) || !reflect.DeepEqual(child.State.Lineage, NewLineage(r)):
+	case r == nil || !child.State.Position.IsSuccessorOf(r.State.Position) || !slices.EqualFunc(child.State.Lineage, NewLineage(r), Segment.isEqualTo):
 		err = errors.New("its position or lineage does not continue its parent's")
 	case child.provenance.operatorPosition != r.provenance.operatorPosition || child.replaysAttestationBefore(r):
 		err = errors.New("its attestations are not those of its parent")
-	case !r.hasOtherNamesIn(child):
+	case !bytes.Equal(r.State.Names, child.State.Names) && !r.hasOtherNamesIn(child):
 		err = errors.New("it changes release names outside the channel")
 	default:
 		err = child.checkReleaseIDs()
@@ -92,7 +93,8 @@ func (r *Record) hasOtherNamesIn(child *Record) bool {
 			isOwnKey[string(computeNameKey(channelName, release.Name+fingerprintKeySeparator+string(release.ManifestDigest[:namePrefixSize])))] = true
 		}
 	}
-	removeOwnEntries := func(table NameTable) (remaining NameTable) {
+	removeOwnEntries := func(table NameTable) NameTable {
+		remaining := make(NameTable, 0, len(table))
 		for entry := range slices.Chunk(table, nameEntrySize) {
 			if !isOwnKey[string(entry[:namePrefixSize])] {
 				remaining = append(remaining, entry...)
@@ -106,18 +108,25 @@ func (r *Record) hasOtherNamesIn(child *Record) bool {
 
 // checkReleaseIDs refuses a release of the signer's channel that has the ID, and so the directory, of other content.
 func (r *Record) checkReleaseIDs() error {
-	own := ListContents(r.State.GetChannel(r.Signer.Channel).listKnownReleases()...)
+	own := map[manifest.Digest][]*Release{}
+	for _, release := range ListContents(r.State.GetChannel(r.Signer.Channel).listKnownReleases()...) {
+		own[release.GetID()] = append(own[release.GetID()], release)
+	}
 	for name, channel := range r.State.Channels {
 		for _, other := range ListContents(channel.listKnownReleases()...) {
-			isColliding := func(release *Release) bool {
-				return release.GetID() == other.GetID() && (release.ManifestDigest != other.ManifestDigest || release.ManifestSize != other.ManifestSize || release.SizeBytes != other.SizeBytes)
+			hasOtherContent := func(release *Release) bool {
+				return release.ManifestDigest != other.ManifestDigest || release.ManifestSize != other.ManifestSize || release.SizeBytes != other.SizeBytes
 			}
-			if name != r.Signer.Channel && slices.ContainsFunc(own, isColliding) {
+			if name != r.Signer.Channel && slices.ContainsFunc(own[other.GetID()], hasOtherContent) {
 				return fmt.Errorf("it gives other content the ID of release %q in channel %q", other.Name, name)
 			}
 		}
 	}
 	return nil
+}
+
+func (s Segment) isEqualTo(other Segment) bool {
+	return s.GroupID == other.GroupID && s.Last == other.Last && slices.Equal(s.DigestPrefixes, other.DigestPrefixes) && slices.Equal(s.CommandPrefixes, other.CommandPrefixes)
 }
 
 // listKnownReleases returns every release that c describes.

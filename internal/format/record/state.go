@@ -2,7 +2,6 @@ package record
 
 import (
 	"maps"
-	"reflect"
 	"slices"
 	"time"
 )
@@ -94,18 +93,6 @@ func (s State) ListChannelNames() []string { return slices.Sorted(maps.Keys(s.Ch
 // HasSettingsOf reports whether s and other have equal limits and cordons.
 func (s State) HasSettingsOf(other State) bool {
 	return s.Limits == other.Limits && slices.Equal(s.CordonedNames, other.CordonedNames)
-}
-
-// shareEqualParts makes s use the memory of other for the parts that are equal, which are most in two consecutive records.
-func (s *State) shareEqualParts(other State) {
-	for name, channel := range other.Channels {
-		if own, isListed := s.Channels[name]; isListed && reflect.DeepEqual(own, channel) {
-			s.Channels[name] = channel
-		}
-	}
-	if slices.Equal(s.Names, other.Names) {
-		s.Names = other.Names
-	}
 }
 
 // Clone returns a copy that shares no mutable memory with s, from which to derive the

@@ -18,7 +18,7 @@ func TestOpenLedgerSkipsAnUnreadableFile(t *testing.T) {
 		older, newer := signAt(t, fleet.Operator, 1), signAt(t, fleet.Operator, 2)
 		requireAccept(t, ledger, older, true)
 		requireAccept(t, ledger, newer, true)
-		path := ledger.buildPath(newer)
+		path := ledger.buildPath(newer.State.Position)
 		require.NoError(t, errors.Join(os.Remove(path), os.Symlink("/proc/self/mem", path))) // A read at offset 0 fails with EIO.
 
 		reopened := openLedger(t, directory, fleet.Node)

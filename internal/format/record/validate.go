@@ -12,8 +12,8 @@ import (
 
 // Limits of a record.
 const (
-	MaxEnvelopeSize = 2 << 20
-	MaxChannelCount = 64
+	MaxEnvelopeSize = 12 << 20
+	MaxChannelCount = 1000
 	MaxDeltaMapSize = 64 << 20
 	MaxTrackerCount = 9
 	MaxNameCount    = 32768
@@ -54,7 +54,8 @@ func validateIdentifier(field, name string) error {
 	return nil
 }
 
-func (s State) validate() error {
+// validateFleet checks all but the contents of the channels.
+func (s State) validateFleet() error {
 	switch {
 	case s.Position.Sequence == 0:
 		return errors.New("sequence number is 0, expected at least 1")
@@ -77,6 +78,11 @@ func (s State) validate() error {
 	if s.FleetName != "" {
 		problems = append(problems, ValidateFleetName(s.FleetName))
 	}
+	return errors.Join(problems...)
+}
+
+func (s State) validateChannels() error {
+	var problems []error
 	for _, name := range s.ListChannelNames() {
 		problems = append(problems, ValidateChannelName(name), s.Channels[name].validate(s.Position))
 	}

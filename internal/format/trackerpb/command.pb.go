@@ -80,8 +80,10 @@ type HeadRequest struct {
 	Consistency HeadRequest_Consistency `protobuf:"varint,1,opt,name=consistency,proto3,enum=rackswarm.tracker.v1.HeadRequest_Consistency" json:"consistency,omitempty"`
 	// The address that the caller has dialed.
 	TrackerAddress string `protobuf:"bytes,2,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of a record that the caller has. Head.envelope may be a patch against it.
+	BaseDigest    []byte `protobuf:"bytes,60,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeadRequest) Reset() {
@@ -126,6 +128,13 @@ func (x *HeadRequest) GetTrackerAddress() string {
 		return x.TrackerAddress
 	}
 	return ""
+}
+
+func (x *HeadRequest) GetBaseDigest() []byte {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return nil
 }
 
 // Origin is an origin that the tracker knows.
@@ -502,8 +511,9 @@ func (x *Discovery) GetPinnedFleetNames() []string {
 }
 
 type SubmitRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Envelope []byte                 `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// May be a patch against the parent, without parent_envelope. A tracker that lacks the parent answers with status 400.
+	Envelope []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	// Empty for the first record of a fleet.
 	ParentEnvelope []byte `protobuf:"bytes,2,opt,name=parent_envelope,json=parentEnvelope,proto3" json:"parent_envelope,omitempty"`
 	TrackerAddress string `protobuf:"bytes,3,opt,name=tracker_address,json=trackerAddress,proto3" json:"tracker_address,omitempty"`
@@ -575,7 +585,7 @@ type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not set, another child of the parent is committed.
 	IsCommitted bool `protobuf:"varint,1,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
-	// The tracker's newest record, if the submitted one is not committed.
+	// The tracker's newest record, if the submitted one is not committed. After a patch, it is one against the same parent.
 	NewestEnvelope []byte `protobuf:"bytes,2,opt,name=newest_envelope,json=newestEnvelope,proto3" json:"newest_envelope,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -629,10 +639,12 @@ var File_internal_format_trackerpb_command_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/command.proto\x12\x14rackswarm.tracker.v1\x1a%internal/format/trackerpb/group.proto\x1a'internal/format/trackerpb/tracker.proto\"\xe2\x01\n" +
+	"'internal/format/trackerpb/command.proto\x12\x14rackswarm.tracker.v1\x1a%internal/format/trackerpb/group.proto\x1a'internal/format/trackerpb/tracker.proto\"\x83\x02\n" +
 	"\vHeadRequest\x12O\n" +
 	"\vconsistency\x18\x01 \x01(\x0e2-.rackswarm.tracker.v1.HeadRequest.ConsistencyR\vconsistency\x12'\n" +
-	"\x0ftracker_address\x18\x02 \x01(\tR\x0etrackerAddress\"Y\n" +
+	"\x0ftracker_address\x18\x02 \x01(\tR\x0etrackerAddress\x12\x1f\n" +
+	"\vbase_digest\x18< \x01(\fR\n" +
+	"baseDigest\"Y\n" +
 	"\vConsistency\x12\x15\n" +
 	"\x11CONSISTENCY_LOCAL\x10\x00\x12\x18\n" +
 	"\x14CONSISTENCY_WRITABLE\x10\x01\x12\x19\n" +

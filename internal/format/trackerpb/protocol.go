@@ -50,7 +50,7 @@ const ConfirmParameter = "confirm"
 
 const (
 	// MaxMessageSize is the size limit of a message in either direction, in bytes.
-	MaxMessageSize = 8 << 20
+	MaxMessageSize = 3*record.MaxEnvelopeSize + 2<<20
 	// StatusWindowSize is the Zstandard window of the status stream, in bytes. It
 	// spans the previous snapshot of 3,000 nodes, so that only differences are sent.
 	StatusWindowSize = 2 << 20
@@ -129,7 +129,7 @@ func (x *Topology) ToSiteLinks() []topology.SiteLink {
 // Consecutive records share most of their bytes.
 func CompressEnvelope(envelope, previous []byte) ([]byte, error) {
 	var compressed bytes.Buffer
-	writer, err := flate.NewWriterDict(&compressed, flate.BestCompression, previous)
+	writer, err := flate.NewWriterDict(&compressed, flate.DefaultCompression, previous)
 	if err != nil {
 		return nil, fmt.Errorf("compress record: %w", err)
 	}
@@ -152,22 +152,26 @@ func DecompressEnvelope(compressed, previous []byte) ([]byte, error) {
 	return envelope, nil
 }
 
-// MaxRecordsSize limits the envelopes of a Records message, in bytes.
-const MaxRecordsSize = MaxMessageSize / 2
+// BaseParameter is a query parameter of PathStatus: the hexadecimal digest of a record that the caller has. Each
+// Snapshot.envelope may then be a patch, the first against that record, and any other against the previous one.
+const BaseParameter = "base"
+
+// MaxRecordsSize limits the envelopes of a Records message, in bytes, unless it has only one.
+const MaxRecordsSize = 4 << 20
 
 // NewRecords returns the newest records of history above the position after, in
 // ascending order. It omits older records beyond MaxRecordsSize.
-func NewRecords(history []*record.Record, after record.Position) *Records {
+func NewRecords(history []*record.Entry, after record.Position) *Records {
 	first, size := len(history), 0
-	for first > 0 && history[first-1].State.Position.Compare(after) > 0 {
-		if size += len(history[first-1].Envelope); size > MaxRecordsSize {
+	for first > 0 && history[first-1].Position.Compare(after) > 0 {
+		if size += history[first-1].EnvelopeSize; size > MaxRecordsSize && first < len(history) {
 			break
 		}
 		first--
 	}
 	records := &Records{}
 	for _, entry := range history[first:] {
-		records.Envelopes = append(records.Envelopes, entry.Envelope)
+		records.Envelopes = append(records.Envelopes, entry.BuildEnvelope())
 	}
 	return records
 }

@@ -437,9 +437,11 @@ type Hello struct {
 	// Its records are from a backup, or the newest is damaged, and no record has been confirmed since.
 	HasStaleDisk bool `protobuf:"varint,8,opt,name=has_stale_disk,json=hasStaleDisk,proto3" json:"has_stale_disk,omitempty"`
 	// The process has caught up with a tracker whose settings had is_group_working.
-	IsContinuous  bool `protobuf:"varint,30,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsContinuous bool `protobuf:"varint,30,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
+	// The node reads TrackerMessage.record_patch.
+	AcceptsPatches bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -524,6 +526,13 @@ func (x *Hello) GetHasStaleDisk() bool {
 func (x *Hello) GetIsContinuous() bool {
 	if x != nil {
 		return x.IsContinuous
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsPatches() bool {
+	if x != nil {
+		return x.AcceptsPatches
 	}
 	return false
 }
@@ -757,6 +766,9 @@ type TrackerMessage struct {
 	// The newest signed record, compressed with DEFLATE. The preset dictionary is
 	// the previous envelope on this stream.
 	CompressedEnvelope []byte `protobuf:"bytes,2,opt,name=compressed_envelope,json=compressedEnvelope,proto3" json:"compressed_envelope,omitempty"`
+	// Replaces compressed_envelope: a rackswarm.record.v1.Patch against the previous record on this stream, or
+	// against that of the node's inventory. It is the envelope itself if that is smaller.
+	RecordPatch []byte `protobuf:"bytes,60,opt,name=record_patch,json=recordPatch,proto3" json:"record_patch,omitempty"`
 	// The entries that changed after the version that the node holds.
 	Membership *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Requests the node's records above this position.
@@ -811,6 +823,13 @@ func (x *TrackerMessage) GetSettings() *Settings {
 func (x *TrackerMessage) GetCompressedEnvelope() []byte {
 	if x != nil {
 		return x.CompressedEnvelope
+	}
+	return nil
+}
+
+func (x *TrackerMessage) GetRecordPatch() []byte {
+	if x != nil {
+		return x.RecordPatch
 	}
 	return nil
 }
@@ -1341,7 +1360,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x80\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xe1\x02\n" +
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\x8a\x03\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1351,7 +1370,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x11pinned_fleet_name\x18( \x01(\tR\x0fpinnedFleetName\x12\"\n" +
 	"\rhas_lost_disk\x18\a \x01(\bR\vhasLostDisk\x12$\n" +
 	"\x0ehas_stale_disk\x18\b \x01(\bR\fhasStaleDisk\x12#\n" +
-	"\ris_continuous\x18\x1e \x01(\bR\fisContinuousJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xfa\x03\n" +
+	"\ris_continuous\x18\x1e \x01(\bR\fisContinuous\x12'\n" +
+	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatchesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xfa\x03\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1373,10 +1393,11 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\x12&\n" +
 	"\x0fis_ledger_empty\x18\x05 \x01(\bR\risLedgerEmpty\x12!\n" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12(\n" +
-	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\"\xc2\x03\n" +
+	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\"\xe5\x03\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
-	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12@\n" +
+	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +
+	"\frecord_patch\x18< \x01(\fR\vrecordPatch\x12@\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2 .rackswarm.tracker.v1.MembershipR\n" +
 	"membership\x12F\n" +

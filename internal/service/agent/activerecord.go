@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,44 +20,67 @@ func getActiveRecordPath(stateDirectory, channel string) string {
 	return filepath.Join(stateDirectory, "active-"+channel+".record")
 }
 
-// findRelease returns the last of records that has a matching committed release in channel, and that release; or nil twice.
-func findRelease(records []*record.Record, channel string, isMatch func(*record.Release) bool) (*record.Record, *record.Release) {
-	for _, stored := range slices.Backward(records) {
-		state := stored.State.GetChannel(channel)
-		releases := []*record.Release{state.Active, state.Staged, state.ReplacedRollback}
-		for index := range state.Recent {
-			releases = append(releases, &state.Recent[index])
-		}
-		for index := range state.EarlierCanaries {
-			releases = append(releases, &state.EarlierCanaries[index].Release)
-		}
-		for index := range state.PastRollouts {
-			releases = append(releases, &state.PastRollouts[index].Release)
-		}
-		for _, release := range releases {
-			if release != nil && isMatch(release) {
-				return stored, release
-			}
+// findRelease returns a matching committed release of channel in stored, or nil. stored may be nil.
+func findRelease(stored *record.Record, channel string, isMatch func(*record.Release) bool) *record.Release {
+	state := stored.GetState().GetChannel(channel)
+	releases := []*record.Release{state.Active, state.Staged, state.ReplacedRollback}
+	for index := range state.Recent {
+		releases = append(releases, &state.Recent[index])
+	}
+	for index := range state.EarlierCanaries {
+		releases = append(releases, &state.EarlierCanaries[index].Release)
+	}
+	for index := range state.PastRollouts {
+		releases = append(releases, &state.PastRollouts[index].Release)
+	}
+	for _, release := range releases {
+		if release != nil && isMatch(release) {
+			return release
 		}
 	}
-	return nil, nil
+	return nil
 }
 
-// preserveActiveRecords copies a record of each active release before the ledger prunes it, until ctx
-// ends. A cordoned or halted server can run a release for longer than the ledger remembers.
-func preserveActiveRecords(ctx context.Context, store *storage.Store, ledger *record.Ledger) {
-	savedIDs := map[string]manifest.Digest{}
+// findRecord returns the last record of history for which findRelease succeeds, or nil.
+func findRecord(history []*record.Entry, channel string, isMatch func(*record.Release) bool) *record.Record {
+	for _, entry := range slices.Backward(history) {
+		if stored := entry.Load(); findRelease(stored, channel, isMatch) != nil {
+			return stored
+		}
+	}
+	return nil
+}
+
+// loadPreservedRecord returns the record at getActiveRecordPath, or nil if that is absent or invalid.
+func loadPreservedRecord(stateDirectory, channel string, verifier *record.Verifier) *record.Record {
+	envelope, _ := os.ReadFile(getActiveRecordPath(stateDirectory, channel)) // An absent file fails its verification.
+	preserved, _ := verifier.Verify(envelope)
+	return preserved
+}
+
+// preserveActiveRecords copies a record of each active release once the newest record omits that, and so before the
+// ledger prunes it, until ctx ends. A cordoned or halted server can run a release for longer than the ledger remembers.
+func preserveActiveRecords(ctx context.Context, store *storage.Store, ledger *record.Ledger, trusted *credentials.Credentials) {
+	stateDirectory, savedIDs := store.GetStateDirectory(), map[string]manifest.Digest{}
+	var lastChannel string
 	for ctx.Err() == nil {
-		changed := ledger.WatchChanges()
+		changed, verifier := ledger.WatchChanges(), record.NewVerifier(trusted)
 		for channel, id := range store.ListActive() {
-			if savedIDs[channel] == id {
+			isActive := func(release *record.Release) bool { return release.GetID() == id }
+			if newest := ledger.GetNewest(); newest == nil || savedIDs[channel] == id || findRelease(newest, channel, isActive) != nil {
 				continue
 			}
-			// After a failed write, the next record causes another attempt.
-			stored, _ := findRelease(ledger.ListHistory(), channel, func(release *record.Release) bool { return release.GetID() == id })
-			if stored != nil && durable.WriteFile(getActiveRecordPath(store.GetStateDirectory(), channel), stored.Envelope, 0o600) == nil {
-				savedIDs[channel] = id
+			isPreservedFor := func(name string) bool {
+				return findRelease(loadPreservedRecord(stateDirectory, name, verifier), channel, isActive) != nil
 			}
+			// One record names the active releases of most channels, and may have megabytes.
+			path := getActiveRecordPath(stateDirectory, channel)
+			if !isPreservedFor(channel) && (!isPreservedFor(lastChannel) || replaceByLink(getActiveRecordPath(stateDirectory, lastChannel), path) != nil) {
+				if stored := findRecord(ledger.ListEntries(), channel, isActive); stored != nil && durable.WriteFile(path, stored.Envelope, 0o600) != nil {
+					continue // The next record causes another attempt.
+				}
+			}
+			savedIDs[channel], lastChannel = id, channel
 		}
 		select {
 		case <-changed:
@@ -64,12 +89,14 @@ func preserveActiveRecords(ctx context.Context, store *storage.Store, ledger *re
 	}
 }
 
-// loadSignedRecords returns the preserved record of channel, if it is valid, and then the ledger's. It changes nothing.
-func loadSignedRecords(stateDirectory, channel string, trusted *credentials.Credentials) ([]*record.Record, error) {
-	records, err := record.ReadHistory(filepath.Join(stateDirectory, ledgerDirectoryName), trusted)
-	envelope, _ := os.ReadFile(getActiveRecordPath(stateDirectory, channel)) // An absent file fails its verification.
-	if preserved, err := record.Verify(trusted, envelope); err == nil {
-		records = slices.Insert(records, 0, preserved)
-	}
-	return records, err
+func replaceByLink(sourcePath, path string) error {
+	_ = os.Remove(path) // os.Link reports a remaining file.
+	return errors.Join(os.Link(sourcePath, path), durable.SyncDirectory(filepath.Dir(path)))
+}
+
+// findSignedRelease is findRelease for the ledger and the preserved record of channel. It changes nothing.
+func findSignedRelease(stateDirectory, channel string, trusted *credentials.Credentials, isMatch func(*record.Release) bool) (*record.Release, error) {
+	history, err := record.ReadEntries(filepath.Join(stateDirectory, ledgerDirectoryName), trusted)
+	stored := cmp.Or(findRecord(history, channel, isMatch), loadPreservedRecord(stateDirectory, channel, record.NewVerifier(trusted)))
+	return findRelease(stored, channel, isMatch), err
 }

@@ -16,7 +16,7 @@ func TestSignedRecordIsFoundForEveryReleaseThatAServerCanActivate(t *testing.T) 
 		"past rollout":      {PastRollouts: []record.PastRollout{{Release: release}}},
 	} {
 		stored := &record.Record{State: record.State{Channels: map[string]record.Channel{"a": channel}}}
-		found, _ := findRelease([]*record.Record{stored}, "a", func(other *record.Release) bool { return other.Name == release.Name })
-		require.Same(t, stored, found, name)
+		found := findRelease(stored, "a", func(other *record.Release) bool { return other.Name == release.Name })
+		require.Equal(t, &release, found, name)
 	}
 }

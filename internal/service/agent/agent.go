@@ -51,7 +51,7 @@ func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
 func (a *agentRole) run(ctx context.Context) error {
 	var services sync.WaitGroup
 	defer services.Wait()
-	services.Go(func() { preserveActiveRecords(ctx, a.store, a.node.ledger) })
+	services.Go(func() { preserveActiveRecords(ctx, a.store, a.node.ledger, a.node.config.Credentials) })
 	services.Go(func() { a.fetchFallbackManifests(ctx, a.node) })
 	for _, s := range a.switchers {
 		services.Go(func() { s.activator.Run(ctx) })

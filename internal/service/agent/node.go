@@ -41,7 +41,6 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
-	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/advertise"
 	"rackswarm/internal/service/agent/agentpb"
 	"rackswarm/internal/service/delta"
@@ -57,8 +56,8 @@ import (
 
 const (
 	ledgerDirectoryName = "records"
-	// maxAgentLedgerSize bounds the memory of an agent's records. It is all that a node uploads to an emptied tracker.
-	maxAgentLedgerSize = trackerpb.MaxMessageSize / 2
+	// maxAgentLedgerSize bounds the memory and the disk space of an agent's older records; see record.Ledger.LimitSize.
+	maxAgentLedgerSize = 1 << 20
 )
 
 // role is what distinguishes an agent from an origin.

@@ -30,11 +30,12 @@ func VerifyActiveRelease(ctx context.Context, dataDirectory, channel string, tru
 	if err != nil {
 		return nil, err
 	}
-	records, err := loadSignedRecords(storage.GetStateDirectory(dataDirectory), channel, trusted)
+	isActive := func(release *record.Release) bool { return release.ManifestDigest == verification.Digest }
+	release, err := findSignedRelease(storage.GetStateDirectory(dataDirectory), channel, trusted, isActive)
 	if err != nil {
 		return nil, err
 	}
-	if _, release := findRelease(records, channel, func(release *record.Release) bool { return release.ManifestDigest == verification.Digest }); release != nil {
+	if release != nil {
 		return &Verification{Verification: verification, ReleaseName: release.Name}, nil
 	}
 	return nil, fmt.Errorf("no signed record in %q names the active manifest %s in channel %q", dataDirectory, verification.Digest, channel)

@@ -42,7 +42,7 @@ var (
 type Source interface {
 	CheckFreshness() error
 	GetSnapshot() *fleetstatus.Snapshot
-	ListRecords() []*record.Record
+	ListRecords(channel string) []*record.Record
 	ListReports(isSelected func(*rolloutreport.Report) bool) []rolloutreport.Report
 }
 

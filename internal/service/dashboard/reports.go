@@ -39,7 +39,7 @@ func buildReportTable(base *page, reports []rolloutreport.Report) table {
 		Title: "Rollouts", EmptyText: "This tracker has seen no rollout.",
 		Columns: []column{{"Release", "name"}, {"Result", "state"}, {"Started", "label"}, {"Duration", "number"}, {"Servers", "number"}, {"Limited by", "label"}},
 	}
-	reports = rolloutreport.ApplyOutcomes(reports, base.snapshot, base.source.ListRecords(), base.Channel.Name)
+	reports = rolloutreport.ApplyOutcomes(reports, base.snapshot, base.source.ListRecords(base.Channel.Name), base.Channel.Name)
 	for index := range reports {
 		report, url := &reports[index], buildReportURL(base, &reports[index])
 		name := report.Release
@@ -60,7 +60,7 @@ func buildHistoryTable(base *page, reports []rolloutreport.Report, maxCount int)
 		Title: "Commands", EmptyText: "No command has been issued.",
 		Columns: []column{{"Command", "name"}, {"Time", "label"}, {"Operator", "label"}, {"Outcome", "label"}, {"Held by", "number"}, {"Detail", "text"}},
 	}
-	entries := base.snapshot.DescribeHistory(base.source.ListRecords(), base.Channel.Name, rolloutreport.NewOutcomeFinder(reports)).Entries
+	entries := base.snapshot.DescribeHistory(base.source.ListRecords(base.Channel.Name), base.Channel.Name, rolloutreport.NewOutcomeFinder(reports)).Entries
 	for _, entry := range entries[:min(len(entries), maxCount)] {
 		result.Rows = append(result.Rows, row{Key: entry.Position.String(), Cells: []string{
 			strings.TrimSpace(string(entry.Action) + " " + entry.Name), fleetstatus.FormatTime(entry.CreatedAt),
@@ -90,7 +90,7 @@ func buildReportPage(base *page) (string, any) {
 	if len(reports) == 0 {
 		return base.buildErrorPage(http.StatusNotFound, "No such report", fmt.Sprintf("This tracker keeps the reports of the last %d rollouts.", rolloutreport.MaxReportCount))
 	}
-	reports = rolloutreport.ApplyOutcomes(reports, base.snapshot, base.source.ListRecords(), reports[0].Channel)
+	reports = rolloutreport.ApplyOutcomes(reports, base.snapshot, base.source.ListRecords(reports[0].Channel), reports[0].Channel)
 	view := reportPage{page: base, Report: &reports[0], Charts: buildCharts(&reports[0])}
 	base.Title = "Report of " + view.Report.Release
 	for _, source := range view.Report.ListTables() {

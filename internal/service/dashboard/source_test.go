@@ -53,7 +53,7 @@ func (s *mockSource) GetSnapshot() *fleetstatus.Snapshot {
 	return s.snapshot
 }
 
-func (s *mockSource) ListRecords() []*record.Record {
+func (s *mockSource) ListRecords(string) []*record.Record {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.records

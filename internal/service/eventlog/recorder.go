@@ -80,17 +80,33 @@ func (r *recorder) listRolloutEvents(index *events.Index, expiredPosition record
 // recordCommands records the commands up to newest, which may be nil. A leader returns once it has done so.
 func (r *recorder) recordCommands(ctx context.Context, newest *record.Record) {
 	for newest != nil {
-		history := slices.DeleteFunc(r.config.Ledger.ListHistory(), func(stored *record.Record) bool { return record.ComparePositions(stored, newest) >= 0 })
 		if r.pendingID != "" {
 			r.copyEntries(ctx)
 		}
 		r.log.recordEvents(func(index *events.Index, expiredPosition record.Position) []*events.Event {
-			return r.selectDueCommands(index.ListNewCommands(append(history, newest), expiredPosition), index.IsEmpty())
+			return r.selectDueCommands(index.ListNewCommands(r.loadUnrecorded(index, expiredPosition, newest), expiredPosition), index.IsEmpty())
 		})
 		if r.pendingID == "" || !r.isLeader() || !wakeup.Sleep(ctx, recordInterval/4) {
 			return
 		}
 	}
+}
+
+// loadUnrecorded returns newest, after the excerpts of the earlier commands that index lacks. Each follows that of the command before it.
+func (r *recorder) loadUnrecorded(index *events.Index, expiredPosition record.Position, newest *record.Record) []*record.Record {
+	records, isSuccessorNew := []*record.Record{newest}, !newest.IsProvisional() && !index.HasCommand(newest.State.Position, newest.GetDigestPrefix())
+	for _, entry := range slices.Backward(r.config.Ledger.ListEntries()) {
+		if entry.IsProvisional || entry.Position.Compare(newest.State.Position) >= 0 {
+			continue
+		}
+		isNew := entry.Position.Compare(expiredPosition) > 0 && !index.HasCommand(entry.Position, entry.GetDigestPrefix())
+		if isNew || isSuccessorNew {
+			records = append(records, entry.Load().BuildExcerpt(entry.ActionChannel))
+		}
+		isSuccessorNew = isNew
+	}
+	slices.Reverse(records)
+	return records
 }
 
 // selectDueCommands returns nil while another tracker may yet supply the events of commands, or a record between them.

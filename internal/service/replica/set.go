@@ -204,9 +204,9 @@ func (s *Set) loadList() error {
 	s.list.Store(&list)
 	s.inherited.Store(&inherited)
 	// The last process may have stored records after the list.
-	for _, stored := range s.config.Ledger.ListHistory() {
-		if len(list) == 0 || stored.State.Position.Compare(list[0].Position) >= 0 {
-			s.addToList(s.resolveVariants(stored.State))
+	for _, entry := range s.config.Ledger.ListEntries() {
+		if len(list) == 0 || entry.Position.Compare(list[0].Position) >= 0 {
+			s.addToList(s.resolveVariants(entry.Load().State))
 		}
 	}
 	s.addToList(s.state)

@@ -31,6 +31,9 @@ var errRedundantStream = errors.New("the node has a stream to this tracker at an
 
 // classifyRecord requires t.mutex.
 func (t *Tracker) classifyRecord(current *session) recordRelation {
+	if t.ledger.FindEntry(current.storedPosition) != nil && !t.isPinnedToOtherFleet(current) {
+		return relationIncluded // without decoding that record
+	}
 	switch held, newest := t.findRecord(current.storedPosition), t.ledger.GetNewest(); {
 	case held == nil && current.storedPosition != record.Position{}:
 		return relationUnknown

@@ -72,8 +72,8 @@ func (t *Tracker) waitUntilCaughtUp(ctx context.Context) error {
 }
 
 func (t *Tracker) listEnvelopes(_ context.Context, request *trackerpb.HistoryRequest) (*trackerpb.Records, error) {
-	history := slices.DeleteFunc(t.ledger.ListHistory(), func(stored *record.Record) bool {
-		return request.GetBefore() != nil && stored.State.Position.Compare(record.DecodePosition(request.GetBefore())) >= 0
+	history := slices.DeleteFunc(slices.Clone(t.ledger.ListEntries()), func(stored *record.Entry) bool {
+		return request.GetBefore() != nil && stored.Position.Compare(record.DecodePosition(request.GetBefore())) >= 0
 	})
 	return trackerpb.NewRecords(history, record.DecodePosition(request.GetAfter())), nil
 }

@@ -42,7 +42,7 @@ func TestEmptyTrackerRecoversFromOneUpload(t *testing.T) {
 		require.NoError(t, f.CheckReadiness())
 		fleet := f.getStatus()
 		require.Equal(t, newest.State.Position, fleet.RecordPosition)
-		require.Len(t, f.ListRecords(), 2)
+		require.Len(t, f.ledger.ListEntries(), 2)
 		require.Len(t, fleet.Servers, 100)
 		require.Equal(t, fleetstatus.StateUnreachable, fleet.Servers[0].State)
 		require.Equal(t, 1, sumOver(nodes[1:], func(peer *fakeNode) int { return peer.uploadCount }))
@@ -144,7 +144,7 @@ func TestForgedRecordIsIgnoredAndDelaysCatchUpOnlyUntilTimeout(t *testing.T) {
 		f.connect(forger)
 		f.advance(maxUploadWaitTime)
 		require.NoError(t, f.CheckReadiness())
-		require.Empty(t, f.ListRecords())
+		require.Empty(t, f.ledger.ListEntries())
 	})
 }
 

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -25,6 +26,14 @@ func newUnavailableError(err error) error {
 }
 
 func (t *Tracker) getHead(ctx context.Context, request *trackerpb.HeadRequest) (*trackerpb.Head, error) {
+	head, err := t.buildConsistentHead(ctx, request)
+	if newest := t.ledger.GetNewest(); err == nil && bytes.Equal(head.GetEnvelope(), newest.GetEnvelope()) {
+		head.Envelope = newest.EncodePatch(t.ledger.FindByDigest(request.GetBaseDigest()))
+	}
+	return head, err
+}
+
+func (t *Tracker) buildConsistentHead(ctx context.Context, request *trackerpb.HeadRequest) (*trackerpb.Head, error) {
 	if request.GetConsistency() == trackerpb.HeadRequest_CONSISTENCY_LOCAL {
 		return t.buildLocalHead(ctx)
 	}
@@ -163,15 +172,20 @@ func (t *Tracker) submitRecord(ctx context.Context, request *trackerpb.SubmitReq
 		}
 		return t.confirmQuorum(ctx, submitted)
 	case outcome == consensus.OutcomeRejected && t.group.GetView().WriteError == nil: // otherwise its history may not be the group's
-		return &trackerpb.SubmitResponse{NewestEnvelope: t.ledger.GetNewest().GetEnvelope()}, nil
+		if len(request.GetParentEnvelope()) > 0 {
+			parent = nil // The caller may not read patches.
+		}
+		return &trackerpb.SubmitResponse{NewestEnvelope: t.ledger.GetNewest().EncodePatch(parent)}, nil
 	default:
 		return nil, t.newGroupError()
 	}
 }
 
 func (t *Tracker) verifySubmission(request *trackerpb.SubmitRequest) (parent, submitted *record.Record, err error) {
-	if submitted, err = record.Verify(t.credentials, request.GetEnvelope()); err == nil && len(request.GetParentEnvelope()) > 0 {
-		parent, err = record.Verify(t.credentials, request.GetParentEnvelope())
+	if submitted, err = t.ledger.Verify(request.GetEnvelope()); err == nil && len(request.GetParentEnvelope()) > 0 {
+		parent, err = t.ledger.Verify(request.GetParentEnvelope())
+	} else if err == nil {
+		parent = t.ledger.FindByDigest(submitted.State.ParentDigest[:])
 	}
 	if err != nil {
 		return nil, nil, err

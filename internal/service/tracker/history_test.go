@@ -36,7 +36,7 @@ func TestEmptyTrackerMergesPartialHistories(t *testing.T) {
 		f.restart(t.TempDir())
 		f.connect(nodes...)
 		f.advance(time.Minute)
-		require.Len(t, f.ListRecords(), 6)
+		require.Len(t, f.ledger.ListEntries(), 6)
 	})
 }
 

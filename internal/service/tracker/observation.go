@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/support/wakeup"
 )
@@ -38,8 +37,7 @@ type observation struct {
 
 	entries        []*trackerpb.Member // of the membership at entriesVersion
 	entriesVersion uint64
-	changes        []*trackerpb.Change // of changesHistory
-	changesHistory []*record.Record
+	changes        changeCache // has its own mutex
 }
 
 func (o *observation) notifyChange() {

@@ -23,8 +23,15 @@ func (t *Tracker) GetSnapshot() *fleetstatus.Snapshot {
 	return fleetstatus.DecodeSnapshot(t.buildSnapshot(newest, noProbe), newest.GetState(), "")
 }
 
-// ListRecords returns the retained records, oldest first.
-func (t *Tracker) ListRecords() []*record.Record { return t.ledger.ListHistory() }
+// ListRecords returns the excerpts for channel of the retained records that concern it or the whole fleet, oldest first.
+func (t *Tracker) ListRecords(channel string) (excerpts []*record.Record) {
+	for _, entry := range t.ledger.ListEntries() {
+		if entry.ActionChannel == "" || entry.ActionChannel == channel {
+			excerpts = append(excerpts, entry.Load().BuildExcerpt(channel))
+		}
+	}
+	return excerpts
+}
 
 // buildSnapshot marks as confirmed the reports that followed the probe with probeNumber.
 func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trackerpb.Snapshot {
@@ -43,20 +50,18 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 	for _, position := range t.ledger.ListLapsedPublications() {
 		snapshot.LapsedPublications = append(snapshot.LapsedPublications, record.EncodePosition(position))
 	}
-	t.fillObservations(snapshot, newest, probeNumber)
+	snapshot.Envelope, snapshot.Changes = newest.GetEnvelope(), t.observation.changes.listChanges(t.ledger)
+	t.fillObservations(snapshot, probeNumber)
 	// This comes last, so that it is no older than the record and the reports.
 	snapshot.Controller = rollout.EncodeState(t.group.GetControllerView().Log.State)
 	return snapshot
 }
 
 // fillObservations adds to snapshot what t.mutex guards.
-func (t *Tracker) fillObservations(snapshot *trackerpb.Snapshot, newest *record.Record, probeNumber uint64) {
+func (t *Tracker) fillObservations(snapshot *trackerpb.Snapshot, probeNumber uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	if newest != nil {
-		snapshot.Envelope, snapshot.Changes = newest.Envelope, t.listChanges()
-	}
 	snapshot.UptimeMilliseconds = t.observation.measureUptime(now).Milliseconds()
 	t.observation.links.followRecord(t.ledger.GetNewest())
 	snapshot.Links, snapshot.Releases = t.observation.links.encode()
@@ -79,20 +84,6 @@ func (t *Tracker) listEntries() []*trackerpb.Member {
 		})
 	}
 	return t.observation.entries
-}
-
-// listChanges returns the last change of each subject of the record. It requires t.mutex.
-func (t *Tracker) listChanges() []*trackerpb.Change {
-	cache, history := &t.observation, t.ledger.ListHistory()
-	if !slices.Equal(cache.changesHistory, history) {
-		cache.changesHistory, cache.changes = history, nil
-		for _, change := range fleetstatus.ListChanges(history) {
-			cache.changes = append(cache.changes, &trackerpb.Change{
-				Subject: change.Subject, Action: string(change.Action), Operator: change.Operator, CreatedAtUnixMilliseconds: change.CreatedAt.UnixMilli(),
-			})
-		}
-	}
-	return cache.changes
 }
 
 // describeName returns the owner of the name of member, and each duplicate.

@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"cmp"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
 )
@@ -29,11 +32,22 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 		probeNumber = t.probeNodes()
 	}
 	controller := http.NewResponseController(response)
+	baseDigest, _ := hex.DecodeString(request.URL.Query().Get(trackerpb.BaseParameter)) // An invalid one matches no record.
+	base, acceptsPatches := t.ledger.FindByDigest(baseDigest), request.URL.Query().Has(trackerpb.BaseParameter)
+	var sent *record.Record
 	err = t.repeatOnChange(request.Context(), func() error {
 		if err := controller.SetWriteDeadline(time.Now().Add(statusWriteTimeout)); err != nil {
 			return err
 		}
-		_, err := protodelim.MarshalTo(compressor, t.buildSnapshot(t.ledger.GetNewest(), probeNumber))
+		newest := t.ledger.GetNewest()
+		snapshot := t.buildSnapshot(newest, probeNumber)
+		if newest == sent {
+			snapshot.Envelope = nil
+		} else if acceptsPatches {
+			snapshot.Envelope = newest.EncodePatch(cmp.Or(sent, base))
+		}
+		sent = newest
+		_, err := protodelim.MarshalTo(compressor, snapshot)
 		return errors.Join(err, compressor.Flush(), controller.Flush())
 	})
 	t.logger.Debug("status stream ended", "error", err)

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/transport"
 )
@@ -39,11 +38,10 @@ func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, erro
 	}
 	if t.needsRecord(current) {
 		newest := t.ledger.GetNewest()
-		compressed, err := t.compression.compress(newest, current.sentRecord)
-		if err != nil {
+		if err := t.addRecord(message, current, newest); err != nil {
 			return nil, err
 		}
-		message.CompressedEnvelope, current.sentRecord, current.position = compressed, newest, newest.State.Position
+		current.sentRecord, current.position = newest, newest.State.Position
 	}
 	if message.Assignments = t.findNewAssignments(current); message.Assignments != nil {
 		current.sentAssignments = message.Assignments
@@ -87,29 +85,4 @@ func (t *Tracker) selectSettings(current *session) *trackerpb.Settings {
 		settings.NameOwnerAddress = current.node.owner.member.Address
 	}
 	return settings
-}
-
-// envelopeCache holds the compressed forms of one record, by dictionary.
-type envelopeCache struct {
-	position   record.Position
-	compressed map[record.Position][]byte
-}
-
-func (c *envelopeCache) compress(newest, previous *record.Record) ([]byte, error) {
-	if c.compressed == nil || c.position != newest.State.Position {
-		c.position, c.compressed = newest.State.Position, map[record.Position][]byte{}
-	}
-	var key record.Position
-	var dictionary []byte
-	if previous != nil {
-		key, dictionary = previous.State.Position, previous.Envelope
-	}
-	if c.compressed[key] == nil {
-		compressed, err := trackerpb.CompressEnvelope(newest.Envelope, dictionary)
-		if err != nil {
-			return nil, err
-		}
-		c.compressed[key] = compressed
-	}
-	return c.compressed[key], nil
 }

@@ -26,11 +26,12 @@ type Client struct {
 	hasAwaitedOutsiders atomic.Bool
 	// isStaleByAddress reports whether the last snapshot of a tracker had a group that it cannot commit with.
 	isStaleByAddress sync.Map
+	getVerifier      func() *record.Verifier
 }
 
 // NewClient returns a client of the trackers at addresses. dialer must hold operator credentials.
 func NewClient(addresses []string, dialer *transport.Dialer) *Client {
-	return &Client{addresses: addresses, dialer: dialer}
+	return &Client{addresses: addresses, dialer: dialer, getVerifier: sync.OnceValue(func() *record.Verifier { return record.NewVerifier(dialer.GetCredentials()) })}
 }
 
 // Origin is an origin that a tracker knows.
@@ -108,13 +109,17 @@ func (c *Client) GetHead(ctx context.Context) (*Head, error) {
 
 func (c *Client) requestHead(ctx context.Context, address string, consistency trackerpb.HeadRequest_Consistency) (*Head, error) {
 	var response trackerpb.Head
-	if err := c.call(ctx, address, trackerpb.PathHead, &trackerpb.HeadRequest{Consistency: consistency, TrackerAddress: address}, &response); err != nil {
+	base, request := c.getVerifier().GetLast(), &trackerpb.HeadRequest{Consistency: consistency, TrackerAddress: address}
+	if base != nil {
+		request.BaseDigest = base.Digest[:]
+	}
+	if err := c.call(ctx, address, trackerpb.PathHead, request, &response); err != nil {
 		return nil, err
 	}
-	return c.decodeHead(address, &response)
+	return c.decodeHead(address, &response, base)
 }
 
-func (c *Client) decodeHead(address string, response *trackerpb.Head) (head *Head, err error) {
+func (c *Client) decodeHead(address string, response *trackerpb.Head, bases ...*record.Record) (head *Head, err error) {
 	head = &Head{
 		ServerCount: int(response.GetServerCount()), ReachableServerCount: int(response.GetReachableServerCount()), GroupProblem: response.GetGroup().GetProblem(),
 		Warnings:   response.GetWarnings(),
@@ -132,7 +137,7 @@ func (c *Client) decodeHead(address string, response *trackerpb.Head) (head *Hea
 	if head.Strays, err = c.verifyRecords(response.GetStrayEnvelopes()); err != nil {
 		return nil, err
 	}
-	if head.Newest, err = c.verifyRecord(response.GetEnvelope()); head.Newest != nil {
+	if head.Newest, err = c.verifyRecord(response.GetEnvelope(), bases...); head.Newest != nil {
 		// The command's connections, to origins too, then obey the fleet's revocations.
 		c.dialer.GetCredentials().Revoke(head.Newest.State.Position.Generation, head.Newest.RevokedSerials)
 	}
@@ -141,7 +146,7 @@ func (c *Client) decodeHead(address string, response *trackerpb.Head) (head *Hea
 
 func (c *Client) verifyRecords(envelopes [][]byte) (records []*record.Record, _ error) {
 	for _, envelope := range envelopes {
-		verified, err := record.Verify(c.dialer.GetCredentials(), envelope)
+		verified, err := c.getVerifier().Verify(envelope)
 		if err != nil {
 			return nil, err
 		}
@@ -150,10 +155,10 @@ func (c *Client) verifyRecords(envelopes [][]byte) (records []*record.Record, _ 
 	return records, nil
 }
 
-// verifyRecord returns nil for an empty envelope.
-func (c *Client) verifyRecord(envelope []byte) (verified *record.Record, err error) {
+// verifyRecord returns nil for an empty envelope. It may be a patch against one of bases.
+func (c *Client) verifyRecord(envelope []byte, bases ...*record.Record) (verified *record.Record, err error) {
 	if len(envelope) > 0 {
-		verified, err = record.Verify(c.dialer.GetCredentials(), envelope)
+		verified, err = c.getVerifier().Verify(envelope, bases...)
 	}
 	return verified, err
 }

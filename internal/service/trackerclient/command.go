@@ -86,16 +86,22 @@ func (c *Client) SubmitWithoutQuorum(ctx context.Context, parent, child *record.
 }
 
 func (c *Client) submitRecord(ctx context.Context, parent, child *record.Record, timeout time.Duration, skipsQuorum bool) (*Receipt, error) {
+	patch := child.EncodePatch(parent)
 	return raceTrackers(ctx, c.addresses, timeout, func(ctx context.Context, address string) (*Receipt, error) {
-		request := &trackerpb.SubmitRequest{Envelope: child.Envelope, ParentEnvelope: parent.GetEnvelope(), TrackerAddress: address, SkipsQuorum: skipsQuorum}
+		request := &trackerpb.SubmitRequest{Envelope: patch, TrackerAddress: address, SkipsQuorum: skipsQuorum}
 		var response trackerpb.SubmitResponse
-		if err := c.call(ctx, address, trackerpb.PathSubmit, request, &response); err != nil {
+		err := c.call(ctx, address, trackerpb.PathSubmit, request, &response)
+		if parent != nil && transport.HasStatus(err, http.StatusBadRequest) { // The tracker may lack parent.
+			request.Envelope, request.ParentEnvelope = child.Envelope, parent.Envelope
+			err = c.call(ctx, address, trackerpb.PathSubmit, request, &response)
+		}
+		if err != nil {
 			return nil, err
 		}
 		if response.GetIsCommitted() {
 			c.history.selectRecord(child)
 		}
-		newest, err := c.verifyRecord(response.GetNewestEnvelope())
+		newest, err := c.verifyRecord(response.GetNewestEnvelope(), parent)
 		return &Receipt{IsCommitted: response.GetIsCommitted(), Newest: newest}, err
 	})
 }

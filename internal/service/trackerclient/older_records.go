@@ -8,10 +8,13 @@ import (
 	"rackswarm/internal/format/trackerpb"
 )
 
+// maxListedSize is the size of envelopes at which ListAllRecords stops, in bytes.
+const maxListedSize = 16 << 20
+
 // ListAllRecords is ListRecords without the limit of one message for each tracker. It omits older records that no tracker sends in time.
 func (c *Client) ListAllRecords(ctx context.Context) ([]*record.Record, error) {
 	records, err := c.ListRecords(ctx)
-	for page := records; err == nil && mayBeTruncated(page); records = slices.Concat(page, records) {
+	for page := records; err == nil && mayBeTruncated(page) && sumEnvelopeSizes(records) < maxListedSize; records = slices.Concat(page, records) {
 		page = c.listAncestorsBefore(ctx, records[len(records)-1], records[0].State.Position)
 	}
 	return records, err
@@ -19,11 +22,14 @@ func (c *Client) ListAllRecords(ctx context.Context) ([]*record.Record, error) {
 
 // mayBeTruncated reports whether one more record may not have fit in the message of page.
 func mayBeTruncated(page []*record.Record) bool {
-	size := record.MaxEnvelopeSize
-	for _, listed := range page {
+	return sumEnvelopeSizes(page) > trackerpb.MaxRecordsSize/2
+}
+
+func sumEnvelopeSizes(records []*record.Record) (size int) {
+	for _, listed := range records {
 		size += len(listed.Envelope)
 	}
-	return size > trackerpb.MaxRecordsSize
+	return size
 }
 
 // listAncestorsBefore returns the last ancestors of newest below position, oldest first, or nil after an error.

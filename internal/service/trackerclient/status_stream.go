@@ -2,18 +2,17 @@ package trackerclient
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -29,12 +28,16 @@ func (c *Client) readStatusStream(ctx context.Context, address, path string, yie
 	defer cancel(nil)
 	watchdog := time.AfterFunc(attemptTimeout, func() { cancel(errNoSnapshot) })
 	defer watchdog.Stop()
-	body, err := c.dialer.OpenResponse(ctx, address, path)
+	base, separator := c.getVerifier().GetLast(), "?"
+	if strings.Contains(path, separator) {
+		separator = "&"
+	}
+	body, err := c.dialer.OpenResponse(ctx, address, fmt.Sprintf("%s%s%s=%x", path, separator, trackerpb.BaseParameter, base.GetDigest()))
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	return decodeStatusStream(body, c.dialer.GetCredentials(), address, func(snapshot *fleetstatus.Snapshot, newest *record.Record) bool {
+	return c.decodeStatusStream(body, base, address, func(snapshot *fleetstatus.Snapshot, newest *record.Record) bool {
 		watchdog.Stop()
 		defer watchdog.Reset(attemptTimeout)
 		c.observeNewest(ctx, address, newest)
@@ -42,27 +45,26 @@ func (c *Client) readStatusStream(ctx context.Context, address, path string, yie
 	})
 }
 
-func decodeStatusStream(stream io.Reader, trusted *credentials.Credentials, address string, yield func(*fleetstatus.Snapshot, *record.Record) bool) error {
+func (c *Client) decodeStatusStream(stream io.Reader, base *record.Record, address string, yield func(*fleetstatus.Snapshot, *record.Record) bool) error {
 	decompressor, err := zstd.NewReader(stream, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(trackerpb.StatusWindowSize))
 	if err != nil {
 		return err
 	}
 	defer decompressor.Close()
 	messages := bufio.NewReader(decompressor)
-	var envelope []byte
 	var newest *record.Record
 	for {
 		encoded := &trackerpb.Snapshot{}
 		if err := (protodelim.UnmarshalOptions{MaxSize: maxSnapshotSize}).UnmarshalFrom(messages, encoded); err != nil {
 			return fmt.Errorf("read status: %w", err)
 		}
-		if len(encoded.GetEnvelope()) > 0 && !bytes.Equal(encoded.GetEnvelope(), envelope) {
-			verified, err := record.Verify(trusted, encoded.GetEnvelope())
+		if len(encoded.GetEnvelope()) > 0 {
+			verified, err := c.getVerifier().Verify(encoded.GetEnvelope(), newest, base)
 			if err != nil {
 				return err
 			}
-			trusted.Revoke(verified.State.Position.Generation, verified.RevokedSerials)
-			envelope, newest = encoded.GetEnvelope(), verified
+			c.dialer.GetCredentials().Revoke(verified.State.Position.Generation, verified.RevokedSerials)
+			newest = verified
 		}
 		if !yield(fleetstatus.DecodeSnapshot(encoded, newest.GetState(), address), newest) {
 			return nil

@@ -17,6 +17,7 @@ import (
 	"rackswarm/internal/format/credentials/credentialstest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -93,7 +94,7 @@ func FuzzDecodeStatusStream(f *testing.F) {
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, messages []byte) {
 		for _, stream := range [][]byte{messages, encoder.EncodeAll(messages, nil)} {
-			err := decodeStatusStream(bytes.NewReader(stream), trusted, "tracker", func(snapshot *fleetstatus.Snapshot, _ *record.Record) bool {
+			err := NewClient(nil, transport.NewDialer(trusted, transport.Options{})).decodeStatusStream(bytes.NewReader(stream), nil, "tracker", func(snapshot *fleetstatus.Snapshot, _ *record.Record) bool {
 				snapshot.State = fleetstatustest.NewSnapshot(record.Channel{Active: fleetstatustest.NewRelease("v1", 1)}).State
 				merged := fleetstatus.MergeSnapshots([]fleetstatus.AgedSnapshot{{Snapshot: snapshot}}, fleetstatus.AgedSnapshot{Snapshot: snapshot})
 				require.NotContains(t, fleetstatus.FormatStatus(merged, "", fleetstatus.TextOptions{HasProgressBars: true, ListsAllServers: true}), "\x1b")

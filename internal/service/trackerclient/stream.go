@@ -176,7 +176,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		err = c.sendReport(&trackerpb.NodeMessage{Hello: &trackerpb.Hello{
 			Member: member, InstanceId: c.session.instanceID, HasLostDisk: c.session.config.HasLostDisk != nil && c.session.config.HasLostDisk(),
 			HasStaleDisk: c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(), IsContinuous: c.session.isContinuous.Load(),
-			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(),
+			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
@@ -212,8 +212,8 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 	if !c.isConnected.Swap(true) {
 		c.logger.Info("connected to tracker")
 	}
-	if compressed := message.GetCompressedEnvelope(); len(compressed) > 0 {
-		if err := c.receiveRecord(compressed); err != nil {
+	if len(message.GetCompressedEnvelope())+len(message.GetRecordPatch()) > 0 {
+		if err := c.receiveRecord(message); err != nil {
 			return err
 		}
 		// The membership precedes the record, so that a rollout starts with the newest peers.
@@ -238,7 +238,7 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 	c.checkCaughtUp()
 
 	if after := message.GetRecordsRequest(); after != nil {
-		response.Envelopes = trackerpb.NewRecords(c.session.config.Ledger.ListHistory(), record.DecodePosition(after)).GetEnvelopes()
+		response.Envelopes = trackerpb.NewRecords(c.session.config.Ledger.ListEntries(), record.DecodePosition(after)).GetEnvelopes()
 	} else if !message.GetIsMembershipRequested() && !message.GetIsProbe() && response.GetProbeNumber() == 0 {
 		return nil
 	}
@@ -246,12 +246,19 @@ func (c *connection) handleMessage(message *trackerpb.TrackerMessage) error {
 }
 
 // receiveRecord queues the record in a message for the ledger, or sets refusal.
-func (c *connection) receiveRecord(compressed []byte) (err error) {
-	if c.envelope, err = trackerpb.DecompressEnvelope(compressed, c.envelope); err != nil {
+func (c *connection) receiveRecord(message *trackerpb.TrackerMessage) (err error) {
+	encoded := message.GetRecordPatch()
+	if len(encoded) > 0 {
+		c.envelope = nil // Only patches follow a patch.
+	} else if encoded, err = trackerpb.DecompressEnvelope(message.GetCompressedEnvelope(), c.envelope); err == nil {
+		c.envelope = encoded
+	} else {
 		return err
 	}
 	wasRefused := c.refusal != nil
-	if c.received, c.refusal = record.Verify(c.session.config.Dialer.GetCredentials(), c.envelope); c.refusal == nil {
+	if c.received, c.refusal = c.session.config.Ledger.Verify(encoded, c.received); errors.Is(c.refusal, record.ErrUnknownBase) {
+		return c.refusal // The next stream starts from the record that the node then has.
+	} else if c.refusal == nil {
 		c.refusal = c.session.records.addRecord(c.received)
 	}
 	if c.refusal != nil && !wasRefused {

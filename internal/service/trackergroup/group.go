@@ -92,7 +92,8 @@ func New(config Config) (*Group, error) {
 	}
 	group.replica = consensus.NewReplica(consensus.Config{
 		Ledger:             config.Ledger,
-		VerifyRecord:       newRecordCache(config.Credentials).verifyRecord,
+		VerifyRecord:       func(envelope []byte) (*record.Record, error) { return config.Ledger.Verify(envelope) },
+		FindRecord:         config.Ledger.FindRecord,
 		AcceptorState:      acceptorState,
 		StoreAcceptorState: directory.storeAcceptorState,
 		ControllerState:    config.ControllerState,

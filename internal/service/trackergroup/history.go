@@ -14,14 +14,23 @@ func (g *Group) copyHistory(ctx context.Context, member *link) {
 	backfill.FillGaps(ctx, g.config.Ledger, g.dialer, member.address, idlePollInterval)
 }
 
-// listHistory returns the requested records, newest first, until they exceed record.MaxEnvelopeSize.
+// listHistory returns the requested records, newest first, until their envelopes exceed record.MaxEnvelopeSize. The
+// caller has the record at the upper bound, so they are patches against it, unless an earlier version could read that.
 func (g *Group) listHistory(_ context.Context, request *trackerpb.HistoryRequest) (*trackerpb.Records, error) {
 	after, before := record.DecodePosition(request.GetAfter()), record.DecodePosition(request.GetBefore())
-	history, size := &trackerpb.Records{}, 0
-	for _, stored := range slices.Backward(g.config.Ledger.ListHistory()) {
-		if position := stored.State.Position; position.Compare(after) > 0 && position.Compare(before) < 0 && size < record.MaxEnvelopeSize {
-			history.Envelopes, size = append(history.Envelopes, stored.Envelope), size+len(stored.Envelope)
+	base := g.config.Ledger.FindRecord(before)
+	history, envelopeSize, encodedSize := &trackerpb.Records{}, 0, 0
+	for _, entry := range slices.Backward(g.config.Ledger.ListEntries()) {
+		if entry.Position.Compare(after) <= 0 || entry.Position.Compare(before) >= 0 || envelopeSize >= record.MaxEnvelopeSize || encodedSize >= trackerpb.MaxRecordsSize/2 {
+			continue
 		}
+		var encoded []byte
+		if base == nil || base.PredatesVersion5 {
+			encoded = entry.BuildEnvelope()
+		} else {
+			encoded = entry.Load().EncodePatch(base)
+		}
+		history.Envelopes, envelopeSize, encodedSize = append(history.Envelopes, encoded), envelopeSize+entry.EnvelopeSize, encodedSize+len(encoded)
 	}
 	return history, nil
 }

@@ -31,7 +31,9 @@ type Envelope struct {
 	Payload     []byte `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
 	PayloadType string `protobuf:"bytes,2,opt,name=payload_type,json=payloadType,proto3" json:"payload_type,omitempty"`
 	// Exactly one.
-	Signatures    []*Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []*Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Not of DSSE, and since version 5. Each is a key, a zero byte and a content, in ascending order of key.
+	Parts         [][]byte `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +89,13 @@ func (x *Envelope) GetSignatures() []*Signature {
 	return nil
 }
 
+func (x *Envelope) GetParts() [][]byte {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // Signature has no key ID, because the payload holds the signer's certificate.
 type Signature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -137,13 +146,14 @@ var File_internal_format_record_recordpb_envelope_proto protoreflect.FileDescrip
 
 const file_internal_format_record_recordpb_envelope_proto_rawDesc = "" +
 	"\n" +
-	".internal/format/record/recordpb/envelope.proto\x12\x13rackswarm.record.v1\"\x87\x01\n" +
+	".internal/format/record/recordpb/envelope.proto\x12\x13rackswarm.record.v1\"\x9d\x01\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12!\n" +
 	"\fpayload_type\x18\x02 \x01(\tR\vpayloadType\x12>\n" +
 	"\n" +
 	"signatures\x18\x03 \x03(\v2\x1e.rackswarm.record.v1.SignatureR\n" +
-	"signatures\"\x1d\n" +
+	"signatures\x12\x14\n" +
+	"\x05parts\x18\x04 \x03(\fR\x05parts\"\x1d\n" +
 	"\tSignature\x12\x10\n" +
 	"\x03sig\x18\x01 \x01(\fR\x03sigB+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
 

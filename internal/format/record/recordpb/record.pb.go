@@ -344,7 +344,9 @@ type State struct {
 	// Envelopes of an Attestation: the last operator's under the empty key, and since then the last publisher's of each channel.
 	Attestations map[string][]byte `protobuf:"bytes,40,rep,name=attestations,proto3" json:"attestations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only with the action remove-node, and informational.
-	RemovedNames  []string `protobuf:"bytes,50,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
+	RemovedNames []string `protobuf:"bytes,50,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
+	// SHA-256 of the concatenated SHA-256 values of Envelope.parts, which replace channels, names and attestations.
+	PartsDigest   []byte `protobuf:"bytes,60,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *State) GetRemovedNames() []string {
 	return nil
 }
 
+func (x *State) GetPartsDigest() []byte {
+	if x != nil {
+		return x.PartsDigest
+	}
+	return nil
+}
+
 var File_internal_format_record_recordpb_record_proto protoreflect.FileDescriptor
 
 const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
@@ -594,8 +603,7 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x0fchannel_digests\x18\x05 \x03(\v24.rackswarm.record.v1.Attestation.ChannelDigestsEntryR\x0echannelDigests\x1aA\n" +
 	"\x13ChannelDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdd\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x80\v\n" +
 	"\x05State\x12\x19\n" +
 	"\bfleet_id\x18\x01 \x01(\tR\afleetId\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12\x16\n" +
@@ -625,7 +633,8 @@ const file_internal_format_record_recordpb_record_proto_rawDesc = "" +
 	"\x11recovery_approval\x18\x1c \x01(\fR\x10recoveryApproval\x12J\n" +
 	"\x11settings_position\x18\x1d \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10settingsPosition\x12P\n" +
 	"\fattestations\x18( \x03(\v2,.rackswarm.record.v1.State.AttestationsEntryR\fattestations\x12#\n" +
-	"\rremoved_names\x182 \x03(\tR\fremovedNames\x1a?\n" +
+	"\rremoved_names\x182 \x03(\tR\fremovedNames\x12!\n" +
+	"\fparts_digest\x18< \x01(\fR\vpartsDigest\x1a?\n" +
 	"\x11AttestationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x15\x10\x16B+Z)rackswarm/internal/format/record/recordpbb\x06proto3"
