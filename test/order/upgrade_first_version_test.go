@@ -1,15 +1,20 @@
 package order
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"rackswarm/test/e2e"
+	"rackswarm/test/knownissue"
 )
 
-func TestUpgradedTrackerShowsAgentsOfTheFirstVersionAsFailed(t *testing.T) {
-	t.Parallel()
+func upgradeTrackersOfTheFirstVersion(t *testing.T) *fleet {
+	t.Helper()
 	f := prepareFirstVersion(t)
 	f.binary, _ = getBinary()
 	for _, tracker := range f.trackers {
@@ -17,10 +22,49 @@ func TestUpgradedTrackerShowsAgentsOfTheFirstVersionAsFailed(t *testing.T) {
 	}
 	startNodes(f.trackers...)
 	f.trackers[0].WaitForStderr("upgrade the node")
+	return f
+}
+
+func TestUpgradedTrackerShowsAgentsOfTheFirstVersionAsFailed(t *testing.T) {
+	t.Parallel()
+	f := upgradeTrackersOfTheFirstVersion(t)
 	e2e.WaitUntil(t, "every server is failed, and needs an upgrade", func() bool {
 		servers := f.getStatus().Servers
 		return len(servers) == len(f.agents) && !slices.ContainsFunc(servers, func(server e2e.ServerStatus) bool {
 			return server.State != "failed" || !strings.Contains(server.Reason, "upgrade it")
 		})
 	})
+}
+
+// An upgraded tracker has no report of such an agent, and so cannot tell whether it runs its hook.
+func TestRunningAgentOfTheFirstVersionOccupiesASlot(t *testing.T) {
+	t.Parallel()
+	u := newRollingUpgrade(t, "first-version", layout{siteCount: 1, trackerCount: 1, originCount: 1, agentsPerSite: 4})
+	u.startWithSlotHooks(1)
+	u.publish(0, "slow", "--stage", "--wait").RequireSuccess(t)
+	u.runCommand(0, "activate", "slow").RequireSuccess(t)
+	running := u.waitForSlowHooks([][]*node{u.agents})[0]
+	waiting := slices.DeleteFunc(slices.Clone(u.agents), func(agent *node) bool { return agent == running })
+	u.binary = u.newBinary
+	for _, upgraded := range slices.Concat(u.trackers, u.origins, waiting) {
+		upgraded.Stop()
+		startNodes(upgraded)
+	}
+	u.runCommand(0, "resume").RequireSuccess(t) // The first command forms the tracker group, and so starts the controller.
+	// Longer than every delay of a grant.
+	require.Never(t, func() bool {
+		return slices.ContainsFunc(waiting, func(agent *node) bool { return agent.readActive() != "v1" })
+	}, 15*time.Second, 100*time.Millisecond)
+	running.Stop()
+	startNodes(running)
+	require.NoError(t, os.WriteFile(u.getPath("hook-gate"), nil, 0o600))
+	u.waitForStatus("active: activated on 4 of 4 servers")
+	require.NoFileExists(t, u.getPath("hook-overflow"))
+}
+
+func TestUpgradedTrackerServesAgentsOfTheFirstVersion(t *testing.T) {
+	t.Parallel()
+	f := upgradeTrackersOfTheFirstVersion(t)
+	isServed := slices.ContainsFunc(f.getStatus().Servers, func(server e2e.ServerStatus) bool { return server.State != "unreachable" && server.State != "failed" })
+	knownissue.ExpectFailure(t, "an upgraded tracker does not serve a running agent of the first version", !isServed)
 }

@@ -24,12 +24,16 @@ case $1 in bad) false ;; slow) until [ -e '%[2]s'gate ]; do sleep 0.1 9>&-; done
 func startRackWithSlots(t *testing.T, slotCount int) *rollingUpgrade {
 	t.Helper()
 	u := newRollingUpgrade(t, "fourth-version", layout{siteCount: 1, trackerCount: 3, originCount: 1, agentsPerSite: 4})
+	u.startWithSlotHooks(slotCount)
+	return u
+}
+
+func (u *rollingUpgrade) startWithSlotHooks(slotCount int) {
 	for _, agent := range u.agents {
 		hook := fmt.Sprintf(slotHookFormat, u.getPath(agent.name+".hooks.default"), u.getPath("hook-"), slotCount)
 		agent.args = append(agent.args, "--activation-hook", hook, "--max-reload-percent", fmt.Sprint(25*slotCount))
 	}
 	u.startWithFirstRelease()
-	return u
 }
 
 func TestRackWithBothVersionsKeepsItsLimit(t *testing.T) {

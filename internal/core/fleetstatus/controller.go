@@ -165,6 +165,8 @@ func (c *controlledRelease) describeHalt(halt rollout.Halt, location topology.Lo
 // explainStoppedController returns why no activation can be granted, or "".
 func (s *Snapshot) explainStoppedController() string {
 	switch {
+	case !s.HasLeader() && s.State.Trackers.ID == 0: // after an upgrade from the first version
+		return "waiting for a majority of the trackers, which have formed no group; run a command that changes the fleet, such as resume"
 	case !s.HasLeader():
 		return "waiting for a majority of the trackers, which grant each activation"
 	case s.Controller.RecordPosition == record.Position{} && len(s.Trackers) > 0 && s.Uptime >= AbsenceTimeout:

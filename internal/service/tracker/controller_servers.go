@@ -86,7 +86,7 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 		}
 		for _, activation := range t.listActivations(member, status) {
 			server.Report, server.HealthyTime, server.RequestTime = activation.Report, status.measureHealthyTime(activation), activation.measureRequestTime(now)
-			servers[activation.name] = append(servers[activation.name], server)
+			servers[activation.name] = append(servers[activation.name], t.applyFirstVersionHook(server, status, now))
 		}
 	}
 	for _, entry := range t.listEntries() {
