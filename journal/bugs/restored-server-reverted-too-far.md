@@ -6,7 +6,7 @@
 
 **Cause.** The last good release came from the backup's history.
 
-**Fix.** If the record has a good past rollout between the backup and the restore, the revert goes to the newest good past rollout, which the fleet retains. The backup's release stays pinned, and is the target if that download stalls for 10 s.
+**Fix.** If the record has a good past rollout between the backup and the restore, the revert goes to the newest good past rollout, which the fleet retains. The backup's release stays pinned, and is the next target if that revert fails, unless a rollback has withdrawn it (`TestFailedRevertOfARestoredServerFallsBackToItsBackup`).
 
 **Failed attempt.** With only the new target, the revert [waited indefinitely](revert-never-downloaded-its-target.md). A tester then saw a failed `rollback v1` revert to v2, which that rollback had withdrawn; withdrawn rollouts are now skipped. That first went by the order of publication, and another testing model passed it with a release that was staged before a fix and activated after it. It now uses `IsFallback`.
 

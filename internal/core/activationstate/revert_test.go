@@ -91,3 +91,24 @@ func TestFailedReleaseWithTheLastGoodFilesIsReverted(t *testing.T) {
 	s.failingActions = []string{"load v2"}
 	require.Equal(t, []string{"switch v2", "load v2", "switch v1", "load v1"}, s.runActions())
 }
+
+func TestFailedRevertOfARestoredServerFallsBackToItsBackup(t *testing.T) {
+	for name, test := range map[string]struct {
+		isWithdrawn bool
+		expected    []string
+	}{
+		"good release":      {false, []string{"switch v3", "load v3", "switch v2", "load v2", "switch v1", "load v1"}},
+		"withdrawn release": {true, []string{"switch v3", "load v3", "switch v2", "load v2"}},
+	} {
+		s := newTestServer(Config{RevertsOnFailure: true})
+		s.publishRelease("v2").IsRollback = test.isWithdrawn
+		s.publishRelease("v3")
+		s.restoreBackup(s.Machine)
+		s.failingActions = []string{"load v1", "load v2", "load v3"}
+		require.Equal(t, test.expected, s.runActions(), name)
+		s.restartProcess()
+		require.Empty(t, s.runActions(), name)
+		require.Equal(t, "v3", s.getReport().FailedRelease, name)
+		require.Contains(t, s.getReport().Reason, `release "v2"`, name)
+	}
+}

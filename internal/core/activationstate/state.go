@@ -111,7 +111,7 @@ type State struct {
 	// LastGood is the last release whose activation has succeeded. After the loss of the State it has only a digest.
 	LastGood     Release       `json:"last_good,omitzero"`
 	HookDuration time.Duration `json:"hook_duration,omitzero"` // of LastGood
-	// Fallback is the only target of a revert. It is set from the start of an activation until its success.
+	// Fallback is the target of a revert. It is set from the start of an activation until its success.
 	Fallback Release `json:"fallback,omitzero"`
 	// Retained has the activated releases with distinct contents: Current, LastGood, and then the others, newest first. It is immutable.
 	Retained []Release `json:"retained,omitempty"`

@@ -42,6 +42,7 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 		v.isLatestLoad = v.isLatestLoad || v.Selected != nil && v.Selected.Position == v.Current.Position
 	}
 	v.dropObsoleteFailure(candidates)
+	v.replaceFailedFallback()
 	for _, release := range append(candidates, v.listPastReleases()...) {
 		if release.GetID() == v.linkedID && v.linkedID != v.Current.GetID() && release.Position.Compare(v.linked.Position) > 0 {
 			v.linked = newRelease(release)
