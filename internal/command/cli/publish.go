@@ -45,6 +45,7 @@ type publicationFlags struct {
 	AllowEviction bool `help:"Let a full origin delete its oldest rollback releases although no server keeps them, even if this publication then fails."`
 
 	sourceFlags
+	variantFlags
 	rehashFlags
 }
 
@@ -60,7 +61,8 @@ type publishResult struct {
 	// Source is that of the record, with the resolved revision of a URL.
 	Source string `json:"source"`
 	// DiscardedRelease is the staged release that is replaced, or empty.
-	DiscardedRelease string `json:"discarded_release"`
+	DiscardedRelease string                    `json:"discarded_release"`
+	Variants         []operator.VariantSummary `json:"variants,omitempty"`
 }
 
 // Validate is called by kong after it has applied the flags.
@@ -75,14 +77,18 @@ func (c *publicationFlags) validatePublication(source string) error {
 	case len(c.Delete) > 0 && c.Base == "":
 		return errors.New("--delete requires --base")
 	}
-	return errors.Join(remotesource.ValidateOptions(source, c.getRemoteOptions()), c.validatePatterns())
+	_, variantErr := c.parseVariants()
+	return errors.Join(variantErr, remotesource.ValidateOptions(source, c.getRemoteOptions()), c.validatePatterns())
 }
 
 func (c *publicationFlags) buildRequest(source, credentialsDirectory string) (request operator.PublishRequest, err error) {
 	request = operator.PublishRequest{
 		Source: source, Remote: c.getRemoteOptions(), Name: string(c.Name), BaseName: string(c.Base), DeletedPaths: c.Delete,
 		PieceSize: int(c.PieceSize), SkipsRehash: c.SkipRehash, MaxUploadBitsPerSecond: int64(c.UploadRate),
-		AllowsEviction: c.AllowEviction,
+		AllowsEviction: c.AllowEviction, AllowsUnmatched: c.AllowUnmatched,
+	}
+	if request.VariantDirectories, err = c.parseVariants(); err != nil {
+		return request, err
 	}
 	if c.Copies != nil {
 		request.CopyCount = *c.Copies
@@ -148,7 +154,9 @@ func (c *publicationFlags) runPublication(ctx context.Context, environment *envi
 	}
 	holders, err := publication.WaitForCopies(ctx)
 	var text string
-	if err == nil {
+	if err == nil && len(publication.Variants) > 0 {
+		text = fmt.Sprintf("Each variant of release %s is durable on at least %s; its source may be deleted.\n", c.Name, fleetstatus.FormatCount(len(holders), "machine"))
+	} else if err == nil {
 		text = fmt.Sprintf("Release %s is durable on %s (%s); its source may be deleted.\n",
 			c.Name, fleetstatus.FormatCount(len(holders), "machine"), fleetstatus.EscapeText(fleetstatus.JoinNames(holders, maxPrintedHolderCount)))
 	}
@@ -160,7 +168,7 @@ func printPublication(environment *environment, publication *operator.Publicatio
 	if publication.Rollout.IsStaged {
 		verb = "Staged"
 	}
-	text := fmt.Sprintf("%s release %s (manifest %s).\n%s.\n", verb, release.Name, release.ManifestDigest, publication.Sizes)
+	text := fmt.Sprintf("%s release %s (manifest %s).\n%s", verb, release.Name, release.ManifestDigest, formatSizes(publication.Summary))
 	if publication.Discarded != nil {
 		text += fmt.Sprintf("The staged release %s is discarded.\n", publication.Discarded.Name)
 	}
@@ -174,7 +182,7 @@ func printPublication(environment *environment, publication *operator.Publicatio
 func buildPublishResult(release record.Release, summary operator.Summary) publishResult {
 	result := publishResult{
 		SizeReport: summary.Sizes, Release: release.Name, ManifestDigest: release.ManifestDigest.String(), FileCount: summary.FileCount, UploadBytes: summary.UploadBytes,
-		Source: release.Source,
+		Source: release.Source, Variants: summary.Variants,
 	}
 	if summary.Discarded != nil {
 		result.DiscardedRelease = summary.Discarded.Name
@@ -196,8 +204,8 @@ func (c *publicationFlags) printPlan(environment *environment, plan *operator.Pl
 	fields.IsDryRun, fields.Changes, fields.ComparedRelease = true, plan.Changes, plan.ComparedName
 
 	var text strings.Builder
-	fmt.Fprintf(&text, "Dry run of release %s (manifest %s); nothing is changed.\n%s.\n%s would be uploaded to the origin.\n",
-		plan.Release.Name, plan.Release.ManifestDigest, plan.Sizes, fleetstatus.FormatSize(plan.UploadBytes))
+	fmt.Fprintf(&text, "Dry run of release %s (manifest %s); nothing is changed.\n%s%s would be uploaded to the origin.\n",
+		plan.Release.Name, plan.Release.ManifestDigest, formatSizes(plan.Summary), fleetstatus.FormatSize(plan.UploadBytes))
 	text.WriteString(formatChanges(plan))
 	if plan.RackBytesPerSecond == 0 {
 		text.WriteString("Expected time: unknown, since no rollout has measured the uplinks yet.\n")

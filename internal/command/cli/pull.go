@@ -20,6 +20,7 @@ type pullCommand struct {
 
 	Name      releaseName `arg:"" help:"Name of the release."`
 	OutputDir string      `help:"Directory for the files: new, empty, or that of an earlier pull of this release." placeholder:"DIR" required:""`
+	Label     labelList   `help:"Label of this machine, which selects the variant of the release; repeatable." placeholder:"KEY=VALUE"`
 	Site      string      `help:"Site of this machine. Its servers are the preferred sources." placeholder:"NAME"`
 	Rack      string      `help:"Rack of this machine, within --site. Its servers are preferred most." placeholder:"NAME"`
 }
@@ -47,7 +48,7 @@ func (c *pullCommand) Run(ctx context.Context, environment *environment) error {
 	return c.runWithTimeout(ctx, func(ctx context.Context) error {
 		result, err := pull.Run(ctx, pull.Config{
 			Credentials: loaded, Trackers: c.Tracker, Channel: string(c.Channel), ReleaseName: string(c.Name), OutputDirectory: c.OutputDir,
-			Location: topology.Location{Site: c.Site, Rack: c.Rack}, Progress: environment.stderr, Logger: environment.logger,
+			Location: topology.Location{Site: c.Site, Rack: c.Rack}, Labels: c.Label.getLabels(), Progress: environment.stderr, Logger: environment.logger,
 		})
 		if err != nil {
 			return err

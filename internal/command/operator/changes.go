@@ -97,9 +97,7 @@ func (c *channelEdit) announceUpload(position record.Position, release record.Re
 		return c.explainEnd(position, release.Name)
 	default:
 		release.Position, release.SelectedPosition = position, position
-		if !release.IsDraft {
-			release.DraftDigest = c.selectDraftDigest(position, release.ManifestDigest)
-		}
+		release = c.setDraftDigests(position, release)
 		publication.Upload = &release
 		c.correctRank(publication, release)
 	}
@@ -132,7 +130,7 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 	if err := c.checkName(release, isStaged); err != nil {
 		return err
 	}
-	release.DraftDigest = c.selectDraftDigest(position, release.ManifestDigest)
+	release = c.setDraftDigests(position, release)
 	// A repeated command ends no other publication.
 	if isInEffect || isStaged && c.isNameUsed(release.Name) {
 		c.withdrawPublication(position)
@@ -160,14 +158,18 @@ func (c *channelEdit) commitRelease(position record.Position, release record.Rel
 	return nil
 }
 
-// selectDraftDigest returns the record.Release.DraftDigest with which the manifest with digest keeps its ID: that
+// selectDraftDigest returns the record.Release.DraftDigest with which the manifest of content keeps its ID: that
 // of a release with the same manifest, so that both share one swarm, or else that of the upload at position.
-func (c *channelEdit) selectDraftDigest(position record.Position, digest manifest.Digest) manifest.Digest {
-	if existing := findManifest(*c.next, digest); existing != nil {
+func (c *channelEdit) selectDraftDigest(position record.Position, content *record.Release) manifest.Digest {
+	if existing := findManifest(*c.next, content.ManifestDigest); existing != nil {
 		return existing.DraftDigest
 	}
-	if publication := c.findPublication(position); publication != nil && publication.Upload != nil && publication.Upload.IsDraft {
-		return publication.Upload.ManifestDigest
+	if publication := c.findPublication(position); publication != nil {
+		if upload := publication.Upload.FindVariant(content.Variant); upload != nil && upload.IsDraft {
+			return upload.ManifestDigest
+		} else if upload != nil && upload.ManifestDigest == content.ManifestDigest {
+			return upload.DraftDigest
+		}
 	}
 	return manifest.Digest{}
 }
@@ -333,8 +335,10 @@ func findRecent(channel record.Channel, name string) *record.Release {
 func findManifest(state record.State, digest manifest.Digest) *record.Release {
 	for _, name := range state.ListChannelNames() {
 		for _, release := range state.GetChannel(name).Recent {
-			if release.ManifestDigest == digest {
-				return &release
+			for _, content := range record.ListContents(&release) {
+				if content.ManifestDigest == digest {
+					return content
+				}
 			}
 		}
 	}
@@ -347,6 +351,7 @@ func isNamed(release *record.Release, name string) bool {
 
 // isSameRelease reports whether a and b have the same name and files, however those are cut.
 func isSameRelease(a, b *record.Release) bool {
+	a, b = a.JoinVariants(), b.JoinVariants()
 	return a != nil && isNamed(b, a.Name) && (a.ManifestDigest == b.ManifestDigest || a.Fingerprint != 0 && a.Fingerprint == b.Fingerprint)
 }
 

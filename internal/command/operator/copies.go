@@ -18,7 +18,21 @@ const defaultCopyCount = 2
 // WaitForCopies returns one holder of the release for each machine, once there are
 // PublishRequest.CopyCount. It fails if the release is superseded first. If ctx has a deadline, that bounds an
 // outage of the trackers.
+// With variants, it waits for the copies of each, and returns the shortest list.
 func (p *Publication) WaitForCopies(ctx context.Context) (holders []string, err error) {
+	for index, part := range p.parts {
+		partHolders, err := part.waitForCopies(ctx)
+		if err != nil {
+			return partHolders, addVariantName(part.publisher.variantName, err)
+		}
+		if index == 0 || len(partHolders) < len(holders) {
+			holders = partHolders
+		}
+	}
+	return holders, nil
+}
+
+func (p *publishedPart) waitForCopies(ctx context.Context) (holders []string, err error) {
 	if p.publisher.request.CopyCount == 1 {
 		if originName, isConfirmed := <-p.confirmation; isConfirmed {
 			return []string{originName}, nil
@@ -29,10 +43,10 @@ func (p *Publication) WaitForCopies(ctx context.Context) (holders []string, err 
 		defer cancel()
 	}
 	wait := &copiesWait{
-		rollout: p.Rollout, requestedCount: p.publisher.request.CopyCount, printer: p.publisher.operator.progress,
+		rollout: p.rollout, requestedCount: p.publisher.request.CopyCount, printer: p.publisher.operator.progress,
 		hosts: newHostResolver(),
 	}
-	if isRepetition := p.Rollout.Release.SelectedPosition != p.publisher.start.Position; isRepetition && !p.publisher.request.SkipsRehash {
+	if isRepetition := p.rollout.Release.SelectedPosition != p.publisher.start.Position; isRepetition && !p.publisher.request.SkipsRehash {
 		rereadCtx, cancel := context.WithCancel(ctx)
 		wait.rereads = p.newCopyRereads(rereadCtx)
 		defer wait.rereads.requests.Wait()
@@ -92,7 +106,7 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 	}
 	for index := range snapshot.Nodes {
 		node := &snapshot.Nodes[index]
-		if !node.ServesChannel(w.rollout.Channel) {
+		if !node.ServesChannel(w.rollout.Channel) || !node.NeedsContent(&w.rollout.Release) {
 			continue
 		}
 		if known = append(known, node); node.IsOrigin && node.IsConfirmed && node.IsReachable {
@@ -118,6 +132,8 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 	if w.missingCount <= 0 {
 		if len(w.holders) < w.requiredCount {
 			w.printer.warnf("all nodes of channel %q are on one machine, so release %q would not survive its loss", w.rollout.Channel, w.rollout.Release.Name)
+		} else if w.knownCount == 1 && w.rollout.Release.HasVariants() {
+			w.printer.warnf("no server selects variant %s, so only the origin holds it", w.rollout.Release.Variant)
 		}
 		return true, nil
 	}

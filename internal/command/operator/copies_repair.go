@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/support/wakeup"
 )
@@ -13,7 +15,13 @@ const repairStallTimeout = 10 * time.Second
 
 // WatchRepair returns an error once no node holds the release, and the origin's copy cannot be uploaded again. Otherwise it returns nil when ctx ends.
 func (p *Publication) WatchRepair(ctx context.Context) error {
-	return watchRepair(ctx, p.Rollout, p.publisher.getRepairError, p.publisher.operator.trackers.GetSnapshot)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, part := range p.parts {
+		group.Go(func() error {
+			return addVariantName(part.publisher.variantName, watchRepair(ctx, part.rollout, part.publisher.getRepairError, part.publisher.operator.trackers.GetSnapshot))
+		})
+	}
+	return group.Wait()
 }
 
 func watchRepair(ctx context.Context, rollout *Rollout, getRepairError func() error, getSnapshot func(context.Context) (*fleetstatus.Snapshot, error)) error {

@@ -49,8 +49,8 @@ func (s rereadState) hasTimedOut() bool {
 	return s.err != nil && !s.isRunning && s.startTime.Sub(s.firstErrorTime) >= rereadErrorTimeout
 }
 
-func (p *Publication) newCopyRereads(ctx context.Context) *copyRereads {
-	release, dialer := p.Rollout.Release, p.publisher.operator.dialer
+func (p *publishedPart) newCopyRereads(ctx context.Context) *copyRereads {
+	release, dialer := p.rollout.Release, p.publisher.operator.dialer
 	getUploadOriginName := sync.OnceValue(func() (name string) {
 		select {
 		case name = <-p.confirmation:

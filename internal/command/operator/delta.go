@@ -90,7 +90,7 @@ func (p *publisher) planDelta(ctx context.Context, plan *deltaPlan) {
 func (p *publisher) fetchServers(ctx context.Context) []*fleetstatus.NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancel()
-	snapshot, err := p.operator.trackers.GetSnapshot(ctx)
+	snapshot, err := p.omitOtherServers(p.operator.trackers.GetSnapshot(ctx))
 	if err != nil {
 		return nil
 	}

@@ -28,7 +28,7 @@ func newBaseSelector(state record.State, channelName string, parent *record.Rele
 	servers = slices.DeleteFunc(slices.Clone(servers), func(server *fleetstatus.NodeStatus) bool { return !server.HasReport })
 	s, channel := baseSelector{state: state, servers: servers}, state.GetChannel(channelName)
 	for _, release := range []*record.Release{channel.Active, channel.Staged} {
-		if release == nil {
+		if release == nil || release.IsUnresolved() {
 			continue
 		}
 		s.expected = append(s.expected, release.ManifestDigest)

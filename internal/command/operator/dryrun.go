@@ -42,7 +42,7 @@ type SpaceShortage struct {
 // PlanPublication reads and checks the source as Publish does, and changes nothing.
 func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) (plan *Plan, err error) {
 	p := o.newPublisher(request)
-	defer p.connector.disconnect()
+	defer p.disconnectParts()
 	err = p.runPublisher(ctx, func(ctx context.Context, _ context.CancelCauseFunc) (err error) {
 		plan, err = p.planPublication(ctx)
 		return err
@@ -52,7 +52,7 @@ func (o *Operator) PlanPublication(ctx context.Context, request PublishRequest) 
 
 func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
 	o := p.operator
-	err := p.prepareSource(ctx, func(ctx context.Context) (*record.Record, error) {
+	err := p.findInputs(ctx, func(ctx context.Context) (*record.Record, error) {
 		head, err := o.trackers.GetHead(ctx)
 		if err != nil {
 			return nil, err
@@ -63,9 +63,23 @@ func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	startTime := time.Now()
+	var plans []*Plan
+	err = p.runParts(ctx, func(ctx context.Context, part *publisher) error {
+		plan, err := part.planPart(ctx)
+		plans = append(plans, plan)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p.mergePlans(plans), nil
+}
+
+// planPart follows prepareSource.
+func (p *publisher) planPart(ctx context.Context) (*Plan, error) {
+	o, startTime := p.operator, time.Now()
 	stopStatus := o.progress.showStatus(func() string { return p.describeProgress(startTime, true) })
-	err = p.transfer.Reader.HashAll(ctx)
+	err := p.transfer.Reader.HashAll(ctx)
 	stopStatus()
 	if err != nil {
 		return nil, err
@@ -77,7 +91,7 @@ func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
 	if err := p.transfer.Reader.CheckUnchanged(ctx); err != nil {
 		return nil, err
 	}
-	snapshot, err := o.trackers.GetSnapshot(ctx)
+	snapshot, err := p.omitOtherServers(o.trackers.GetSnapshot(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +99,7 @@ func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan := p.buildPlan(ctx, snapshot, hashTime, slices.AppendSeq(omitted, maps.Values(p.inventory.Manifests)))
+	plan := p.buildPlan(ctx, snapshot, hashTime, slices.AppendSeq(append(omitted, p.listEarlierManifests()...), maps.Values(p.inventory.Manifests)))
 	plan.Channel = o.channel
 	return plan, p.listChanges(ctx, plan)
 }
@@ -143,9 +157,7 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 	plan := &Plan{Release: p.release, Shortages: []SpaceShortage{}, Summary: Summary{
 		FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: measureNewPieces(p.manifest, originManifests),
 	}}
-	if channel := p.start.GetChannel(p.operator.channel); !isSameRelease(&p.release, channel.Staged) && !isSameRelease(&p.release, channel.Active) {
-		plan.Discarded = channel.Staged
-	}
+	plan.Discarded = findDiscarded(p.start.GetChannel(p.operator.channel), &p.release)
 	rates := []int64{snapshot.RackBytesPerSecond, p.start.Limits.RackIngressBitsPerSecond / 8}
 	if rates = slices.DeleteFunc(rates, func(rate int64) bool { return rate == 0 }); len(rates) > 0 {
 		plan.RackBytesPerSecond = slices.Min(rates)

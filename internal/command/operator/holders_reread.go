@@ -47,10 +47,30 @@ func (w *holderWait) waitForReread(ctx context.Context, trackers snapshotWatcher
 // checkSoleCopy makes the only holder of the release called name reread it, and fails if pieces are lost. The checks
 // around the commit report every other problem, so it succeeds if it cannot find the release or ask the holder.
 func (o *Operator) checkSoleCopy(ctx context.Context, name string) error {
-	wait, holder := o.findSoleHolder(ctx, name)
-	if holder == nil {
+	snapshot, err := o.fetchOptionalSnapshot(ctx)
+	if err != nil {
+		return nil //nolint:nilerr // as documented
+	}
+	channel := snapshot.State.GetChannel(o.channel)
+	release, _ := o.findReleaseIn(ctx, channel, name) // nil after an error
+	if release == nil || isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) {
 		return nil
 	}
+	for _, content := range snapshot.ListNeededContents(o.channel, release) {
+		holders := slices.DeleteFunc(snapshot.ListChannelHolders(o.channel, content.ManifestDigest), func(node *fleetstatus.NodeStatus) bool { return !node.IsReachable })
+		if len(holders) != 1 {
+			continue
+		}
+		wait := &holderWait{channel: o.channel, release: content, position: getRetentionPosition(channel), snapshot: snapshot}
+		if err := o.rereadSoleCopy(ctx, wait, holders[0]); err != nil {
+			return addVariantName(content.Variant, err)
+		}
+	}
+	return nil
+}
+
+func (o *Operator) rereadSoleCopy(ctx context.Context, wait *holderWait, holder *fleetstatus.NodeStatus) error {
+	name := wait.release.Name
 	var origin *fleetstatus.NodeStatus
 	if index := slices.IndexFunc(wait.snapshot.Nodes, func(node fleetstatus.NodeStatus) bool { return node.IsOrigin && node.IsReachable }); index >= 0 {
 		origin = &wait.snapshot.Nodes[index]
@@ -76,24 +96,6 @@ func (o *Operator) checkSoleCopy(ctx context.Context, name string) error {
 		}
 	}
 	return nil
-}
-
-// findSoleHolder returns a nil holder unless name is an earlier release that exactly one reachable node holds.
-func (o *Operator) findSoleHolder(ctx context.Context, name string) (_ *holderWait, holder *fleetstatus.NodeStatus) {
-	snapshot, err := o.fetchOptionalSnapshot(ctx)
-	if err != nil {
-		return nil, nil
-	}
-	channel := snapshot.State.GetChannel(o.channel)
-	release, err := o.findReleaseIn(ctx, channel, name)
-	if err != nil || isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) {
-		return nil, nil
-	}
-	holders := slices.DeleteFunc(snapshot.ListChannelHolders(o.channel, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool { return !node.IsReachable })
-	if len(holders) != 1 {
-		return nil, nil
-	}
-	return &holderWait{channel: o.channel, release: release, position: getRetentionPosition(channel), snapshot: snapshot}, holders[0]
 }
 
 // requestReread returns once holder has read its copy. origin, which may be nil, can forward the request.

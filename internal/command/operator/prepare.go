@@ -21,9 +21,9 @@ import (
 // since nothing is sent until they have arrived.
 const maxHistoryBytes = 8 << 20
 
-// prepareSource cuts the source into pieces, and reads only its headers. getStart returns
-// the record against which the release is published, and runs before any file is opened.
-func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Context) (*record.Record, error)) error {
+// findInputs lists the source, finds the base release and connects to an origin. getStart
+// returns the record against which the release is published, and runs before any file is opened.
+func (p *publisher) findInputs(ctx context.Context, getStart func(context.Context) (*record.Record, error)) error {
 	if err := record.ValidateReleaseName(p.request.Name); err != nil {
 		return err
 	}
@@ -54,7 +54,13 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 	if err := connection.Wait(); err != nil {
 		return err
 	}
-	p.latest, p.start, p.baseRelease = start, start.GetState(), base
+	p.latest, p.start, p.baseRelease, p.listing = start, start.GetState(), base, listing
+	return nil
+}
+
+// prepareSource cuts the source into pieces, and reads only its headers.
+func (p *publisher) prepareSource(ctx context.Context) error {
+	listing, base := p.listing, p.baseRelease
 	history := p.listHistory(base)
 	if err := p.fetchInventory(ctx, history); err != nil {
 		return err
@@ -65,7 +71,9 @@ func (p *publisher) prepareSource(ctx context.Context, getStart func(context.Con
 		}
 	}
 	err := p.openSource(ctx, listing, history, base)
-	p.operator.reportListing(listing, p.request.Listing)
+	if p.parent == nil {
+		p.operator.reportListing(listing, p.request.Listing)
+	}
 	if err != nil {
 		return err
 	}
@@ -148,11 +156,15 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 			options.History = append(options.History, retained)
 		}
 	}
+	options.History = append(options.History, p.listEarlierManifests()...) // so that the variants share the pieces of common files
 	var base *chunking.Base
 	if baseRelease != nil {
+		if err := p.checkCommonFiles(); err != nil {
+			return err
+		}
 		reader := &baseReader{publisher: p, preparedClient: p.connector.client}
 		base = &chunking.Base{
-			Manifest: p.inventory.Manifests[baseRelease.ManifestDigest], DeletedPaths: p.request.DeletedPaths,
+			Manifest: p.getBaseManifest(), DeletedPaths: p.selectDeletedPaths(),
 			OpenFile:  func(fileIndex int) io.ReaderAt { return reader.openFile(ctx, fileIndex) },
 			IsChecked: baseRelease.IsSearched,
 		}

@@ -27,6 +27,10 @@ type PublishRequest struct {
 	PieceSize    int  // in bytes; 0 selects one
 	IsStaged     bool // distribute the release without activating it
 	SkipsRehash  bool // see record.Release.SkipsRehash
+	// VariantDirectories has the subdirectory of Source for each variant, by name. None contains another.
+	VariantDirectories map[string]string
+	// AllowsUnmatched accepts variants of which a reachable server selects none.
+	AllowsUnmatched bool
 	// Plan, if set, is the one under which the release is activated. The commit sets its position and its fallback.
 	Plan *record.Plan
 	// AllowsEviction lets a full origin delete retained releases that no server keeps, before the commit.
@@ -46,6 +50,7 @@ type Summary struct {
 	UploadBytes int64
 	// Discarded is the staged release that the publication replaces, or nil.
 	Discarded *record.Release
+	Variants  []VariantSummary
 }
 
 // Publication is a release that is committed, and durable at an origin. Until Close,
@@ -58,10 +63,17 @@ type Publication struct {
 	UploadWireBytes int64
 
 	publisher *publisher
+	parts     []*publishedPart
+	cancel    context.CancelFunc
+	repairs   sync.WaitGroup
+}
+
+// publishedPart is one manifest of a Publication.
+type publishedPart struct {
+	publisher *publisher
+	rollout   *Rollout // resolved to the variant of publisher
 	// confirmation receives the name of the origin that holds the release under the committed record, or is closed if none does.
 	confirmation chan string
-	cancel       context.CancelFunc
-	repairs      sync.WaitGroup
 }
 
 // publisher is one run of Publish or PlanPublication.
@@ -73,7 +85,13 @@ type publisher struct {
 	// getSnapshot waits for the snapshot that runPublisher has requested.
 	getSnapshot func() (*fleetstatus.Snapshot, error)
 
-	// Set by prepareSource.
+	// A publisher with variants is the parent of one for each, and uploads nothing itself.
+	variants    []*publisher
+	parent      *publisher
+	variantName string
+
+	// Set by findInputs and prepareSource.
+	listing     *chunking.Listing
 	start       record.State    // the newest state at the reservation
 	baseRelease *record.Release // nil without PublishRequest.BaseName
 	inventory   *upload.Inventory
@@ -105,7 +123,7 @@ func (o *Operator) newPublisher(request PublishRequest) *publisher {
 	return &publisher{operator: o, request: request, connector: &originConnector{operator: o, failures: map[string]error{}}, stopDeltaPlan: func() {}}
 }
 
-// runPublisher calls run, and then stops and awaits what that has started. A worker may end ctx with a cause, which replaces the error of run.
+// runPublisher is runWorkers after it has requested the snapshot.
 func (p *publisher) runPublisher(parent context.Context, run func(context.Context, context.CancelCauseFunc) error) error {
 	p.getSnapshot = sync.OnceValues(func() (*fleetstatus.Snapshot, error) { return p.operator.fetchOptionalSnapshot(parent) })
 	p.workers.Go(func() {
@@ -113,6 +131,11 @@ func (p *publisher) runPublisher(parent context.Context, run func(context.Contex
 			warnOfChannelMismatch(p.operator.progress, snapshot, p.operator.channel)
 		}
 	})
+	return p.runWorkers(parent, run)
+}
+
+// runWorkers calls run, and then stops and awaits what that has started. A worker may end ctx with a cause, which replaces the error of run.
+func (p *publisher) runWorkers(parent context.Context, run func(context.Context, context.CancelCauseFunc) error) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	err := run(ctx, cancel)
 	if err != nil && parent.Err() == nil {
@@ -131,14 +154,14 @@ func (o *Operator) Publish(ctx context.Context, request PublishRequest) (publica
 		publication, err = p.commitPublication(ctx)
 	}
 	if err != nil {
-		p.connector.disconnect()
+		p.disconnectParts()
 		p.reservation.withdrawLease(ctx, err)
 	}
 	return publication, err
 }
 
 func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelCauseFunc) error {
-	err := p.prepareSource(ctx, func(startCtx context.Context) (_ *record.Record, err error) {
+	err := p.findInputs(ctx, func(startCtx context.Context) (_ *record.Record, err error) {
 		if p.reservation, err = p.operator.reserveOrder(startCtx, p.request.Name); err == nil {
 			p.workers.Go(func() {
 				if err := p.reservation.keepLease(ctx); err != nil {
@@ -151,29 +174,41 @@ func (p *publisher) uploadUnderLease(ctx context.Context, cancel context.CancelC
 	if err != nil {
 		return err
 	}
-	p.workers.Go(func() { p.findUploadBase(ctx) })
-	return p.uploadRelease(ctx)
+	err = p.runParts(ctx, func(ctx context.Context, part *publisher) error {
+		part.workers.Go(func() { part.findUploadBase(ctx) })
+		return part.uploadRelease(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return p.confirmVariants(ctx)
 }
 
 func (p *publisher) commitPublication(ctx context.Context) (*Publication, error) {
-	committed, discarded, err := p.reservation.commitRelease(ctx, p.addSourceHashes(ctx, p.release), p.request.IsStaged, p.request.Plan)
+	parts := p.listParts()
+	last := parts[len(parts)-1]
+	committed, discarded, err := p.reservation.commitRelease(ctx, last.describeUpload(ctx, last.release), p.request.IsStaged, p.request.Plan)
 	if err != nil {
 		return nil, err
 	}
-	p.latest = committed
 	// The origin then protects the release from eviction. repairOrigin handles a failure.
 	handoverCtx, cancelHandover := context.WithTimeout(ctx, optionalCallTimeout)
 	defer cancelHandover()
-	_ = p.connector.client.AddRecord(handoverCtx, committed)
-
-	publication := &Publication{
-		Rollout:         newRollout(committed.State, p.operator.channel, p.request.Name, nil),
-		Summary:         Summary{FileCount: len(p.manifest.Files), Sizes: p.measureSizes(ctx), UploadBytes: p.uploadedBytes, Discarded: discarded},
-		UploadWireBytes: p.uploadWireBytes, publisher: p, confirmation: make(chan string, 1),
+	for _, part := range parts {
+		part.latest = committed
+		_ = part.connector.client.AddRecord(handoverCtx, committed)
 	}
+
 	repairCtx, cancel := context.WithCancel(ctx)
-	publication.cancel = cancel
-	publication.repairs.Go(func() { p.repairOrigin(repairCtx, publication.confirmation) })
+	publication := &Publication{Rollout: newRollout(committed.State, p.operator.channel, p.request.Name, nil), publisher: p, cancel: cancel}
+	for _, part := range parts {
+		publication.addPart(part, Summary{FileCount: len(part.manifest.Files), Sizes: part.measureSizes(ctx), UploadBytes: part.uploadedBytes})
+		published := &publishedPart{publisher: part, rollout: new(*publication.Rollout), confirmation: make(chan string, 1)}
+		published.rollout.Release = *publication.Rollout.Release.ResolveVariant(record.GetVariantLabels(part.variantName))
+		publication.parts, publication.UploadWireBytes = append(publication.parts, published), publication.UploadWireBytes+part.uploadWireBytes
+		publication.repairs.Go(func() { part.repairOrigin(repairCtx, published.confirmation) })
+	}
+	publication.Discarded = discarded
 	return publication, nil
 }
 
@@ -181,7 +216,7 @@ func (p *publisher) commitPublication(ctx context.Context) (*Publication, error)
 func (p *Publication) Close() {
 	p.cancel()
 	p.repairs.Wait()
-	p.publisher.connector.disconnect()
+	p.publisher.disconnectParts()
 }
 
 // completeRelease sets manifest and release, and checks the name against them.
@@ -198,6 +233,9 @@ func (p *publisher) completeRelease(hashTime time.Duration) (err error) {
 	if named := p.inventory.NamedRelease; named != nil && named.ManifestDigest != p.release.ManifestDigest {
 		return newNameConflictError(named.Name)
 	}
+	if p.parent != nil {
+		return p.checkVariantName()
+	}
 	return p.operator.readChannel(p.start).checkName(p.release, p.request.IsStaged)
 }
 
@@ -206,6 +244,6 @@ func (p *publisher) describeRelease(document []byte) record.Release {
 	return record.Release{
 		Name: p.request.Name, ManifestDigest: manifest.ComputeDigest(document), ManifestSize: int64(len(document)),
 		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize, SkipsRehash: p.request.SkipsRehash,
-		Source: p.describeSource(), Delta: p.getDeltaPlan().Delta, IsSearched: true,
+		Source: p.describeSource(), Delta: p.getDeltaPlan().Delta, IsSearched: true, Variant: p.variantName,
 	}
 }

@@ -32,6 +32,8 @@ func compareFiles(upload *record.Release, release record.Release) (isEqual, isDi
 	switch {
 	case upload == nil:
 		return false, false
+	case upload.IsUnresolved(), release.IsUnresolved():
+		return false, hasDifferentVariants(upload, &release)
 	case upload.SizeBytes != release.SizeBytes, upload.SampleHash != 0 && release.SampleHash != 0 && upload.SampleHash != release.SampleHash:
 		return false, true
 	case upload.Fingerprint != 0 && release.Fingerprint != 0:

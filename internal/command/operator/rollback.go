@@ -1,12 +1,14 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 
+	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
@@ -28,8 +30,8 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 			return nil, err
 		}
 	}
-	lease := &holderLease{dialer: o.dialer, requesterID: rand.Uint64()}
-	var heldPositions map[string]record.Position // nil until a holder has confirmed
+	// These are by variant. heldPositions has no entry until a holder has confirmed.
+	leases, heldPositions := map[string]*holderLease{}, map[string]map[string]record.Position{}
 	isLapsed := o.newLapseCheck(ctx)
 	committed, err := o.changeRollout(ctx, func(channel *channelEdit) error {
 		if isNeeded, err := checkNeeded(channel.Channel); !isNeeded {
@@ -42,12 +44,17 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		}
 		// After a conflict, the other command may have displaced the release, or its content in another channel.
 		positions := listRetentionPositions(channel.next)
-		if !isSameRelease(release, channel.Active) && !isSameRelease(release, channel.Staged) && lease.isOutdated(heldPositions, positions) {
-			if err := o.checkHeld(ctx, release, positions, lease); err != nil {
-				lease.holders = nil // extendHistory repeats a refused change, which must not skip the check.
-				return err
+		for _, content := range o.listNeededContents(ctx, release) {
+			lease := cmp.Or(leases[content.Variant], &holderLease{dialer: o.dialer, requesterID: rand.Uint64()})
+			leases[content.Variant] = lease
+			if isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) || !lease.isOutdated(heldPositions[content.Variant], positions) {
+				continue
 			}
-			heldPositions = positions
+			if err := o.checkHeld(ctx, content, positions, lease); err != nil {
+				lease.holders = nil // extendHistory repeats a refused change, which must not skip the check.
+				return addVariantName(content.Variant, err)
+			}
+			heldPositions[content.Variant] = positions
 		}
 		channel.isLapsed = isLapsed
 		return channel.rollBackTo(*release, skipsRehash)
@@ -56,10 +63,15 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		return nil, err
 	}
 	rollout := newRollout(committed.State, o.channel, name, nil)
-	if err := o.confirmHeld(ctx, &rollout.Release); err != nil {
-		return nil, err
+	for _, content := range o.listNeededContents(ctx, &rollout.Release) {
+		if err := o.confirmHeld(ctx, content); err != nil {
+			return nil, addVariantName(content.Variant, err)
+		}
 	}
-	lease.requestLease(ctx) // After a failure it stays, since the record may still take effect.
+	for _, lease := range leases {
+		lease.requestLease(ctx) // After a failure it stays, since the record may still take effect.
+	}
+	o.warnOfUnmatchedServers(ctx, &rollout.Release)
 	return rollout, nil
 }
 
@@ -124,7 +136,7 @@ func (o *Operator) findReleaseOnOrigins(ctx context.Context, origins []trackercl
 		}
 		release, _ := client.FindRelease(ctx, o.channel, name) // Another origin may answer.
 		client.Close()
-		if isNamed(release, name) && binding.HasDigest(release.ManifestDigest) {
+		if release = release.JoinVariants(); isNamed(release, name) && binding.HasDigest(release.ManifestDigest) {
 			return release
 		}
 	}
@@ -137,9 +149,13 @@ func (o *Operator) findReleaseOnServers(ctx context.Context, name string, bindin
 	if err != nil {
 		return nil
 	}
-	askedCount := 0
+	// Reports have the digests of variants, and the binding only their hash.
+	holdsContent := func(server *fleetstatus.NodeStatus) bool {
+		return slices.ContainsFunc(server.Report.HeldDigests, binding.HasDigest)
+	}
+	askedCount, isReported := 0, slices.ContainsFunc(snapshot.ListServers(o.channel), holdsContent)
 	for _, server := range snapshot.ListServers(o.channel) {
-		if !server.IsReachable || askedCount == maxAskedServerCount || !slices.ContainsFunc(server.Report.HeldDigests, binding.HasDigest) {
+		if !server.IsReachable || askedCount == maxAskedServerCount || !holdsContent(server) && (isReported || server.Labels == "") {
 			continue
 		}
 		askedCount++
@@ -147,7 +163,7 @@ func (o *Operator) findReleaseOnServers(ctx context.Context, name string, bindin
 		holdings, _ := replica.FetchHoldings(callCtx, o.dialer, server.Address, o.channel) // Another server may answer.
 		cancel()
 		for _, holding := range holdings {
-			if !holding.IsDraft && binding.HasDigest(holding.ManifestDigest) {
+			if holding.Release = *holding.JoinVariants(); !holding.IsDraft && binding.HasDigest(holding.ManifestDigest) {
 				holding.Name = name // The server may know the content by another.
 				return &holding.Release
 			}

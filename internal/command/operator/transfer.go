@@ -64,7 +64,7 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 	group.Go(func() error {
 		defer close(announced)
 		if release, isDue := p.waitForAnnouncement(running, hashed, needsHashesFirst); isDue {
-			return p.reservation.announceUpload(ctx, p.addSourceHashes(ctx, release))
+			return p.reservation.announceUpload(ctx, p.describeUpload(ctx, release))
 		}
 		return nil
 	})

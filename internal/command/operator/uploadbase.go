@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"rackswarm/internal/core/deltacoder"
@@ -30,6 +31,9 @@ func (p *publisher) findUploadBase(ctx context.Context) {
 			continue
 		}
 		listing, err := listSource(ctx, release.Source, remotesource.Options{}, chunking.ListOptions{Excludes: p.request.Listing.Excludes})
+		if err == nil && release.HasVariants() { // The record does not name its directory, which is usually the same.
+			listing, err = listing.SelectVariant(p.request.VariantDirectories[p.variantName], slices.Collect(maps.Values(p.request.VariantDirectories)))
+		}
 		if err != nil {
 			continue
 		}

@@ -25,6 +25,7 @@ type Config struct {
 	Channel, ReleaseName string
 	OutputDirectory      string
 	Location             topology.Location // of this machine; zero if it is in no site
+	Labels               topology.Labels   // select the variant
 	Progress             io.Writer
 	Logger               *slog.Logger
 }
@@ -33,6 +34,7 @@ type Config struct {
 type Result struct {
 	Channel         string `json:"channel"`
 	Release         string `json:"release"`
+	Variant         string `json:"variant"`
 	ManifestDigest  string `json:"manifest_digest"`
 	FileCount       int    `json:"file_count"`
 	SizeBytes       int64  `json:"size_bytes"`
@@ -48,6 +50,10 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := release.CheckLabels(config.Labels); err != nil {
+		return nil, fmt.Errorf("%w; select one with --label", err)
+	}
+	release = release.ResolveVariant(config.Labels)
 	output, err := openOutput(config.OutputDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("output directory %s: %w", config.OutputDirectory, err)
@@ -69,7 +75,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, fmt.Errorf("pull release %q into %s: %w", release.Name, config.OutputDirectory, err)
 	}
 	return &Result{
-		Channel: config.Channel, Release: release.Name, ManifestDigest: release.ManifestDigest.String(),
+		Channel: config.Channel, Release: release.Name, Variant: release.Variant, ManifestDigest: release.ManifestDigest.String(),
 		FileCount: len(described.Files), SizeBytes: described.GetSizeBytes(), DownloadedBytes: d.receivedBytes.Load(),
 	}, nil
 }

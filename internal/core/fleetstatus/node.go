@@ -186,6 +186,7 @@ func (c *controlledRelease) describeNode(source *NodeStatus) *Node {
 		node.HookState = HookFailed
 	}
 	node.Reason = joinReasons(report.Reason, cmp.Or(node.Reason, local.Reason, otherReason, s.describeFormerCanary(local, source.ResolveVariant(selected))))
+	node.addWrongVariantReason()
 	s.describeAvailability(node)
 	return node
 }

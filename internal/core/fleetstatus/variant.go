@@ -1,6 +1,7 @@
 package fleetstatus
 
 import (
+	"strings"
 	"cmp"
 	"slices"
 
@@ -79,4 +80,12 @@ func (n *Node) describeVariant(release *record.Release) {
 func (n *Node) cannotDownload(release *record.Release) bool {
 	content := n.Source.ResolveVariant(release)
 	return content.IsUnresolved() || n.local.findReplica(content).State == StateFailed
+}
+
+// addWrongVariantReason keeps other reasons from hiding that of a server whose labels do not select its
+// current variant. Only such a server reports a release without a position.
+func (n *Node) addWrongVariantReason() {
+	if n.ActiveRelease != "" && n.ActivePosition == (record.Position{}) && !strings.Contains(n.Reason, n.local.Reason) {
+		n.Reason = joinReasons(n.Reason, n.local.Reason)
+	}
 }
