@@ -22,11 +22,11 @@ type agentCommand struct {
 	ephemeralFlags
 
 	Rack             string    `help:"Rack of the server. Rack names are scoped to their site." placeholder:"NAME" required:""`
-	Channel          []string  `default:"default" help:"Channel to subscribe to; repeatable. Default: default." placeholder:"NAME"`
+	Channel          []string  `default:"default" help:"Channel to subscribe to, or a pattern such as 'adapter-*', which also selects later channels; repeatable. Default: default." placeholder:"NAME"`
 	Label            labelList `help:"Label of the server, such as gpu=h100, for selectors and variants; repeatable." placeholder:"KEY=VALUE"`
 	RetainReleases   int       `default:"2" help:"Number of activated releases to keep in each channel, the active one included. The last one whose hook succeeded is always kept."`
 	ActivationHook   string    `help:"Shell command to run after each switch, with RACKSWARM_RELEASE_NAME, RACKSWARM_RELEASE_PATH, RACKSWARM_PREVIOUS_RELEASE_NAME and RACKSWARM_CHANNEL in its environment." placeholder:"COMMAND"`
-	ChannelHook      []string  `help:"Replaces --activation-hook for one channel; repeatable. An empty COMMAND means no hook." placeholder:"CHANNEL=COMMAND" sep:"none"`
+	ChannelHook      []string  `help:"Replaces --activation-hook for one channel or pattern; repeatable. An empty COMMAND means no hook." placeholder:"CHANNEL=COMMAND" sep:"none"`
 	HookTimeout      duration  `default:"10m" help:"Time after which a hook is killed and counts as failed. That of the activation hook includes the first successful health check."`
 	MaxReloadPercent int       `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
 	MaxHookFailures  int       `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one, at least two, that halt it everywhere; 0 never halts."`
@@ -74,7 +74,7 @@ func (c *agentCommand) buildChannelHooks() (map[string]activation.Hook, error) {
 	hooks := map[string]activation.Hook{}
 	for _, channel := range c.Channel {
 		channel = strings.TrimSpace(channel)
-		if err := record.ValidateChannelName(channel); err != nil {
+		if err := record.ValidateSubscription(channel); err != nil {
 			return nil, fmt.Errorf("--channel: %w", err)
 		}
 		hooks[channel] = activation.Hook{
@@ -92,9 +92,14 @@ func (c *agentCommand) buildChannelHooks() (map[string]activation.Hook, error) {
 		channel, command, hasSeparator := strings.Cut(value, "=")
 		channel = strings.TrimSpace(channel)
 		hook, isSubscribed := hooks[channel]
+		for subscription, other := range hooks {
+			if !isSubscribed && record.ValidateSubscription(channel) == nil && record.MatchesChannel([]string{subscription}, channel) {
+				hook, isSubscribed = other, true
+			}
+		}
 		switch {
 		case !hasSeparator || !isSubscribed:
-			return nil, fmt.Errorf("--channel-hook %q: expected CHANNEL=COMMAND, where CHANNEL is one of %q", value, slices.Sorted(maps.Keys(hooks)))
+			return nil, fmt.Errorf("--channel-hook %q: expected CHANNEL=COMMAND, where CHANNEL is one of %q, or matches one", value, slices.Sorted(maps.Keys(hooks)))
 		case isReplaced[channel]:
 			return nil, fmt.Errorf("--channel-hook is set twice for channel %q", channel)
 		}

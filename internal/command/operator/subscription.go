@@ -17,7 +17,7 @@ func warnOfChannelMismatch(printer *progressPrinter, snapshot *fleetstatus.Snaps
 }
 
 // RemoveChannel removes the Operator's channel from the fleet. It refuses while the channel has a release and a known
-// server subscribes to it, so that a mistyped name cannot take away the releases of a service.
+// server subscribes to it by name, so that a mistyped name cannot take away the releases of a service.
 func (o *Operator) RemoveChannel(ctx context.Context) error {
 	listSubscribers := sync.OnceValues(func() ([]string, error) { return o.listSubscribers(ctx) })
 	wasEmpty := false
@@ -49,7 +49,7 @@ func (o *Operator) listSubscribers(ctx context.Context) (names []string, err err
 		return nil, err
 	}
 	for _, server := range snapshot.ListServers(o.channel) {
-		if server.Report.FindChannel(o.channel) != nil {
+		if server.Report.FindChannel(o.channel) != nil && !record.MatchesChannel(server.Report.ChannelPatterns, o.channel) {
 			names = append(names, server.Name)
 		}
 	}

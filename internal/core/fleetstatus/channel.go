@@ -9,7 +9,7 @@ import (
 )
 
 // maxChannelCount limits the channels of a status, since any node can name a new one.
-const maxChannelCount = 256
+const maxChannelCount = record.MaxChannelCount + 256
 
 // Channel is the status of one channel. Its active release, its staged one and each upload have a Rollout of their own.
 type Channel struct {

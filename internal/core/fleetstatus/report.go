@@ -25,6 +25,8 @@ type Report struct {
 	// Channels has one entry for each subscribed channel, with or without a
 	// release. An origin subscribes to every channel of the record.
 	Channels []ChannelReport
+	// ChannelPatterns select further subscribed channels, which Channels lacks until the server has their first record.
+	ChannelPatterns []string
 	// HeldDigests lists the releases that are complete and durable on the node,
 	// retained ones included. Only the first MaxHeldCount are transmitted.
 	HeldDigests []manifest.Digest

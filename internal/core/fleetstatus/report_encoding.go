@@ -36,8 +36,8 @@ const (
 func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 	details := &trackerpb.Details{
 		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler, CanClone: report.CanClone,
-		RecordPosition:    record.EncodePosition(report.RecordPosition),
-		Warnings:          EncodeWarnings(report.Warnings),
+		RecordPosition: record.EncodePosition(report.RecordPosition),
+		Warnings:       EncodeWarnings(report.Warnings), ChannelPatterns: report.ChannelPatterns,
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(), IsCertificateShared: report.IsCertificateShared,
 	}
 	progress := &trackerpb.Progress{DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes}
@@ -159,9 +159,13 @@ func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 	if details.GetV1State() != "" {
 		report.Channels = []ChannelReport{migrateVersion1Report(details, progress, state.GetChannel(record.DefaultChannel))}
 	}
-	if len(report.Channels) == 0 {
+	if report.ChannelPatterns = details.GetChannelPatterns(); len(report.Channels)+len(report.ChannelPatterns) == 0 {
 		for _, name := range status.GetMember().GetChannels() {
-			report.Channels = append(report.Channels, ChannelReport{Name: name})
+			if record.IsChannelPattern(name) {
+				report.ChannelPatterns = append(report.ChannelPatterns, name)
+			} else {
+				report.Channels = append(report.Channels, ChannelReport{Name: name})
+			}
 		}
 	}
 	return report

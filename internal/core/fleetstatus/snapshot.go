@@ -68,7 +68,7 @@ type NodeStatus struct {
 // IsSubscribed reports whether the node subscribes to channel. A node whose channels
 // are not known may subscribe to any, so that no wait overlooks it.
 func (n *NodeStatus) IsSubscribed(channel string) bool {
-	return len(n.Report.Channels) == 0 || n.Report.FindChannel(channel) != nil
+	return len(n.Report.Channels)+len(n.Report.ChannelPatterns) == 0 || record.MatchesChannel(n.Report.ChannelPatterns, channel) || n.Report.FindChannel(channel) != nil
 }
 
 // IsAbsent reports whether node is unreachable for longer than a reconnection
@@ -85,9 +85,15 @@ func (s *Snapshot) ListServers(channel string) []*NodeStatus {
 // DescribeChannelMismatch returns "" unless servers subscribe to other channels and
 // none to channel, which usually means that --channel is missing or mistyped.
 func (s *Snapshot) DescribeChannelMismatch(channel string) string {
-	subscribed := slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return len(s.ListServers(name)) == 0 })
-	if len(subscribed) == 0 || len(s.ListServers(channel)) > 0 {
+	if len(s.ListServers(channel)) > 0 {
 		return ""
+	}
+	subscribed := slices.DeleteFunc(s.ListChannelNames(), func(name string) bool { return len(s.ListServers(name)) == 0 })
+	if len(subscribed) == 0 {
+		return ""
+	}
+	if len(subscribed) > maxListedCount {
+		return fmt.Sprintf("no server subscribes to channel %q; --channel selects one of %d others, such as %q", channel, len(subscribed), subscribed[:maxListedCount])
 	}
 	return fmt.Sprintf("no server subscribes to channel %q; --channel selects one of %q", channel, subscribed)
 }

@@ -38,6 +38,9 @@ func FormatStatus(snapshot *Snapshot, channel string, options TextOptions) strin
 		names = snapshot.ListChannelNames()
 	}
 	var sections []string
+	if len(names) > maxListedCount {
+		sections, names = formatChannelSummary(snapshot, names, options.ListsAllServers), nil
+	}
 	for index, name := range names {
 		described := snapshot.DescribeChannel(name)
 		rows := listChannelRows(described)
@@ -302,7 +305,7 @@ func FormatHistory(history *History) string {
 		text = "No release has been published.\n"
 	}
 	if len(history.OtherChannels) > 0 {
-		text += "\n" + FormatTable([][]string{{fmt.Sprintf("This is channel %s; --channel selects %s.", history.Channel, strings.Join(history.OtherChannels, ", "))}})
+		text += "\n" + FormatTable([][]string{{fmt.Sprintf("This is channel %s; --channel selects %s.", history.Channel, JoinNames(history.OtherChannels, maxListedCount))}})
 	}
 	return text
 }

@@ -252,7 +252,7 @@ func validateEntry(member *trackerpb.Member) error {
 		return fmt.Errorf("node %.255q: %d channels exceed the limit of %d", member.GetName(), count, record.MaxChannelCount)
 	}
 	for _, channel := range member.GetChannels() {
-		if err := record.ValidateChannelName(channel); err != nil {
+		if err := record.ValidateSubscription(channel); err != nil {
 			return fmt.Errorf("node %.255q: %w", member.GetName(), err)
 		}
 	}

@@ -37,15 +37,27 @@ func (d Delta) ListBases() []DeltaBase {
 
 // ListDeltaBases returns the bases that release has in any channel: those of the newest
 // Position first, and of each the closest first. All nodes thus rank the bases alike.
-func (s State) ListDeltaBases(release *Release) (bases []DeltaBase) {
-	releases := []*Release{release}
+func (s State) ListDeltaBases(release *Release) []DeltaBase {
+	return s.IndexContents().ListDeltaBases(release)
+}
+
+// ContentIndex has the contents of the active, staged and uploading releases of every channel, by ID.
+type ContentIndex map[manifest.Digest][]*Release
+
+// IndexContents returns the ContentIndex of s.
+func (s State) IndexContents() ContentIndex {
+	index := make(ContentIndex, len(s.Channels))
 	for _, name := range s.ListChannelNames() {
-		for _, other := range ListContents(s.GetChannel(name).ListReleases()...) {
-			if other.GetID() == release.GetID() {
-				releases = append(releases, other)
-			}
+		for _, content := range ListContents(s.GetChannel(name).ListReleases()...) {
+			index[content.GetID()] = append(index[content.GetID()], content)
 		}
 	}
+	return index
+}
+
+// ListDeltaBases is State.ListDeltaBases for a caller with many releases.
+func (x ContentIndex) ListDeltaBases(release *Release) (bases []DeltaBase) {
+	releases := append([]*Release{release}, x[release.GetID()]...)
 	slices.SortStableFunc(releases, func(a, b *Release) int { return b.Position.Compare(a.Position) })
 	for _, other := range releases {
 		for _, base := range other.Delta.ListBases() {

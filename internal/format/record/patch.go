@@ -54,6 +54,9 @@ func (r *Record) getHeadSize() int {
 	return r.parts[0].start
 }
 
+// IsPatch reports whether a result of EncodePatch is a patch, and not an envelope.
+func IsPatch(encoded []byte) bool { return bytes.HasPrefix(encoded, []byte(patchPrefix)) }
+
 // getPatchBase returns the digest of the base if encoded is a patch, and not an envelope.
 func getPatchBase(encoded []byte) (digest Digest, isPatch bool) {
 	remaining, isPatch := bytes.CutPrefix(encoded, []byte(patchPrefix))

@@ -43,6 +43,8 @@ type Details struct {
 	CanClone bool `protobuf:"varint,20,opt,name=can_clone,json=canClone,proto3" json:"can_clone,omitempty"`
 	// The certificate is bound to no node name.
 	IsCertificateShared bool `protobuf:"varint,25,opt,name=is_certificate_shared,json=isCertificateShared,proto3" json:"is_certificate_shared,omitempty"`
+	// The server also subscribes to every channel that one of these matches, whether or not channels has it yet.
+	ChannelPatterns []string `protobuf:"bytes,60,rep,name=channel_patterns,json=channelPatterns,proto3" json:"channel_patterns,omitempty"`
 	// Only a report from a version 1 tracker.pb has these instead of channels. v1_state is never empty in one.
 	V1State          string             `protobuf:"bytes,1,opt,name=v1_state,json=v1State,proto3" json:"v1_state,omitempty"`
 	V1TargetRelease  string             `protobuf:"bytes,6,opt,name=v1_target_release,json=v1TargetRelease,proto3" json:"v1_target_release,omitempty"`
@@ -165,6 +167,13 @@ func (x *Details) GetIsCertificateShared() bool {
 		return x.IsCertificateShared
 	}
 	return false
+}
+
+func (x *Details) GetChannelPatterns() []string {
+	if x != nil {
+		return x.ChannelPatterns
+	}
+	return nil
 }
 
 func (x *Details) GetV1State() string {
@@ -902,7 +911,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xbc\x06\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xe7\x06\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -916,7 +925,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\bwarnings\x18\x0e \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12H\n" +
 	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinks\x12\x1b\n" +
 	"\tcan_clone\x18\x14 \x01(\bR\bcanClone\x122\n" +
-	"\x15is_certificate_shared\x18\x19 \x01(\bR\x13isCertificateShared\x12\x19\n" +
+	"\x15is_certificate_shared\x18\x19 \x01(\bR\x13isCertificateShared\x12)\n" +
+	"\x10channel_patterns\x18< \x03(\tR\x0fchannelPatterns\x12\x19\n" +
 	"\bv1_state\x18\x01 \x01(\tR\av1State\x12*\n" +
 	"\x11v1_target_release\x18\x06 \x01(\tR\x0fv1TargetRelease\x12*\n" +
 	"\x11v1_active_release\x18\a \x01(\tR\x0fv1ActiveRelease\x12K\n" +

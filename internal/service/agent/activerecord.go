@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -33,7 +32,7 @@ func findRelease(stored *record.Record, channel string, isMatch func(*record.Rel
 	for index := range state.PastRollouts {
 		releases = append(releases, &state.PastRollouts[index].Release)
 	}
-	for _, release := range releases {
+	for _, release := range record.ListContents(releases...) {
 		if release != nil && isMatch(release) {
 			return release
 		}
@@ -60,14 +59,18 @@ func loadPreservedRecord(stateDirectory, channel string, verifier *record.Verifi
 
 // preserveActiveRecords copies a record of each active release once the newest record omits that, and so before the
 // ledger prunes it, until ctx ends. A cordoned or halted server can run a release for longer than the ledger remembers.
-func preserveActiveRecords(ctx context.Context, store *storage.Store, ledger *record.Ledger, trusted *credentials.Credentials) {
-	stateDirectory, savedIDs := store.GetStateDirectory(), map[string]manifest.Digest{}
+func (r *reconciler) preserveActiveRecords(ctx context.Context, ledger *record.Ledger, trusted *credentials.Credentials) {
+	stateDirectory, savedIDs := r.store.GetStateDirectory(), map[string]manifest.Digest{}
+	activeIDs := r.store.ListActive() // also of the channels to which the server no longer subscribes
 	var lastChannel string
 	for ctx.Err() == nil {
 		changed, verifier := ledger.WatchChanges(), record.NewVerifier(trusted)
-		for channel, id := range store.ListActive() {
+		for _, planned := range r.plan.Load().channels {
+			activeIDs[planned.needs.Name] = planned.linkedID
+		}
+		for channel, id := range activeIDs {
 			isActive := func(release *record.Release) bool { return release.GetID() == id }
-			if newest := ledger.GetNewest(); newest == nil || savedIDs[channel] == id || findRelease(newest, channel, isActive) != nil {
+			if newest := ledger.GetNewest(); newest == nil || id == (manifest.Digest{}) || savedIDs[channel] == id || findRelease(newest, channel, isActive) != nil {
 				continue
 			}
 			isPreservedFor := func(name string) bool {

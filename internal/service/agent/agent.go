@@ -2,10 +2,12 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
+	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/activation"
 	"rackswarm/internal/service/replica"
@@ -15,20 +17,71 @@ import (
 type agentRole struct {
 	*reconciler
 
-	node *node
+	node     *node
+	services sync.WaitGroup
 }
 
 func newAgentRole(n *node) (*agentRole, error) {
 	a, initial := &agentRole{reconciler: newReconciler(n), node: n}, &plan{replicas: &replica.Plan{}}
-	for _, channel := range slices.Sorted(maps.Keys(n.config.ChannelHooks)) {
-		s, err := a.newSwitcher(channel)
-		if err != nil {
-			return nil, err
-		}
-		a.switchers[channel], initial.channels = s, append(initial.channels, s.planChannel(record.State{}, nil))
+	if err := a.addSwitchers(n.ledger.GetNewest().GetState()); err != nil {
+		return nil, err
+	}
+	for _, channel := range slices.Sorted(maps.Keys(a.switchers)) {
+		initial.channels = append(initial.channels, a.switchers[channel].planChannel(record.State{}, nil))
 	}
 	a.publishPlan(initial)
 	return a, nil
+}
+
+// addSwitchers adds one for each named channel, and for each channel of state that a pattern matches.
+func (a *agentRole) addSwitchers(state record.State) (firstErr error) {
+	channels := a.subscriptions.names
+	if len(a.subscriptions.patterns) > 0 {
+		channels = slices.AppendSeq(slices.Clip(channels), maps.Keys(state.Channels))
+	}
+	for _, channel := range channels {
+		if a.switchers[channel] != nil || !a.subscriptions.hasChannel(channel) {
+			continue
+		}
+		if s, err := a.newSwitcher(channel); err == nil {
+			a.switchers[channel] = s
+		} else if firstErr == nil {
+			firstErr = fmt.Errorf("subscribe to channel %q: %w", channel, err)
+		}
+	}
+	return firstErr
+}
+
+// reconcileChannels is reconcile, and follows the creation and removal of the channels that only a pattern selects.
+func (a *agentRole) reconcileChannels(ctx context.Context, state record.State) {
+	for channel, s := range a.switchers {
+		_, isListed := state.Channels[channel]
+		if _, isNamed := a.subscriptions.hooks[channel]; !isListed && !isNamed && s.stop != nil && s.activator.GetMachine().Attempt == (activationstate.Attempt{}) {
+			s.stop()
+			delete(a.switchers, channel)
+		}
+	}
+	a.subscriptionError = a.addSwitchers(state) // The next pass tries again.
+	a.reconcile(ctx, state)
+	for _, s := range a.switchers {
+		if s.stop == nil {
+			a.startSwitcher(ctx, s)
+		}
+	}
+}
+
+// startSwitcher requires a published plan for s.
+func (a *agentRole) startSwitcher(ctx context.Context, s *switcher) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	s.stop = func() {
+		cancel()
+		<-done
+	}
+	a.services.Go(func() {
+		defer close(done)
+		s.activator.Run(ctx)
+	})
 }
 
 func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
@@ -37,11 +90,12 @@ func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
 		logger = logger.With("channel", channel)
 	}
 	s = &switcher{channel: channel, node: n, repairs: repairObserver{logger: logger}}
+	hook, _ := a.subscriptions.findHook(channel)
 	linkedID, _ := n.store.GetActive(channel)
 	s.activator, err = activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), Self: config.Self, Channel: channel, LinkedID: linkedID,
 		IsRestored: n.gossip.continuity.HasStartedStale || n.gossip.continuity.HasStartedEmpty, RetainedCount: config.RetainedReleaseCount,
-		Hook: config.ChannelHooks[channel], MaxReloadPercent: config.MaxReloadPercent, MaxFailureCount: config.MaxHookFailures,
+		Hook: hook, MaxReloadPercent: config.MaxReloadPercent, MaxFailureCount: config.MaxHookFailures,
 		Server: s, OnChange: a.onChange, FlushReport: n.session.FlushStatus, Logger: logger,
 		OnHookEnd: n.gossip.continuity.RenewRestoreToken, // so that a backup from during the hook does not look like a crash
 	})
@@ -49,14 +103,11 @@ func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
 }
 
 func (a *agentRole) run(ctx context.Context) error {
-	var services sync.WaitGroup
-	defer services.Wait()
-	services.Go(func() { preserveActiveRecords(ctx, a.store, a.node.ledger, a.node.config.Credentials) })
-	services.Go(func() { a.fetchFallbackManifests(ctx, a.node) })
-	for _, s := range a.switchers {
-		services.Go(func() { s.activator.Run(ctx) })
-		services.Go(func() { s.detectLostCanaryRelease(ctx, a.onChange) })
-	}
-	a.reconciler.run(ctx)
+	defer a.services.Wait()
+	a.services.Go(func() { a.preserveActiveRecords(ctx, a.node.ledger, a.node.config.Credentials) })
+	a.services.Go(func() { a.fetchFallbackManifests(ctx, a.node) })
+	a.services.Go(func() { a.detectLostCanaryReleases(ctx) })
+	a.services.Go(func() { a.store.WatchClosedReleases(ctx, a.onChange) })
+	a.replicas.Run(ctx, a.reconcileChannels)
 	return nil
 }

@@ -35,7 +35,7 @@ type Config struct {
 	ReserveBytes int64
 
 	// The fields that only an agent uses; see activation.Config.
-	ChannelHooks     map[string]activation.Hook // an entry for each subscribed channel
+	ChannelHooks     map[string]activation.Hook // by subscription: the name of a channel, or a pattern
 	MaxReloadPercent int
 	MaxHookFailures  int
 }

@@ -27,6 +27,8 @@ const (
 	// maxGossipRequestSize and maxGossipResponseSize leave room for an address and a member list.
 	maxGossipRequestSize  = record.MaxEnvelopeSize + 1<<10
 	maxGossipResponseSize = record.MaxEnvelopeSize + 16<<20
+	// maxWholeOfferSize is the size in bytes up to which an envelope costs less than the second call that a patch may need.
+	maxWholeOfferSize = 8 << 10
 	// gossipTimeout allows for a TLS handshake behind piece traffic on an uplink.
 	gossipTimeout = 3 * time.Second
 	// gossipInterval is the mean time between exchanges while no tracker is connected.
@@ -119,13 +121,13 @@ func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *age
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	request := &agentpb.GossipRequest{
-		Envelope: g.ledger.GetNewest().GetEnvelope(), Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone(),
+		Address: g.peers.getSelf().Address, NeedsMembers: g.peers.isAlone(),
 		TrackerAddresses: g.session.ListFleetTrackerAddresses(),
 	}
 	if !wakeup.IsClosed(g.recordConfirmed) {
 		request.MaxAnswerAgeMilliseconds = time.Since(g.startedAt).Milliseconds()
 	}
-	response, err := g.callPeer(ctx, peer.Address, request)
+	response, err := g.offerRecord(ctx, peer.Address, request)
 	if name := response.GetNodeName(); err == nil && (name == g.peers.selfName || name != peer.Name && peer.Name != "") {
 		err = fmt.Errorf("node %q answered, expected %q", name, peer.Name)
 	}
@@ -142,6 +144,24 @@ func (g *gossip) exchangeRecords(ctx context.Context, peer topology.Member) *age
 	return response
 }
 
+// offerRecord sends request with the newest record. A large one goes as a patch against
+// itself, then as one against the peer's record, and whole only if the peer can apply neither.
+func (g *gossip) offerRecord(ctx context.Context, address string, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
+	newest := g.ledger.GetNewest()
+	for base, attempt := newest, 0; len(newest.GetEnvelope()) > maxWholeOfferSize && base != nil && attempt < 2; attempt++ {
+		if request.Envelope = newest.EncodePatch(base); !record.IsPatch(request.GetEnvelope()) {
+			break
+		}
+		response, err := g.callPeer(ctx, address, request)
+		if err != nil || response.GetHasAppliedPatch() {
+			return response, err
+		}
+		base = g.ledger.FindByDigest(response.GetNewestDigest())
+	}
+	request.Envelope = newest.GetEnvelope()
+	return g.callPeer(ctx, address, request)
+}
+
 func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipRequest) (*agentpb.GossipResponse, error) {
 	if err := transport.CheckPeerIsNode(ctx); err != nil {
 		return nil, err
@@ -149,10 +169,17 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	if err := g.checkCaller(request); err != nil {
 		return nil, transport.NewStatusError(http.StatusConflict, "%v", err)
 	}
+	var offered *record.Record // nil unless the request has a patch
+	if record.IsPatch(request.GetEnvelope()) {
+		if offered, _ = g.ledger.Verify(request.GetEnvelope()); offered == nil { // The caller's last attempt shows any error.
+			return &agentpb.GossipResponse{NodeName: g.peers.selfName, NewestDigest: new(g.ledger.GetNewest().GetDigest())[:]}, nil
+		}
+		request.Envelope = offered.Envelope
+	}
 	// Read first: a record that arrives during catch-up must not be missing from a caught-up response.
 	response := &agentpb.GossipResponse{
 		NodeName: g.peers.selfName, IsCaughtUp: g.isCaughtUp() && g.ledger.GetStoreError() == nil, HasLostDisk: g.hasLostDisk() || g.hasStaleDisk(),
-		EmptyNodeCount: uint32(g.session.CountEmptyNodes()), Answers: g.merged.listAnswers(request.GetMaxAnswerAgeMilliseconds()),
+		EmptyNodeCount: uint32(g.session.CountEmptyNodes()), Answers: g.merged.listAnswers(request.GetMaxAnswerAgeMilliseconds()), HasAppliedPatch: offered != nil,
 	}
 	if err := g.acceptEnvelope(request.GetEnvelope()); errors.Is(err, record.ErrOtherFleet) {
 		return nil, transport.NewStatusError(http.StatusConflict, "%v", err)
@@ -162,8 +189,8 @@ func (g *gossip) handleRequest(ctx context.Context, request *agentpb.GossipReque
 	} else if err != nil {
 		return nil, transport.NewStatusError(http.StatusInsufficientStorage, "%v", err)
 	}
-	if newest := g.ledger.GetNewest().GetEnvelope(); !bytes.Equal(newest, request.GetEnvelope()) {
-		response.Envelope = newest
+	if newest := g.ledger.GetNewest(); !bytes.Equal(newest.GetEnvelope(), request.GetEnvelope()) {
+		response.Envelope = newest.EncodePatch(offered)
 	}
 	if request.GetNeedsMembers() {
 		g.peers.encodeMembers(response)

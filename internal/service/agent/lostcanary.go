@@ -16,18 +16,26 @@ const (
 	holderRequestTimeout = 5 * time.Second
 )
 
-// detectLostCanaryRelease sets lostPosition whenever the server waits for the release
-// of a record.EarlierCanary that no node holds. It returns when ctx ends.
-func (s *switcher) detectLostCanaryRelease(ctx context.Context, onChange func()) {
-	for n := s.node; wakeup.Sleep(ctx, holderSurveyInterval); {
-		view := s.activator.GetMachine().Evaluate(s.plan.Load().inputs)
-		for _, canary := range view.Channel.EarlierCanaries {
-			isAwaited := view.Assigned != nil && view.Assigned.Position == canary.Release.Position && view.Assigned.GetID() != view.GetLinkedID()
-			if isAwaited && n.gossip.isCaughtUp() && !n.mayHaveHolder(ctx, s.channel, &canary) {
-				n.config.Logger.Warn("no node holds the canary release of this server; it takes the active release", "channel", s.channel, "release", canary.Release.Name)
-				s.lostPosition.Store(&canary.Release.Position)
-				onChange()
+// detectLostCanaryReleases calls detectLostCanaryRelease for each channel periodically. It returns when ctx ends.
+func (r *reconciler) detectLostCanaryReleases(ctx context.Context) {
+	for wakeup.Sleep(ctx, holderSurveyInterval) {
+		for _, channel := range r.plan.Load().channels {
+			if len(channel.inputs.Fleet.GetChannel(channel.needs.Name).EarlierCanaries) > 0 {
+				channel.switcher.detectLostCanaryRelease(ctx, r.onChange)
 			}
+		}
+	}
+}
+
+// detectLostCanaryRelease sets lostPosition if the server waits for the release of a record.EarlierCanary that no node holds.
+func (s *switcher) detectLostCanaryRelease(ctx context.Context, onChange func()) {
+	n, view := s.node, s.activator.GetMachine().Evaluate(s.plan.Load().inputs)
+	for _, canary := range view.Channel.EarlierCanaries {
+		isAwaited := view.Assigned != nil && view.Assigned.Position == canary.Release.Position && view.Assigned.GetID() != view.GetLinkedID()
+		if isAwaited && n.gossip.isCaughtUp() && !n.mayHaveHolder(ctx, s.channel, &canary) {
+			n.config.Logger.Warn("no node holds the canary release of this server; it takes the active release", "channel", s.channel, "release", canary.Release.Name)
+			s.lostPosition.Store(&canary.Release.Position)
+			onChange()
 		}
 	}
 }

@@ -16,12 +16,16 @@ type plan struct {
 	state    record.State // zero until the node has a record
 	channels []*channelPlan
 	replicas *replica.Plan
+
+	subscriptionError error
 }
 
 // channelPlan is the part of a plan for one subscribed channel.
 type channelPlan struct {
+	switcher  *switcher
 	inputs    activationstate.Inputs // without VerifiedIDs
 	needs     replica.Channel
+	linkedID  manifest.Digest // of the release that the symlink names
 	currentID manifest.Digest // of activationstate.State.Current
 	// usable has, by ID, the open releases that the activator may use once they are sealed. Each already requires the reread that is due.
 	usable map[manifest.Digest]*storage.Release

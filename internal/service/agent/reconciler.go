@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,17 +18,22 @@ const basePinDuration = 10 * time.Minute
 
 // reconciler makes a server's replicas and active releases follow the newest record.
 type reconciler struct {
-	store     *storage.Store
-	engine    *fallbackEngine
-	replicas  *replica.Set
-	switchers map[string]*switcher // by subscribed channel
-	plan      atomic.Pointer[plan]
+	store         *storage.Store
+	engine        *fallbackEngine
+	replicas      *replica.Set
+	subscriptions subscriptions
+	plan          atomic.Pointer[plan]
+
+	// Only the goroutine of replica.Set.Run uses the remaining fields.
+	switchers         map[string]*switcher // by subscribed channel
+	subscriptionError error                // why a subscribed channel has no switcher
 }
 
 // newReconciler returns a reconciler without switchers.
 func newReconciler(n *node) *reconciler {
+	subscribed := newSubscriptions(n.config.ChannelHooks)
 	config, engine := n.buildReplicaConfig(), &fallbackEngine{treeEngine: treeEngine{n.store}}
-	config.Engine, config.ChannelNames, config.BasePinDuration = engine, slices.Collect(maps.Keys(n.config.ChannelHooks)), basePinDuration
+	config.Engine, config.FollowsChannel, config.BasePinDuration = engine, subscribed.hasChannel, basePinDuration
 	config.Labels = &n.config.Self.Labels
 	config.FindRetained = (&retainedTrees{store: n.store, trees: map[manifest.Digest]*retainedTree{}}).findTree
 	// With an unusable disk, the holdings stay listed: an origin may still refill from them, but evicts nothing on their word.
@@ -45,27 +49,19 @@ func newReconciler(n *node) *reconciler {
 	replicas := replica.NewSet(config)
 	replicas.RegisterHoldings(n.routes, func() []manifest.Digest { return n.store.GetInventory().CompleteReleases })
 	n.server.AllowPublishers(replica.HoldingsPaths...)
-	return &reconciler{store: n.store, engine: engine, replicas: replicas, switchers: map[string]*switcher{}}
+	return &reconciler{store: n.store, engine: engine, replicas: replicas, subscriptions: subscribed, switchers: map[string]*switcher{}}
 }
 
 // onChange requests another pass. It never blocks.
 func (r *reconciler) onChange() { r.replicas.Wake() }
 
-// run reconciles until ctx ends, and then awaits every replica.
-func (r *reconciler) run(ctx context.Context) {
-	var watch sync.WaitGroup
-	defer watch.Wait()
-	watch.Go(func() { r.store.WatchClosedReleases(ctx, r.onChange) })
-	r.replicas.Run(ctx, r.reconcile)
-}
-
 func (r *reconciler) reconcile(ctx context.Context, state record.State) {
-	next, heldDigests := &plan{state: state}, r.store.GetInventory().CompleteReleases
+	next, heldDigests := &plan{state: state, subscriptionError: r.subscriptionError}, r.store.GetInventory().CompleteReleases
 	var needs []replica.Channel
 	for _, name := range slices.Sorted(maps.Keys(r.switchers)) {
 		channel := r.switchers[name].planChannel(state, heldDigests)
-		for _, release := range r.replicas.ListCommitted(name) {
-			if r.switchers[name].activator.MayHaveForgotten(&release) && !slices.Contains(channel.needs.RetainedIDs, release.GetID()) {
+		for release := range r.replicas.IterateCommitted(name) {
+			if r.switchers[name].activator.MayHaveForgotten(release) && !slices.Contains(channel.needs.RetainedIDs, release.GetID()) {
 				channel.needs.RetainedIDs = append(channel.needs.RetainedIDs, release.GetID())
 			}
 		}
@@ -79,7 +75,7 @@ func (r *reconciler) reconcile(ctx context.Context, state record.State) {
 func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest) *channelPlan {
 	inputs := s.readInputs(state)
 	view := s.activator.GetMachine().Evaluate(inputs)
-	channel := &channelPlan{inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), currentID: view.Current.GetID()}
+	channel := &channelPlan{switcher: s, inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), linkedID: view.GetLinkedID(), currentID: view.Current.GetID()}
 	s.markWrongVariant(view.HasWrongVariant(), state)
 	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, state.GetChannel(s.channel), time.Now())
 	return channel
@@ -97,8 +93,7 @@ func (r *reconciler) publishPlan(next *plan) {
 	}
 	r.plan.Store(next)
 	for _, channel := range next.channels {
-		s := r.switchers[channel.needs.Name]
-		s.plan.Store(channel)
-		s.activator.Wake()
+		channel.switcher.plan.Store(channel)
+		channel.switcher.activator.Wake()
 	}
 }

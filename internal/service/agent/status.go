@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -60,8 +61,12 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 	report.RecordPosition = current.state.Position
 	report.HeldDigests, report.FreeBytes = current.replicas.OmitUnretained(inventory.CompleteReleases), inventory.AvailableBytes+inventory.ReclaimableBytes
 	report.CanClone = r.store.CanClone()
+	report.ChannelPatterns, report.Channels = r.subscriptions.patterns, slices.Grow(report.Channels, len(current.channels))
+	if err := current.subscriptionError; err != nil {
+		report.Reason = err.Error()
+	}
 	for _, channel := range current.channels {
-		needs, activator := channel.needs, r.switchers[channel.needs.Name].activator
+		needs, activator := channel.needs, channel.switcher.activator
 		if report.IsReady {
 			// Unlike the reason of a channel, that of the node is shown beside a download's.
 			report.Reason = cmp.Or(report.Reason, current.replicas.ExplainRepair(needs))

@@ -23,6 +23,7 @@ type switcher struct {
 	// lostPosition is activationstate.Inputs.LostPosition, or nil.
 	lostPosition atomic.Pointer[record.Position]
 
+	stop          func()         // awaits the activator; nil until that runs; owned by the reconciler's goroutine
 	gate          switchGate     // owned by the reconciler's goroutine
 	isMarkedWrong *bool          // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
 	repairs       repairObserver // owned by the activator's goroutine

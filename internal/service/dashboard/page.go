@@ -23,17 +23,21 @@ type page struct {
 	Now   time.Time
 	Title string
 	// Channels are all channels, Channel is the selected one, and Rollout is its headline. All are nil until the tracker is ready.
-	Channels []*fleetstatus.Channel
-	Channel  *fleetstatus.Channel
-	Rollout  *fleetstatus.Rollout
-	Warnings []fleetstatus.Warning
-	Path     string // of the navigation entry to which the page belongs
+	Channels     []*fleetstatus.Channel
+	ChannelNames []string // all, if Channels omits some
+	Channel      *fleetstatus.Channel
+	Rollout      *fleetstatus.Rollout
+	Warnings     []fleetstatus.Warning
+	Path         string // of the navigation entry to which the page belongs
 
 	source     Source
 	snapshot   *fleetstatus.Snapshot
 	query      url.Values
 	statusCode int
 }
+
+// maxChannelCardCount limits page.Channels to the selected channel and the most urgent others.
+const maxChannelCardCount = 12
 
 // selectChannel selects the channel that the query names, or else the first one.
 func (p *page) selectChannel(snapshot *fleetstatus.Snapshot) {
@@ -50,6 +54,11 @@ func (p *page) selectChannel(snapshot *fleetstatus.Snapshot) {
 		} else {
 			p.Channels = append(p.Channels, snapshot.DescribeChannel(name))
 		}
+	}
+	if len(p.Channels) > maxChannelCardCount {
+		p.ChannelNames, p.Channels = names, slices.DeleteFunc(p.Channels, func(channel *fleetstatus.Channel) bool { return channel == p.Channel })
+		slices.SortStableFunc(p.Channels, fleetstatus.CompareChannelUrgency)
+		p.Channels = slices.Insert(p.Channels[:maxChannelCardCount-1], 0, p.Channel)
 	}
 }
 

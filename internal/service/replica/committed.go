@@ -1,14 +1,19 @@
 package replica
 
-import "rackswarm/internal/format/record"
+import (
+	"iter"
 
-// ListCommitted returns every committed release of channel that the node remembers, newest first.
-// Any goroutine may call it.
-func (s *Set) ListCommitted(channel string) (releases []record.Release) {
-	for _, entry := range *s.list.Load() {
-		if entry.channel == channel && !entry.isUpload {
-			releases = append(releases, entry.Release)
+	"rackswarm/internal/format/record"
+)
+
+// IterateCommitted yields every committed release of channel that the node remembers, newest first.
+// Any goroutine may call it, and none may modify a release.
+func (s *Set) IterateCommitted(channel string) iter.Seq[*record.Release] {
+	return func(yield func(*record.Release) bool) {
+		for _, entry := range s.list.Load().byChannel[channel] {
+			if !entry.isUpload && !yield(&entry.Release) {
+				return
+			}
 		}
 	}
-	return releases
 }

@@ -32,6 +32,7 @@ type decisionInputs struct {
 	state     record.State // without lapsed publications
 	channels  []Channel
 	list      releaseList
+	index     *listIndex // of list, or nil
 	inherited inheritedReleases
 	statuses  map[manifest.Digest]Status // of the running replicas
 	// isAnyClosing is set while a replica that no channel needs has yet to close.
@@ -59,7 +60,7 @@ func (d *decisionInputs) getStatus(id manifest.Digest) Status { return d.statuse
 
 // selectGoals returns a goal for each replica that the channels need. Channels share the replica of one ID.
 func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
-	goals := map[manifest.Digest]Goal{}
+	goals := make(map[manifest.Digest]Goal, len(d.channels))
 	for _, channel := range d.channels {
 		if channel.Refill != nil {
 			goals[channel.Refill.GetID()] = Goal{Release: *channel.Refill, Mode: ModeDownload}
@@ -123,8 +124,8 @@ func (d *decisionInputs) selectRehashTime(channel *Channel, release *record.Rele
 	if release.SkipsRehash || isReported && isForActivation && !channel.Pending.IncludesContent(release) {
 		return time.Time{}
 	}
-	if selectedAt, isKnown := d.list.findSelectionTime(release); isKnown {
-		return selectedAt
+	if entry := d.getIndex().bySelectedPosition[getSelectedPosition(release)]; entry != nil {
+		return entry.selectedAt
 	}
 	// The list has a later selection of the release, from a history that a recovery has replaced.
 	return slices.MaxFunc(d.list, func(a, b listEntry) int { return a.selectedAt.Compare(b.selectedAt) }).selectedAt
@@ -132,10 +133,8 @@ func (d *decisionInputs) selectRehashTime(channel *Channel, release *record.Rele
 
 // findRelease returns the committed release with id, of which only that may be known.
 func (d *decisionInputs) findRelease(id manifest.Digest) record.Release {
-	for index := range d.list {
-		if entry := &d.list[index]; entry.GetID() == id && !entry.isUpload {
-			return entry.Release
-		}
+	if entry := d.getIndex().committedByID[id]; entry != nil {
+		return entry.Release
 	}
 	return record.Release{ManifestDigest: id}
 }

@@ -16,13 +16,15 @@ const cacheLifetime = 24 * time.Hour
 // buildPolicy assigns a class to every release that the node knows.
 func (d *decisionInputs) buildPolicy() retention.Policy {
 	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listRollbacks(), d.listBases()), CacheDeadline: d.selectCacheDeadline()}
-	isOpening := map[string]bool{}
+	policy.Entries = slices.Grow(policy.Entries, len(d.list))
+	isOpening, lacksManifest := map[string]bool{}, map[string]bool{}
 	for _, channel := range d.channels {
-		isOpening[channel.Name] = d.isOpeningRelease(channel)
+		if d.lacksManifest(channel) {
+			isOpening[channel.Name], lacksManifest[channel.Name] = d.isOpeningRelease(channel), true
+		}
 	}
 	for _, entry := range d.list {
-		isAwaited, isFollowed := isOpening[entry.channel]
-		mayBeReused := isAwaited || isFollowed && len(d.state.GetChannel(entry.channel).Publications) > 0
+		isAwaited, mayBeReused := isOpening[entry.channel], lacksManifest[entry.channel]
 		listed := newPolicyEntry(entry.Release, d.classifyUnneeded(entry, mayBeReused))
 		listed.Channel, listed.IsAwaited = entry.channel, isAwaited
 		policy.Entries = append(policy.Entries, listed)
@@ -86,18 +88,16 @@ func (d *decisionInputs) listNamed() (entries []retention.Entry) {
 // listRollbacks ranks the previous release of every channel above the older ones of any.
 // The refill of one evicts no other.
 func (d *decisionInputs) listRollbacks() (entries []retention.Entry) {
-	manifestDigests := map[manifest.Digest]manifest.Digest{} // by ID
-	for index := range d.list {
-		if entry := &d.list[index]; !entry.isUpload {
-			manifestDigests[entry.GetID()] = entry.ManifestDigest
-		}
-	}
+	committed := d.getIndex().committedByID
 	for rank, entryCount := 0, -1; len(entries) > entryCount; rank++ {
 		entryCount = len(entries)
 		for _, channel := range d.channels {
 			if rank < len(channel.RetainedIDs) {
-				id := channel.RetainedIDs[rank]
-				entries = append(entries, retention.Entry{ID: id, ManifestDigest: manifestDigests[id], Class: retention.ClassRollback, IsProvisional: true})
+				entry := retention.Entry{ID: channel.RetainedIDs[rank], Class: retention.ClassRollback, IsProvisional: true}
+				if listed := committed[entry.ID]; listed != nil {
+					entry.ManifestDigest = listed.ManifestDigest
+				}
+				entries = append(entries, entry)
 			}
 		}
 	}
@@ -107,6 +107,7 @@ func (d *decisionInputs) listRollbacks() (entries []retention.Entry) {
 // listBases keeps the delta bases of each named release, although it may have replaced them.
 // Once that release is complete, they only serve the deltas of other nodes.
 func (d *decisionInputs) listBases() (entries []retention.Entry) {
+	contents := d.state.IndexContents()
 	for _, channel := range d.channels {
 		for _, release := range channel.Releases {
 			class := retention.ClassBase
@@ -115,11 +116,9 @@ func (d *decisionInputs) listBases() (entries []retention.Entry) {
 					continue
 				}
 			}
-			for _, base := range d.state.ListDeltaBases(release) {
-				for _, entry := range d.list {
-					if entry.ManifestDigest == base.BaseDigest {
-						entries = append(entries, newPolicyEntry(entry.Release, class))
-					}
+			for _, base := range contents.ListDeltaBases(release) {
+				for _, entry := range d.getIndex().byManifestDigest[base.BaseDigest] {
+					entries = append(entries, newPolicyEntry(entry.Release, class))
 				}
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,8 @@ type Config struct {
 	OnChange func()
 	Logger   *slog.Logger
 
-	// ChannelNames are the channels that the node follows; nil for all.
-	ChannelNames []string
+	// FollowsChannel reports whether the node follows a channel. If nil, it follows all.
+	FollowsChannel func(name string) bool
 	// Labels select the one variant of each release that the node stores. If nil, the node stores all.
 	Labels *topology.Labels
 	// RetainedReleaseCount is the number of releases of each channel that are kept while they fit.
@@ -68,7 +69,7 @@ type Config struct {
 type Set struct {
 	config       Config
 	listPath     string
-	list         atomic.Pointer[releaseList]
+	list         atomic.Pointer[listIndex]
 	inherited    atomic.Pointer[inheritedReleases]
 	isListLoaded atomic.Bool
 	plan         atomic.Pointer[Plan] // the last result of Apply
@@ -85,6 +86,7 @@ type Set struct {
 
 	// Only Run's goroutine uses the remaining fields.
 	state             record.State
+	listedChannels    map[string]record.Channel // the last that addToList has seen
 	isCaughtUp        bool
 	listErrorTime     time.Time // of the first EIO in loadList
 	replicas, closing map[manifest.Digest]*replica
@@ -100,7 +102,7 @@ func NewSet(config Config) *Set {
 		config: config, listPath: filepath.Join(config.StateDirectory, listFileName),
 		wake: wakeup.NewSignal(), listChanged: wakeup.NewSignal(), collection: wakeup.NewSignal(), closing: map[manifest.Digest]*replica{},
 	}
-	s.list.Store(&releaseList{})
+	s.list.Store(newListIndex(nil))
 	s.inherited.Store(&inheritedReleases{})
 	return s
 }
@@ -126,7 +128,7 @@ func (s *Set) Run(ctx context.Context, reconcile func(context.Context, record.St
 		s.isCaughtUp = wakeup.IsClosed(s.config.CaughtUp)
 		changed := s.config.Ledger.WatchChanges()
 		s.loadState()
-		s.inherited.Store(new(s.inherited.Load().omitDecided(*s.list.Load(), time.Now())))
+		s.inherited.Store(new(s.inherited.Load().omitDecided(s.list.Load().list, time.Now())))
 		reconcile(ctx, s.state)
 		s.config.OnChange()
 		select {
@@ -157,7 +159,7 @@ func (s *Set) loadState() {
 			state = markOnlyStaged(state, *offered)
 			s.addToList(state)
 		}
-		s.storeList(s.list.Load().addHoldings(*offered, state))
+		s.storeList(s.list.Load().list.addHoldings(*offered, state))
 	}
 	previous := s.state.Position
 	if s.state = s.resolveVariants(s.config.Ledger.GetLiveState()); s.state.Position == previous {
@@ -201,7 +203,8 @@ func (s *Set) loadList() error {
 			return fmt.Errorf("list the stored releases: %w", err)
 		}
 	}
-	s.list.Store(&list)
+	s.list.Store(newListIndex(list))
+	s.listedChannels = nil
 	s.inherited.Store(&inherited)
 	// The last process may have stored records after the list.
 	for _, entry := range s.config.Ledger.ListEntries() {
@@ -214,17 +217,20 @@ func (s *Set) loadList() error {
 }
 
 func (s *Set) addToList(state record.State) {
-	list := *s.list.Load()
-	for _, name := range state.ListChannelNames() {
-		if s.config.ChannelNames == nil || slices.Contains(s.config.ChannelNames, name) {
-			list = list.addChannel(name, state.GetChannel(name), s.config.RetainedReleaseCount, time.Now())
+	changed := map[string]record.Channel{}
+	for name := range state.Channels {
+		if (s.config.FollowsChannel == nil || s.config.FollowsChannel(name)) && !reflect.DeepEqual(state.Channels[name], s.listedChannels[name]) {
+			changed[name] = state.Channels[name]
 		}
 	}
-	s.storeList(list)
+	if s.listedChannels = state.Channels; len(changed) > 0 {
+		s.storeList(s.list.Load().addChannels(changed, s.config.RetainedReleaseCount, time.Now()))
+	}
 }
 
 func (s *Set) storeList(list releaseList) {
-	if !slices.Equal(*s.list.Swap(&list), list) {
+	if !slices.Equal(s.list.Load().list, list) {
+		s.list.Store(newListIndex(list))
 		s.listChanged.Notify()
 	}
 }
@@ -233,7 +239,7 @@ func (s *Set) saveList(context.Context) error {
 	if !s.isListLoaded.Load() {
 		return nil
 	}
-	encoded, err := s.list.Load().marshal(*s.inherited.Load())
+	encoded, err := s.list.Load().list.marshal(*s.inherited.Load())
 	if err != nil {
 		return err
 	}
@@ -260,7 +266,7 @@ func (s *Set) runMaintenance(ctx context.Context, signal wakeup.Signal, descript
 // ListNewest returns the committed releases of channel that have its last
 // Config.RetainedReleaseCount contents, the most useful for a rollback first. Any goroutine may call it.
 func (s *Set) ListNewest(channel string) []record.Release {
-	return s.list.Load().listNewest(channel, s.config.RetainedReleaseCount)
+	return s.list.Load().listChannel(channel).listNewest(channel, s.config.RetainedReleaseCount)
 }
 
 // Apply leaves exactly the replicas that channels need, and tells the engine what else to keep.
@@ -270,7 +276,7 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 	defer s.applyMutex.Unlock()
 	channels = s.leases.addLeasedReleases(channels, time.Now())
 	inputs := decisionInputs{
-		state: s.state, channels: channels, list: *s.list.Load(), inherited: *s.inherited.Load(), statuses: map[manifest.Digest]Status{},
+		state: s.state, channels: channels, list: s.list.Load().list, index: s.list.Load(), inherited: *s.inherited.Load(), statuses: map[manifest.Digest]Status{},
 		now: time.Now(), basePinDuration: s.config.BasePinDuration, servesRetained: s.config.FindRetained != nil, requestedIDs: s.requestedIDs,
 	}
 	for id, closing := range s.closing {
@@ -295,7 +301,7 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 		s.requestCollection(&inputs)
 	}
 
-	goals, deltas := inputs.selectGoals(), map[manifest.Digest]delta.Release{}
+	goals, deltas, contents := inputs.selectGoals(), map[manifest.Digest]delta.Release{}, s.state.IndexContents()
 	for id := range s.closing {
 		if previous, isShared := s.deltas[id]; isShared {
 			deltas[id] = delta.Release{Bases: previous.Bases} // Its last transfers would otherwise be plain pieces.
@@ -306,7 +312,7 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 			continue
 		}
 		mayTransfer, wasComplete := !goal.Mode.isPaused(), inputs.statuses[id].wasComplete()
-		deltas[id] = delta.Release{Bases: s.state.ListDeltaBases(&goal.Release), IsDownloading: mayTransfer && !wasComplete, IsSeeding: mayTransfer && wasComplete}
+		deltas[id] = delta.Release{Bases: contents.ListDeltaBases(&goal.Release), IsDownloading: mayTransfer && !wasComplete, IsSeeding: mayTransfer && wasComplete}
 	}
 	s.deltas = deltas
 	s.config.Deltas.SetReleases(deltas)

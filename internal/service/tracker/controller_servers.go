@@ -24,7 +24,11 @@ type activationReport struct {
 
 // decodeActivations returns the activations of details, which arrived at now and follow previous.
 func decodeActivations(details *trackerpb.Details, previous []activationReport, now time.Time) (activations []activationReport) {
-	for index, encoded := range details.GetChannels() {
+	index := -1 // in previous, where a new or a removed channel has shifted the others
+	for _, encoded := range details.GetChannels() {
+		if index++; index >= len(previous) || previous[index].name != encoded.GetName() {
+			index = max(0, slices.IndexFunc(previous, func(other activationReport) bool { return other.name == encoded.GetName() }))
+		}
 		channel := fleetstatus.DecodeActivation(encoded)
 		activation := activationReport{Report: channel.ToControllerReport(), name: channel.Name, awaitedSince: now}
 		if index < len(previous) && previous[index].name == activation.name && previous[index].AwaitedPosition == activation.AwaitedPosition {
@@ -103,18 +107,25 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 	return servers
 }
 
-// listActivations returns those of status. Without a report, it returns an empty one for each channel to which member may subscribe.
+// listActivations returns those of status, and an empty one for each other channel to which member may subscribe.
 func (t *Tracker) listActivations(member *trackerpb.Member, status *report) []activationReport {
-	if len(status.activations) > 0 {
+	subscriptions := member.GetChannels()
+	hasPattern := slices.ContainsFunc(subscriptions, record.IsChannelPattern)
+	if len(status.activations) > 0 && !hasPattern {
 		return status.activations
 	}
-	names := member.GetChannels()
-	if len(names) == 0 {
-		names = t.ledger.GetNewest().GetState().ListChannelNames()
+	activations, isListed := slices.Clip(status.activations), make(map[string]bool, len(status.activations))
+	for index := range activations {
+		isListed[activations[index].name] = true
 	}
-	activations := make([]activationReport, len(names))
-	for index, name := range names {
-		activations[index].name = name
+	names := slices.DeleteFunc(slices.Clone(subscriptions), record.IsChannelPattern)
+	if hasPattern || len(subscriptions) == 0 {
+		names = slices.AppendSeq(names, maps.Keys(t.ledger.GetNewest().GetState().Channels))
+	}
+	for _, name := range names {
+		if !isListed[name] && (len(subscriptions) == 0 || record.MatchesChannel(subscriptions, name)) {
+			activations, isListed[name] = append(activations, activationReport{name: name}), true
+		}
 	}
 	return activations
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 )
@@ -125,13 +126,16 @@ func (m *rateMeter) getRate() int64 {
 	return int64(float64(m.latest.value-m.previous.value) / elapsed.Seconds())
 }
 
-// listSubscriptions returns the channels of the session's last report, or none for an origin.
+// listSubscriptions returns the channels and patterns of the session's last report, or none for an origin.
 func (s *session) listSubscriptions() (names []string) {
 	if s.member.IsOrigin {
 		return nil
 	}
+	patterns := s.report.details.GetChannelPatterns()
 	for _, channel := range s.report.details.GetChannels() {
-		names = append(names, channel.GetName())
+		if !record.MatchesChannel(patterns, channel.GetName()) { // A new channel then changes no membership entry.
+			names = append(names, channel.GetName())
+		}
 	}
-	return names
+	return append(names, patterns...)
 }

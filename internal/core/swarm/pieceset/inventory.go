@@ -13,7 +13,7 @@ const (
 	// MaxPieceCount bounds the pieces of one content, as a manifest does.
 	MaxPieceCount = 1 << 20
 	// MaxContentCount and MaxTotalPieceCount bound all contents of one peer together.
-	MaxContentCount    = 4096
+	MaxContentCount    = 32768
 	MaxTotalPieceCount = 64 * MaxPieceCount
 )
 

@@ -25,7 +25,7 @@ const (
 // GossipRequest offers the caller's newest record to a peer.
 type GossipRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// DSSE envelope of the record; empty if the caller has none.
+	// DSSE envelope of the record; empty if the caller has none. A patch against that record itself asks whether the peer has it.
 	Envelope []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	// HOST:PORT of the caller, which a peer without a member list asks for one.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
@@ -107,7 +107,7 @@ func (x *GossipRequest) GetMaxAnswerAgeMilliseconds() int64 {
 // GossipResponse completes the exchange.
 type GossipResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// DSSE envelope of the peer's newest record; empty if it is the one in the request.
+	// DSSE envelope of the peer's newest record; empty if it is the one in the request. After a patch, it is a patch against that.
 	Envelope []byte `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
 	// The peer has caught up since its process started.
 	IsCaughtUp bool `protobuf:"varint,2,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
@@ -122,8 +122,12 @@ type GossipResponse struct {
 	Answers []*Answer `protobuf:"bytes,8,rep,name=answers,proto3" json:"answers,omitempty"`
 	// The nodes that the peer has known while none had a record. If those are most of the fleet, its empty disk was new.
 	EmptyNodeCount uint32 `protobuf:"varint,9,opt,name=empty_node_count,json=emptyNodeCount,proto3" json:"empty_node_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The request has a patch, and the peer its base. Otherwise the caller of such a request reads only newest_digest, and calls again.
+	HasAppliedPatch bool `protobuf:"varint,60,opt,name=has_applied_patch,json=hasAppliedPatch,proto3" json:"has_applied_patch,omitempty"`
+	// Of the peer's newest record, if it lacks the base of a patch.
+	NewestDigest  []byte `protobuf:"bytes,61,opt,name=newest_digest,json=newestDigest,proto3" json:"newest_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipResponse) Reset() {
@@ -212,6 +216,20 @@ func (x *GossipResponse) GetEmptyNodeCount() uint32 {
 	return 0
 }
 
+func (x *GossipResponse) GetHasAppliedPatch() bool {
+	if x != nil {
+		return x.HasAppliedPatch
+	}
+	return false
+}
+
+func (x *GossipResponse) GetNewestDigest() []byte {
+	if x != nil {
+		return x.NewestDigest
+	}
+	return nil
+}
+
 // Answer says when the records of a node were merged.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +295,7 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
 	"\rneeds_members\x18\x03 \x01(\bR\fneedsMembers\x12+\n" +
 	"\x11tracker_addresses\x18\x04 \x03(\tR\x10trackerAddresses\x12=\n" +
-	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\"\xea\x02\n" +
+	"\x1bmax_answer_age_milliseconds\x18\x05 \x01(\x03R\x18maxAnswerAgeMilliseconds\"\xbb\x03\n" +
 	"\x0eGossipResponse\x12\x1a\n" +
 	"\benvelope\x18\x01 \x01(\fR\benvelope\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -287,7 +305,9 @@ const file_internal_service_agent_agentpb_gossip_proto_rawDesc = "" +
 	"\tnode_name\x18\x05 \x01(\tR\bnodeName\x12\"\n" +
 	"\rhas_lost_disk\x18\a \x01(\bR\vhasLostDisk\x125\n" +
 	"\aanswers\x18\b \x03(\v2\x1b.rackswarm.gossip.v1.AnswerR\aanswers\x12(\n" +
-	"\x10empty_node_count\x18\t \x01(\rR\x0eemptyNodeCountJ\x04\b\x06\x10\a\"P\n" +
+	"\x10empty_node_count\x18\t \x01(\rR\x0eemptyNodeCount\x12*\n" +
+	"\x11has_applied_patch\x18< \x01(\bR\x0fhasAppliedPatch\x12#\n" +
+	"\rnewest_digest\x18= \x01(\fR\fnewestDigestJ\x04\b\x06\x10\a\"P\n" +
 	"\x06Answer\x12\x1b\n" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12)\n" +
 	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMillisecondsB*Z(rackswarm/internal/command/agent/agentpbb\x06proto3"
