@@ -10,9 +10,12 @@ import (
 	"rackswarm/internal/service/tracker"
 )
 
-// trackerThreadCount is a tracker's default GOMAXPROCS. Its work is small, and
-// with more threads it spends most of its CPU on waking them (journal/tracker.md).
-const trackerThreadCount = 2
+// A tracker's default GOMAXPROCS grows with the fleet, for its bursts of handshakes. In a small
+// fleet, it would spend most of its CPU on waking further threads (journal/tracker.md).
+const (
+	minTrackerThreadCount = 2
+	nodesPerTrackerThread = 2000
+)
 
 type trackerCommand struct {
 	dataDirectoryFlags
@@ -48,7 +51,10 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 		return err
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), trackerThreadCount))
+		maxThreadCount := runtime.GOMAXPROCS(0)
+		config.OnNodeCount = func(nodeCount int) {
+			runtime.GOMAXPROCS(min(maxThreadCount, minTrackerThreadCount+nodeCount/nodesPerTrackerThread))
+		}
 	}
 	return tracker.RunService(ctx, config)
 }

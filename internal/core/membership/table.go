@@ -29,9 +29,12 @@ import (
 )
 
 const (
+	// MaxMemberCount limits the names that a tracker admits.
+	MaxMemberCount = 50_000
+	// maxTombstoneCount covers the removal of a whole large site: a tombstone that is dropped before every node has it brings the name back.
+	maxTombstoneCount = 16_384
 	// MaxEntryCount limits the members and tombstones of a table.
-	MaxEntryCount     = 50_000
-	maxTombstoneCount = 1024
+	MaxEntryCount = MaxMemberCount + maxTombstoneCount + shardCount*(maxShardTombstoneCount+1)
 	// MaxFieldSize limits a node name, site, rack or address, in bytes.
 	MaxFieldSize = 255
 )
@@ -80,24 +83,20 @@ func (t *Table) ListMembers() []topology.Member {
 	return members
 }
 
-// ListChanges returns the entries stored after version, in no defined order. Version 0 selects all.
+// ListChanges returns the entries stored after version, oldest first. Version 0 selects all.
 func (t *Table) ListChanges(version uint64) *trackerpb.Membership {
-	return &trackerpb.Membership{Members: t.selectEntries(func(stored entry) bool { return stored.version > version })}
+	return &trackerpb.Membership{Members: t.NewChangeLog().ListChanges(version)}
 }
 
 // ListDifferences returns the entries that other lacks or holds with other content.
 func (t *Table) ListDifferences(other *Table) []*trackerpb.Member {
-	return t.selectEntries(func(stored entry) bool { return other.entries[stored.member.GetName()].hash != stored.hash })
-}
-
-func (t *Table) selectEntries(isSelected func(entry) bool) []*trackerpb.Member {
 	var members []*trackerpb.Member
-	for _, stored := range t.entries {
-		if isSelected(stored) {
+	for name, stored := range t.entries {
+		if other.entries[name].hash != stored.hash {
 			members = append(members, stored.member)
 		}
 	}
-	return slices.Clip(members)
+	return members
 }
 
 // Merge stores the entries of changes that supersede the table's own. It stops

@@ -82,21 +82,36 @@ func TestAddRejectsEntryAboveLimit(t *testing.T) {
 	for index := range MaxEntryCount {
 		require.NoError(t, table.Add(newMember(fmt.Sprint(index), 1)))
 	}
-	require.ErrorContains(t, table.Add(newMember("extra", 1)), "limit of 50000 node names")
+	require.ErrorContains(t, table.Add(newMember("extra", 1)), "limit of 70736 node names")
 	require.NoError(t, table.Remove("0"))
 }
 
 func TestReplacedNodesDoNotAccumulate(t *testing.T) {
 	var tracker, node Table
 	for index := range 3 * maxTombstoneCount {
-		version, name := tracker.GetVersion(), "server-"+strconv.Itoa(index)
+		name := "server-" + strconv.Itoa(index)
 		require.NoError(t, tracker.Add(topology.Member{Location: topology.Location{Site: "ams"}, Name: name, Address: "host:1"}))
 		require.NoError(t, tracker.Remove(name))
 		require.True(t, tracker.IsRemoved(name))
-		require.NoError(t, node.Merge(tracker.ListChanges(version)))
+		require.NoError(t, node.Merge(&trackerpb.Membership{Members: []*trackerpb.Member{tracker.FindEntry(name)}}))
 	}
 	require.Len(t, tracker.ListChanges(0).GetMembers(), maxTombstoneCount)
 	require.Equal(t, tracker.GetDigest(), node.GetDigest())
+}
+
+func TestRemovalOfALargeSiteReachesTheNodes(t *testing.T) {
+	var tracker, node Table
+	for index := range 10_000 {
+		require.NoError(t, tracker.Add(newMember(strconv.Itoa(index), 1)))
+	}
+	require.NoError(t, node.MergeTable(&tracker))
+	version := tracker.GetVersion()
+	for index := range 10_000 {
+		require.NoError(t, tracker.Remove(strconv.Itoa(index)))
+	}
+	require.NoError(t, node.Merge(tracker.ListChanges(version)))
+	require.NoError(t, tracker.MergeTable(&node))
+	require.Zero(t, len(tracker.ListMembers())+len(node.ListMembers()))
 }
 
 func TestChannelsReplicateWithTheirEntry(t *testing.T) {

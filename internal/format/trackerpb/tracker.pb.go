@@ -439,9 +439,10 @@ type Hello struct {
 	// The process has caught up with a tracker whose settings had is_group_working.
 	IsContinuous bool `protobuf:"varint,30,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
 	// The node reads TrackerMessage.record_patch.
-	AcceptsPatches bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	AcceptsPatches              bool `protobuf:"varint,60,opt,name=accepts_patches,json=acceptsPatches,proto3" json:"accepts_patches,omitempty"`
+	AcceptsCompressedMembership bool `protobuf:"varint,70,opt,name=accepts_compressed_membership,json=acceptsCompressedMembership,proto3" json:"accepts_compressed_membership,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -533,6 +534,13 @@ func (x *Hello) GetIsContinuous() bool {
 func (x *Hello) GetAcceptsPatches() bool {
 	if x != nil {
 		return x.AcceptsPatches
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsCompressedMembership() bool {
+	if x != nil {
+		return x.AcceptsCompressedMembership
 	}
 	return false
 }
@@ -777,8 +785,12 @@ type TrackerMessage struct {
 	// Requests a message at once, as evidence that the node is alive.
 	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	// The node has a stream to this tracker at another address, so this one ends.
-	IsRedundant   bool         `protobuf:"varint,7,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
-	Assignments   *Assignments `protobuf:"bytes,50,opt,name=assignments,proto3" json:"assignments,omitempty"`
+	IsRedundant bool         `protobuf:"varint,7,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"`
+	Assignments *Assignments `protobuf:"bytes,50,opt,name=assignments,proto3" json:"assignments,omitempty"`
+	// A Membership in one Zstandard frame, which precedes the entries of membership.
+	CompressedMembership []byte `protobuf:"bytes,70,opt,name=compressed_membership,json=compressedMembership,proto3" json:"compressed_membership,omitempty"`
+	// The limit for which the tracker ends the stream.
+	Refusal       string `protobuf:"bytes,71,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +886,20 @@ func (x *TrackerMessage) GetAssignments() *Assignments {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *TrackerMessage) GetCompressedMembership() []byte {
+	if x != nil {
+		return x.CompressedMembership
+	}
+	return nil
+}
+
+func (x *TrackerMessage) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 // Empty is the request or response of a call that has no values.
@@ -1360,7 +1386,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"site_links\x18\x01 \x03(\v2\x1e.rackswarm.tracker.v1.SiteLinkR\tsiteLinks\"\x80\x01\n" +
 	"\tInventory\x12F\n" +
 	"\x0frecord_position\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x0erecordPosition\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\x8a\x03\n" +
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\"\xce\x03\n" +
 	"\x05Hello\x124\n" +
 	"\x06member\x18\x01 \x01(\v2\x1c.rackswarm.tracker.v1.MemberR\x06member\x12\x1f\n" +
 	"\vinstance_id\x18\x02 \x01(\x06R\n" +
@@ -1371,7 +1397,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\rhas_lost_disk\x18\a \x01(\bR\vhasLostDisk\x12$\n" +
 	"\x0ehas_stale_disk\x18\b \x01(\bR\fhasStaleDisk\x12#\n" +
 	"\ris_continuous\x18\x1e \x01(\bR\fisContinuous\x12'\n" +
-	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatchesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xfa\x03\n" +
+	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
+	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembershipJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xfa\x03\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1393,7 +1420,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x12name_owner_address\x18\x04 \x01(\tR\x10nameOwnerAddress\x12&\n" +
 	"\x0fis_ledger_empty\x18\x05 \x01(\bR\risLedgerEmpty\x12!\n" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12(\n" +
-	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\"\xe5\x03\n" +
+	"\x10is_group_working\x18\x1e \x01(\bR\x0eisGroupWorking\"\xb4\x04\n" +
 	"\x0eTrackerMessage\x12:\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1e.rackswarm.tracker.v1.SettingsR\bsettings\x12/\n" +
 	"\x13compressed_envelope\x18\x02 \x01(\fR\x12compressedEnvelope\x12!\n" +
@@ -1405,7 +1432,9 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x17is_membership_requested\x18\x05 \x01(\bR\x15isMembershipRequested\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12!\n" +
 	"\fis_redundant\x18\a \x01(\bR\visRedundant\x12C\n" +
-	"\vassignments\x182 \x01(\v2!.rackswarm.tracker.v1.AssignmentsR\vassignments\"\a\n" +
+	"\vassignments\x182 \x01(\v2!.rackswarm.tracker.v1.AssignmentsR\vassignments\x123\n" +
+	"\x15compressed_membership\x18F \x01(\fR\x14compressedMembership\x12\x18\n" +
+	"\arefusal\x18G \x01(\tR\arefusal\"\a\n" +
 	"\x05Empty\"'\n" +
 	"\aRecords\x12\x1c\n" +
 	"\tenvelopes\x18\x01 \x03(\fR\tenvelopes\"|\n" +

@@ -101,8 +101,9 @@ func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bo
 	if relation == relationUnknown || relation == relationUnrelated || relation == relationDescendant && t.ledger.GetNewest() == nil {
 		return false, nil
 	}
-	if t.nodes[name] == nil && len(t.nodes) >= membership.MaxEntryCount {
-		return false, fmt.Errorf("node %q: the fleet has reached the limit of %d node names", name, membership.MaxEntryCount)
+	if t.nodes[name] == nil && len(t.nodes) >= membership.MaxMemberCount {
+		return false, fmt.Errorf("node %q: %w of %d node names; run `rackswarm remove-node` for those that are gone, and start autoscaled servers with --ephemeral",
+			name, errLimitReached, membership.MaxMemberCount)
 	}
 	if err := t.getOrCreateNode(name).addSession(candidate, now); err != nil {
 		return false, err

@@ -60,5 +60,9 @@ func (t *Tracker) runConfirmations(ctx context.Context) {
 
 // isConfirmed requires t.mutex.
 func (t *Tracker) isConfirmed(current *session) bool {
-	return !t.confirmation.validAt.Before(current.openedAt) && t.confirmation.hasRecord == (t.ledger.GetNewest() != nil)
+	return t.confirmation.coversSession(current, t.ledger.GetNewest() != nil)
+}
+
+func (c confirmation) coversSession(current *session, hasRecord bool) bool {
+	return !c.validAt.Before(current.openedAt) && c.hasRecord == hasRecord
 }

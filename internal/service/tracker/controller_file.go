@@ -27,7 +27,7 @@ func (c *controller) getAttemptFilePath() string {
 	return filepath.Join(filepath.Dir(c.filePath), attemptFileName)
 }
 
-// loadControllerState must follow Tracker.load.
+// loadControllerState must follow Tracker.loadState.
 func (t *Tracker) loadControllerState() (rollout.State, error) {
 	var file trackerpb.ControllerFile
 	var attempts trackerpb.AttemptFile

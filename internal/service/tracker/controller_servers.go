@@ -77,7 +77,7 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, servers := time.Now(), map[string][]rollout.Server{}
-	listeningTime := min(now.Sub(leaderSince), t.observation.measureUptime(now))
+	listeningTime := min(now.Sub(leaderSince), t.measureListeningTime(now))
 	addServer := func(member *trackerpb.Member, status *report, isReachable bool) {
 		relayed := t.controller.relayedReports[member.GetName()]
 		if !isReachable && relayed != nil && relayed.report.receivedAt.After(status.receivedAt) {

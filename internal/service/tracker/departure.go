@@ -32,7 +32,7 @@ func (t *Tracker) expireNodes(now time.Time) (hasPendingExpiry bool) {
 	if t.isInMinority() { // the silent nodes may report to the other members
 		return false
 	}
-	uptime := t.observation.measureUptime(now)
+	uptime := t.measureListeningTime(now)
 	for entry, known := range t.iterateMembers() {
 		if !entry.IsEphemeral() || known.isConnected(now) {
 			continue

@@ -15,13 +15,17 @@ const (
 	saveInterval = time.Second
 )
 
-func (t *Tracker) load() error {
+func (t *Tracker) loadState() error {
 	var file trackerpb.TrackerFile
 	err := trackerpb.ReadFile(t.filePath, &file)
 	if err != nil && !errors.Is(err, trackerpb.ErrCorruptFile) {
 		return err
 	}
-	if err := errors.Join(err, t.replica.mergeTable(file.GetMembership())); err != nil {
+	table, tableError := decodeTable(file.GetMembership())
+	if tableError == nil {
+		tableError = t.replica.mergeTable(table)
+	}
+	if err := errors.Join(err, tableError); err != nil {
 		t.logger.Warn("tracker state is damaged; it will be restored from the nodes", "error", err)
 	}
 	t.hasMembership = len(t.replica.ListMembers()) > 0

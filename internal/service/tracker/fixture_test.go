@@ -15,6 +15,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
 )
 
 // fixture drives a Tracker without sockets or goroutines, in the virtual time of synctest.
@@ -100,7 +101,7 @@ func (n *fakeNode) buildReport() *trackerpb.NodeMessage {
 func (n *fakeNode) buildHello() *trackerpb.NodeMessage {
 	message := n.buildReport()
 	message.Hello = &trackerpb.Hello{Member: trackerpb.NewMember(n.member), InstanceId: n.instanceID, PinnedFleetName: n.pinnedFleetName, HasLostDisk: n.hasLostDisk, HasStaleDisk: n.hasStaleDisk}
-	message.Hello.IsContinuous = n.isContinuous
+	message.Hello.IsContinuous, message.Hello.AcceptsCompressedMembership = n.isContinuous, true
 	message.Hello.Member.ExpireAfterMilliseconds = uint64(n.expireAfter.Milliseconds())
 	return message
 }
@@ -136,8 +137,10 @@ func (f *fixture) advance(duration time.Duration) {
 func (f *fixture) exchangeMessages(peer *fakeNode) {
 	message, err := f.takeMessage(peer.session)
 	require.NoError(f.t, err)
-	require.NoError(f.t, peer.table.Merge(message.GetMembership()))
-	peer.receivedEntryCount += len(message.GetMembership().GetMembers())
+	entries, err := message.DecodeMembership(transport.DecodeMessage)
+	require.NoError(f.t, err)
+	require.NoError(f.t, peer.table.Merge(entries))
+	peer.receivedEntryCount += len(entries.GetMembers())
 	if compressed := message.GetCompressedEnvelope(); compressed != nil {
 		peer.envelope, err = trackerpb.DecompressEnvelope(compressed, peer.envelope)
 		require.NoError(f.t, err)

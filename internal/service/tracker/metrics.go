@@ -13,7 +13,7 @@ import (
 
 // counters count the work of the tracker itself.
 type counters struct {
-	connections, reports, tableUploads prometheus.Counter
+	connections, reports, tableUploads, overloads prometheus.Counter
 }
 
 func newCounters() counters {
@@ -24,12 +24,13 @@ func newCounters() counters {
 		connections:  newCounter("connections_total", "Streams accepted from nodes."),
 		reports:      newCounter("reports_total", "Messages received from nodes."),
 		tableUploads: newCounter("membership_uploads_total", "Membership tables received from nodes."),
+		overloads:    newCounter("overloads_total", "Times that a report has waited for over a second."),
 	}
 }
 
 // ListCollectors returns the Prometheus collectors of the tracker and the fleet.
 func (t *Tracker) ListCollectors() []prometheus.Collector {
-	return []prometheus.Collector{t.counters.connections, t.counters.reports, t.counters.tableUploads, fleetCollector{t}}
+	return []prometheus.Collector{t.counters.connections, t.counters.reports, t.counters.tableUploads, t.counters.overloads, fleetCollector{t}}
 }
 
 var (

@@ -53,7 +53,9 @@ func (o *observation) measureUptime(now time.Time) time.Duration {
 	if now.Sub(o.lastRunningAt) > maxObservationGap {
 		o.runningSince, o.hasResumed = now, !o.lastRunningAt.IsZero()
 	}
-	o.lastRunningAt = now
+	if now.After(o.lastRunningAt) { // a session reads the clock before it waits for the mutex
+		o.lastRunningAt = now
+	}
 	return now.Sub(o.runningSince)
 }
 

@@ -17,12 +17,8 @@ const (
 	reconcileInterval = 500 * time.Millisecond
 	// quietReconcileInterval replaces it after a pass that found no timeout running.
 	quietReconcileInterval = 5 * time.Second
-	// batchDelayPerSession separates two passes, and so batches membership
-	// deltas: the tracker writes at most 2,000 of them per second.
-	batchDelayPerSession = 500 * time.Microsecond
-	// sessionsPerInterval sets the report interval: idle nodes send the tracker
-	// at most this many reports per MinReportInterval.
-	sessionsPerInterval = 250
+	// passDelayPerSession separates two passes, up to reconcileInterval.
+	passDelayPerSession = 500 * time.Microsecond
 	// sessionTimeout is the time, after the report timeout, until a silent session is closed.
 	sessionTimeout = 30 * time.Second
 
@@ -32,6 +28,8 @@ const (
 	requestRetryDelay = 5 * time.Second
 	// maxTableRequestCount limits concurrent uploads of membership tables.
 	maxTableRequestCount = 8
+	// maxRequestedEntryCount lowers it for sessions that have a base, and so only pass on what other trackers have added.
+	maxRequestedEntryCount = 8000
 
 	// minCatchUpTime covers a node's report interval, reconnection delay and handshake.
 	minCatchUpTime = 2500 * time.Millisecond
@@ -44,6 +42,12 @@ const (
 func (t *Tracker) runReconciler(ctx context.Context) {
 	for ctx.Err() == nil {
 		minDelay, maxDelay := t.reconcile(time.Now())
+		if t.onNodeCount != nil {
+			t.mutex.Lock()
+			nodeCount := max(len(t.nodes), t.sessionCount)
+			t.mutex.Unlock()
+			t.onNodeCount(nodeCount)
+		}
 		wakeup.Sleep(ctx, minDelay)
 		select {
 		case <-time.After(maxDelay - minDelay):
@@ -83,14 +87,15 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	}
 	hasPendingExpiry := t.isCaughtUp() && t.expireNodes(now)
 	isConfirmed := t.confirmSessions()
+	t.updateBatch(now, t.ledger.GetNewest())
 	t.updateSettings(t.isCaughtUp() && t.group.GetView().DiskError == nil) // its ledger may lack committed records
 	for _, open := range t.listSessions() {
 		if t.needsMembership(open) || t.needsRecord(open) || open.settings != t.selectSettings(open) {
 			open.wake.Notify()
 		}
 	}
-	minDelay = min(time.Duration(t.sessionCount)*batchDelayPerSession, reconcileInterval)
-	if isConfirmed && len(sources) == 0 && !hasContestedName && !hasPendingExpiry {
+	minDelay = min(time.Duration(t.sessionCount)*passDelayPerSession, reconcileInterval)
+	if isConfirmed && len(sources) == 0 && !hasContestedName && !hasPendingExpiry && t.batch.Version == t.replica.GetVersion() {
 		return minDelay, quietReconcileInterval
 	}
 	return minDelay, reconcileInterval
@@ -150,7 +155,8 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 		}
 	}
 	for _, source := range sources {
-		isTableNeeded := t.canMergeTable(source) && source.isDigestUnknown && !requestedDigests[source.digest] && len(requestedDigests) < maxTableRequestCount
+		hasRequestSlot := len(requestedDigests) < maxTableRequestCount && (source.base == nil || len(requestedDigests)*t.replica.CountEntries() < maxRequestedEntryCount)
+		isTableNeeded := hasRequestSlot && source.isDigestUnknown && !requestedDigests[source.digest] && t.canMergeTable(source)
 		isRecordNeeded := t.needsUpload(source) && !requestedPositions[source.storedPosition]
 		if !isTableNeeded && !isRecordNeeded || now.Sub(source.requestedAt) < requestRetryDelay {
 			continue
@@ -169,14 +175,15 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 
 // hasCaughtUp decides when the nodes' answers suffice. A tracker cannot tell a
 // new fleet from one whose nodes have yet to reconnect, so it always waits for
-// minCatchUpTime. It waits longer if most of the known nodes are absent.
+// minCatchUpTime. It waits longer if most of the known nodes are absent, or its own load delays any.
 func (t *Tracker) hasCaughtUp(sources []*session, now time.Time) bool {
 	elapsed := now.Sub(t.startedAt)
 	if elapsed < minCatchUpTime {
 		return false
 	}
 	// Only first tables count: while nodes join through another tracker, some digest is always new.
-	if slices.ContainsFunc(sources, func(source *session) bool { return source.base == nil || t.hasNewerRecord(source) }) {
+	if t.handshakes.HasBacklog(now) || t.areReportsLate(now) ||
+		slices.ContainsFunc(sources, func(source *session) bool { return source.base == nil || t.hasNewerRecord(source) }) {
 		return elapsed >= maxUploadWaitTime
 	}
 	members := t.replica.ListMembers()
@@ -192,12 +199,12 @@ func (t *Tracker) hasCaughtUp(sources []*session, now time.Time) bool {
 
 // updateSettings replaces t.settings only on a change, so that sessions can compare pointers.
 func (t *Tracker) updateSettings(isCaughtUp bool) {
-	interval := trackerpb.MinReportInterval * time.Duration(1+max(t.sessionCount-1, 0)/sessionsPerInterval)
 	settings := &trackerpb.Settings{
-		ReportIntervalMilliseconds: uint32(interval.Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology, ProbeNumber: t.observation.probeNumber,
+		ReportIntervalMilliseconds: uint32(t.computeReportInterval().Milliseconds()), IsCaughtUp: isCaughtUp, Topology: t.topology, ProbeNumber: t.observation.probeNumber,
 		IsLedgerEmpty: !t.confirmation.hasRecord, IsGroupWorking: isCaughtUp && t.group.GetView().WriteError == nil,
 	}
 	if !proto.Equal(settings, t.settings) {
-		t.settings = settings
+		t.settings, t.unconfirmedSettings = settings, proto.CloneOf(settings)
+		t.unconfirmedSettings.IsCaughtUp = false
 	}
 }

@@ -26,10 +26,6 @@ type replica struct {
 	membership.Table
 
 	bases, olderBases map[uint64]base // by digest
-
-	// Most sessions need the same delta, so the last one is cached.
-	delta                *trackerpb.Membership
-	deltaFrom, deltaUpTo uint64
 }
 
 // findBase returns the base for digest, if the replica includes that table.
@@ -57,38 +53,25 @@ func (r *replica) addBase(digest uint64, added base) {
 // rememberVersion must follow every change to the table.
 func (r *replica) rememberVersion() { r.addBase(r.GetDigest(), base{version: r.GetVersion()}) }
 
+// decodeTable validates and hashes entries, which is too slow to do with Tracker.mutex held.
+func decodeTable(entries *trackerpb.Membership) (*membership.Table, error) {
+	table := &membership.Table{}
+	return table, table.Merge(entries)
+}
+
 // mergeTable merges the whole table of a node or of the tracker's file. reportedDigests are other digests
 // of that table: a node that ignores shard epochs retains entries that this version drops.
-func (r *replica) mergeTable(entries *trackerpb.Membership, reportedDigests ...uint64) error {
-	var other membership.Table
-	if err := other.Merge(entries); err != nil {
+func (r *replica) mergeTable(other *membership.Table, reportedDigests ...uint64) error {
+	if err := r.MergeTable(other); err != nil {
 		return err
 	}
-	if err := r.Merge(entries); err != nil {
-		return err
-	}
-	otherBase := base{version: r.GetVersion(), missing: r.ListDifferences(&other)}
+	otherBase := base{version: r.GetVersion(), missing: r.ListDifferences(other)}
 	if len(otherBase.missing) > maxBaseDifferenceCount {
-		otherBase = base{}
+		otherBase = base{version: r.FindVersionBefore(otherBase.missing)}
 	}
 	for _, digest := range append(reportedDigests, other.GetDigest()) {
 		r.addBase(digest, otherBase)
 	}
 	r.rememberVersion()
 	return nil
-}
-
-// getDelta returns the entries that a node with the base from lacks, or nil if there are none.
-func (r *replica) getDelta(from base) *trackerpb.Membership {
-	if from.version == r.GetVersion() && len(from.missing) == 0 {
-		return nil
-	}
-	if r.delta == nil || r.deltaFrom != from.version || r.deltaUpTo != r.GetVersion() {
-		r.delta, r.deltaFrom, r.deltaUpTo = r.ListChanges(from.version), from.version, r.GetVersion()
-	}
-	if len(from.missing) == 0 {
-		return r.delta
-	}
-	// ListChanges clips its result, so append copies it.
-	return &trackerpb.Membership{Members: append(r.delta.GetMembers(), from.missing...)}
 }

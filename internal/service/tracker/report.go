@@ -43,7 +43,7 @@ func (t *Tracker) updateReport(current *session, message *trackerpb.NodeMessage,
 		status.backlogEndsAt = now.Add(backlogDuration)
 	}
 	isBacklog := now.Before(status.backlogEndsAt)
-	if gap := now.Sub(status.receivedAt); !status.receivedAt.IsZero() && gap > 2*t.settings.GetReportInterval() {
+	if gap := now.Sub(status.receivedAt); !status.receivedAt.IsZero() && (gap > 2*t.settings.GetReportInterval() || t.measureListeningTime(now) < gap) {
 		status.activations = omitHealthyTime(status.activations, gap)
 	}
 	status.receivedAt = now

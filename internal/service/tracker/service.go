@@ -32,6 +32,7 @@ type ServiceConfig struct {
 	Credentials      *credentials.Credentials
 	SiteLinks        []topology.SiteLink
 	Webhook          *eventlog.Webhook // may be nil
+	OnNodeCount      func(int)         // as in Config
 	Logger           *slog.Logger
 }
 
@@ -71,7 +72,7 @@ func RunService(ctx context.Context, config ServiceConfig) error {
 	}
 	tracker, err := New(Config{
 		StateDirectory: config.DataDirectory, Credentials: config.Credentials, Ledger: ledger,
-		DashboardURL: dashboardURL, SiteLinks: config.SiteLinks, Webhook: config.Webhook, Logger: config.Logger,
+		DashboardURL: dashboardURL, SiteLinks: config.SiteLinks, Webhook: config.Webhook, OnNodeCount: config.OnNodeCount, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

@@ -32,6 +32,9 @@ const (
 	claimBurstCount = 3
 )
 
+// errLimitReached is wrapped by the refusals that the tracker explains to the node.
+var errLimitReached = errors.New("the fleet has reached the limit")
+
 // session is the stream of one process. Tracker.mutex guards its mutable fields.
 type session struct {
 	member topology.Member
@@ -86,6 +89,9 @@ func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
 	if errors.Is(err, errRedundantStream) {
 		_ = conn.WriteMessage(&trackerpb.TrackerMessage{IsRedundant: true}) // otherwise the node only retries sooner
 		return
+	}
+	if errors.Is(err, errLimitReached) {
+		_ = conn.WriteMessage(&trackerpb.TrackerMessage{Refusal: err.Error()}) // as above
 	}
 	if err != nil {
 		t.refusalLog.Do(func() { t.logger.Warn("node refused", "remote_address", conn.RemoteAddr().String(), "error", err) })
@@ -143,8 +149,11 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 	}
 	refusal := errors.Join(membership.ValidateMember(opened.member), fleetstatus.ValidateDetails(message.GetDetails()))
 
-	t.mutex.Lock()
+	t.lockForSession()
 	defer t.mutex.Unlock()
+	if limit := t.handshakes.GetStreamLimit(); t.sessionCount >= limit {
+		return nil, fmt.Errorf("node %q: %w of %d streams, which follows from the tracker's RLIMIT_NOFILE", opened.member.Name, errLimitReached, limit)
+	}
 	if known := t.nodes[opened.member.Name]; known != nil {
 		if known.firstVersionHelloAt = now; message.GetDetails().GetV1State() == "" {
 			known.firstVersionHelloAt = time.Time{}
@@ -175,7 +184,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 }
 
 func (t *Tracker) closeSession(closed *session) {
-	t.mutex.Lock()
+	t.lockForSession()
 	defer t.mutex.Unlock()
 	t.sessionCount--
 	isClosed := func(other *session) bool { return other == closed }
@@ -211,15 +220,22 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 	for _, envelope := range message.GetForkEnvelopes() {
 		t.decodeUpload(current, [][]byte{envelope}) // the ledger remembers the fork
 	}
+	var table *membership.Table
+	if entries := message.GetMembership(); entries != nil {
+		var err error
+		if table, err = decodeTable(entries); err != nil {
+			return fmt.Errorf("merge membership: %w", err)
+		}
+	}
 
-	t.mutex.Lock()
+	t.lockForSession()
 	defer t.mutex.Unlock()
 	t.applyReport(current, message, now)
 	if message.GetIsDeparting() {
 		t.recordDeparture(current)
 		return nil
 	}
-	if table := message.GetMembership(); table != nil && t.canMergeTable(current) {
+	if table != nil && t.canMergeTable(current) {
 		if err := t.replica.mergeTable(table, current.digest); err != nil {
 			return fmt.Errorf("merge membership: %w", err)
 		}

@@ -62,7 +62,7 @@ func (t *Tracker) fillObservations(snapshot *trackerpb.Snapshot, probeNumber uin
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	snapshot.UptimeMilliseconds = t.observation.measureUptime(now).Milliseconds()
+	snapshot.UptimeMilliseconds = t.measureListeningTime(now).Milliseconds()
 	t.observation.links.followRecord(t.ledger.GetNewest())
 	snapshot.Links, snapshot.Releases = t.observation.links.encode()
 	for _, entry := range t.listEntries() {

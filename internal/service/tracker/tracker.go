@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,9 @@ type Config struct {
 	DashboardURL   string              // reported in the status document
 	SiteLinks      []topology.SiteLink // empty for a full mesh
 	Webhook        *eventlog.Webhook   // may be nil
-	Logger         *slog.Logger
+	// OnNodeCount, if not nil, is called repeatedly with the number of known nodes.
+	OnNodeCount func(int)
+	Logger      *slog.Logger
 }
 
 // Tracker is the state of one tracker process.
@@ -54,12 +57,14 @@ type Tracker struct {
 	filePath     string
 	credentials  *credentials.Credentials
 	dashboardURL string
+	onNodeCount  func(int)
 	topology     *trackerpb.Topology
 	refusalLog   rate.Sometimes
 	counters     counters
 	reports      *reportStore
 	controller   controller
 	events       *eventlog.Service
+	handshakes   handshakeQueue
 
 	continuity       *record.Continuity
 	hasLostDisk      atomic.Bool // as in consensuspb.Status
@@ -74,10 +79,13 @@ type Tracker struct {
 	confirmationRequests wakeup.Signal
 	caughtUp             chan struct{} // closed by reconcile
 	saveMutex            sync.Mutex    // orders the writes of filePath; taken before mutex
+	sessionGate          sync.Mutex    // see lockForSession
 
 	mutex        sync.Mutex
 	startedAt    time.Time
 	replica      replica
+	batch        membershipBatch
+	load         load
 	nodes        map[string]*node
 	localHosts   map[string]bool // the advertised hosts of the nodes on this machine
 	unadmitted   []*session
@@ -86,13 +94,14 @@ type Tracker struct {
 	witnessProbe witnessProbe
 	confirmation confirmation
 	// hasMembership is set if the table is from the disk, or the group has worked since the start.
-	hasMembership  bool
-	sessionCount   int
-	settings       *trackerpb.Settings // immutable; replaced on change
-	observation    observation
-	compression    envelopeCache
-	historySources historySources
-	isDirty        bool // the saved file is out of date
+	hasMembership       bool
+	sessionCount        int
+	settings            *trackerpb.Settings // immutable; replaced on change
+	unconfirmedSettings *trackerpb.Settings // settings without IsCaughtUp
+	observation         observation
+	compression         envelopeCache
+	historySources      historySources
+	isDirty             bool // the saved file is out of date
 }
 
 // New loads the state of a tracker. Call Register, then Run.
@@ -102,12 +111,14 @@ func New(config Config) (*Tracker, error) {
 		ledger:               config.Ledger,
 		filePath:             filepath.Join(config.StateDirectory, fileName),
 		credentials:          config.Credentials,
+		onNodeCount:          config.OnNodeCount,
 		dashboardURL:         config.DashboardURL,
 		topology:             trackerpb.NewTopology(config.SiteLinks),
 		refusalLog:           rate.Sometimes{Interval: refusalLogInterval},
 		reports:              openReportStore(config.StateDirectory, config.Logger),
 		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}},
 		counters:             newCounters(),
+		handshakes:           transport.NewHandshakeQueue(trackerpb.StreamProtocol),
 		histories:            make(chan [][]byte, maxQueuedHistoryCount),
 		reconcileRequests:    wakeup.NewSignal(),
 		confirmationRequests: wakeup.NewSignal(),
@@ -120,7 +131,7 @@ func New(config Config) (*Tracker, error) {
 		adoptions:            make(chan *record.Record, 1),
 	}
 	tracker.updateSettings(false)
-	if err := tracker.load(); err != nil {
+	if err := tracker.loadState(); err != nil {
 		return nil, err
 	}
 	controllerState, err := tracker.loadControllerState()
@@ -148,8 +159,16 @@ func New(config Config) (*Tracker, error) {
 
 // Register mounts the node stream and the operator API on server.
 func (t *Tracker) Register(server *transport.Server) {
+	queue, api := transport.NewHandshakeQueue(trackerpb.StreamProtocol), t.newAPIHandler(server)
+	t.handshakes = queue
+	server.SetHandshakeQueue(queue)
 	server.HandleStream(trackerpb.StreamProtocol, t.serveSession)
-	server.HandleHTTP(t.newAPIHandler(server))
+	server.HandleHTTP(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == trackerpb.PathHistory { // an idle connection from each node would double their number
+			response.Header().Set("Connection", "close")
+		}
+		api.ServeHTTP(response, request)
+	}))
 }
 
 // Run reconciles the sessions and saves the state until ctx is cancelled.
@@ -163,6 +182,7 @@ func (t *Tracker) Run(ctx context.Context) error {
 	workers.Go(func() { t.runConfirmations(ctx) })
 	workers.Go(func() { t.runRecordBroadcast(ctx) })
 	workers.Go(func() { t.runObserver(ctx) })
+	workers.Go(func() { t.runLagProbes(ctx) })
 	workers.Go(func() { t.runController(ctx) })
 	workers.Go(func() { t.runControllerSaver(ctx) })
 	workers.Go(func() { t.runReportRelay(ctx) })

@@ -28,14 +28,10 @@ func (t *Tracker) writeMessages(ctx context.Context, current *session, conn *tra
 
 // takeMessage returns what the node lacks, and marks it as sent.
 func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, error) {
-	t.mutex.Lock()
+	t.lockForSession()
 	defer t.mutex.Unlock()
 	message := current.outbox
 	current.outbox = &trackerpb.TrackerMessage{}
-	if t.needsMembership(current) {
-		message.Membership = t.replica.getDelta(*current.base)
-		current.base = &base{version: t.replica.GetVersion()}
-	}
 	if t.needsRecord(current) {
 		newest := t.ledger.GetNewest()
 		if err := t.addRecord(message, current, newest); err != nil {
@@ -43,11 +39,15 @@ func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, erro
 		}
 		current.sentRecord, current.position = newest, newest.State.Position
 	}
+	t.updateBatch(time.Now(), t.ledger.GetNewest()) // after the record is selected, since the ledger may change meanwhile
+	if err := t.addMembership(current, message); err != nil {
+		return nil, err
+	}
 	if message.Assignments = t.findNewAssignments(current); message.Assignments != nil {
 		current.sentAssignments = message.Assignments
 	}
 	settings := t.selectSettings(current)
-	if !proto.Equal(settings, current.settings) {
+	if settings != current.settings && !proto.Equal(settings, current.settings) {
 		message.Settings = settings
 	}
 	current.settings = settings
@@ -68,21 +68,15 @@ func (t *Tracker) needsRecord(current *session) bool {
 // isOwner reports whether the name of the session stands for it.
 func (s *session) isOwner() bool { return s.node != nil && s == s.node.owner }
 
-// needsMembership is false for a duplicate, which must not contact peers under another node's name.
-func (t *Tracker) needsMembership(current *session) bool {
-	return current.isOwner() && current.base != nil &&
-		(current.base.version != t.replica.GetVersion() || len(current.base.missing) > 0)
-}
-
 // selectSettings withholds is_caught_up from a node that cannot be sent the membership yet, or whose session is not confirmed.
 func (t *Tracker) selectSettings(current *session) *trackerpb.Settings {
-	if current.isOwner() && current.base != nil && t.isConfirmed(current) {
+	if current.isOwner() && current.base != nil && t.batch.confirmation.coversSession(current, t.ledger.GetNewest() != nil) {
 		return t.settings
 	}
-	settings := proto.CloneOf(t.settings)
-	settings.IsCaughtUp = false
-	if current.node != nil && current.node.isDuplicate(current, time.Now()) {
-		settings.NameOwnerAddress = current.node.owner.member.Address
+	if current.node == nil || current.isOwner() || !current.node.isDuplicate(current, time.Now()) {
+		return t.unconfirmedSettings
 	}
+	settings := proto.CloneOf(t.unconfirmedSettings)
+	settings.NameOwnerAddress = current.node.owner.member.Address
 	return settings
 }

@@ -34,7 +34,9 @@ func (s *Session) runStreams(ctx context.Context) {
 				added := newStream(s, address, stop)
 				streams = append(streams, added)
 				workers.Go(func() { added.run(streamContext) })
-				workers.Go(func() { backfill.FillGaps(streamContext, s.config.Ledger, s.config.Dialer, address, backfillDelay) })
+				workers.Go(func() {
+					backfill.FillGaps(streamContext, s.config.Ledger, s.config.Dialer.WithLowPriority(), address, backfillDelay)
+				})
 			}
 		}
 		s.streams.Store(&streams)

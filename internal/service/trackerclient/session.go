@@ -202,16 +202,20 @@ func (s *Session) getAddress() string {
 func (s *Session) mergeFleet(message *trackerpb.TrackerMessage, address string, isLedgerEmpty bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	own := cmp.Or(s.records.takeNext(nil), s.config.Ledger.GetNewest())
-	if s.dropUncertainPeers(own); isLedgerEmpty && message.GetMembership() != nil && own.HasGroup() && !slices.Contains(own.State.Trackers.Addresses, address) {
-		return errors.New("the tracker has no record, and is not a member of the node's group")
-	}
 	if external := s.config.ExternalTable; external != nil {
 		return external.MergeMessage(message)
 	}
+	entries, err := message.DecodeMembership(transport.DecodeMessage)
+	if err != nil {
+		return err
+	}
+	own := cmp.Or(s.records.takeNext(nil), s.config.Ledger.GetNewest())
+	if s.dropUncertainPeers(own); isLedgerEmpty && entries != nil && own.HasGroup() && !slices.Contains(own.State.Trackers.Addresses, address) {
+		return errors.New("the tracker has no record, and is not a member of the node's group")
+	}
 	version := s.table.GetVersion()
-	err := s.table.Merge(message.GetMembership())
-	if isLedgerEmpty && message.GetMembership() != nil && own == nil {
+	err = s.table.Merge(entries)
+	if isLedgerEmpty && entries != nil && own == nil {
 		s.emptyNodeCount = len(s.table.ListMembers())
 	}
 	isChanged := s.table.GetVersion() != version

@@ -82,7 +82,7 @@ func newStream(session *Session, address string, stop context.CancelFunc) *strea
 }
 
 // run reconnects until ctx is cancelled. It logs once per outage, and once
-// more if the cause becomes a refused certificate.
+// more if the cause becomes a refusal.
 func (s *stream) run(ctx context.Context) {
 	wasRefused := false
 	for isFirstAttempt := true; ; isFirstAttempt = false {
@@ -93,7 +93,7 @@ func (s *stream) run(ctx context.Context) {
 		if errors.Is(err, errRedundant) && wakeup.Sleep(ctx, redundantRetryDelay) {
 			continue
 		}
-		isNewOutage, isRefused := s.isConnected.Swap(false) || isFirstAttempt, transport.IsAuthenticationError(err)
+		isNewOutage, isRefused := s.isConnected.Swap(false) || isFirstAttempt, transport.IsAuthenticationError(err) || errors.Is(err, errRefused)
 		if (isNewOutage || isRefused && !wasRefused) && ctx.Err() == nil {
 			s.logger.Warn("tracker unreachable; retrying", "error", err)
 		}
@@ -137,6 +137,9 @@ func readMessages(ctx context.Context, conn *transport.Conn, messages chan<- *tr
 		if message.GetIsRedundant() {
 			return errRedundant
 		}
+		if refusal := message.GetRefusal(); refusal != "" {
+			return fmt.Errorf("%w: %.1000s", errRefused, refusal)
+		}
 		select {
 		case messages <- message:
 		case <-ctx.Done():
@@ -177,6 +180,7 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			Member: member, InstanceId: c.session.instanceID, HasLostDisk: c.session.config.HasLostDisk != nil && c.session.config.HasLostDisk(),
 			HasStaleDisk: c.session.config.HasStaleDisk != nil && c.session.config.HasStaleDisk(), IsContinuous: c.session.isContinuous.Load(),
 			TrackerAddress: c.address, ConfiguredAddresses: c.session.config.Addresses, PinnedFleetName: ledger.GetPinnedFleetName(), AcceptsPatches: true,
+			AcceptsCompressedMembership: true,
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)

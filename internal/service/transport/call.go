@@ -139,5 +139,5 @@ func readBody(body io.Reader, message proto.Message, maxSize int) error {
 	if len(encoded) > maxSize {
 		return fmt.Errorf("message exceeds the limit of %d bytes", maxSize)
 	}
-	return decodeMessage(encoded, message)
+	return DecodeMessage(encoded, message)
 }

@@ -170,5 +170,5 @@ func (c *Conn) ReadMessage(message proto.Message, maxSize int) error {
 	} else if err != nil {
 		return err
 	}
-	return decodeMessage(encoded, message)
+	return DecodeMessage(encoded, message)
 }

@@ -16,8 +16,8 @@ const (
 	maxNestingDepth = 32
 )
 
-// decodeMessage is proto.Unmarshal with MaxElementCount.
-func decodeMessage(encoded []byte, message proto.Message) error {
+// DecodeMessage is proto.Unmarshal with MaxElementCount.
+func DecodeMessage(encoded []byte, message proto.Message) error {
 	if len(encoded) > 2*MaxElementCount && countElements(encoded, message.ProtoReflect().Descriptor(), 0) > MaxElementCount {
 		return fmt.Errorf("message exceeds the limit of %d list elements", MaxElementCount)
 	}

@@ -19,10 +19,10 @@ func encodeEmptyMembers(tb testing.TB, count int) []byte {
 
 func TestMessageOfEmptyElementsIsRefusedBeforeItIsDecoded(t *testing.T) {
 	var message trackerpb.NodeMessage
-	require.ErrorContains(t, decodeMessage(encodeEmptyMembers(t, 4_000_000), &message), "list elements")
+	require.ErrorContains(t, DecodeMessage(encodeEmptyMembers(t, 4_000_000), &message), "list elements")
 	require.Nil(t, message.GetMembership())
 
-	require.NoError(t, decodeMessage(encodeEmptyMembers(t, MaxElementCount), &message))
+	require.NoError(t, DecodeMessage(encodeEmptyMembers(t, MaxElementCount), &message))
 	require.Len(t, message.GetMembership().GetMembers(), MaxElementCount)
 }
 

@@ -24,29 +24,44 @@ type Dialer struct {
 	tcp        net.Dialer
 	resolver   *resolver
 	httpClient *http.Client
+	// extraProtocols follow the requested one in each ClientHello.
+	extraProtocols []string
 }
 
 // NewDialer returns a Dialer that presents and trusts the given credentials.
 func NewDialer(trusted *credentials.Credentials, options Options) *Dialer {
 	dialer := &Dialer{trusted: trusted, resolver: newResolver(), tcp: net.Dialer{Timeout: HandshakeTimeout, Control: options.configureSocket}}
+	dialer.httpClient = dialer.newHTTPClient()
+	return dialer
+}
+
+// WithLowPriority returns a Dialer whose handshakes wait in the HandshakeQueue of a server that has one.
+// It keeps no idle connections, and needs no Close of its own.
+func (d *Dialer) WithLowPriority() *Dialer {
+	derived := &Dialer{trusted: d.trusted, resolver: d.resolver, tcp: d.tcp, extraProtocols: []string{backgroundProtocol}}
+	derived.httpClient = derived.newHTTPClient()
+	return derived
+}
+
+func (d *Dialer) newHTTPClient() *http.Client {
 	dialHTTP := func(ctx context.Context, _, address string) (net.Conn, error) {
-		conn, err := dialer.DialStream(ctx, address, httpProtocol)
+		conn, err := d.DialStream(ctx, address, httpProtocol)
 		if err != nil {
 			return nil, err
 		}
 		return conn, nil
 	}
-	dialer.httpClient = &http.Client{
+	return &http.Client{
 		Transport: &http.Transport{
 			DialContext:         dialHTTP, // no URL scheme yields an unencrypted connection
 			DialTLSContext:      dialHTTP,
 			DisableCompression:  true,
+			DisableKeepAlives:   len(d.extraProtocols) > 0,
 			IdleConnTimeout:     clientIdleTimeout,
 			MaxIdleConnsPerHost: maxIdleConnectionsPerHost,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	return dialer
 }
 
 // GetCredentials returns the credentials that the Dialer presents.
@@ -60,7 +75,7 @@ func (d *Dialer) DialStream(ctx context.Context, address, protocol string) (*Con
 		return nil, err
 	}
 	config := d.trusted.ClientTLSConfig()
-	config.NextProtos = []string{protocol}
+	config.NextProtos = append([]string{protocol}, d.extraProtocols...)
 	conn, err := performHandshake(ctx, socket, d.trusted, tls.Client, config)
 	if err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s for protocol %q: %w", address, protocol, err)

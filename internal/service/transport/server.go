@@ -50,8 +50,9 @@ type Server struct {
 	downloaders     downloaderAccess
 	connectionSlots *semaphore.Weighted
 	handshakeSlots  *semaphore.Weighted
-	pendingSockets  sync.Map       // the set of net.Conn that hold a handshake slot
-	warnings        rate.Sometimes // unauthenticated clients must not flood the log
+	queue           *HandshakeQueue // may be nil
+	pendingSockets  sync.Map        // the set of net.Conn that hold a handshake slot
+	warnings        rate.Sometimes  // unauthenticated clients must not flood the log
 }
 
 // NewServer returns a Server that presents and trusts the given credentials.
@@ -91,6 +92,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	config := s.trusted.ServerTLSConfig()
 	config.NextProtos = slices.Sorted(maps.Keys(s.handlers))
+	if s.queue != nil {
+		connections.Go(func() { s.releaseHandshakes(ctx) })
+	}
 	for ctx.Err() == nil {
 		socket, err := listener.Accept()
 		switch {
@@ -116,15 +120,25 @@ func (s *Server) reserveSlots(ctx context.Context, socket net.Conn) (isReserved 
 		socket.Close()
 		return false
 	}
-	eviction := time.AfterFunc(maxHandshakeSlotWait, s.evictPendingSockets)
-	err := s.handshakeSlots.Acquire(ctx, 1)
-	if eviction.Stop(); err != nil {
+	if s.acquireHandshakeSlot(ctx) != nil {
 		s.connectionSlots.Release(1)
 		socket.Close()
 		return false
 	}
 	s.pendingSockets.Store(socket, nil)
 	return true
+}
+
+func (s *Server) acquireHandshakeSlot(ctx context.Context) error {
+	defer time.AfterFunc(maxHandshakeSlotWait, s.evictPendingSockets).Stop()
+	return s.handshakeSlots.Acquire(ctx, 1)
+}
+
+// releaseHandshakeSlot does nothing unless socket holds a slot.
+func (s *Server) releaseHandshakeSlot(socket net.Conn) {
+	if _, hasSlot := s.pendingSockets.LoadAndDelete(socket); hasSlot {
+		s.handshakeSlots.Release(1)
+	}
 }
 
 // evictPendingSockets lists the sockets before it closes any, since each freed slot admits a new client.
@@ -136,9 +150,10 @@ func (s *Server) evictPendingSockets() {
 
 func (s *Server) serveConnection(ctx context.Context, socket net.Conn, config *tls.Config) {
 	defer s.connectionSlots.Release(1)
+	config, leaveQueue := s.addQueueing(ctx, socket, config)
+	defer leaveQueue()
 	conn, err := performHandshake(ctx, socket, s.trusted, tls.Server, config)
-	s.pendingSockets.Delete(socket)
-	s.handshakeSlots.Release(1)
+	s.releaseHandshakeSlot(socket)
 	if err != nil {
 		// A client that disconnects is a port probe or a cancelled dial.
 		if ctx.Err() == nil && !errors.Is(err, io.EOF) {

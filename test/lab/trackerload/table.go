@@ -4,8 +4,11 @@ import (
 	"math/big"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/trackerpb"
+	"rackswarm/internal/service/transport"
 )
 
 // entryPool holds each membership entry once for all agents of a process. A table for each of 10,000 would take 40 GB.
@@ -14,6 +17,7 @@ type entryPool struct {
 	entries []*trackerpb.Member
 	indexes map[entryKey]int
 	digests sync.Map // from the bytes of a set of indexes to a func() uint64
+	sets    sync.Map // from the hash of compressed entries to a func() (*big.Int, error)
 }
 
 type entryKey struct {
@@ -42,6 +46,15 @@ func (p *entryPool) addEntries(entries []*trackerpb.Member) *big.Int {
 	return set
 }
 
+// addCompressedEntries is addEntries for TrackerMessage.CompressedMembership. It decodes each value once.
+func (p *entryPool) addCompressedEntries(compressed []byte) (*big.Int, error) {
+	decodeSet, _ := p.sets.LoadOrStore(xxhash.Sum64(compressed), sync.OnceValues(func() (*big.Int, error) {
+		entries, err := (&trackerpb.TrackerMessage{CompressedMembership: compressed}).DecodeMembership(transport.DecodeMessage)
+		return p.addEntries(entries.GetMembers()), err
+	}))
+	return decodeSet.(func() (*big.Int, error))() //nolint:forcetypeassert // the map holds no other type
+}
+
 // pooledTable is the set of entries that one agent has received. Merging is commutative, so the set determines its table.
 type pooledTable struct {
 	pool     *entryPool
@@ -50,6 +63,14 @@ type pooledTable struct {
 }
 
 func (t *pooledTable) MergeMessage(message *trackerpb.TrackerMessage) error {
+	if compressed := message.GetCompressedMembership(); len(compressed) > 0 {
+		set, err := t.pool.addCompressedEntries(compressed)
+		if err != nil {
+			return err
+		}
+		t.received.Or(&t.received, set)
+		t.digest = 0
+	}
 	if entries := message.GetMembership().GetMembers(); len(entries) > 0 {
 		t.received.Or(&t.received, t.pool.addEntries(entries))
 		t.digest = 0
