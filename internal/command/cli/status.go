@@ -24,7 +24,7 @@ type statusCommand struct {
 
 	Channel channelName `help:"Show only this channel and its servers. Default: every channel and server." placeholder:"NAME" single:""`
 	Watch   bool        `help:"Print updates until interrupted; with --json, one document per line."`
-	All     bool        `help:"List every server and every straggler."`
+	All     bool        `help:"List every rack, server and straggler."`
 }
 
 // Validate is called by kong after it has applied the flags.

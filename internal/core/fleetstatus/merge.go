@@ -47,6 +47,7 @@ func MergeSnapshots(current []AgedSnapshot, previous AgedSnapshot) *Snapshot {
 		}
 		selection.addNodes(listRememberedNodes(previous.Nodes, merged.RemovedNames, selection), previous.Age)
 	}
+	merged.Nodes = slices.Grow(merged.Nodes, len(selection))
 	for _, entries := range selection {
 		merged.Nodes = append(merged.Nodes, entries...)
 	}
@@ -64,6 +65,10 @@ func (s *Snapshot) selectController(state rollout.State) {
 // listRememberedNodes returns, as unreachable, the nodes that no tracker reaches and no operator has removed.
 func listRememberedNodes(nodes []NodeStatus, removedNames []string, selection nodeSelection) []NodeStatus {
 	var remembered []NodeStatus
+	isRemoved := make(map[string]bool, len(removedNames))
+	for _, name := range removedNames {
+		isRemoved[name] = true
+	}
 	for _, node := range nodes {
 		entries := selection[node.Name]
 		switch {
@@ -71,7 +76,7 @@ func listRememberedNodes(nodes []NodeStatus, removedNames []string, selection no
 			continue
 		case len(entries) > 0:
 			node.UnreachableReason = entries[0].UnreachableReason
-		case slices.Contains(removedNames, node.Name), node.IsEphemeral && node.SilentTime >= AbsenceTimeout: // its tombstone may be compacted
+		case isRemoved[node.Name], node.IsEphemeral && node.SilentTime >= AbsenceTimeout: // its tombstone may be compacted
 			continue
 		default:
 			node.UnreachableReason = "not known to the trackers that answer"

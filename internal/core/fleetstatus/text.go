@@ -30,7 +30,7 @@ type TextOptions struct {
 }
 
 // FormatStatus returns a summary of channel or, if it is empty, of every channel.
-// Its length depends on the number of racks, not of servers. The text contains
+// Its length depends on the number of sites, not of servers. The text contains
 // no control sequences.
 func FormatStatus(snapshot *Snapshot, channel string, options TextOptions) string {
 	names := []string{channel}
@@ -224,16 +224,24 @@ func formatRacks(rollout *Rollout, options TextOptions) string {
 			FormatRate(group.BytesPerSecond), group.DescribeTimeRemaining(), group.DescribeStates(),
 		})
 	}
+	isSummary := rollout.HasManyRacks() && !options.ListsAllServers
 	for _, site := range rollout.Children {
 		addRow(site.Site, site)
-		if options.OmitsRacks {
+		if options.OmitsRacks || isSummary {
 			continue
 		}
 		for _, rack := range site.Children {
 			addRow("  "+cmp.Or(rack.Rack, "(core)"), rack)
 		}
 	}
-	return FormatTable(rows)
+	if options.OmitsRacks || !isSummary {
+		return FormatTable(rows)
+	}
+	lagging := rollout.ListLaggingRacks()
+	for _, rack := range lagging {
+		addRow(rack.Site+"/"+cmp.Or(rack.Rack, "(core)"), rack)
+	}
+	return FormatTable(rows) + fmt.Sprintf("%d of %d racks are listed, for their stragglers or their lag (--all lists every rack)\n", len(lagging), len(rollout.ListRacks()))
 }
 
 func formatServers(rollout *Rollout) string {

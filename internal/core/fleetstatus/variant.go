@@ -1,9 +1,9 @@
 package fleetstatus
 
 import (
-	"strings"
 	"cmp"
 	"slices"
+	"strings"
 
 	"rackswarm/internal/format/record"
 )

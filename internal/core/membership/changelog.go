@@ -2,7 +2,6 @@ package membership
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"rackswarm/internal/format/trackerpb"
@@ -16,9 +15,18 @@ type ChangeLog struct {
 }
 
 // NewChangeLog returns the entries that the table has now.
-func (t *Table) NewChangeLog() ChangeLog {
-	log := ChangeLog{Version: t.version, members: make([]*trackerpb.Member, len(t.entries)), versions: make([]uint64, len(t.entries))}
-	for index, stored := range slices.SortedFunc(maps.Values(t.entries), compareVersions) {
+func (t *Table) NewChangeLog() ChangeLog { return t.newChangeLogAfter(0) }
+
+func (t *Table) newChangeLogAfter(version uint64) ChangeLog {
+	changes := make([]entry, 0, min(uint64(len(t.entries)), t.version-version))
+	for _, stored := range t.entries {
+		if stored.version > version {
+			changes = append(changes, stored)
+		}
+	}
+	slices.SortFunc(changes, compareVersions)
+	log := ChangeLog{Version: t.version, members: make([]*trackerpb.Member, len(changes)), versions: make([]uint64, len(changes))}
+	for index, stored := range changes {
 		log.members[index], log.versions[index] = stored.member, stored.version
 	}
 	return log

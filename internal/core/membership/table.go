@@ -47,11 +47,12 @@ type entry struct {
 
 // Table is one replica. The zero value is an empty table.
 type Table struct {
-	entries    map[string]entry
-	tombstones []*trackerpb.Member // of names that are not ephemeral, oldest first
-	shards     [shardCount]shard
-	digest     uint64
-	version    uint64
+	entries        map[string]entry
+	tombstones     []*trackerpb.Member // of names that are not ephemeral, oldest first
+	shards         [shardCount]shard
+	digest         uint64
+	version        uint64
+	lastingVersion uint64
 }
 
 // GetDigest returns a hash of the entries. Equal tables have equal digests.
@@ -59,6 +60,9 @@ func (t *Table) GetDigest() uint64 { return t.digest }
 
 // GetVersion returns the number of changes to this replica.
 func (t *Table) GetVersion() uint64 { return t.version }
+
+// GetLastingVersion returns the version of the last change to an entry that is or was not ephemeral.
+func (t *Table) GetLastingVersion() uint64 { return t.lastingVersion }
 
 // FindMember returns the member called name, unless it is unknown or removed.
 func (t *Table) FindMember(name string) (topology.Member, bool) {
@@ -85,7 +89,7 @@ func (t *Table) ListMembers() []topology.Member {
 
 // ListChanges returns the entries stored after version, oldest first. Version 0 selects all.
 func (t *Table) ListChanges(version uint64) *trackerpb.Membership {
-	return &trackerpb.Membership{Members: t.NewChangeLog().ListChanges(version)}
+	return &trackerpb.Membership{Members: t.newChangeLogAfter(version).members}
 }
 
 // ListDifferences returns the entries that other lacks or holds with other content.
@@ -189,7 +193,9 @@ func (t *Table) mergeEntry(member *trackerpb.Member) error {
 	}
 	t.entries[member.GetName()] = candidate
 	t.digest ^= current.hash ^ candidate.hash
-	t.version++
+	if t.version++; !member.IsEphemeral() || isKnown && !current.member.IsEphemeral() {
+		t.lastingVersion = t.version
+	}
 	t.updateShard(member)
 	t.updateTombstones(current.member, member)
 	return nil

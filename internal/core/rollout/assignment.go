@@ -21,6 +21,12 @@ type Assignment struct {
 	RollbackPosition record.Position
 }
 
+// Equal reports whether all fields are equal.
+func (a Assignment) Equal(other Assignment) bool {
+	return slices.Equal(a.BlockedPositions, other.BlockedPositions) && a.GrantedPosition == other.GrantedPosition &&
+		a.ConfirmedPosition == other.ConfirmedPosition && a.RollbackPosition == other.RollbackPosition
+}
+
 // WithoutGrant returns what remains of a while the server cannot reach the controller.
 func (a Assignment) WithoutGrant() Assignment {
 	a.GrantedPosition = record.Position{}

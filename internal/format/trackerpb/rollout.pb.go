@@ -803,10 +803,12 @@ type RelayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order.
 	NodeNames []string `protobuf:"bytes,1,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty"`
-	// If the member's table has another digest, it returns every server that it reaches.
+	// If the member's table has another digest, it also returns the servers of each bucket whose digest differs.
 	MembershipDigest uint64 `protobuf:"fixed64,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The XOR of the XXH64 hashes of the names that are not removed, by hash modulo the number of buckets. Without any, all differ.
+	NameDigests   []uint64 `protobuf:"fixed64,70,rep,packed,name=name_digests,json=nameDigests,proto3" json:"name_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayRequest) Reset() {
@@ -851,6 +853,13 @@ func (x *RelayRequest) GetMembershipDigest() uint64 {
 		return x.MembershipDigest
 	}
 	return 0
+}
+
+func (x *RelayRequest) GetNameDigests() []uint64 {
+	if x != nil {
+		return x.NameDigests
+	}
+	return nil
 }
 
 var File_internal_format_trackerpb_rollout_proto protoreflect.FileDescriptor
@@ -923,11 +932,12 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"is_started\x18\x03 \x01(\bR\tisStarted\"u\n" +
 	"\x0eControllerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
-	"\x05state\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\"Z\n" +
+	"\x05state\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\"}\n" +
 	"\fRelayRequest\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x01 \x03(\tR\tnodeNames\x12+\n" +
-	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigestB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
+	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12!\n" +
+	"\fname_digests\x18F \x03(\x06R\vnameDigestsB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
 
 var (
 	file_internal_format_trackerpb_rollout_proto_rawDescOnce sync.Once

@@ -69,7 +69,7 @@ func (t *Tracker) canMergeTable(current *session) bool {
 
 // listSessions includes those that are not admitted. It requires t.mutex.
 func (t *Tracker) listSessions() []*session {
-	sessions := slices.Clone(t.unadmitted)
+	sessions := append(make([]*session, 0, t.sessionCount), t.unadmitted...)
 	for _, known := range t.nodes {
 		sessions = append(sessions, known.sessions...)
 	}

@@ -4,31 +4,37 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/rollout"
+	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/support/wakeup"
 )
 
 const (
-	// controllerInterval is the longest time between two passes of the controller, and so the resolution of its timeouts.
+	// controllerInterval is the longest time between two passes of the controller in a small fleet, and so the resolution of its timeouts.
 	controllerInterval = 250 * time.Millisecond
 	// controllerIdleFactor is the least ratio of the time between two passes to the duration of the first.
 	controllerIdleFactor = 4
+	// controllerGapPerNode separates two passes in a large fleet, whose every node a pass visits.
+	controllerGapPerNode = 50 * time.Microsecond
 )
 
 // controller connects the rollout controller to the sessions.
 type controller struct {
 	filePath                   string
 	passRequests, saveRequests wakeup.Signal
+	encodedState               atomic.Pointer[trackerpb.ControllerChange]
 
 	// Tracker.mutex guards these.
 	// saved is the view of the last attempt to save the state. Sessions receive their assignments from it.
 	saved consensus.ControllerView
+	fleet record.State // of saved, with its rollbacks
+	// servers is the last result of listControlledServers.
+	servers map[string][]rollout.Server
 	// relayedReports holds, by node name, the reports that the leader has from other members.
 	relayedReports map[string]*relayedReport
 }
@@ -49,7 +55,7 @@ func (t *Tracker) runController(ctx context.Context) {
 				t.group.ProposeControllerEntry(view, entry)
 			}
 		}
-		if !wakeup.Sleep(ctx, min(controllerIdleFactor*time.Since(startedAt), controllerInterval)) {
+		if !wakeup.Sleep(ctx, max(min(controllerIdleFactor*time.Since(startedAt), controllerInterval), t.scaleByNodeCount(controllerGapPerNode))) {
 			return
 		}
 		select {
@@ -58,36 +64,6 @@ func (t *Tracker) runController(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// publishAssignments wakes the sessions whose assignments view changes.
-func (t *Tracker) publishAssignments(view consensus.ControllerView) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.logRolloutChanges(t.controller.saved.Log.State, view.Log.State)
-	t.controller.saved = view
-	for _, open := range t.listSessions() {
-		if t.findNewAssignments(open) != nil {
-			open.wake.Notify()
-		}
-	}
-}
-
-// findNewAssignments returns the assignments of a session, or nil if it has been sent equal ones. It requires t.mutex.
-func (t *Tracker) findNewAssignments(current *session) *trackerpb.Assignments {
-	view, assignments := t.controller.saved, &trackerpb.Assignments{}
-	if state := view.Log.State; view.IsCurrent && current.isOwner() && !current.member.IsOrigin {
-		fleet := state.ApplyRollbacks(view.Newest.GetState())
-		assignments.Version, assignments.GroupId = state.Version, fleet.Trackers.ID
-		for _, channel := range current.report.activations {
-			assignments.Assignments = append(assignments.Assignments, rollout.EncodeAssignment(channel.name, state.Assign(fleet, channel.name, current.member, channel.Report)))
-		}
-	}
-	isEqual := func(a, b *trackerpb.Assignment) bool { return proto.Equal(a, b) }
-	if assignments.GetGroupId() == current.sentAssignments.GetGroupId() && slices.EqualFunc(assignments.GetAssignments(), current.sentAssignments.GetAssignments(), isEqual) {
-		return nil
-	}
-	return assignments
 }
 
 // logRolloutChanges logs each step, halt and result that next adds to previous.

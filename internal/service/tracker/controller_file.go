@@ -27,6 +27,16 @@ func (c *controller) getAttemptFilePath() string {
 	return filepath.Join(filepath.Dir(c.filePath), attemptFileName)
 }
 
+// encodeState is rollout.EncodeState, once for the file and all snapshots. The caller must not modify the result.
+func (c *controller) encodeState(state rollout.State) *trackerpb.ControllerChange {
+	encoded := c.encodedState.Load()
+	if encoded == nil || encoded.GetVersion() != state.Version {
+		encoded = rollout.EncodeState(state)
+		c.encodedState.Store(encoded)
+	}
+	return encoded
+}
+
 // loadControllerState must follow Tracker.loadState.
 func (t *Tracker) loadControllerState() (rollout.State, error) {
 	var file trackerpb.ControllerFile
@@ -85,7 +95,7 @@ func (t *Tracker) runControllerSaver(ctx context.Context) {
 		view := t.group.GetControllerView()
 		t.events.ObserveController(view)
 		if state := view.Log.State; view.IsCurrent && state.Version != savedVersion {
-			err := trackerpb.WriteFile(t.controller.filePath, &trackerpb.ControllerFile{FormatVersion: trackerpb.FileFormatVersion, State: rollout.EncodeState(state)})
+			err := trackerpb.WriteFile(t.controller.filePath, &trackerpb.ControllerFile{FormatVersion: trackerpb.FileFormatVersion, State: t.controller.encodeState(state)})
 			if err == nil && savedVersion == 0 {
 				_ = os.Remove(t.controller.getAttemptFilePath())
 				_ = os.Remove(t.controller.getAttemptFilePath() + ".reserve")

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/trackerpb"
@@ -19,6 +21,8 @@ const (
 	relayInterval = 500 * time.Millisecond
 	// relayTimeout is how long such a server counts as reachable after an answer.
 	relayTimeout = 2 * time.Second
+	// namesPerBucket is the number of reports that a member sends for one name that the leader may lack.
+	namesPerBucket = 8
 )
 
 // relayedReport is the last report that another member has supplied for a server.
@@ -61,10 +65,10 @@ func (t *Tracker) newRelayRequest() *trackerpb.RelayRequest {
 		_, isMember := t.replica.FindMember(name)
 		return !isLeader || !isMember && now.Sub(relayed.relayedAt) > rollout.LossTimeout
 	})
-	if !isLeader {
+	if !isLeader || t.handshakes.HasBacklog(now) { // the missing servers are then mostly in its own queue
 		return nil
 	}
-	request := &trackerpb.RelayRequest{MembershipDigest: t.replica.GetDigest()}
+	request := &trackerpb.RelayRequest{MembershipDigest: t.replica.GetDigest(), NameDigests: t.computeNameDigests(1 + len(t.nodes)/namesPerBucket)}
 	for _, entry := range t.listEntries() {
 		if !entry.GetIsRemoved() && !t.getOrCreateNode(entry.GetName()).isReachable(now) {
 			request.NodeNames = append(request.NodeNames, entry.GetName())
@@ -74,15 +78,20 @@ func (t *Tracker) newRelayRequest() *trackerpb.RelayRequest {
 	return request
 }
 
-// listRelayedReports answers with the requested servers that this tracker reaches, or with all if the leader has another membership table.
+// listRelayedReports answers with the requested servers that this tracker reaches, and with those that the leader may not know.
 func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.RelayRequest) (*trackerpb.Snapshot, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, response := time.Now(), &trackerpb.Snapshot{}
+	digests := t.computeNameDigests(max(len(request.GetNameDigests()), 1))
+	isKnownToLeader := func(name string) bool {
+		bucketIndex := xxhash.Sum64String(name) % uint64(len(digests))
+		return request.GetMembershipDigest() == t.replica.GetDigest() || len(request.GetNameDigests()) > 0 && request.GetNameDigests()[bucketIndex] == digests[bucketIndex]
+	}
 	for _, entry := range t.listEntries() {
 		_, isRequested := slices.BinarySearch(request.GetNodeNames(), entry.GetName())
 		known := t.nodes[entry.GetName()]
-		if entry.GetIsRemoved() || entry.GetIsOrigin() || known == nil || !known.isReachable(now) || !isRequested && request.GetMembershipDigest() == t.replica.GetDigest() {
+		if entry.GetIsRemoved() || entry.GetIsOrigin() || known == nil || !known.isReachable(now) || !isRequested && isKnownToLeader(entry.GetName()) {
 			continue
 		}
 		status := &trackerpb.NodeStatus{

@@ -72,11 +72,17 @@ func (r *report) measureHealthyTime(activation activationReport) time.Duration {
 }
 
 // listControlledServers returns rollout.Input.Servers. Silence counts only since this tracker
-// became the leader, because it may itself have been cut off from the servers before.
+// became the leader, because it may itself have been cut off from the servers before. The next call overwrites the result.
 func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]rollout.Server {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, servers := time.Now(), map[string][]rollout.Server{}
+	for name, previous := range t.controller.servers {
+		if len(previous) > 0 {
+			servers[name] = previous[:0]
+		}
+	}
+	t.controller.servers = servers
 	listeningTime := min(now.Sub(leaderSince), t.measureListeningTime(now))
 	addServer := func(member *trackerpb.Member, status *report, isReachable bool) {
 		relayed := t.controller.relayedReports[member.GetName()]

@@ -13,6 +13,8 @@ const (
 	// saveInterval bounds what a crash loses. The nodes restore all of it,
 	// except the last report of a node that stays down.
 	saveInterval = time.Second
+	// saveGapPerNode extends it in a large fleet, while only reports and ephemeral entries change.
+	saveGapPerNode = time.Millisecond
 )
 
 func (t *Tracker) loadState() error {
@@ -40,6 +42,8 @@ func (t *Tracker) runSaver(ctx context.Context) {
 	ticker := time.NewTicker(saveInterval)
 	defer ticker.Stop()
 	var previousError error
+	var savedAt time.Time
+	var savedVersion uint64
 	for {
 		select {
 		case <-ticker.C:
@@ -48,6 +52,13 @@ func (t *Tracker) runSaver(ctx context.Context) {
 		}
 		t.ledger.RetryStore()
 		t.confirmDisk()
+		t.mutex.Lock()
+		version := t.replica.GetLastingVersion()
+		t.mutex.Unlock()
+		if previousError == nil && version == savedVersion && time.Since(savedAt) < t.scaleByNodeCount(saveGapPerNode) {
+			continue
+		}
+		savedAt, savedVersion = time.Now(), version
 		err := t.save()
 		if err != nil && previousError == nil {
 			t.logger.Error("tracker state not saved; retrying", "error", err)

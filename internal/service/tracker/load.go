@@ -19,9 +19,9 @@ const (
 	// A tracker is overloaded if a report waits for maxReportLag. It measures that every lagProbeInterval.
 	maxReportLag     = time.Second
 	lagProbeInterval = 500 * time.Millisecond
-	// Each overload doubles the report interval, up to maxDoublingCount times. Each recoveryTime without one halves it.
-	maxDoublingCount = 3
-	recoveryTime     = 15 * time.Second
+	// Each adjustmentInterval with an overload doubles the report interval, up to maxDoublingCount times. Each without one halves it.
+	maxDoublingCount   = 3
+	adjustmentInterval = 10 * time.Second
 )
 
 // handshakeQueue is the part of transport.HandshakeQueue that a tracker reads.
@@ -63,10 +63,11 @@ func (t *Tracker) runLagProbes(ctx context.Context) {
 func (t *Tracker) finishLagProbe(now time.Time) {
 	previousCount := t.load.doublingCount
 	if t.measureListeningTime(now); t.areReportsLate(now) {
-		t.load.doublingCount, t.load.adjustedAt = min(previousCount+1, maxDoublingCount), now
-		t.counters.overloads.Inc()
-	} else if now.Sub(t.load.adjustedAt) >= recoveryTime {
-		t.load.doublingCount, t.load.adjustedAt = max(previousCount-1, 0), now
+		if t.counters.overloads.Inc(); now.Sub(t.load.adjustedAt) >= adjustmentInterval {
+			t.load.doublingCount, t.load.adjustedAt = min(previousCount+1, maxDoublingCount), now
+		}
+	} else if previousCount > 0 && min(now.Sub(t.load.adjustedAt), now.Sub(t.load.overloadedAt)) >= adjustmentInterval {
+		t.load.doublingCount, t.load.adjustedAt = previousCount-1, now
 	}
 	if t.load.doublingCount > previousCount {
 		t.logger.Warn("tracker is overloaded; nodes will report less often", "report_lag", now.Sub(t.load.probeStartedAt), "report_interval", t.computeReportInterval())
@@ -96,4 +97,15 @@ func (t *Tracker) computeReportInterval() time.Duration {
 	otherCount := max(t.sessionCount-1, 0)
 	factor := max(min(1+otherCount/sessionsPerInterval, maxSmallFleetFactor), 1+otherCount/maxReportsPerInterval)
 	return trackerpb.MinReportInterval * time.Duration(factor<<t.load.doublingCount)
+}
+
+func (t *Tracker) countKnownNodes() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return max(len(t.nodes), t.sessionCount)
+}
+
+// scaleByNodeCount returns the time between two passes over all nodes that keeps their share of a core constant.
+func (t *Tracker) scaleByNodeCount(timePerNode time.Duration) time.Duration {
+	return time.Duration(t.countKnownNodes()) * timePerNode
 }

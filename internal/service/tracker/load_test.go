@@ -148,11 +148,11 @@ func TestReportIntervalFollowsTheLoad(t *testing.T) {
 		for _, expected := range []time.Duration{2, 4, 8, 8} {
 			f.load.probeStartedAt = time.Now().Add(-maxReportLag)
 			f.finishLagProbe(time.Now())
-			f.advance(reconcileInterval)
+			f.advance(adjustmentInterval)
 			require.Equal(t, expected, peer.settings.GetReportInterval()/time.Second)
 		}
 		for _, expected := range []time.Duration{4, 2, 1, 1} {
-			f.advance(recoveryTime)
+			f.advance(adjustmentInterval)
 			f.finishLagProbe(time.Now())
 			f.advance(reconcileInterval)
 			require.Equal(t, expected, peer.settings.GetReportInterval()/time.Second)

@@ -43,10 +43,7 @@ func (t *Tracker) runReconciler(ctx context.Context) {
 	for ctx.Err() == nil {
 		minDelay, maxDelay := t.reconcile(time.Now())
 		if t.onNodeCount != nil {
-			t.mutex.Lock()
-			nodeCount := max(len(t.nodes), t.sessionCount)
-			t.mutex.Unlock()
-			t.onNodeCount(nodeCount)
+			t.onNodeCount(t.countKnownNodes())
 		}
 		wakeup.Sleep(ctx, minDelay)
 		select {

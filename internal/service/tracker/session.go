@@ -60,7 +60,7 @@ type session struct {
 	isDigestUnknown bool
 	base            *base               // nil until the first digest is known
 	settings        *trackerpb.Settings // last sent
-	sentAssignments *trackerpb.Assignments
+	assignments     sessionAssignments
 	sentRecord      *record.Record // last sent; the dictionary of the next
 
 	requestedAt     time.Time // of the last request for records or membership
@@ -100,17 +100,18 @@ func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
 	defer t.closeSession(current)
 	t.recordHost(current.hello.GetMember(), conn.LocalAddr().String(), conn.RemoteAddr().String())
 
-	group, ctx := errgroup.WithContext(ctx)
+	writer, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	group.Go(func() error {
+	writer.Go(func() error {
 		err := t.writeMessages(ctx, current, conn)
 		if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
 			return nil // readMessages ends too, after the reports that the node sent before it died.
 		}
 		return err
 	})
-	group.Go(func() error { return t.readMessages(current, conn) })
-	t.logger.Debug("node disconnected", "node_name", current.member.Name, "error", group.Wait())
+	err = t.readMessages(current, conn)
+	cancel()
+	t.logger.Debug("node disconnected", "node_name", current.member.Name, "read_error", err, "write_error", writer.Wait())
 }
 
 func (t *Tracker) openSession(conn *transport.Conn, cancel context.CancelFunc) (*session, error) {
@@ -271,8 +272,8 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 		message.Traffic = nil // of another fleet's links
 	}
 	if t.updateReport(current, message, now); current.node != nil {
-		if message.GetDetails() != nil && t.findNewAssignments(current) != nil {
-			current.wake.Notify()
+		if message.GetDetails() != nil {
+			t.updateAssignments(current)
 		}
 		t.resolveDigest(current)
 		t.updateWitness(current)

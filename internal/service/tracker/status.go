@@ -1,14 +1,12 @@
 package tracker
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/monitoring"
@@ -53,7 +51,7 @@ func (t *Tracker) buildSnapshot(newest *record.Record, probeNumber uint64) *trac
 	snapshot.Envelope, snapshot.Changes = newest.GetEnvelope(), t.observation.changes.listChanges(t.ledger)
 	t.fillObservations(snapshot, probeNumber)
 	// This comes last, so that it is no older than the record and the reports.
-	snapshot.Controller = rollout.EncodeState(t.group.GetControllerView().Log.State)
+	snapshot.Controller = t.controller.encodeState(t.group.GetControllerView().Log.State)
 	return snapshot
 }
 
@@ -73,17 +71,6 @@ func (t *Tracker) fillObservations(snapshot *trackerpb.Snapshot, probeNumber uin
 		}
 	}
 	snapshot.Nodes = append(snapshot.Nodes, t.describeForkedNodes()...)
-}
-
-// listEntries returns the membership table, with its tombstones, in the order of fleetstatus.Snapshot.Nodes. It requires t.mutex.
-func (t *Tracker) listEntries() []*trackerpb.Member {
-	if cache := &t.observation; cache.entriesVersion != t.replica.GetVersion() {
-		cache.entries, cache.entriesVersion = t.replica.ListChanges(0).GetMembers(), t.replica.GetVersion()
-		slices.SortFunc(cache.entries, func(a, b *trackerpb.Member) int {
-			return cmp.Or(cmp.Compare(a.GetSite(), b.GetSite()), cmp.Compare(a.GetRack(), b.GetRack()), cmp.Compare(a.GetName(), b.GetName()))
-		})
-	}
-	return t.observation.entries
 }
 
 // describeName returns the owner of the name of member, and each duplicate.

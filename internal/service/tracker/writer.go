@@ -43,9 +43,7 @@ func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, erro
 	if err := t.addMembership(current, message); err != nil {
 		return nil, err
 	}
-	if message.Assignments = t.findNewAssignments(current); message.Assignments != nil {
-		current.sentAssignments = message.Assignments
-	}
+	message.Assignments = t.takeAssignments(current)
 	settings := t.selectSettings(current)
 	if settings != current.settings && !proto.Equal(settings, current.settings) {
 		message.Settings = settings

@@ -28,7 +28,7 @@ func (r *run) measureTime(ctx context.Context, name string, step func(context.Co
 
 // measureCPU returns a function that prints the mean CPU usage of the busiest tracker since this call.
 func (r *run) measureCPU(phaseName string) (printUsage func()) {
-	startedAt, before := time.Now(), make([]float64, len(r.trackers))
+	startedAt, before, workerSeconds := time.Now(), make([]float64, len(r.trackers)), r.workers.readCPUSeconds()
 	for index, tracker := range r.trackers {
 		before[index] = tracker.readUsage().cpuSeconds
 	}
@@ -37,7 +37,8 @@ func (r *run) measureCPU(phaseName string) (printUsage func()) {
 		for index, tracker := range r.trackers {
 			cpuSeconds = max(cpuSeconds, tracker.readUsage().cpuSeconds-before[index])
 		}
-		r.printFigure(phaseName+": CPU of the busiest tracker", cpuSeconds/time.Since(startedAt).Seconds(), fmt.Sprintf("cores (%.1f CPU seconds)", cpuSeconds))
+		r.printFigure(phaseName+": CPU of the busiest tracker", cpuSeconds/time.Since(startedAt).Seconds(),
+			fmt.Sprintf("cores (%.1f CPU seconds; the agents used %.1f)", cpuSeconds, r.workers.readCPUSeconds()-workerSeconds))
 	}
 }
 

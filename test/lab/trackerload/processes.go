@@ -119,13 +119,18 @@ func (t *trackerProcess) readUsage() usage {
 	if t.command == nil {
 		return t.exitedUsage
 	}
-	process, err := procfs.NewProc(t.command.Process.Pid)
+	running := readCommandUsage(t.command)
+	return usage{cpuSeconds: t.exitedUsage.cpuSeconds + running.cpuSeconds, peakResidentBytes: max(t.exitedUsage.peakResidentBytes, running.peakResidentBytes)}
+}
+
+func readCommandUsage(command *exec.Cmd) usage {
+	process, err := procfs.NewProc(command.Process.Pid)
 	if err != nil {
-		return t.exitedUsage
+		return usage{}
 	}
 	stat, _ := process.Stat() // a child can be read until it is awaited
 	status, _ := process.NewStatus()
-	return usage{cpuSeconds: t.exitedUsage.cpuSeconds + stat.CPUTime(), peakResidentBytes: max(t.exitedUsage.peakResidentBytes, status.VmHWM)}
+	return usage{cpuSeconds: stat.CPUTime(), peakResidentBytes: status.VmHWM}
 }
 
 // workerPool is the processes that run the agents.
@@ -140,7 +145,7 @@ func (p *workerPool) startWorkers(ctx context.Context, config *Config, trackerAd
 	var outputs []io.Reader
 	for index := range workerCount {
 		command := newPinnedCommand(ctx, cpuList, config.WorkerArgs...)
-		command.Stderr = os.Stderr
+		command.Stderr, command.Env = os.Stderr, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 2+strings.Count(cpuList, ",")/workerCount))
 		input, inputError := command.StdinPipe()
 		output, outputError := command.StdoutPipe()
 		if err := errors.Join(inputError, outputError, command.Start()); err != nil {
@@ -166,6 +171,13 @@ func (p *workerPool) sendCommand(command workerCommand) (err error) {
 		err = errors.Join(err, input.Encode(command))
 	}
 	return err
+}
+
+func (p *workerPool) readCPUSeconds() (seconds float64) {
+	for _, command := range p.commands {
+		seconds += readCommandUsage(command).cpuSeconds
+	}
+	return seconds
 }
 
 func (p *workerPool) killWorkers() {

@@ -16,8 +16,11 @@ type entryPool struct {
 	mutex   sync.RWMutex
 	entries []*trackerpb.Member
 	indexes map[entryKey]int
-	digests sync.Map // from the bytes of a set of indexes to a func() uint64
-	sets    sync.Map // from the hash of compressed entries to a func() (*big.Int, error)
+	// hashes has the digest of each of entries. Until hasReplacement is set, that of any table is their XOR.
+	hashes         []uint64
+	hasReplacement bool
+	digests        sync.Map // from the bytes of a set of indexes to a func() uint64
+	sets           sync.Map // from the hash of compressed entries to a func() (*big.Int, error)
 }
 
 type entryKey struct {
@@ -40,6 +43,9 @@ func (p *entryPool) addEntries(entries []*trackerpb.Member) *big.Int {
 		if !isKnown {
 			index = len(p.entries)
 			p.indexes[key], p.entries = index, append(p.entries, entry)
+			var table membership.Table
+			_ = table.Merge(&trackerpb.Membership{Members: []*trackerpb.Member{entry}}) // a tracker has validated it
+			p.hashes, p.hasReplacement = append(p.hashes, table.GetDigest()), p.hasReplacement || entry.GetGeneration() > 1
 		}
 		set.SetBit(set, index, 1)
 	}
@@ -79,7 +85,16 @@ func (t *pooledTable) MergeMessage(message *trackerpb.TrackerMessage) error {
 }
 
 func (t *pooledTable) GetDigest() uint64 {
-	if t.digest == 0 {
+	if t.digest != 0 {
+		return t.digest
+	}
+	t.pool.mutex.RLock()
+	hashes, hasReplacement := t.pool.hashes, t.pool.hasReplacement
+	t.pool.mutex.RUnlock()
+	for index, hash := range hashes {
+		t.digest ^= hash * uint64(t.received.Bit(index))
+	}
+	if hasReplacement {
 		computeDigest, _ := t.pool.digests.LoadOrStore(string(t.received.Bytes()), sync.OnceValue(func() uint64 { return t.buildTable().GetDigest() }))
 		t.digest = computeDigest.(func() uint64)() //nolint:forcetypeassert // the map holds no other type
 	}
