@@ -86,6 +86,10 @@ func TestEachServerDownloadsOnlyItsVariant(t *testing.T) {
 	fleet.waitForNodeChannel("agent-2", func(channel fleetstatus.NodeChannel) bool {
 		return channel.Variant == "gpu=a100" && channel.HookOutput == "gpu=a100\n"
 	})
+	Run(t, "verify", "--data-dir", fleet.Agents[1].DataDirectory, "--credentials", fleet.NodeCredentials).RequireSuccess(t)
+	WaitUntil(t, "the report counts one variant for each server", func() bool {
+		return strings.Contains(fleet.MustRun("report", "v1").Stdout, "1.3 MB transferred, 0 B saved")
+	})
 
 	fleet.MustRun(first.buildArgs("publish", "v1", "--wait")...)
 	fleet.Run(second.buildArgs("publish", "v1")...).RequireFailure(t, 1, "different content")

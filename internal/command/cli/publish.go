@@ -214,7 +214,11 @@ func (c *publicationFlags) printPlan(environment *environment, plan *operator.Pl
 		fmt.Fprintf(&text, "Expected time: %s, at %s per rack.\n", max(plan.ExpectedTime.Round(time.Second), time.Second), fleetstatus.FormatRate(plan.RackBytesPerSecond))
 	}
 	if plan.Sizes.ReusedBytes > 0 && !c.SkipRehash && !isStaged {
-		fmt.Fprintf(&text, "Each server also rereads the reused %s from its disk, which may take longer.\n", fleetstatus.FormatSize(plan.Sizes.ReusedBytes))
+		amount := fleetstatus.FormatSize(plan.Sizes.ReusedBytes)
+		if len(plan.Variants) > 0 {
+			amount = "part of its variant"
+		}
+		fmt.Fprintf(&text, "Each server also rereads the reused %s from its disk, which may take longer.\n", amount)
 	}
 	if plan.Discarded != nil {
 		fmt.Fprintf(&text, "The staged release %s would be discarded.\n", plan.Discarded.Name)

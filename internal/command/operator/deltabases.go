@@ -64,8 +64,14 @@ func (s baseSelector) isHeldByMost(digest manifest.Digest) bool {
 // listRecordedReleases returns the committed releases that the record mentions, newest first.
 func (s baseSelector) listRecordedReleases() (releases []record.Release) {
 	for _, channel := range s.state.Channels {
-		if releases = append(releases, channel.Recent...); channel.Active != nil {
-			releases = append(releases, *channel.Active) // A long chain of staged releases displaces it from Recent.
+		recorded := channel.Recent
+		if channel.Active != nil {
+			recorded = append(slices.Clip(recorded), *channel.Active) // A long chain of staged releases displaces it from Recent.
+		}
+		for index := range recorded {
+			for _, content := range record.ListContents(&recorded[index]) {
+				releases = append(releases, *content)
+			}
 		}
 	}
 	slices.SortFunc(releases, func(a, b record.Release) int { return b.Position.Compare(a.Position) })

@@ -192,16 +192,29 @@ func (r *rollout) updateServers(current *step, view *fleetstatus.Rollout) map[fl
 			lateCount++
 		}
 		if !server.DownloadedAt.IsZero() {
-			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+current.release.SizeBytes, state.ParticipantCount+1
+			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+node.TotalBytes, state.ParticipantCount+1
 		} else if node.Source.IsReachable {
-			scaledBytes := int64(math.Round(node.GetFraction() * float64(current.release.SizeBytes))) // A variant is smaller than its release.
-			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+scaledBytes, state.ParticipantCount+1
+			state.VerifiedBytes, state.ParticipantCount = state.VerifiedBytes+node.VerifiedBytes, state.ParticipantCount+1
 		}
 	}
 	r.Report.ServerCount, r.Report.ActivatedCount = len(state.Servers), counts[fleetstatus.PhaseActive]
 	r.Report.FailedCount = counts[fleetstatus.PhaseFailed] + counts[fleetstatus.PhaseCleared]
+	if current.release.HasVariants() {
+		r.Report.SizeBytes = cmp.Or(computeMeanSize(view.Servers), r.Report.SizeBytes)
+	}
 	r.Report.IsEndLate = 2*lateCount > len(state.Servers)
 	return counts
+}
+
+// computeMeanSize returns the mean size of the variants that servers select, or zero.
+func computeMeanSize(servers []*fleetstatus.Node) int64 {
+	var totalBytes, serverCount int64
+	for _, server := range servers {
+		if server.Variant != "" {
+			totalBytes, serverCount = totalBytes+server.TotalBytes, serverCount+1
+		}
+	}
+	return totalBytes / max(serverCount, 1)
 }
 
 func selectState(role fleetstatus.Role, counts map[fleetstatus.Phase]int) State {
@@ -220,7 +233,7 @@ func (r *rollout) addSample(view *fleetstatus.Rollout, activeCount int, isAfterG
 		return
 	}
 	roundFraction := func(fraction float64) float64 { return math.Floor(fraction*1e4) / 1e4 }
-	verified := computeRatio(float64(state.VerifiedBytes), float64(state.ParticipantCount)*float64(r.Report.SizeBytes))
+	verified := min(computeRatio(float64(state.VerifiedBytes), float64(state.ParticipantCount)*float64(r.Report.SizeBytes)), 1)
 	sample := Sample{
 		BusySeconds: roundSeconds(state.BusyTime), VerifiedFraction: roundFraction(verified), IsAfterGap: isAfterGap,
 		SlowestRackFraction: roundFraction(view.LowestRackFraction),

@@ -284,7 +284,7 @@ func (s *Source) takeBuffer(read *block) []byte {
 	if read.size < fullSize/2 {
 		return nil
 	}
-	if pooled, isPooled := s.buffers.Get().(*[]byte); isPooled {
+	if pooled, isPooled := blockBuffers.Get().(*[]byte); isPooled {
 		return *pooled
 	}
 	return make([]byte, fullSize+2*ReadMargin)
@@ -292,7 +292,7 @@ func (s *Source) takeBuffer(read *block) []byte {
 
 func (s *Source) returnBuffer(read *block) {
 	if cap(read.buffer) >= s.getBlockSize(s.locations[read.start].fileIndex) {
-		s.buffers.Put(new(read.buffer))
+		blockBuffers.Put(new(read.buffer))
 	}
 	read.data, read.buffer = nil, nil
 }

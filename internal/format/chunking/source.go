@@ -54,8 +54,10 @@ type Source struct {
 	baseFiles  []layout.File
 	locations  []pieceLocation // by piece index
 	windowSize int
-	buffers    sync.Pool // of *[]byte, for blocks
 }
+
+// blockBuffers holds *[]byte. The sources of a release's variants are read in turn, and so need the memory of one.
+var blockBuffers sync.Pool
 
 // pieceLocation is a position in a listed file.
 type pieceLocation struct {
