@@ -36,7 +36,7 @@ func (x *Index) ListRolloutEvents(state rollout.State, signed record.State) []*E
 				hasPosition(channel.Staged, key.position) && len(channel.Canaries) > 0
 			if isRunning {
 				start := key.newEvent(TypeRolloutStarted, current.ReleaseName, describeStart(channel, key.position))
-				listed = slices.Concat(listed, []*Event{start}, listSteps(snapshot, key, current, signed.GetChannel(channelName).GetPlan()))
+				listed = append(append(listed, start), listSteps(snapshot, key, current, signed.GetChannel(channelName).GetPlan())...)
 			}
 			if listed = append(listed, failures...); isRunning {
 				listed = append(listed, x.listHaltChanges(snapshot, key, current)...)

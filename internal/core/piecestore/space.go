@@ -22,7 +22,7 @@ var errEvicted = fmt.Errorf("%w: a later publication or a committed release has 
 func (s *Store) SetPolicy(policy retention.Policy) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.policy = &policy
+	s.policy = policy.WithIndex()
 }
 
 // Collect deletes what has expired under the policy, and cache while less than the reserve is

@@ -84,18 +84,25 @@ func (u *diskUsage) listReleasesLocked() {
 	}
 	u.policy, u.cacheDeadline = policy, policy.GetCacheDeadline()
 	u.Releases = []retention.Release{oldCacheIndex: {Priority: cache}, newCacheIndex: {Priority: cache, WriteTime: u.cacheDeadline}}
+	itemIndexes, isOpen := make(map[deletable]int, len(s.releases)), make(map[manifest.Digest]bool, len(s.openViews))
+	for index, item := range slices.Backward(u.items) {
+		itemIndexes[item] = index
+	}
+	for _, view := range s.openViews {
+		isOpen[view.manifestDigest] = true
+	}
 	addView := func(item deletable, view *View) *retention.Release {
-		if !slices.Contains(u.items, item) {
-			u.items = append(u.items, item)
+		if _, isListed := itemIndexes[item]; !isListed {
+			itemIndexes[item], u.items = len(u.items), append(u.items, item)
 			u.Releases = append(u.Releases, retention.Release{Priority: policy.GetManifestPriority(item.id), WriteTime: now})
 		}
-		u.owners[view] = slices.Index(u.items, item)
+		u.owners[view] = itemIndexes[item]
 		return &u.Releases[u.owners[view]]
 	}
 	for digest, view := range s.releases {
 		stored := addView(deletable{digest, true}, view)
 		// The publisher of a finished upload may be committing it.
-		if stored.IsOpen = s.isOpenLocked(digest); stored.Class == retention.ClassUpload && view.progress.IsDurable() && !slices.Contains(s.unfinishedDigests, digest) {
+		if stored.IsOpen = isOpen[digest]; stored.Class == retention.ClassUpload && view.progress.IsDurable() && !slices.Contains(s.unfinishedDigests, digest) {
 			stored.Class = retention.ClassPinned
 		}
 	}

@@ -13,6 +13,7 @@ package retention
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -63,6 +64,35 @@ type Policy struct {
 	// CacheDeadline expires the cache that was last written before it. It is zero while a release
 	// has yet to find the cached pieces that it reuses.
 	CacheDeadline time.Time
+
+	// ranks has the indexes of the Entries with each ID or manifest digest, in ascending order. It may be nil.
+	ranks map[manifest.Digest][]int
+}
+
+// WithIndex returns a copy of p that finds a priority without a scan of its Entries, which must not change afterwards.
+func (p *Policy) WithIndex() *Policy {
+	indexed := *p
+	indexed.ranks = make(map[manifest.Digest][]int, len(p.Entries))
+	for rank, entry := range p.Entries {
+		if indexed.ranks[entry.ID] = append(indexed.ranks[entry.ID], rank); entry.ManifestDigest != entry.ID {
+			indexed.ranks[entry.ManifestDigest] = append(indexed.ranks[entry.ManifestDigest], rank)
+		}
+	}
+	return &indexed
+}
+
+// iterateCandidates yields at least the entries whose ID or manifest digest is digest, with their ranks.
+func (p *Policy) iterateCandidates(digest manifest.Digest) iter.Seq2[int, Entry] {
+	if p.ranks == nil {
+		return slices.All(p.Entries)
+	}
+	return func(yield func(int, Entry) bool) {
+		for _, rank := range p.ranks[digest] {
+			if !yield(rank, p.Entries[rank]) {
+				return
+			}
+		}
+	}
 }
 
 // Priority orders releases by how long they are kept.
@@ -81,20 +111,20 @@ func (p Priority) Compare(other Priority) int {
 // GetPriority returns the priority of the release with the given ID. A nil Policy, as a node
 // has until it has caught up, pins every release.
 func (p *Policy) GetPriority(id manifest.Digest) Priority {
-	return p.findPriority(func(entry Entry) bool { return entry.ID == id })
+	return p.findPriority(id, func(entry Entry) bool { return entry.ID == id })
 }
 
 // GetManifestPriority is GetPriority for an engine that stores equal content once, whatever its ID.
 func (p *Policy) GetManifestPriority(digest manifest.Digest) Priority {
-	return p.findPriority(func(entry Entry) bool { return entry.ID == digest || entry.ManifestDigest == digest })
+	return p.findPriority(digest, func(entry Entry) bool { return entry.ID == digest || entry.ManifestDigest == digest })
 }
 
-func (p *Policy) findPriority(isMatch func(Entry) bool) Priority {
+func (p *Policy) findPriority(digest manifest.Digest, isMatch func(Entry) bool) Priority {
 	if p == nil {
 		return Priority{Class: ClassPinned}
 	}
 	best := Priority{Rank: len(p.Entries), IsProvisional: true}
-	for rank, entry := range p.Entries {
+	for rank, entry := range p.iterateCandidates(digest) {
 		if !isMatch(entry) {
 			continue
 		}

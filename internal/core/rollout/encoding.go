@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -22,11 +23,25 @@ func encodeChange(previous, next State) *trackerpb.ControllerChange {
 	change := &trackerpb.ControllerChange{BaseVersion: previous.Version, Version: next.Version, RecordPosition: record.EncodeOptionalPosition(next.RecordPosition)}
 	for _, name := range record.MergeNames(slices.Collect(maps.Keys(previous.Channels)), slices.Collect(maps.Keys(next.Channels))) {
 		before := previous.Channels[name]
+		if before.isEqualTo(next.Channels[name]) {
+			continue
+		}
 		if encoded := encodeChannel(name, before, next.Channels[name]); !proto.Equal(encoded, encodeChannel(name, before, before)) {
 			change.Channels = append(change.Channels, encoded)
 		}
 	}
 	return change
+}
+
+// isEqualTo is cheaper than a comparison of encodings. It may be false for two channels whose encodings are equal.
+func (c Channel) isEqualTo(other Channel) bool {
+	hasEqualRollouts := slices.EqualFunc(c.Rollouts, other.Rollouts, func(a, b *Rollout) bool {
+		own, others := *a, *b
+		own.Entries, own.RackHalts, others.Entries, others.RackHalts = nil, nil, nil, nil
+		return reflect.DeepEqual(&own, &others) && maps.Equal(a.RackHalts, b.RackHalts) && maps.Equal(a.Entries, b.Entries)
+	})
+	c.Rollouts, other.Rollouts = nil, nil
+	return hasEqualRollouts && reflect.DeepEqual(&c, &other)
 }
 
 func encodeChannel(name string, previous, next Channel) *trackerpb.ChannelChange {

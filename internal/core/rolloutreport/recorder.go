@@ -95,21 +95,23 @@ func (r *Recorder) Update(snapshot *fleetstatus.Snapshot, now time.Time) {
 	}
 	r.updatedAt = now
 	steps := listSteps(snapshot, now)
-	isInRecord := func(key rolloutKey) bool {
-		return slices.ContainsFunc(steps, func(current *step) bool { return current.getKey() == key })
+	isInRecord, byKey := make(map[rolloutKey]bool, len(steps)), make(map[rolloutKey]*rollout, len(steps))
+	for _, current := range steps {
+		isInRecord[current.getKey()] = true
 	}
-	maps.DeleteFunc(r.inherited, func(key rolloutKey, _ bool) bool { return !isInRecord(key) })
+	maps.DeleteFunc(r.inherited, func(key rolloutKey, _ bool) bool { return !isInRecord[key] })
 	for _, known := range r.rollouts {
-		if known.IsInRecord && !isInRecord(known.Key) {
+		if known.IsInRecord && !isInRecord[known.Key] {
 			known.leaveRecord(snapshot.State.GetChannel(known.Key.Channel), now)
+		} else if known.IsInRecord {
+			byKey[known.Key] = cmp.Or(byKey[known.Key], known)
 		}
 	}
 	for _, current := range steps {
 		current.isResuming = now.Sub(r.resumedAt) < fleetstatus.AbsenceTimeout
-		index := slices.IndexFunc(r.rollouts, func(known *rollout) bool { return known.IsInRecord && known.Key == current.getKey() })
-		if index < 0 {
+		if known := byKey[current.getKey()]; known == nil {
 			r.startRollout(current)
-		} else if known := r.rollouts[index]; known.Progress != nil && known.update(current) {
+		} else if known.Progress != nil && known.update(current) {
 			known.isDirty = true
 		}
 	}

@@ -57,7 +57,7 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 		return newDiskError(err)
 	}
 	s.mutex.Lock()
-	s.activated[channel] = r.id
+	s.activated[channel], s.activatedIDs = r.id, nil
 	delete(s.lostReleases, channel)
 	s.changeCount++
 	s.mutex.Unlock()

@@ -21,7 +21,7 @@ func (s *Store) SetPolicy(policy retention.Policy) {
 			r.retrySignal.Notify()
 		}
 	}
-	s.policy = &policy
+	s.policy = policy.WithIndex()
 }
 
 func (s *Store) getPolicy() *retention.Policy {
@@ -58,7 +58,13 @@ func (s *Store) isActivated(id manifest.Digest) bool {
 }
 
 func (s *Store) isActivatedLocked(id manifest.Digest) bool {
-	return slices.Contains(slices.Collect(maps.Values(s.activated)), id)
+	if s.activatedIDs == nil {
+		s.activatedIDs = make(map[manifest.Digest]bool, len(s.activated))
+		for activatedID := range maps.Values(s.activated) {
+			s.activatedIDs[activatedID] = true
+		}
+	}
+	return s.activatedIDs[id]
 }
 
 // closedState is what the store remembers about a release on disk.

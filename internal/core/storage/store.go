@@ -131,8 +131,10 @@ type Store struct {
 	unsealed  map[manifest.Digest]unsealedFiles // of closed rollback releases
 	claims    map[manifest.Digest]chan struct{} // closed when the claim ends
 	activated map[string]manifest.Digest        // by channel: the target that its symlink should have
-	policy    *retention.Policy
-	space     spaceReport
+	// activatedIDs caches the values of activated, or is nil.
+	activatedIDs map[manifest.Digest]bool
+	policy       *retention.Policy
+	space        spaceReport
 	// lostReleases holds, by channel, an active release that had no file when the store was opened, until the next activation.
 	lostReleases map[string]manifest.Digest
 	// scanErrorTimes holds, by release, the time of the first EIO since its last successful scan.

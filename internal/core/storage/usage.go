@@ -53,7 +53,7 @@ func (s *Store) listUsage() (*diskUsage, error) {
 		u.Releases = append(u.Releases, retention.Release{Priority: s.getPriority(id), WriteTime: s.readWriteTime(id)})
 	}
 	for _, r := range open {
-		user := slices.Index(ids, r.id)
+		user, _ := slices.BinarySearchFunc(ids, r.id, compareDigests)
 		u.Releases[user].IsOpen = true
 		for file := range r.listSourceFiles() {
 			if index := slices.Index(ids, file.release.id); index >= 0 {

@@ -29,6 +29,13 @@ import (
 // passInterval is how often an idle node applies the deadlines of its policy, and repeats failed maintenance.
 const passInterval = 10 * time.Second
 
+// A pass and the report after it take time for every replica. A node with many therefore
+// pauses after each pass, so that the next handles several changes. See journal/channel-scale.md.
+const (
+	maxUnpacedReplicaCount = 100
+	passGapPerReplica      = 50 * time.Microsecond
+)
+
 // listReadTimeout is how long an EIO of the list of releases counts as temporary, and not as a bad sector.
 const listReadTimeout = 2 * passInterval
 
@@ -131,6 +138,9 @@ func (s *Set) Run(ctx context.Context, reconcile func(context.Context, record.St
 		s.inherited.Store(new(s.inherited.Load().omitDecided(s.list.Load().list, time.Now())))
 		reconcile(ctx, s.state)
 		s.config.OnChange()
+		if len(s.replicas) > maxUnpacedReplicaCount {
+			wakeup.Sleep(ctx, time.Duration(len(s.replicas))*passGapPerReplica)
+		}
 		select {
 		case <-changed:
 		case <-s.wake:
@@ -341,7 +351,9 @@ func (s *Set) setPolicy(policy retention.Policy) {
 	s.policy, s.isUnretained, s.collectedAt = &policy, selectUnretained(policy), time.Time{}
 	s.config.Engine.SetPolicy(policy)
 	for _, running := range s.replicas {
-		running.retry.Notify()
+		if status := running.getStatus(); !status.wasComplete() || status.diskError != nil {
+			running.retry.Notify()
+		}
 	}
 }
 

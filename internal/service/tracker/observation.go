@@ -18,6 +18,7 @@ const (
 	// (journal/status.md).
 	minSnapshotGap        = 20 * time.Millisecond
 	snapshotGapPerSession = 500 * time.Microsecond
+	snapshotGapPerChannel = 150 * time.Microsecond
 	// maxObservationGap is the time without a snapshot after which the process is taken to have been paused.
 	maxObservationGap = 3 * observationInterval
 )
@@ -80,7 +81,7 @@ func (t *Tracker) repeatOnChange(ctx context.Context, step func() error) error {
 			t.observation.changed = make(chan struct{})
 		}
 		nodeChanged := t.observation.changed
-		gap := min(max(time.Duration(t.sessionCount)*snapshotGapPerSession, minSnapshotGap), observationInterval)
+		gap := min(max(time.Duration(t.sessionCount)*snapshotGapPerSession, time.Duration(len(t.ledger.GetNewest().GetState().Channels))*snapshotGapPerChannel, minSnapshotGap), observationInterval)
 		t.mutex.Unlock()
 		recordChanged := t.ledger.WatchChanges()
 		if err := step(); err != nil {
