@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/format/record/recordpb"
@@ -19,6 +20,8 @@ const (
 	patchPrefix = "\x72\x20"
 	// matchBlockSize is the shortest range that a patch takes from a changed part of its base, in bytes.
 	matchBlockSize = 16
+	// maxEditCount bounds the memory of a decoded patch.
+	maxEditCount = 1 << 16
 )
 
 // ErrUnknownBase reports a patch against a record that the receiver lacks.
@@ -39,8 +42,9 @@ func (r *Record) EncodePatch(base *Record) []byte {
 			builder.matchRanges(own, known)
 		}
 	}
-	edits := append(builder.edits, &recordpb.Patch_Edit{Literal: r.Envelope[builder.coveredSize:]})
-	if patch, err := proto.Marshal(&recordpb.Patch{BaseDigest: base.Digest[:], Edits: edits}); err == nil && len(patch) < len(r.Envelope) {
+	builder.edits = append(builder.edits, &recordpb.Patch_Edit{Literal: r.Envelope[builder.coveredSize:]})
+	patch, err := proto.Marshal(&recordpb.Patch{BaseDigest: base.Digest[:], Edits: builder.edits})
+	if err == nil && len(builder.edits) <= maxEditCount && len(patch) < len(r.Envelope) {
 		return patch
 	}
 	return r.Envelope
@@ -73,6 +77,13 @@ func ApplyPatch(encoded []byte, bases ...*Record) (envelope []byte, _ error) {
 	index := slices.IndexFunc(bases, func(base *Record) bool { return base != nil && base.Digest == digest })
 	if index < 0 {
 		return nil, fmt.Errorf("%w: %w: %x", ErrInvalid, ErrUnknownBase, digest)
+	}
+	for remaining, fieldCount := encoded, 0; len(remaining) > 0; fieldCount++ {
+		_, _, length := protowire.ConsumeField(remaining)
+		if length < 0 || fieldCount > maxEditCount {
+			return nil, fmt.Errorf("%w: patch is malformed, or has more than %d edits", ErrInvalid, maxEditCount)
+		}
+		remaining = remaining[length:]
 	}
 	var patch recordpb.Patch
 	if err := proto.Unmarshal(encoded, &patch); err != nil {
