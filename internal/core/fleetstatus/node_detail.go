@@ -102,6 +102,9 @@ func (s *Snapshot) describeNodeChannel(source *NodeStatus, local *ChannelReport,
 	return described
 }
 
+// maxDetailedChannelCount limits the channels in the text of one node.
+const maxDetailedChannelCount = 64
+
 // FormatNodeDetail returns the output of "rackswarm status NODE".
 func FormatNodeDetail(detail *NodeDetail) string {
 	role := "Server"
@@ -116,7 +119,11 @@ func FormatNodeDetail(detail *NodeDetail) string {
 	if detail.Labels != "" {
 		rows = slices.Insert(rows, 1, []string{"Labels", string(detail.Labels)})
 	}
-	for _, channel := range listPointers(detail.Channels) {
+	channels := listPointers(detail.Channels)
+	if len(channels) > maxDetailedChannelCount {
+		return FormatTable(append(rows, []string{"Channels", fmt.Sprintf("%d; --channel describes one, and --json all", len(channels))}))
+	}
+	for _, channel := range channels {
 		rows = append(append(rows, nil), channel.formatRows(detail.IsOrigin)...)
 	}
 	return FormatTable(rows)

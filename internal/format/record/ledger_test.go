@@ -17,10 +17,10 @@ import (
 	"rackswarm/internal/format/credentials/credentialstest"
 )
 
-func openLedger(t *testing.T, directory string, node *credentials.Credentials) *Ledger {
-	t.Helper()
+func openLedger(tb testing.TB, directory string, node *credentials.Credentials) *Ledger {
+	tb.Helper()
 	ledger, err := OpenLedger(directory, node)
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	return ledger
 }
 
@@ -29,11 +29,11 @@ func signAt(t *testing.T, operator *credentials.Credentials, sequence uint64) *R
 	return signState(t, operator, State{Position: Position{Sequence: sequence}})
 }
 
-func requireAccept(t *testing.T, ledger *Ledger, candidate *Record, expectedIsNewer bool) {
-	t.Helper()
+func requireAccept(tb testing.TB, ledger *Ledger, candidate *Record, expectedIsNewer bool) {
+	tb.Helper()
 	isNewer, err := ledger.Accept(candidate.Envelope)
-	require.NoError(t, err)
-	require.Equal(t, expectedIsNewer, isNewer)
+	require.NoError(tb, err)
+	require.Equal(tb, expectedIsNewer, isNewer)
 }
 
 func TestLedgerNeverMovesBackwards(t *testing.T) {

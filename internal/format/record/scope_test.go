@@ -15,16 +15,16 @@ import (
 type scopedFleet struct {
 	*credentialstest.Fleet
 
-	t             *testing.T
+	t             testing.TB
 	asr, tts      *credentials.Credentials
 	first, second *Record
 }
 
-func newScopedFleet(t *testing.T) *scopedFleet {
-	t.Helper()
-	f := &scopedFleet{Fleet: credentialstest.NewFleet(t), t: t}
-	f.asr = f.Issue(t, credentials.Identity{Role: credentials.RolePublisher, Name: "ci", Generation: 1, Channel: "asr"})
-	f.tts = f.Issue(t, credentials.Identity{Role: credentials.RolePublisher, Name: "ci", Generation: 1, Channel: "tts"})
+func newScopedFleet(tb testing.TB) *scopedFleet {
+	tb.Helper()
+	f := &scopedFleet{Fleet: credentialstest.NewFleet(tb), t: tb}
+	f.asr = f.Issue(tb, credentials.Identity{Role: credentials.RolePublisher, Name: "ci", Generation: 1, Channel: "asr"})
+	f.tts = f.Issue(tb, credentials.Identity{Role: credentials.RolePublisher, Name: "ci", Generation: 1, Channel: "tts"})
 	f.first = f.mustSign(f.Operator, nil, func(next *State) {
 		publishInChannel("llm", "v1")(next)
 		next.FleetName, next.Trackers = "test", TrackerGroup{ID: 1, Addresses: []string{"tracker:1"}}

@@ -60,7 +60,7 @@ func (s State) validateFleet() error {
 	case s.Position.Sequence == 0:
 		return errors.New("sequence number is 0, expected at least 1")
 	case len(s.Channels) > MaxChannelCount:
-		return fmt.Errorf("%d channels exceed the limit of %d", len(s.Channels), MaxChannelCount)
+		return fmt.Errorf("%d channels exceed the limit of %d; use an existing channel, or run `rackswarm remove-channel`", len(s.Channels), MaxChannelCount)
 	case min(s.Limits.RackIngressBitsPerSecond, s.Limits.RackEgressBitsPerSecond, s.Limits.SiteLinkBitsPerSecond) < 0:
 		return fmt.Errorf("bandwidth limits %+v include a negative rate", s.Limits)
 	}

@@ -74,7 +74,7 @@ func (x RemoveNodeResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RemoveNodeResponse_Outcome.Descriptor instead.
 func (RemoveNodeResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Member is the replicated entry of one node name. The higher generation wins.
@@ -564,7 +564,9 @@ type NodeMessage struct {
 	// The last Settings.probe_number that the node has received, in response to a new one.
 	ProbeNumber uint64 `protobuf:"varint,20,opt,name=probe_number,json=probeNumber,proto3" json:"probe_number,omitempty"`
 	// The process shuts down cleanly. The tracker closes the stream.
-	IsDeparting   bool `protobuf:"varint,30,opt,name=is_departing,json=isDeparting,proto3" json:"is_departing,omitempty"`
+	IsDeparting bool `protobuf:"varint,30,opt,name=is_departing,json=isDeparting,proto3" json:"is_departing,omitempty"`
+	// Replaces details if the node has more than 64 channels, and the same as in its last details on this stream.
+	DetailsChange *DetailsChange `protobuf:"bytes,60,opt,name=details_change,json=detailsChange,proto3" json:"details_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +671,67 @@ func (x *NodeMessage) GetIsDeparting() bool {
 	return false
 }
 
+func (x *NodeMessage) GetDetailsChange() *DetailsChange {
+	if x != nil {
+		return x.DetailsChange
+	}
+	return nil
+}
+
+// DetailsChange is the difference between two Details.
+type DetailsChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new value, with only the changed channels and the added held digests.
+	Details        *Details `protobuf:"bytes,1,opt,name=details,proto3" json:"details,omitempty"`
+	RemovedDigests [][]byte `protobuf:"bytes,2,rep,name=removed_digests,json=removedDigests,proto3" json:"removed_digests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DetailsChange) Reset() {
+	*x = DetailsChange{}
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetailsChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetailsChange) ProtoMessage() {}
+
+func (x *DetailsChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetailsChange.ProtoReflect.Descriptor instead.
+func (*DetailsChange) Descriptor() ([]byte, []int) {
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DetailsChange) GetDetails() *Details {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+func (x *DetailsChange) GetRemovedDigests() [][]byte {
+	if x != nil {
+		return x.RemovedDigests
+	}
+	return nil
+}
+
 // Settings is the part of a tracker's state that changes rarely.
 type Settings struct {
 	state                      protoimpl.MessageState `protogen:"open.v1"`
@@ -689,7 +752,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +764,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[7]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +777,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{7}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetReportIntervalMilliseconds() uint32 {
@@ -797,7 +860,7 @@ type TrackerMessage struct {
 
 func (x *TrackerMessage) Reset() {
 	*x = TrackerMessage{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +872,7 @@ func (x *TrackerMessage) String() string {
 func (*TrackerMessage) ProtoMessage() {}
 
 func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[8]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +885,7 @@ func (x *TrackerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerMessage.ProtoReflect.Descriptor instead.
 func (*TrackerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{8}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TrackerMessage) GetSettings() *Settings {
@@ -911,7 +974,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +986,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[9]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +999,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{9}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
 }
 
 // Records is a list of signed records in ascending order.
@@ -949,7 +1012,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1024,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[10]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1037,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{10}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Records) GetEnvelopes() [][]byte {
@@ -995,7 +1058,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1070,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[11]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1083,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{11}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryRequest) GetAfter() *recordpb.Position {
@@ -1048,7 +1111,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1123,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[12]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1136,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{12}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveNodeRequest) GetNames() []string {
@@ -1100,7 +1163,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1175,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[13]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1188,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{13}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveNodeResponse) GetOutcomes() []RemoveNodeResponse_Outcome {
@@ -1149,7 +1212,7 @@ type PeerFile struct {
 
 func (x *PeerFile) Reset() {
 	*x = PeerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1224,7 @@ func (x *PeerFile) String() string {
 func (*PeerFile) ProtoMessage() {}
 
 func (x *PeerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[14]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1237,7 @@ func (x *PeerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFile.ProtoReflect.Descriptor instead.
 func (*PeerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{14}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerFile) GetFormatVersion() uint32 {
@@ -1217,7 +1280,7 @@ type LastReport struct {
 
 func (x *LastReport) Reset() {
 	*x = LastReport{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1292,7 @@ func (x *LastReport) String() string {
 func (*LastReport) ProtoMessage() {}
 
 func (x *LastReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[15]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1305,7 @@ func (x *LastReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastReport.ProtoReflect.Descriptor instead.
 func (*LastReport) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{15}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LastReport) GetName() string {
@@ -1282,7 +1345,7 @@ type TrackerFile struct {
 
 func (x *TrackerFile) Reset() {
 	*x = TrackerFile{}
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1357,7 @@ func (x *TrackerFile) String() string {
 func (*TrackerFile) ProtoMessage() {}
 
 func (x *TrackerFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[16]
+	mi := &file_internal_format_trackerpb_tracker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1370,7 @@ func (x *TrackerFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackerFile.ProtoReflect.Descriptor instead.
 func (*TrackerFile) Descriptor() ([]byte, []int) {
-	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{16}
+	return file_internal_format_trackerpb_tracker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrackerFile) GetFormatVersion() uint32 {
@@ -1398,7 +1461,7 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x0ehas_stale_disk\x18\b \x01(\bR\fhasStaleDisk\x12#\n" +
 	"\ris_continuous\x18\x1e \x01(\bR\fisContinuous\x12'\n" +
 	"\x0faccepts_patches\x18< \x01(\bR\x0eacceptsPatches\x12B\n" +
-	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembershipJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xfa\x03\n" +
+	"\x1daccepts_compressed_membership\x18F \x01(\bR\x1bacceptsCompressedMembershipJ\x04\b\x03\x10\x04J\x04\b\x06\x10\a\"\xc6\x04\n" +
 	"\vNodeMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1b.rackswarm.tracker.v1.HelloR\x05hello\x12=\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1f.rackswarm.tracker.v1.InventoryR\tinventory\x127\n" +
@@ -1411,7 +1474,11 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"membership\x12%\n" +
 	"\x0efork_envelopes\x18\b \x03(\fR\rforkEnvelopes\x12!\n" +
 	"\fprobe_number\x18\x14 \x01(\x04R\vprobeNumber\x12!\n" +
-	"\fis_departing\x18\x1e \x01(\bR\visDeparting\"\xcd\x02\n" +
+	"\fis_departing\x18\x1e \x01(\bR\visDeparting\x12J\n" +
+	"\x0edetails_change\x18< \x01(\v2#.rackswarm.tracker.v1.DetailsChangeR\rdetailsChange\"q\n" +
+	"\rDetailsChange\x127\n" +
+	"\adetails\x18\x01 \x01(\v2\x1d.rackswarm.tracker.v1.DetailsR\adetails\x12'\n" +
+	"\x0fremoved_digests\x18\x02 \x03(\fR\x0eremovedDigests\"\xcd\x02\n" +
 	"\bSettings\x12@\n" +
 	"\x1creport_interval_milliseconds\x18\x01 \x01(\rR\x1areportIntervalMilliseconds\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
@@ -1487,7 +1554,7 @@ func file_internal_format_trackerpb_tracker_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_format_trackerpb_tracker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_format_trackerpb_tracker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(RemoveNodeResponse_Outcome)(0), // 0: rackswarm.tracker.v1.RemoveNodeResponse.Outcome
 	(*Member)(nil),                  // 1: rackswarm.tracker.v1.Member
@@ -1497,57 +1564,60 @@ var file_internal_format_trackerpb_tracker_proto_goTypes = []any{
 	(*Inventory)(nil),               // 5: rackswarm.tracker.v1.Inventory
 	(*Hello)(nil),                   // 6: rackswarm.tracker.v1.Hello
 	(*NodeMessage)(nil),             // 7: rackswarm.tracker.v1.NodeMessage
-	(*Settings)(nil),                // 8: rackswarm.tracker.v1.Settings
-	(*TrackerMessage)(nil),          // 9: rackswarm.tracker.v1.TrackerMessage
-	(*Empty)(nil),                   // 10: rackswarm.tracker.v1.Empty
-	(*Records)(nil),                 // 11: rackswarm.tracker.v1.Records
-	(*HistoryRequest)(nil),          // 12: rackswarm.tracker.v1.HistoryRequest
-	(*RemoveNodeRequest)(nil),       // 13: rackswarm.tracker.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),      // 14: rackswarm.tracker.v1.RemoveNodeResponse
-	(*PeerFile)(nil),                // 15: rackswarm.tracker.v1.PeerFile
-	(*LastReport)(nil),              // 16: rackswarm.tracker.v1.LastReport
-	(*TrackerFile)(nil),             // 17: rackswarm.tracker.v1.TrackerFile
-	(*recordpb.Position)(nil),       // 18: rackswarm.record.v1.Position
-	(*Details)(nil),                 // 19: rackswarm.tracker.v1.Details
-	(*Progress)(nil),                // 20: rackswarm.tracker.v1.Progress
-	(*Traffic)(nil),                 // 21: rackswarm.tracker.v1.Traffic
-	(*Assignments)(nil),             // 22: rackswarm.tracker.v1.Assignments
-	(*LinkCounter)(nil),             // 23: rackswarm.tracker.v1.LinkCounter
-	(*ReleaseTraffic)(nil),          // 24: rackswarm.tracker.v1.ReleaseTraffic
+	(*DetailsChange)(nil),           // 8: rackswarm.tracker.v1.DetailsChange
+	(*Settings)(nil),                // 9: rackswarm.tracker.v1.Settings
+	(*TrackerMessage)(nil),          // 10: rackswarm.tracker.v1.TrackerMessage
+	(*Empty)(nil),                   // 11: rackswarm.tracker.v1.Empty
+	(*Records)(nil),                 // 12: rackswarm.tracker.v1.Records
+	(*HistoryRequest)(nil),          // 13: rackswarm.tracker.v1.HistoryRequest
+	(*RemoveNodeRequest)(nil),       // 14: rackswarm.tracker.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),      // 15: rackswarm.tracker.v1.RemoveNodeResponse
+	(*PeerFile)(nil),                // 16: rackswarm.tracker.v1.PeerFile
+	(*LastReport)(nil),              // 17: rackswarm.tracker.v1.LastReport
+	(*TrackerFile)(nil),             // 18: rackswarm.tracker.v1.TrackerFile
+	(*recordpb.Position)(nil),       // 19: rackswarm.record.v1.Position
+	(*Details)(nil),                 // 20: rackswarm.tracker.v1.Details
+	(*Progress)(nil),                // 21: rackswarm.tracker.v1.Progress
+	(*Traffic)(nil),                 // 22: rackswarm.tracker.v1.Traffic
+	(*Assignments)(nil),             // 23: rackswarm.tracker.v1.Assignments
+	(*LinkCounter)(nil),             // 24: rackswarm.tracker.v1.LinkCounter
+	(*ReleaseTraffic)(nil),          // 25: rackswarm.tracker.v1.ReleaseTraffic
 }
 var file_internal_format_trackerpb_tracker_proto_depIdxs = []int32{
-	18, // 0: rackswarm.tracker.v1.Member.departure_position:type_name -> rackswarm.record.v1.Position
+	19, // 0: rackswarm.tracker.v1.Member.departure_position:type_name -> rackswarm.record.v1.Position
 	1,  // 1: rackswarm.tracker.v1.Membership.members:type_name -> rackswarm.tracker.v1.Member
 	2,  // 2: rackswarm.tracker.v1.Topology.site_links:type_name -> rackswarm.tracker.v1.SiteLink
-	18, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
+	19, // 3: rackswarm.tracker.v1.Inventory.record_position:type_name -> rackswarm.record.v1.Position
 	1,  // 4: rackswarm.tracker.v1.Hello.member:type_name -> rackswarm.tracker.v1.Member
 	6,  // 5: rackswarm.tracker.v1.NodeMessage.hello:type_name -> rackswarm.tracker.v1.Hello
 	5,  // 6: rackswarm.tracker.v1.NodeMessage.inventory:type_name -> rackswarm.tracker.v1.Inventory
-	19, // 7: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
-	20, // 8: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
-	21, // 9: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
+	20, // 7: rackswarm.tracker.v1.NodeMessage.details:type_name -> rackswarm.tracker.v1.Details
+	21, // 8: rackswarm.tracker.v1.NodeMessage.progress:type_name -> rackswarm.tracker.v1.Progress
+	22, // 9: rackswarm.tracker.v1.NodeMessage.traffic:type_name -> rackswarm.tracker.v1.Traffic
 	3,  // 10: rackswarm.tracker.v1.NodeMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 11: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
-	8,  // 12: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
-	3,  // 13: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
-	18, // 14: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
-	22, // 15: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
-	18, // 16: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
-	18, // 17: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
-	0,  // 18: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
-	3,  // 19: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	4,  // 20: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
-	19, // 21: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
-	20, // 22: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
-	3,  // 23: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
-	16, // 24: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
-	23, // 25: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
-	24, // 26: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 11: rackswarm.tracker.v1.NodeMessage.details_change:type_name -> rackswarm.tracker.v1.DetailsChange
+	20, // 12: rackswarm.tracker.v1.DetailsChange.details:type_name -> rackswarm.tracker.v1.Details
+	4,  // 13: rackswarm.tracker.v1.Settings.topology:type_name -> rackswarm.tracker.v1.Topology
+	9,  // 14: rackswarm.tracker.v1.TrackerMessage.settings:type_name -> rackswarm.tracker.v1.Settings
+	3,  // 15: rackswarm.tracker.v1.TrackerMessage.membership:type_name -> rackswarm.tracker.v1.Membership
+	19, // 16: rackswarm.tracker.v1.TrackerMessage.records_request:type_name -> rackswarm.record.v1.Position
+	23, // 17: rackswarm.tracker.v1.TrackerMessage.assignments:type_name -> rackswarm.tracker.v1.Assignments
+	19, // 18: rackswarm.tracker.v1.HistoryRequest.after:type_name -> rackswarm.record.v1.Position
+	19, // 19: rackswarm.tracker.v1.HistoryRequest.before:type_name -> rackswarm.record.v1.Position
+	0,  // 20: rackswarm.tracker.v1.RemoveNodeResponse.outcomes:type_name -> rackswarm.tracker.v1.RemoveNodeResponse.Outcome
+	3,  // 21: rackswarm.tracker.v1.PeerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	4,  // 22: rackswarm.tracker.v1.PeerFile.topology:type_name -> rackswarm.tracker.v1.Topology
+	20, // 23: rackswarm.tracker.v1.LastReport.details:type_name -> rackswarm.tracker.v1.Details
+	21, // 24: rackswarm.tracker.v1.LastReport.progress:type_name -> rackswarm.tracker.v1.Progress
+	3,  // 25: rackswarm.tracker.v1.TrackerFile.membership:type_name -> rackswarm.tracker.v1.Membership
+	17, // 26: rackswarm.tracker.v1.TrackerFile.reports:type_name -> rackswarm.tracker.v1.LastReport
+	24, // 27: rackswarm.tracker.v1.TrackerFile.links:type_name -> rackswarm.tracker.v1.LinkCounter
+	25, // 28: rackswarm.tracker.v1.TrackerFile.releases:type_name -> rackswarm.tracker.v1.ReleaseTraffic
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_format_trackerpb_tracker_proto_init() }
@@ -1563,7 +1633,7 @@ func file_internal_format_trackerpb_tracker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_format_trackerpb_tracker_proto_rawDesc), len(file_internal_format_trackerpb_tracker_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -214,6 +214,12 @@ func (t *Tracker) readMessages(current *session, conn *transport.Conn) error {
 }
 
 func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage, now time.Time) error {
+	if change := message.GetDetailsChange(); change != nil {
+		t.lockForSession()
+		previous := current.report.details
+		t.mutex.Unlock()
+		message.Details = change.ApplyTo(previous)
+	}
 	if err := fleetstatus.ValidateDetails(message.GetDetails()); err != nil {
 		return err
 	}

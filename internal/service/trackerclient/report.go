@@ -66,7 +66,11 @@ func (e *reportEncoder) isUrgent(report *fleetstatus.Report, inventory *trackerp
 func (e *reportEncoder) encode(message *trackerpb.NodeMessage, report *fleetstatus.Report, inventory *trackerpb.Inventory) {
 	details, progress := e.encodeReport(report)
 	message.Inventory = replaceIfChanged(&e.inventory, inventory)
+	previous := e.details
 	message.Details = replaceIfChanged(&e.details, details)
+	if message.DetailsChange = trackerpb.NewDetailsChange(previous, message.GetDetails()); message.DetailsChange != nil {
+		message.Details = nil
+	}
 	message.Progress = replaceIfChanged(&e.progress, progress)
 	for key, count := range report.Traffic {
 		sent := e.traffic[key]

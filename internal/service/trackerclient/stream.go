@@ -317,9 +317,12 @@ func (c *connection) getStatus() fleetstatus.Report {
 // sendUrgentReport sends a report if the node's details have changed. Above the
 // rate of limiter it brings the next scheduled report forward instead.
 func (c *connection) sendUrgentReport(limiter *rate.Limiter) error {
+	if c.isReportAdvanced {
+		return nil
+	}
 	report := c.getStatus()
 	inventory, _ := c.session.getInventory(false)
-	if c.isReportAdvanced || !c.encoder.isUrgent(&report, inventory) {
+	if !c.encoder.isUrgent(&report, inventory) {
 		return nil
 	}
 	if !limiter.Allow() {
