@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+
+	"rackswarm/internal/service/transport"
 )
 
 // Buffer capacities rise from minBufferBytes in steps of a quarter of the
@@ -22,6 +24,9 @@ var bufferPools [4 * (32 - minBufferShift)]sync.Pool
 type frameBuffer struct {
 	bytes     []byte
 	sizeClass int
+
+	isEncrypted bool // the payload is ciphertext under key
+	key         transport.PayloadKey
 }
 
 // findSizeClass returns the smallest class that holds payloadBytes, and its capacity.
@@ -40,8 +45,9 @@ func allocateFrame(h header) *frameBuffer {
 	sizeClass, capacity := findSizeClass(h.payloadBytes)
 	frame, isPooled := bufferPools[sizeClass].Get().(*frameBuffer)
 	if !isPooled {
-		frame = &frameBuffer{bytes: make([]byte, headerBytes+capacity), sizeClass: sizeClass}
+		frame = &frameBuffer{bytes: make([]byte, headerBytes+capacity+transport.PayloadOverhead), sizeClass: sizeClass}
 	}
+	frame.isEncrypted = false
 	frame.setHeader(h)
 	return frame
 }

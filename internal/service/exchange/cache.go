@@ -20,8 +20,8 @@ type cacheKey struct {
 }
 
 // cachedPiece is the frame that answers requests for a verified piece in one
-// encoding. Concurrent uploads share it, so the disk read and the encoding each
-// happen once.
+// encoding. Concurrent uploads share it, so the disk read, the encoding and the
+// encryption each happen once.
 type cachedPiece struct {
 	cacheKey
 
@@ -192,5 +192,5 @@ func (e *Exchange) loadFrame(piece *cachedPiece) (*frameBuffer, error) {
 		return nil, fmt.Errorf("read piece %d of content %d: %w", piece.index, content.id, err)
 	}
 	raw.setPayload(data)
-	return e.encodeFrame(piece, raw), nil
+	return e.encodeFrame(piece, raw).encryptPayload(), nil
 }

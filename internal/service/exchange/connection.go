@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -34,6 +35,8 @@ type connection struct {
 
 	reader *bufio.Reader
 	hello  *exchangepb.Hello // nil on a dialled connection
+	// detachedReader is set on a dialled data connection.
+	detachedReader io.Reader
 }
 
 // newConnection makes the kernel fail conn once sent data stays unacknowledged,

@@ -239,17 +239,18 @@ func (d *downloader) runConnection(ctx context.Context) {
 		return
 	}
 	d.hasProgressed.Store(true)
+	conn.detachedReader = conn.OpenDetachedReader()
 	state := conn.GetTCPState()
 	d.updater = windowUpdater{conn: conn, segmentBytes: state.SegmentBytes}
 	e.mutex.Lock()
 	e.hostRoundTrip = cmp.Or(min(e.hostRoundTrip, state.MinRoundTrip), e.hostRoundTrip, state.MinRoundTrip)
 	hello := e.buildHello(d.peer)
-	hello.Stripe = uint32(d.index)
+	hello.Stripe, hello.AcceptsDetachedPayloads = uint32(d.index), true
 	err = d.outbox.prependMessage(hello)
 	e.mutex.Unlock()
 	e.goroutines.Go(func() { failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })
 	for err == nil {
-		err = d.receiveResponse(ctx, conn.reader)
+		err = d.receiveResponse(ctx, conn)
 	}
 	failConnection(fmt.Errorf("receive response: %w", err))
 }

@@ -212,7 +212,9 @@ func TestSlowDiskBoundsMemoryAndDelaysRemoval(t *testing.T) {
 	for index := range pieces {
 		sink.injectActions(buildFetch("source", index, false))
 	}
-	waitUntil(t, func() bool { return content.writeCount.Load() >= expectedWrites })
+	waitUntil(t, func() bool {
+		return sink.GetStatistics().DownloadedBytes >= maxDownloadBytes && content.writeCount.Load() >= maxDecryptedBytes/largePieceBytes
+	})
 
 	removed := make(chan struct{})
 	go func() {
@@ -224,8 +226,10 @@ func TestSlowDiskBoundsMemoryAndDelaysRemoval(t *testing.T) {
 		t.Error("RemoveContent returned during a WritePiece")
 	case <-time.After(200 * time.Millisecond):
 	}
+	blockedWriteCount := content.writeCount.Load()
 	close(diskResumed)
 	receiveValue(t, removed)
+	require.EqualValues(t, maxDecryptedBytes/largePieceBytes, blockedWriteCount)
 	for range pieces {
 		require.Equal(t, swarm.OutcomeCancelled, receiveValue(t, sink.fetches).Outcome)
 	}

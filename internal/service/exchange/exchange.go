@@ -12,7 +12,7 @@
 //   - Every FetchPiece gets exactly one FetchFinished.
 //   - Only bytes that Content verified are cached or sent.
 //   - Control messages to a peer arrive in order until a PeerDisconnected.
-//   - Piece memory is bounded by the cache, the upload limits, maxDownloadBytes and maxDecodedBytes.
+//   - Piece memory is bounded by the cache, the upload limits, maxDownloadBytes, maxDecryptedBytes and maxDecodedBytes.
 //
 // # Concurrency
 //
@@ -76,6 +76,7 @@ type Exchange struct {
 	goroutines sync.WaitGroup
 
 	downloadMemory   *semaphore.Weighted
+	decryptMemory    *semaphore.Weighted
 	decodeMemory     *semaphore.Weighted
 	encodeMemory     *semaphore.Weighted
 	loadSlots        chan struct{}
@@ -122,6 +123,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		lifetime:         lifetime,
 		stop:             stop,
 		downloadMemory:   semaphore.NewWeighted(maxDownloadBytes),
+		decryptMemory:    semaphore.NewWeighted(maxDecryptedBytes),
 		decodeMemory:     semaphore.NewWeighted(maxDecodedBytes),
 		encodeMemory:     semaphore.NewWeighted(maxDeltaEncodeBytes),
 		loadSlots:        make(chan struct{}, loadCount),

@@ -29,6 +29,7 @@ func FuzzReceiveResponses(f *testing.F) {
 	f.Add(slices.Concat(header{kindRawPiece, pieceKey{testContent, 0}, 64, encodingPlain}.appendTo(nil), pieces[0],
 		header{kindBusy, pieceKey{testContent, 1}, 0, encodingPlain}.appendTo(nil)))
 	f.Add(append(header{kindEncodedPiece, pieceKey{testContent, 0}, 3, encodingPlain}.appendTo(nil), 1, 2, 3))
+	f.Add(slices.Concat(buildDetachedFrame(pieces[0])))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		node, content := newOfflineNode(t, pieces)
 		d := &downloader{exchange: node.Exchange, path: new(peerPath), stripeKey: stripeKey{peer: "mock"}, cancel: func() {}, outbox: newOutbox()}
@@ -38,7 +39,7 @@ func FuzzReceiveResponses(f *testing.F) {
 		reader := bufio.NewReader(bytes.NewReader(stream))
 		var err error
 		for err == nil {
-			err = d.receiveResponse(t.Context(), reader)
+			err = d.receiveResponse(t.Context(), &connection{reader: reader, detachedReader: reader})
 		}
 		d.closeConnection(err)
 

@@ -30,6 +30,9 @@ const (
 	// It is a strict limit, which the largest manifest fits.
 	maxDownloadBytes = manifest.MaxEncodedSize
 
+	// maxDecryptedBytes bounds the plaintext copies of the pieces that are being decoded and written.
+	maxDecryptedBytes = 16 << 20
+
 	// maxDecodedBytes bounds the encoded pieces that are being decoded and written, by
 	// their decoded size. The others wait in their smaller form.
 	maxDecodedBytes = 16 << 20

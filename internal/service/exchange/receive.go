@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -18,12 +17,16 @@ var refusalOutcomes = map[frameKind]swarm.Outcome{
 }
 
 // receiveResponse reads the answer to the oldest sent request.
-func (d *downloader) receiveResponse(ctx context.Context, reader *bufio.Reader) error {
-	response, err := readHeader(reader)
+func (d *downloader) receiveResponse(ctx context.Context, conn *connection) error {
+	response, err := readHeader(conn.reader)
 	if err != nil {
 		return err
 	}
 	d.hasProgressed.Store(true)
+	isDetached := response.kind&kindDetachedFlag != 0 && response.payloadBytes > 0
+	if isDetached {
+		response.kind -= kindDetachedFlag
+	}
 	fetch, err := d.matchResponse(response)
 	if fetch == nil {
 		return err
@@ -38,7 +41,8 @@ func (d *downloader) receiveResponse(ctx context.Context, reader *bufio.Reader) 
 		return fmt.Errorf("wait for download memory: %w", err)
 	}
 	frame := allocateFrame(response)
-	err = d.readPayload(reader, frame.getPayload(), fetch.budgetBytes > 0)
+	frame.isEncrypted = isDetached
+	err = d.readFrame(conn, frame, fetch.budgetBytes > 0)
 	if err != nil || !d.beginWrite(fetch, response) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)
@@ -127,7 +131,7 @@ func (e *Exchange) storePiece(fetch *fetch, response header, frame *frameBuffer)
 	// requested encoding. The frame then answers only requests for a simpler one.
 	piece := &cachedPiece{cacheKey: cacheKey{response.key, response.encoding}, shared: content, sizeBytes: fetch.sizeBytes, frame: frame, referenceCount: 1}
 	piece.loadOnce.Do(func() {})
-	outcome, err := e.decodeAndWritePiece(fetch, response, frame)
+	outcome, err := e.decryptAndWritePiece(fetch, response, frame)
 	if outcome == swarm.OutcomeCorrupt {
 		e.config.Logger.Warn("corrupt piece from peer", "peer", fetch.Peer, "piece_index", fetch.Piece, "error", err)
 	} else if err != nil {

@@ -259,7 +259,7 @@ func (u *uploader) writeResponse(upload upload) error {
 	if err != nil {
 		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)
 		err = u.writeRefusal(upload.request, kindMissing)
-	} else if err = u.writeFrame(frame.bytes, upload.request.kind); err == nil {
+	} else if err = u.writeFrame(frame, upload.request.kind); err == nil {
 		sentBytes = len(frame.getPayload())
 	}
 
@@ -275,12 +275,12 @@ func (u *uploader) writeResponse(upload upload) error {
 }
 
 func (u *uploader) writeRefusal(request header, refusal frameKind) error {
-	return u.writeFrame(header{kind: refusal, key: request.key}.appendTo(nil), request.kind)
+	return u.writeFrame(&frameBuffer{bytes: header{kind: refusal, key: request.key}.appendTo(nil)}, request.kind)
 }
 
 // writeFrame fails if the peer reads frame, and the socket's backlog before it,
 // slower than the minimum rate for requestKind.
-func (u *uploader) writeFrame(frame []byte, requestKind frameKind) error {
+func (u *uploader) writeFrame(frame *frameBuffer, requestKind frameKind) error {
 	minRate := minCrossRackUploadRate
 	if requestKind == kindRequestInRack {
 		minRate = minInRackUploadRate
@@ -290,10 +290,9 @@ func (u *uploader) writeFrame(frame []byte, requestKind frameKind) error {
 			return fmt.Errorf("enable pacing: %w", err)
 		}
 	}
-	transferTime := time.Duration(len(frame)+maxUnsentSocketBytes) * time.Second / time.Duration(minRate)
+	transferTime := time.Duration(len(frame.bytes)+maxUnsentSocketBytes) * time.Second / time.Duration(minRate)
 	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.limits.stallTimeout + transferTime)); err != nil {
 		return err
 	}
-	_, err := u.conn.Write(frame)
-	return err
+	return u.conn.sendFrame(frame)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"sync"
 )
@@ -15,7 +16,8 @@ var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 type batchingConn struct {
 	net.Conn
 
-	tcp net.Conn // the socket below Conn
+	tcp    net.Conn  // the socket below Conn
+	reader io.Reader // Conn, or a recordReader of it
 
 	// mutex is needed because TLS also writes while it reads: alerts and key updates.
 	mutex    sync.Mutex
@@ -23,14 +25,16 @@ type batchingConn struct {
 	writeErr error
 }
 
+func (c *batchingConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
 func (c *batchingConn) Write(record []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.batch == nil {
-		c.send(record)
+		c.send(record, nil)
 	} else {
 		if len(*c.batch)+len(record) > maxBatchSize {
-			c.flush()
+			c.flush(nil)
 		}
 		*c.batch = append(*c.batch, record...)
 	}
@@ -40,8 +44,8 @@ func (c *batchingConn) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
-// batchWrites buffers what writeRecords writes, then sends it. Calls must not overlap.
-func (c *batchingConn) batchWrites(writeRecords func() error) error {
+// batchWrites buffers what writeRecords writes, then sends it and suffix. Calls must not overlap.
+func (c *batchingConn) batchWrites(suffix []byte, writeRecords func() error) error {
 	c.mutex.Lock()
 	c.batch, _ = batchPool.Get().(*[]byte)
 	c.mutex.Unlock()
@@ -50,7 +54,7 @@ func (c *batchingConn) batchWrites(writeRecords func() error) error {
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.flush()
+	c.flush(suffix)
 	batchPool.Put(c.batch)
 	c.batch = nil
 	if err != nil {
@@ -59,14 +63,20 @@ func (c *batchingConn) batchWrites(writeRecords func() error) error {
 	return c.writeErr
 }
 
-func (c *batchingConn) flush() {
-	c.send(*c.batch)
+func (c *batchingConn) flush(suffix []byte) {
+	c.send(*c.batch, suffix)
 	*c.batch = (*c.batch)[:0]
 }
 
 // send keeps the first error, since a partly written record corrupts the TLS stream.
-func (c *batchingConn) send(data []byte) {
-	if c.writeErr == nil && len(data) > 0 {
-		_, c.writeErr = c.Conn.Write(data)
+func (c *batchingConn) send(data, suffix []byte) {
+	if direct, isDirect := c.Conn.(*directConn); isDirect && c.writeErr == nil {
+		_, c.writeErr = direct.writePair(data, suffix)
+		return
+	}
+	for _, buffer := range [][]byte{data, suffix} {
+		if c.writeErr == nil && len(buffer) > 0 {
+			_, c.writeErr = c.Conn.Write(buffer)
+		}
 	}
 }

@@ -59,6 +59,7 @@ func performHandshake(ctx context.Context, socket net.Conn, trusted *credentials
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	batching := &batchingConn{Conn: wrapDirect(socket), tcp: socket}
+	batching.reader = batching.Conn
 	secure := wrapTLS(batching, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, explainAlert(err)
@@ -119,10 +120,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // WriteBuffers sends buffers in order, in one system call per maxBatchSize
 // bytes instead of one per 16 KiB TLS record.
-func (c *Conn) WriteBuffers(buffers ...[]byte) error {
+func (c *Conn) WriteBuffers(buffers ...[]byte) error { return c.writeRecords(nil, buffers...) }
+
+// writeRecords sends buffers inside TLS, and then suffix outside it.
+func (c *Conn) writeRecords(suffix []byte, buffers ...[]byte) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	err := c.socket.batchWrites(func() error {
+	err := c.socket.batchWrites(suffix, func() error {
 		for _, buffer := range buffers {
 			if _, err := c.Conn.Write(buffer); err != nil {
 				return err

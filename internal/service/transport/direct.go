@@ -35,7 +35,7 @@ func (c *directConn) Read(buffer []byte) (count int, err error) {
 	}
 	var errno syscall.Errno
 	err = c.raw.Read(func(descriptor uintptr) (isDone bool) {
-		count, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
+		count, errno = transferBytes(syscall.SYS_READ, descriptor, unsafe.Pointer(&buffer[0]), len(buffer))
 		return errno != syscall.EAGAIN
 	})
 	if err == nil && errno == 0 && count == 0 {
@@ -44,13 +44,20 @@ func (c *directConn) Read(buffer []byte) (count int, err error) {
 	return count, c.selectError("read", err, errno)
 }
 
-func (c *directConn) Write(data []byte) (total int, err error) {
+func (c *directConn) Write(data []byte) (int, error) { return c.writePair(data, nil) }
+
+// writePair sends first and then second, so that both may share a system call and a packet.
+func (c *directConn) writePair(first, second []byte) (total int, err error) {
 	var errno syscall.Errno
 	err = c.raw.Write(func(descriptor uintptr) (isDone bool) {
-		for errno = 0; total < len(data) && errno == 0; {
+		for errno = 0; len(first)+len(second) > 0 && errno == 0; {
+			vectors := [2]syscall.Iovec{{Base: unsafe.SliceData(first)}, {Base: unsafe.SliceData(second)}}
+			vectors[0].SetLen(len(first))
+			vectors[1].SetLen(len(second))
 			var count int
-			count, errno = transferBytes(syscall.SYS_WRITE, descriptor, data[total:])
-			total += count
+			count, errno = transferBytes(syscall.SYS_WRITEV, descriptor, unsafe.Pointer(&vectors), len(vectors))
+			firstCount := min(count, len(first))
+			first, second, total = first[firstCount:], second[count-firstCount:], total+count
 		}
 		return errno != syscall.EAGAIN
 	})
@@ -65,10 +72,10 @@ func (c *directConn) selectError(operation string, pollErr error, errno syscall.
 	return &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(operation, errno)}
 }
 
-// transferBytes performs one read or write of the non-empty buffer.
-func transferBytes(call, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+// transferBytes performs one read or writev, of length bytes or vectors at address.
+func transferBytes(call, descriptor uintptr, address unsafe.Pointer, length int) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+		count, _, errno := syscall.RawSyscall(call, descriptor, uintptr(address), uintptr(length))
 		switch errno {
 		case 0:
 			return int(count), 0

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"syscall"
 	"time"
@@ -65,9 +64,17 @@ func (c *Conn) SetUnsentLimit(sizeBytes int) error {
 
 // EnablePacing makes TCP spread each window over a round trip, so that a large
 // write does not overflow a slow link's queue in one burst. Any finite
-// SO_MAX_PACING_RATE enables it; this one is 17 Gbit/s.
+// SO_MAX_PACING_RATE enables it; this one is 8.8 Tbit/s, or 34 Gbit/s to a kernel that reads only 32 bits.
 func (c *Conn) EnablePacing() error {
-	return c.setOption(unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, math.MaxInt32)
+	const maxBytesPerSecond = 1<<40 - 2
+	raw, err := c.getRawSocket()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptUint64(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, maxBytesPerSecond)
+	})
+	return errors.Join(controlErr, err)
 }
 
 // SetWindowClamp bounds the receive window that TCP advertises (TCP_WINDOW_CLAMP). The kernel

@@ -270,7 +270,13 @@ func TestSocketOptionsApplyToBothSides(t *testing.T) {
 	require.NoError(t, dialed.SetUserTimeout(3*time.Second))
 	require.Equal(t, 3000, readSocketOption(t, dialed, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))
 	require.NoError(t, dialed.EnablePacing())
-	require.Positive(t, readSocketOption(t, dialed, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)) // unlimited reads as -1
+	raw, err := dialed.GetSocket().(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		bytesPerSecond, err := unix.GetsockoptUint64(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
+		require.NoError(t, err)
+		require.Greater(t, int64(bytesPerSecond), int64(25e9/8)) // unlimited reads as -1
+	}))
 	require.NoError(t, dialed.SetUnsentLimit(4096))
 	require.Equal(t, 4096, readSocketOption(t, dialed, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT))
 

@@ -107,9 +107,15 @@ func convertError(err error) error {
 	return err
 }
 
-// IsCached reports whether every page of a range of file is in the page cache. It uses
-// mincore(2), since cachestat(2) needs Linux 6.5 and RWF_NOWAIT starts a readahead.
+// IsCached reports whether every page of a range of file is in the page cache. RWF_NOWAIT would start a
+// readahead. cachestat(2) needs no mapping, but needs Linux 6.5 and may not see through overlayfs, so mincore(2) checks its negative answers.
 func IsCached(file *os.File, offset int64, size int) bool {
+	var status unix.Cachestat_t
+	pageSize := int64(os.Getpagesize())
+	err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(size)}, &status, 0)
+	if err == nil && size > 0 && int64(status.Cache) == (offset%pageSize+int64(size)+pageSize-1)/pageSize {
+		return true
+	}
 	pageFlags, isKnown := readResidency(file, offset, size)
 	return isKnown && !slices.ContainsFunc(pageFlags, func(flags byte) bool { return flags&1 == 0 }) && revealsResidency(file)
 }
