@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 
 	"rackswarm/internal/format/topology"
@@ -16,6 +17,9 @@ const (
 	minTrackerThreadCount = 2
 	nodesPerTrackerThread = 2000
 )
+
+// trackerGCPercent is a tracker's default GOGC. Each collection scans the stacks of all sessions (journal/tracker-scale.md).
+const trackerGCPercent = 200
 
 type trackerCommand struct {
 	dataDirectoryFlags
@@ -55,6 +59,9 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 		config.OnNodeCount = func(nodeCount int) {
 			runtime.GOMAXPROCS(min(maxThreadCount, minTrackerThreadCount+nodeCount/nodesPerTrackerThread))
 		}
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(trackerGCPercent)
 	}
 	return tracker.RunService(ctx, config)
 }

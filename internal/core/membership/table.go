@@ -4,7 +4,7 @@
 // Merging is commutative, associative and idempotent: per name, the entry with
 // the highest generation wins. An entry therefore disappears only behind a
 // tombstone, and an empty or old replica can never shrink another replica.
-// A table keeps the newest maxTombstoneCount tombstones, so a replica that missed
+// A table keeps the newest MaxTombstoneCount tombstones, so a replica that missed
 // more removals than that can bring a removed name back, as an unreachable node.
 // That does not apply to ephemeral names, whose tombstones ephemeral.go compacts.
 // A Table is not safe for concurrent use. Entries are immutable.
@@ -31,10 +31,10 @@ import (
 const (
 	// MaxMemberCount limits the names that a tracker admits.
 	MaxMemberCount = 50_000
-	// maxTombstoneCount covers the removal of a whole large site: a tombstone that is dropped before every node has it brings the name back.
-	maxTombstoneCount = 16_384
+	// MaxTombstoneCount covers the removal of a whole large site: a tombstone that is dropped before every node has it brings the name back.
+	MaxTombstoneCount = 16_384
 	// MaxEntryCount limits the members and tombstones of a table.
-	MaxEntryCount = MaxMemberCount + maxTombstoneCount + shardCount*(maxShardTombstoneCount+1)
+	MaxEntryCount = MaxMemberCount + MaxTombstoneCount + shardCount*(maxShardTombstoneCount+1)
 	// MaxFieldSize limits a node name, site, rack or address, in bytes.
 	MaxFieldSize = 255
 )
@@ -217,7 +217,7 @@ func (t *Table) updateTombstones(previous, next *trackerpb.Member) {
 	index, _ := slices.BinarySearchFunc(t.tombstones, next, func(a, b *trackerpb.Member) int {
 		return cmp.Or(cmp.Compare(a.GetGeneration(), b.GetGeneration()), cmp.Compare(a.GetName(), b.GetName()))
 	})
-	if t.tombstones = slices.Insert(t.tombstones, index, next); len(t.tombstones) > maxTombstoneCount {
+	if t.tombstones = slices.Insert(t.tombstones, index, next); len(t.tombstones) > MaxTombstoneCount {
 		t.deleteEntry(t.tombstones[0].GetName())
 		t.tombstones = t.tombstones[1:]
 	}

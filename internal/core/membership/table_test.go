@@ -88,14 +88,14 @@ func TestAddRejectsEntryAboveLimit(t *testing.T) {
 
 func TestReplacedNodesDoNotAccumulate(t *testing.T) {
 	var tracker, node Table
-	for index := range 3 * maxTombstoneCount {
+	for index := range 3 * MaxTombstoneCount {
 		name := "server-" + strconv.Itoa(index)
 		require.NoError(t, tracker.Add(topology.Member{Location: topology.Location{Site: "ams"}, Name: name, Address: "host:1"}))
 		require.NoError(t, tracker.Remove(name))
 		require.True(t, tracker.IsRemoved(name))
 		require.NoError(t, node.Merge(&trackerpb.Membership{Members: []*trackerpb.Member{tracker.FindEntry(name)}}))
 	}
-	require.Len(t, tracker.ListChanges(0).GetMembers(), maxTombstoneCount)
+	require.Len(t, tracker.ListChanges(0).GetMembers(), MaxTombstoneCount)
 	require.Equal(t, tracker.GetDigest(), node.GetDigest())
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/legacyreload"
+	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/service/eventlog"
@@ -80,6 +81,9 @@ func (t *Tracker) listEnvelopes(_ context.Context, request *trackerpb.HistoryReq
 
 // removeNodes answers once the tombstones are durable.
 func (t *Tracker) removeNodes(ctx context.Context, request *trackerpb.RemoveNodeRequest) (*trackerpb.RemoveNodeResponse, error) {
+	if count := len(request.GetNames()); count > membership.MaxTombstoneCount {
+		return nil, transport.NewStatusError(http.StatusBadRequest, "%d names exceed the limit of %d for one removal", count, membership.MaxTombstoneCount)
+	}
 	response := &trackerpb.RemoveNodeResponse{}
 	for _, name := range request.GetNames() {
 		outcome := t.addTombstone(name, request.GetIsDryRun())

@@ -38,9 +38,18 @@ type load struct {
 	adjustedAt     time.Time
 }
 
-// lockForSession takes t.mutex on behalf of a session. Only one session at a time competes for it,
+// lockForSession takes t.mutex on behalf of current.
+func (t *Tracker) lockForSession(current *session) {
+	if t.isAwaitedByCommands(current.member) {
+		t.mutex.Lock()
+	} else {
+		t.lockWithLowPriority()
+	}
+}
+
+// lockWithLowPriority takes t.mutex. Only one of its callers at a time competes for that,
 // so a command or a Raft poll waits for one report, and not for thousands.
-func (t *Tracker) lockForSession() {
+func (t *Tracker) lockWithLowPriority() {
 	t.sessionGate.Lock()
 	defer t.sessionGate.Unlock()
 	t.mutex.Lock()
@@ -53,7 +62,7 @@ func (t *Tracker) runLagProbes(ctx context.Context) {
 		t.load.probeStartedAt = time.Now()
 		t.mutex.Unlock()
 		runtime.Gosched()
-		t.lockForSession()
+		t.lockWithLowPriority()
 		t.finishLagProbe(time.Now())
 		t.mutex.Unlock()
 	}

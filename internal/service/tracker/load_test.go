@@ -141,6 +141,18 @@ func TestOverloadCountsNeitherAsSilenceNorAsHealth(t *testing.T) {
 	}
 }
 
+func TestCommandAndItsWitnessPassBlockedSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		witness := f.startFleet(2)[0]
+		f.sessionGate.Lock()
+		committed := f.submit(record.State{Action: record.ActionPause, WitnessNames: []string{witness.member.Name}})
+		f.exchangeMessages(witness)
+		require.NoError(t, f.waitForCopies(t.Context(), committed))
+		require.EqualValues(t, 2, f.buildHead().GetServerCount())
+	})
+}
+
 func TestReportIntervalFollowsTheLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

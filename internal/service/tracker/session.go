@@ -150,7 +150,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 	}
 	refusal := errors.Join(membership.ValidateMember(opened.member), fleetstatus.ValidateDetails(message.GetDetails()))
 
-	t.lockForSession()
+	t.lockForSession(opened)
 	defer t.mutex.Unlock()
 	if limit := t.handshakes.GetStreamLimit(); t.sessionCount >= limit {
 		return nil, fmt.Errorf("node %q: %w of %d streams, which follows from the tracker's RLIMIT_NOFILE", opened.member.Name, errLimitReached, limit)
@@ -185,7 +185,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 }
 
 func (t *Tracker) closeSession(closed *session) {
-	t.lockForSession()
+	t.lockForSession(closed)
 	defer t.mutex.Unlock()
 	t.sessionCount--
 	isClosed := func(other *session) bool { return other == closed }
@@ -235,7 +235,7 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 		}
 	}
 
-	t.lockForSession()
+	t.lockForSession(current)
 	defer t.mutex.Unlock()
 	t.applyReport(current, message, now)
 	if message.GetIsDeparting() {

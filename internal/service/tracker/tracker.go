@@ -79,7 +79,7 @@ type Tracker struct {
 	confirmationRequests wakeup.Signal
 	caughtUp             chan struct{} // closed by reconcile
 	saveMutex            sync.Mutex    // orders the writes of filePath; taken before mutex
-	sessionGate          sync.Mutex    // see lockForSession
+	sessionGate          sync.Mutex    // see lockWithLowPriority
 
 	mutex        sync.Mutex
 	startedAt    time.Time
@@ -220,6 +220,7 @@ func (t *Tracker) isCaughtUp() bool {
 func (t *Tracker) runRecordBroadcast(ctx context.Context) {
 	for {
 		changed := t.ledger.WatchChanges()
+		t.serveWitnessesFirst(ctx)
 		t.mutex.Lock()
 		if newest := t.ledger.GetNewest(); newest != nil {
 			t.logger.Info("newest record", "position", newest.State.Position, "action", newest.State.Action)

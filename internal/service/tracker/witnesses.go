@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/witness"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/format/topology"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/support/wakeup"
 )
@@ -16,7 +18,9 @@ const (
 	// witnessTimeout is the time after which a node that has not stored a record counts as down.
 	witnessTimeout = 3 * time.Second
 	// witnessPollDelayPerNode keeps the passes over the nodes to a small share of a core.
-	witnessPollDelayPerNode = 20 * time.Microsecond
+	witnessPollDelayPerNode = 10 * time.Microsecond
+	// witnessLeadPerNode delays a record to the other nodes, whose reports would precede those that a command awaits.
+	witnessLeadPerNode = 10 * time.Microsecond
 )
 
 // witnessState is what a tracker knows about the records on the disk of one node.
@@ -85,6 +89,27 @@ func (t *Tracker) selectWitnesses(now time.Time) []string {
 		}
 	}
 	return witness.SelectNames(t.ledger.GetNewest().GetState().WitnessNames, candidates)
+}
+
+// isAwaitedByCommands reports whether member is an origin, or a witness of the newest record.
+func (t *Tracker) isAwaitedByCommands(member topology.Member) bool {
+	newest := t.ledger.GetNewest()
+	return member.IsOrigin || newest != nil && slices.Contains(newest.State.WitnessNames, member.Name)
+}
+
+// serveWitnessesFirst wakes the writers of the nodes that a command awaits, and holds all other sessions for a moment.
+func (t *Tracker) serveWitnessesFirst(ctx context.Context) {
+	t.mutex.Lock()
+	for _, open := range t.listSessions() {
+		if t.isAwaitedByCommands(open.member) {
+			open.wake.Notify()
+		}
+	}
+	t.mutex.Unlock()
+	lead := t.scaleByNodeCount(witnessLeadPerNode).Truncate(time.Millisecond)
+	t.sessionGate.Lock()
+	defer t.sessionGate.Unlock()
+	wakeup.Sleep(ctx, lead)
 }
 
 // checkAnyNodeReachable returns an error if a record could now reach no node. To commit

@@ -13,7 +13,7 @@ func extractHost(address string) string {
 
 // recordHost notes whether the host that member advertises is the tracker's, given the addresses of its connection.
 func (t *Tracker) recordHost(member *trackerpb.Member, localAddress, remoteAddress string) {
-	t.lockForSession()
+	t.lockWithLowPriority()
 	defer t.mutex.Unlock()
 	if host := extractHost(member.GetAddress()); trackerpb.IsLoopbackAddress(remoteAddress) || extractHost(localAddress) == extractHost(remoteAddress) {
 		t.localHosts[host] = true

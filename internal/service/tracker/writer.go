@@ -28,7 +28,7 @@ func (t *Tracker) writeMessages(ctx context.Context, current *session, conn *tra
 
 // takeMessage returns what the node lacks, and marks it as sent.
 func (t *Tracker) takeMessage(current *session) (*trackerpb.TrackerMessage, error) {
-	t.lockForSession()
+	t.lockForSession(current)
 	defer t.mutex.Unlock()
 	message := current.outbox
 	current.outbox = &trackerpb.TrackerMessage{}

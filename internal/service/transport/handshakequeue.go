@@ -44,9 +44,10 @@ type HandshakeQueue struct {
 	streamLimit     int
 	additions       wakeup.Signal
 
-	mutex         sync.Mutex
-	waiters       list.List // of *queuedHandshake, oldest first
-	backlogEndsAt time.Time
+	mutex sync.Mutex
+	// Both lists hold *queuedHandshake, oldest first. backgroundWaiters are released only while waiters is empty.
+	waiters, backgroundWaiters list.List
+	backlogEndsAt              time.Time
 }
 
 type queuedHandshake struct {
@@ -76,7 +77,7 @@ func (s *Server) SetHandshakeQueue(queue *HandshakeQueue) {
 // GetStreamLimit returns the number of streams that a handler may keep. The queue admits more, so that the handler can explain a refusal.
 func (q *HandshakeQueue) GetStreamLimit() int { return q.streamLimit }
 
-// HasBacklog reports whether a client may lack a connection only because of the queue.
+// HasBacklog reports whether a client may lack a stream only because of the queue.
 func (q *HandshakeQueue) HasBacklog(now time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -88,15 +89,15 @@ func getWaiter(element *list.Element) *queuedHandshake {
 	return element.Value.(*queuedHandshake) //nolint:forcetypeassert // the list holds no other type
 }
 
-func (q *HandshakeQueue) isLowPriority(hello *tls.ClientHelloInfo) bool {
-	return slices.Contains(hello.SupportedProtos, q.protocol) || slices.Contains(hello.SupportedProtos, backgroundProtocol)
-}
-
 // waitForRelease reports whether releaseNewest has selected the caller within maxQueueTime.
-func (q *HandshakeQueue) waitForRelease(ctx context.Context) bool {
+func (q *HandshakeQueue) waitForRelease(ctx context.Context, isStream bool) bool {
 	waiter := &queuedHandshake{queuedAt: time.Now(), released: make(chan struct{})}
+	waiters := &q.backgroundWaiters
+	if isStream {
+		waiters = &q.waiters
+	}
 	q.mutex.Lock()
-	element := q.waiters.PushBack(waiter)
+	element := waiters.PushBack(waiter)
 	q.mutex.Unlock()
 	q.additions.Notify()
 	select {
@@ -109,20 +110,23 @@ func (q *HandshakeQueue) waitForRelease(ctx context.Context) bool {
 	if wakeup.IsClosed(waiter.released) {
 		return true
 	}
-	q.waiters.Remove(element)
-	q.backlogEndsAt = time.Now().Add(redialTime)
+	if waiters.Remove(element); isStream {
+		q.backlogEndsAt = time.Now().Add(redialTime)
+	}
 	return false
 }
 
 func (q *HandshakeQueue) releaseNewest() (isReleased bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	newest := q.waiters.Back()
-	if newest != nil {
-		close(getWaiter(newest).released)
-		q.waiters.Remove(newest)
+	for _, waiters := range []*list.List{&q.waiters, &q.backgroundWaiters} {
+		if newest := waiters.Back(); newest != nil {
+			close(getWaiter(newest).released)
+			waiters.Remove(newest)
+			return true
+		}
 	}
-	return newest != nil
+	return false
 }
 
 // releaseHandshakes passes a handshake slot to each queued connection until ctx ends.
@@ -144,20 +148,20 @@ func (s *Server) addQueueing(ctx context.Context, socket net.Conn, config *tls.C
 	if s.queue == nil {
 		return config, func() {}
 	}
-	waitInQueue := func() error {
+	waitInQueue := func(isStream bool) error {
 		if !s.queue.connectionSlots.TryAcquire(1) {
 			return errors.New("the connections of nodes have reached the limit that follows from RLIMIT_NOFILE")
 		}
 		slotCount = 1
-		if s.releaseHandshakeSlot(socket); !s.queue.waitForRelease(ctx) {
+		if s.releaseHandshakeSlot(socket); !s.queue.waitForRelease(ctx, isStream) {
 			return errHandshakeShed
 		}
 		s.pendingSockets.Store(socket, nil)
 		return nil
 	}
 	selectConfig := func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-		if s.queue.isLowPriority(hello) {
-			err = waitInQueue()
+		if isStream := slices.Contains(hello.SupportedProtos, s.queue.protocol); isStream || slices.Contains(hello.SupportedProtos, backgroundProtocol) {
+			err = waitInQueue(isStream)
 		}
 		return config, err
 	}

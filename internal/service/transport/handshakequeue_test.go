@@ -17,13 +17,16 @@ func TestQueueReleasesTheNewestAndDropsTheOldest(t *testing.T) {
 		queue, results := NewHandshakeQueue(testProtocol), []chan bool{make(chan bool), make(chan bool)}
 		for _, result := range results {
 			require.False(t, queue.HasBacklog(time.Now()))
-			go func() { result <- queue.waitForRelease(t.Context()) }()
+			go func() { result <- queue.waitForRelease(t.Context(), true) }()
 			time.Sleep(backlogThreshold / 2)
 		}
 		require.True(t, queue.HasBacklog(time.Now()))
+		go func() { results[1] <- queue.waitForRelease(t.Context(), false) }()
+		synctest.Wait()
 		require.True(t, queue.releaseNewest())
 		require.True(t, <-results[1])
 		require.False(t, <-results[0])
+		require.True(t, queue.releaseNewest() && <-results[1], "the background connection is the last")
 		require.False(t, queue.releaseNewest())
 		require.True(t, queue.HasBacklog(time.Now()), "the dropped client has yet to reconnect")
 		require.False(t, queue.HasBacklog(time.Now().Add(redialTime)))

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -33,12 +34,13 @@ func (r *run) measureCPU(phaseName string) (printUsage func()) {
 		before[index] = tracker.readUsage().cpuSeconds
 	}
 	return func() {
-		var cpuSeconds float64
+		cpuSeconds := make([]float64, len(r.trackers))
 		for index, tracker := range r.trackers {
-			cpuSeconds = max(cpuSeconds, tracker.readUsage().cpuSeconds-before[index])
+			cpuSeconds[index] = tracker.readUsage().cpuSeconds - before[index]
 		}
-		r.printFigure(phaseName+": CPU of the busiest tracker", cpuSeconds/time.Since(startedAt).Seconds(),
-			fmt.Sprintf("cores (%.1f CPU seconds; the agents used %.1f)", cpuSeconds, r.workers.readCPUSeconds()-workerSeconds))
+		elapsedSeconds := time.Since(startedAt).Seconds()
+		r.printFigure(phaseName+": CPU of the busiest tracker", slices.Max(cpuSeconds)/elapsedSeconds,
+			fmt.Sprintf("cores (CPU seconds in %.1f s: trackers %.1f, agents %.1f)", elapsedSeconds, cpuSeconds, r.workers.readCPUSeconds()-workerSeconds))
 	}
 }
 
