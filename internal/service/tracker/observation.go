@@ -19,6 +19,9 @@ const (
 	minSnapshotGap        = 20 * time.Millisecond
 	snapshotGapPerSession = 500 * time.Microsecond
 	snapshotGapPerChannel = 150 * time.Microsecond
+	// In a fleet so large that largeFleetGapPerSession adds up to more than observationInterval,
+	// only a new record ends that time early. It stays below maxObservationGap.
+	largeFleetGapPerSession = 175 * time.Microsecond
 	// maxObservationGap is the time without a snapshot after which the process is taken to have been paused.
 	maxObservationGap = 3 * observationInterval
 )
@@ -82,7 +85,11 @@ func (t *Tracker) repeatOnChange(ctx context.Context, step func() error) error {
 		}
 		nodeChanged := t.observation.changed
 		gap := min(max(time.Duration(t.sessionCount)*snapshotGapPerSession, time.Duration(len(t.ledger.GetNewest().GetState().Channels))*snapshotGapPerChannel, minSnapshotGap), observationInterval)
+		interval := min(max(time.Duration(t.sessionCount)*largeFleetGapPerSession, observationInterval), 2*observationInterval)
 		t.mutex.Unlock()
+		if interval > observationInterval {
+			nodeChanged = nil
+		}
 		recordChanged := t.ledger.WatchChanges()
 		if err := step(); err != nil {
 			return err
@@ -93,7 +100,7 @@ func (t *Tracker) repeatOnChange(ctx context.Context, step func() error) error {
 		select {
 		case <-nodeChanged:
 		case <-recordChanged:
-		case <-time.After(observationInterval - gap):
+		case <-time.After(interval - gap):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
