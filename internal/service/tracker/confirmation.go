@@ -31,6 +31,9 @@ func (t *Tracker) confirmSessions() (isComplete bool) {
 		t.confirmationRequests.Notify()
 	}
 	slices.SortFunc(waiting, func(a, b *session) int { return a.openedAt.Compare(b.openedAt) })
+	if view.WriteError == nil && len(waiting) > 0 && time.Since(waiting[0].openedAt) < groupWaitTimeout {
+		return false // The leader is about to answer, and the search makes several passes over the fleet.
+	}
 	confirmedCount := sort.Search(len(waiting), func(index int) bool {
 		isRecent := func(state witnessState) bool { return !state.answeredAt.Before(waiting[index].openedAt) }
 		return t.checkAnswers(view.PeerNodeCount, witness.Poll.CheckServerMajority, isRecent) != nil

@@ -20,7 +20,7 @@ const (
 	// controllerIdleFactor is the least ratio of the time between two passes to the duration of the first.
 	controllerIdleFactor = 4
 	// controllerGapPerNode separates two passes in a large fleet, whose every node a pass visits.
-	controllerGapPerNode = 50 * time.Microsecond
+	controllerGapPerNode = 75 * time.Microsecond
 )
 
 // controller connects the rollout controller to the sessions.

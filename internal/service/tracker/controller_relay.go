@@ -55,9 +55,9 @@ func (t *Tracker) runReportRelay(ctx context.Context) {
 	}
 }
 
-// newRelayRequest returns nil unless this tracker leads. It drops the relayed reports that are of no more use.
+// newRelayRequest returns nil unless this tracker leads other members. It drops the relayed reports that are of no more use.
 func (t *Tracker) newRelayRequest() *trackerpb.RelayRequest {
-	isLeader := !t.group.GetControllerView().LeaderSince.IsZero()
+	isLeader := !t.group.GetControllerView().LeaderSince.IsZero() && len(t.group.GetView().Members) > 1
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()

@@ -215,7 +215,7 @@ func (t *Tracker) readMessages(current *session, conn *transport.Conn) error {
 
 func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage, now time.Time) error {
 	if change := message.GetDetailsChange(); change != nil {
-		t.lockForSession()
+		t.lockForSession(current)
 		previous := current.report.details
 		t.mutex.Unlock()
 		message.Details = change.ApplyTo(previous)

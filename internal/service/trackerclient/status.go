@@ -93,8 +93,8 @@ type WatchOptions struct {
 	OnOutage func(error)
 }
 
-// WatchSnapshots passes a merged snapshot to handle at least once a second, and
-// soon after a node changes its state, until handle returns true or an error.
+// WatchSnapshots passes a merged snapshot to handle every one to two seconds, and in a
+// small fleet soon after a node changes its state, until handle returns true or an error.
 // Every node is asked to confirm its report. The watch also follows the members
 // of the tracker group that the client was not given, survives tracker
 // restarts, and fails if no tracker answers for RetryTimeout.
