@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -139,6 +140,25 @@ func TestOverloadCountsNeitherAsSilenceNorAsHealth(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWaitForAnUploadSlotIsNoSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		nodes := f.startFleet(20 * maxTableRequestCount)
+		f.restart(t.TempDir())
+		leaderSince := time.Now()
+		for _, peer := range nodes {
+			require.NoError(t, peer.table.Remove("former-"+peer.member.Name)) // Each table then has its own digest.
+			f.connect(peer)
+		}
+		f.advance(rollout.SilenceTimeout + time.Second)
+		servers := f.listControlledServers(leaderSince)[record.DefaultChannel]
+		require.True(t, slices.ContainsFunc(servers, func(server rollout.Server) bool { return !server.IsReachable }))
+		for _, server := range servers {
+			require.Less(t, server.SilentTime, rollout.SilenceTimeout)
+		}
+	})
 }
 
 func TestCommandAndItsWitnessPassBlockedSessions(t *testing.T) {

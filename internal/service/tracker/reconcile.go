@@ -153,7 +153,12 @@ func (t *Tracker) requestState(sources []*session, now time.Time) {
 	}
 	for _, source := range sources {
 		hasRequestSlot := len(requestedDigests) < maxTableRequestCount && (source.base == nil || len(requestedDigests)*t.replica.CountEntries() < maxRequestedEntryCount)
-		isTableNeeded := hasRequestSlot && source.isDigestUnknown && !requestedDigests[source.digest] && t.canMergeTable(source)
+		isTableNeeded := source.isDigestUnknown && !requestedDigests[source.digest] && t.canMergeTable(source)
+		if isTableNeeded && !hasRequestSlot {
+			if isTableNeeded = false; source.base == nil && source.requestedAt.IsZero() { // It is unreachable only because of the limit.
+				t.load.overloadedAt = now
+			}
+		}
 		isRecordNeeded := t.needsUpload(source) && !requestedPositions[source.storedPosition]
 		if !isTableNeeded && !isRecordNeeded || now.Sub(source.requestedAt) < requestRetryDelay {
 			continue

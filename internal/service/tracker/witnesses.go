@@ -67,8 +67,8 @@ func (t *Tracker) iterateMembers() iter.Seq2[*trackerpb.Member, *node] {
 
 // countLastingNodes counts the members that are not ephemeral. It requires t.mutex.
 func (t *Tracker) countLastingNodes() (count int) {
-	for entry := range t.iterateMembers() {
-		count += int(countIf(!entry.IsEphemeral()))
+	for _, entry := range t.listEntries() {
+		count += int(countIf(!entry.GetIsRemoved() && !entry.IsEphemeral()))
 	}
 	return count
 }
