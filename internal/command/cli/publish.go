@@ -218,7 +218,11 @@ func (c *publicationFlags) printPlan(environment *environment, plan *operator.Pl
 		if len(plan.Variants) > 0 {
 			amount = "part of its variant"
 		}
-		fmt.Fprintf(&text, "Each server also rereads the reused %s from its disk, which may take longer.\n", amount)
+		exception := ""
+		if plan.IsShared {
+			exception = ", except what its active release shares"
+		}
+		fmt.Fprintf(&text, "Each server also rereads the reused %s from its disk%s, which may take longer.\n", amount, exception)
 	}
 	if plan.Discarded != nil {
 		fmt.Fprintf(&text, "The staged release %s would be discarded.\n", plan.Discarded.Name)

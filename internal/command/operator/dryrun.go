@@ -8,7 +8,6 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
-	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
@@ -30,6 +29,8 @@ type Plan struct {
 	ExpectedTime       time.Duration
 	// Shortages lists the origin and the servers that lack space.
 	Shortages []SpaceShortage
+	// IsShared is set if the release reaches the --sharing-threshold of a server.
+	IsShared bool
 }
 
 // SpaceShortage describes a node on which a release would not fit.
@@ -177,14 +178,17 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 		plan.Shortages = append(plan.Shortages, SpaceShortage{Name: p.connector.name, NeededBytes: plan.UploadBytes, FreeBytes: freeBytes})
 	}
 	plan.Shortages = append(plan.Shortages, p.listOtherOriginShortages(snapshot, originManifests)...)
-	canLinkFiles := p.request.SkipsRehash && !slices.ContainsFunc(p.manifest.Files, func(file manifest.File) bool { return layout.MayLocateExternalTensors(file.Path) })
-	active, newFileBytes := p.start.GetChannel(p.operator.channel).Active, measureNewFiles(p.manifest, p.listServerManifests())
+	active := p.start.GetChannel(p.operator.channel).Active
+	newFileBytes, unlinkableBytes := measureNewFiles(p.manifest, p.listServerManifests())
 	exclusiveBytes := p.measureReplacedReleases()
 	for _, server := range snapshot.ListServers(p.operator.channel) {
 		neededBytes := p.release.SizeBytes
-		if active != nil && server.Report.HoldsRelease(active.ManifestDigest) && (server.Report.CanClone || canLinkFiles) {
-			neededBytes = newFileBytes
+		if active != nil && server.Report.HoldsRelease(active.ManifestDigest) && sharesFiles(server, &p.release) {
+			if neededBytes = newFileBytes; !server.Report.CanClone {
+				neededBytes += unlinkableBytes
+			}
 		}
+		plan.IsShared = plan.IsShared || server.Report.SharingThreshold.AllowsSharing(p.release.SizeBytes)
 		freeBytes := server.Report.FreeBytes
 		if fitsAfterDiscard := p.release.SizeBytes <= freeBytes+p.measureDiscardedBytes(server, exclusiveBytes); fitsAfterDiscard {
 			continue
@@ -194,6 +198,11 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 		}
 	}
 	return plan
+}
+
+// sharesFiles reports whether server clones or links the unchanged files of release.
+func sharesFiles(server *fleetstatus.NodeStatus, release *record.Release) bool {
+	return server.Report.CanClone || release.SkipsRehash || server.Report.SharingThreshold.AllowsSharing(release.SizeBytes)
 }
 
 // omitEvictable returns the originManifests that the upload cannot evict: those of active and staged releases, and last copies.
@@ -244,7 +253,7 @@ func (p *publisher) measureDiscardedBytes(server *fleetstatus.NodeStatus, exclus
 			release.Position.Compare(report.ActivePosition) < 0 {
 			continue // It may be the last good release.
 		}
-		if !server.Report.CanClone && !release.SkipsRehash {
+		if !sharesFiles(server, release) {
 			ownBytes = release.SizeBytes
 		}
 		sizeBytes += max(0, local.VerifiedBytes-(release.SizeBytes-ownBytes))

@@ -176,26 +176,28 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 		return err
 	}
 	p.transfer.Publication, p.transfer.MaxBitsPerSecond = p.start.Position, p.request.MaxUploadBitsPerSecond
-	p.transfer.SkipsRehash, p.transfer.ReplicatedDigests = p.request.SkipsRehash, p.selectReplicated(history)
 	p.transfer.AllowsEviction = p.request.AllowsEviction
 	if baseRelease != nil {
 		p.transfer.BaseDigest = baseRelease.ManifestDigest
 	}
+	p.transfer.SkipsRehash, p.transfer.ReplicatedDigests = p.request.SkipsRehash, p.selectReplicated(history)
 	return nil
 }
 
 // selectReplicated returns the first of digests that a reachable server of the channel holds completely.
 // The origin rereads those only after the commit, so there are none if its confirmation is all that the command waits for,
-// or if the command may be a repetition, whose commit starts no reread.
+// or if the command may be a repetition, whose commit starts no reread. The exception to the first is the
+// --base of a large release, whose pieces the command cannot send, and which therefore does not wait for their reread.
 func (p *publisher) selectReplicated(digests []manifest.Digest) (replicated []manifest.Digest) {
 	snapshot, err := p.getSnapshot()
-	if err != nil || p.request.CopyCount == 1 || p.isNameKnown() {
+	if err != nil || p.isNameKnown() {
 		return nil
 	}
 	servers := snapshot.ListServers(p.operator.channel)
 	for _, digest := range digests {
 		isHolder := func(server *fleetstatus.NodeStatus) bool {
-			return server.IsReachable && server.Report.HoldsRelease(digest)
+			isSharedBase := digest == p.transfer.BaseDigest && server.Report.SharingThreshold.AllowsSharing(p.source.Layout.GetSizeBytes())
+			return server.IsReachable && server.Report.HoldsRelease(digest) && (p.request.CopyCount != 1 || isSharedBase)
 		}
 		if len(replicated) < upload.MaxReplicatedCount && slices.ContainsFunc(servers, isHolder) {
 			replicated = append(replicated, digest)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/delta"
@@ -224,18 +225,20 @@ func measureNewPieces(release *manifest.Manifest, held []*manifest.Manifest) (si
 }
 
 // measureNewFiles returns the size of the files of release that are identical to none of held.
-// A server that clones or links the others needs that much space.
-func measureNewFiles(release *manifest.Manifest, held []*manifest.Manifest) (sizeBytes int64) {
+// A server that clones or links the others needs that much space, and without clones unlinkableBytes more.
+func measureNewFiles(release *manifest.Manifest, held []*manifest.Manifest) (sizeBytes, unlinkableBytes int64) {
 	isHeld := map[manifest.Digest]bool{}
 	for _, other := range held {
 		for _, file := range other.Files {
 			isHeld[other.ComputeFileDigest(file)] = true
 		}
 	}
-	for _, file := range release.Files {
-		if !isHeld[release.ComputeFileDigest(file)] {
+	for index, isLinkable := range retention.FindLinkableFiles(release) {
+		if file := release.Files[index]; !isHeld[release.ComputeFileDigest(file)] {
 			sizeBytes += file.Size
+		} else if !isLinkable {
+			unlinkableBytes += file.Size
 		}
 	}
-	return sizeBytes
+	return sizeBytes, unlinkableBytes
 }

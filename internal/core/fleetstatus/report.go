@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -34,6 +35,8 @@ type Report struct {
 	FreeBytes int64
 	// CanClone is set if releases are known to share blocks on the node's file system.
 	CanClone bool
+	// SharingThreshold is that of a server's --sharing-threshold.
+	SharingThreshold retention.SharingThreshold
 
 	DownloadedBytes int64 // decoded piece bytes received since the process started
 	// Traffic holds cumulative counters, of which the session sends the increments.

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/rollout"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -36,8 +37,9 @@ const (
 func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 	details := &trackerpb.Details{
 		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler, CanClone: report.CanClone,
-		RecordPosition: record.EncodePosition(report.RecordPosition),
-		Warnings:       EncodeWarnings(report.Warnings), ChannelPatterns: report.ChannelPatterns,
+		SharingThresholdBytes: int64(report.SharingThreshold),
+		RecordPosition:        record.EncodePosition(report.RecordPosition),
+		Warnings:              EncodeWarnings(report.Warnings), ChannelPatterns: report.ChannelPatterns,
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(), IsCertificateShared: report.IsCertificateShared,
 	}
 	progress := &trackerpb.Progress{DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes}
@@ -130,8 +132,9 @@ func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 	details, progress := status.GetDetails(), status.GetProgress()
 	report := Report{
 		Reason: details.GetReason(), IsReady: details.GetIsReady(), IsScheduler: details.GetIsScheduler(), CanClone: details.GetCanClone(),
-		RecordPosition: record.DecodePosition(details.GetRecordPosition()),
-		FreeBytes:      progress.GetFreeBytes(), DownloadedBytes: progress.GetDownloadedBytes(),
+		SharingThreshold: retention.SharingThreshold(details.GetSharingThresholdBytes()),
+		RecordPosition:   record.DecodePosition(details.GetRecordPosition()),
+		FreeBytes:        progress.GetFreeBytes(), DownloadedBytes: progress.GetDownloadedBytes(),
 		Warnings:          decodeWarnings(details.GetWarnings()),
 		CertificateSerial: details.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(details.GetCertificateExpiryUnixSeconds()),
 		IsCertificateShared: details.GetIsCertificateShared(),

@@ -62,6 +62,7 @@ func (s *Store) loadIndex(loaded *pack) bool {
 
 // verifyPack hashes a synced pack as the disk holds it, and withdraws the pieces that are damaged.
 func (s *Store) verifyPack(verified *pack) error {
+	startTime := time.Now()
 	content, version, err := s.readFromDisk(verified.path)
 	if err != nil && !isDamage(err) {
 		return err
@@ -74,6 +75,7 @@ func (s *Store) verifyPack(verified *pack) error {
 		return err
 	}
 	verified.version, verified.verifiedTime = version, time.Now()
+	s.markPackVerified(verified, startTime)
 	s.saveIndex(verified, s.listRecords(verified))
 	return nil
 }

@@ -35,8 +35,9 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 		return ErrNotSealed
 	}
 	s.mutex.Lock()
-	isSwitch, isInService := s.activated[channel] != r.id, s.isActivatedLocked(r.id)
+	activeID, isInService := s.activated[channel], s.isActivatedLocked(r.id)
 	s.mutex.Unlock()
+	isSwitch := activeID != r.id
 	if isSwitch {
 		r.acceptsOldSeals.Store(false)
 	}
@@ -46,7 +47,7 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 	if err := r.repairTree(isInService); err != nil {
 		return newDiskError(err)
 	}
-	if !r.checkSeals(0, len(r.files)) {
+	if !r.checkSeals(0, len(r.files)) || isSwitch && !r.checkExemptions(channel, activeID) {
 		return ErrNotSealed
 	}
 	err := s.replaceSymlink(channel, r.id)

@@ -168,6 +168,7 @@ func (s *Store) hashAllExtents(ctx context.Context, l *layout, cached *cachedExt
 			s.recheckPiece(l.getExtentHash(check.index), nil)
 		}
 		if errors.Is(check.err, manifest.ErrHashMismatch) && s.getOpenRelease(l.id) == nil {
+			s.reportDamageToLinks(l.getFilePath(l.getExtentFile(check.index)), check.err)
 			s.seals.remove(check.inode)
 		}
 	})

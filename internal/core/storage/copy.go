@@ -251,6 +251,7 @@ func (r *Release) cloneRun(job copyJob) error {
 		return err
 	}
 	defer source.release()
+	r.markActiveClones(job)
 	sourceContent := job.source.release.contentKeys[job.source.getFile()]
 	return r.executeWrite(runWrite{extents: job.extents, store: func(h *handle) (int64, error) {
 		verifiedAt := r.store.seals.findInheritable(source, sourceContent)

@@ -30,6 +30,7 @@ func (r *Release) withdrawLocation(piece int, source location, cause error) {
 		if owner := r.store.getOpenRelease(source.release.id); isDataError && owner != nil && owner.layout == source.release.layout && owner.isOldDamage(source.getFile(), cause) {
 			owner.reportDamagedExtent(source.index, cause) // Only the seal shows that the damage is old.
 		}
+		r.store.reportDamageToLinks(source.getPath(), cause)
 		// No release may inherit the seal of that file any more.
 		r.store.forgetFile(source.getPath())
 		r.store.suspectPiece(r.manifest.Pieces[piece].Hash, r)
@@ -40,6 +41,7 @@ func (r *Release) withdrawLocation(piece int, source location, cause error) {
 func (r *Release) reportDamagedExtent(index int, cause error) {
 	file := r.getExtentFile(index)
 	isOld := r.isOldDamage(file, cause)
+	r.store.reportDamageToLinks(r.getFilePath(file), cause)
 	r.mutex.Lock()
 	wasWritten := r.withdrawExtentLocked(index)
 	if wasWritten {

@@ -3,16 +3,13 @@ package storage
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"slices"
-	"strings"
+	"syscall"
 
 	"rackswarm/internal/core/retention"
-	"rackswarm/internal/format/manifest"
 )
 
-// This file hard-links unchanged files, for a release whose operator has chosen speed over
-// separate copies on a file system without clones. See journal/local-reuse.md.
+// This file hard-links unchanged files on a file system without clones. See journal/shared-files.md.
 
 // linkKey is equal for files that can share an inode.
 type linkKey struct {
@@ -20,26 +17,21 @@ type linkKey struct {
 	mode    fs.FileMode
 }
 
-// toleratesHardLinks is false for an ONNX model, whose loader refuses external data with several links.
-func (l *layout) toleratesHardLinks() bool {
-	return !slices.ContainsFunc(l.manifest.Files, func(file manifest.File) bool {
-		path := strings.ToLower(file.Path)
-		return strings.Contains(path, "onnx") || filepath.Ext(path) == ".ort"
-	})
-}
-
 // listLinkableFiles returns the finished files of sources that r may link. Cached files are taken over instead.
+// An active release links none, since a link would be visible before its verification.
 func (r *Release) listLinkableFiles(sources []*sourceRelease) map[linkKey]sourceFile {
-	if !r.store.getPolicy().AllowsHardLinks(r.id) || !r.toleratesHardLinks() {
+	if !r.allowsSharing() && !r.store.getPolicy().AllowsHardLinks(r.id) || r.store.isActivated(r.id) {
 		return nil
 	}
 	files := make(map[linkKey]sourceFile)
 	for _, source := range sources {
-		if source.cloneBlockSize > 0 || source.allowsTakeover || !source.toleratesHardLinks() {
+		if source.cloneBlockSize > 0 || source.allowsTakeover {
 			continue
 		}
-		for file := range source.manifest.Files {
-			files[linkKey{source.contentKeys[file], source.getFinalMode(file)}] = sourceFile{source, file}
+		for file, isLinkable := range retention.FindLinkableFiles(source.manifest) {
+			if isLinkable {
+				files[linkKey{source.contentKeys[file], source.getFinalMode(file)}] = sourceFile{source, file}
+			}
 		}
 	}
 	return files
@@ -50,7 +42,7 @@ func (r *Release) planLinkLocked(file, firstPiece int) bool {
 	switch _, isLink := r.links[file]; {
 	case isLink:
 		return true
-	case len(r.sources.linkableFiles) == 0 || !r.isUnwrittenLocked(file):
+	case len(r.sources.linkableFiles) == 0 || !r.sources.isLinkable[file] || !r.isUnwrittenLocked(file):
 		return false
 	case r.hasUnknownPiecesLocked(file):
 		isMissing := func(piece int) bool { return !r.isHeldLocked(piece) }
@@ -95,6 +87,9 @@ func (r *Release) createLink(file int, source sourceFile) error {
 	if !r.resetUnwrittenFile(file) {
 		return errors.New("file is partly written")
 	}
+	if errors.Is(probeWriters(source.getPath()), syscall.EAGAIN) {
+		return errors.New("source file is open for writing")
+	}
 	path := r.getFilePath(file)
 	err := r.makeParentDirectories(path)
 	if _, statErr := statFile(path); statErr == nil {
@@ -112,6 +107,55 @@ func (r *Release) createLink(file int, source sourceFile) error {
 	})
 }
 
+// activeLink is a file of an open, active release.
+type activeLink struct {
+	release *Release
+	file    int
+}
+
+// listActiveLinks returns the other hard links of the file at path that are in active releases.
+func (s *Store) listActiveLinks(path string) (links []activeLink) {
+	status, err := statFile(path)
+	if err != nil || status.linkCount < 2 {
+		return nil
+	}
+	for _, r := range s.listOpenReleases() {
+		if !s.isActivated(r.id) {
+			continue
+		}
+		for file := range r.files {
+			if other, _ := statFile(r.getFinalPath(file)); other.inode == status.inode && r.getFinalPath(file) != path {
+				links = append(links, activeLink{r, file})
+			}
+		}
+	}
+	return links
+}
+
+// reportDamageToLinks is called before the damaged file at path loses its seal, which alone shows that the damage is bit rot.
+// The repair may end before the active releases that share the file have read it, and their services must still reload.
+func (s *Store) reportDamageToLinks(path string, cause error) {
+	status, _ := statFile(path)
+	if _, isIntact := s.seals.findByStatus(status); !isIntact {
+		return
+	}
+	links := slices.DeleteFunc(s.listActiveLinks(path), func(link activeLink) bool { return !link.release.isOldDamage(link.file, cause) })
+	for _, link := range links {
+		link.release.invalidateFile(link.file)
+		link.release.recordOldDamage()
+	}
+}
+
+// unshareTruncatedFile gives a truncated file its own inode if an active release has a link to it. That one's service
+// would otherwise read the zeros of the preallocated file. The caller holds the file's openMutex.
+func (r *Release) unshareTruncatedFile(file int) error {
+	path := r.getFinalPath(file)
+	if r.isBeingReplaced(file) || getStoredSize(path) >= r.getFileSize(file) || len(r.store.listActiveLinks(path)) == 0 {
+		return nil
+	}
+	return r.replaceWithCopy(file, false)
+}
+
 // unshareRepairedFile gives a linked file its own inode, if the copy fits. The repair in place
 // has served every link; later damage then affects only one release.
 func (r *Release) unshareRepairedFile(file int) error {
@@ -119,7 +163,7 @@ func (r *Release) unshareRepairedFile(file int) error {
 	isRepaired := r.files[file].isLinkRepaired
 	r.files[file].isLinkRepaired = false
 	r.mutex.Unlock()
-	if !isRepaired || r.getFileSize(file) > r.store.volume.ReadStatus().GetAvailable().Bytes {
+	if !isRepaired || r.isBeingReplaced(file) || r.getFileSize(file) > r.store.volume.ReadStatus().GetAvailable().Bytes {
 		return nil
 	}
 	r.files[file].openMutex.Lock()

@@ -33,6 +33,9 @@ func (r *Release) acquireWritable(file int, isAboutToWrite bool) (*handle, error
 }
 
 func (r *Release) openWritable(file int) (*handle, error) {
+	if err := r.unshareTruncatedFile(file); err != nil {
+		return nil, err
+	}
 	r.hideUnfinishedFile(file)
 	opened, err := r.openFile(r.getFilePath(file))
 	// A running executable, or another user's file, can only be replaced.

@@ -86,7 +86,7 @@ func (reader *Reader) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiec
 		piece, err = reader.layout.manifest.VerifyPiece(index, data)
 	}
 	if errors.Is(err, manifest.ErrHashMismatch) || errors.Is(err, syscall.EIO) {
-		reader.store.suspectPiece(reader.layout.getExtentHash(first), nil) // An open release may share the blocks.
+		reader.store.recheckPiece(reader.layout.getExtentHash(first), nil) // An open release may share the blocks or the inode.
 	}
 	if err != nil {
 		return piece, fmt.Errorf("read piece %d: %w", index, err)

@@ -23,7 +23,7 @@ func newBootClock() bootClock {
 func (c bootClock) getReading() int64 { return c.startReading + int64(time.Since(c.startTime)) }
 
 // RequireRehash makes the release count as sealed only once each extent was received, or was read
-// from the disk, at or after since. It replaces the previous requirement; the zero time has none.
+// from the disk, at or after since, or has an exemption. It replaces the previous requirement; the zero time has none.
 func (r *Release) RequireRehash(since time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -37,7 +37,7 @@ func (r *Release) RequireRehash(since time.Time) {
 		r.cancelSealPass()
 	}
 	for file := range r.files {
-		if r.files[file].verifiedAt < r.minVerifiedAt {
+		if max(r.files[file].verifiedAt, r.files[file].exemption.grantedAt) < r.minVerifiedAt {
 			r.unsealFileLocked(file)
 			r.queueSealLocked(file)
 		}

@@ -42,6 +42,7 @@ type fileState struct {
 	// content and verifiedAt are those of the seal while isSealed.
 	content    contentKey
 	verifiedAt int64
+	exemption  exemption
 
 	watch            *watch
 	isWatchAttempted bool
@@ -106,6 +107,8 @@ type Release struct {
 
 	// damagedPieces were once found damaged. Their other local copies may share that damage.
 	damagedPieces bitset.BitSet
+	// activeClones are the extents that were to be cloned from an active release, and so may need no reread.
+	activeClones bitset.BitSet
 	// suspectPieces await a recheck. The value counts the requests.
 	suspectPieces map[int]int
 
@@ -114,6 +117,10 @@ type Release struct {
 	rehashTime     time.Time
 	minVerifiedAt  int64 // rehashTime as a bootClock reading, or 0
 	cancelSealPass context.CancelFunc
+	// exemptedSince is the last minVerifiedAt from which a file was exempted, or 0. The scrub fulfils it after the switch.
+	exemptedSince int64
+	// switchChannel is that of the last attempt to switch to the release, or empty.
+	switchChannel string
 
 	locations     []location       // by piece: where it can be read. This is the set of held pieces.
 	writtenCounts []int32          // by piece: its written extents

@@ -19,6 +19,8 @@ const (
 	maxScrubStatCount = 256
 	// minScrubAge is how long after its last verification a file is hashed again.
 	minScrubAge = time.Hour
+	// exemptedRateFactor times the scrub rate applies to the files that were not reread before a switch.
+	exemptedRateFactor = 25
 )
 
 // scrubCursor is the progress of the scrub through one release.
@@ -39,6 +41,9 @@ type scrubCursor struct {
 type scrubProgress struct {
 	// throttled cycles through the files, and unthrottled visits each once.
 	throttled, unthrottled scrubCursor
+	// exempted visits each file once for exemptedSince, which is that of the release.
+	exempted      scrubCursor
+	exemptedSince int64
 	// damagedCount is that of the release at the last search of other releases for its lost pieces.
 	damagedCount int64
 	// The stored manifest had manifestStatus when it was found intact, at manifestCheckTime.
@@ -55,6 +60,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	ticker := time.NewTicker(scrubInterval)
 	defer ticker.Stop()
 	var budgetBytes int64
+	stepBytes := bytesPerSecond * int64(scrubInterval/time.Second)
 	for {
 		select {
 		case <-ticker.C:
@@ -64,7 +70,8 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 		if err := s.checkDirectory(); err != nil {
 			return err
 		}
-		budgetBytes = min(budgetBytes, 0) + bytesPerSecond*int64(scrubInterval/time.Second)
+		budgetBytes = min(budgetBytes, 0) + stepBytes
+		exemptedBudgetBytes := exemptedRateFactor * min(stepBytes, math.MaxInt64/exemptedRateFactor)
 		advanced := make(map[manifest.Digest]scrubProgress)
 		for _, r := range s.listOpenReleases() {
 			if !r.beginCall() {
@@ -78,6 +85,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 			if bytesPerSecond > 0 {
 				r.scrubAfterMount(ctx, &progress.unthrottled)
 			}
+			exemptedBudgetBytes -= r.scrubExemptedFiles(ctx, &progress, exemptedBudgetBytes)
 			budgetBytes -= r.scrubContent(ctx, &progress.throttled, budgetBytes, minScrubAge)
 			if damagedCount := r.GetDamagedPieceCount(); damagedCount != progress.damagedCount {
 				progress.damagedCount = damagedCount
@@ -155,6 +163,37 @@ func (r *Release) scrubAfterMount(ctx context.Context, cursor *scrubCursor) {
 	for r.acceptsOldSeals.Load() && cursor.visitedFileCount < len(r.files) && r.IsSealed() && ctx.Err() == nil && r.ctx.Err() == nil {
 		r.scrubContent(ctx, cursor, math.MaxInt64, earlierMountAge)
 	}
+}
+
+// scrubExemptedFiles is scrubContent for the files of an active release that were not reread before the switch. It
+// starts with the oldest seal, so that every file gets its turn although each release may be active only briefly.
+func (r *Release) scrubExemptedFiles(ctx context.Context, progress *scrubProgress, budgetBytes int64) (readBytes int64) {
+	r.mutex.Lock()
+	since, cursor := r.exemptedSince, &progress.exempted
+	r.mutex.Unlock()
+	if since == 0 || !r.store.isActivated(r.id) {
+		return 0
+	}
+	if progress.exemptedSince != since {
+		progress.exemptedSince, *cursor = since, scrubCursor{hashFile: r.findOldestSeal()}
+	}
+	ctx, cancel := context.WithTimeout(ctx, scrubInterval)
+	defer cancel()
+	for readBytes < budgetBytes && cursor.visitedFileCount < len(r.files) && ctx.Err() == nil && r.ctx.Err() == nil {
+		readBytes += r.scrubContent(ctx, cursor, budgetBytes-readBytes, r.store.seals.getAge(seal{verifiedAt: since}))
+	}
+	return readBytes
+}
+
+// findOldestSeal returns the file whose verification is the oldest.
+func (r *Release) findOldestSeal() (oldestFile int) {
+	oldestReading := int64(math.MaxInt64)
+	for file := range r.files {
+		if s, _, isIntact := r.findSeal(file); isIntact && s.verifiedAt < oldestReading {
+			oldestFile, oldestReading = file, s.verifiedAt
+		}
+	}
+	return oldestFile
 }
 
 // scrubContent hashes files that were last verified at least minAge ago, until

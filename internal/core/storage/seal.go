@@ -82,7 +82,7 @@ func (r *Release) queueSealLocked(file int) {
 
 // queueCheckLocked has an unchecked extent hashed early, if a watch can preserve the result.
 func (r *Release) queueCheckLocked(index int) {
-	if r.files[r.getExtentFile(index)].watch != nil && !r.isCheckedLocked(index) {
+	if r.files[r.getExtentFile(index)].watch != nil && !r.isCheckedLocked(index) && !r.activeClones.Test(uint(index)) {
 		r.checkQueue = append(r.checkQueue, int32(index))
 		r.sealSignal.Notify()
 	}
@@ -94,6 +94,7 @@ type sealAttempt struct {
 	file       int
 	generation uint32
 	seal       seal
+	exemption  exemption
 }
 
 func (r *Release) runSealer() {
@@ -154,17 +155,14 @@ func (r *Release) sealQueuedFiles() error {
 func (r *Release) sealFiles(candidates []sealAttempt) error {
 	attempts := make(map[int]*sealAttempt)
 	ctx, minVerifiedAt := r.startSealPass()
+	indexes := r.listActiveIndexes(minVerifiedAt)
 	var newestChange int64
 	for _, attempt := range candidates {
 		if err := r.ctx.Err(); err != nil {
 			return err
 		}
 		attempt.seal.content = r.computeContentKey(attempt.file, nil)
-		existing, isIntact := r.store.seals.findIntact(r.getFilePath(attempt.file), attempt.seal.content)
-		isRecent := existing.verifiedAt >= minVerifiedAt && (r.store.seals.isFresh(existing) || r.acceptsOldSeals.Load())
-		if isIntact && isRecent && existing.status.mode == r.getFinalMode(attempt.file) {
-			attempt.seal.verifiedAt = existing.verifiedAt
-			r.markSealed(&attempt)
+		if r.reuseSeal(attempt, minVerifiedAt, indexes) {
 			continue
 		}
 		if err := r.unshareRepairedFile(attempt.file); err != nil {
@@ -185,14 +183,29 @@ func (r *Release) sealFiles(candidates []sealAttempt) error {
 	}
 	r.mutex.Unlock()
 	waitForTimestampTick(newestChange)
-	return r.finishSealAttempts(ctx, attempts, minVerifiedAt)
+	return r.finishSealAttempts(ctx, attempts, minVerifiedAt, indexes)
+}
+
+// reuseSeal completes attempt without reading the file, and reports false if its present seal does not allow that.
+func (r *Release) reuseSeal(attempt sealAttempt, minVerifiedAt int64, indexes []*activeIndex) bool {
+	existing, isIntact := r.store.seals.findIntact(r.getFilePath(attempt.file), attempt.seal.content)
+	if !isIntact || existing.status.mode != r.getFinalMode(attempt.file) || !r.store.seals.isFresh(existing) && !r.acceptsOldSeals.Load() {
+		return false
+	}
+	if attempt.seal.verifiedAt = existing.verifiedAt; existing.verifiedAt < minVerifiedAt {
+		if attempt.exemption = r.exemptLinkedFile(existing, indexes); attempt.exemption == (exemption{}) {
+			return false
+		}
+	}
+	r.markSealed(&attempt)
+	return true
 }
 
 // finishSealAttempts hashes what remains unchecked of attempts, which are by file, and seals the intact files.
-func (r *Release) finishSealAttempts(ctx context.Context, attempts map[int]*sealAttempt, minVerifiedAt int64) error {
+func (r *Release) finishSealAttempts(ctx context.Context, attempts map[int]*sealAttempt, minVerifiedAt int64, indexes []*activeIndex) error {
 	var unchecked []int32
 	for _, attempt := range attempts {
-		unchecked = append(unchecked, r.endFileWatch(attempt.file, &attempt.seal)...)
+		unchecked = append(unchecked, r.exemptClonedExtents(attempt, r.endFileWatch(attempt.file, &attempt.seal), indexes)...)
 	}
 	slices.Sort(unchecked)
 	var cached cachedExtents
@@ -307,7 +320,10 @@ func (r *Release) markSealed(attempt *sealAttempt) {
 	if attempt.seal.status != (fileStatus{}) {
 		r.store.seals.add(attempt.seal)
 	}
-	if attempt.seal.verifiedAt >= r.minVerifiedAt {
+	if max(attempt.seal.verifiedAt, attempt.exemption.grantedAt) >= r.minVerifiedAt {
+		if state.exemption = attempt.exemption; attempt.seal.verifiedAt < r.minVerifiedAt {
+			r.exemptedSince = r.minVerifiedAt
+		}
 		state.isSealed, state.content, state.verifiedAt = true, attempt.seal.content, attempt.seal.verifiedAt
 		r.sealedCount++
 		r.setReservationLocked(attempt.file, retention.Space{})

@@ -8,12 +8,13 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"rackswarm/internal/core/retention"
 )
 
 const (
-	// maxSealAge is how long a seal spares a release from hashing a file. It bounds the
-	// exposure to bit rot, which changes no timestamp.
-	maxSealAge = 24 * time.Hour
+	// maxSealAge is how long a seal spares a release from hashing a file.
+	maxSealAge = retention.MaxVerificationAge
 	// earlierMountAge exceeds the age of every seal from the present mount.
 	earlierMountAge time.Duration = math.MaxInt64
 	// maxObsoleteSealRecords is how many records the log may have beyond twice the seals.

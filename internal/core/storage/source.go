@@ -22,6 +22,7 @@ type sourceRelease struct {
 	openCount uint64
 	// cloneBlockSize is the alignment of a range that can be cloned, or 0 if none can.
 	cloneBlockSize int64
+	isActive       bool
 
 	// Guarded by the planMutex of the release that made the snapshot.
 	class          retention.Class
@@ -45,6 +46,7 @@ type sourceIndex struct {
 	// retainedPieces has the locations that those in cache have replaced in pieces.
 	retainedPieces map[uint64]location
 	linkableFiles  map[linkKey]sourceFile
+	isLinkable     []bool                // by file of the release that made the index
 	cachedFiles    map[string]sourceFile // those that contain data and may be taken over, by relative path
 }
 
@@ -102,7 +104,7 @@ func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*
 		}
 	}
 	index := newSourceIndex(releases)
-	index.linkableFiles = r.listLinkableFiles(index.releases)
+	index.linkableFiles, index.isLinkable = r.listLinkableFiles(index.releases), retention.FindLinkableFiles(r.manifest)
 	return index, nil
 }
 
@@ -111,9 +113,12 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 		releases: releases, pieces: make(map[uint64]location), retainedPieces: make(map[uint64]location), cachedFiles: make(map[string]sourceFile),
 	}
 	// Later entries replace earlier ones. A piece is best taken from cache, whose file can be
-	// taken over, and otherwise from the release that is kept longest.
+	// taken over, then from an active release, whose blocks need no reread, and otherwise from the release that is kept longest.
 	getRank := func(source *sourceRelease) retention.Class {
-		if source.allowsTakeover {
+		switch {
+		case source.allowsTakeover:
+			return retention.ClassPinned + 2
+		case source.isActive:
 			return retention.ClassPinned + 1
 		}
 		return source.class
@@ -141,7 +146,7 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 func (s *Store) loadSource(ctx context.Context, id manifest.Digest) (*sourceRelease, error) {
 	source := &sourceRelease{supplied: make(map[int]int)}
 	s.mutex.Lock()
-	source.class, source.openCount = s.getClassLocked(id), s.closed[id].openCount
+	source.class, source.openCount, source.isActive = s.getClassLocked(id), s.closed[id].openCount, s.isActivatedLocked(id)
 	s.mutex.Unlock()
 	var durable *bitset.BitSet
 	if open := s.getOpenRelease(id); open != nil {

@@ -8,8 +8,8 @@
 // # Invariants
 //
 //   - Only bytes that match the manifest are returned from a release's files.
-//   - Every file has its own inode, unless the policy allows hard links. A file with several
-//     links is complete, and receives only bytes that are right for all of them.
+//   - Every file has its own inode, unless Options.SharingThreshold or the policy allows hard links.
+//     A file with several links is complete, and receives only bytes that are right for all of them.
 //   - A piece counts as durable only after its file and every directory above it were
 //     synced. The index and the seal log are caches: losing them costs hashing, never a download.
 //   - Data that this process did not write is hashed from the disk, not from the page cache.
@@ -89,6 +89,8 @@ type Options struct {
 	OnDeletion func(retention.Deletion)
 	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
 	ReserveBytes int64
+	// SharingThreshold selects the releases that use hard links, and that reread only what no active release shares.
+	SharingThreshold retention.SharingThreshold
 
 	intercept        interceptor
 	isWatchDisabled  bool
@@ -194,6 +196,9 @@ func (s *Store) Close() error {
 
 // CanClone reports whether releases are known to share blocks in this store. It never waits for the disk.
 func (s *Store) CanClone() bool { return s.canClone.Load() }
+
+// GetSharingThreshold returns Options.SharingThreshold.
+func (s *Store) GetSharingThreshold() retention.SharingThreshold { return s.options.SharingThreshold }
 
 func (s *Store) probeClones() bool {
 	if !s.CanClone() && s.disk.canClone(s.releasesDirectory) {

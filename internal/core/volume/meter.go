@@ -64,7 +64,7 @@ func (m *Meter) AddFile(path string, owners []int, clones []PendingClone) {
 	}
 	exclusiveBytes := stat.Blocks * minBlockSize
 	if isRegular && m.hasClones {
-		extents := listSharedExtents(path)
+		extents := ListSharedExtents(path)
 		var clonesByExtent [][]PendingClone
 		clonesByExtent, clones = splitClones(clones, extents)
 		for index, extent := range extents {
@@ -125,8 +125,8 @@ func (m *Meter) ListAllocations() []retention.Allocation {
 	return m.allocations.List()
 }
 
-// listSharedExtents returns what it has found before any error.
-func listSharedExtents(path string) (shared []directio.Extent) {
+// ListSharedExtents returns the extents of the file at path that another file shares. After an error, it omits some.
+func ListSharedExtents(path string) (shared []directio.Extent) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil

@@ -5,7 +5,7 @@ type Range struct{ Start, End int64 }
 
 // ListSharedRanges returns the parts of the file at path whose blocks another file shares. After an error, it omits some.
 func ListSharedRanges(path string) (ranges []Range) {
-	for _, extent := range listSharedExtents(path) {
+	for _, extent := range ListSharedExtents(path) {
 		ranges = append(ranges, Range{int64(extent.Logical), int64(extent.Logical + extent.Length)})
 	}
 	return ranges

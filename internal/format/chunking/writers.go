@@ -80,13 +80,7 @@ func (s *Source) waitForWriters(ctx context.Context) error {
 }
 
 // probeReadLease returns nil if no process has the file open or mapped for writing, and EAGAIN if one has.
-func (f localFile) probeReadLease() error {
-	_, err := unix.FcntlInt(f.file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	if err == nil {
-		_, _ = unix.FcntlInt(f.file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // A concurrent read may have removed it.
-	}
-	return err
-}
+func (f localFile) probeReadLease() error { return directio.ProbeReadLease(f.file) }
 
 // listHoles returns the holes of at least minHoleSize. On ext4, Btrfs and tmpfs, SEEK_HOLE takes the
 // inode's lock, which a buffered write(2) holds until it returns. On XFS, every read takes it.

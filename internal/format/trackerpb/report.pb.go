@@ -41,6 +41,8 @@ type Details struct {
 	YieldingLinks []*LinkCounter `protobuf:"bytes,15,rep,name=yielding_links,json=yieldingLinks,proto3" json:"yielding_links,omitempty"`
 	// Releases share blocks on the node's file system.
 	CanClone bool `protobuf:"varint,20,opt,name=can_clone,json=canClone,proto3" json:"can_clone,omitempty"`
+	// The size from which a release shares its unchanged files on this server; 0 if none does.
+	SharingThresholdBytes int64 `protobuf:"varint,70,opt,name=sharing_threshold_bytes,json=sharingThresholdBytes,proto3" json:"sharing_threshold_bytes,omitempty"`
 	// The certificate is bound to no node name.
 	IsCertificateShared bool `protobuf:"varint,25,opt,name=is_certificate_shared,json=isCertificateShared,proto3" json:"is_certificate_shared,omitempty"`
 	// The server also subscribes to every channel that one of these matches, whether or not channels has it yet.
@@ -160,6 +162,13 @@ func (x *Details) GetCanClone() bool {
 		return x.CanClone
 	}
 	return false
+}
+
+func (x *Details) GetSharingThresholdBytes() int64 {
+	if x != nil {
+		return x.SharingThresholdBytes
+	}
+	return 0
 }
 
 func (x *Details) GetIsCertificateShared() bool {
@@ -911,7 +920,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xe7\x06\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\x9f\a\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -924,7 +933,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\fheld_digests\x18\r \x03(\fR\vheldDigests\x129\n" +
 	"\bwarnings\x18\x0e \x03(\v2\x1d.rackswarm.tracker.v1.WarningR\bwarnings\x12H\n" +
 	"\x0eyielding_links\x18\x0f \x03(\v2!.rackswarm.tracker.v1.LinkCounterR\ryieldingLinks\x12\x1b\n" +
-	"\tcan_clone\x18\x14 \x01(\bR\bcanClone\x122\n" +
+	"\tcan_clone\x18\x14 \x01(\bR\bcanClone\x126\n" +
+	"\x17sharing_threshold_bytes\x18F \x01(\x03R\x15sharingThresholdBytes\x122\n" +
 	"\x15is_certificate_shared\x18\x19 \x01(\bR\x13isCertificateShared\x12)\n" +
 	"\x10channel_patterns\x18< \x03(\tR\x0fchannelPatterns\x12\x19\n" +
 	"\bv1_state\x18\x01 \x01(\tR\av1State\x12*\n" +

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
@@ -28,6 +29,7 @@ type Config struct {
 	DSCP                  int
 	ScrubBytesPerSecond   int64 // zero checks only file sizes and timestamps
 	IsCompressionDisabled bool
+	SharingThreshold      retention.SharingThreshold
 
 	// RetainedReleaseCount is the number of releases to keep in each channel.
 	RetainedReleaseCount int

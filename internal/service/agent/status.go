@@ -60,7 +60,7 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 	current, inventory := r.plan.Load(), r.store.GetInventory()
 	report.RecordPosition = current.state.Position
 	report.HeldDigests, report.FreeBytes = current.replicas.OmitUnretained(inventory.CompleteReleases), inventory.AvailableBytes+inventory.ReclaimableBytes
-	report.CanClone = r.store.CanClone()
+	report.CanClone, report.SharingThreshold = r.store.CanClone(), r.store.GetSharingThreshold()
 	report.ChannelPatterns, report.Channels = r.subscriptions.patterns, slices.Grow(report.Channels, len(current.channels))
 	if err := current.subscriptionError; err != nil {
 		report.Reason = err.Error()

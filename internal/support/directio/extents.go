@@ -26,6 +26,11 @@ type Extent struct {
 // IsShared reports whether another file or a snapshot has the same blocks.
 func (e Extent) IsShared() bool { return e.flags&fiemapExtentShared != 0 }
 
+// IsPlain reports whether the device has the bytes of the range at Physical, neither compressed nor inline.
+func (e Extent) IsPlain() bool {
+	return e.flags&^(fiemapExtentLast|fiemapExtentMerged|fiemapExtentShared) == 0
+}
+
 type fiemap struct {
 	start, length                  uint64
 	_, mappedCount, extentCount, _ uint32

@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/directio"
+)
+
+// This file exempts from RequireRehash the inodes and blocks that a large release shares with an active one. The switch
+// leaves those under the symlink, so it exposes no byte that was not exposed before. See journal/shared-files.md.
+
+// exemption records that a file was sealed without a reread of the data that it shares. The zero value stands for none.
+type exemption struct {
+	activeID manifest.Digest
+	// grantedAt is the bootClock reading since which each extent was hashed, or was found to be shared.
+	grantedAt int64
+}
+
+// activeIndex finds the inodes and blocks of an active release. It is filled on demand, during one seal pass.
+type activeIndex struct {
+	release *Release
+
+	unindexedFiles map[contentKey][]int
+	inodes         map[uint64]bool
+
+	unindexedPieces map[uint64]int32 // by shortenHash
+	isFileIndexed   map[int]bool
+	verifiedAt      map[blocksKey]int64
+}
+
+func (r *Release) allowsSharing() bool {
+	return r.store.options.SharingThreshold.AllowsSharing(r.sizeBytes)
+}
+
+// listActiveIndexes returns an index for each active release whose data r need not reread.
+func (r *Release) listActiveIndexes(minVerifiedAt int64) (indexes []*activeIndex) {
+	if minVerifiedAt == 0 || !r.allowsSharing() {
+		return nil
+	}
+	r.mutex.Lock()
+	switchChannel := r.switchChannel
+	r.mutex.Unlock()
+	activated := r.store.listActivated()
+	maps.DeleteFunc(activated, func(channel string, id manifest.Digest) bool {
+		return id == r.id || switchChannel != "" && channel != switchChannel
+	})
+	for _, id := range slices.Compact(slices.SortedFunc(maps.Values(activated), compareDigests)) {
+		if active := r.store.getUnsuspectedRelease(id); active != nil {
+			indexes = append(indexes, &activeIndex{release: active})
+		}
+	}
+	return indexes
+}
+
+// getUnsuspectedRelease returns nil unless the release is open and none of its reads awaits a retry. Such a read voids no seal yet.
+func (s *Store) getUnsuspectedRelease(id manifest.Digest) *Release {
+	r := s.getOpenRelease(id)
+	if r == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.suspectPieces) > 0 || r.readFault != nil {
+		return nil
+	}
+	return r
+}
+
+// findTrustedSeal returns the seal of a file for which there is no evidence of a change or of damage.
+func (r *Release) findTrustedSeal(file int) (s seal, isTrusted bool) {
+	if probeWriters(r.getFilePath(file)) != nil {
+		return s, false
+	}
+	s, _, isIntact := r.findSeal(file)
+	return s, isIntact && r.store.seals.isFresh(s)
+}
+
+// probeWriters is directio.ProbeReadLease for the file at path.
+func probeWriters(path string) error {
+	file, err := openReadOnly(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return directio.ProbeReadLease(file)
+}
+
+// exemptLinkedFile returns the exemption of the file that has the intact seal s, if it is a hard link to an active file.
+func (r *Release) exemptLinkedFile(s seal, indexes []*activeIndex) exemption {
+	for _, index := range indexes {
+		if s.status.linkCount > 1 && index.containsInode(s) {
+			return exemption{index.release.id, r.store.seals.getReading()}
+		}
+	}
+	return exemption{}
+}
+
+func (i *activeIndex) containsInode(s seal) bool {
+	active := i.release
+	if i.inodes == nil {
+		i.inodes, i.unindexedFiles = map[uint64]bool{}, map[contentKey][]int{}
+		active.mutex.Lock()
+		for file := range active.files {
+			content := active.files[file].content
+			i.unindexedFiles[content] = append(i.unindexedFiles[content], file)
+		}
+		active.mutex.Unlock()
+	}
+	for _, file := range i.unindexedFiles[s.content] {
+		if found, isTrusted := active.findTrustedSeal(file); isTrusted {
+			i.inodes[found.status.inode] = true
+		}
+	}
+	delete(i.unindexedFiles, s.content)
+	return i.inodes[s.status.inode]
+}
+
+// checkExemptions reports whether every exemption is valid for a switch of channel away from activeID.
+// It hands each other file back to the sealer.
+func (r *Release) checkExemptions(channel string, activeID manifest.Digest) bool {
+	isUnsuspected, areAllValid := r.store.getUnsuspectedRelease(activeID) != nil, true
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.switchChannel = channel
+	for file := range r.files {
+		granted := r.files[file].exemption
+		if r.minVerifiedAt > 0 && granted != (exemption{}) && (granted.activeID != activeID || !isUnsuspected) {
+			areAllValid = false
+			r.unsealFileLocked(file)
+			r.queueSealLocked(file)
+		}
+	}
+	return areAllValid
+}
