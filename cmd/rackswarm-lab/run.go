@@ -30,7 +30,7 @@ type scenarioFlags struct {
 	Origin            string   `group:"Scenario" help:"Location of the origin: a site's core such as s1, or a rack such as s1-r1."`
 	ServersPerRack    int      `group:"Scenario" help:"Servers in each rack."`
 	Size              string   `group:"Scenario" help:"Release size, such as 100MB."`
-	Kind              string   `group:"Scenario" help:"Release content: random, bf16, fp16, fp32 or int8."`
+	Kind              string   `group:"Scenario" help:"Release content: random, bf16, fp16, fp32, fp8 or int8."`
 	Distributor       string   `group:"Scenario" help:"Software under test."`
 	Storage           string   `group:"Scenario" help:"File system of the data directories: tmpfs, or disk for that of --data-dir."`
 	Timeout           string   `group:"Scenario" help:"Timeout of each step, such as 2m."`

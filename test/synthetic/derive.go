@@ -33,12 +33,21 @@ const (
 	ChangeCheckpoint Change = "checkpoint"
 	// ChangeLoRA adds a product of rank 16 to each matrix, as stored. The relative L2 change is 0.1.
 	ChangeLoRA Change = "lora"
+
+	// The following change 2% of the stored weights, scattered over every tensor, as one step of
+	// reinforcement learning does. They apply after all of the changes above.
+
+	// ChangeSparseStep moves each of those weights by a few last places.
+	ChangeSparseStep Change = "sparse-step"
+	// ChangeSparseValues replaces them with unrelated values.
+	ChangeSparseValues Change = "sparse-values"
 )
 
 // Changes lists the supported changes.
 var Changes = []Change{
 	ChangeFix, ChangeShard, ChangeRename, ChangeConfig,
 	ChangeLight, ChangeHeavy, ChangeContinued, ChangeRetrained, ChangeCheckpoint, ChangeLoRA,
+	ChangeSparseStep, ChangeSparseValues,
 }
 
 const fixPercent = 2

@@ -21,6 +21,10 @@ type recipe struct {
 	// rank, unless 0, makes the normal values a product of two factors, which is
 	// added to the weights as they are stored, not to those of the training job.
 	rank int
+	// changedShare, unless 0, makes the stage sparse: it changes that share of the stored
+	// values, and the fields above are unused. See applySparseStage.
+	changedShare  float64
+	isReplacement bool
 }
 
 const baseRMS = 0.04
@@ -34,6 +38,9 @@ var (
 		ChangeRetrained:  initialRecipe,
 		ChangeCheckpoint: {slope: 1, noise: 0.00105, matrixSpread: 0.25, rowSpread: 0.26, columnSpread: 0.14},
 		ChangeLoRA:       {slope: 1, noise: 0.1, matrixSpread: 0.25, rowSpread: 0.26, columnSpread: 0.14, rank: 16},
+
+		ChangeSparseStep:   {changedShare: 0.02},
+		ChangeSparseValues: {changedShare: 0.02, isReplacement: true},
 	}
 )
 
@@ -59,6 +66,9 @@ var getNormalTable = sync.OnceValue(func() *[1 << 16]float32 {
 func (m *matrix) fillRows(data []byte, kind Kind, firstRow int64) {
 	columnScales, rightFactors := make([][]float32, len(m.stages)), make([][]float32, len(m.stages))
 	for stageIndex, stage := range m.stages {
+		if stage.changedShare > 0 {
+			continue
+		}
 		random := m.newRandom(stageIndex, -1)
 		for range m.columnCount {
 			columnScales[stageIndex] = append(columnScales[stageIndex], float32(drawScale(random, stage.columnSpread)))
@@ -71,6 +81,9 @@ func (m *matrix) fillRows(data []byte, kind Kind, firstRow int64) {
 	row := firstRow
 	for rowData := range slices.Chunk(data, int(m.columnCount*elementSize)) {
 		for stageIndex, stage := range m.stages {
+			if stage.changedShare > 0 {
+				continue
+			}
 			random := m.newRandom(stageIndex, row)
 			rowScale := drawScale(random, stage.rowSpread)
 			if stage.rank == 0 {
@@ -82,6 +95,11 @@ func (m *matrix) fillRows(data []byte, kind Kind, firstRow int64) {
 			m.applyStage(values, stage, rowScale, columnScales[stageIndex], normals)
 		}
 		encodeRow(rowData, values[:int64(len(rowData))/elementSize], kind)
+		for stageIndex, stage := range m.stages {
+			if stage.changedShare > 0 {
+				applySparseStage(rowData, int(elementSize), stage, m.newRandom(stageIndex, row))
+			}
+		}
 		row++
 	}
 }
@@ -151,6 +169,10 @@ func encodeRow(data []byte, values []float32, kind Kind) {
 		for index, value := range values {
 			binary.LittleEndian.PutUint32(data[4*index:], math.Float32bits(value))
 		}
+	case KindFP8:
+		for index, value := range values {
+			data[index] = convertToFP8(value)
+		}
 	case KindInt8:
 		for start := 0; start < len(values); start += int8GroupSize {
 			quantizeGroup(data[start:], values[start:min(start+int8GroupSize, len(values))])
@@ -174,6 +196,13 @@ func quantizeGroup(data []byte, values []float32) {
 
 func convertToBF16(value float32) uint16 {
 	return uint16((math.Float32bits(value) + 1<<15) >> 16)
+}
+
+// convertToFP8 returns the nearest finite e4m3 value to 512 times value.
+func convertToFP8(value float32) byte {
+	// Scaling also moves the exponent from the bias of float32, 127, to that of e4m3, 7.
+	bits := math.Float32bits(value*0x1p-111) + 1<<19
+	return byte(bits>>24&0x80 | min(bits&math.MaxInt32>>20, 0x7e))
 }
 
 // convertToFP16 requires a magnitude below the largest float16.

@@ -18,6 +18,8 @@ const (
 	KindFP32   Kind = "fp32"
 	// KindInt8 is scaled to the full range in groups. The scales are not stored.
 	KindInt8 Kind = "int8"
+	// KindFP8 is e4m3, with one scale that is not stored.
+	KindFP8 Kind = "fp8"
 )
 
 // dataType describes how a Kind is stored.
@@ -32,12 +34,13 @@ var dataTypes = map[Kind]dataType{
 	KindFP16:   {"F16", 2},
 	KindFP32:   {"F32", 4},
 	KindInt8:   {"I8", 1},
+	KindFP8:    {"F8_E4M3", 1},
 }
 
 // Validate returns an error if the kind is not supported.
 func (k Kind) Validate() error {
 	if _, isKnown := dataTypes[k]; !isKnown {
-		return fmt.Errorf("unknown release kind %q, expected random, bf16, fp16, fp32 or int8", string(k))
+		return fmt.Errorf("unknown release kind %q, expected random, bf16, fp16, fp32, fp8 or int8", string(k))
 	}
 	return nil
 }

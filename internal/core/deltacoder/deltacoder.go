@@ -25,9 +25,9 @@ import (
 // The ranges of further ones are sent plain.
 const maxBasePieceReads = 64
 
-// encodingRevision is part of a coder's ID, and rises whenever decoders must know a new kind of block.
-// Nodes of different revisions then exchange plain pieces. Revision 1 added the low-rank term.
-const encodingRevision = 1
+// EncodingRevision is part of a coder's ID, and rises whenever decoders must know a new kind of block.
+// Nodes of different revisions then exchange plain pieces. Revision 1 added the low-rank term, and 2 the sparse block.
+const EncodingRevision = 2
 
 // Base is a local release that deltas refer to.
 type Base struct {
@@ -106,7 +106,7 @@ func New(named record.DeltaBase, rank int, deltaMap *deltamap.Map, base Base, la
 	}
 	c := &Coder{
 		RangeCoder: NewRangeCoder(deltaMap, base), layout: layout, extents: ListFirstExtents(layout),
-		id: binary.BigEndian.Uint32(named.BaseDigest[:]) ^ binary.BigEndian.Uint32(named.MapDigest[:]) ^ encodingRevision,
+		id: binary.BigEndian.Uint32(named.BaseDigest[:]) ^ binary.BigEndian.Uint32(named.MapDigest[:]) ^ EncodingRevision,
 	}
 	if base.IsComplete() {
 		c.rank = rank

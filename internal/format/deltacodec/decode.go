@@ -19,6 +19,7 @@ type decoder struct {
 	// tail holds the end of the input, so that the kernels may read past it.
 	tail       [maxGroupStreamBytes]byte
 	nonzeros   []byte
+	codes      []byte // the payload of a sparse block, with padding
 	prediction prediction
 }
 
@@ -119,7 +120,7 @@ func (d *decoder) readBlockHeader(maxSize int, previousTag byte) (tag byte, _ in
 	switch {
 	case err != nil:
 		return 0, 0, err
-	case size > uint64(maxSize), (tag == blockCopy || tag == blockDifference) && (size < minBlockSize || size > maxBlockSize):
+	case size > uint64(maxSize), tag != blockPlain && tag != blockPrediction && (size < minBlockSize || size > maxBlockSize):
 		return 0, 0, fmt.Errorf("invalid size %d for tag %d, with %d bytes left", size, tag, maxSize)
 	case tag == blockPlain && previousTag == blockPlain:
 		return 0, 0, errors.New("plain block follows a plain block")
@@ -144,6 +145,8 @@ func (d *decoder) decodeBlock(tag byte, block, base []byte) error {
 		return nil
 	case blockDifference:
 		return d.decodeDifferenceBlock(block, base)
+	case blockSparse:
+		return d.decodeSparseBlock(block, base)
 	default:
 		return fmt.Errorf("invalid tag %d", tag)
 	}

@@ -7,7 +7,8 @@
 // mean change. The difference of the bins is entropy-coded with a built-in
 // table, and the bits below the bin are stored as they are.
 //
-// A low-rank term, fitted to the change of a matrix, can first move the base closer.
+// A low-rank term, fitted to the change of a matrix, can first move the base closer. A block in
+// which few elements have changed only lists those.
 //
 // One rANS stream with 32 interleaved states carries everything, so the inner
 // loops run on vector instructions. kernels.go defines them in portable Go, and
@@ -25,7 +26,7 @@ import "rackswarm/internal/format/chunking/layout"
 const (
 	// formatVersion is the first byte of a delta. Package codec starts with 1.
 	formatVersion = 2
-	// maxBlockSize and minBlockSize bound the decoded bytes of a copy or difference block.
+	// maxBlockSize and minBlockSize bound the decoded bytes of a copy, difference or sparse block.
 	maxBlockSize = 64 << 10
 	minBlockSize = 64
 )
@@ -36,6 +37,7 @@ const (
 	blockCopy       = 1 // The block equals the base.
 	blockDifference = 2 // A differenceHeader and rANS words follow.
 	blockPrediction = 3 // A low-rank term changes the base of the blocks that follow.
+	blockSparse     = 4 // A sparseHeader and the codes of the changed elements follow.
 )
 
 // Span is a range of a piece for which the base holds the previous values.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"flag"
 	"fmt"
 	"math"
@@ -43,6 +44,14 @@ var generatedPairs = []struct {
 	{synthetic.KindFP16, synthetic.ChangeLight, 0.50},
 	{synthetic.KindFP32, synthetic.ChangeLight, 0.66},
 	{synthetic.KindInt8, synthetic.ChangeLight, 0.26},
+	{synthetic.KindBF16, synthetic.ChangeSparseStep, 0.014},
+	{synthetic.KindBF16, synthetic.ChangeSparseValues, 0.025},
+	{synthetic.KindFP32, synthetic.ChangeSparseStep, 0.008},
+	{synthetic.KindFP32, synthetic.ChangeSparseValues, 0.023},
+	{synthetic.KindInt8, synthetic.ChangeSparseStep, 0.027},
+	{synthetic.KindInt8, synthetic.ChangeSparseValues, 0.04},
+	{synthetic.KindFP8, synthetic.ChangeSparseStep, 0.027},
+	{synthetic.KindFP8, synthetic.ChangeSparseValues, 0.04},
 }
 
 func decodeAnyEncoding(dst, encoded, base []byte) error {
@@ -227,17 +236,26 @@ func TestEncodeIsNeverLargerThanPlainEncoding(t *testing.T) {
 }
 
 func TestEncodingIsFrozen(t *testing.T) {
+	const message = "a change that older decoders cannot read needs a new formatVersion"
+	denseKernels := *fastestKernels
+	denseKernels.markChanges = func(bitmap []uint64, _, _ []byte) { copy(bitmap, slices.Repeat([]uint64{math.MaxUint64}, len(bitmap))) }
+	require.Equal(t, "91d7a8d44e1ea47e74112c07c8f4b392", hashEncodings(t, &denseKernels), message)
+	require.Equal(t, "5235cec56d6dbbe6b5b631dd05020335", hashEncodings(t, fastestKernels), message)
+}
+
+func hashEncodings(t *testing.T, kernels *kernelSet) string {
+	t.Helper()
 	hash := sha256.New()
 	for _, format := range elementFormats {
 		for _, change := range []float64{0.0005, 0.02, 0.3} {
 			piece, base := generatePair(format.elementType, 5000, change)
-			encoded, _ := encodeWithoutTerm(piece, base, []Span{{Size: len(piece), Type: format.elementType}})
+			encoded, _ := newPieceEncoder(kernels).encodePiece(nil, piece, base, []Span{{Size: len(piece), Type: format.elementType}})
 			require.True(t, IsDelta(encoded))
 			hash.Write(encoded)
 		}
 	}
 	fmt.Fprint(hash, frequencies)
-	require.Equal(t, "91d7a8d44e1ea47e74112c07c8f4b392", fmt.Sprintf("%x", hash.Sum(nil)[:16]), "a change that older decoders cannot read needs a new formatVersion")
+	return hex.EncodeToString(hash.Sum(nil)[:16])
 }
 
 func TestFrequenciesLeaveSlotsForEscape(t *testing.T) {

@@ -40,6 +40,7 @@ type pieceEncoder struct {
 	sample, baseSample     []byte
 	nonzeros, baseNonzeros []byte
 
+	sparse     sparseEncoder
 	budget     budget
 	shape      shapeDetector
 	factorizer lowrank.Factorizer
@@ -138,6 +139,10 @@ func (e *pieceEncoder) prependPlainBlock(start int) {
 // encodeSpan prepends the blocks of span, with a prediction for its whole rows if that is smaller.
 func (e *pieceEncoder) encodeSpan(span Span, base []byte) {
 	end, shaped := span.Offset+span.Size, span
+	if isSparse(e.piece[span.Offset:end], base[span.Offset:end]) {
+		e.encodeBlocks(span.Offset, base[span.Offset:end], span.Type)
+		return
+	}
 	if span.RowLength == 0 {
 		shaped = e.detectShape(span, base)
 	}
@@ -195,7 +200,7 @@ func (e *pieceEncoder) encodeBlocks(start int, base []byte, elementType layout.E
 	}
 }
 
-// encodeBlock prepends the bytes from start that correspond to base as a copy or a
+// encodeBlock prepends the bytes from start that correspond to base as a copy, sparse or
 // difference block, if that is their smallest form. Otherwise they join the next plain block.
 func (e *pieceEncoder) encodeBlock(start int, base []byte, elementType layout.ElementType) {
 	end := start + len(base)
@@ -214,7 +219,7 @@ func (e *pieceEncoder) encodeBlock(start int, base []byte, elementType layout.El
 		start, base = start+leadingBytes, base[leadingBytes:]
 	}
 	end -= (end - start) % elementFormats[formatIndex].size
-	if end-start < minBlockSize {
+	if end-start < minBlockSize || e.encodeSparseBlock(start, base[:end-start], formatIndex) {
 		return
 	}
 	block, states := e.piece[start:end], e.stream.states
@@ -297,7 +302,12 @@ func (e *pieceEncoder) detectFormat(block, base []byte) (formatIndex, leadingByt
 	smallestSize := sampleSize
 	for index, format := range elementFormats {
 		for offset := range format.size {
-			_, size := e.encodeDifferences(index, sample[offset:][:sampleSize], baseSample[offset:][:sampleSize])
+			elements, baseElements := sample[offset:][:sampleSize], baseSample[offset:][:sampleSize]
+			_, size := e.encodeDifferences(index, elements, baseElements)
+			if offsets := e.sparse.findChanges(e.group.kernels, elements, baseElements, format.size); len(offsets) > 0 {
+				_, payload := e.sparse.encodeChanges(offsets, elements, baseElements, format.size)
+				size = min(size, sparseHeaderSize+len(payload))
+			}
 			if size < smallestSize {
 				formatIndex, leadingBytes, smallestSize = index, offset, size
 			}

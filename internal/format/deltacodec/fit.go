@@ -81,7 +81,7 @@ func (e *pieceEncoder) measurePredictionSize() float64 {
 // estimateDifferenceSize extrapolates the encoded size of block from a sample.
 func (e *pieceEncoder) estimateDifferenceSize(formatIndex int, block, base []byte) float64 {
 	const runCount = 31 // A prime does not select the same columns in every row.
-	runSize := groupSize * elementFormats[formatIndex].size
+	runSize := min(groupSize*elementFormats[formatIndex].size, len(block))
 	e.sample, e.baseSample = e.sample[:0], e.baseSample[:0]
 	for start := 0; start+runSize <= len(block); start += (len(block)/runSize/runCount | 1) * runSize {
 		e.sample, e.baseSample = append(e.sample, block[start:][:runSize]...), append(e.baseSample, base[start:][:runSize]...)

@@ -20,11 +20,12 @@ type kernelSet struct {
 	popSymbols     func(g *group, s *stream, tables *tableSet)
 	pushRawBits    func(g *group, s *stream, firstBit uint32)
 	popRawBits     func(g *group, s *stream, firstBit uint32)
+	markChanges    func(bitmap []uint64, block, base []byte)
 }
 
 var portableKernels = kernelSet{
 	loadValues, storeValues, sumDifferences, addDifferences, predictBins, computeCodes,
-	invertBins, pushSymbols, popSymbols, pushRawBits, popRawBits,
+	invertBins, pushSymbols, popSymbols, pushRawBits, popRawBits, markChanges,
 }
 
 var (

@@ -9,14 +9,14 @@ func listVectorKernels() (sets []*kernelSet) {
 	if cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2 {
 		sets = append(sets, &kernelSet{
 			loadValuesAVX512, storeValuesAVX512, sumDifferencesAVX512, addDifferencesAVX512, predictBinsAVX512, computeCodesAVX512,
-			invertBinsAVX512, pushSymbolsAVX512, popSymbolsAVX512, pushRawBitsAVX512, popRawBitsAVX512,
+			invertBinsAVX512, pushSymbolsAVX512, popSymbolsAVX512, pushRawBitsAVX512, popRawBitsAVX512, markChangesAVX2,
 		})
 	}
 	if cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT {
 		fillShuffles()
 		sets = append(sets, &kernelSet{
 			loadValuesAVX2, storeValuesAVX2, sumDifferencesAVX2, addDifferencesAVX2, predictBinsAVX2, computeCodesAVX2,
-			invertBinsAVX2, pushSymbolsAVX2, popSymbolsAVX2, pushRawBitsAVX2, popRawBitsAVX2,
+			invertBinsAVX2, pushSymbolsAVX2, popSymbolsAVX2, pushRawBitsAVX2, popRawBitsAVX2, markChangesAVX2,
 		})
 	}
 	return sets
@@ -69,6 +69,7 @@ func pushSymbolsAVX2(current *group, s *stream)
 func popSymbolsAVX2(current *group, s *stream, tables *tableSet)
 func pushRawBitsAVX2(current *group, s *stream, firstBit uint32)
 func popRawBitsAVX2(current *group, s *stream, firstBit uint32)
+func markChangesAVX2(bitmap []uint64, block, base []byte)
 
 func loadValuesAVX512(current *group, dst *vector, elements []byte)
 func storeValuesAVX512(current *group, elements []byte)

@@ -536,3 +536,28 @@ TEXT ·pushRawBitsAVX2(SB), NOSPLIT, $0-20
 	BROADCAST(firstBit+16(FP), X12, Y12)
 	BROADCAST($const_rawPassBits, X11, Y11)
 	PUSH_ALL(PUSH_RAW_BITS)
+
+// func markChangesAVX2(bitmap []uint64, block, base []byte)
+TEXT ·markChangesAVX2(SB), NOSPLIT, $0-72
+	MOVQ bitmap_base+0(FP), DI
+	MOVQ bitmap_len+8(FP), CX
+	MOVQ block_base+24(FP), SI
+	MOVQ base_base+48(FP), DX
+	ADDQ CX, CX                // Each iteration fills half a word.
+	JZ   done
+
+loop:
+	VMOVDQU   (SI), Y0
+	VPCMPEQB  (DX), Y0, Y0
+	VPMOVMSKB Y0, AX
+	NOTL      AX
+	MOVL      AX, (DI)
+	ADDQ      $32, SI
+	ADDQ      $32, DX
+	ADDQ      $4, DI
+	DECQ      CX
+	JNZ       loop
+
+done:
+	VZEROUPPER
+	RET

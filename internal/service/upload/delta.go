@@ -55,7 +55,7 @@ func (e *deltaEncoder) encodePiece(ctx context.Context, client *Client, base *De
 		request := &uploadpb.SetDeltaBase{ManifestDigest: base.digest[:], MapSize: uint32(len(base.encodedMap))}
 		// A failure closes the connection, which ends the attempt.
 		response, _ := client.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_SetDeltaBase{SetDeltaBase: request}}, base.encodedMap)
-		e.isAccepted = response.GetHasDeltaBase()
+		e.isAccepted = response.GetHasDeltaBase() && response.GetDeltaRevision() >= deltacoder.EncodingRevision
 	})
 	if !e.isAccepted {
 		return nil, false
@@ -90,7 +90,7 @@ func (s *session) setDeltaBase(request *uploadpb.SetDeltaBase) error {
 		return err
 	}
 	s.upload.deltaBase.Store(base)
-	return s.sendResponse(&uploadpb.Response{HasDeltaBase: true})
+	return s.sendResponse(&uploadpb.Response{HasDeltaBase: true, DeltaRevision: deltacoder.EncodingRevision})
 }
 
 // decodePiece fills piece from its delta. The base is not verified, since the piece is.

@@ -938,6 +938,8 @@ type Response struct {
 	AvailableBytes int64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// For SetDeltaBase: the origin holds all of the base.
 	HasDeltaBase bool `protobuf:"varint,9,opt,name=has_delta_base,json=hasDeltaBase,proto3" json:"has_delta_base,omitempty"`
+	// For SetDeltaBase: the highest revision of the delta encoding that the origin decodes. Absent below 2.
+	DeltaRevision uint32 `protobuf:"varint,20,opt,name=delta_revision,json=deltaRevision,proto3" json:"delta_revision,omitempty"`
 	// For GetManifests and FindRelease; absent if the name is unknown.
 	NamedRelease *recordpb.Release `protobuf:"bytes,5,opt,name=named_release,json=namedRelease,proto3" json:"named_release,omitempty"`
 	// For ReadFile.
@@ -1022,6 +1024,13 @@ func (x *Response) GetHasDeltaBase() bool {
 		return x.HasDeltaBase
 	}
 	return false
+}
+
+func (x *Response) GetDeltaRevision() uint32 {
+	if x != nil {
+		return x.DeltaRevision
+	}
+	return 0
 }
 
 func (x *Response) GetNamedRelease() *recordpb.Release {
@@ -1228,7 +1237,7 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xcf\x03\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xf6\x03\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fneeds_hashes\x18\n" +
@@ -1236,7 +1245,8 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x1c.rackswarm.upload.v2.FailureR\afailure\x12\x1c\n" +
 	"\tmanifests\x18\x03 \x03(\fR\tmanifests\x12'\n" +
 	"\x0favailable_bytes\x18\x04 \x01(\x03R\x0eavailableBytes\x12$\n" +
-	"\x0ehas_delta_base\x18\t \x01(\bR\fhasDeltaBase\x12A\n" +
+	"\x0ehas_delta_base\x18\t \x01(\bR\fhasDeltaBase\x12%\n" +
+	"\x0edelta_revision\x18\x14 \x01(\rR\rdeltaRevision\x12A\n" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12&\n" +
 	"\fcontent_hash\x18\f \x01(\x06H\x00R\vcontentHash\x88\x01\x01\x12\x1b\n" +
