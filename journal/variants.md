@@ -51,3 +51,4 @@ Unchanged common files are reused from the previous release under every design.
 
 - Uploading in turn was expected to bound memory. Each source had its own pool of buffers, and 8 variants of 300 MB took 1,117 MB against 355 MB for the same files without variants. One pool makes it 403 to 408 MB.
 - `report` took the sum of the variants as one copy, and called the other variants' bytes "reused". It now takes the mean over the servers.
+- A report without a position was expected to match no rollout. The controller took it for a request to repeat a hook, and opened a rollout at position zero, where every server without a failure counted as failed. So one relabeled server halted an unfinished rollout everywhere. The first tests relabeled only after a success, and missed it.

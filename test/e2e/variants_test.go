@@ -308,3 +308,15 @@ func TestVariantsSurviveAnOriginThatLosesItsDiskBetweenThem(t *testing.T) {
 	fleet.MustRun("activate", "v1", "--wait")
 	release.requireActive(fleet)
 }
+
+func TestMislabeledServerRecoversFromItsFailedHook(t *testing.T) {
+	t.Parallel()
+	fleet, release := startMixedFleet(t), writeVariants(t, 1)
+	agent := fleet.StartAgent("ams", "r2", "--label", "gpu=h100", "--activation-hook", `[ "$RACKSWARM_RELEASE_VARIANT" = gpu=a100 ]`)
+	fleet.WaitUntilRegistered()
+	fleet.Run(release.buildArgs("publish", "v1", "--wait")...).RequireFailure(t, 1, agent.Name)
+	agent.restartWithLabels("gpu=a100")
+	fleet.waitForNodeReason(agent, `current has variant "gpu=h100"`)
+	fleet.MustRun("retry-hook", "--label", "gpu=a100", "--wait")
+	agent.RequireActive(release.a100)
+}

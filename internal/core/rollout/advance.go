@@ -101,7 +101,7 @@ func (p *pass) followRecord() {
 		}
 	}
 	for _, server := range p.servers {
-		if report := server.Report; server.IsReachable && report.RunningName != "" && report.AwaitedPosition == report.RunningPosition {
+		if report := server.Report; server.IsReachable && report.RunningPosition != (record.Position{}) && report.AwaitedPosition == report.RunningPosition {
 			p.addRollout(report.RunningPosition, report.RunningName)
 		}
 		if report := server.Report; report.FailedName != "" && p.findHeir(report.FailedName, report.FailedPosition) != nil {

@@ -24,7 +24,7 @@ const (
 
 // Report is what a server says about its activations in one channel. Each position is that of a release, unless it is named after a record.
 type Report struct {
-	// The release that `current` names; zero if there is none.
+	// The release that `current` names; zero if there is none. RunningPosition alone is zero if the server's labels do not select its variant.
 	RunningName     string
 	RunningPosition record.Position
 	// IsLoaded is set if that activation has succeeded: its hook and first health check, where configured.
