@@ -77,10 +77,10 @@ It does not win overall:
 256 MiB of zeros in 1 KiB pieces took quadratic time, because each extent searched the piece's repetitions for a written one. Each piece now has one location, which is also the set of held pieces.
 That made 262,144 repetitions, written twice, take 13 s. Writing a run of repetitions with one read and one hash made it 0.4 s (measured once each, `TestRepeatedPiecesTakeLinearTime`).
 
-## No hard links by default
+## No hard links for small releases
 
 ONNX refuses external data with a link count above one, so staging a fix kept the active model from loading. Linked releases also share damage. Files are now cloned or copied.
-On ext4 that makes a small fix a full copy. `--skip-rehash` brings links back, except for ONNX models. Linking first and separating after the switch was not built: the hook loads the model in between.
+On ext4 that makes a small fix a full copy, so large releases [share files again](shared-files.md). `--skip-rehash` brings links back, except for ONNX models. Linking first and separating after the switch was not built: the hook loads the model in between.
 
 `BenchmarkInstalledRelease/fix-one-file-rehashed`: 2 GiB on ext4 and four cores, three alternating runs on an idle machine (measured):
 
