@@ -4,6 +4,7 @@
 
 1,000 agents must not swamp the tracker: at most 0.1 core in a rollout and 0.02 idle, with a record reaching all in 1 s.
 Trackers share nothing and may return with an empty or old disk, and `--wait` must not then succeed on a partial server list.
+[Trackers for 10,000 servers](tracker-scale.md) continues this.
 
 ## CPU
 
