@@ -33,6 +33,8 @@ func (r *Replica) NewPollRequest(address string) *consensuspb.PollRequest {
 		if newest := r.config.Ledger.GetNewest(); !known.newest.Includes(newest) {
 			request.Envelope = encodeForPeer(newest, known.newest)
 		}
+	} else if r.ownAddresses[address] { // It would otherwise send its whole record to itself.
+		request.Position = record.EncodePosition(r.config.Ledger.GetNewest().GetState().Position)
 	}
 	return request
 }

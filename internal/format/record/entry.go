@@ -60,7 +60,7 @@ func (e *Entry) Load() *Record {
 	loaded := e.decoded.Value()
 	if loaded == nil {
 		var err error
-		if loaded, err = decodeRecord(e.verifier.trusted, e.BuildEnvelope(), e.verifier.GetLast()); err != nil {
+		if loaded, err = e.verifier.decodeAgain(e.BuildEnvelope(), e.Position); err != nil {
 			panic(fmt.Sprintf("record %s has passed its verification, but fails to decode: %v", e.Position, err))
 		}
 		e.decoded = weak.Make(loaded)

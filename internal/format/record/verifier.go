@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"rackswarm/internal/format/credentials"
 )
@@ -15,6 +16,8 @@ type Verifier struct {
 	mutex     sync.Mutex
 	last      *Record
 	lastInput []byte // the envelope or the patch of last
+	// lastDecoded is the last result of decodeAgain.
+	lastDecoded atomic.Pointer[Record]
 }
 
 // NewVerifier returns a Verifier for the fleet of trusted.
@@ -43,4 +46,22 @@ func (v *Verifier) Verify(encoded []byte, bases ...*Record) (*Record, error) {
 		v.last, v.lastInput = verified, encoded
 	}
 	return verified, err
+}
+
+// decodeAgain returns the record at position, whose envelope has passed Verify. It takes the unchanged parts from
+// the nearer of two records, so that a scan of a history decodes each changed part once.
+func (v *Verifier) decodeAgain(envelope []byte, position Position) (*Record, error) {
+	measureDistance := func(r *Record) uint64 {
+		sequence := r.GetState().Position.Sequence
+		return max(sequence, position.Sequence) - min(sequence, position.Sequence)
+	}
+	base := v.GetLast()
+	if other := v.lastDecoded.Load(); other != nil && measureDistance(other) < measureDistance(base) {
+		base = other
+	}
+	decoded, err := decodeRecord(v.trusted, envelope, base)
+	if err == nil {
+		v.lastDecoded.Store(decoded)
+	}
+	return decoded, err
 }
