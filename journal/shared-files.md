@@ -18,7 +18,7 @@ The reread exists because bit rot changes no metadata: a seal had let a server [
 The bytes that are skipped are under `current` both before and after the switch, so the switch exposes nothing new. Any evidence ends the exemption: a changed status, a seal that is older than 24 hours
 or from another mount, a writer, or a read that awaits its retry. `Activate` checks again that the release it replaces is the one that granted the exemption, since the server may have switched meanwhile, or the grant may be another channel's.
 
-Below 512 MiB, the copy and the reread cost about half a second, so such releases keep the stronger promise. A budget for the smallest files of a large release was not built: every fix would pay it, for about 1% of the bytes.
+Below 512 MiB, the copy and the reread cost about half a second, so a release that reuses less keeps the stronger promise. The threshold first applied to the size of the release, which linked the tokenizer of a new model for no gain. A budget for the smallest files of a large release was not built: every fix would pay it, for about 1% of the bytes.
 The threshold is a flag of the node, and not of the command, because the risk belongs to the disk, and canary steps would each need their own setting in the record.
 
 ## What it costs

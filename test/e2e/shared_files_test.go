@@ -29,6 +29,7 @@ func TestFixOfALargeReleaseCostsNoNodeItsSize(t *testing.T) {
 		{[]string{"rollback", "v1"}, "1"},
 		{[]string{"publish", writeFix("3"), "--name", "v3", "--base", "v1", "--stage", "--copies", "1"}, "1"},
 		{[]string{"activate", "v3"}, "3"},
+		{[]string{"deploy", writeFix("4"), "--name", "v4", "--base", "v3", "--bake", "0s"}, "4"},
 	} {
 		agentBytes, originBytes := countBytes(agent.Process), countBytes(origin.Process)
 		fleet.MustRun(append(step.command, "--wait")...)

@@ -183,12 +183,12 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 	exclusiveBytes := p.measureReplacedReleases()
 	for _, server := range snapshot.ListServers(p.operator.channel) {
 		neededBytes := p.release.SizeBytes
-		if active != nil && server.Report.HoldsRelease(active.ManifestDigest) && sharesFiles(server, &p.release) {
+		if active != nil && server.Report.HoldsRelease(active.ManifestDigest) && sharesFiles(server, &p.release, p.release.SizeBytes-newFileBytes) {
 			if neededBytes = newFileBytes; !server.Report.CanClone {
 				neededBytes += unlinkableBytes
 			}
 		}
-		plan.IsShared = plan.IsShared || server.Report.SharingThreshold.AllowsSharing(p.release.SizeBytes)
+		plan.IsShared = plan.IsShared || server.Report.SharingThreshold.AllowsSharing(plan.Sizes.ReusedBytes)
 		freeBytes := server.Report.FreeBytes
 		if fitsAfterDiscard := p.release.SizeBytes <= freeBytes+p.measureDiscardedBytes(server, exclusiveBytes); fitsAfterDiscard {
 			continue
@@ -201,8 +201,8 @@ func (p *publisher) buildPlan(ctx context.Context, snapshot *fleetstatus.Snapsho
 }
 
 // sharesFiles reports whether server clones or links the unchanged files of release.
-func sharesFiles(server *fleetstatus.NodeStatus, release *record.Release) bool {
-	return server.Report.CanClone || release.SkipsRehash || server.Report.SharingThreshold.AllowsSharing(release.SizeBytes)
+func sharesFiles(server *fleetstatus.NodeStatus, release *record.Release, reusedBytes int64) bool {
+	return server.Report.CanClone || release.SkipsRehash || server.Report.SharingThreshold.AllowsSharing(reusedBytes)
 }
 
 // omitEvictable returns the originManifests that the upload cannot evict: those of active and staged releases, and last copies.
@@ -253,7 +253,7 @@ func (p *publisher) measureDiscardedBytes(server *fleetstatus.NodeStatus, exclus
 			release.Position.Compare(report.ActivePosition) < 0 {
 			continue // It may be the last good release.
 		}
-		if !sharesFiles(server, release) {
+		if !sharesFiles(server, release, release.SizeBytes-ownBytes) {
 			ownBytes = release.SizeBytes
 		}
 		sizeBytes += max(0, local.VerifiedBytes-(release.SizeBytes-ownBytes))

@@ -12,11 +12,11 @@ import (
 // exposure to bit rot, which changes no timestamp.
 const MaxVerificationAge = 24 * time.Hour
 
-// SharingThreshold is the size in bytes from which a release shares its unchanged data with an earlier one,
-// and that data is not reread for it. Zero disables sharing. See journal/shared-files.md.
+// SharingThreshold is how many stored bytes a release must reuse to share them with an earlier one,
+// instead of copying and rereading them. Zero disables sharing. See journal/shared-files.md.
 type SharingThreshold int64
 
-// AllowsSharing reports whether a release of sizeBytes has reached t.
+// AllowsSharing reports whether sizeBytes has reached t.
 func (t SharingThreshold) AllowsSharing(sizeBytes int64) bool { return t > 0 && sizeBytes >= int64(t) }
 
 // FindLinkableFiles returns, by file index, whether the file may have several hard links. The ONNX loader

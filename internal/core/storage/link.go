@@ -19,12 +19,12 @@ type linkKey struct {
 
 // listLinkableFiles returns the finished files of sources that r may link. Cached files are taken over instead.
 // An active release links none, since a link would be visible before its verification.
-func (r *Release) listLinkableFiles(sources []*sourceRelease) map[linkKey]sourceFile {
-	if !r.allowsSharing() && !r.store.getPolicy().AllowsHardLinks(r.id) || r.store.isActivated(r.id) {
+func (r *Release) listLinkableFiles(sources *sourceIndex) map[linkKey]sourceFile {
+	if !r.store.options.SharingThreshold.AllowsSharing(r.sizeBytes) && !sources.ignoresThreshold || r.store.isActivated(r.id) {
 		return nil
 	}
 	files := make(map[linkKey]sourceFile)
-	for _, source := range sources {
+	for _, source := range sources.releases {
 		if source.cloneBlockSize > 0 || source.allowsTakeover {
 			continue
 		}
@@ -49,7 +49,7 @@ func (r *Release) planLinkLocked(file, firstPiece int) bool {
 		return !r.files[file].isPlanned && !slices.ContainsFunc(listRange(max(r.getFileRun(file).first, firstPiece), r.knownCount), isMissing)
 	}
 	source, isFound := r.sources.linkableFiles[linkKey{r.computeContentKey(file, nil), r.getFinalMode(file)}]
-	if isFound {
+	if isFound = isFound && (r.sources.ignoresThreshold || r.allowsSharingLocked()); isFound {
 		r.links[file], r.files[file].isPlanned = source, false
 		r.setReservationLocked(file, retention.Space{})
 		r.queueCreationLocked(file)

@@ -96,6 +96,7 @@ type Release struct {
 	durable      *bitset.BitSet // written extents that are synced
 	missingBytes int64          // of extents that are not written
 	durableBytes int64
+	reusedBytes  int64 // of extents whose pieces were held when they were last planned
 	damagedCount int64
 	reserved     retention.Space // the sum over files
 	// extentsAwaitingHashes are stored extents of unknown pieces. The layout has the hashes of their bytes.

@@ -67,6 +67,7 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 			source.release.supplied[source.index] = piece
 		}
 	}
+	r.updateReusedBytesLocked(firstPiece)
 	files = slices.DeleteFunc(slices.Clone(files), func(file int) bool {
 		return r.hasUnknownPiecesLocked(file) && r.getFileRun(file).first >= r.knownCount || r.planLinkLocked(file, firstPiece)
 	})

@@ -30,18 +30,35 @@ type activeIndex struct {
 	verifiedAt      map[blocksKey]int64
 }
 
-func (r *Release) allowsSharing() bool {
-	return r.store.options.SharingThreshold.AllowsSharing(r.sizeBytes)
+// allowsSharingLocked is false while it costs little to copy and reread all that the release reuses.
+func (r *Release) allowsSharingLocked() bool {
+	return r.store.options.SharingThreshold.AllowsSharing(r.reusedBytes)
+}
+
+// updateReusedBytesLocked follows the search for local copies of the known pieces from firstPiece on.
+func (r *Release) updateReusedBytesLocked(firstPiece int) {
+	searched := run{0, len(r.extents)}
+	if r.draft != nil {
+		searched = run{firstPiece, r.knownCount} // A draft has one piece for each extent.
+	}
+	if searched.first == 0 {
+		r.reusedBytes = 0
+	}
+	for index := range searched.listExtents() {
+		if r.isHeldLocked(r.getExtentPiece(index)) {
+			r.reusedBytes += r.getExtentSize(index)
+		}
+	}
 }
 
 // listActiveIndexes returns an index for each active release whose data r need not reread.
 func (r *Release) listActiveIndexes(minVerifiedAt int64) (indexes []*activeIndex) {
-	if minVerifiedAt == 0 || !r.allowsSharing() {
+	r.mutex.Lock()
+	switchChannel, allowsSharing := r.switchChannel, r.allowsSharingLocked()
+	r.mutex.Unlock()
+	if minVerifiedAt == 0 || !allowsSharing {
 		return nil
 	}
-	r.mutex.Lock()
-	switchChannel := r.switchChannel
-	r.mutex.Unlock()
 	activated := r.store.listActivated()
 	maps.DeleteFunc(activated, func(channel string, id manifest.Digest) bool {
 		return id == r.id || switchChannel != "" && channel != switchChannel

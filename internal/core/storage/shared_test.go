@@ -14,16 +14,16 @@ import (
 const sharedPieceCount = 20
 
 // newSharingFixtures returns a release and a fix that have the same a.bin and b.bin.
-func newSharingFixtures(configName string) (base, fix *fixture) {
+func newSharingFixtures() (base, fix *fixture) {
 	first, second := generateBytes(1, sharedPieceCount*largePieceSize), generateBytes(2, sharedPieceCount*largePieceSize)
-	return newLargeFixture(content{"a.bin": first, "b.bin": second, configName: {1}}), newLargeFixture(content{"a.bin": first, "b.bin": second, configName: {2}})
+	return newLargeFixture(content{"a.bin": first, "b.bin": second, "config": {1}}), newLargeFixture(content{"a.bin": first, "b.bin": second, "config": {2}})
 }
 
 // stageSharedFix activates a release in directory, and seals a fix of it.
 func stageSharedFix(t *testing.T, directory string, options Options) (active, fix *download) {
 	t.Helper()
 	options.SharingThreshold, options.scanRetryTimeout = 1, minRetryDelay
-	baseFixture, fixFixture := newSharingFixtures("config")
+	baseFixture, fixFixture := newSharingFixtures()
 	active = installRelease(t, openStore(t, directory, options), baseFixture)
 	if err := probeWriters(active.getPath("a.bin")); err != nil {
 		t.Skipf("needs file leases: %v", err)
@@ -65,7 +65,7 @@ func TestFixAndRollbackNeitherReadNorWriteSharedFiles(t *testing.T) {
 	}
 	runOnEachFileSystem(t, func(t *testing.T, directory, _ string) {
 		t.Helper()
-		baseFixture, fixFixture := newSharingFixtures("config")
+		baseFixture, fixFixture := newSharingFixtures()
 		previous := installRelease(t, openStore(t, directory, Options{SharingThreshold: 1}), baseFixture)
 		for _, selected := range []*fixture{fixFixture, baseFixture} {
 			var d *download
@@ -227,4 +227,13 @@ func TestLinkWithoutALoggedSealIsReread(t *testing.T) {
 	store := reopenStore(t, fix.store)
 	openDownload(t, store, active.fixture)
 	openSelected(t, store, fix.fixture).activate()
+}
+
+func TestLargeReleaseThatReusesLittleCopiesAndRereadsIt(t *testing.T) {
+	base, _ := newSharingFixtures()
+	store := openStore(t, t.TempDir(), Options{intercept: refuseClones, SharingThreshold: (sharedPieceCount + 1) * largePieceSize})
+	rotByte(t, store, installRelease(t, store, base).getPath("a.bin"), 0)
+	successor := openSelected(t, store, newLargeFixture(content{"a.bin": base.content["a.bin"], "b.bin": generateBytes(3, sharedPieceCount*largePieceSize)}))
+	successor.activate()
+	require.EqualValues(t, 1, mustStatFile(t, successor.getPath("a.bin")).linkCount)
 }

@@ -45,7 +45,7 @@ func (r *Release) markActiveClones(job copyJob) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := range job.extents.listExtents() {
-		r.activeClones.SetTo(uint(index), job.source.release.isActive && r.allowsSharing())
+		r.activeClones.SetTo(uint(index), job.source.release.isActive && r.allowsSharingLocked())
 	}
 }
 

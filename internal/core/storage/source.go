@@ -48,6 +48,8 @@ type sourceIndex struct {
 	linkableFiles  map[linkKey]sourceFile
 	isLinkable     []bool                // by file of the release that made the index
 	cachedFiles    map[string]sourceFile // those that contain data and may be taken over, by relative path
+	// ignoresThreshold allows hard links below Options.SharingThreshold.
+	ignoresThreshold bool
 }
 
 func shortenHash(hash manifest.Digest) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
@@ -104,7 +106,8 @@ func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*
 		}
 	}
 	index := newSourceIndex(releases)
-	index.linkableFiles, index.isLinkable = r.listLinkableFiles(index.releases), retention.FindLinkableFiles(r.manifest)
+	index.ignoresThreshold = r.store.getPolicy().AllowsHardLinks(r.id)
+	index.linkableFiles, index.isLinkable = r.listLinkableFiles(index), retention.FindLinkableFiles(r.manifest)
 	return index, nil
 }
 
