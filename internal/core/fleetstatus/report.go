@@ -49,8 +49,8 @@ type Report struct {
 	IsCertificateShared  bool // it is bound to no node name
 }
 
-// MaxHeldCount limits Report.HeldDigests on the wire.
-const MaxHeldCount = 1 << 16
+// MaxHeldCount limits Report.HeldDigests on the wire. It admits 512 activated and as many staged releases in every channel.
+const MaxHeldCount = record.MaxChannelCount * 2 * 512
 
 // HookState is the state of the activation hook for the active release.
 type HookState string
