@@ -149,9 +149,9 @@ func (r *Release) setHashes(learned run, hashes []manifest.Digest) map[int]run {
 
 // mergeRepeatedPieceLocked makes an extent an occurrence of the first piece with its hash.
 func (r *Release) mergeRepeatedPieceLocked(index int) {
-	first, isRepeated := r.piecesByHash[r.manifest.Pieces[index]]
-	if !isRepeated {
-		r.piecesByHash[r.manifest.Pieces[index]] = int32(index)
+	pieces := r.manifest.Pieces
+	first := int32(r.piecesByHash.AddOccurrence(index, pieces[index].Hash, func(earlierIndex int) bool { return pieces[earlierIndex] == pieces[index] }))
+	if int(first) == index {
 		return
 	}
 	r.extents[index].piece, r.extents[index].next, r.extents[first].next = first, r.extents[first].next, int32(index)
@@ -165,7 +165,7 @@ func (d directories) getHashesPath(digest manifest.Digest) string {
 
 // saveHashes writes the hashes of pieces, without syncing. The caller holds planMutex.
 func (r *Release) saveHashes(pieces run, getHash func(index int) manifest.Digest) error {
-	var encoded []byte
+	encoded := make([]byte, 0, pieces.getLength()*hashSize)
 	for index := range pieces.listExtents() {
 		hash := getHash(index)
 		encoded = append(encoded, hash[:]...)

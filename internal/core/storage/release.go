@@ -85,8 +85,8 @@ type Release struct {
 
 	// planMutex serializes the search for local pieces and for space, and guards the next two fields.
 	planMutex    sync.Mutex
-	sources      *sourceIndex             // nil unless planning is in progress, as it is until a draft has all hashes
-	piecesByHash map[manifest.Piece]int32 // the distinct pieces of a draft, until it has all hashes
+	sources      *sourceIndex              // nil unless planning is in progress, as it is until a draft has all hashes
+	piecesByHash *manifest.OccurrenceIndex // the distinct pieces of a draft, until it has all hashes
 
 	mutex        sync.Mutex
 	progress     chan struct{} // closed and replaced after each commit, seal pass or fault
@@ -218,7 +218,6 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 		writtenCounts:         make([]int32, len(l.manifest.Pieces)),
 		links:                 make(map[int]sourceFile),
 		changed:               make(map[int]struct{}),
-		piecesByHash:          make(map[manifest.Piece]int32),
 		pending:               newCommitBatch(),
 	}
 	if onChange == nil {
@@ -226,6 +225,8 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 	}
 	if l.draft == nil {
 		r.knownCount = len(l.manifest.Pieces)
+	} else {
+		r.piecesByHash = manifest.NewOccurrenceIndex(len(l.manifest.Pieces))
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for index, file := range l.manifest.Files {

@@ -31,7 +31,7 @@ type filesContent struct {
 	firstExtents  []int32 // by the engine's piece index: the swarm's first piece with that hash; nil for the identity
 	detachDeltas  func()
 	knownCount    int                       // the leading pieces whose hashes are known
-	extentByHash  map[manifest.Digest]int32 // nil once every hash is known
+	extentByHash  *manifest.OccurrenceIndex // nil once every hash is known
 	isDownloading bool
 }
 
@@ -50,7 +50,7 @@ func openContent(ctx context.Context, config *Config, id manifest.Digest, descri
 		c.verifyPiece.Store(new(release.VerifyPiece))
 	} else {
 		c.pieces, err = config.Engine.OpenDraft(ctx, described.draft, onChange)
-		c.layout, c.extentByHash = described.draft.Layout, map[manifest.Digest]int32{}
+		c.layout, c.extentByHash = described.draft.Layout, manifest.NewOccurrenceIndex(len(described.draft.Layout.Pieces))
 		c.verifyPiece.Store(new(described.draft.VerifyPiece))
 	}
 	if err != nil {
@@ -163,12 +163,11 @@ func (c *filesContent) learnHashes(ctx context.Context, described *documents) (r
 	}
 	for ; c.knownCount < len(hashes); c.knownCount++ {
 		hash := hashes[c.knownCount]
-		if _, isRepeated := c.extentByHash[hash]; isRepeated {
+		first := c.extentByHash.AddOccurrence(c.knownCount, hash, func(earlierIndex int) bool { return hashes[earlierIndex] == hash })
+		if first != c.knownCount {
 			repeated = append(repeated, c.knownCount)
-		} else {
-			c.extentByHash[hash] = int32(c.knownCount)
 		}
-		c.firstExtents = append(c.firstExtents, c.extentByHash[hash])
+		c.firstExtents = append(c.firstExtents, int32(first))
 	}
 	c.pieces.LearnHashes(ctx, hashes)
 	return repeated
