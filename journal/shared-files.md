@@ -21,6 +21,25 @@ or from another mount, a writer, or a read that awaits its retry. `Activate` che
 Below 512 MiB, the copy and the reread cost about half a second, so a release that reuses less keeps the stronger promise. The threshold first applied to the size of the release, which linked the tokenizer of a new model for no gain. A budget for the smallest files of a large release was not built: every fix would pay it, for about 1% of the bytes.
 The threshold is a flag of the node, and not of the command, because the risk belongs to the disk, and canary steps would each need their own setting in the record.
 
+## Measurements
+
+A fix of 10 MB with `publish --base --wait`, and its rollback. One server on four cores, a release of 7.5 GB in eight files and 57,000 pieces, as many as 60 GB has by default. The files were evicted from the page cache before each command,
+and compared with their source after it. Three alternating runs on a shared machine, at a load average of 15 to 100 (measured). XFS is a loop image, whose backing file may be cached.
+
+| Case | Version | Seconds | Server read, MB | Server wrote, MB | Origin read, MB |
+|---|---|---|---|---|---|
+| ext4, fix | `59e263a` | 14.7, 21.8, 21.1 | 7,505 | 7,513 | 7,920 |
+| | **Shared** | 1.76, 1.16, 0.72 | 2 | 12 | 26 to 59 |
+| ext4, rollback | `59e263a` | 5.8, 4.5, 11.3 | 7,508 | 0 | 513 to 1,856 |
+| | **Shared** | 0.47, 0.21, 0.16 | 55 to 71 | 0 | 0 to 24 |
+| XFS, fix | `59e263a` | 6.4, 9.9, 6.0 | 7,506 | 12 | 7,920 |
+| | **Shared** | 0.62, 0.73, 0.73 | 2 | 12 | 23 to 44 |
+| XFS, rollback | `59e263a` | 2.7, 2.9, 2.5 | 7,507 | 0 | 2,903 to 3,008 |
+| | **Shared** | 0.22, 0.29, 0.21 | 6 to 156 | 0 | 0 to 3 |
+
+The scrub that follows the fix was running during each rollback. On ext4, 60 GB in 240 shards, of which only 2 GB were distinct, took 2.8 s for the fix and 0.15 s for the rollback (measured once). The server read nothing.
+The command and the origin each used 4.5 CPU seconds there, which was not profiled. Without `--base`, the fix of 7.5 GB took 11 and 24 s: the command spent 21 CPU seconds reading and hashing its source with SHA-256, and the server wrote 14 MB.
+
 ## What it costs
 
 - A service may have loaded the file before it rotted, and its reload now reads the rot. Before, the switch would have repaired that first. The scrub bounds it: it starts within 5 s of the switch, takes 10 minutes for 60 GB, and then the hook runs again.
@@ -35,4 +54,5 @@ The threshold is a flag of the node, and not of the command, because the risk be
 - The first version still read every clone. Extents of a watched file are hashed early, to overlap the download, and that ran before the exemption. Clones of the active release now wait for the sealer.
 - Rot that a staged release found through its link was repaired before the active release had read it, so the hook did not run again. The finder now tells the active release before the seal is removed.
 - A staged release that repaired a truncated link would have extended the active file with zeros. It now takes a copy first.
+- Identical files within one release are copied on XFS, since only another release supplies clones. A test with 60 GB of repeated files filled its disk that way.
 - The origin still read megabytes for each fix. That is the tensor index of the new release: at most 65,536 small reads, in the background. It could inherit the anchors of unchanged files; that was not built.
