@@ -35,7 +35,8 @@ type follower struct {
 	forScheduler                  changeLog
 	results                       []*swarmpb.Result
 	reportInterval, batchInterval time.Duration
-	reportAt                      time.Time
+	reportAt, reportedAt          time.Time
+	resultBytes                   int // wire bytes of results
 	pacer                         scheduler.Pacer
 }
 
@@ -76,8 +77,28 @@ func (n *Node) reportResult(f *fetch, result *swarmpb.Result) {
 
 func (n *Node) addResult(transfer Transfer, result *swarmpb.Result) {
 	result.Lease = encodeLease(transfer)
-	n.results = append(n.results, result)
+	n.results, n.resultBytes = append(n.results, result), n.resultBytes+int(result.GetWireBytes())
 	n.requestReport()
+	n.expediteReport()
+}
+
+// expediteReport shortens the batching for a node on a fast link that has finished half of its leases since
+// its last report. Otherwise its rack's window would double only once per batchInterval.
+func (n *Node) expediteReport() {
+	const minResultBytes, intervalDivisor = 1 << 20, 8
+	earliest := n.reportedAt.Add(n.batchInterval / intervalDivisor)
+	if n.resultBytes < minResultBytes || n.isDisconnected || !earliest.Before(n.reportAt) {
+		return
+	}
+	leaseCount := 0
+	for _, f := range n.fetches {
+		if f.needsResult {
+			leaseCount++
+		}
+	}
+	if leaseCount <= len(n.results) {
+		n.reportAt = earliest
+	}
 }
 
 func (n *Node) flushReport() {
@@ -120,6 +141,7 @@ func (n *Node) flushReport() {
 		n.unansweredSince = n.now
 	}
 	n.results, n.needsSnapshot, n.isReportRequested = nil, false, false
+	n.resultBytes, n.reportedAt = 0, n.now
 	n.pacer.AddMessage(n.now, n.batchInterval)
 	// The jitter keeps the members of a site from reporting in step.
 	n.reportAt = n.now.Add(n.reportInterval - time.Duration(n.Random.Int64N(int64(n.reportInterval/8))))
