@@ -1,5 +1,7 @@
 # TLS transport
 
+Pieces between nodes now travel [beside TLS](fast-path.md). The batching below serves all other traffic.
+
 ## Problem
 
 Every piece is encrypted once and decrypted once per hop. `crypto/tls` makes one socket write per 16 KiB record,
