@@ -54,6 +54,8 @@ func TestRevertedServerWithoutItsStateDoesNotRetry(t *testing.T) {
 	fleet.Agents[0].Stop()
 	fleet.waitForServer(fleet.Agents[0], "unreachable", "")
 	restartWithoutState(t, fleet.Agents[0])
+	// Until the server has restored its history, status may show the same reason from the controller's state.
+	WaitUntil(t, "the hook has run again", func() bool { return len(log.readLines()) > 3 })
 	fleet.waitForServer(fleet.Agents[0], "failed", reason)
 	require.Equal(t, []string{"v1", "v2", "v1", "v1"}, log.readLines(), "a restored history repeats the hook of its own release")
 }
