@@ -56,3 +56,19 @@ The command and the origin each used 4.5 CPU seconds there, which was not profil
 - A staged release that repaired a truncated link would have extended the active file with zeros. It now takes a copy first.
 - Identical files within one release are copied on XFS, since only another release supplies clones. A test with 60 GB of repeated files filled its disk that way.
 - The origin still read megabytes for each fix. That is the tensor index of the new release: at most 65,536 small reads, in the background. It could inherit the anchors of unchanged files; that was not built.
+
+## Independent check
+
+A model that wrote none of this code ran about 190 cases with real processes and `--sharing-threshold 1`, on ext4, XFS, Btrfs and tmpfs, and hashed `current` at every switch. The releases had 12 to 22 MB.
+It overwrote, truncated, extended, replaced, chmodded and mapped a shared file before a fix, while it was staged, during the drain and before a rollback. It flipped bits in loop images, in shared, unshared and formerly active data.
+It also covered reverts, two channels, deleted donors, ONNX link counts, kills during reuse, a remount, a full disk, a damaged origin and new servers. Rot that the active release did not share was always repaired before the switch, and no new server activated a wrong byte.
+The feature's commits changed no earlier test. Power loss, the 24-hour limit and the default threshold were not tested.
+
+| Finding | With `--sharing-threshold 0` |
+|---|---|
+| XFS and Btrfs: an exemption outlived the file that granted it. A rotted active file was replaced by an intact copy during the drain, and the server then switched to the rotted clone. | Repaired first |
+| Btrfs reports rot as `EIO`, and the hook did not run again after that repair. | The same, but no switch precedes the repair |
+| A hook that failed on shared rot did not run again after the repair, so the server stayed failed with intact bytes. | The activation succeeded. |
+| An origin with a rotted shared piece counted as one of two copies. After the loss of the server, no intact copy remained. So a loss needs rot only on the holders that survive. | The origin was repaired first. |
+| ext4 and tmpfs: on a full disk, a truncated link blocked the rollback until space was freed. | The rollback succeeded. |
+| tmpfs: a write through a mapping, made after the link, was found only after the switch. The same inode was under `current` before. | The fix had its own copy. |
