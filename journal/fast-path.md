@@ -54,16 +54,21 @@ A fleet in which two of six agents and the origin ran `59e263a` finished with ev
 
 ## Result
 
-Consecutive runs of `rackswarm-lab run SCENARIO --binary BINARY`. Cells are floors, and CPU s/GB of an agent and of the origin, whose figure includes the upload.
+Alternating runs of `rackswarm-lab run SCENARIO --binary BINARY`. The origin's CPU time includes the upload.
 
-| Scenario | `59e263a` | These changes | With BLAKE3 too |
-|---|---|---|---|
-| `fast-server` | 1.50 / 1.58 / 3.54 | 1.34 / 1.44 / 3.02 | 1.26 / 1.17 / 2.95 |
-| `fast-racks` | 1.62 / 3.21 / 4.69 | 1.53 / 2.92 / 4.52 | 1.24 / 1.91 / 4.04 |
-| `fast-racks --uplink-rate 25Gbit` | 3.78 / 2.98 / 3.91 | | 2.51 / 1.94 / 3.03 |
-| `faults/fast-racks-killed`, floors | | | 1.54, 1.48 |
+| Scenario | Metric | `59e263a` | These changes | With BLAKE3 too |
+|---|---|---|---|---|
+| `fast-server` | Floors | 1.50, 1.71, 1.40 | 1.34 | 1.26, 1.24, 1.16 |
+| | Agent, s/GB | 1.58, 1.68, 1.71 | 1.44 | 1.17, 1.29, 1.15 |
+| | Origin, s/GB | 3.54, 3.77, 3.74 | 3.02 | 2.95, 2.77, 2.85 |
+| `fast-racks` | Floors | 1.62, 2.06, 1.65 | 1.53 | 1.24, 1.23, 1.24 |
+| | Agent, s/GB | 3.21, 3.94, 3.26 | 2.92 | 1.91, 2.06, 1.97 |
+| | Origin, s/GB | 4.69, 4.66, 4.58 | 4.52 | 4.04, 3.92, 4.55 |
+| `fast-racks --uplink-rate 25Gbit` | Floors; HTTP took 3.41 | 3.78 | | 2.51, 2.78 |
+| `faults/fast-racks-killed` | Floors | | | 1.54, 1.48 |
+| `fast-server --size 1GB --storage disk` | Floors; agent, s/GB | 3.88; 3.08 | | 3.39; 2.34 |
 
-The goals of 1.15 floors, half of the CPU time, and 10% for the kills are all missed. The cost of the kills was not traced.
+The goals of 1.15 floors, half of the CPU time, half of HTTP's time, and 10% for the kills are all missed. The cost of the kills was not traced.
 
 Simultaneous runs of `59e263a` and the new version show no change on slower links:
 
