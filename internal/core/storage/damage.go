@@ -26,8 +26,7 @@ func (r *Release) withdrawLocation(piece int, source location, cause error) {
 	r.mutex.Unlock()
 	if isCurrent {
 		r.logger.Warn("reusable piece is damaged", "piece_index", piece, "source_id", source.release.id.String(), "error", cause)
-		isDataError := errors.Is(cause, manifest.ErrHashMismatch) || errors.Is(cause, syscall.EIO)
-		if owner := r.store.getOpenRelease(source.release.id); isDataError && owner != nil && owner.layout == source.release.layout && owner.isOldDamage(source.getFile(), cause) {
+		if owner := r.store.getOpenRelease(source.release.id); isDataError(cause) && owner != nil && owner.layout == source.release.layout && owner.isOldDamage(source.getFile(), cause) {
 			owner.reportDamagedExtent(source.index, cause) // Only the seal shows that the damage is old.
 		}
 		r.store.reportDamageToLinks(source.getPath(), cause)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"syscall"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -20,13 +21,18 @@ func (d directories) getReloadMarkerPath(id manifest.Digest) string {
 	return d.getIndexPath(id) + ".reload"
 }
 
+// isDataError reports whether cause is what a read of rotted bytes returns. That is EIO for a bad sector, and on Btrfs for any wrong checksum.
+func isDataError(cause error) bool {
+	return errors.Is(cause, manifest.ErrHashMismatch) || errors.Is(cause, syscall.EIO)
+}
+
 // isOldDamage reports whether damage to file, which a read has reported as cause, counts as old.
 func (r *Release) isOldDamage(file int, cause error) bool {
 	s, _, isIntact := r.findSeal(file)
 	r.mutex.Lock()
 	wasSealed := r.files[file].content != contentKey{}
 	r.mutex.Unlock()
-	isBitRot := isIntact && errors.Is(cause, manifest.ErrHashMismatch)
+	isBitRot := isIntact && isDataError(cause)
 	return isBitRot && r.store.isActivated(r.id) || r.acceptsOldSeals.Load() && (isIntact && s.verifiedAt == 0 || !wasSealed && r.store.seals.isNewMount)
 }
 

@@ -193,7 +193,7 @@ func (r *Release) reuseSeal(attempt sealAttempt, minVerifiedAt int64, indexes []
 		return false
 	}
 	if attempt.seal.verifiedAt = existing.verifiedAt; existing.verifiedAt < minVerifiedAt {
-		if attempt.exemption = r.exemptLinkedFile(existing, indexes); attempt.exemption == (exemption{}) {
+		if attempt.exemption = r.exemptLinkedFile(existing, indexes); !attempt.exemption.isGranted() {
 			return false
 		}
 	}

@@ -16,18 +16,23 @@ type exemption struct {
 	activeID manifest.Digest
 	// grantedAt is the bootClock reading since which each extent was hashed, or was found to be shared.
 	grantedAt int64
+	// activeFiles has the status, at that time, of each file of the active release that shares the data. It is by file index.
+	activeFiles map[int]fileStatus
 }
+
+func (e exemption) isGranted() bool { return len(e.activeFiles) > 0 }
 
 // activeIndex finds the inodes and blocks of an active release. It is filled on demand, during one seal pass.
 type activeIndex struct {
 	release *Release
 
 	unindexedFiles map[contentKey][]int
-	inodes         map[uint64]bool
+	fileByInode    map[uint64]int
 
 	unindexedPieces map[uint64]int32 // by shortenHash
 	isFileIndexed   map[int]bool
-	verifiedAt      map[blocksKey]int64
+	fileByBlocks    map[blocksKey]int
+	sealByFile      map[int]seal
 }
 
 // allowsSharingLocked is false while it costs little to copy and reread all that the release reuses.
@@ -107,17 +112,20 @@ func probeWriters(path string) error {
 // exemptLinkedFile returns the exemption of the file that has the intact seal s, if it is a hard link to an active file.
 func (r *Release) exemptLinkedFile(s seal, indexes []*activeIndex) exemption {
 	for _, index := range indexes {
-		if s.status.linkCount > 1 && index.containsInode(s) {
-			return exemption{index.release.id, r.store.seals.getReading()}
+		if file, isLinked := index.findLinkedFile(s); isLinked {
+			return exemption{index.release.id, r.store.seals.getReading(), map[int]fileStatus{file: s.status}}
 		}
 	}
 	return exemption{}
 }
 
-func (i *activeIndex) containsInode(s seal) bool {
+func (i *activeIndex) findLinkedFile(s seal) (linkedFile int, isLinked bool) {
+	if s.status.linkCount < 2 {
+		return 0, false
+	}
 	active := i.release
-	if i.inodes == nil {
-		i.inodes, i.unindexedFiles = map[uint64]bool{}, map[contentKey][]int{}
+	if i.fileByInode == nil {
+		i.fileByInode, i.unindexedFiles = map[uint64]int{}, map[contentKey][]int{}
 		active.mutex.Lock()
 		for file := range active.files {
 			content := active.files[file].content
@@ -127,27 +135,52 @@ func (i *activeIndex) containsInode(s seal) bool {
 	}
 	for _, file := range i.unindexedFiles[s.content] {
 		if found, isTrusted := active.findTrustedSeal(file); isTrusted {
-			i.inodes[found.status.inode] = true
+			i.fileByInode[found.status.inode] = file
 		}
 	}
 	delete(i.unindexedFiles, s.content)
-	return i.inodes[s.status.inode]
+	linkedFile, isLinked = i.fileByInode[s.status.inode]
+	return linkedFile, isLinked
 }
 
 // checkExemptions reports whether every exemption is valid for a switch of channel away from activeID.
 // It hands each other file back to the sealer.
 func (r *Release) checkExemptions(channel string, activeID manifest.Digest) bool {
-	isUnsuspected, areAllValid := r.store.getUnsuspectedRelease(activeID) != nil, true
+	exemptions := map[int]exemption{}
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.switchChannel = channel
 	for file := range r.files {
-		granted := r.files[file].exemption
-		if r.minVerifiedAt > 0 && granted != (exemption{}) && (granted.activeID != activeID || !isUnsuspected) {
+		if granted := r.files[file].exemption; r.minVerifiedAt > 0 && granted.isGranted() {
+			exemptions[file] = granted
+		}
+	}
+	r.mutex.Unlock()
+	active, areAllValid := r.store.getUnsuspectedRelease(activeID), true
+	for file, granted := range exemptions {
+		if active == nil || granted.activeID != activeID || !active.isStillShared(granted, r.getFilePath(file)) {
 			areAllValid = false
+			r.mutex.Lock()
 			r.unsealFileLocked(file)
 			r.queueSealLocked(file)
+			r.mutex.Unlock()
 		}
 	}
 	return areAllValid
+}
+
+// isStillShared reports whether granted.activeFiles, which are files of r, are trusted and still have the data of the file at exemptedPath.
+// A hard link needs only the same inode, since each further link changes its status.
+func (r *Release) isStillShared(granted exemption, exemptedPath string) bool {
+	for file, grantedStatus := range granted.activeFiles {
+		current, isTrusted := r.findTrustedSeal(file)
+		if !isTrusted {
+			return false
+		}
+		if current.status != grantedStatus {
+			if exempted, _ := statFile(exemptedPath); exempted.inode != current.status.inode {
+				return false
+			}
+		}
+	}
+	return true
 }

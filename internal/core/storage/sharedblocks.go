@@ -58,19 +58,22 @@ func (r *Release) exemptClonedExtents(attempt *sealAttempt, unchecked []int32, i
 	}
 	ranges, grantedAt := listClonedRanges(path), attempt.seal.verifiedAt
 	for _, index := range indexes {
+		granted := exemption{index.release.id, grantedAt, map[int]fileStatus{}}
 		unchecked = slices.DeleteFunc(unchecked, func(extent int32) bool {
 			key, isCovered := r.computeBlocksKey(int(extent), ranges)
 			if !isCovered {
 				return false
 			}
 			index.addPiece(shortenHash(r.getExtentHash(int(extent))))
-			verifiedAt, isShared := index.verifiedAt[key]
+			activeFile, isShared := index.fileByBlocks[key]
 			if isShared {
-				attempt.exemption, attempt.seal.verifiedAt = exemption{index.release.id, grantedAt}, min(attempt.seal.verifiedAt, verifiedAt)
+				activeSeal := index.sealByFile[activeFile]
+				granted.activeFiles[activeFile], attempt.seal.verifiedAt = activeSeal.status, min(attempt.seal.verifiedAt, activeSeal.verifiedAt)
 			}
 			return isShared
 		})
-		if attempt.exemption != (exemption{}) {
+		if granted.isGranted() {
+			attempt.exemption = granted
 			break
 		}
 	}
@@ -84,7 +87,8 @@ func (i *activeIndex) addPiece(shortHash uint64) {
 		return
 	}
 	if i.unindexedPieces == nil {
-		i.unindexedPieces, i.isFileIndexed, i.verifiedAt = make(map[uint64]int32, len(l.manifest.Pieces)), map[int]bool{}, map[blocksKey]int64{}
+		i.unindexedPieces, i.isFileIndexed = make(map[uint64]int32, len(l.manifest.Pieces)), map[int]bool{}
+		i.fileByBlocks, i.sealByFile = map[blocksKey]int{}, map[int]seal{}
 		for piece, description := range l.manifest.Pieces {
 			i.unindexedPieces[shortenHash(description.Hash)] = int32(piece)
 		}
@@ -109,9 +113,10 @@ func (i *activeIndex) addFile(l *layout, file int) {
 	if after, isTrusted := i.release.findTrustedSeal(file); !isTrusted || after.status != before.status {
 		return
 	}
+	i.sealByFile[file] = before
 	for extent := range l.listFileExtents(file) {
 		if key, isCovered := l.computeBlocksKey(extent, ranges); isCovered {
-			i.verifiedAt[key] = before.verifiedAt
+			i.fileByBlocks[key] = file
 		}
 	}
 }
