@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestFixOfALargeReleaseCostsNoNodeItsSize(t *testing.T) {
+func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 	t.Parallel()
 	const modelBytes = 8 * largeSize
 	flags := []string{"--sharing-threshold", "1MiB", "--scrub-rate", "0"}
@@ -25,16 +27,52 @@ func TestFixOfALargeReleaseCostsNoNodeItsSize(t *testing.T) {
 		command        []string
 		expectedConfig string
 	}{
-		{[]string{"publish", writeFix("2"), "--name", "v2", "--base", "v1"}, "2"},
+		{[]string{"publish", writeFix("2"), "--name", "v2", "--base", "v1", "--copies", "1"}, "2"},
 		{[]string{"rollback", "v1"}, "1"},
 		{[]string{"publish", writeFix("3"), "--name", "v3", "--base", "v1", "--stage", "--copies", "1"}, "1"},
 		{[]string{"activate", "v3"}, "3"},
-		{[]string{"deploy", writeFix("4"), "--name", "v4", "--base", "v3", "--bake", "0s"}, "4"},
+		{[]string{"deploy", writeFix("4"), "--name", "v4", "--base", "v3", "--bake", "0s", "--copies", "1"}, "4"},
 	} {
-		agentBytes, originBytes := countBytes(agent.Process), countBytes(origin.Process)
+		agentBytes, originBytes := countBytes(agent.Process), readIOCounter(origin.Process, "wchar")
 		fleet.MustRun(append(step.command, "--wait")...)
 		agent.RequireActive(writeRelease(step.expectedConfig))
 		require.Less(t, countBytes(agent.Process)-agentBytes, modelBytes/8, step.command)
-		require.Less(t, countBytes(origin.Process)-originBytes, modelBytes/2, step.command)
+		require.Less(t, readIOCounter(origin.Process, "wchar")-originBytes, modelBytes/2, step.command)
+	}
+}
+
+func TestRottedSharedDataCountsAsACopyOnlyAfterItsRepair(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		damagedIndex int
+		args         []string
+	}{
+		"origin": {0, nil}, "origin with a base": {0, []string{"--base", "v1"}}, "only the origin": {0, []string{"--base", "v1", "--copies", "1"}},
+		"server": {1, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet, model, flags := NewFleet(t), GenerateBytes(1, largeSize), []string{"--sharing-threshold", "1MiB", "--scrub-rate", "0"}
+			fleet.StartTracker()
+			fleet.StartOrigin("ams", flags...)
+			fleet.StartAgent("ams", "r1", flags...)
+			fleet.WaitUntilRegistered()
+			damaged := slices.Concat(fleet.Origins, fleet.Agents)[test.damagedIndex]
+			disk := restartOnVolume(t, damaged, "ext4")
+			fleet.WaitUntilRegistered()
+			fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+			intactBytes := model[len(model)/2:][:64]
+			disk.flipBit(intactBytes)
+			for disk.containsBytes(intactBytes) { // A node may have written a piece twice.
+				disk.flipBit(intactBytes)
+			}
+			source := WriteFiles(t, map[string][]byte{"model.bin": model, "config.json": {1}})
+			output := fleet.MustRun(append([]string{"publish", source, "--name", "v2"}, test.args...)...).Stdout
+			damaged.Kill() // A copy that has counted is already durable.
+			// With --copies 1, the server replaces an origin whose repair is overdue.
+			if !strings.Contains(output, "durable on 1 machine ("+fleet.Agents[0].Name+")") {
+				require.True(t, disk.containsBytes(intactBytes))
+			}
+		})
 	}
 }

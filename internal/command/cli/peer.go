@@ -31,7 +31,7 @@ type peerFlags struct {
 
 	ReserveSpace *byteSize `help:"Free space to leave on the volume for other programs. Default: 5% of it on a server and 1% on an origin, up to 4GiB." placeholder:"SIZE"`
 
-	SharingThreshold byteSize `default:"512MiB" help:"Amount of unchanged data from which a release shares it with the active one, and only the rest is reread before a switch; 0 copies and rereads every release." placeholder:"SIZE"`
+	SharingThreshold byteSize `default:"512MiB" help:"Amount of unchanged data from which a release shares it with the active one, and only the rest is reread before a switch; 0 copies and rereads every release. An origin always rereads." placeholder:"SIZE"`
 
 	// NoCompression exists for comparisons; journal/piece-codec.md has their results.
 	NoCompression bool `help:"Send and request only raw pieces." hidden:""`

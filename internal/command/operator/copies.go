@@ -33,7 +33,8 @@ func (p *Publication) WaitForCopies(ctx context.Context) (holders []string, err 
 }
 
 func (p *publishedPart) waitForCopies(ctx context.Context) (holders []string, err error) {
-	if p.publisher.request.CopyCount == 1 {
+	// The confirmation does not cover the pieces of ReplicatedDigests, which the origin rereads after the commit.
+	if p.publisher.request.CopyCount == 1 && (len(p.publisher.transfer.ReplicatedDigests) == 0 || p.publisher.request.SkipsRehash) {
 		if originName, isConfirmed := <-p.confirmation; isConfirmed {
 			return []string{originName}, nil
 		}
@@ -46,7 +47,7 @@ func (p *publishedPart) waitForCopies(ctx context.Context) (holders []string, er
 		rollout: p.rollout, requestedCount: p.publisher.request.CopyCount, printer: p.publisher.operator.progress,
 		hosts: newHostResolver(),
 	}
-	if isRepetition := p.rollout.Release.SelectedPosition != p.publisher.start.Position; isRepetition && !p.publisher.request.SkipsRehash {
+	if !p.publisher.request.SkipsRehash {
 		rereadCtx, cancel := context.WithCancel(ctx)
 		wait.rereads = p.newCopyRereads(rereadCtx)
 		defer wait.rereads.requests.Wait()
@@ -61,7 +62,7 @@ type copiesWait struct {
 	requestedCount int // zero for the default
 	printer        *progressPrinter
 	hosts          *hostResolver
-	rereads        *copyRereads // nil unless holders must be asked to reread
+	rereads        *copyRereads // nil if no holder is asked to reread
 
 	// These two never fall, since a tracker that restarts may know fewer nodes.
 	requiredCount, requiredHostCount int
@@ -96,12 +97,12 @@ func (w *copiesWait) run(ctx context.Context, trackers snapshotWatcher) ([]strin
 
 // handleSnapshot counts one holder on each host, since an origin and an agent there may share a disk. It counts only
 // reports that live nodes made after the wait began and under the committed record. Unless the command is a
-// repetition, those nodes have reread their copies.
+// repetition, those nodes have reread their copies, or report that they have not.
 func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
 	var known, holders, unverified, others []*fleetstatus.NodeStatus
 	var origin *fleetstatus.NodeStatus
 	position := w.rollout.Release.Position
-	if w.rereads == nil && w.rollout.Release.SelectedPosition.Compare(position) > 0 {
+	if (w.rereads == nil || w.rereads.followsSelection()) && w.rollout.Release.SelectedPosition.Compare(position) > 0 {
 		position = w.rollout.position // A promoted release keeps the position of its staging, which precedes the reread.
 	}
 	for index := range snapshot.Nodes {
@@ -115,7 +116,7 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 		switch {
 		case !node.HasConfirmedRecord(position) || !node.Report.HoldsRelease(w.rollout.Release.ManifestDigest):
 			others = append(others, node)
-		case w.rereads.isVerified(node.Name):
+		case w.rereads.isVerified(node, &w.rollout.Release):
 			holders = append(holders, node)
 		default:
 			others, unverified = append(others, node), append(unverified, node)
@@ -149,7 +150,11 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 			local := cmp.Or(node.Report.FindChannel(w.rollout.Channel), &fleetstatus.ChannelReport{}).FindRelease(w.rollout.Release.ManifestDigest)
 			return node.IsReachable && !slices.Contains(unverified, node) && (local == nil || local.Reason == "")
 		}
-		if err := w.rereads.startRereads(unverified, origin, w.missingCount); err != nil && !slices.ContainsFunc(others, isDownloading) {
+		requestCount := w.missingCount
+		if origin != nil && slices.Contains(others, origin) && isDownloading(origin) && w.rereads.isOriginRereadPending() {
+			requestCount-- // A server's reread would compete with its service's load.
+		}
+		if err := w.rereads.startRereads(unverified, origin, requestCount); err != nil && !slices.ContainsFunc(others, isDownloading) {
 			return false, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
 )
 
 const (
@@ -25,11 +26,13 @@ func estimateRereadDuration(sizeBytes int64) time.Duration {
 	return rereadGraceTime + time.Duration(sizeBytes/minRereadBytesPerSecond)*time.Second
 }
 
-// copyRereads asks holders to reread a release, for a publication whose commit makes no node do so.
+// copyRereads asks holders to reread a release, if the commit makes no node do so, or they have omitted shared data.
 type copyRereads struct {
 	// requestReread returns once holder has read its copy. origin, which may be nil, can forward the request.
 	requestReread    func(holder, origin *fleetstatus.NodeStatus) (isIntact bool, err error)
 	expectedDuration time.Duration
+	// selectionTime follows the commit that has made every node reread. It is zero for a repeated publication.
+	selectionTime time.Time
 
 	requests sync.WaitGroup
 	mutex    sync.Mutex
@@ -58,7 +61,12 @@ func (p *publishedPart) newCopyRereads(ctx context.Context) *copyRereads {
 		}
 		return name
 	})
+	var selectionTime time.Time
+	if release.SelectedPosition == p.publisher.start.Position {
+		selectionTime = time.Now()
+	}
 	return &copyRereads{
+		selectionTime:    selectionTime,
 		expectedDuration: estimateRereadDuration(release.SizeBytes),
 		states:           map[string]rereadState{},
 		requestReread: func(holder, origin *fleetstatus.NodeStatus) (bool, error) {
@@ -70,14 +78,21 @@ func (p *publishedPart) newCopyRereads(ctx context.Context) *copyRereads {
 	}
 }
 
-// isVerified is true for every node if r is nil.
-func (r *copyRereads) isVerified(nodeName string) bool {
-	if r == nil {
+func (r *copyRereads) followsSelection() bool { return !r.selectionTime.IsZero() }
+
+// isOriginRereadPending reports whether the reread that the commit has started on an origin is not yet overdue.
+func (r *copyRereads) isOriginRereadPending() bool {
+	return r.followsSelection() && time.Since(r.selectionTime) < r.expectedDuration
+}
+
+// isVerified is true for every holder if r is nil.
+func (r *copyRereads) isVerified(holder *fleetstatus.NodeStatus, release *record.Release) bool {
+	if r == nil || r.followsSelection() && !holder.Report.HasUnreadPieces(release) {
 		return true
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.states[nodeName].isIntact
+	return r.states[holder.Name].isIntact
 }
 
 // startRereads keeps missingCount of holders reading, first those that were asked least recently.

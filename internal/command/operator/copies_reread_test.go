@@ -74,3 +74,44 @@ func TestRepeatedPublicationAsksAnotherHolderAfterAFailedReread(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyWithUnreadPiecesCountsOnlyAfterItsReread(t *testing.T) {
+	release := fleetstatustest.NewRelease("v1", 1)
+	sealed, rereading := fleetstatustest.WithSealed(release), fleetstatustest.WithDownload(release, release.SizeBytes, 0)
+	unread := fleetstatustest.WithReplica(release, fleetstatus.ReleaseReport{State: fleetstatus.StateStaged, VerifiedBytes: release.SizeBytes, HasUnreadPieces: true})
+	for name, test := range map[string]struct {
+		copyCount                         int
+		origin, server                    fleetstatustest.Option
+		isIntact, isOriginOverdue         bool
+		expectedRequests, expectedHolders []string
+	}{
+		"nothing is shared": {copyCount: 2, origin: sealed, server: sealed, expectedHolders: []string{"origin", "a"}},
+		"intact server":     {copyCount: 2, origin: sealed, server: unread, isIntact: true, expectedRequests: []string{"a"}, expectedHolders: []string{"origin", "a"}},
+		"rotted server":     {copyCount: 2, origin: sealed, server: unread, expectedRequests: []string{"a"}, expectedHolders: []string{"origin"}},
+		"origin suffices":   {copyCount: 1, origin: rereading, server: unread, isIntact: true},
+		"origin is overdue": {copyCount: 1, origin: rereading, server: unread, isIntact: true, isOriginOverdue: true, expectedRequests: []string{"a"}, expectedHolders: []string{"a"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var requests []string
+				wait := newCopiesWait(release, test.copyCount)
+				wait.rereads = &copyRereads{expectedDuration: rereadGraceTime, selectionTime: time.Now(), states: map[string]rereadState{}}
+				wait.rereads.requestReread = func(holder, _ *fleetstatus.NodeStatus) (bool, error) {
+					requests = append(requests, holder.Name)
+					return test.isIntact, nil
+				}
+				if test.isOriginOverdue {
+					time.Sleep(rereadGraceTime)
+				}
+				for range 2 {
+					_, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: release},
+						fleetstatustest.NewOrigin("origin", withHost("10.0.0.1"), test.origin), fleetstatustest.NewServer("a", withHost("10.0.0.2"), test.server)))
+					require.NoError(t, err)
+					wait.rereads.requests.Wait()
+				}
+				require.Equal(t, test.expectedRequests, requests)
+				require.ElementsMatch(t, test.expectedHolders, wait.holders)
+			})
+		})
+	}
+}

@@ -187,7 +187,7 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 // selectReplicated returns the first of digests that a reachable server of the channel holds completely.
 // The origin rereads those only after the commit, so there are none if its confirmation is all that the command waits for,
 // or if the command may be a repetition, whose commit starts no reread. The exception to the first is the
-// --base of a large release, whose pieces the command cannot send, and which therefore does not wait for their reread.
+// --base of a large release, whose pieces the command cannot send, so that only the wait for copies follows their reread.
 func (p *publisher) selectReplicated(digests []manifest.Digest) (replicated []manifest.Digest) {
 	snapshot, err := p.getSnapshot()
 	if err != nil || p.isNameKnown() {

@@ -112,6 +112,8 @@ type ReleaseReport struct {
 	State         State
 	Reason        string // why the download is not making progress
 	VerifiedBytes int64  // verified and durable
+	// HasUnreadPieces is set if the server may have sealed the copy without rereading the data that it shares with another release.
+	HasUnreadPieces bool
 	// StateSince is when State last changed, as in ChannelReport.
 	StateSince time.Time
 	// BytesPerSecond is the recent growth of VerifiedBytes. The tracker measures it.
@@ -158,6 +160,16 @@ func (r *Report) HoldsRelease(digest manifest.Digest) bool {
 		}
 	}
 	return slices.Contains(r.HeldDigests, digest)
+}
+
+// HasUnreadPieces returns ReleaseReport.HasUnreadPieces. It assumes that of a closed copy that is large enough to share data.
+func (r *Report) HasUnreadPieces(release *record.Release) bool {
+	for index := range r.Channels {
+		if replica := r.Channels[index].FindRelease(release.ManifestDigest); replica != nil {
+			return replica.HasUnreadPieces
+		}
+	}
+	return r.SharingThreshold.AllowsSharing(release.SizeBytes)
 }
 
 // FindRelease returns the report of the release with digest, or nil.

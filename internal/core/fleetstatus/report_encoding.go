@@ -68,7 +68,7 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 		}
 		for _, release := range channel.Releases {
 			encoded.Releases = append(encoded.Releases, &trackerpb.ReleaseDetails{
-				ManifestDigest: release.ManifestDigest[:], State: string(release.State),
+				ManifestDigest: release.ManifestDigest[:], State: string(release.State), HasUnreadPieces: release.HasUnreadPieces,
 				Reason: truncateReason(release.Reason, reasonSize), StateSinceUnixMilliseconds: encodeStateSince(release.StateSince),
 			})
 			progress.VerifiedBytes = append(progress.VerifiedBytes, release.VerifiedBytes)
@@ -150,7 +150,7 @@ func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 		decoded := DecodeActivation(channel)
 		for _, release := range channel.GetReleases() {
 			decoded.Releases = append(decoded.Releases, ReleaseReport{
-				ManifestDigest: decodeDigest(release.GetManifestDigest()), State: State(release.GetState()),
+				ManifestDigest: decodeDigest(release.GetManifestDigest()), State: State(release.GetState()), HasUnreadPieces: release.GetHasUnreadPieces(),
 				Reason: release.GetReason(), StateSince: decodeStateSince(release.GetStateSinceUnixMilliseconds()),
 				VerifiedBytes:  getCount(progress.GetVerifiedBytes(), releaseIndex),
 				BytesPerSecond: getCount(status.GetBytesPerSecond(), releaseIndex),

@@ -55,8 +55,6 @@ type Options struct {
 	OnDeletion func(retention.Deletion)
 	// ReserveBytes stay free for other programs. Zero selects reservePercent of the volume.
 	ReserveBytes int64
-	// SharingThreshold selects the releases to which View.OmitSharedPieces applies.
-	SharingThreshold retention.SharingThreshold
 	// ListReplicated returns the manifest digests of the releases that other nodes will keep, which
 	// an upload may evict. It may be nil, and may block, but must not call the store.
 	ListReplicated func() []manifest.Digest

@@ -62,7 +62,6 @@ func (s *Store) loadIndex(loaded *pack) bool {
 
 // verifyPack hashes a synced pack as the disk holds it, and withdraws the pieces that are damaged.
 func (s *Store) verifyPack(verified *pack) error {
-	startTime := time.Now()
 	content, version, err := s.readFromDisk(verified.path)
 	if err != nil && !isDamage(err) {
 		return err
@@ -75,7 +74,6 @@ func (s *Store) verifyPack(verified *pack) error {
 		return err
 	}
 	verified.version, verified.verifiedTime = version, time.Now()
-	s.markPackVerified(verified, startTime)
 	s.saveIndex(verified, s.listRecords(verified))
 	return nil
 }

@@ -40,6 +40,14 @@ func (r *Release) allowsSharingLocked() bool {
 	return r.store.options.SharingThreshold.AllowsSharing(r.reusedBytes)
 }
 
+// HasUnreadPieces reports whether a file was sealed under an exemption. It assumes so for a large
+// release that was active when it was opened, since an earlier process may have granted one.
+func (r *Release) HasUnreadPieces() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.exemptedSince != 0 || r.acceptsOldSeals.Load() && r.store.options.SharingThreshold.AllowsSharing(r.sizeBytes)
+}
+
 // updateReusedBytesLocked follows the search for local copies of the known pieces from firstPiece on.
 func (r *Release) updateReusedBytesLocked(firstPiece int) {
 	searched := run{0, len(r.extents)}

@@ -524,8 +524,10 @@ type ReleaseDetails struct {
 	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// When state last changed, by the node's clock.
 	StateSinceUnixMilliseconds int64 `protobuf:"varint,10,opt,name=state_since_unix_milliseconds,json=stateSinceUnixMilliseconds,proto3" json:"state_since_unix_milliseconds,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The copy may have shared data that was not reread, so publish counts it only after a RereadRequest.
+	HasUnreadPieces bool `protobuf:"varint,30,opt,name=has_unread_pieces,json=hasUnreadPieces,proto3" json:"has_unread_pieces,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReleaseDetails) Reset() {
@@ -584,6 +586,13 @@ func (x *ReleaseDetails) GetStateSinceUnixMilliseconds() int64 {
 		return x.StateSinceUnixMilliseconds
 	}
 	return 0
+}
+
+func (x *ReleaseDetails) GetHasUnreadPieces() bool {
+	if x != nil {
+		return x.HasUnreadPieces
+	}
+	return false
 }
 
 // Progress is the part of a node's report that changes throughout a download.
@@ -973,13 +982,14 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\vhook_output\x18G \x01(\tR\n" +
 	"hookOutput\x12J\n" +
 	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPositionB\x14\n" +
-	"\x12_max_hook_failuresJ\x04\b\x14\x10\x18J\x04\b\x19\x10\x1a\"\xb0\x01\n" +
+	"\x12_max_hook_failuresJ\x04\b\x14\x10\x18J\x04\b\x19\x10\x1a\"\xdc\x01\n" +
 	"\x0eReleaseDetails\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12A\n" +
 	"\x1dstate_since_unix_milliseconds\x18\n" +
-	" \x01(\x03R\x1astateSinceUnixMillisecondsJ\x04\b\x04\x10\x05\"\xa7\x01\n" +
+	" \x01(\x03R\x1astateSinceUnixMilliseconds\x12*\n" +
+	"\x11has_unread_pieces\x18\x1e \x01(\bR\x0fhasUnreadPiecesJ\x04\b\x04\x10\x05\"\xa7\x01\n" +
 	"\bProgress\x12)\n" +
 	"\x10downloaded_bytes\x18\x02 \x01(\x03R\x0fdownloadedBytes\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x03(\x03R\rverifiedBytes\x12\x1d\n" +

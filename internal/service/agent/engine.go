@@ -63,7 +63,7 @@ func (p *treePieces) ReadPiece(index int, buffer []byte) ([]byte, error) {
 func (p *treePieces) GetProgress() replica.Progress {
 	return replica.Progress{
 		IsComplete: p.IsSealed(), DurableBytes: p.GetDurableBytes(), DamagedPieceCount: p.GetDamagedPieceCount(),
-		Fault: p.GetFault(), Warning: p.CheckWriteLatency(),
+		Fault: p.GetFault(), Warning: p.CheckWriteLatency(), HasUnreadPieces: p.HasUnreadPieces(),
 	}
 }
 

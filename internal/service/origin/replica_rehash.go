@@ -48,7 +48,7 @@ func (r *replicaRehash) readKnownPieces(ctx context.Context) error {
 	if since.IsZero() || start == end {
 		return nil
 	}
-	err := r.view.RehashPieces(ctx, r.view.OmitSharedPieces(listRange(start, end)), since)
+	err := r.view.RehashPieces(ctx, listRange(start, end), since)
 	defer r.onChange()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

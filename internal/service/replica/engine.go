@@ -82,6 +82,8 @@ type Progress struct {
 	DurableBytes, DamagedPieceCount int64
 	// IsComplete is set while the manifest and every piece are durable and verified.
 	IsComplete bool
+	// HasUnreadPieces is as in fleetstatus.ReleaseReport. It is read after IsComplete.
+	HasUnreadPieces bool
 	// Fault suspends the download. Warning only explains its rate.
 	Fault, Warning error
 }

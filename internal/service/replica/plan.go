@@ -89,7 +89,7 @@ func needsRepair(progress Progress, release *record.Release) bool {
 func (p *Plan) describeRelease(release *record.Release, deferralReason string) fleetstatus.ReleaseReport {
 	status := p.GetStatus(release.GetID())
 	progress := status.GetProgress()
-	report := fleetstatus.ReleaseReport{ManifestDigest: release.ManifestDigest, State: fleetstatus.StateDownloading, VerifiedBytes: progress.DurableBytes}
+	report := fleetstatus.ReleaseReport{ManifestDigest: release.ManifestDigest, State: fleetstatus.StateDownloading, VerifiedBytes: progress.DurableBytes, HasUnreadPieces: progress.HasUnreadPieces}
 	switch diskError := cmp.Or(status.diskError, progress.Fault, progress.Warning); {
 	case progress.IsComplete:
 		report.State = fleetstatus.StateStaged
