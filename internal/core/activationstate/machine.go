@@ -153,8 +153,11 @@ func (m *Machine) finishSwitch() {
 	if attempt.Purpose == PurposeActivate {
 		m.Failure = Failure{}
 	}
+	if attempt.Release.Position != m.Current.Position { // Another variant belongs to the same rollout.
+		m.Fault = Failure{}
+	}
 	m.PreviousName, m.Current = m.Current.Name, attempt.Release
-	m.Fault, m.IsObserved, m.IsConfirmed, m.HasHookCrashed = Failure{}, attempt.NeedsGrant, false, false
+	m.IsObserved, m.IsConfirmed, m.HasHookCrashed = attempt.NeedsGrant, false, false
 	if m.config.HasHooks() && !attempt.SkipsHooks {
 		attempt.Action = ActionLoad
 		m.Attempt, m.HookState = attempt, fleetstatus.HookPending
@@ -212,7 +215,9 @@ func (m *Machine) ApplyHealthCheck(failureCause string) {
 		m.failedCheckCount++
 	case m.health != rollout.HealthUnhealthy:
 		m.health, m.healthCause = rollout.HealthUnhealthy, "health check failed: "+failureCause
-		m.recordFault(m.healthCause)
+		if m.hasLabelsOf(m.Current) { // Files for other hardware are expected to fail.
+			m.recordFault(m.healthCause)
+		}
 	}
 }
 

@@ -58,7 +58,8 @@ func (v *View) explainState() string {
 		return "activation hook is running"
 	case v.healthCause != "":
 		return v.healthCause
-	case v.isCrashedHookPaused(), v.Assigned == nil && v.IsPending(v.Selected) && v.inputs.Fleet.Limits.IsReleasePaused(v.Selected):
+	case v.isCrashedHookPaused(), v.Assigned == nil && v.HasWrongVariant() && v.inputs.Fleet.Limits.IsPaused,
+		v.Assigned == nil && v.IsPending(v.Selected) && v.inputs.Fleet.Limits.IsReleasePaused(v.Selected):
 		return ReasonPaused
 	case v.HookState == fleetstatus.HookPending:
 		return "activation hook has not run yet"

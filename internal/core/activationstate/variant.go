@@ -18,7 +18,18 @@ func (v *View) isWrongVariant(release Release) bool {
 		return false
 	}
 	known := v.Channel.FindCommittedRelease(release.Name)
-	return !v.config.Self.Labels.Includes(record.GetVariantLabels(release.Variant)) || known.HasVariants() && known.Variant != release.Variant
+	return !v.hasLabelsOf(release) || known.HasVariants() && known.Variant != release.Variant
+}
+
+// hasLabelsOf reports whether the server has every label that the variant of release requires.
+func (m *Machine) hasLabelsOf(release Release) bool {
+	return release.Variant == "" || m.config.Self.Labels.Includes(record.GetVariantLabels(release.Variant))
+}
+
+// isVariantChangeDelayed reports whether release is another variant of Current, which a pause or a cordon withholds.
+// A rollback is exempt from those only until the server has activated it.
+func (v *View) isVariantChangeDelayed(release *record.Release) bool {
+	return release.Position == v.Current.Position && (v.inputs.Fleet.Limits.IsPaused || v.inputs.Fleet.IsCordoned(v.config.Self.Name))
 }
 
 func (v *View) explainWrongVariant() string {

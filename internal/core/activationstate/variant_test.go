@@ -80,3 +80,37 @@ func TestRevertSkipsTheVariantOfEarlierLabels(t *testing.T) {
 	require.Equal(t, []string{"switch bad", "load bad", "switch v2", "load v2"}, s.runActions())
 	require.Equal(t, record.DefaultVariant, s.Current.Variant)
 }
+
+func TestFaultOutlastsTheSwitchToAnotherVariant(t *testing.T) {
+	s := newVariantServer("gpu=h100")
+	s.recordFault("crash")
+	s.restartWithLabels("gpu=a100")
+	require.Equal(t, []string{"switch v2", "load v2"}, s.runActions())
+	require.Equal(t, "crash", s.getReport().Fault)
+	s.confirmActivation()
+	require.Empty(t, s.getReport().Fault)
+}
+
+func TestCordonAndPauseDelayAnotherVariantOfARollback(t *testing.T) {
+	s := newVariantServer("gpu=h100")
+	s.restartWithLabels("gpu=a100")
+	s.channel.Active.IsRollback, s.channel.Recent = true, []record.Release{*s.channel.Active}
+	s.inputs.Fleet.CordonedNames = []string{s.config.Self.Name}
+	require.Empty(t, s.runActions(), "cordoned")
+	s.inputs.Fleet.CordonedNames, s.inputs.Fleet.Limits.IsPaused = nil, true
+	require.Empty(t, s.runActions(), "paused")
+	require.Contains(t, s.getReport().Reason, ReasonPaused)
+	s.inputs.Fleet.Limits.IsPaused = false
+	require.Equal(t, []string{"switch v2", "load v2"}, s.runActions())
+}
+
+func TestFailedHealthCheckOfAWrongVariantIsNoFault(t *testing.T) {
+	s := newVariantServer("gpu=h100")
+	s.config.HasHealthCheck = true
+	s.restartWithLabels("gpu=a100")
+	for range s.config.HealthFailureThreshold {
+		s.ApplyHealthCheck("exit status 1")
+	}
+	require.Contains(t, s.getReport().Reason, "health check failed")
+	require.Empty(t, s.getReport().Fault)
+}

@@ -59,7 +59,7 @@ func (m *Machine) Evaluate(inputs Inputs) *View {
 		report.RunningPosition = record.Position{}
 	}
 	// A symlink that is newer than the State shows an activation, which no earlier release may follow.
-	if assigned := rollout.SelectRelease(fleet, name, self, report, assignment); assigned != nil && assigned.Position.Compare(minPosition) >= 0 {
+	if assigned := rollout.SelectRelease(fleet, name, self, report, assignment); assigned != nil && assigned.Position.Compare(minPosition) >= 0 && !v.isVariantChangeDelayed(assigned) {
 		v.Assigned = assigned
 	}
 	return v

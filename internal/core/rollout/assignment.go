@@ -150,8 +150,9 @@ func (c Channel) FindBlock(channel record.Channel, release *record.Release, memb
 		return BlockNone
 	}
 	own, effective := rollout.Entries[member.Name], c.getEffectiveEntry(rollout, member.Name)
+	hasActivated := (own.Phase == PhaseObserved || own.Phase == PhaseConfirmed) && !report.hasWrongVariant()
 	switch {
-	case own.Phase == PhaseGranted && (own.hasGrant() || report.RunningPosition == release.Position), own.Phase == PhaseObserved, own.Phase == PhaseConfirmed, isRetryRequested(channel, member, effective):
+	case own.Phase == PhaseGranted && (own.hasGrant() || report.RunningPosition == release.Position), hasActivated, isRetryRequested(channel, member, effective):
 		return BlockNone
 	case effective.Cause != "":
 		return BlockFailure

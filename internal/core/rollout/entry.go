@@ -159,7 +159,7 @@ func (p *pass) applyReport(rollout *Rollout, server *Server, entry Entry) Entry 
 // applyFailures also applies to the last report of an unreachable server.
 func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entry {
 	report := server.Report
-	isRunning := report.RunningPosition == rollout.Position
+	isRunning := report.RunningPosition == rollout.Position || report.hasWrongVariant() && report.RunningName == rollout.ReleaseName
 	switch {
 	case report.FailedPosition == rollout.Position && report.FailureRecordPosition.Compare(entry.RecordPosition) >= 0:
 		entry.Phase, entry.Cause, entry.RecordPosition, entry.IsRetry = PhaseFailed, truncateCause(report.FailureCause), report.FailureRecordPosition, false
@@ -172,7 +172,7 @@ func (p *pass) applyFailures(rollout *Rollout, server *Server, entry Entry) Entr
 	case report.Fault != "" && report.FaultRecordPosition.Compare(entry.RecordPosition) >= 0 && report.FaultRecordPosition.Compare(rollout.HaltClearedPosition) >= 0 &&
 		entry.isMonitored() && rollout.Result != ResultSucceeded && !p.isTrusted(rollout):
 		entry.Cause, entry.RecordPosition, entry.IsRetry = truncateCause(report.Fault), report.FaultRecordPosition, false
-	case report.Health == HealthUnhealthy && report.IsLoaded && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isOpen(rollout):
+	case report.Health == HealthUnhealthy && report.IsLoaded && !report.hasWrongVariant() && (entry.Phase == PhaseObserved || entry.Phase == PhaseConfirmed) && p.isOpen(rollout):
 		entry.Cause, entry.RecordPosition = "the health check fails", p.fleet.Position
 	}
 	return entry

@@ -55,6 +55,11 @@ type Report struct {
 // HasHooks reports whether the server has a hook or a health check.
 func (r Report) HasHooks() bool { return r.MaxReloadPercent > 0 }
 
+// hasWrongVariant reports whether the server's labels do not select the variant that `current` names.
+func (r Report) hasWrongVariant() bool {
+	return r.RunningName != "" && r.RunningPosition == record.Position{}
+}
+
 // IsHealthy reports whether the server runs its release successfully.
 func (r Report) IsHealthy() bool {
 	return r.IsLoaded && (r.Health == HealthNone || r.Health == HealthHealthy || r.Health == HealthFailing)
