@@ -209,7 +209,7 @@ func resolveActiveName(local *ChannelReport, recent []record.Release) string {
 
 func (n *Node) describeDownload(release *record.Release, isPlanRollback bool) {
 	replica := n.local.sumReplicas(release)
-	if isPlanRollback && n.local.FindRelease(release.ManifestDigest) == nil && n.Source.Report.HoldsRelease(release.ManifestDigest) {
+	if isPlanRollback && n.local.FindRelease(release.ManifestDigest) == nil && n.Source.Report.holdsContents(release) {
 		replica = ReleaseReport{State: StateStaged, VerifiedBytes: release.SizeBytes} // No record has told the node to open it.
 	}
 	n.State, n.Reason, n.Delay = replica.State, replica.Reason, joinReasons(n.Source.Report.Reason, replica.Reason)

@@ -51,6 +51,14 @@ func (s *Snapshot) countHolders(channel string, release *record.Release) int {
 	return slices.Min(counts)
 }
 
+// holdsContents is HoldsRelease for a release that may be unresolved, which needs all of its variants.
+func (r *Report) holdsContents(release *record.Release) bool {
+	if !release.IsUnresolved() {
+		return r.HoldsRelease(release.ManifestDigest)
+	}
+	return !slices.ContainsFunc(record.ListContents(release), func(content *record.Release) bool { return !r.HoldsRelease(content.ManifestDigest) })
+}
+
 // sumReplicas is findReplica for a release that may be unresolved. That is staged once all of its variants are.
 func (c *ChannelReport) sumReplicas(release *record.Release) ReleaseReport {
 	if !release.IsUnresolved() {
