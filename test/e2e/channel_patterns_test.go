@@ -39,3 +39,19 @@ func TestPatternSubscribesToLaterChannels(t *testing.T) {
 	fleet.MustRun("publish", source, "--name", "v1", "--channel", "adapter-7", "--wait")
 	require.Contains(t, fleet.MustRun("status").Stdout, "--all lists 1 more")
 }
+
+func TestRecreatedChannelRepeatsNoHookOfItsRemovedRelease(t *testing.T) {
+	t.Parallel()
+	logPath := filepath.Join(t.TempDir(), "hooks")
+	fleet := StartFleet(t, 1, "--channel", "adapter-*", "--channel-hook", "adapter-a*=echo $RACKSWARM_RELEASE_NAME >> "+logPath)
+	first, second := WriteRelease(t, 1, smallSize), WriteRelease(t, 2, smallSize)
+	fleet.MustRun("publish", first, "--name", "v1", "--channel", "adapter-a", "--wait")
+	fleet.MustRun("remove-channel", "adapter-a")
+	fleet.MustRun("publish", first, "--name", "v1", "--channel", "adapter-b", "--wait") // The agent has then processed the removal.
+	fleet.MustRun("publish", second, "--name", "v2", "--channel", "adapter-a", "--stage", "--wait")
+	require.Contains(t, fleet.MustRun("status", "--channel", "adapter-a", "--all").Stdout, "succeeded")
+	fleet.MustRun("activate", "v2", "--channel", "adapter-a", "--wait")
+	hookLog, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	require.Equal(t, "v1\nv2\n", string(hookLog))
+}

@@ -19,10 +19,12 @@ type agentRole struct {
 
 	node     *node
 	services sync.WaitGroup
+	// wasSubscribed has the removed channels. This process has written their activation state, so that is from no backup.
+	wasSubscribed map[string]bool
 }
 
 func newAgentRole(n *node) (*agentRole, error) {
-	a, initial := &agentRole{reconciler: newReconciler(n), node: n}, &plan{replicas: &replica.Plan{}}
+	a, initial := &agentRole{reconciler: newReconciler(n), node: n, wasSubscribed: map[string]bool{}}, &plan{replicas: &replica.Plan{}}
 	if err := a.addSwitchers(n.ledger.GetNewest().GetState()); err != nil {
 		return nil, err
 	}
@@ -59,6 +61,7 @@ func (a *agentRole) reconcileChannels(ctx context.Context, state record.State) {
 		if _, isNamed := a.subscriptions.hooks[channel]; !isListed && !isNamed && s.stop != nil && s.activator.GetMachine().Attempt == (activationstate.Attempt{}) {
 			s.stop()
 			delete(a.switchers, channel)
+			a.wasSubscribed[channel] = true
 		}
 	}
 	a.subscriptionError = a.addSwitchers(state) // The next pass tries again.
@@ -92,9 +95,10 @@ func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
 	s = &switcher{channel: channel, node: n, repairs: repairObserver{logger: logger}}
 	hook, _ := a.subscriptions.findHook(channel)
 	linkedID, _ := n.store.GetActive(channel)
+	isRestored := (n.gossip.continuity.HasStartedStale || n.gossip.continuity.HasStartedEmpty) && !a.wasSubscribed[channel]
 	s.activator, err = activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), Self: config.Self, Channel: channel, LinkedID: linkedID,
-		IsRestored: n.gossip.continuity.HasStartedStale || n.gossip.continuity.HasStartedEmpty, RetainedCount: config.RetainedReleaseCount,
+		IsRestored: isRestored, RetainedCount: config.RetainedReleaseCount,
 		Hook: hook, MaxReloadPercent: config.MaxReloadPercent, MaxFailureCount: config.MaxHookFailures,
 		Server: s, OnChange: a.onChange, FlushReport: n.session.FlushStatus, Logger: logger,
 		OnHookEnd: n.gossip.continuity.RenewRestoreToken, // so that a backup from during the hook does not look like a crash
