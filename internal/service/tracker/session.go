@@ -26,6 +26,8 @@ const (
 	refusalLogInterval = 10 * time.Second
 	// maxReportSize limits a message that the tracker did not request, in bytes.
 	maxReportSize = fleetstatus.MaxDetailsSize + 128<<10
+	// messageBudgetSize is the capacity of each transport.MessageBudget, in bytes.
+	messageBudgetSize = 256 << 20
 	// A session overrides entries that other trackers wrote for its name at a
 	// limited rate, because two trackers can elect different duplicates.
 	claimInterval   = 30 * time.Second
@@ -85,7 +87,7 @@ func (s *session) sendProbe(now time.Time) {
 func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	current, err := t.openSession(conn, cancel)
+	current, err := t.openSession(ctx, conn, cancel)
 	if errors.Is(err, errRedundantStream) {
 		_ = conn.WriteMessage(&trackerpb.TrackerMessage{IsRedundant: true}) // otherwise the node only retries sooner
 		return
@@ -109,23 +111,27 @@ func (t *Tracker) serveSession(ctx context.Context, conn *transport.Conn) {
 		}
 		return err
 	})
-	err = t.readMessages(current, conn)
+	err = t.readMessages(ctx, current, conn)
 	cancel()
 	t.logger.Debug("node disconnected", "node_name", current.member.Name, "read_error", err, "write_error", writer.Wait())
 }
 
-func (t *Tracker) openSession(conn *transport.Conn, cancel context.CancelFunc) (*session, error) {
+func (t *Tracker) openSession(ctx context.Context, conn *transport.Conn, cancel context.CancelFunc) (*session, error) {
+	if err := conn.GetPeer().CheckNodeRole(); err != nil {
+		return nil, err
+	}
+	ctx, cancelTimeout := context.WithTimeout(ctx, helloTimeout)
+	defer cancelTimeout()
 	message := &trackerpb.NodeMessage{}
 	if err := conn.SetReadDeadline(time.Now().Add(helloTimeout)); err != nil {
 		return nil, err
 	}
-	if err := conn.ReadMessage(message, maxReportSize); err != nil {
+	release, err := t.helloBudget.ReadMessage(ctx, conn, message, maxReportSize)
+	if err != nil {
 		return nil, fmt.Errorf("read hello: %w", err)
 	}
+	defer release()
 	if err := conn.SetReadDeadline(time.Time{}); err != nil { // reconcile closes a silent session
-		return nil, err
-	}
-	if err := conn.GetPeer().CheckNodeRole(); err != nil {
 		return nil, err
 	}
 	if err := conn.GetPeer().CheckNodeName(message.GetHello().GetMember().GetName()); err != nil {
@@ -197,13 +203,15 @@ func (t *Tracker) closeSession(closed *session) {
 	t.reconcileRequests.Notify()
 }
 
-func (t *Tracker) readMessages(current *session, conn *transport.Conn) error {
+func (t *Tracker) readMessages(ctx context.Context, current *session, conn *transport.Conn) error {
 	for {
 		message := &trackerpb.NodeMessage{}
-		if err := conn.ReadMessage(message, trackerpb.MaxMessageSize); err != nil {
+		release, err := t.sessionBudget.ReadMessage(ctx, conn, message, trackerpb.MaxMessageSize)
+		if err != nil {
 			return err
 		}
-		if err := t.handleMessage(current, message, time.Now()); err != nil {
+		err = t.handleMessage(current, message, time.Now())
+		if release(); err != nil {
 			t.logger.Warn("invalid message from node", "node_name", current.member.Name, "error", err)
 			return err
 		}

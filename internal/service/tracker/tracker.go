@@ -66,6 +66,9 @@ type Tracker struct {
 	events       *eventlog.Service
 	handshakes   handshakeQueue
 
+	// First messages have their own budget, so that new connections delay no open session.
+	helloBudget, sessionBudget *transport.MessageBudget
+
 	continuity       *record.Continuity
 	hasLostDisk      atomic.Bool // as in consensuspb.Status
 	diskConfirmation sync.Once
@@ -119,6 +122,8 @@ func New(config Config) (*Tracker, error) {
 		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}},
 		counters:             newCounters(),
 		handshakes:           transport.NewHandshakeQueue(trackerpb.StreamProtocol),
+		helloBudget:          transport.NewMessageBudget(messageBudgetSize),
+		sessionBudget:        transport.NewMessageBudget(messageBudgetSize),
 		histories:            make(chan [][]byte, maxQueuedHistoryCount),
 		reconcileRequests:    wakeup.NewSignal(),
 		confirmationRequests: wakeup.NewSignal(),

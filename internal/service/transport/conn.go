@@ -161,13 +161,25 @@ func AppendMessage(destination []byte, message proto.Message) ([]byte, error) {
 // ReadMessage reads one message of at most maxSize bytes, which must be
 // positive, and nothing beyond it. It returns io.EOF only between messages.
 func (c *Conn) ReadMessage(message proto.Message, maxSize int) error {
-	size, err := binary.ReadUvarint(c)
+	size, err := c.readMessageSize(maxSize)
 	if err != nil {
 		return err
 	}
-	if size > uint64(maxSize) {
-		return &protodelim.SizeTooLargeError{Size: size, MaxSize: uint64(maxSize)}
+	return c.readMessageBody(message, size)
+}
+
+func (c *Conn) readMessageSize(maxSize int) (int, error) {
+	size, err := binary.ReadUvarint(c)
+	if err != nil {
+		return 0, err
 	}
+	if size > uint64(maxSize) {
+		return 0, &protodelim.SizeTooLargeError{Size: size, MaxSize: uint64(maxSize)}
+	}
+	return int(size), nil
+}
+
+func (c *Conn) readMessageBody(message proto.Message, size int) error {
 	encoded := make([]byte, size)
 	if _, err := io.ReadFull(c, encoded); errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
