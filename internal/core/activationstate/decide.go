@@ -150,6 +150,7 @@ func (v *View) startAttempt(attempt Attempt) {
 	if v.Attempt = attempt; attempt.Purpose == PurposeActivate || attempt.Purpose == PurposeRepeat {
 		v.Fallback = v.selectFallback(attempt.Release)
 	}
+	v.IsRetryAfterRepair = v.IsRetryAfterRepair && !attempt.NeedsGrant
 	v.IsObserved = v.IsObserved || attempt.Purpose == PurposeRepeat
 }
 

@@ -134,6 +134,8 @@ type State struct {
 	IsDrained bool `json:"is_drained,omitzero"`
 	// HasHookCrashed is set from a crash during the hook of Current until the next switch or the end of a hook.
 	HasHookCrashed bool `json:"has_hook_crashed,omitzero"`
+	// IsRetryAfterRepair is set from the ApplyRepair that makes a failed hook pending until the next granted attempt.
+	IsRetryAfterRepair bool `json:"is_retry_after_repair,omitzero"`
 	// IsRestored is set from the restore of a backup until an activation succeeds. The service may run any release meanwhile.
 	IsRestored bool `json:"is_restored,omitzero"`
 }

@@ -7,7 +7,7 @@ func (c *ChannelReport) ToControllerReport() rollout.Report {
 	return rollout.Report{
 		RunningName: c.ActiveRelease, RunningPosition: c.ActivePosition,
 		IsLoaded: c.ActiveRelease != "" && (c.HookState == HookNone || c.HookState == HookSucceeded),
-		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating,
+		Health:   c.Health, AwaitedPosition: c.AwaitedPosition, IsActivating: c.IsActivating, IsRetryAfterRepair: c.IsRetryAfterRepair,
 		FailedPosition: c.FailedPosition, FailedName: c.FailedRelease, FailureCause: c.Reason, FailureRecordPosition: c.FailureRecordPosition,
 		Fault: c.Fault, FaultRecordPosition: c.FaultRecordPosition, IsConfirmed: c.IsConfirmed,
 		MaxReloadPercent: c.MaxReloadPercent, MaxFailureCount: c.MaxHookFailures,

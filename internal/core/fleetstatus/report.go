@@ -87,6 +87,7 @@ type ChannelReport struct {
 	Health                               rollout.Health
 	Fault                                string
 	IsConfirmed                          bool
+	IsRetryAfterRepair                   bool
 	IsActivating, PredatesController     bool
 	// SurvivedPosition is that of the newest record.PastRollout of unknown outcome whose activation has succeeded in this process, or zero.
 	SurvivedPosition record.Position

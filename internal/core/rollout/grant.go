@@ -35,7 +35,7 @@ func (p *pass) findRequest(server *Server) *Rollout {
 		return nil
 	}
 	if server.Report.RunningPosition == rollout.Position { // to repeat its hook
-		if entry := rollout.Entries[server.Name]; entry.Phase == PhaseFailed && !isRetryRequested(p.channel, server.Member, entry) {
+		if entry := rollout.Entries[server.Name]; entry.Phase == PhaseFailed && !isRetryRequested(p.channel, server.Member, entry) && !server.Report.IsRetryAfterRepair {
 			return nil
 		}
 	} else if assigned := p.selectRelease(server); assigned == nil || assigned.Position != rollout.Position {
@@ -101,6 +101,8 @@ func (p *pass) grantActivation(rollout *Rollout, server *Server) {
 	if isRetryRequested(p.channel, server.Member, previous) {
 		entry.Cause, entry.RecordPosition, entry.IsRetry = previous.Cause, p.channel.FindHookRetry(server.Member), true
 		entry.IsCanary = entry.IsCanary || previous.IsCanary
+	} else if entry.Phase == PhaseFailed && server.Report.IsRetryAfterRepair {
+		entry.IsRetry = true // Its Cause, and so any halt, stands until the hook succeeds.
 	}
 	entry.IsSelfGranted = false
 	entry.Phase, entry.IsExempt = PhaseGranted, entry.IsExempt && entry.Phase != PhaseObserved || isExempt(rollout, server)

@@ -306,6 +306,8 @@ type ChannelDetails struct {
 	FallbackRelease string `protobuf:"bytes,57,opt,name=fallback_release,json=fallbackRelease,proto3" json:"fallback_release,omitempty"`
 	// The server uses the grant for awaited_position.
 	IsActivating bool `protobuf:"varint,60,opt,name=is_activating,json=isActivating,proto3" json:"is_activating,omitempty"`
+	// The server requests that grant to repeat a failed hook, since it has repaired bit rot in the active release.
+	IsRetryAfterRepair bool `protobuf:"varint,90,opt,name=is_retry_after_repair,json=isRetryAfterRepair,proto3" json:"is_retry_after_repair,omitempty"`
 	// The name of the release at failed_position.
 	FailedRelease string `protobuf:"bytes,69,opt,name=failed_release,json=failedRelease,proto3" json:"failed_release,omitempty"`
 	// When the activation, the hook state or the health last changed, by the node's clock.
@@ -484,6 +486,13 @@ func (x *ChannelDetails) GetFallbackRelease() string {
 func (x *ChannelDetails) GetIsActivating() bool {
 	if x != nil {
 		return x.IsActivating
+	}
+	return false
+}
+
+func (x *ChannelDetails) GetIsRetryAfterRepair() bool {
+	if x != nil {
+		return x.IsRetryAfterRepair
 	}
 	return false
 }
@@ -953,7 +962,7 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xbe\t\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xf1\t\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -976,7 +985,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x11max_hook_failures\x187 \x01(\rH\x00R\x0fmaxHookFailures\x88\x01\x01\x12)\n" +
 	"\x10assigned_release\x188 \x01(\tR\x0fassignedRelease\x12)\n" +
 	"\x10fallback_release\x189 \x01(\tR\x0ffallbackRelease\x12#\n" +
-	"\ris_activating\x18< \x01(\bR\fisActivating\x12%\n" +
+	"\ris_activating\x18< \x01(\bR\fisActivating\x121\n" +
+	"\x15is_retry_after_repair\x18Z \x01(\bR\x12isRetryAfterRepair\x12%\n" +
 	"\x0efailed_release\x18E \x01(\tR\rfailedRelease\x12A\n" +
 	"\x1dstate_since_unix_milliseconds\x18F \x01(\x03R\x1astateSinceUnixMilliseconds\x12\x1f\n" +
 	"\vhook_output\x18G \x01(\tR\n" +

@@ -96,7 +96,7 @@ func (o *repairObserver) reloadAfterRepair(machine *activationstate.Machine, cur
 	case damageCount > o.reloadedDamageCount:
 		o.logger.Warn("bit rot in the active release was repaired; the service may have loaded it", "release_id", machine.Current.GetID().String())
 		o.reloadedDamageCount = damageCount
-		machine.RequestReload()
+		machine.ApplyRepair()
 	case o.reloadedDamageCount > 0 && !machine.HookState.IsUnfinished():
 		current.ClearOldDamage()
 	}
