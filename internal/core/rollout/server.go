@@ -34,6 +34,8 @@ type Report struct {
 	AwaitedPosition record.Position
 	// IsActivating is set while the server uses that grant.
 	IsActivating bool
+	// IsRetryAfterRepair is set if the server requests that grant to repeat a failed hook, after a repair of bit rot.
+	IsRetryAfterRepair bool
 	// FailedPosition is that of the last failed activation, or zero. It is above RunningPosition if the server has not switched, or has reverted.
 	FailedPosition           record.Position
 	FailedName, FailureCause string

@@ -5,7 +5,7 @@
 //
 // A grant holds one of its rack's slots until the server reports a result. Silence is never success: a silent
 // server keeps its slot, and counts as a failure until it reports again. A reported failure ends only
-// by an operator's command. docs/activation.md has the rules.
+// by an operator's command, or by a successful retry after a repair of bit rot. docs/activation.md has the rules.
 //
 // No function performs I/O or reads a clock. A State is immutable once it has been returned.
 package rollout
@@ -66,7 +66,7 @@ type Entry struct {
 	IsLate bool
 	// IsExempt is set if a successful rollout supplies the server's first release, or still observes it. It has no slot, and counts in no halt.
 	IsExempt bool
-	// IsRetry is set while the grant follows a retry-hook, or is self-granted and follows a silence. Its success clears Cause.
+	// IsRetry is set while the grant follows a retry-hook or a repair, or is self-granted and follows a silence. Its success clears Cause.
 	IsRetry     bool
 	IsEphemeral bool
 	// IsSelfGranted is set if an agent that predates the controller has started the activation. After its upgrade, it needs a slot to continue.
