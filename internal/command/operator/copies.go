@@ -143,26 +143,35 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 		return false, err
 	}
 	w.pending.Store(new(w.describePending(progress, others)))
-	if len(unverified) > 0 {
-		w.pending.Store(new(fmt.Sprintf("the reread of %d of %d copies (--copies sets the number)", w.missingCount, w.requiredCount)))
-		// A node that is still downloading may become a holder that can be asked.
-		isDownloading := func(node *fleetstatus.NodeStatus) bool {
-			local := cmp.Or(node.Report.FindChannel(w.rollout.Channel), &fleetstatus.ChannelReport{}).FindRelease(w.rollout.Release.ManifestDigest)
-			return node.IsReachable && !slices.Contains(unverified, node) && (local == nil || local.Reason == "")
-		}
-		requestCount := w.missingCount
-		if origin != nil && slices.Contains(others, origin) && isDownloading(origin) && w.rereads.isOriginRereadPending() {
-			requestCount-- // A server's reread would compete with its service's load.
-		}
-		if err := w.rereads.startRereads(unverified, origin, requestCount); err != nil && !slices.ContainsFunc(others, isDownloading) {
-			return false, err
-		}
+	if err := w.requestRereads(unverified, others, origin); err != nil {
+		return false, err
 	}
 	if !w.hasPrintedPending && len(w.holders) > 0 {
 		w.hasPrintedPending = true
 		w.printer.printLinef("Waiting for %s", *w.pending.Load())
 	}
 	return false, nil
+}
+
+// requestRereads asks some of the unverified holders to reread. others are all the nodes that do not count yet, and origin may be nil.
+func (w *copiesWait) requestRereads(unverified, others []*fleetstatus.NodeStatus, origin *fleetstatus.NodeStatus) error {
+	if len(unverified) == 0 {
+		return nil
+	}
+	w.pending.Store(new(fmt.Sprintf("the reread of %d of %d copies (--copies sets the number)", w.missingCount, w.requiredCount)))
+	// A node that is still downloading may become a holder that can be asked.
+	isDownloading := func(node *fleetstatus.NodeStatus) bool {
+		local := cmp.Or(node.Report.FindChannel(w.rollout.Channel), &fleetstatus.ChannelReport{}).FindRelease(w.rollout.Release.ManifestDigest)
+		return node.IsReachable && !slices.Contains(unverified, node) && (local == nil || local.Reason == "")
+	}
+	requestCount := w.missingCount
+	if origin != nil && slices.Contains(others, origin) && isDownloading(origin) && w.rereads.isOriginRereadPending() {
+		requestCount-- // A server's reread would compete with its service's load.
+	}
+	if err := w.rereads.startRereads(unverified, origin, requestCount); err != nil && !slices.ContainsFunc(others, isDownloading) {
+		return err
+	}
+	return nil
 }
 
 // describePending returns, for example, "1 of 2 copies (--copies sets the number), nearest from a (downloading, 12%)".
