@@ -165,8 +165,10 @@ func (w *copiesWait) requestRereads(unverified, others []*fleetstatus.NodeStatus
 		return node.IsReachable && !slices.Contains(unverified, node) && (local == nil || local.Reason == "")
 	}
 	requestCount := w.missingCount
-	if origin != nil && slices.Contains(others, origin) && isDownloading(origin) && w.rereads.isOriginRereadPending() {
-		requestCount-- // A server's reread would compete with its service's load.
+	for _, node := range others {
+		if node.IsOrigin && isDownloading(node) && w.rereads.isOriginRereadPending() {
+			requestCount-- // A server's reread would compete with its service's load.
+		}
 	}
 	if err := w.rereads.startRereads(unverified, origin, requestCount); err != nil && !slices.ContainsFunc(others, isDownloading) {
 		return err

@@ -85,11 +85,12 @@ func TestCopyWithUnreadPiecesCountsOnlyAfterItsReread(t *testing.T) {
 		isIntact, isOriginOverdue         bool
 		expectedRequests, expectedHolders []string
 	}{
-		"nothing is shared": {copyCount: 2, origin: sealed, server: sealed, expectedHolders: []string{"origin", "a"}},
-		"intact server":     {copyCount: 2, origin: sealed, server: unread, isIntact: true, expectedRequests: []string{"a"}, expectedHolders: []string{"origin", "a"}},
-		"rotted server":     {copyCount: 2, origin: sealed, server: unread, expectedRequests: []string{"a"}, expectedHolders: []string{"origin"}},
-		"origin suffices":   {copyCount: 1, origin: rereading, server: unread, isIntact: true},
-		"origin is overdue": {copyCount: 1, origin: rereading, server: unread, isIntact: true, isOriginOverdue: true, expectedRequests: []string{"a"}, expectedHolders: []string{"a"}},
+		"nothing is shared":   {copyCount: 2, origin: sealed, server: sealed, expectedHolders: []string{"origin", "a"}},
+		"intact server":       {copyCount: 2, origin: sealed, server: unread, isIntact: true, expectedRequests: []string{"a"}, expectedHolders: []string{"origin", "a"}},
+		"rotted server":       {copyCount: 2, origin: sealed, server: unread, expectedRequests: []string{"a"}, expectedHolders: []string{"origin"}},
+		"origin suffices":     {copyCount: 1, origin: rereading, server: unread, isIntact: true},
+		"origin reports late": {copyCount: 1, origin: fleetstatustest.WithConfirmation(false), server: unread, isIntact: true},
+		"origin is overdue":   {copyCount: 1, origin: rereading, server: unread, isIntact: true, isOriginOverdue: true, expectedRequests: []string{"a"}, expectedHolders: []string{"a"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
