@@ -91,7 +91,7 @@ func (m *lifecycleModel) listIntactPieces(origin *Node) map[manifest.Digest]bool
 		pack, _ := os.ReadFile(path) // It may have been deleted.
 		for _, record := range bytes.Split(pack, []byte("RSPIECE\x01"))[1:] {
 			if len(record) > headerSize {
-				isIntact[manifest.ComputeDigest(record[headerSize:min(len(record), headerSize+int(binary.LittleEndian.Uint32(record)))])] = true
+				isIntact[manifest.Digest(record[4:]).RehashPiece(record[headerSize:min(len(record), headerSize+int(binary.LittleEndian.Uint32(record)))])] = true
 			}
 		}
 	}

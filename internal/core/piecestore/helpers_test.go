@@ -34,7 +34,7 @@ func newTestRelease(seeds ...byte) testRelease {
 		data := make([]byte, testPieceSize)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
 		release.pieces = append(release.pieces, data)
-		release.Pieces = append(release.Pieces, manifest.Piece{Hash: manifest.ComputeDigest(data), Size: len(data)})
+		release.Pieces = append(release.Pieces, manifest.Piece{Hash: manifest.BLAKE3.HashPiece(data), Size: len(data)})
 		release.Files[0].Pieces = append(release.Files[0].Pieces, int32(index))
 		release.Files[0].Size += testPieceSize
 	}

@@ -129,7 +129,7 @@ func parseRecord(data []byte, offset int64) (record packRecord, isValid bool) {
 	}
 	header, rest := data[:recordHeaderSize], data[recordHeaderSize:]
 	size, hash := int(binary.LittleEndian.Uint32(header[len(recordMagic):])), manifest.Digest(header[len(recordMagic)+4:])
-	isValid = size <= len(rest) && bytes.Equal(header, encodeRecordHeader(offset, hash, size)) && manifest.ComputeDigest(rest[:size]) == hash
+	isValid = size <= len(rest) && bytes.Equal(header, encodeRecordHeader(offset, hash, size)) && hash.MatchesPiece(rest[:size])
 	return packRecord{Hash: hash, Offset: offset, Size: int32(size)}, isValid
 }
 

@@ -254,7 +254,7 @@ func FuzzParsePack(f *testing.F) {
 	f.Add(encodeIndex(version, findRecords(record)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		for _, found := range findRecords(content) {
-			require.Equal(t, found.Hash, manifest.ComputeDigest(content[found.Offset+int64(recordHeaderSize):found.getEnd()]))
+			require.Equal(t, found.Hash, found.Hash.RehashPiece(content[found.Offset+int64(recordHeaderSize):found.getEnd()]))
 		}
 		if records, isValid := decodeIndex(content, version); isValid {
 			require.Equal(t, content, encodeIndex(version, records))

@@ -5,8 +5,6 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"sync"
-
-	"rackswarm/internal/format/manifest"
 )
 
 // pieceTag is the GMAC of a piece under a random key. Neither leaves the process, so
@@ -35,7 +33,7 @@ func (s *Store) isIntact(stored *entry, data []byte) bool {
 	if expected != (pieceTag{}) {
 		return actual == expected
 	}
-	if manifest.ComputeDigest(data) != stored.hash {
+	if !stored.hash.MatchesPiece(data) {
 		return false
 	}
 	s.mutex.Lock()

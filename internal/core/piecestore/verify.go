@@ -88,7 +88,7 @@ func (s *Store) recheckWithdrawnRecords(owner *pack) {
 	for _, record := range records {
 		where, data := location{owner, record.Offset, int(record.Size)}, make([]byte, record.Size)
 		err := s.readRecordFromDisk(where, data)
-		isIntact := err == nil && manifest.ComputeDigest(data) == record.Hash
+		isIntact := err == nil && record.Hash.MatchesPiece(data)
 		s.mutex.Lock()
 		switch piece := s.entries[record.Hash]; {
 		case isIntact:

@@ -54,7 +54,7 @@ func (g *generatedRelease) hashPieces(pieceSize int) {
 	buffer := generateBytes(0, pieceSize)
 	for _, seed := range g.seeds {
 		binary.LittleEndian.PutUint64(buffer, seed)
-		g.manifest.Pieces = append(g.manifest.Pieces, manifest.Piece{Hash: manifest.ComputeDigest(buffer), Size: pieceSize})
+		g.manifest.Pieces = append(g.manifest.Pieces, manifest.Piece{Hash: manifest.BLAKE3.HashPiece(buffer), Size: pieceSize})
 	}
 }
 

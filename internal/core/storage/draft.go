@@ -112,6 +112,9 @@ func (r *Release) rehashResumedExtents(ctx context.Context, learned run, hashes 
 	for index := range learned.listExtents() {
 		if r.resumedExtents.Test(uint(index)) && r.extentsAwaitingHashes.Test(uint(index)) && r.getExtentHash(index) != hashes[index] {
 			extents = append(extents, int32(index))
+			// This placeholder selects the algorithm of the signed hash, but differs from it unless the read succeeds.
+			r.manifest.Pieces[index].Hash = hashes[index]
+			r.manifest.Pieces[index].Hash[0] ^= 1
 		}
 	}
 	r.mutex.Unlock()

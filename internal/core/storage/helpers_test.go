@@ -75,7 +75,7 @@ func newFixtureWithPieceSize(pieceSize int, files content, emptyDirectories ...s
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		file := manifest.File{Path: path, Size: int64(len(files[path])), IsExecutable: strings.HasSuffix(path, ".sh")}
 		for data := range slices.Chunk(files[path], pieceSize) {
-			hash := manifest.ComputeDigest(data)
+			hash := manifest.BLAKE3.HashPiece(data)
 			if _, isKnown := indexes[hash]; !isKnown {
 				indexes[hash] = int32(len(f.pieces))
 				f.pieces = append(f.pieces, data)

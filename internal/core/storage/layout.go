@@ -112,7 +112,7 @@ func (l *layout) getExtentEnd(index int) int64 {
 
 // verifyExtent returns nil if data is the content of the extent.
 func (l *layout) verifyExtent(index int, data []byte) error {
-	return l.checkExtentHash(index, manifest.ComputeDigest(data))
+	return l.checkExtentHash(index, l.getExtentHash(index).RehashPiece(data))
 }
 
 func (l *layout) checkExtentHash(index int, hash manifest.Digest) error {

@@ -119,7 +119,7 @@ func (r *Release) writeIntactExtents(ctx context.Context, target *os.File, exten
 	for _, index := range slices.Sorted(slices.Values(extents)) {
 		data, offset := resizeBuffer(&buffer, r.getExtentSize(int(index))), r.extents[index].offset
 		_, err := target.ReadAt(data, offset)
-		if err = errors.Join(err, ctx.Err(), r.checkExtentHash(int(index), manifest.ComputeDigest(data))); err == nil {
+		if err = errors.Join(err, ctx.Err(), r.verifyExtent(int(index), data)); err == nil {
 			err = r.store.disk.writeAt(target, data, offset)
 		}
 		if err != nil {
@@ -147,5 +147,5 @@ func (c *handleCache) checkExtentOnDevice(l *layout, index int) (isIntact bool, 
 			return false, fmt.Errorf("cannot verify %s: a process has mapped it, and its file system has no direct I/O; stop that process, or run as root: %w", h.file.Name(), deviceErr)
 		}
 	}
-	return err == nil && l.checkExtentHash(index, manifest.ComputeDigest(data)) == nil, nil
+	return err == nil && l.verifyExtent(index, data) == nil, nil
 }

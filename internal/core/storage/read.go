@@ -79,7 +79,7 @@ func (c *handleCache) checkRun(l *layout, extents run, buffer *directio.Buffer, 
 	for index := range extents.listExtents() {
 		switch {
 		case readErr == nil:
-			hash := manifest.ComputeDigest(l.sliceExtent(extents, index, data))
+			hash := l.getExtentHash(index).RehashPiece(l.sliceExtent(extents, index, data))
 			report(extentCheck{index, inode, hash, l.checkExtentHash(index, hash), isFromCache})
 		case extents.getLength() == 1:
 			report(extentCheck{index: index, inode: inode, err: readErr})

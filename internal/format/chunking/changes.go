@@ -19,7 +19,7 @@ type Changes struct {
 }
 
 // CompareRelease returns how release, which is the manifest of s, differs from previous.
-// It reads a file again only if the two cut it differently.
+// It reads a file again only if the two cut or hash it differently.
 func (s *Source) CompareRelease(ctx context.Context, release, previous *manifest.Manifest) (Changes, error) {
 	previousFiles := make(map[string]manifest.File, len(previous.Files))
 	for _, file := range previous.Files {
@@ -29,7 +29,8 @@ func (s *Source) CompareRelease(ctx context.Context, release, previous *manifest
 	err := parallel.RunJobs(ctx, s.listing.getWorkerCount(), len(release.Files), func(_, index int) (err error) {
 		file := release.Files[index]
 		if earlier, exists := previousFiles[file.Path]; exists && earlier.Size == file.Size && earlier.IsExecutable == file.IsExecutable {
-			isUnchanged[index], err = s.hasContent(ctx, index, listPieces(release, file), listPieces(previous, earlier))
+			isHashedAlike := release.GetHashAlgorithm(&file) == previous.GetHashAlgorithm(&earlier)
+			isUnchanged[index], err = s.hasContent(ctx, index, listPieces(release, file), listPieces(previous, earlier), isHashedAlike)
 		}
 		return err
 	})
@@ -58,15 +59,15 @@ func listPieces(release *manifest.Manifest, file manifest.File) []manifest.Piece
 }
 
 // hasContent reports whether the file at fileIndex, which has the pieces actual, consists of expected too.
-func (s *Source) hasContent(ctx context.Context, fileIndex int, actual, expected []manifest.Piece) (isEqual bool, err error) {
+func (s *Source) hasContent(ctx context.Context, fileIndex int, actual, expected []manifest.Piece, isHashedAlike bool) (isEqual bool, err error) {
 	file := s.Layout.Files[fileIndex]
-	if slices.EqualFunc(actual, expected, func(a, b manifest.Piece) bool { return a.Size == b.Size }) {
+	if isHashedAlike && slices.EqualFunc(actual, expected, func(a, b manifest.Piece) bool { return a.Size == b.Size }) {
 		return slices.Equal(actual, expected), nil
 	}
 	compareContent := func(reader io.ReaderAt) error {
 		content, buffer := io.NewSectionReader(reader, 0, file.Size), make([]byte, getLargestSize(expected))
 		for _, piece := range expected {
-			if _, err := io.ReadFull(content, buffer[:piece.Size]); err != nil || manifest.ComputeDigest(buffer[:piece.Size]) != piece.Hash {
+			if _, err := io.ReadFull(content, buffer[:piece.Size]); err != nil || !piece.Hash.MatchesPiece(buffer[:piece.Size]) {
 				return err
 			}
 		}

@@ -37,6 +37,8 @@ type CutOptions struct {
 	BaseFiles []layout.File
 	// DeletedPaths were in the release that BaseFiles come from.
 	DeletedPaths []string
+	// HashAlgorithm is for the files of which History holds no sample.
+	HashAlgorithm manifest.HashAlgorithm
 }
 
 // Cuts is the division of the listed files into pieces. Slices are in the order of the listing.
@@ -44,6 +46,8 @@ type Cuts struct {
 	// FilePieces have sizes but no hashes.
 	FilePieces [][]manifest.Piece
 	Tables     []layout.Table
+	// HashAlgorithms are those under which CutOptions.History holds most of each file.
+	HashAlgorithms []manifest.HashAlgorithm
 	// PieceSize is the default size of a full piece, or the largest piece if that is larger.
 	PieceSize int
 }
@@ -71,11 +75,11 @@ func (l *Listing) Cut(ctx context.Context, options CutOptions) (*Cuts, error) {
 	}
 
 	cuts := &Cuts{Tables: tables, PieceSize: pieceSize}
-	selector := newCutSelector(tables, options.History, pieceSize, options.PieceSize != 0)
-	if cuts.FilePieces, err = l.cutFiles(ctx, tables, selector); errors.Is(err, errTooManyPieces) {
+	selector := newCutSelector(tables, options, pieceSize)
+	if err = l.cutFiles(ctx, cuts, selector); errors.Is(err, errTooManyPieces) {
 		// Inherited cuts are too fine for a release that has grown this much.
 		selector.minPieceSize = pieceSize
-		cuts.FilePieces, err = l.cutFiles(ctx, tables, selector)
+		err = l.cutFiles(ctx, cuts, selector)
 	}
 	if err != nil {
 		return nil, err
@@ -86,21 +90,23 @@ func (l *Listing) Cut(ctx context.Context, options CutOptions) (*Cuts, error) {
 	return cuts, nil
 }
 
-func (l *Listing) cutFiles(ctx context.Context, tables []layout.Table, selector *cutSelector) ([][]manifest.Piece, error) {
-	filePieces := make([][]manifest.Piece, len(tables))
+// cutFiles sets FilePieces and HashAlgorithms of cuts.
+func (l *Listing) cutFiles(ctx context.Context, cuts *Cuts, selector *cutSelector) error {
+	tables := cuts.Tables
+	cuts.FilePieces, cuts.HashAlgorithms = make([][]manifest.Piece, len(tables)), make([]manifest.HashAlgorithm, len(tables))
 	var pieceCount atomic.Int64
-	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(tables), func(_, fileIndex int) (err error) {
+	return parallel.RunJobs(ctx, l.getWorkerCount(), len(tables), func(_, fileIndex int) (err error) {
 		candidates, defaultIndex := selector.listCandidates(&tables[fileIndex])
-		filePieces[fileIndex] = candidates[defaultIndex].pieces
+		selected := candidates[defaultIndex]
 		if len(candidates) > 1 {
 			err = l.readFile(ctx, fileIndex, func(file *bufferedReader) (err error) {
-				filePieces[fileIndex], err = selector.selectCuts(file, tables[fileIndex].Size, candidates, defaultIndex)
+				selected, err = selector.selectCuts(file, tables[fileIndex].Size, candidates, defaultIndex)
 				return err
 			})
 		}
-		return cmp.Or(err, checkPieceCount(int(pieceCount.Add(int64(len(filePieces[fileIndex])))), selector.pieceSize))
+		cuts.FilePieces[fileIndex], cuts.HashAlgorithms[fileIndex] = selected.pieces, selected.algorithm
+		return cmp.Or(err, checkPieceCount(int(pieceCount.Add(int64(len(selected.pieces)))), selector.pieceSize))
 	})
-	return filePieces, err
 }
 
 var errTooManyPieces = errors.New("is too small")

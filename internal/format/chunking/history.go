@@ -23,8 +23,8 @@ const (
 	maxCommonSizeCount = 4
 )
 
-// cutSelector chooses each file's cuts. Pieces are reused only if they are cut
-// alike, and the default piece size changes with the size of the release. So
+// cutSelector chooses each file's cuts and hash algorithm. Pieces are reused only if they are cut
+// and hashed alike, and the default piece size changes with the size of the release. So
 // the selector samples the ways in which earlier releases were cut, and keeps
 // the one under which the fleet holds most of the file.
 //
@@ -36,6 +36,8 @@ type cutSelector struct {
 	releases     []releaseIndex
 	commonSizes  []int // of the earlier files, most bytes first
 	getHeld      func() map[manifest.Digest]bool
+	// algorithms are the default one, and then any other of the earlier files.
+	algorithms []manifest.HashAlgorithm
 }
 
 // releaseIndex finds the files of an earlier release that a new one may derive from.
@@ -45,27 +47,31 @@ type releaseIndex struct {
 	bySize   map[int64]*manifest.File
 }
 
-// candidate is one way to cut a file.
+// candidate is one way to cut and hash a file.
 type candidate struct {
-	pieces []manifest.Piece
+	algorithm manifest.HashAlgorithm
+	pieces    []manifest.Piece
 	// isCopied marks the cuts of an earlier file of equal size, whichever rules produced them.
 	isCopied bool
 }
 
 // newCutSelector returns a selector for the files of tables.
-func newCutSelector(tables []layout.Table, history []*manifest.Manifest, pieceSize int, isExplicit bool) *cutSelector {
+func newCutSelector(tables []layout.Table, options CutOptions, pieceSize int) *cutSelector {
 	isNewPath, isNewSize := map[string]bool{}, map[int64]bool{}
 	for _, table := range tables {
 		isNewPath[table.Path], isNewSize[table.Size] = true, true
 	}
-	selector := &cutSelector{pieceSize: pieceSize, isExplicit: isExplicit, minPieceSize: MinPieceSize}
+	selector := &cutSelector{pieceSize: pieceSize, isExplicit: options.PieceSize != 0, minPieceSize: MinPieceSize, algorithms: []manifest.HashAlgorithm{options.HashAlgorithm}}
 	bytesByPieceSize := map[int]int64{}
-	for _, release := range history {
+	for _, release := range options.History {
 		index := releaseIndex{manifest: release, byPath: map[string]*manifest.File{}, bySize: map[int64]*manifest.File{}}
 		for fileIndex := range release.Files {
 			file := &release.Files[fileIndex]
 			if file.Size > MinPieceSize && (isNewPath[file.Path] || isNewSize[file.Size]) {
 				index.byPath[file.Path], index.bySize[file.Size] = file, file
+			}
+			if algorithm := release.GetHashAlgorithm(file); file.Size >= manifest.MinBLAKE3Size && !slices.Contains(selector.algorithms, algorithm) {
+				selector.algorithms = append(selector.algorithms, algorithm)
 			}
 			if len(file.Pieces) > 1 {
 				bytesByPieceSize[getLargestSize(index.copyCuts(file))] += file.Size
@@ -79,7 +85,7 @@ func newCutSelector(tables []layout.Table, history []*manifest.Manifest, pieceSi
 	selector.commonSizes = sizes[:min(len(sizes), maxCommonSizeCount)]
 	selector.getHeld = sync.OnceValue(func() map[manifest.Digest]bool {
 		isHeld := map[manifest.Digest]bool{}
-		for _, release := range history {
+		for _, release := range options.History {
 			for _, piece := range release.Pieces {
 				isHeld[piece.Hash] = true
 			}
@@ -101,10 +107,13 @@ func (r releaseIndex) copyCuts(file *manifest.File) []manifest.Piece {
 // listCandidates returns the distinct ways to cut a file in order of preference,
 // and the index of the one to use if the fleet holds no sample.
 func (s *cutSelector) listCandidates(table *layout.Table) (candidates []candidate, defaultIndex int) {
-	addCandidate := func(pieces []manifest.Piece, isCopied bool) int {
-		index := slices.IndexFunc(candidates, func(other candidate) bool { return slices.Equal(other.pieces, pieces) })
+	addCandidate := func(pieces []manifest.Piece, algorithm manifest.HashAlgorithm, isCopied bool) int {
+		if getLargestSize(pieces) < manifest.MinBLAKE3Size {
+			algorithm = manifest.BLAKE3 // The algorithms agree on such pieces.
+		}
+		index := slices.IndexFunc(candidates, func(other candidate) bool { return other.algorithm == algorithm && slices.Equal(other.pieces, pieces) })
 		if index < 0 {
-			index, candidates = len(candidates), append(candidates, candidate{pieces: pieces})
+			index, candidates = len(candidates), append(candidates, candidate{pieces: pieces, algorithm: algorithm})
 		}
 		candidates[index].isCopied = candidates[index].isCopied || isCopied
 		return index
@@ -112,7 +121,11 @@ func (s *cutSelector) listCandidates(table *layout.Table) (candidates []candidat
 	indexByPieceSize := map[int]int{}
 	addPieceSize := func(pieceSize int) {
 		if _, isAdded := indexByPieceSize[pieceSize]; !isAdded && s.isAllowed(pieceSize, table.Size) {
-			indexByPieceSize[pieceSize] = addCandidate(cutFile(table.Size, table.Tensors, int64(pieceSize)), false)
+			pieces := cutFile(table.Size, table.Tensors, int64(pieceSize))
+			indexByPieceSize[pieceSize] = addCandidate(pieces, s.algorithms[0], false)
+			for _, algorithm := range s.algorithms[1:] {
+				addCandidate(pieces, algorithm, false)
+			}
 		}
 	}
 
@@ -125,7 +138,7 @@ func (s *cutSelector) listCandidates(table *layout.Table) (candidates []candidat
 			pieces := release.copyCuts(file)
 			pieceSize := getLargestSize(pieces)
 			if file.Size == table.Size && (s.isAllowed(pieceSize, table.Size) || len(pieces) == 1 && !s.isExplicit) {
-				addCandidate(pieces, true)
+				addCandidate(pieces, release.manifest.GetHashAlgorithm(file), true)
 			}
 			if len(pieces) > 1 {
 				addPieceSize(pieceSize)
@@ -152,7 +165,7 @@ func (s *cutSelector) isNearDefault(pieceSize int) bool {
 }
 
 // selectCuts returns the first candidate with the most held samples.
-func (s *cutSelector) selectCuts(file io.ReaderAt, fileSize int64, candidates []candidate, defaultIndex int) ([]manifest.Piece, error) {
+func (s *cutSelector) selectCuts(file io.ReaderAt, fileSize int64, candidates []candidate, defaultIndex int) (candidate, error) {
 	heldCounts := make([]int, len(candidates))
 	var err error
 	for index, candidate := range candidates {
@@ -162,10 +175,10 @@ func (s *cutSelector) selectCuts(file io.ReaderAt, fileSize int64, candidates []
 	}
 	// The usual file is thus never sampled at its own piece size.
 	if err != nil || slices.Max(heldCounts) == 0 {
-		return candidates[defaultIndex].pieces, err
+		return candidates[defaultIndex], err
 	}
 	heldCounts[defaultIndex], err = s.countHeldSamples(file, fileSize, candidates[defaultIndex])
-	return candidates[slices.Index(heldCounts, slices.Max(heldCounts))].pieces, err
+	return candidates[slices.Index(heldCounts, slices.Max(heldCounts))], err
 }
 
 // countHeldSamples counts the evenly spaced offsets that lie in a piece of an earlier release.
@@ -185,7 +198,7 @@ func (s *cutSelector) countHeldSamples(file io.ReaderAt, fileSize int64, candida
 			}
 			// Unrelated files share runs of one byte value, at any piece size.
 			isConstant := bytes.Equal(data[1:], data[:len(data)-1])
-			if (candidate.isCopied || !isConstant) && s.getHeld()[manifest.ComputeDigest(data)] {
+			if (candidate.isCopied || !isConstant) && s.getHeld()[candidate.algorithm.HashPiece(data)] {
 				heldCount += sampleIndex - firstSampleIndex
 			}
 		}

@@ -34,7 +34,7 @@ func addFile(release *manifest.Manifest, path string, content []byte, pieces []m
 	file := manifest.File{Path: path, Size: int64(len(content))}
 	for _, piece := range pieces {
 		file.Pieces = append(file.Pieces, int32(len(release.Pieces)))
-		release.Pieces = append(release.Pieces, manifest.Piece{Hash: manifest.ComputeDigest(content[:piece.Size]), Size: piece.Size})
+		release.Pieces = append(release.Pieces, manifest.Piece{Hash: manifest.BLAKE3.HashPiece(content[:piece.Size]), Size: piece.Size})
 		content = content[piece.Size:]
 	}
 	release.Files = append(release.Files, file)

@@ -162,9 +162,9 @@ func (r *Reader) hashBlock(hashed *block, read fileRange, onHashed func(*block))
 	}
 	for index, rest := hashed.start, data; index < hashed.end; index++ {
 		piece := rest[:r.source.Layout.Pieces[index].Size]
-		if hash := manifest.ComputeDigest(piece); !r.isRereading {
-			r.hashes[index] = hash
-		} else if hash != r.hashes[index] {
+		if !r.isRereading {
+			r.hashes[index] = r.source.hashAlgorithms[r.source.locations[index].fileIndex].HashPiece(piece)
+		} else if !r.hashes[index].MatchesPiece(piece) {
 			return ErrSourceChanged
 		}
 		rest = rest[len(piece):]

@@ -53,7 +53,7 @@ func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 			for _, expected := range reader.GetHashes(segmentIndex) {
 				data := make([]byte, source.Layout.Pieces[pieceIndex].Size)
 				require.True(t, reader.CopyPiece(pieceIndex, data))
-				require.Equal(t, expected, manifest.ComputeDigest(data))
+				require.Equal(t, expected, manifest.BLAKE3.HashPiece(data))
 				pieceIndex++
 			}
 			reader.ReleaseSegment(segmentIndex)
@@ -69,7 +69,7 @@ func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 		require.NoError(t, rereader.Run(t.Context()))
 		require.False(t, rereader.CopyPiece(1, data))
 		require.True(t, rereader.CopyPiece(0, data))
-		require.Equal(t, reader.GetHashes(0)[0], manifest.ComputeDigest(data), "a released piece is read again")
+		require.Equal(t, reader.GetHashes(0)[0], manifest.BLAKE3.HashPiece(data), "a released piece is read again")
 	})
 }
 

@@ -20,7 +20,8 @@ const (
 const maxVariantPieceCount = 1 << 17
 
 // ReconstructManifest returns the manifest of the listed files whose digest satisfies isMatch, or nil if it finds none. Each file of a release
-// may have inherited another piece size than maxPieceSize, so it reads the source once for each likely size. Only options.PieceSize may be zero.
+// may have inherited another piece size than maxPieceSize, so it reads the source once for each likely size and each hash algorithm.
+// Only options.PieceSize may be zero.
 func (l *Listing) ReconstructManifest(ctx context.Context, options CutOptions, base *Base, maxPieceSize int, isMatch func(manifest.Digest) bool) *manifest.Manifest {
 	pieceSizes := []int{maxPieceSize, options.PieceSize}
 	for size := 1 << bits.Len(uint(maxPieceSize-1)) / 2; size >= MinPieceSize; size /= 2 {
@@ -31,25 +32,27 @@ func (l *Listing) ReconstructManifest(ctx context.Context, options CutOptions, b
 		pieceSizes = append(pieceSizes, size)
 	}
 	var variants []*manifest.Manifest
+	variantsByAlgorithm := map[manifest.HashAlgorithm][]*manifest.Manifest{}
 	for _, options.PieceSize = range pieceSizes {
-		if len(variants) >= 2 && len(variants[len(variants)-1].Pieces) > maxVariantPieceCount {
+		if len(variantsByAlgorithm[manifest.SHA256]) >= 2 && len(variants[len(variants)-1].Pieces) > maxVariantPieceCount {
 			break
 		}
-		added, err := l.hashSource(ctx, options, base)
-		if err != nil { // The pieces have become too many, or the caller's own read fails too.
-			return nil
-		}
-		if isMatch(manifest.ComputeDigest(added.Marshal())) {
-			return added
-		}
-		for _, earlier := range variants {
-			if found := searchCombinations([]*manifest.Manifest{earlier, added}, isMatch); found != nil || ctx.Err() != nil {
-				return found
+		for _, options.HashAlgorithm = range []manifest.HashAlgorithm{manifest.BLAKE3, manifest.SHA256} {
+			added, err := l.hashSource(ctx, options, base)
+			if err != nil { // The pieces have become too many, or the caller's own read fails too.
+				return nil
 			}
-		}
-		variants = append(variants, added)
-		if found := searchCombinations(variants, isMatch); found != nil {
-			return found
+			searches := [][]*manifest.Manifest{{added}}
+			for _, earlier := range variants {
+				searches = append(searches, []*manifest.Manifest{earlier, added})
+			}
+			variants = append(variants, added)
+			variantsByAlgorithm[options.HashAlgorithm] = append(variantsByAlgorithm[options.HashAlgorithm], added)
+			for _, searched := range append(searches, variantsByAlgorithm[options.HashAlgorithm], variants) {
+				if found := searchCombinations(searched, isMatch); found != nil || ctx.Err() != nil {
+					return found
+				}
+			}
 		}
 	}
 	return nil
@@ -92,13 +95,17 @@ func searchCombinations(variants []*manifest.Manifest, isMatch func(manifest.Dig
 	return nil
 }
 
-// numberCombinations assigns a digit in base len(variants) to each group of files whose cuts vary, and returns its value for each file.
+// numberCombinations assigns a digit in base len(variants) to each group of files whose pieces vary, and returns its value for each file.
 // count is the number of combinations, or zero if that exceeds maxCount.
 func numberCombinations(variants []*manifest.Manifest, maxCount int, getGroup func(path string) string) (divisors []int, count int) {
 	divisorByGroup, count := map[string]int{}, 1
 	for fileIndex, file := range variants[0].Files {
 		group := getGroup(file.Path)
-		if divisorByGroup[group] == 0 && slices.ContainsFunc(variants, func(variant *manifest.Manifest) bool { return len(variant.Files[fileIndex].Pieces) > 1 }) {
+		pieces := listPieces(variants[0], file)
+		isDifferent := func(variant *manifest.Manifest) bool {
+			return !slices.Equal(pieces, listPieces(variant, variant.Files[fileIndex]))
+		}
+		if divisorByGroup[group] == 0 && slices.ContainsFunc(variants, isDifferent) {
 			if divisorByGroup[group], count = count, count*len(variants); count > maxCount {
 				return nil, 0
 			}

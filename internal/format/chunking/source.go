@@ -54,6 +54,8 @@ type Source struct {
 	baseFiles  []layout.File
 	locations  []pieceLocation // by piece index
 	windowSize int
+	// hashAlgorithms is Cuts.HashAlgorithms.
+	hashAlgorithms []manifest.HashAlgorithm
 }
 
 // blockBuffers holds *[]byte. The sources of a release's variants are read in turn, and so need the memory of one.
@@ -105,7 +107,7 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 
 	source := &Source{
 		Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes,
-		Location: l.Location, IsBasePath: map[string]bool{}, listing: l, baseFiles: options.BaseFiles, windowSize: WindowSize,
+		Location: l.Location, IsBasePath: map[string]bool{}, listing: l, baseFiles: options.BaseFiles, windowSize: WindowSize, hashAlgorithms: cuts.HashAlgorithms,
 	}
 	for _, entry := range entries {
 		source.appendFile(entry)

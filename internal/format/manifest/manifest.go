@@ -31,10 +31,10 @@ const (
 	MaxNameLength = 255
 )
 
-// Digest is a SHA-256 hash.
+// Digest is the SHA-256 hash of a document, or the hash of a piece by a HashAlgorithm.
 type Digest [sha256.Size]byte
 
-// ComputeDigest returns the SHA-256 hash of data.
+// ComputeDigest returns the SHA-256 hash of data. To check a piece, use Digest.MatchesPiece.
 func ComputeDigest(data []byte) Digest {
 	return sha256.Sum256(data)
 }

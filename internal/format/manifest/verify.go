@@ -38,7 +38,7 @@ func verifyData(index int, expected Piece, data []byte) (VerifiedPiece, error) {
 	if len(data) != expected.Size {
 		return VerifiedPiece{}, fmt.Errorf("piece %d has %d bytes, expected %d: %w", index, len(data), expected.Size, ErrHashMismatch)
 	}
-	if ComputeDigest(data) != expected.Hash {
+	if !expected.Hash.MatchesPiece(data) {
 		return VerifiedPiece{}, fmt.Errorf("piece %d: %w", index, ErrHashMismatch)
 	}
 	return VerifiedPiece{index: index, hash: expected.Hash, data: data}, nil
