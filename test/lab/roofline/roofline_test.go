@@ -35,7 +35,7 @@ const (
 )
 
 // hashPiece is the hash that publish gives to new pieces.
-var hashPiece = manifest.ComputeDigest
+var hashPiece = manifest.BLAKE3.HashPiece
 
 // reportCPUTime times processPieces, which handles b.N pieces, and reports the process's CPU time.
 func reportCPUTime(b *testing.B, processPieces func() error) {
