@@ -21,6 +21,7 @@ type simulateCommand struct {
 	HashingDuration time.Duration `help:"Stream each publication over this time."`
 	PairQueues      bool          `help:"Queue at topology.host_pair_share instead of dropping."`
 	DecodeRate      float64       `help:"Piece bytes per second that one server can import."`
+	PieceScale      int           `help:"Simulate this many pieces as one, and charge CPU and control bytes for all."`
 	JSON            bool          `help:"Print the measurements as one line of JSON."`
 }
 
@@ -35,6 +36,7 @@ func (c *simulateCommand) Run() error {
 	}
 	measurements, err := simulator.Run(description, simulator.Options{
 		Seed: c.Seed, Tuning: parameters, HashingDuration: c.HashingDuration, HasPairQueues: c.PairQueues, DecodeBytesPerSecond: c.DecodeRate,
+		PieceScale: c.PieceScale,
 	})
 	if err != nil {
 		return err

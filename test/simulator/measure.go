@@ -20,11 +20,15 @@ type Measurement struct {
 	SiteIngressCopies  float64 `json:"site_ingress_copies"`
 	// HostPairCount is the most pairs of source and importer that one rack has used.
 	HostPairCount int `json:"host_pair_count"`
+	// NodeCores and ControlBitsPerSecond are the highest means of any node: its event loop's CPU, and its control messages.
+	NodeCores            float64 `json:"node_cores"`
+	ControlBitsPerSecond float64 `json:"control_bits_per_second"`
 }
 
 func (m Measurement) String() string {
-	return fmt.Sprintf("%.2f s = %.3f floors = %.3f bounds = %.3f single-copy bounds; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site, %.3f out of the origin",
-		m.Seconds, m.Floors, m.Bounds, m.SingleCopyBounds, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies, m.OriginEgressCopies)
+	return fmt.Sprintf("%.2f s = %.3f floors = %.3f bounds = %.3f single-copy bounds; at most %.3f copies into a rack, %.3f out of a rack, %.3f into a site, %.3f out of the origin; %.2f cores and %.1f Mbit/s of control on a node",
+		m.Seconds, m.Floors, m.Bounds, m.SingleCopyBounds, m.RackIngressCopies, m.RackEgressCopies, m.SiteIngressCopies, m.OriginEgressCopies,
+		m.NodeCores, m.ControlBitsPerSecond/1e6)
 }
 
 func (s *simulation) resetClock() {
@@ -35,6 +39,7 @@ func (s *simulation) resetClock() {
 	}
 	for _, machine := range s.servers {
 		record(machine.port)
+		machine.cpuTime, machine.controlByteCount = 0, 0
 	}
 }
 
@@ -62,6 +67,11 @@ func (s *simulation) recordMeasurement(servers []*server, duration time.Duration
 		Bounds:             duration.Seconds() / s.Topology.ComputeBound(int64(s.Release.Size)).Seconds(),
 		SingleCopyBounds:   duration.Seconds() / s.Topology.ComputeSingleCopyBound(int64(s.Release.Size)).Seconds(),
 		OriginEgressCopies: s.countCopies(s.getOrigin().port.out),
+	}
+	seconds := max(s.now-s.startedAt, pollInterval).Seconds()
+	for _, machine := range s.servers {
+		m.NodeCores = max(m.NodeCores, machine.cpuTime.Seconds()/seconds)
+		m.ControlBitsPerSecond = max(m.ControlBitsPerSecond, 8*float64(machine.controlByteCount)/seconds)
 	}
 	pairCounts := map[*rack]int{}
 	for _, machine := range servers {

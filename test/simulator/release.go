@@ -67,9 +67,10 @@ func (s *simulation) publishRelease(step scenario.Step) error {
 	if err != nil {
 		return err
 	}
+	pieceBytes *= s.options.PieceScale
 	pieceCount := (int(sizeBytes) + pieceBytes - 1) / pieceBytes
 	published := &release{
-		manifest: s.newContent(1, pieceCount*manifestBytesPerPiece), files: s.newContent(pieceCount, pieceBytes), subscribers: channel.Subscribers,
+		manifest: s.newContent(1, pieceCount*s.options.PieceScale*manifestBytesPerPiece), files: s.newContent(pieceCount, pieceBytes), subscribers: channel.Subscribers,
 	}
 	published.files.encodedRatio = cmp.Or(encodedRatios[s.Release.Kind], 1)
 	if derived, isDerived := s.Derived[step.Release]; isDerived {

@@ -29,6 +29,7 @@ type server struct {
 	rack *rack
 	port duplex
 	disk
+	eventLoop
 
 	node             *swarm.Node // nil while no process runs
 	misbehavior      string
@@ -51,7 +52,7 @@ func (s *server) start() {
 		Self: s.Member, Tuning: s.options.Tuning, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	s.sessions, s.fetches, s.timerAt, s.shared = map[*server]*connection{}, map[swarm.Transfer]bool{}, 0, nil
-	s.knownCounts = map[swarm.ContentID]int{}
+	s.knownCounts, s.leasedRacks = map[swarm.ContentID]int{}, map[*rack]bool{}
 	s.handleEvent(swarm.FleetChanged{Fleet: s.fleet})
 	s.applyRecord()
 }
@@ -101,9 +102,10 @@ func (s *server) handleEvent(event swarm.Event) {
 	var cancelled []swarm.Transfer
 	for _, action := range s.node.HandleEvent(epoch.Add(s.now), event) {
 		s.checkAction(action)
+		s.chargeAction(action)
 		switch action := action.(type) {
 		case swarm.SendMessage:
-			s.sendMessage(action)
+			s.queueMessage(action)
 		case swarm.FetchPiece:
 			s.fetches[action.Transfer] = true
 			s.openDownload(s.serversByName[action.Peer]).requestPiece(action)
@@ -140,8 +142,10 @@ func (s *server) fireTimer(dueAt time.Duration) {
 }
 
 func (s *server) sendMessage(action swarm.SendMessage) {
-	peer := s.serversByName[action.Peer]
-	s.openSession(peer).send(s, proto.Size(action.Message), func() {
+	peer, byteCount := s.serversByName[action.Peer], s.options.PieceScale*proto.Size(action.Message)
+	s.controlByteCount += byteCount
+	s.openSession(peer).send(s, byteCount, func() {
+		peer.controlByteCount += byteCount
 		peer.handleEvent(swarm.MessageReceived{Peer: s.Name, Message: action.Message})
 	})
 }

@@ -3,7 +3,7 @@
 //
 // It models FIFO links, congestion and receive windows, handshakes, the loss of
 // small messages, competing traffic, wire sizes, and process and disk faults. It
-// models no tracker, and no CPU or disk time but that of decoding imports. A run
+// models no tracker, and no CPU or disk time but that of scheduling and decoding. A run
 // uses one goroutine, and is determined by its scenario and options.
 package simulator
 
@@ -34,6 +34,9 @@ type Options struct {
 	HasPairQueues bool
 	// DecodeBytesPerSecond limits the piece bytes that a server can import. At zero there is no limit.
 	DecodeBytesPerSecond float64
+	// PieceScale is how many real pieces one simulated piece stands for; 1 if zero.
+	// It multiplies the size and the CPU time of a piece, and the size of each control message.
+	PieceScale int
 }
 
 type simulation struct {
@@ -73,6 +76,7 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
 	options.Tuning = cmp.Or(options.Tuning, tuning.GetDefaults())
+	options.PieceScale = max(options.PieceScale, 1)
 	s := &simulation{
 		Scenario: description, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		serversByName: map[string]*server{}, links: map[string]duplex{},

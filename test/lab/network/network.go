@@ -24,7 +24,7 @@ import (
 // Limits of the addressing scheme.
 const (
 	MaxSiteCount      = 32
-	MaxRacksPerSite   = 64
+	MaxRacksPerSite   = 250
 	MaxHostsPerSwitch = 250
 )
 
@@ -141,6 +141,9 @@ func (n *Network) AddSite(name string) (*Switch, error) {
 
 // AddRack adds a rack and its uplink to site.
 func (n *Network) AddRack(site *Switch, name string, uplinkRate int64) (*Switch, error) {
+	if site.rackCount == MaxRacksPerSite {
+		return nil, fmt.Errorf("add rack %s: site %s has the maximum of %d racks", name, site.Name, MaxRacksPerSite)
+	}
 	site.rackCount++
 	rack, err := n.createSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
 	if err == nil {

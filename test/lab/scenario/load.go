@@ -24,6 +24,9 @@ const fileSuffix = ".toml"
 // siteLinkRateFactor is the ratio of a nominal site link to the nominal uplink.
 const siteLinkRateFactor = 2
 
+// maxRacksPerSite is the limit of the simulator. A real network has network.MaxRacksPerSite.
+const maxRacksPerSite = 1000
+
 // extraHostCount is the number of addresses that a switch reserves for the origin and the operator.
 const extraHostCount = 2
 
@@ -144,7 +147,7 @@ func (s *Scenario) validate() error {
 		checkRange("the number of steps", len(s.Steps), 1, 1000),
 	}
 	for siteIndex := range max(1, len(topology.RackCounts)) {
-		problems = append(problems, checkRange("racks per site", selectCyclic(topology.RackCounts, siteIndex, topology.RacksPerSite), 1, network.MaxRacksPerSite))
+		problems = append(problems, checkRange("racks per site", selectCyclic(topology.RackCounts, siteIndex, topology.RacksPerSite), 1, maxRacksPerSite))
 	}
 	for pattern, factor := range topology.RelativeRates {
 		problems = append(problems, checkRange("topology.relative_rates."+pattern, factor, 0.001, 1000))

@@ -1,0 +1,59 @@
+package simulator
+
+import (
+	"time"
+
+	"rackswarm/internal/core/swarm"
+)
+
+// The CPU time of a node's event loop. journal/scheduling-groups.md has the calibration.
+const (
+	messageCost = 5 * time.Microsecond
+	fetchCost   = 5 * time.Microsecond
+	// A lease or an offer costs leaseCost, plus leaseCostPerRack for each rack to which its scheduler leases.
+	leaseCost        = 24 * time.Microsecond
+	leaseCostPerRack = 900 * time.Nanosecond
+	// minLoopBacklog is the backlog from which messages are delayed. A shorter one is not worth a timer.
+	minLoopBacklog = 5 * time.Millisecond
+)
+
+// An eventLoop accounts for the CPU time and the control bytes of one node. The node
+// handles each event at once, but its messages leave only when the loop has caught up.
+type eventLoop struct {
+	loopBusyUntil    time.Duration
+	lastDelayedAt    time.Duration // departure of the latest delayed message
+	leasedRacks      map[*rack]bool
+	cpuTime          time.Duration // since the clock started
+	controlByteCount int           // sent and received since then
+}
+
+func (s *server) chargeAction(action swarm.Action) {
+	var cost time.Duration
+	switch scale := time.Duration(s.options.PieceScale); action := action.(type) {
+	case swarm.FetchPiece:
+		cost = scale * fetchCost
+	case swarm.SendMessage:
+		leaseCount := len(action.Message.GetDirective().GetLeases())
+		if leaseCount > 0 {
+			s.leasedRacks[s.serversByName[action.Peer].rack] = true
+		}
+		leaseCount += len(action.Message.GetSiteUpdate().GetOffers())
+		cost = messageCost + scale*time.Duration(leaseCount)*(leaseCost+time.Duration(len(s.leasedRacks))*leaseCostPerRack)
+	}
+	s.cpuTime, s.loopBusyUntil = s.cpuTime+cost, max(s.loopBusyUntil, s.now)+cost
+}
+
+// queueMessage sends the message of action after the event loop's backlog, and after all earlier messages.
+func (s *server) queueMessage(action swarm.SendMessage) {
+	if s.loopBusyUntil-s.now < minLoopBacklog && s.now > s.lastDelayedAt {
+		s.sendMessage(action)
+		return
+	}
+	node := s.node
+	s.lastDelayedAt = s.loopBusyUntil
+	s.runAfter(s.loopBusyUntil-s.now, func() {
+		if s.node == node {
+			s.sendMessage(action)
+		}
+	})
+}
