@@ -3,6 +3,7 @@ package swarm
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/swarm/scheduler"
@@ -30,11 +31,25 @@ func comparePreference(a, b topology.Member) int {
 	return cmp.Compare(scheduler.ComputeRank(a.Name), scheduler.ComputeRank(b.Name))
 }
 
-// rankCandidacy finds this node's position among its site's candidates. With
+// isInGroup reports whether member shares a scheduler with this node. Until
+// the membership lists this node's rack, any member of its site may.
+func (n *Node) isInGroup(member topology.Member) bool {
+	return member.Site == n.Self.Site && (len(n.groupRacks) == 0 || slices.Contains(n.groupRacks, member.Location))
+}
+
+// updateGroup leaves a scheduler that a split has put into another group.
+func (n *Node) updateGroup() {
+	n.groupRacks = scheduler.ListGroupRacks(n.fleet, n.Self.Location, n.Tuning.MaxGroupRackCount)
+	if leader, isListed := n.fleet.FindMember(n.schedulerName); isListed && n.scheduler == nil && !n.isInGroup(leader) {
+		n.followScheduler("")
+	}
+}
+
+// rankCandidacy finds this node's position among its group's candidates. With
 // no scheduler known, it asks the neighbors for theirs.
 func (n *Node) rankCandidacy() {
 	n.candidacyRank = 0
-	for _, location := range n.fleet.ListRacks(n.Self.Site) {
+	for _, location := range n.groupRacks {
 		for _, member := range n.fleet.ListRackMembers(location) {
 			if comparePreference(member, n.Self) < 0 {
 				n.candidacyRank++
@@ -108,7 +123,7 @@ func (n *Node) followScheduler(name string) {
 
 func (n *Node) handleDirective(sender string, directive *swarmpb.Directive) {
 	claimant, _ := n.fleet.FindMember(sender)
-	if claimant.Site != n.Self.Site {
+	if !n.isInGroup(claimant) {
 		return
 	}
 	if sender != n.schedulerName {
@@ -182,7 +197,7 @@ func (n *Node) sendRedirect(receiver string) {
 func (n *Node) handleRedirect(sender, name string) {
 	named, _ := n.fleet.FindMember(name)
 	switch {
-	case named.Site != n.Self.Site:
+	case !n.isInGroup(named):
 		if n.scheduler != nil {
 			n.scheduler.HandleRedirect(n.now, sender, name)
 		}

@@ -2,7 +2,7 @@
 //
 // Inside a rack, every node subscribes to a few neighbors and fetches from
 // them rarest first, with no coordinator. A piece enters a rack under a
-// lease from the site's scheduler (package scheduler). One node per site is the
+// lease from the site's scheduler (package scheduler). One node per site, or per group of a large site, is the
 // leader that runs it, and a standby takes over when that node fails.
 // A node that this supplies too slowly imports directly (direct.go).
 //
@@ -51,8 +51,9 @@ type Node struct {
 	peakDelayAt time.Time
 
 	fleet          *topology.Fleet
-	routes         map[string]route // by peer
-	workingRelay   string           // of the latest relayed message
+	groupRacks     []topology.Location // that share a scheduler with this node
+	routes         map[string]route    // by peer
+	workingRelay   string              // of the latest relayed message
 	limits         Limits
 	limitsPosition record.Position
 	contents       []*content // in order of addition
@@ -98,7 +99,7 @@ func (n *Node) HandleEvent(now time.Time, event Event) []Action {
 // zero before the first event.
 func (n *Node) NextDeadline() time.Time { return n.deadline }
 
-// IsScheduler reports whether this node runs its site's scheduler.
+// IsScheduler reports whether this node runs its group's scheduler.
 func (n *Node) IsScheduler() bool { return n.scheduler != nil }
 
 // ListYieldingLinks returns the links into this node's site and its racks on which
@@ -178,6 +179,7 @@ func (n *Node) setFleet(fleet *topology.Fleet) {
 	n.fleet = fleet
 	n.dropUnlistedRoutes()
 	n.updateSubscriptions()
+	n.updateGroup()
 	n.rankCandidacy()
 	if n.scheduler != nil {
 		n.scheduler.SetFleet(n.now, fleet)

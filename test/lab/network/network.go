@@ -139,12 +139,18 @@ func (n *Network) AddSite(name string) (*Switch, error) {
 	return site, nil
 }
 
+func (s *Switch) reserveRackSubnet() error {
+	if s.rackCount++; s.rackCount > MaxRacksPerSite {
+		return fmt.Errorf("site %s exceeds the limit of %d racks", s.Name, MaxRacksPerSite)
+	}
+	return nil
+}
+
 // AddRack adds a rack and its uplink to site.
 func (n *Network) AddRack(site *Switch, name string, uplinkRate int64) (*Switch, error) {
-	if site.rackCount == MaxRacksPerSite {
-		return nil, fmt.Errorf("add rack %s: site %s has the maximum of %d racks", name, site.Name, MaxRacksPerSite)
+	if err := site.reserveRackSubnet(); err != nil {
+		return nil, err
 	}
-	site.rackCount++
 	rack, err := n.createSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
 	if err == nil {
 		rack.Site = site

@@ -111,7 +111,9 @@ func (o *Overlay) AddSite(name string) (*Switch, error) {
 
 // AddRack is like Network.AddRack.
 func (o *Overlay) AddRack(site *Switch, name string, uplinkRate int64) (*Switch, error) {
-	site.rackCount++
+	if err := site.reserveRackSubnet(); err != nil {
+		return nil, err
+	}
 	rack := o.addSwitch(name, [2]byte{site.subnet[0], byte(site.rackCount)})
 	rack.Site, rack.Uplink = site, &Link{Name: name, BitsPerSecond: uplinkRate}
 	rackEnd := o.getGateway(rack)

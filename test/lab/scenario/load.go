@@ -89,12 +89,16 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 }
 
 func (s *Scenario) applyFile(name string) error {
-	if seedText, isRandom := strings.CutPrefix(name, RandomPrefix); isRandom {
+	for prefix, generate := range map[string]func(uint64){RandomPrefix: s.generateRollout, TargetPrefix: s.generateTarget} {
+		seedText, isGenerated := strings.CutPrefix(name, prefix)
+		if !isGenerated {
+			continue
+		}
 		seed, err := strconv.ParseUint(seedText, 10, 64)
 		if err != nil {
-			return fmt.Errorf("scenario %s: expected a seed after %s", name, RandomPrefix)
+			return fmt.Errorf("scenario %s: expected a seed after %s", name, prefix)
 		}
-		s.generateRollout(seed)
+		generate(seed)
 		return nil
 	}
 	var document []byte

@@ -133,7 +133,7 @@ func (d *demand) canRelay(state *rackContent) bool {
 func (d *demand) acceptsAnySource() bool { return d.isStalled || d.bypass.isActive }
 
 func (d *demand) isSourceSite(remote *siteContent) bool {
-	return remote.isNearest || d.acceptsAnySource()
+	return remote.isNearest || (remote.isPermitted && d.acceptsAnySource())
 }
 
 // classifyImport returns whether the lease t needed acceptsAnySource.
@@ -162,7 +162,7 @@ func (s *Scheduler) checkDemand(c *content) {
 	hasDistantSource := slices.ContainsFunc(c.sites, func(remote *siteContent) bool {
 		// A seed that supplies its own site no faster is the limit itself.
 		isAhead := remote.Pieces.DifferenceCardinality(c.advertised.Pieces) >= min(missingCount, minLeadPieceCount)
-		return !remote.isNearest && (isAhead || (!remote.IsDownloading && !remote.isSuspended()))
+		return remote.isPermitted && !remote.isNearest && (isAhead || (!remote.IsDownloading && !remote.isSuspended()))
 	})
 	if c.downloadingRank == 0 && !hasDistantSource {
 		missingCount = 0

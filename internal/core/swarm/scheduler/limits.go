@@ -69,7 +69,9 @@ func (s *Scheduler) applyCaps() {
 		}
 	}
 	for _, site := range s.remoteSites {
-		site.link.setCap(s.caps.SiteLinkBitsPerSecond)
+		if site.siteName != s.Self.Site {
+			site.link.setCap(s.caps.SiteLinkBitsPerSecond)
+		}
 	}
 	s.remoteEgress.setCap(s.caps.RackEgressBitsPerSecond)
 	s.remoteEgress.otherImporterCount = len(s.remoteSites)

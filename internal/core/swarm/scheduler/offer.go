@@ -146,10 +146,10 @@ func (s *Scheduler) requestOffers(c *content) {
 			freeCount += state.rack.ingress.countFreeSlots(s.now)
 		}
 	}
-	nearest := s.listNearestSites(c)
+	s.chooseSourceGroups(c)
 	for _, state := range c.sites {
 		site := state.site
-		state.isNearest, state.requestedCount = slices.Contains(nearest, state), 0
+		state.requestedCount = 0
 		if c.advertised.IsDownloading && c.isSourceSite(state) {
 			leadBytes := site.link.getRate(s.now) * s.computeLeadTime(site).Seconds()
 			state.requestedCount = min(int(math.Round(leadBytes/max(site.link.lastBytes, 1)))+min(freeCount, site.countFreeSlots(s.now)), MaxWindow)
@@ -157,6 +157,7 @@ func (s *Scheduler) requestOffers(c *content) {
 				state.requestedCount = 1
 			}
 		}
+		state.hasRequestedOffers = state.hasRequestedOffers || state.requestedCount > 0 || state.OfferLimit > 0
 	}
 }
 

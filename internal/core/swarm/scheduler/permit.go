@@ -62,14 +62,14 @@ func (s *Scheduler) computeServedShare() float64 {
 			servedCount++
 		}
 	}
-	return servedCount / float64(len(s.racks))
+	return servedCount / float64(len(s.Fleet.ListRacks(s.Self.Site)))
 }
 
 // canChargeRoute reports whether this scheduler accounts for the capped links from the site of sourceName.
 // If a site has several schedulers, that is the one that has the session with the source's site.
 func (s *Scheduler) canChargeRoute(sourceName string) bool {
 	source, _ := s.Fleet.FindMember(sourceName)
-	site := s.findSiteByName(source.Site)
+	site := s.findRemoteSite(sourceName)
 	isCapped := s.caps.SiteLinkBitsPerSecond > 0 || (s.caps.RackEgressBitsPerSecond > 0 && !source.IsCore())
 	return site == nil || !isCapped || site.inventory.HasSnapshot()
 }

@@ -70,7 +70,7 @@ func (s *Scheduler) rebuildRacks() {
 		previousOrder, r.members = append(previousOrder, r.members...), nil
 	}
 	s.members, s.racks = map[string]*member{}, nil
-	for _, location := range s.Fleet.ListRacks(s.Self.Site) {
+	for _, location := range ListGroupRacks(s.Fleet, s.Self.Location, s.Tuning.MaxGroupRackCount) {
 		r := &rack{Location: location, flowCount: s.Tuning.MinFlowCount, ingress: s.newWindow(1, 1), egress: s.newWindow(1, s.Tuning.PathGain)}
 		if location.IsCore() {
 			r.egress = s.newWindow(initialRackCount, s.Tuning.PathGain)

@@ -241,7 +241,9 @@ func (c *content) listOtherReceivers(first, second *receiver) []*receiver {
 		others = append(others, &state.receiver)
 	}
 	for _, state := range c.sites {
-		others = append(others, &state.receiver)
+		if state.site.isWholeSite() || state.isPartner() {
+			others = append(others, &state.receiver)
+		}
 	}
 	return slices.DeleteFunc(others, func(other *receiver) bool { return other == first || other == second })
 }

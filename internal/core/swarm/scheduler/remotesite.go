@@ -6,17 +6,21 @@ import (
 
 	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/core/swarm/swarmpb"
+	"rackswarm/internal/format/topology"
 )
 
 // queryRackCount is how many racks of a site are asked for its scheduler at a time.
 const queryRackCount = 3
 
-// A remoteSite is another site, represented by its scheduler.
+// A remoteSite is another group, of this site or another, represented by its scheduler.
 type remoteSite struct {
-	name        string
+	name        string // of the Group
+	siteName    string
+	racks       []topology.Location
 	link        window        // from it
 	baseLatency time.Duration // lowest of a transfer from it
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
+	// The first group of a split site stands for it, so that its groups share one site link.
 	firstHop                 *remoteSite
 	importSources, importers []string // according to its latest update
 
@@ -45,11 +49,13 @@ type advertisement struct {
 type siteContent struct {
 	receiver
 
-	site           *remoteSite
-	waitingCount   int            // offers to it that it has not accepted; computed in each pass
-	offers         []waitingOffer // from it
-	requestedCount int            // the offer limit that it gets
-	isNearest      bool
+	site               *remoteSite
+	waitingCount       int            // offers to it that it has not accepted; computed in each pass
+	offers             []waitingOffer // from it
+	requestedCount     int            // the offer limit that it gets
+	isNearest          bool
+	isPermitted        bool // it is in this site, or this group is the entry group
+	hasRequestedOffers bool // either end has, at any time
 }
 
 // isSuspended reports whether the site neither has nor downloads the whole content.
@@ -83,11 +89,18 @@ func (s *Scheduler) linkSiteContent(site *remoteSite, c *content) {
 func (s *Scheduler) rebuildRemoteSites() {
 	previous := s.remoteSites
 	s.remoteSites = nil
-	for _, name := range s.Fleet.ListSites() {
-		if index := slices.IndexFunc(previous, func(site *remoteSite) bool { return site.name == name }); index >= 0 {
-			s.remoteSites, previous = append(s.remoteSites, previous[index]), slices.Delete(previous, index, index+1)
-		} else if name != s.Self.Site {
-			s.remoteSites = append(s.remoteSites, &remoteSite{name: name, connectedAt: s.now, link: s.newWindow(initialRackCount, s.Tuning.PathGain)})
+	for _, siteName := range s.Fleet.ListSites() {
+		for _, group := range ListGroups(s.Fleet, siteName, s.Tuning.MaxGroupRackCount) {
+			if group.Name == s.Self.Site || slices.Contains(group.Racks, s.Self.Location) {
+				s.groupName = group.Name
+				continue
+			}
+			site := &remoteSite{name: group.Name, siteName: siteName, connectedAt: s.now, link: s.newWindow(initialRackCount, s.Tuning.PathGain)}
+			if index := slices.IndexFunc(previous, func(other *remoteSite) bool { return other.name == group.Name }); index >= 0 {
+				site = previous[index]
+				previous = slices.Delete(previous, index, index+1)
+			}
+			site.racks, s.remoteSites = group.Racks, append(s.remoteSites, site)
 		}
 	}
 	for _, site := range previous {
@@ -96,7 +109,7 @@ func (s *Scheduler) rebuildRemoteSites() {
 	firstHops := s.searchSites(func(string) bool { return true })
 	for _, site := range s.remoteSites {
 		site.firstHop = nil
-		if name := firstHops[site.name]; name != site.name {
+		if name := firstHops[site.siteName]; s.findSiteByName(name) != site {
 			site.firstHop = s.findSiteByName(name)
 		}
 	}
@@ -121,11 +134,17 @@ func (site *remoteSite) countFreeSlots(now time.Time) int {
 // findRemoteSite returns nil unless peer is a member of another site.
 func (s *Scheduler) findRemoteSite(peer string) *remoteSite {
 	node, _ := s.Fleet.FindMember(peer)
-	return s.findSiteByName(node.Site)
+	for _, site := range s.remoteSites {
+		if site.siteName == node.Site && slices.Contains(site.racks, node.Location) {
+			return site
+		}
+	}
+	return nil
 }
 
+// findSiteByName returns the first remote group of the site called name, or nil.
 func (s *Scheduler) findSiteByName(name string) *remoteSite {
-	if index := slices.IndexFunc(s.remoteSites, func(site *remoteSite) bool { return site.name == name }); index >= 0 {
+	if index := slices.IndexFunc(s.remoteSites, func(site *remoteSite) bool { return site.siteName == name }); index >= 0 {
 		return s.remoteSites[index]
 	}
 	return nil
@@ -215,7 +234,7 @@ func (s *Scheduler) checkRemoteSites() {
 // queryScheduler asks one member in each of a few racks of site for its
 // scheduler, and different members each time.
 func (s *Scheduler) queryScheduler(site *remoteSite) {
-	racks := s.Fleet.ListRacks(site.name)
+	racks := site.racks
 	for offset := range min(len(racks), queryRackCount) {
 		members := s.Fleet.ListRackMembers(racks[(site.queryCount+offset)%len(racks)])
 		query := &swarmpb.Message{Kind: &swarmpb.Message_Query{Query: &swarmpb.Query{}}}
@@ -258,11 +277,11 @@ func (site *remoteSite) withdrawContent(c *content) {
 
 // flushSiteUpdates reports whether an update still waits for its pacer.
 func (s *Scheduler) flushSiteUpdates() (isPending bool) {
-	interval := s.Tuning.IdleInterval
-	if s.isActive {
-		interval = max(s.Tuning.HeartbeatInterval, 3*s.computeBatchInterval())
-	}
 	for _, site := range s.remoteSites {
+		interval := s.Tuning.IdleInterval
+		if s.isActive && (s.sharesLinkCaps() || slices.ContainsFunc(s.contents, func(c *content) bool { return s.needsProgress(c, site) })) {
+			interval = max(s.Tuning.HeartbeatInterval, 3*s.computeBatchInterval())
+		}
 		isDue := site.update != nil || s.now.Sub(site.updatedAt) >= min(interval, site.interval) || interval < site.interval
 		if site.scheduler == "" || (!isDue && !slices.ContainsFunc(s.contents, site.needsAdvertisement)) {
 			continue
@@ -272,7 +291,7 @@ func (s *Scheduler) flushSiteUpdates() (isPending bool) {
 			continue
 		}
 		for _, c := range s.contents {
-			site.advertiseContent(c)
+			site.advertiseContent(c, s.needsProgress(c, site))
 		}
 		update := site.getUpdate()
 		update.TimeoutMs = EncodeDuration(interval + s.Tuning.SessionTimeout + s.timeout)
@@ -300,12 +319,15 @@ func (site *remoteSite) needsAdvertisement(c *content) bool {
 		(site.getRequestedCount(c) > 2*sent.OfferLimit || sent.KnownCount != c.advertised.KnownCount || sent.IsDownloading != c.advertised.IsDownloading))
 }
 
-func (site *remoteSite) advertiseContent(c *content) {
+func (site *remoteSite) advertiseContent(c *content, needsProgress bool) {
 	sent := site.advertised[c.id]
 	if sent != nil && sent.version == c.version {
 		return
 	}
 	current := c.advertised
+	if sent != nil && current.IsDownloading && !needsProgress {
+		current.Pieces = sent.Pieces
+	}
 	current.OfferLimit, current.IsSeedExhausted = site.getRequestedCount(c), c.isSeedExhausted(site)
 	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.HasSeed != current.HasSeed ||
 		!slices.Equal(sent.SourceSites, current.SourceSites) {

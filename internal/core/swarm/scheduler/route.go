@@ -42,19 +42,14 @@ func (s *Scheduler) listNearestSites(c *content) []*siteContent {
 		return c.sites
 	}
 	canRelay := func(name string) bool {
-		site := s.findSiteByName(name)
-		if site != nil && !site.inventory.HasSnapshot() { // it may be electing a scheduler
-			return s.now.Sub(site.connectedAt) < s.Tuning.SessionTimeout+s.timeout
-		}
-		state := c.findSite(site)
-		return state != nil && !state.isSuspended()
+		return slices.ContainsFunc(s.remoteSites, func(site *remoteSite) bool { return site.siteName == name && s.canGroupRelay(c, site) })
 	}
-	isLinked := func(name string) bool { return s.Fleet.AreLinked(s.Self.Site, name) }
+	isLinked := func(name string) bool { return name == s.Self.Site || s.Fleet.AreLinked(s.Self.Site, name) }
 	throughRelays := s.searchSites(canRelay)
 	throughOthers := s.searchSites(func(name string) bool { return !canRelay(name) })
 	// A route around a cut link crosses the relays, so a site behind them is never nearest.
 	return slices.DeleteFunc(slices.Clone(c.sites), func(state *siteContent) bool {
-		name := state.site.name
+		name := state.site.siteName
 		return !isLinked(name) && (throughOthers[name] == "" || throughRelays[name] != "")
 	})
 }

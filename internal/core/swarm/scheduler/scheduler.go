@@ -15,6 +15,9 @@
 //   - When is one repeated? As late as the remaining time allows (transfer.go).
 //   - What may a member fetch without a lease? What the leases leave of the caps (permit.go).
 //
+// A large site is split into groups of racks, each with its own scheduler (group.go). A group treats
+// every other group as a site, so "site" means a group except where it concerns site links.
+//
 // All state is soft: a new scheduler rebuilds it from one report per member,
 // and two schedulers in one site cost duplicate transfers only. A Scheduler
 // does no I/O, reads no clock and iterates in a defined order. It is not safe
@@ -65,6 +68,7 @@ type Scheduler struct {
 	// activeUntil lets the last importers be watched while their racks fetch from them.
 	activeUntil time.Time
 
+	groupName    string
 	members      map[string]*member
 	racks        []*rack
 	remoteSites  []*remoteSite
@@ -216,7 +220,7 @@ func (s *Scheduler) computeBatchInterval() time.Duration {
 	if fastest == nil || fastest.latency < s.Tuning.MinQueueTime { // only transfers that wait show a capacity
 		return s.Tuning.BatchInterval
 	}
-	seconds := float64(len(s.racks)+len(s.remoteSites)) * s.Tuning.BytesPerMessage / max(fastest.capacity, 1)
+	seconds := float64(len(s.racks)+len(s.Fleet.ListSites())-1) * s.Tuning.BytesPerMessage / max(fastest.capacity, 1)
 	return max(s.Tuning.BatchInterval, min(tuning.ScaleDuration(time.Second, seconds), s.Tuning.HeartbeatInterval))
 }
 

@@ -11,15 +11,15 @@ const importHoldTime = time.Second
 // A directedLink is one direction of a site link.
 type directedLink struct{ from, to string }
 
-// sharesLinkCaps reports whether the imports of several sites can cross one capped link.
+// sharesLinkCaps reports whether the imports of several groups can cross one capped link.
 func (s *Scheduler) sharesLinkCaps() bool {
-	return s.caps.SiteLinkBitsPerSecond > 0 && len(s.Fleet.ListSiteLinks()) > 0
+	return s.caps.SiteLinkBitsPerSecond > 0 && (len(s.Fleet.ListSiteLinks()) > 0 || s.groupName != s.Self.Site)
 }
 
 // listImportSources returns the sites from which this one is importing, if the others need to know.
 func (s *Scheduler) listImportSources() (names []string) {
 	for _, site := range s.remoteSites {
-		if s.sharesLinkCaps() && (site.link.transferCount > 0 || s.now.Sub(site.link.pacedUntil) < importHoldTime) {
+		if s.sharesLinkCaps() && site.siteName != s.Self.Site && (site.link.transferCount > 0 || s.now.Sub(site.link.pacedUntil) < importHoldTime) {
 			names = append(names, site.name)
 		}
 	}
@@ -40,19 +40,19 @@ func (s *Scheduler) listImporters() (names []string) {
 func (s *Scheduler) divideLinkCaps() {
 	importerCounts := map[directedLink]int{}
 	for _, site := range s.remoteSites {
-		sources := slices.Clone(site.importSources)
+		var sources []string
 		for _, exporter := range s.remoteSites {
-			if slices.Contains(exporter.importers, site.name) {
-				sources = append(sources, exporter.name)
+			if slices.Contains(site.importSources, exporter.name) || slices.Contains(exporter.importers, site.name) {
+				sources = append(sources, exporter.siteName)
 			}
 		}
-		for link := range s.collectRouteLinks(site.name, sources...) {
+		for link := range s.collectRouteLinks(site.siteName, sources...) {
 			importerCounts[link]++
 		}
 	}
 	for _, site := range s.remoteSites {
 		site.link.otherImporterCount = 0
-		for link := range s.collectRouteLinks(s.Self.Site, site.name) {
+		for link := range s.collectRouteLinks(s.Self.Site, site.siteName) {
 			site.link.otherImporterCount = max(site.link.otherImporterCount, importerCounts[link])
 		}
 	}
@@ -60,7 +60,7 @@ func (s *Scheduler) divideLinkCaps() {
 
 // collectRouteLinks returns the capped links on all shortest routes from sources to destination.
 func (s *Scheduler) collectRouteLinks(destination string, sources ...string) map[directedLink]bool {
-	if !s.sharesLinkCaps() {
+	if !s.sharesLinkCaps() || len(sources) == 0 {
 		return nil
 	}
 	hopCounts, nextHops := map[string]int{destination: 0}, map[string][]string{}

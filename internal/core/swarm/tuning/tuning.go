@@ -105,6 +105,10 @@ type Parameters struct {
 
 	// Leadership.
 
+	// MaxGroupRackCount is the most racks that one scheduler serves. A larger site is split into groups.
+	MaxGroupRackCount int
+	// SourceGroupCount is from how many groups of its site a group imports.
+	SourceGroupCount int
 	// StandbyCount is how many members are ready to succeed a scheduler.
 	StandbyCount int
 	// ElectionTimeout is how long any other member waits for the scheduler.
@@ -174,8 +178,10 @@ func GetDefaults() *Parameters {
 		SessionTimeout:    2 * time.Second,
 		RetryInterval:     500 * time.Millisecond,
 
-		StandbyCount:    3,
-		ElectionTimeout: 2 * time.Second,
+		MaxGroupRackCount: 12,
+		SourceGroupCount:  6,
+		StandbyCount:      3,
+		ElectionTimeout:   2 * time.Second,
 
 		NeighborCount:     4,
 		HaveInterval:      150 * time.Millisecond,
