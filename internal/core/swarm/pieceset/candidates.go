@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -71,14 +70,6 @@ func (c *Candidates) ExcludeHeld(sets ...*bitset.BitSet) bool {
 // GetFirst returns the lowest candidate.
 func (c *Candidates) GetFirst() uint {
 	return uint(c.words[0].index*wordBits + bits.TrailingZeros64(c.words[0].mask))
-}
-
-// DropFirst drops the lowest candidate, and reports whether any remain.
-func (c *Candidates) DropFirst() bool {
-	if c.words[0].mask &= c.words[0].mask - 1; c.words[0].mask == 0 {
-		c.words = slices.Delete(c.words, 0, 1)
-	}
-	return len(c.words) > 0
 }
 
 // ChooseRandom returns any candidate, so that nodes that search at the same time choose different ones.

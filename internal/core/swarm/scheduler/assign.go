@@ -177,44 +177,13 @@ func (p *pass) leaseFromEligibleRack(state *rackContent, isEligible func(*rackCo
 		return isEligible(other) && p.hasPathRoom(state, supplier{rack: other.rack}) && (!other.isBlocked || p.canUseBlockedRack(state, other)) &&
 			!p.hasHealthierSupplier(state, other)
 	})
-	return t != nil && p.leaseRange(state, t)
-}
-
-// rangesPerWindow is how many ranges fill an ingress window. A smaller window gets single pieces.
-const rangesPerWindow = 64
-
-// leaseRange leases the piece of first, and then further equally rare pieces between the
-// same two servers, so that a fast rack needs one search for a source per range.
-func (p *pass) leaseRange(state *rackContent, first *transfer) bool {
-	template := *first
-	if !p.leasePiece(state, first) {
-		return false
-	}
-	template.importer = first.importer
-	held := first.importer.findHolding(p.content)
-	for range int(state.rack.ingress.computeSize())/rangesPerWindow - 1 {
-		hasRoom := p.hasIngressRoom(state) && first.source.rack.egress.hasRoom(p.now) && first.source.hasUploadRoom(p.now) &&
-			first.importer.imports.hasRoom(p.now) && p.hasPathRoom(state, first.getSupplier())
-		if !hasRoom || !p.candidates.DropFirst() {
-			break
-		}
-		next := template
-		if next.piece = p.candidates.GetFirst(); next.piece < held.KnownCount && !held.Pieces.Test(next.piece) {
-			p.issueLease(state, &next)
-		}
-	}
-	return true
+	return t != nil && p.leasePiece(state, t)
 }
 
 func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	if t.importer = p.chooseImporter(state, t); t.importer == nil {
 		return false
 	}
-	p.issueLease(state, t)
-	return true
-}
-
-func (p *pass) issueLease(state *rackContent, t *transfer) {
 	p.startTransfer(t)
 	directive := p.getDirective(t.importer)
 	lease := t.encodeLease()
@@ -227,6 +196,7 @@ func (p *pass) issueLease(state *rackContent, t *transfer) {
 		p.covered.Set(t.piece)
 	}
 	p.advertised.Pieces.Set(t.piece)
+	return true
 }
 
 func (s *Scheduler) sumTransferBytes(isIncluded func(*transfer) bool) (byteCount float64) {
