@@ -29,16 +29,16 @@ type eventLoop struct {
 
 func (s *server) chargeAction(action swarm.Action) {
 	var cost time.Duration
-	switch scale := time.Duration(s.options.PieceScale); action := action.(type) {
+	switch action := action.(type) {
 	case swarm.FetchPiece:
-		cost = scale * fetchCost
+		cost = time.Duration(s.options.PieceScale) * fetchCost
 	case swarm.SendMessage:
 		leaseCount := len(action.Message.GetDirective().GetLeases())
 		if leaseCount > 0 {
 			s.leasedRacks[s.serversByName[action.Peer].rack] = true
 		}
 		leaseCount += len(action.Message.GetSiteUpdate().GetOffers())
-		cost = messageCost + scale*time.Duration(leaseCount)*(leaseCost+time.Duration(len(s.leasedRacks))*leaseCostPerRack)
+		cost = messageCost + time.Duration(s.options.PieceScale*leaseCount)*(leaseCost+time.Duration(len(s.leasedRacks))*leaseCostPerRack)
 	}
 	s.cpuTime, s.loopBusyUntil = s.cpuTime+cost, max(s.loopBusyUntil, s.now)+cost
 }
