@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"rackswarm/internal/core/swarm"
 )
@@ -42,7 +43,10 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 	}
 	frame := allocateFrame(response)
 	frame.isEncrypted = isDetached
-	err = d.readFrame(conn, frame, fetch.budgetBytes > 0)
+	startTime := time.Now()
+	if err = d.readFrame(conn, frame, fetch.budgetBytes > 0); err == nil {
+		e.selector.recordTransfer(fetch.path, response.payloadBytes, time.Since(startTime))
+	}
 	if err != nil || !d.beginWrite(fetch, response) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)
