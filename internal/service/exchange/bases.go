@@ -41,23 +41,26 @@ type deltaBase struct {
 	failedPieces        bitset.BitSet // their part of the base is damaged or gone
 	consecutiveFailures int
 	isLost              bool
+	congestion          *baseCongestion // shared by the list, which is on one disk
 }
 
 // iterateUsable yields the bases that can code the piece at index. It requires Exchange.mutex.
 func (b *deltaBase) iterateUsable(index int) iter.Seq[*deltaBase] {
 	return func(yield func(*deltaBase) bool) {
 		for base := b; base != nil; base = base.next {
-			if !base.isLost && !base.failedPieces.Test(uint(index)) && base.HasBase(index) && !yield(base) {
+			if base.isUsable() && !base.failedPieces.Test(uint(index)) && base.HasBase(index) && !yield(base) {
 				return
 			}
 		}
 	}
 }
 
+func (b *deltaBase) isUsable() bool { return !b.isLost && !b.congestion.isSuspended }
+
 // getHighestRank returns 0 unless a base is complete and usable. It requires Exchange.mutex.
 func (b *deltaBase) getHighestRank() (rank int) {
 	for base := b; base != nil; base = base.next {
-		if !base.isLost {
+		if base.isUsable() {
 			rank = max(rank, base.GetRank())
 		}
 	}
@@ -76,9 +79,10 @@ func (b *deltaBase) findByEncoding(expected encoding) *deltaBase {
 // requests and sends deltas of id. It may precede AddContent.
 func (e *Exchange) SetDeltaCoders(id swarm.ContentID, coders []DeltaCoder) {
 	var closest *deltaBase
+	congestion := new(baseCongestion)
 	for _, coder := range slices.Backward(coders) {
 		closest = &deltaBase{
-			DeltaCoder: coder, next: closest,
+			DeltaCoder: coder, next: closest, congestion: congestion,
 			encoding: firstDeltaEncoding + encoding(coder.GetID()%uint32(math.MaxUint32-firstDeltaEncoding)),
 		}
 	}

@@ -139,9 +139,11 @@ func (c *pieceCache) evictAllIfIdle() bool {
 	return true
 }
 
-// ensurePiece returns the cache's entry for request from peer. The caller holds e.mutex.
-func (e *Exchange) ensurePiece(content *sharedContent, peer string, request header) *cachedPiece {
-	key, base := e.selectCacheKey(peer, request)
+// ensurePiece returns the cache's entry for request, in the requested encoding if
+// this node can produce it. The caller holds e.mutex.
+func (e *Exchange) ensurePiece(content *sharedContent, request header) *cachedPiece {
+	selected, base := e.selectResponseEncoding(request)
+	key := cacheKey{request.key, selected}
 	if piece := e.cache.findPiece(key); piece != nil {
 		e.statistics.CacheHits++
 		return piece

@@ -27,7 +27,6 @@ type fetch struct {
 	request   header
 	content   *sharedContent
 	base      *deltaBase // set if the request accepts a delta
-	path      pathKey
 	sizeBytes int
 	// budgetBytes is its share of the connection's receive window, and queueDelay what the connection measured when it arrived.
 	budgetBytes int
@@ -84,7 +83,7 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	if action.IsCrossRack {
 		fetch.request.kind = kindRequestCrossRack
 	}
-	e.selectRequestEncodings(fetch)
+	e.selectRequestEncodings(now, fetch)
 
 	d := e.selectStripe(now, action.Peer)
 	if len(d.sent) == 0 {

@@ -3,6 +3,7 @@ package exchange
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/codec"
@@ -30,40 +31,18 @@ func (e *Exchange) getPlainEncoding() encoding {
 
 // selectRequestEncodings makes fetch, whose request has its kind, accept a delta against the closest
 // base that this node has for the piece, and against the farthest for a sender that lacks that one. The caller holds e.mutex.
-func (e *Exchange) selectRequestEncodings(fetch *fetch) {
-	fetch.path = e.findPath(fetch.Peer, false)
-	form := e.selectSmallestForm(fetch.path, fetch.request.kind)
-	if fetch.request.encoding = min(form, e.getPlainEncoding()); form < firstDeltaEncoding {
-		return
-	}
+func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
+	fetch.request.encoding = e.getPlainEncoding()
 	for base := range e.deltaBases[fetch.Content].iterateUsable(fetch.Piece) {
-		if fetch.base == nil {
+		switch {
+		case fetch.request.kind == kindRequestInRack && now.Before(base.congestion.inRackPlainUntil):
+			return
+		case fetch.base == nil:
 			fetch.request.encoding, fetch.base = base.encoding, base
-		} else {
+		default:
 			fetch.request.payloadBytes = int(base.encoding) // See getFallbackEncoding.
 		}
 	}
-}
-
-// selectCacheKey returns the form in which to answer request from peer, and its base if that is a delta.
-// A cached frame costs no coding, so it replaces a form that would. The caller holds e.mutex.
-func (e *Exchange) selectCacheKey(peer string, request header) (cacheKey, *deltaBase) {
-	smallest, base := e.selectResponseEncoding(request)
-	isCached := func(form encoding) bool { return e.cache.findPiece(cacheKey{request.key, form}) != nil }
-	if isCached(smallest) {
-		return cacheKey{request.key, smallest}, base
-	}
-	form := e.selectSmallestForm(e.findPath(peer, true), request.kind)
-	if request.kind == kindRequestInRack && isCached(encodingRaw) {
-		form = encodingRaw // No path is faster than the rack's, and some path took the piece raw.
-	}
-	if form == firstDeltaEncoding {
-		return cacheKey{request.key, smallest}, base
-	}
-	if isCached(encodingPlain) {
-		form = encodingPlain
-	}
-	return cacheKey{request.key, min(form, smallest)}, nil
 }
 
 // selectResponseEncoding returns the smallest form that request accepts and this node can
@@ -96,7 +75,7 @@ func (e *Exchange) encodeFrame(piece *cachedPiece, raw *frameBuffer) *frameBuffe
 		}
 	}
 	if response.encoding == encodingPlain {
-		e.selector.measureCoding(piece.sizeBytes, func() { encoded, isSmaller = codec.Encode(scratch.getPayload(), raw.getPayload()) })
+		encoded, isSmaller = codec.Encode(scratch.getPayload(), raw.getPayload())
 	}
 	if !isSmaller {
 		response.kind = kindRawPiece
@@ -115,8 +94,7 @@ func (e *Exchange) encodeDelta(piece *cachedPiece, dst, data []byte) (encoded []
 	if reservedBytes := int64(min(len(data), maxDeltaEncodeBytes)); !e.config.Self.IsOrigin && e.encodeMemory.Acquire(e.lifetime, reservedBytes) == nil {
 		defer e.encodeMemory.Release(reservedBytes)
 	}
-	e.selector.measureCoding(len(data), func() { encoded, isSmaller, err = piece.base.EncodePiece(piece.index, dst, data) })
-	return encoded, isSmaller, err
+	return piece.base.EncodePiece(piece.index, dst, data)
 }
 
 // decodeAndWritePiece stores the piece in frame, which answers fetch.
@@ -134,8 +112,7 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 	defer decoded.release()
 	data := decoded.getPayload()
 	if response.encoding == encodingPlain || !deltacodec.IsDelta(payload) {
-		var err error
-		if e.selector.measureCoding(len(data), func() { err = codec.Decode(data, payload) }); err != nil {
+		if err := codec.Decode(data, payload); err != nil {
 			return swarm.OutcomeCorrupt, err
 		}
 		return writePiece(fetch, data)
@@ -159,17 +136,13 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 // applyDelta decodes into data and writes the piece. If the base is unreadable the outcome
 // is OutcomeCancelled, after which the swarm fetches the piece again and blames nobody.
 func (e *Exchange) applyDelta(fetch *fetch, base *deltaBase, data, delta []byte, isBaseVerified bool) (swarm.Outcome, error) {
-	var readErr, decodeErr error
-	e.selector.measureCoding(len(data), func() {
-		if readErr = base.ReadBase(fetch.Piece, data, isBaseVerified); readErr == nil {
-			decodeErr = deltacodec.Decode(data, delta, data)
-		}
-	})
-	if readErr != nil {
-		return swarm.OutcomeCancelled, fmt.Errorf("read the base: %w", readErr)
+	startTime := time.Now()
+	if err := base.ReadBase(fetch.Piece, data, isBaseVerified); err != nil {
+		return swarm.OutcomeCancelled, fmt.Errorf("read the base: %w", err)
 	}
-	if decodeErr != nil {
-		return swarm.OutcomeCorrupt, decodeErr
+	e.recordBaseRead(fetch.content.id, base, time.Since(startTime), len(data))
+	if err := deltacodec.Decode(data, delta, data); err != nil {
+		return swarm.OutcomeCorrupt, err
 	}
 	return writePiece(fetch, data)
 }

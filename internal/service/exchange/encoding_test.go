@@ -13,7 +13,6 @@ import (
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/deltacodec"
-	"rackswarm/internal/format/record"
 	"rackswarm/test/synthetic"
 )
 
@@ -34,6 +33,7 @@ type memoryCoder struct {
 	id               uint32
 	expected, stored [][]byte
 	encodeCount      atomic.Int64
+	readDelay        time.Duration
 }
 
 func (c *memoryCoder) GetID() uint32  { return c.id }
@@ -51,6 +51,7 @@ func (c *memoryCoder) EncodePiece(index int, dst, piece []byte) ([]byte, bool, e
 }
 
 func (c *memoryCoder) ReadBase(index int, base []byte, isVerified bool) error {
+	time.Sleep(c.readDelay)
 	if c.stored[index] == nil || (isVerified && !bytes.Equal(c.stored[index], c.expected[index])) {
 		return errors.New("base piece is missing or damaged")
 	}
@@ -187,32 +188,50 @@ func TestDeletedBaseEndsDeltaRequests(t *testing.T) {
 	require.Zero(t, sink.GetStatistics().CorruptPieces)
 }
 
-// setPathLevel fixes the level of the path to or from peer.
-func (n deltaNode) setPathLevel(peer string, isUpload bool, level int) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.selector.mutex.Lock()
-	defer n.selector.mutex.Unlock()
-	n.selector.paths[n.findPath(peer, isUpload)] = &pathSelection{level: level, intervalStart: codingTotals{time: time.Now().Add(time.Hour)}}
+func TestSlowBaseReadsEndDeltasInRackAndThenSuspendBase(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.limits.baseSuspension = time.Hour
+	fleet.startDeltaNode("source", true, 1)
+	sink := fleet.startDeltaNode("sink", false, 1)
+	sink.coder.readDelay = slowBaseReadDuration
+	for range congestedReadCount {
+		require.Less(t, sink.requireStored("source", 0), maxDeltaBytes)
+	}
+	sink.requirePlainStored("source", 0)
+	for range congestedReadCount {
+		require.True(t, sink.hasBase.Load())
+		require.Less(t, sink.fetchPiece("source", 0, true).WireBytes, maxDeltaBytes)
+	}
+	require.False(t, sink.hasBase.Load())
+	require.Greater(t, sink.fetchPiece("source", 0, true).WireBytes, maxDeltaBytes)
 }
 
-func TestSaturatedEndSelectsSimplerFormExceptOnCappedLinks(t *testing.T) {
-	for _, isUpload := range []bool{false, true} {
-		fleet := newTestFleet(t)
-		source, sink := fleet.startDeltaNode("source", true, 1), fleet.startDeltaNode("sink", false, 1)
-		saturated, peer := sink, "source"
-		if isUpload {
-			saturated, peer = source, "sink"
-		}
-		saturated.setPathLevel(peer, isUpload, levelsPerForm)
-		sink.requirePlainStored("source", 0)
-		saturated.setPathLevel(peer, isUpload, 2*levelsPerForm)
-		require.Equal(t, weightPieceBytes, sink.fetchPiece("source", 1, true).WireBytes)
-		require.Equal(t, weightPieceBytes, fleet.startDeltaNode("neighbor", false, 1).requireStored("sink", 1))
+func TestSuspendedBaseReturns(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.limits.baseSuspension = time.Millisecond
+	node := fleet.startDeltaNode("node", true, 1)
+	base := node.deltaBases[testContent]
+	*base.congestion = baseCongestion{slowReadExcess: congestedReadCount - 1, inRackPlainUntil: time.Now().Add(time.Hour)}
+	node.hasBase.Store(false)
+	node.recordBaseRead(testContent, base, time.Second, weightPieceBytes)
+	waitUntil(t, node.hasBase.Load)
+}
 
-		saturated.SetLimits(swarm.Limits{SiteLinkBitsPerSecond: 1e9}, record.Position{})
-		require.Less(t, sink.fetchPiece("source", 2, true).WireBytes, maxDeltaBytes)
-		require.Equal(t, weightPieceBytes, sink.requireStored("source", 3))
+func TestOccasionalSlowBaseReadsAreNoCongestion(t *testing.T) {
+	var congestion baseCongestion
+	for index := range 100 * congestedReadCount {
+		require.False(t, congestion.countRead(time.Unix(int64(index), 0), time.Duration(index/(congestedReadCount-1)%2)*time.Second, weightPieceBytes))
+	}
+}
+
+func TestQueuedBaseReadsAreCongestionOnlyBelowRateOfPlainPieces(t *testing.T) {
+	for interval, expected := range map[time.Duration]bool{2 * time.Millisecond: false, 10 * time.Millisecond: true} {
+		var congestion baseCongestion
+		var actual bool
+		for index := range congestedReadCount {
+			actual = congestion.countRead(time.Unix(0, 0).Add(time.Duration(index)*interval), 16*interval, 1<<20)
+		}
+		require.Equal(t, expected, actual, interval)
 	}
 }
 

@@ -80,7 +80,6 @@ type Exchange struct {
 	decodeMemory     *semaphore.Weighted
 	encodeMemory     *semaphore.Weighted
 	loadSlots        chan struct{}
-	selector         *encodingSelector
 	probeServerCount atomic.Int64
 	nodeTimer        *time.Timer
 	maintenanceTimer *time.Timer
@@ -90,7 +89,6 @@ type Exchange struct {
 	pendingEvents          []swarm.Event
 	nodeDeadline           time.Time // what nodeTimer is armed for; zero if stopped
 	isMaintenanceScheduled bool
-	hasLinkCaps            bool
 	fleet                  *topology.Fleet
 	contents               map[swarm.ContentID]*sharedContent
 	deltaBases             map[swarm.ContentID]*deltaBase
@@ -129,7 +127,6 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		decodeMemory:     semaphore.NewWeighted(maxDecodedBytes),
 		encodeMemory:     semaphore.NewWeighted(maxDeltaEncodeBytes),
 		loadSlots:        make(chan struct{}, loadCount),
-		selector:         newEncodingSelector(min(runtime.GOMAXPROCS(0)/2, loadCount)),
 		nodeTimer:        newStoppedTimer(),
 		maintenanceTimer: newStoppedTimer(),
 		node:             node,
@@ -194,7 +191,6 @@ func (e *Exchange) SetFleet(fleet *topology.Fleet) {
 func (e *Exchange) SetLimits(limits swarm.Limits, position record.Position) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.hasLinkCaps = max(limits.RackIngressBitsPerSecond, limits.RackEgressBitsPerSecond, limits.SiteLinkBitsPerSecond) > 0
 	e.dispatchEvent(swarm.LimitsChanged{Limits: limits, Position: position})
 }
 

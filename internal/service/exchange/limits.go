@@ -86,6 +86,8 @@ type connectionLimits struct {
 	// maintenanceInterval is the period of the stall and idle checks. They run
 	// only while a data connection is open or a piece is cached.
 	maintenanceInterval time.Duration
+	// baseSuspension is how long a node does without a delta base that is slow to read.
+	baseSuspension time.Duration
 }
 
 // A stall timeout of 4 s fits the three round trips of a connection setup at
@@ -98,4 +100,5 @@ var defaultLimits = connectionLimits{
 	probeRedialDelay:     time.Second,
 	idleTimeout:          time.Minute,
 	maintenanceInterval:  time.Second,
+	baseSuspension:       10 * time.Second,
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"rackswarm/internal/core/swarm"
 )
@@ -43,10 +42,7 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 	}
 	frame := allocateFrame(response)
 	frame.isEncrypted = isDetached
-	startTime := time.Now()
-	if err = d.readFrame(conn, frame, fetch.budgetBytes > 0); err == nil {
-		e.selector.recordTransfer(fetch.path, response.payloadBytes, time.Since(startTime))
-	}
+	err = d.readFrame(conn, frame, fetch.budgetBytes > 0)
 	if err != nil || !d.beginWrite(fetch, response) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)

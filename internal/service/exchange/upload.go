@@ -195,7 +195,7 @@ func (u *uploader) admitRequest(request header) upload {
 		e.statistics.RefusedRequests++
 		return upload{request: request, refusal: kindBusy}
 	}
-	piece := e.ensurePiece(content, u.peer, request)
+	piece := e.ensurePiece(content, request)
 	piece.referenceCount++
 	classQuota.reservePiece(piece.sizeBytes)
 	return upload{request: request, piece: piece}
@@ -255,19 +255,17 @@ func (u *uploader) writeResponse(upload upload) error {
 		return u.writeRefusal(upload.request, upload.refusal)
 	}
 	frame, err := e.prepareFrame(piece)
-	sentBytes, startTime := 0, time.Now()
+	sentBytes := 0
 	if err != nil {
 		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)
 		err = u.writeRefusal(upload.request, kindMissing)
 	} else if err = u.writeFrame(frame, upload.request.kind); err == nil {
 		sentBytes = len(frame.getPayload())
 	}
-	writeDuration := time.Since(startTime)
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if sentBytes > 0 {
-		e.selector.recordTransfer(e.findPath(u.peer, true), sentBytes, writeDuration)
 		e.statistics.UploadedBytes += int64(piece.sizeBytes)
 		e.addTraffic(u.peer, Traffic{SentBytes: int64(sentBytes)})
 	}
