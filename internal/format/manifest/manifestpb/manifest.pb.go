@@ -27,7 +27,7 @@ type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Format version. Readers refuse a version that they do not know.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The SHA-256 of each distinct piece, concatenated.
+	// The hash of each distinct piece, concatenated.
 	PieceHashes []byte `protobuf:"bytes,2,opt,name=piece_hashes,json=pieceHashes,proto3" json:"piece_hashes,omitempty"`
 	// The size of each distinct piece, in bytes.
 	PieceSizes []uint32 `protobuf:"varint,3,rep,packed,name=piece_sizes,json=pieceSizes,proto3" json:"piece_sizes,omitempty"`
