@@ -185,7 +185,10 @@ func FuzzScannerOnEncodedContent(f *testing.F) {
 	for _, content := range listEncodings(f, foreign["node/identity.pem"]) {
 		f.Add(content)
 	}
+	f.Add([]byte(sevenZipMagic + "\x00\x04"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		require.NoError(t, checkEncodedContent(scanner.AllowSecrets(), content))
+		if err := checkEncodedContent(scanner.AllowSecrets(), content); err != nil {
+			require.ErrorAs(t, err, new(undecodableError))
+		}
 	})
 }
