@@ -16,7 +16,7 @@ The reread exists because bit rot changes no metadata: a seal had let a server [
 | **Skip only the inodes and blocks that are under `current` already** | Chosen. The file system is asked each time: the inode number for a link, and `FIEMAP` for a clone. Nothing is stored. |
 
 The bytes that are skipped are under `current` both before and after the switch, so the switch exposes nothing new. Any evidence ends the exemption: a changed status, a seal that is older than 24 hours
-or from another mount, a writer, or a read that awaits its retry. `Activate` checks again that the release it replaces is the one that granted the exemption, since the server may have switched meanwhile, or the grant may be another channel's.
+or from another mount, a writer, or a read that awaits its retry. `Activate` checks again that the release it replaces is the one that granted the exemption, and still has the same trusted files, since the server may have switched meanwhile, or the grant may be another channel's.
 
 Below 512 MiB, the copy and the reread cost about half a second, so a release that reuses less keeps the stronger promise. The threshold first applied to the size of the release, which linked the tokenizer of a new model for no gain. A budget for the smallest files of a large release was not built: every fix would pay it, for about 1% of the bytes.
 The threshold is a flag of the node, and not of the command, because the risk belongs to the disk, and canary steps would each need their own setting in the record.
@@ -45,7 +45,7 @@ The command and the origin each used 4.5 CPU seconds there, which was not profil
 - A service may have loaded the file before it rotted, and its reload now reads the rot. Before, the switch would have repaired that first. The scrub bounds it: it starts within 5 s of the switch, takes 10 minutes for 60 GB, and then the hook runs again.
   At full speed it would compete with the model's load on every server. It starts at the oldest seal, or frequent fixes would have it read only the first files.
 - A rollback or a revert does not escape rot in shared data. On ext4 there is no second local copy to repair from, and a write to a file of `current` reaches the rollback target too.
-- `--copies` counts a node whose shared pieces were verified up to 24 hours ago. A loss needs the same piece to rot on every holder within that time.
+- `publish` returns only after `--copies` nodes have reread the release: see [the corrections](#corrections).
 - The default scrub covers 345 GB a day. Beyond that, older seals are reread before the switch.
 - An ONNX model on ext4 is still copied. Its loader checks the link count of external data, which must lie in or below the graph's directory, so only that directory is excluded now.
 
@@ -72,3 +72,21 @@ The feature's commits changed no earlier test. Power loss, the 24-hour limit and
 | An origin with a rotted shared piece counted as one of two copies. After the loss of the server, no intact copy remained. So a loss needs rot only on the holders that survive. | The origin was repaired first. |
 | ext4 and tmpfs: on a full disk, a truncated link blocked the rollback until space was freed. | The rollback succeeded. |
 | tmpfs: a write through a mapping, made after the link, was found only after the switch. The same inode was under `current` before. | The fix had its own copy. |
+
+## Corrections
+
+| Finding | Change |
+|---|---|
+| Replaced active file, and mapped writer | An exemption lists the active files that granted it. `Activate` checks each one's seal, writers and status. A counter of the active release's unsealings was not built: one changed file would have ended every exemption. |
+| `EIO` | It counts as bit rot if the seal is intact. A read outage of over 10 s therefore costs one hook too. |
+| Failed hook | The server requests a grant for one retry after each repair. Its failure counts in a halt until that succeeds. A local retry without a grant would have left the halt standing. A revert is not undone, and a hook that has crashed the host is not retried. |
+| Unverified copies | The origin's exemption is deleted: its reread delays only its report. A server reports that it has omitted shared data, and counts once the command has made it reread. |
+| Truncated link on a full disk | Unchanged. It follows from links, and the manual states it. |
+
+A fix of 10 MB to 60 GB on ext4 was active after 4.9 s, and `publish` returned after 52 s, in which the server read 62 GB. The rollback was active after 0.4 s. With `--copies 1`, it was active after 3.8 s and returned after 4.9 s.
+That was measured once, with all processes on the same four cores, at a load average above 100. Only 2 GB were distinct, so the origin read only those; with 60 GB of distinct pieces it reads as much as the server.
+
+No rule for a shorter return was safe. A verification of the last few minutes does not cover rot that follows it. More unread holders lower the risk, but still confirm copies that no node has read.
+The source of a `--base` fix usually lacks the shared pieces, but may have them, and the command says that it may be deleted. `--skip-rehash` remains the explicit way to omit the read.
+
+The first version spared a server's reread only for an origin whose report was confirmed, so a late report made the server read the release needlessly.
