@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -74,4 +75,15 @@ func TestSplitSitesFinishWithNodesThatKnowNoGroups(t *testing.T) {
 			t.Log(f.measurements[0])
 		})
 	}
+}
+
+func TestSplitSiteWithPortsAtTheUplinkRateIsNearItsFloor(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Load("many-racks", "", "topology.racks_per_site = 32", "topology.servers_per_rack = 2",
+		`topology.uplink_rate = "25Gbit"`, `topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1 }`, `release.size = "60GB"`)
+	require.NoError(t, err)
+	measurements, err := Run(description, Options{Seed: 1, PieceScale: 64})
+	require.NoError(t, err)
+	t.Log(measurements[0])
+	knownissue.ExpectFailure(t, "a large site whose ports are no faster than its uplinks takes over 1.2 floors", measurements[0].Floors > 1.2)
 }

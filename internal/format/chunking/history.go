@@ -104,27 +104,31 @@ func (r releaseIndex) copyCuts(file *manifest.File) []manifest.Piece {
 	return pieces
 }
 
+type candidateList []candidate
+
+// addCandidate returns the index of the candidate, which it appends unless an equal one is listed.
+func (c *candidateList) addCandidate(pieces []manifest.Piece, algorithm manifest.HashAlgorithm, isCopied bool) int {
+	if getLargestSize(pieces) < manifest.MinBLAKE3Size {
+		algorithm = manifest.BLAKE3 // The algorithms agree on such pieces.
+	}
+	index := slices.IndexFunc(*c, func(other candidate) bool { return other.algorithm == algorithm && slices.Equal(other.pieces, pieces) })
+	if index < 0 {
+		index, *c = len(*c), append(*c, candidate{pieces: pieces, algorithm: algorithm})
+	}
+	(*c)[index].isCopied = (*c)[index].isCopied || isCopied
+	return index
+}
+
 // listCandidates returns the distinct ways to cut a file in order of preference,
 // and the index of the one to use if the fleet holds no sample.
-func (s *cutSelector) listCandidates(table *layout.Table) (candidates []candidate, defaultIndex int) {
-	addCandidate := func(pieces []manifest.Piece, algorithm manifest.HashAlgorithm, isCopied bool) int {
-		if getLargestSize(pieces) < manifest.MinBLAKE3Size {
-			algorithm = manifest.BLAKE3 // The algorithms agree on such pieces.
-		}
-		index := slices.IndexFunc(candidates, func(other candidate) bool { return other.algorithm == algorithm && slices.Equal(other.pieces, pieces) })
-		if index < 0 {
-			index, candidates = len(candidates), append(candidates, candidate{pieces: pieces, algorithm: algorithm})
-		}
-		candidates[index].isCopied = candidates[index].isCopied || isCopied
-		return index
-	}
+func (s *cutSelector) listCandidates(table *layout.Table) (candidates candidateList, defaultIndex int) {
 	indexByPieceSize := map[int]int{}
 	addPieceSize := func(pieceSize int) {
 		if _, isAdded := indexByPieceSize[pieceSize]; !isAdded && s.isAllowed(pieceSize, table.Size) {
 			pieces := cutFile(table.Size, table.Tensors, int64(pieceSize))
-			indexByPieceSize[pieceSize] = addCandidate(pieces, s.algorithms[0], false)
+			indexByPieceSize[pieceSize] = candidates.addCandidate(pieces, s.algorithms[0], false)
 			for _, algorithm := range s.algorithms[1:] {
-				addCandidate(pieces, algorithm, false)
+				candidates.addCandidate(pieces, algorithm, false)
 			}
 		}
 	}
@@ -138,7 +142,7 @@ func (s *cutSelector) listCandidates(table *layout.Table) (candidates []candidat
 			pieces := release.copyCuts(file)
 			pieceSize := getLargestSize(pieces)
 			if file.Size == table.Size && (s.isAllowed(pieceSize, table.Size) || len(pieces) == 1 && !s.isExplicit) {
-				addCandidate(pieces, release.manifest.GetHashAlgorithm(file), true)
+				candidates.addCandidate(pieces, release.manifest.GetHashAlgorithm(file), true)
 			}
 			if len(pieces) > 1 {
 				addPieceSize(pieceSize)

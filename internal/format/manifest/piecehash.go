@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"math/bits"
+	"slices"
 
 	"lukechampine.com/blake3/guts"
 )
@@ -39,7 +40,7 @@ func (a HashAlgorithm) HashPiece(data []byte) Digest {
 // no goroutines: callers already hash pieces in parallel, and only they can recover from a fault in mapped memory.
 func compressSubtree(data []byte, chunkIndex uint64) guts.Node {
 	if len(data) <= guts.MaxSIMD*guts.ChunkSize {
-		return guts.CompressSlice(data[:len(data):len(data)], &guts.IV, chunkIndex, 0)
+		return guts.CompressSlice(slices.Clip(data), &guts.IV, chunkIndex, 0)
 	}
 	leftSize := 1 << (bits.Len(uint(len(data)-1)) - 1)
 	left := guts.ChainingValue(compressSubtree(data[:leftSize], chunkIndex))
