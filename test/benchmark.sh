@@ -39,6 +39,12 @@ for scenario in delta/{light,retrained}; do
 	measure_case rackswarm "$scenario" --profile long
 done
 
+# Fast links.
+for scenario in fast-server fast-racks delta/{fast,sparse-fast} faults/fast-racks-killed; do
+	measure_case rackswarm "$scenario"
+done
+measure_case rackswarm,http fast-racks --uplink-rate 25Gbit
+
 # Faults and topologies.
 for scenario in wide faults/{scheduler-killed,scheduler-paused,site-link-cut,rack-killed,trackers-down,combined} \
 	topology/{chain,uneven-chain,origin-in-rack} network/{origin-one-uplink,star-leaf,stalled-agents}; do

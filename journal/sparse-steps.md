@@ -1,0 +1,21 @@
+# Sparse training steps
+
+## Problem
+
+A training loop changes 1 to 2% of the weights in each step, scattered over every piece. When a step replaced 2% of the bf16 weights, the dense codec sent 0.28 of the release, at 0.5 GB/s per core.
+
+## Choice
+
+A block can be a [list of its changed elements](../docs/formats/delta-encoding.md). The same step takes 0.024, at 3.5 GB/s per core. The encoding's revision rises, so older nodes get plain pieces.
+
+## Results
+
+Measured once each on a busy machine, before BLAKE3, with every byte checked.
+
+| Scenario | Share of the release into a site or rack | Time |
+|---|---|---|
+| `delta/sparse`: four steps of 60 MB to 18 servers | 0.018, 0.028, 0.018, 0.030; the last just misses its limit for a rack | |
+| `delta/sparse-missed`: a server misses steps, or a step is superseded | Up to 0.039 | |
+| `delta/sparse-fast --size 3GB` | 0.024 | 1.66 s, or 1.8 GB/s against a target of 2 |
+
+In the last run the origin used 6 cores, and each agent 2.3. No release of 60 GB was run.
