@@ -58,7 +58,7 @@ func (p *pass) countStep(rollout *Rollout, plan *record.Plan) (counts stepCounts
 		if plan.IsInStep(server.Member, rollout.StepIndex) {
 			own = &counts
 		}
-		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking || server.IsEphemeral && server.Report.RunningName == ""
+		isLate := entry.IsLate || entry.Phase <= PhaseUnknown && rollout.IsBaking || server.IsEphemeral && server.Report.RunningName == "" && !entry.isMonitored()
 		switch {
 		case hasPlan && entry.isFailure():
 			own.absent++
