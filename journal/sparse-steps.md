@@ -18,4 +18,4 @@ Measured once each on a busy machine, before BLAKE3, with every byte checked.
 | `delta/sparse-missed`: a server misses steps, or a step is superseded | Up to 0.039 | |
 | `delta/sparse-fast --size 3GB` | 0.024 | 1.66 s, or 1.8 GB/s against a target of 2 |
 
-In the last run the origin used 6 cores, and each agent 2.3. No release of 60 GB was run.
+In the last run the origin used 6 cores, and each agent 2.3. With BLAKE3 and 6 GB on a quieter machine it took 1.89 s, or 3.2 GB/s. No release of 60 GB was run.
