@@ -8,6 +8,13 @@ A training loop changes 1 to 2% of the weights in each step, scattered over ever
 
 A block can be a [list of its changed elements](../docs/formats/delta-encoding.md). The same step takes 0.024, at 3.5 GB/s per core. The encoding's revision rises, so older nodes get plain pieces.
 
+| Share of bytes with 2% changed, before and after | bf16 | fp32 | int8 | fp8 |
+|---|---|---|---|---|
+| Small steps | 0.026, 0.013 | 0.016, 0.007 | 0.035, 0.026 | 0.047, 0.026 |
+| New values | 0.278, 0.024 | 0.635, 0.022 | 0.204, 0.039 | 0.163, 0.037 |
+
+New 8-bit values cannot reach 3%: that allows 12 bits per change, and the position takes 7.1.
+
 ## Results
 
 Measured once each on a busy machine, before BLAKE3, with every byte checked.
