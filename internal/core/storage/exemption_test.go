@@ -29,7 +29,13 @@ func TestExemptionOfACloneEndsWhenTheActiveFileIsReplaced(t *testing.T) {
 			}
 			_, err := fix.store.Activate(record.DefaultChannel, fix.Release)
 			require.ErrorIs(t, err, ErrNotSealed)
-			fix.activate()
+			// A suspect read of the active release, during the repair, ends the exemption of the other file too.
+			fix.complete()
+			if _, err = fix.store.Activate(record.DefaultChannel, fix.Release); err != nil {
+				require.ErrorIs(t, err, ErrNotSealed)
+				fix.activate()
+			}
+			requireCurrent(t, fix.store.directory, fix.fixture)
 			result, err := VerifyActive(t.Context(), fix.store.directory, record.DefaultChannel)
 			require.NoError(t, err)
 			require.Empty(t, result.Problems)
