@@ -320,3 +320,17 @@ func TestMislabeledServerRecoversFromItsFailedHook(t *testing.T) {
 	fleet.MustRun("retry-hook", "--label", "gpu=a100", "--wait")
 	agent.RequireActive(release.a100)
 }
+
+func TestWaitRefusesTheWrongVariantOfAnUnsubscribedChannel(t *testing.T) {
+	t.Parallel()
+	fleet := startMixedFleet(t)
+	agent := fleet.Agents[0]
+	fleet.MustRun(writeVariants(t, 1).buildArgs("publish", "v1", "--wait")...)
+
+	agent.Args = append(agent.Args, "--channel", "other")
+	agent.restartWithLabels("gpu=a100")
+	fleet.WaitUntilRegistered()
+	Run(t, "wait", "--data-dir", agent.DataDirectory, "--timeout", "100ms").RequireFailure(t, 3, "for the server's labels")
+	agent.restartWithLabels("gpu=h100")
+	Run(t, "wait", "--data-dir", agent.DataDirectory).RequireSuccess(t)
+}

@@ -70,6 +70,18 @@ func readHistory(path string, linkedID manifest.Digest) (history, error) {
 	return stored, err
 }
 
+// ReadCurrentVariant returns the variant that the history of channel has for the symlink, which names linkedID.
+// It needs no Activator, and isKnown is false if the history is damaged or does not name that release.
+func ReadCurrentVariant(stateDirectory, channel string, linkedID manifest.Digest) (variant string, isKnown bool) {
+	stored, _ := readHistoryFile(getHistoryPath(stateDirectory, channel), linkedID) // empty after an error
+	for _, release := range []activationstate.Release{stored.State.Current, stored.State.Attempt.Release} {
+		if release.GetID() == linkedID {
+			return release.Variant, true
+		}
+	}
+	return "", false
+}
+
 // MayHaveForgotten reports whether the history may lack an activation of release that would
 // make it a rollback release or the last good one.
 func (a *Activator) MayHaveForgotten(release *record.Release) bool {

@@ -32,7 +32,20 @@ func newAgentRole(n *node) (*agentRole, error) {
 		initial.channels = append(initial.channels, a.switchers[channel].planChannel(record.State{}, nil))
 	}
 	a.publishPlan(initial)
+	a.markUnsubscribedVariants()
 	return a, nil
+}
+
+// markUnsubscribedVariants is switcher.markWrongVariant for the symlinks that no switcher owns. Labels change only with a restart.
+func (a *agentRole) markUnsubscribedVariants() {
+	for channel, linkedID := range a.store.ListActive() {
+		if a.switchers[channel] != nil {
+			continue
+		}
+		if variant, isKnown := activation.ReadCurrentVariant(a.store.GetStateDirectory(), channel, linkedID); isKnown && variant != "" {
+			a.node.storeWrongVariantMark(channel, !a.node.config.Self.Labels.Includes(record.GetVariantLabels(variant)))
+		}
+	}
 }
 
 // addSwitchers adds one for each named channel, and for each channel of state that a pattern matches.

@@ -44,11 +44,17 @@ func (s *switcher) markWrongVariant(isWrong bool, state record.State) {
 	if s.isMarkedWrong != nil && *s.isMarkedWrong == isWrong || !isWrong && state.Position == (record.Position{}) {
 		return
 	}
-	if err := s.node.store.MarkWrongVariant(s.channel, isWrong); err == nil {
+	if s.node.storeWrongVariantMark(s.channel, isWrong) {
 		s.isMarkedWrong = &isWrong
-	} else if isWrong {
-		s.node.config.Logger.Warn("the active release is not marked as a wrong variant", "channel", s.channel, "error", err)
 	}
+}
+
+func (n *node) storeWrongVariantMark(channel string, isWrong bool) (isStored bool) {
+	err := n.store.MarkWrongVariant(channel, isWrong)
+	if err != nil && isWrong {
+		n.config.Logger.Warn("the active release is not marked as a wrong variant", "channel", channel, "error", err)
+	}
+	return err == nil
 }
 
 func (s *switcher) PrepareDecision(machine *activationstate.Machine) activationstate.Inputs {
