@@ -102,3 +102,16 @@ func TestMergeTakesTheNewestControllerAndItsRollback(t *testing.T) {
 		require.Equal(t, []any{"v1", "by the plan of v2", "v2", fleetstatus.OutcomeFailed}, []any{entries[0].Name, entries[0].Detail, entries[1].Name, entries[1].Outcome})
 	}
 }
+
+func TestStepThatHasLostItsOnlyServerIsNotBaking(t *testing.T) {
+	plan := &record.Plan{ReleasePosition: v2.Position, Steps: []record.Step{{{Server: "c"}}}, BakeDuration: time.Minute}
+	snapshot := fixture.NewSnapshot(record.Channel{Active: v2, Plan: plan},
+		fixture.NewServer("b", runsV1, fixture.WithGrantRequest(v2)), fixture.NewServer("c", runsV2))
+	fixture.EditRollout(snapshot, v2).IsBaking = true
+	require.Equal(t, "step 1 of 2 (c) is baking for 1m0s", snapshot.DescribePlan(record.DefaultChannel, plan).DescribeProgress())
+
+	snapshot.Nodes[1].IsReachable = false
+	require.False(t, snapshot.DescribePlan(record.DefaultChannel, plan).IsBaking)
+	require.Equal(t, "step 1 of 2 (c) has no reachable, uncordoned server", snapshot.DescribePlan(record.DefaultChannel, plan).DescribeProgress())
+	require.Contains(t, snapshot.DescribeRollout(record.DefaultChannel, v2).Servers[0].Reason, "step 1 has no reachable, uncordoned server")
+}

@@ -81,14 +81,15 @@ func DescribeFailure(failure rollout.Failure) string {
 
 // controlledRelease is what the controller knows about the rollout of one release.
 type controlledRelease struct {
-	snapshot    *Snapshot
-	channelName string
-	channel     record.Channel
-	release     *record.Release   // nil, or one of the releases of channel
-	state       *rollout.Rollout  // empty until the controller has started the rollout
-	plan        *record.Plan      // nil unless the release has one that has not succeeded
-	failures    []rollout.Failure // the result of Snapshot.ListFailures
-	hasRetry    bool              // one of failures IsRetrying
+	snapshot     *Snapshot
+	channelName  string
+	channel      record.Channel
+	release      *record.Release   // nil, or one of the releases of channel
+	state        *rollout.Rollout  // empty until the controller has started the rollout
+	plan         *record.Plan      // nil unless the release has one that has not succeeded
+	failures     []rollout.Failure // the result of Snapshot.ListFailures
+	hasRetry     bool              // one of failures IsRetrying
+	stepActivity string            // cached by describeStepWait
 	// others caches the channel's other releases.
 	others map[*record.Release]*controlledRelease
 }
@@ -178,9 +179,8 @@ func (s *Snapshot) explainStoppedController() string {
 
 // describeStepWait returns why member, which belongs to a later step, has no grant.
 func (c *controlledRelease) describeStepWait(member topology.Member) string {
-	activity := "is activating"
-	if c.state.IsBaking {
-		activity = "is baking for " + c.plan.BakeDuration.String()
+	if c.stepActivity == "" {
+		c.stepActivity = c.snapshot.DescribePlan(c.channelName, c.plan).describeActivity()
 	}
-	return fmt.Sprintf("waiting for step %d of the plan; step %d %s", c.plan.FindStepIndex(member)+1, c.state.StepIndex+1, activity)
+	return fmt.Sprintf("waiting for step %d of the plan; step %d %s", c.plan.FindStepIndex(member)+1, c.state.StepIndex+1, c.stepActivity)
 }

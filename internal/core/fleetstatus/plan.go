@@ -19,6 +19,8 @@ type Plan struct {
 	// FallbackRelease is empty if no earlier release is known to be good.
 	FallbackRelease string `json:"fallback_release"`
 	RollsBack       bool   `json:"rolls_back"`
+	// LacksServers is set while the current step matches no reachable, uncordoned server, so that it cannot finish.
+	LacksServers bool `json:"lacks_servers"`
 }
 
 // PlanStep is one step of a Plan.
@@ -43,6 +45,10 @@ func (s *Snapshot) DescribePlan(channelName string, plan *record.Plan) *Plan {
 	if state := s.Controller.Channels[channelName].FindRollout(plan.ReleasePosition); state != nil {
 		described.StepNumber, described.IsBaking = min(max(state.StepIndex, 0), len(plan.Steps))+1, state.IsBaking
 	}
+	described.LacksServers = !slices.ContainsFunc(s.ListServers(channelName), func(server *NodeStatus) bool {
+		return server.IsReachable && !s.State.IsCordoned(server.Name) && plan.IsInStep(server.Member, described.StepNumber-1)
+	})
+	described.IsBaking = described.IsBaking && !described.LacksServers
 	return described
 }
 
@@ -52,11 +58,17 @@ func (p *Plan) DescribeStep() string {
 }
 
 // DescribeProgress returns the current step and its activity.
-func (p *Plan) DescribeProgress() string {
-	if p.IsBaking {
-		return fmt.Sprintf("%s is baking for %s", p.DescribeStep(), p.GetBakeDuration())
+func (p *Plan) DescribeProgress() string { return p.DescribeStep() + " " + p.describeActivity() }
+
+func (p *Plan) describeActivity() string {
+	switch {
+	case p.LacksServers:
+		return "has no reachable, uncordoned server"
+	case p.IsBaking:
+		return "is baking for " + p.GetBakeDuration().String()
+	default:
+		return "is activating"
 	}
-	return p.DescribeStep() + " is activating"
 }
 
 // GetBakeDuration returns BakeSeconds.
