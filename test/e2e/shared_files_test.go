@@ -14,7 +14,7 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 	flags := []string{"--sharing-threshold", "1MiB", "--scrub-rate", "0"}
 	fleet := NewFleet(t)
 	fleet.StartTracker()
-	origin, agent := fleet.StartOrigin("ams", flags...), fleet.StartAgent("ams", "r1", flags...)
+	origin, agent := fleet.StartOrigin("ams"), fleet.StartAgent("ams", "r1", flags...)
 	fleet.WaitUntilRegistered()
 	model := GenerateBytes(1, modelBytes)
 	writeRelease := func(config string) string {
@@ -54,7 +54,7 @@ func TestRottedSharedDataCountsAsACopyOnlyAfterItsRepair(t *testing.T) {
 			t.Parallel()
 			fleet, model, flags := NewFleet(t), GenerateBytes(1, largeSize), []string{"--sharing-threshold", "1MiB", "--scrub-rate", "0"}
 			fleet.StartTracker()
-			fleet.StartOrigin("ams", flags...)
+			fleet.StartOrigin("ams")
 			fleet.StartAgent("ams", "r1", flags...)
 			fleet.WaitUntilRegistered()
 			damaged := slices.Concat(fleet.Origins, fleet.Agents)[test.damagedIndex]

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/membership"
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/activation"
@@ -30,6 +31,8 @@ type agentCommand struct {
 	HookTimeout      duration  `default:"10m" help:"Time after which a hook is killed and counts as failed. That of the activation hook includes the first successful health check."`
 	MaxReloadPercent int       `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
 	MaxHookFailures  int       `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one, at least two, that halt it everywhere; 0 never halts."`
+
+	SharingThreshold byteSize `default:"512MiB" help:"Amount of unchanged data from which a release shares it with the active one, and only the rest is reread before a switch; 0 copies and rereads every release." placeholder:"SIZE"`
 
 	RevertOnHookFailure bool `help:"If a hook fails, switch back to the fallback release, normally the last whose hook succeeded, and run the hook for it. The server still counts as failed."`
 
@@ -125,5 +128,6 @@ func (c *agentCommand) Run(ctx context.Context, environment *environment) error 
 		RetainedReleaseCount: c.RetainReleases,
 		MaxReloadPercent:     c.MaxReloadPercent,
 		MaxHookFailures:      c.MaxHookFailures,
+		SharingThreshold:     retention.SharingThreshold(c.SharingThreshold),
 	})
 }

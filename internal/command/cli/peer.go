@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"rackswarm/internal/core/membership"
-	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/volume"
 	"rackswarm/internal/service/agent"
 	"rackswarm/internal/service/transport"
@@ -31,8 +30,6 @@ type peerFlags struct {
 
 	ReserveSpace *byteSize `help:"Free space to leave on the volume for other programs. Default: 5% of it on a server and 1% on an origin, up to 4GiB." placeholder:"SIZE"`
 
-	SharingThreshold byteSize `default:"512MiB" help:"Amount of unchanged data from which a release shares it with the active one, and only the rest is reread before a switch; 0 copies and rereads every release. An origin always rereads." placeholder:"SIZE"`
-
 	// NoCompression exists for comparisons; journal/piece-codec.md has their results.
 	NoCompression bool `help:"Send and request only raw pieces." hidden:""`
 }
@@ -54,7 +51,6 @@ func (f *peerFlags) applyTo(config *agent.Config) (err error) {
 	config.Self.Name, config.Self.Site, config.Self.Address = f.NodeName, f.Site, f.Advertise
 	config.ListenAddress, config.MetricsAddress, config.TrackerAddresses, config.DataDirectory = f.Listen, f.MetricsListen, f.Tracker, f.DataDir
 	config.DSCP, config.ScrubBytesPerSecond, config.IsCompressionDisabled = f.DSCP, int64(f.ScrubRate), f.NoCompression
-	config.SharingThreshold = retention.SharingThreshold(f.SharingThreshold)
 	if f.ReserveSpace != nil {
 		config.ReserveBytes = cmp.Or(int64(*f.ReserveSpace), volume.NoReserve)
 	}
