@@ -30,8 +30,10 @@ type block struct {
 	size       int
 	segment    *segment
 	digestStep *digestStep // may be nil
-	// data is the pieces, within buffer. Both are nil unless the segment holds them.
+	// data is the pieces, within buffer. It is nil unless the segment holds them.
 	data, buffer []byte
+	// borrowCount is the number of borrowed pieces, less one once the segment has returned the buffer.
+	borrowCount atomic.Int32
 }
 
 // segment is a range of pieces that consists of whole blocks, and of pieces that are not read.

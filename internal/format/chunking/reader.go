@@ -237,17 +237,26 @@ func (r *Reader) DiscardPieces() {
 
 // CopyPiece copies a piece of a hashed segment to buffer, and reports whether the piece was in memory.
 func (r *Reader) CopyPiece(index int, buffer []byte) bool {
+	data, release := r.BorrowPiece(index)
+	defer release()
+	copy(buffer, data)
+	return data != nil
+}
+
+// BorrowPiece returns a piece of a hashed segment, or nil if that is not in memory. data is read-only,
+// and valid until release is called, once, even if its segment is released before.
+func (r *Reader) BorrowPiece(index int) (data []byte, release func()) {
 	segmentIndex, _ := slices.BinarySearchFunc(r.segments, index, func(candidate *segment, index int) int { return candidate.end - 1 - index })
 	holder := r.segments[segmentIndex]
 	holder.mutex.RLock()
 	defer holder.mutex.RUnlock()
 	blockIndex, _ := slices.BinarySearchFunc(holder.blocks, index, func(candidate *block, index int) int { return candidate.end - 1 - index })
 	if blockIndex == len(holder.blocks) || holder.blocks[blockIndex].start > index || holder.blocks[blockIndex].data == nil {
-		return false
+		return nil, func() {}
 	}
-	found := holder.blocks[blockIndex]
-	copy(buffer, found.data[r.source.locations[index].offset-r.source.locations[found.start].offset:])
-	return true
+	found, size := holder.blocks[blockIndex], r.source.Layout.Pieces[index].Size
+	found.borrowCount.Add(1)
+	return found.data[r.source.locations[index].offset-r.source.locations[found.start].offset:][:size:size], func() { r.source.releaseBuffer(found) }
 }
 
 // HashAll is Run for a caller that needs no bytes before it has every hash.
@@ -290,9 +299,21 @@ func (s *Source) takeBuffer(read *block) []byte {
 	return make([]byte, fullSize+2*ReadMargin)
 }
 
+// returnBuffer ends the segment's use of the memory of read. It may be repeated.
 func (s *Source) returnBuffer(read *block) {
+	if read.data != nil {
+		read.data = nil
+		s.releaseBuffer(read)
+	}
+}
+
+// releaseBuffer recycles the buffer of read once its segment and all borrowers have called it.
+func (s *Source) releaseBuffer(read *block) {
+	if read.borrowCount.Add(-1) >= 0 {
+		return
+	}
 	if cap(read.buffer) >= s.getBlockSize(s.locations[read.start].fileIndex) {
 		blockBuffers.Put(new(read.buffer))
 	}
-	read.data, read.buffer = nil, nil
+	read.buffer = nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -51,9 +52,7 @@ func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 		for segmentIndex := range reader.ListSegmentPieceCounts() {
 			<-reader.WatchSegment(segmentIndex)
 			for _, expected := range reader.GetHashes(segmentIndex) {
-				data := make([]byte, source.Layout.Pieces[pieceIndex].Size)
-				require.True(t, reader.CopyPiece(pieceIndex, data))
-				require.Equal(t, expected, manifest.BLAKE3.HashPiece(data))
+				require.Equal(t, expected, manifest.BLAKE3.HashPiece(clonePiece(reader, pieceIndex)))
 				pieceIndex++
 			}
 			reader.ReleaseSegment(segmentIndex)
@@ -62,14 +61,12 @@ func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 		require.Len(t, source.Layout.Pieces, pieceIndex)
 		require.Equal(t, source.ListedBytes, readBytes.Load())
 
-		data := make([]byte, MinPieceSize)
-		require.False(t, reader.CopyPiece(0, data))
+		require.Nil(t, clonePiece(reader, 0))
 		rereader, err := reader.NewRereader([]int{0})
 		require.NoError(t, err)
 		require.NoError(t, rereader.Run(t.Context()))
-		require.False(t, rereader.CopyPiece(1, data))
-		require.True(t, rereader.CopyPiece(0, data))
-		require.Equal(t, reader.GetHashes(0)[0], manifest.BLAKE3.HashPiece(data), "a released piece is read again")
+		require.Nil(t, clonePiece(rereader, 1))
+		require.Equal(t, reader.GetHashes(0)[0], manifest.BLAKE3.HashPiece(clonePiece(rereader, 0)), "a released piece is read again")
 	})
 }
 
@@ -83,5 +80,33 @@ func TestReaderFailsIfFileChangesDuringPause(t *testing.T) {
 		require.NoError(t, os.Truncate(source.listing.tree.(directoryTree).resolvePath("large"), source.ListedBytes))
 		reader.DiscardPieces()
 		require.ErrorIs(t, group.Wait(), ErrSourceChanged)
+	})
+}
+
+func clonePiece(reader *Reader, index int) []byte {
+	data, release := reader.BorrowPiece(index)
+	defer release()
+	return slices.Clone(data)
+}
+
+func TestBorrowedPieceOutlivesItsSegment(t *testing.T) {
+	source, _ := openLargeSource(t)
+	synctest.Test(t, func(t *testing.T) {
+		reader := source.NewReader()
+		var group errgroup.Group
+		group.Go(func() error { return reader.Run(t.Context()) })
+		synctest.Wait()
+		borrowed := map[int][]byte{}
+		for index := 0; index < int(reader.GetReadBytes())/MinPieceSize; index += blockSize / MinPieceSize {
+			data, release := reader.BorrowPiece(index)
+			t.Cleanup(release)
+			borrowed[index] = data
+		}
+		reader.DiscardPieces()
+		require.NoError(t, group.Wait())
+		require.NotEmpty(t, borrowed)
+		for index, data := range borrowed {
+			require.Equal(t, reader.hashes[index], manifest.BLAKE3.HashPiece(data))
+		}
 	})
 }
