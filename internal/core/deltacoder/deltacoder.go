@@ -26,8 +26,8 @@ import (
 const maxBasePieceReads = 64
 
 // EncodingRevision is part of a coder's ID, and rises whenever decoders must know a new kind of block.
-// Nodes of different revisions then exchange plain pieces. Revision 1 added the low-rank term, and 2 the sparse block.
-const EncodingRevision = 2
+// Nodes of different revisions then exchange plain pieces. Revision 1 added the low-rank term, 2 the sparse block, and 3 the fast block.
+const EncodingRevision = 3
 
 // Base is a local release that deltas refer to.
 type Base struct {

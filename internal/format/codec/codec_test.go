@@ -17,6 +17,8 @@ import (
 
 var weightsPattern = flag.String("weights", "", "glob pattern of model files that BenchmarkCodec measures as well")
 
+var benchmarkVersion = flag.Int("version", waveletVersion, "version of the encoding that BenchmarkCodec measures")
+
 var generatedKinds = []synthetic.Kind{synthetic.KindRandom, synthetic.KindBF16, synthetic.KindFP16, synthetic.KindFP32}
 
 func generateData(kind synthetic.Kind, size int, seed uint64) []byte {
@@ -25,9 +27,13 @@ func generateData(kind synthetic.Kind, size int, seed uint64) []byte {
 	return data
 }
 
-// checkRoundTrip returns the size of piece on the wire.
+// checkRoundTrip returns the size of piece on the wire, in the version in which it is larger.
 func checkRoundTrip(t require.TestingT, piece []byte) int {
-	encoded, isSmaller := Encode(nil, piece)
+	return max(checkVersionRoundTrip(t, piece, streamVersion), checkVersionRoundTrip(t, piece, waveletVersion))
+}
+
+func checkVersionRoundTrip(t require.TestingT, piece []byte, version byte) int {
+	encoded, isSmaller := encodePiece(nil, piece, version)
 	if !isSmaller {
 		require.Empty(t, encoded)
 		return len(piece)
@@ -153,6 +159,8 @@ func FuzzDecode(f *testing.F) {
 	} {
 		encoded, _ := Encode(nil, piece)
 		f.Add(encoded, uint32(len(piece)))
+		encoded, _ = encodePiece(nil, piece, waveletVersion)
+		f.Add(encoded, uint32(len(piece)))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, size uint32) {
 		size %= 3 * blockSize
@@ -196,8 +204,8 @@ func benchmarkDataset(b *testing.B, name string, data []byte) {
 		pieces, buffer := slices.Collect(slices.Chunk(data, pieceSize)), make([]byte, pieceSize)
 		encodedPieces, wireSize := make([][]byte, len(pieces)), 0
 		for index, piece := range pieces {
-			encodedPieces[index], _ = Encode(nil, piece)
-			wireSize += checkRoundTrip(b, piece)
+			encodedPieces[index], _ = encodePiece(nil, piece, byte(*benchmarkVersion))
+			wireSize += checkVersionRoundTrip(b, piece, byte(*benchmarkVersion))
 		}
 		runOperation := func(operation string, processPiece func(index int)) {
 			b.Run(fmt.Sprintf("%s/%dKiB/%s", name, pieceSize>>10, operation), func(b *testing.B) {
@@ -211,7 +219,7 @@ func benchmarkDataset(b *testing.B, name string, data []byte) {
 				b.ReportMetric(float64(wireSize)/float64(len(data)), "ratio")
 			})
 		}
-		runOperation("encode", func(index int) { Encode(buffer, pieces[index]) })
+		runOperation("encode", func(index int) { encodePiece(buffer, pieces[index], byte(*benchmarkVersion)) })
 		if wireSize < len(data) {
 			runOperation("decode", func(index int) {
 				_ = Decode(buffer[:len(pieces[index])], encodedPieces[index]) // Fails at once for a raw piece.

@@ -3,6 +3,8 @@ package codec
 import (
 	"encoding/binary"
 	"io"
+
+	"rackswarm/internal/format/codec/wavelet"
 )
 
 // Cursor is the unread part of an encoded piece. Its methods fail with
@@ -36,4 +38,31 @@ func (c *Cursor) ReadLengthPrefixed() ([]byte, error) {
 	}
 	*c = (*c)[prefixSize:]
 	return c.ReadBytes(length)
+}
+
+// AppendLengthPrefixed appends data to dst in the form that ReadLengthPrefixed reads.
+func AppendLengthPrefixed(dst, data []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
+}
+
+// ReadWaveletTree reads a length-prefixed tree of symbolCount symbols, and returns them in the memory of decoder.
+func (c *Cursor) ReadWaveletTree(decoder *wavelet.Decoder, symbolCount int) ([]byte, error) {
+	encoded, err := c.ReadLengthPrefixed()
+	if err != nil {
+		return nil, err
+	}
+	return decoder.Decode(encoded, symbolCount)
+}
+
+// ReadPlainBytes fills dst from a length-prefixed payload, which is raw if it has the length of dst, and otherwise encoded.
+func (c *Cursor) ReadPlainBytes(dst []byte) error {
+	payload, err := c.ReadLengthPrefixed()
+	if err != nil {
+		return err
+	}
+	if len(payload) != len(dst) {
+		return Decode(dst, payload)
+	}
+	copy(dst, payload)
+	return nil
 }

@@ -18,6 +18,7 @@ var (
 	basePath      = flag.String("base", "", "model file that BenchmarkDelta uses as the base, instead of generated weights")
 	successorPath = flag.String("successor", "", "model file with the layout of -base, which BenchmarkDelta encodes")
 	coreCount     = flag.Int("cores", 4, "core count from which BenchmarkDelta selects ranks")
+	isFast        = flag.Bool("fast", false, "whether BenchmarkDelta measures EncodeFast instead of Encode")
 )
 
 // pieceJob is one piece of a file, with its base and encoding.
@@ -74,10 +75,14 @@ func BenchmarkDelta(b *testing.B) {
 
 func measurePair(b *testing.B, name string, successor, base []byte) {
 	b.Helper()
+	encodePiece := (*Encoder).Encode
+	if *isFast {
+		encodePiece = (*Encoder).EncodeFast
+	}
 	for _, pieceSize := range []int{64 << 10, 1 << 20} {
 		jobs, buffer, encodedSize := cutJobs(b, name, successor, base, pieceSize), make([]byte, pieceSize), 0
 		for index, job := range jobs {
-			jobs[index].encoded, _ = NewEncoder(*coreCount).Encode(nil, job.piece, job.base, job.spans)
+			jobs[index].encoded, _ = encodePiece(NewEncoder(*coreCount), nil, job.piece, job.base, job.spans)
 			encodedSize += checkDecoding(b, jobs[index].encoded, job.piece, job.base)
 		}
 		measureRate := func(operation string, processJob func(job *pieceJob)) {
@@ -101,7 +106,7 @@ func measurePair(b *testing.B, name string, successor, base []byte) {
 				b.ReportMetric(float64(encodedSize)/float64(len(base)), "ratio")
 			})
 		}
-		measureRate("encode", func(job *pieceJob) { NewEncoder(*coreCount).Encode(buffer, job.piece, job.base, job.spans) })
+		measureRate("encode", func(job *pieceJob) { encodePiece(NewEncoder(*coreCount), buffer, job.piece, job.base, job.spans) })
 		measureRate("decode", func(job *pieceJob) { _ = decodeAnyEncoding(buffer[:len(job.piece)], job.encoded, job.base) })
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"rackswarm/internal/format/codec"
+	"rackswarm/internal/format/deltacodec/fastblock"
 )
 
 // decoder is the reusable memory of one Decode call.
@@ -21,6 +22,7 @@ type decoder struct {
 	nonzeros   []byte
 	codes      []byte // the payload of a sparse block, with padding
 	prediction prediction
+	fast       fastblock.Decoder
 }
 
 var decoderPool = sync.Pool{New: func() any { return &decoder{group: group{kernels: fastestKernels}} }}
@@ -131,20 +133,14 @@ func (d *decoder) readBlockHeader(maxSize int, previousTag byte) (tag byte, _ in
 func (d *decoder) decodeBlock(tag byte, block, base []byte) error {
 	switch tag {
 	case blockPlain:
-		payload, err := d.input.ReadLengthPrefixed()
-		if err != nil {
-			return err
-		}
-		if len(payload) != len(block) {
-			return codec.Decode(block, payload)
-		}
-		copy(block, payload)
-		return nil
+		return d.input.ReadPlainBytes(block)
 	case blockCopy:
 		copy(block, base)
 		return nil
 	case blockDifference:
 		return d.decodeDifferenceBlock(block, base)
+	case blockFast:
+		return d.fast.Decode(block, base, &d.input)
 	case blockSparse:
 		return d.decodeSparseBlock(block, base)
 	default:

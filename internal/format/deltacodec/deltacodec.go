@@ -14,6 +14,8 @@
 // loops run on vector instructions. kernels.go defines them in portable Go, and
 // the AVX2 and AVX-512 versions produce the same bytes.
 //
+// EncodeFast replaces that stream with the blocks of package fastblock.
+//
 // Decode accepts untrusted input: it takes time linear in the size of the piece,
 // and never writes outside its destination. The encoding has no checksum, because
 // the caller verifies the decoded piece.
@@ -24,9 +26,9 @@ package deltacodec
 import "rackswarm/internal/format/chunking/layout"
 
 const (
-	// formatVersion is the first byte of a delta. Package codec starts with 1.
+	// formatVersion is the first byte of a delta. Package codec starts with 1 or 3.
 	formatVersion = 2
-	// maxBlockSize and minBlockSize bound the decoded bytes of a copy, difference or sparse block.
+	// maxBlockSize and minBlockSize bound the decoded bytes of a copy, difference, sparse or fast block.
 	maxBlockSize = 64 << 10
 	minBlockSize = 64
 )
@@ -38,6 +40,7 @@ const (
 	blockDifference = 2 // A differenceHeader and rANS words follow.
 	blockPrediction = 3 // A low-rank term changes the base of the blocks that follow.
 	blockSparse     = 4 // A sparseHeader and the codes of the changed elements follow.
+	blockFast       = 5 // An encoding of package fastblock follows.
 )
 
 // Span is a range of a piece for which the base holds the previous values.

@@ -301,6 +301,7 @@ func TestRoundTripOfArbitraryValuesAndSpans(t *testing.T) {
 			offset += span.Size + rapid.IntRange(0, 70).Draw(t, "gap")
 		}
 		checkRoundTrip(t, piece, base, spans...)
+		checkFastRoundTrip(t, piece, base, spans...)
 	})
 }
 
@@ -315,9 +316,11 @@ func checkNoAllocation(t *testing.T, piece, base []byte, spans ...Span) {
 	e, d := newPieceEncoder(fastestKernels), &decoder{group: group{kernels: fastestKernels}}
 	e.budget = unlimitedBudget
 	require.Zero(t, testing.AllocsPerRun(5, func() {
-		encoded, _ := e.encodePiece(buffer, piece, base, spans)
-		if err := d.decodePiece(decoded, encoded, base); err != nil {
-			t.Fatal(err)
+		for _, e.isFast = range [...]bool{false, true} {
+			encoded, _ := e.encodePiece(buffer, piece, base, spans)
+			if err := d.decodePiece(decoded, encoded, base); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}))
 }
@@ -344,6 +347,8 @@ func FuzzDecode(f *testing.F) {
 		}
 		copy(piece[1000:], base[1000:])
 		encoded, _ := encodeWithoutTerm(piece, base, []Span{{Offset: 8, Size: 992, Type: format.elementType}, {Offset: 1000, Size: 200}})
+		f.Add(encoded, uint8(index))
+		encoded, _ = NewEncoder(0).EncodeFast(nil, piece, base, []Span{{Size: size, Type: format.elementType}})
 		f.Add(encoded, uint8(index))
 		bases = append(bases, base)
 	}

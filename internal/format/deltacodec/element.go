@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/format/chunking/layout"
+	"rackswarm/internal/format/deltacodec/fastblock"
 )
 
 // signBit marks a negative value. The kernels hold every element type as a
@@ -21,6 +22,7 @@ const maxDroppedBits = 16
 // float without exponent bits.
 type elementFormat struct {
 	elementType  layout.ElementType
+	fastFormat   fastblock.Format
 	size         int // in bytes
 	exponentBits uint32
 	mantissaBits uint32
@@ -31,13 +33,13 @@ type elementFormat struct {
 
 // elementFormats is indexed by differenceHeader.formatIndex.
 var elementFormats = [...]elementFormat{
-	{elementType: layout.BF16, size: 2, exponentBits: 8, mantissaBits: 7},
-	{elementType: layout.FP16, size: 2, exponentBits: 5, mantissaBits: 10},
-	{elementType: layout.FP32, size: 4, exponentBits: 8, mantissaBits: 23},
-	{elementType: layout.Int8, size: 1, mantissaBits: 7, negativeFlip: 0x7f << 24},
-	{elementType: layout.Uint8, size: 1, mantissaBits: 7, negativeFlip: 0x7f << 24, signFlip: signBit},
-	{elementType: layout.FP8E4M3, size: 1, exponentBits: 4, mantissaBits: 3},
-	{elementType: layout.FP8E5M2, size: 1, exponentBits: 5, mantissaBits: 2},
+	{elementType: layout.BF16, fastFormat: fastblock.BF16, size: 2, exponentBits: 8, mantissaBits: 7},
+	{elementType: layout.FP16, fastFormat: fastblock.FP16, size: 2, exponentBits: 5, mantissaBits: 10},
+	{elementType: layout.FP32, fastFormat: fastblock.FP32, size: 4, exponentBits: 8, mantissaBits: 23},
+	{elementType: layout.Int8, fastFormat: fastblock.Bytes, size: 1, mantissaBits: 7, negativeFlip: 0x7f << 24},
+	{elementType: layout.Uint8, fastFormat: fastblock.Bytes, size: 1, mantissaBits: 7, negativeFlip: 0x7f << 24, signFlip: signBit},
+	{elementType: layout.FP8E4M3, fastFormat: fastblock.Bytes, size: 1, exponentBits: 4, mantissaBits: 3},
+	{elementType: layout.FP8E5M2, fastFormat: fastblock.Bytes, size: 1, exponentBits: 5, mantissaBits: 2},
 }
 
 // findFormatIndex returns -1 for a type that has no format.

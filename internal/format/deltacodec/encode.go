@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/codec"
+	"rackswarm/internal/format/deltacodec/fastblock"
 	"rackswarm/internal/format/deltacodec/lowrank"
 )
 
@@ -40,6 +41,10 @@ type pieceEncoder struct {
 	sample, baseSample     []byte
 	nonzeros, baseNonzeros []byte
 
+	// isFast selects fast blocks instead of difference blocks, and codec.EncodeFast.
+	isFast bool
+	fast   fastblock.Encoder
+
 	sparse     sparseEncoder
 	budget     budget
 	shape      shapeDetector
@@ -64,17 +69,35 @@ func newPieceEncoder(kernels *kernelSet) *pieceEncoder {
 func (e *Encoder) Encode(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
 	memory := encoderPool.Get().(*pieceEncoder)
 	defer encoderPool.Put(memory)
-	memory.budget = computeBudget(e.coreCount, e.output.estimateLinkRate(time.Now()))
+	memory.isFast, memory.budget = false, computeBudget(e.coreCount, e.output.estimateLinkRate(time.Now()))
 	if encoded, isSmaller = memory.encodePiece(dst, piece, base, spans); isSmaller {
 		e.output.addBytes(len(encoded))
 	}
 	return encoded, isSmaller
 }
 
+// EncodeFast is Encode for links that are faster than Encode. Its result has no low-rank
+// term and no difference block, and falls back to codec.EncodeFast.
+func (e *Encoder) EncodeFast(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
+	memory := encoderPool.Get().(*pieceEncoder)
+	defer encoderPool.Put(memory)
+	memory.isFast = true
+	encoded, isSmaller = memory.encodePiece(dst, piece, base, spans)
+	e.output.addBytes(len(encoded))
+	return encoded, isSmaller
+}
+
+func (e *pieceEncoder) encodePlain(dst, data []byte) (encoded []byte, isSmaller bool) {
+	if e.isFast {
+		return codec.EncodeFast(dst, data)
+	}
+	return codec.Encode(dst, data)
+}
+
 func (e *pieceEncoder) encodePiece(dst, piece, base []byte, spans []Span) (encoded []byte, isSmaller bool) {
 	bodySize := len(piece) - seedSize
 	if bodySize < minBlockSize {
-		return codec.Encode(dst, piece)
+		return e.encodePlain(dst, piece)
 	}
 	dst = slices.Grow(dst[:0], len(piece))
 	e.piece, e.encodedStart = piece, bodySize
@@ -87,7 +110,7 @@ func (e *pieceEncoder) encodePiece(dst, piece, base []byte, spans []Span) (encod
 		e.encodeSpan(span, base)
 	}
 	if e.encodedStart == bodySize {
-		return codec.Encode(dst, piece)
+		return e.encodePlain(dst, piece)
 	}
 	e.prependPlainBlock(0)
 	e.stream.position = len(e.words)
@@ -95,7 +118,7 @@ func (e *pieceEncoder) encodePiece(dst, piece, base []byte, spans []Span) (encod
 	e.prependBytes(e.words[e.stream.position:])
 	e.prependBytes([]byte{formatVersion})
 	if e.position < 0 || e.isPlainSmaller(piece, len(e.output)-e.position) {
-		return codec.Encode(dst, piece)
+		return e.encodePlain(dst, piece)
 	}
 	return append(dst, e.output[e.position:]...), true
 }
@@ -105,7 +128,7 @@ func (e *pieceEncoder) isPlainSmaller(data []byte, size int) (isSmaller bool) {
 	if size >= len(data) || size < codec.EstimateMinSize(data) {
 		return size >= len(data)
 	}
-	e.plain, isSmaller = codec.Encode(e.plain, data)
+	e.plain, isSmaller = e.encodePlain(e.plain, data)
 	return isSmaller && len(e.plain) <= size
 }
 
@@ -130,7 +153,7 @@ func (e *pieceEncoder) prependPlainBlock(start int) {
 	}
 	payload := e.piece[start:e.encodedStart]
 	var isSmaller bool
-	if e.plain, isSmaller = codec.Encode(e.plain, payload); isSmaller {
+	if e.plain, isSmaller = e.encodePlain(e.plain, payload); isSmaller {
 		payload = e.plain
 	}
 	e.prependBlock(blockPlain, start, binary.AppendUvarint(make([]byte, 0, 16), uint64(len(payload))), payload)
@@ -139,7 +162,7 @@ func (e *pieceEncoder) prependPlainBlock(start int) {
 // encodeSpan prepends the blocks of span, with a prediction for its whole rows if that is smaller.
 func (e *pieceEncoder) encodeSpan(span Span, base []byte) {
 	end, shaped := span.Offset+span.Size, span
-	if isSparse(e.piece[span.Offset:end], base[span.Offset:end]) {
+	if e.isFast || isSparse(e.piece[span.Offset:end], base[span.Offset:end]) {
 		e.encodeBlocks(span.Offset, base[span.Offset:end], span.Type)
 		return
 	}
@@ -200,7 +223,7 @@ func (e *pieceEncoder) encodeBlocks(start int, base []byte, elementType layout.E
 	}
 }
 
-// encodeBlock prepends the bytes from start that correspond to base as a copy, sparse or
+// encodeBlock prepends the bytes from start that correspond to base as a copy, sparse, fast or
 // difference block, if that is their smallest form. Otherwise they join the next plain block.
 func (e *pieceEncoder) encodeBlock(start int, base []byte, elementType layout.ElementType) {
 	end := start + len(base)
@@ -223,6 +246,15 @@ func (e *pieceEncoder) encodeBlock(start int, base []byte, elementType layout.El
 		return
 	}
 	block, states := e.piece[start:end], e.stream.states
+	if e.isFast {
+		// The comparison costs a tenth of the encoding, and encodePiece repeats it for the whole piece.
+		payload := e.fast.Encode(elementFormats[formatIndex].fastFormat, block, base[:len(block)])
+		if len(payload) < len(block)/2 || !e.isPlainSmaller(block, len(payload)) {
+			e.prependPlainBlock(end)
+			e.prependBlock(blockFast, start, nil, payload)
+		}
+		return
+	}
 	header, size := e.encodeDifferences(formatIndex, block, base[:len(block)])
 	if e.isPlainSmaller(block, size) {
 		e.stream.states = states

@@ -196,7 +196,7 @@ func (e *pieceEncoder) encodeSparseBlock(start int, base []byte, formatIndex int
 		return false
 	}
 	header, payload := e.sparse.encodeChanges(offsets, block, base, elementSize)
-	if len(payload)*smallSparseDivisor > len(block) && float64(len(payload)) > e.estimateDifferenceSize(formatIndex, block, base) {
+	if !e.isFast && len(payload)*smallSparseDivisor > len(block) && float64(len(payload)) > e.estimateDifferenceSize(formatIndex, block, base) {
 		return false
 	}
 	parameters := binary.AppendUvarint(header.appendTo(make([]byte, 0, 16)), uint64(len(offsets)))
