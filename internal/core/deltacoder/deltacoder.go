@@ -111,8 +111,8 @@ func New(named record.DeltaBase, rank int, deltaMap *deltamap.Map, base Base, la
 	if base.IsComplete() {
 		c.rank = rank
 	}
-	for index, piece := range layout.Pieces {
-		ranges := c.findRanges(c.extents[index], piece.Size)
+	for index := range layout.Pieces {
+		ranges := c.findRanges(c.extents[index], layout.Pieces[index].Size)
 		c.codablePieces.SetTo(uint(index), len(ranges) > 0 && !slices.ContainsFunc(ranges, c.isRangeMissing))
 	}
 	return c, nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -28,37 +27,38 @@ func (s *Store) getManifestPath(digest manifest.Digest) string {
 	return filepath.Join(s.directory, digest.String()+manifestExtension)
 }
 
-// SaveManifest makes the view's content a stored release, which is not deleted while the view is
-// open. It returns once encoded is durable. If the disk is full, the error satisfies durable.IsOutOfSpace.
-func (v *View) SaveManifest(encoded []byte) error {
-	s, digest := v.store, manifest.ComputeDigest(encoded)
-	s.mutex.Lock()
+// SaveManifest makes the view's content a stored release, which is not deleted while the view is open.
+// It returns the digest of release once that is durable. If the disk is full, the error satisfies durable.IsOutOfSpace.
+func (v *View) SaveManifest(release *manifest.Manifest) (manifest.Digest, error) {
+	digest, size := release.MeasureEncoding()
+	v.store.mutex.Lock()
 	v.manifestDigest = digest
-	s.mutex.Unlock()
-	return v.writeWithEviction(int64(len(encoded)), int64(len(encoded)), func() error { return s.addRelease(digest, encoded) })
+	v.store.mutex.Unlock()
+	return digest, v.writeWithEviction(int64(size), int64(size), func() error { return v.store.addRelease(digest, release) })
 }
 
-func (s *Store) addRelease(digest manifest.Digest, encoded []byte) error {
+func (s *Store) addRelease(digest manifest.Digest, release *manifest.Manifest) error {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	// A file that is not in the catalog may be one whose sync has failed.
-	if _, err := s.readManifest(digest); err != nil || s.FindRelease(digest) == nil {
-		if err := s.writeManifest(encoded); err != nil {
+	if s.FindRelease(digest) == nil || s.loadRelease(digest) != nil {
+		if err := s.writeManifest(digest, release); err != nil {
 			return describeWriteError(err)
 		}
 	}
-	return s.registerRelease(digest, encoded)
+	s.registerRelease(digest, release)
+	return nil
 }
 
 // writeManifest requires catalogMutex.
-func (s *Store) writeManifest(encoded []byte) error {
+func (s *Store) writeManifest(digest manifest.Digest, release *manifest.Manifest) error {
 	temporaryPath := filepath.Join(s.directory, temporaryManifestName)
-	err := os.WriteFile(temporaryPath, encoded, fileMode)
+	err := writeEncoding(temporaryPath, release)
 	if err == nil {
 		err = s.syncPath(temporaryPath)
 	}
 	if err == nil {
-		path := s.getManifestPath(manifest.ComputeDigest(encoded))
+		path := s.getManifestPath(digest)
 		if err = os.Rename(temporaryPath, path); isCorruptMetadata(err) {
 			err = os.Rename(temporaryPath, path+spareSuffix)
 		}
@@ -69,37 +69,60 @@ func (s *Store) writeManifest(encoded []byte) error {
 	return s.syncPath(s.directory)
 }
 
-func (s *Store) readManifest(digest manifest.Digest) ([]byte, error) {
-	encoded, err := os.ReadFile(s.getManifestPath(digest))
-	if err != nil {
-		if spare, spareErr := os.ReadFile(s.getManifestPath(digest) + spareSuffix); !errors.Is(spareErr, fs.ErrNotExist) {
-			encoded, err = spare, spareErr
-		}
-	}
-	if err := errors.Join(err, s.options.injectReadError()); err != nil {
-		return nil, err
-	}
-	if manifest.ComputeDigest(encoded) != digest {
-		return nil, fmt.Errorf("manifest %.12s is damaged: %w", digest, manifest.ErrHashMismatch)
-	}
-	return encoded, nil
-}
-
-// registerRelease requires catalogMutex.
-func (s *Store) registerRelease(digest manifest.Digest, encoded []byte) error {
-	if s.FindRelease(digest) != nil {
-		return nil
-	}
-	parsed, err := manifest.Parse(encoded)
+func writeEncoding(path string, release *manifest.Manifest) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
 	if err != nil {
 		return err
 	}
-	view := s.newView(digest, parsed, nil)
-	view.LearnHashes(listHashes(parsed))
+	for chunk := range release.IterateEncoding(nil) {
+		if _, err = file.Write(chunk); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+// loadRelease checks a stored manifest, and adds it to the catalog if that lacks it. It requires catalogMutex.
+func (s *Store) loadRelease(digest manifest.Digest) error {
+	isParsed := s.FindRelease(digest) == nil
+	release, err := readManifest(s.getManifestPath(digest), digest, isParsed)
+	if err != nil && !errors.Is(err, manifest.ErrHashMismatch) {
+		if spare, spareErr := readManifest(s.getManifestPath(digest)+spareSuffix, digest, isParsed); !errors.Is(spareErr, fs.ErrNotExist) {
+			release, err = spare, spareErr
+		}
+	}
+	if err = errors.Join(err, s.options.injectReadError()); err == nil && isParsed {
+		s.registerRelease(digest, release)
+	}
+	return err
+}
+
+// readManifest only checks the digest of the file at path, and returns no manifest, unless isParsed is set.
+func readManifest(path string, digest manifest.Digest, isParsed bool) (*manifest.Manifest, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if !isParsed {
+		return nil, digest.VerifyStream(file)
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return manifest.ParseVerified(file, int(info.Size()), digest)
+}
+
+// registerRelease requires catalogMutex.
+func (s *Store) registerRelease(digest manifest.Digest, release *manifest.Manifest) {
+	if s.FindRelease(digest) != nil {
+		return
+	}
+	view := s.newStoredView(digest, release.DeduplicatePieces())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releases[digest] = view
-	return nil
 }
 
 // loadReleases adds the stored manifests to the catalog.
@@ -127,12 +150,11 @@ func (s *Store) checkManifests() (err error) {
 		if view != nil && index*manifestCheckPeriod != s.manifestCheckCount%(len(digests)*manifestCheckPeriod) {
 			continue
 		}
-		switch encoded, readErr := s.readManifest(digest); {
+		switch readErr := s.loadRelease(digest); {
 		case readErr == nil:
-			err = errors.Join(err, s.registerRelease(digest, encoded))
 		case view != nil:
 			s.options.Logger.Warn("stored manifest is damaged", "error", readErr)
-			err = errors.Join(err, s.writeManifest(view.layout.Marshal()))
+			err = errors.Join(err, s.writeManifest(digest, view.GetLayout()))
 		case isLost(readErr) || isCorruptMetadata(readErr):
 			s.options.Logger.Warn("stored manifest is damaged; its pieces stay as cache", "error", readErr)
 			err = errors.Join(err, s.removeManifest(digest))
@@ -183,7 +205,7 @@ func (s *Store) FindRelease(digest manifest.Digest) *View {
 // LoadManifest returns the encoded manifest of a stored release, or nil. It never waits for the disk.
 func (s *Store) LoadManifest(digest manifest.Digest) []byte {
 	if view := s.FindRelease(digest); view != nil {
-		return view.layout.Marshal()
+		return view.GetLayout().Marshal()
 	}
 	return nil
 }

@@ -125,7 +125,7 @@ func (v *View) planEviction(extraBytes int64) (usage *diskUsage, deleted []int, 
 	s.mutex.Lock()
 	isEvicted, neededBytes := v.isEvicted, v.missingBytes+v.sumPrecedingBytesLocked()
 	if !isEvicted {
-		v.reservedCount = len(v.entries)
+		v.reservedCount = len(v.entryIDs)
 	}
 	s.mutex.Unlock()
 	if isEvicted {

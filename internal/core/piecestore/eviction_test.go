@@ -65,7 +65,7 @@ func TestReleaseWhoseDeletionFreesNothingIsNotEvicted(t *testing.T) {
 func TestUploadEvictsNothingUntilItsReservationCoversEveryPiece(t *testing.T) {
 	o, huge := newFullOrigin(t), newSizedRelease(100, 100)
 	view := o.openUpload(huge, 30)
-	view.LearnHashes(listHashes(huge.Manifest))
+	view.LearnHashes(len(huge.Pieces))
 	deleted, err := view.planDeletions(o.measureUsage(0), 0)
 	require.Empty(t, deleted)
 	require.ErrorIs(t, err, retention.ErrUndecided)

@@ -29,8 +29,8 @@ func (s *Store) measurePacks() map[*pack]*packSpace {
 	for _, measured := range s.packs {
 		if !measured.hasTrimFailed {
 			spaces[measured] = &packSpace{owners: map[int]struct{}{}}
-			for _, piece := range measured.entries {
-				spaces[measured].remainingBytes += int64(recordHeaderSize + piece.location.size)
+			for piece := range s.iteratePieces(measured) {
+				spaces[measured].remainingBytes += int64(recordHeaderSize) + int64(piece.size)
 			}
 		}
 	}

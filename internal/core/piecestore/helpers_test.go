@@ -112,3 +112,9 @@ func measureAllocatedBytes(t *testing.T, directory string) (total int64) {
 	}
 	return total
 }
+
+func saveManifest(t *testing.T, view *View, release testRelease) {
+	t.Helper()
+	_, err := view.SaveManifest(release.Manifest)
+	require.NoError(t, err)
+}

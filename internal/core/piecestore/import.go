@@ -41,10 +41,10 @@ func (s *Store) ImportTrees(ctx context.Context, trees []Tree) error {
 	var groups []*fileGroup
 	groupsByContent := map[manifest.Digest]*fileGroup{}
 	for _, tree := range trees {
-		encoded := tree.Manifest.Marshal()
-		view := s.OpenManifestView(manifest.ComputeDigest(encoded), tree.Manifest, nil)
+		digest := tree.Manifest.ComputeDigest()
+		view := s.OpenManifestView(digest, tree.Manifest, nil)
 		defer view.Close()
-		if err := view.SaveManifest(encoded); err != nil {
+		if _, err := view.SaveManifest(tree.Manifest); err != nil {
 			return err
 		}
 		for _, file := range tree.Manifest.Files {
@@ -75,7 +75,7 @@ func (s *Store) checkImportSpace(trees []Tree) error {
 		}
 		s.mutex.Lock()
 		for _, piece := range tree.Manifest.Pieces {
-			if stored := s.entries[piece.Hash]; !isCounted[piece.Hash] && (stored == nil || stored.state == stateAbsent) {
+			if stored := s.entries.findEntry(piece.Hash); !isCounted[piece.Hash] && (stored == nil || stored.state == stateAbsent) {
 				needed, isCounted[piece.Hash] = needed.Add(getRecordSpace(piece.Size)), true
 			}
 		}
@@ -105,7 +105,7 @@ type treeImporter struct {
 	buffer []byte
 	// consumedSizes holds the size to which each group shrinks once the pieces in imported are durable.
 	consumedSizes map[*fileGroup]int64
-	imported      []*entry
+	imported      []reference
 	importedBytes int64
 }
 
@@ -133,7 +133,7 @@ func (i *treeImporter) importGroup(ctx context.Context, group *fileGroup) error 
 
 // importPiece stores the first intact copy of a piece, unless the store has one.
 func (i *treeImporter) importPiece(group *fileGroup, index int, offset int64) error {
-	stored, where, err := group.view.findPiece(index)
+	_, where, err := group.view.findPiece(index)
 	if err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (i *treeImporter) importPiece(group *fileGroup, index int, offset int64) er
 			return err
 		}
 	}
-	i.imported, i.importedBytes = append(i.imported, stored), i.importedBytes+int64(size)
+	i.imported, i.importedBytes = append(i.imported, reference{group.view, index}), i.importedBytes+int64(size)
 	return nil
 }
 
@@ -172,7 +172,7 @@ func (i *treeImporter) consumeFiles() error {
 	}
 	// Sync does not report a pack that failed before the call.
 	i.store.mutex.Lock()
-	isLost := slices.ContainsFunc(i.imported, func(imported *entry) bool { return imported.state != stateDurable })
+	isLost := slices.ContainsFunc(i.imported, func(imported reference) bool { return imported.view.getEntry(imported.index).state != stateDurable })
 	i.store.mutex.Unlock()
 	if isLost {
 		return errors.New("imported pieces were lost before they became durable")

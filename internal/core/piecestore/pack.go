@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -51,7 +52,9 @@ type pack struct {
 	compactedBytes   int64     // of the records that the last compactPack has rewritten
 
 	// Guarded by Store.mutex.
-	entries    map[manifest.Digest]*entry
+	entryIDs   []int32 // of its pieces, and of those removed since the last addPiece
+	pieceCount int
+	slot       int32 // its ID in Store.packSlots, while pieceCount is positive
 	withdrawn  []packRecord
 	hasGarbage bool
 	// hasTrimFailed is set if the last trimPack has failed.
@@ -70,7 +73,7 @@ func getFileVersion(info fs.FileInfo) fileVersion {
 func (s *Store) newPack(id uint64) *pack {
 	return &pack{
 		id: id, path: filepath.Join(s.directory, fmt.Sprintf("%010d%s", id, packExtension)),
-		writeTime: time.Now(), synced: make(chan struct{}), entries: map[manifest.Digest]*entry{},
+		writeTime: time.Now(), synced: make(chan struct{}),
 	}
 }
 
@@ -151,7 +154,7 @@ func decodeIndex(encoded []byte, version fileVersion) (records []packRecord, isV
 		return nil, false
 	}
 	for _, record := range records {
-		if record.Offset < 0 || record.Offset > version.Size || record.Size < 1 || record.getEnd() > version.Size {
+		if record.Offset < 0 || record.Offset > min(version.Size, math.MaxUint32) || record.Size < 1 || record.getEnd() > version.Size {
 			return nil, false
 		}
 	}

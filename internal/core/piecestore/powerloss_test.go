@@ -121,7 +121,7 @@ func TestPowerLossKeepsConfirmedPiecesAndClaimsNoOthers(t *testing.T) {
 	first, second := newTestRelease(1, 2, 3, 4, 5), newTestRelease(1, 6, 3, 7, 8, 9)
 	firstView := storeRelease(t, store, first)
 	recorder.confirmStep()
-	require.NoError(t, storeRelease(t, store, second).SaveManifest(second.Marshal()))
+	saveManifest(t, storeRelease(t, store, second), second)
 	recorder.confirmStep()
 	firstView.Close()
 	deleteCache(t, store)

@@ -6,17 +6,15 @@ import (
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
-
-	"rackswarm/internal/format/manifest"
 )
 
-// listPieceStarts returns, for each file of layout, the offset of each piece and then the file's size.
-func listPieceStarts(layout *manifest.Manifest) [][]int64 {
-	starts := make([][]int64, len(layout.Files))
-	for fileIndex, file := range layout.Files {
+// listPieceStarts returns, for each file, the offset of each piece and then the file's size.
+func (v *View) listPieceStarts() [][]int64 {
+	starts := make([][]int64, len(v.layout.Files))
+	for fileIndex, file := range v.layout.Files {
 		starts[fileIndex] = make([]int64, len(file.Pieces)+1)
 		for position, index := range file.Pieces {
-			starts[fileIndex][position+1] = starts[fileIndex][position] + int64(layout.Pieces[index].Size)
+			starts[fileIndex][position+1] = starts[fileIndex][position] + int64(v.getPieceSize(int(index)))
 		}
 	}
 	return starts
@@ -49,9 +47,9 @@ func (v *View) ReadRange(fileIndex int, offset int64, data []byte) error {
 func (v *View) GetHeldPieces() *bitset.BitSet {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
-	held := bitset.New(uint(len(v.layout.Pieces)))
-	for index, stored := range v.entries {
-		held.SetTo(uint(index), stored.state != stateAbsent)
+	held := bitset.New(uint(v.pieceCount))
+	for index := range v.entryIDs {
+		held.SetTo(uint(index), v.getEntry(index).state != stateAbsent)
 	}
 	return held
 }

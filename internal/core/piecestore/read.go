@@ -27,7 +27,7 @@ func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if where.pack == nil || where.size != v.layout.Pieces[index].Size {
+	if where.pack == nil || where.size != v.getPieceSize(index) {
 		return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
 	}
 	data := slices.Grow(buffer[:0], where.size)[:where.size]
@@ -41,7 +41,7 @@ func (v *View) ReadPiece(index int, buffer []byte) ([]byte, error) {
 	case !isDamage(err):
 		return nil, fmt.Errorf("read piece %d: %w", index, err)
 	}
-	v.store.withdrawDamaged(stored, where, err)
+	v.store.withdrawDamaged(stored.hash, where, err)
 	return nil, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)
 }
 
@@ -81,10 +81,11 @@ func isCorruptMetadata(err error) bool {
 	return errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
 }
 
-// withdrawDamaged withdraws damaged, unless it has left where.
-func (s *Store) withdrawDamaged(damaged *entry, where location, cause error) {
+// withdrawDamaged withdraws the piece with hash, unless it has left where.
+func (s *Store) withdrawDamaged(hash manifest.Digest, where location, cause error) {
 	s.mutex.Lock()
-	isCurrent := damaged.location == where
+	damaged := s.entries.findEntry(hash)
+	isCurrent := damaged != nil && s.getLocation(damaged) == where
 	if isCurrent {
 		s.withdrawPiece(damaged)
 	}

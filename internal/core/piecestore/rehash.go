@@ -41,10 +41,7 @@ func (v *View) rehashPiece(index int, since time.Time, buffer *[]byte) error {
 	if err != nil || where.pack == nil {
 		return err
 	}
-	s.mutex.Lock()
-	isVerified := stored.verifiedTime.After(since)
-	s.mutex.Unlock()
-	if isVerified {
+	if stored.verifiedAt > max(convertToClock(since), 0) {
 		return nil
 	}
 	*buffer = slices.Grow((*buffer)[:0], where.size)[:where.size]
@@ -53,13 +50,15 @@ func (v *View) rehashPiece(index int, since time.Time, buffer *[]byte) error {
 	}
 	switch {
 	case isDamage(err):
-		s.withdrawDamaged(stored, where, err)
+		s.withdrawDamaged(stored.hash, where, err)
 	case err != nil:
 		return fmt.Errorf("rehash piece %d: %w", index, err)
 	default:
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		stored.verifiedTime = startTime
+		if current := s.entries.findEntry(stored.hash); current != nil {
+			current.verifiedAt = convertToClock(startTime)
+		}
 	}
 	return nil
 }

@@ -70,12 +70,12 @@ func (v *View) Reserve() error {
 	s.mutex.Lock()
 	v.isUpload, s.reservationTime = true, time.Now()
 	// Planning visits every piece, so the last measurement spares it until the last hash.
-	if len(v.entries) < len(v.layout.Pieces) {
+	if len(v.entryIDs) < len(v.layout.Pieces) {
 		freeBytes += s.evictableBytes
 	}
 	isGranted := !v.isEvicted && (v.missingBytes == 0 || v.missingBytes+v.sumPrecedingBytesLocked() <= freeBytes)
 	if isGranted {
-		v.reservedCount = len(v.entries)
+		v.reservedCount = len(v.entryIDs)
 	}
 	s.mutex.Unlock()
 	if isGranted {
@@ -117,7 +117,7 @@ func (v *View) writeWithEviction(sizeBytes, extraBytes int64, write func() error
 	s.mutex.Lock()
 	isEvicted := v.isEvicted
 	if !v.isUpload && sizeBytes > extraBytes {
-		v.reservedCount = len(v.entries)
+		v.reservedCount = len(v.entryIDs)
 	}
 	s.mutex.Unlock()
 	if isEvicted {

@@ -53,7 +53,7 @@ func newFullOrigin(t *testing.T) *fullOrigin {
 func commitRelease(t *testing.T, store *Store, release testRelease) {
 	t.Helper()
 	view := storeRelease(t, store, release)
-	require.NoError(t, view.SaveManifest(release.Marshal()))
+	saveManifest(t, view, release)
 	view.Close()
 }
 
@@ -67,7 +67,7 @@ func (o *fullOrigin) openUpload(release testRelease, knownCount int) *View {
 	o.addEntry(release, retention.ClassUpload)
 	view := o.OpenView(release.getDigest(), release.Manifest, nil)
 	view.AllowLastCopyEviction()
-	view.LearnHashes(listHashes(release.Manifest)[:knownCount])
+	view.LearnHashes(knownCount)
 	require.NoError(o.t, view.Reserve())
 	return view
 }
@@ -118,7 +118,7 @@ func TestUploadThatTurnsOutTooLargeDisturbsNothing(t *testing.T) {
 	hugeView := o.openUpload(huge, 40)
 	require.ErrorIs(t, huge.writePieces(hugeView, 40), retention.ErrUndecided)
 	require.ErrorIs(t, earlier.writePieces(earlierView, 20), retention.ErrUndecided)
-	hugeView.LearnHashes(listHashes(huge.Manifest))
+	hugeView.LearnHashes(len(huge.Pieces))
 	require.ErrorIs(t, hugeView.Reserve(), syscall.ENOSPC)
 	hugeView.Close()
 	_, lost := earlierView.TakeChanges()

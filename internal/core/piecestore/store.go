@@ -87,7 +87,9 @@ type Store struct {
 	manifestCheckCount int
 
 	mutex        sync.Mutex
-	entries      map[manifest.Digest]*entry // the stored pieces, and those that a view refers to
+	entries      entryTable // the stored pieces, and those that a view refers to
+	packSlots    arena[*pack]
+	viewSlots    arena[*View]
 	packs        map[uint64]*pack
 	idlePacks    []*pack // open for appending, and not in use
 	lastPackID   uint64
@@ -126,7 +128,6 @@ func Open(directory string, options Options) (*Store, error) {
 		writerSlots: semaphore.NewWeighted(maxWriterCount),
 		syncSlots:   semaphore.NewWeighted(maxWriterCount),
 		rehashSlot:  semaphore.NewWeighted(1),
-		entries:     map[manifest.Digest]*entry{},
 		packs:       map[uint64]*pack{},
 	}
 	err := s.createDirectory()

@@ -48,18 +48,14 @@ func TestSpaceFollowsNewPieces(t *testing.T) {
 func TestDraftFindsPiecesAsHashesArrive(t *testing.T) {
 	store, next := openStore(t, t.TempDir(), Options{}), newTestRelease(1, 9, 9, 2)
 	storeRelease(t, store, newTestRelease(1, 2))
-	var hashes []manifest.Digest
-	for _, piece := range next.Pieces {
-		hashes = append(hashes, piece.Hash)
-	}
 	draft := store.OpenView(manifest.Digest{1}, next.Manifest, nil)
-	draft.LearnHashes(hashes[:3])
+	draft.LearnHashes(3)
 	acquired, _ := draft.TakeChanges()
 	require.Equal(t, []int{0}, acquired)
 	require.ErrorContains(t, next.writePiece(draft, 3), "out of range")
 
 	require.NoError(t, next.writePiece(draft, 1))
-	draft.LearnHashes(hashes)
+	draft.LearnHashes(4)
 	acquired, _ = draft.TakeChanges()
 	require.Equal(t, []int{2, 3}, acquired, "the written piece itself is not reported")
 	require.Equal(t, Progress{TotalBytes: 4 * testPieceSize, KnownBytes: 4 * testPieceSize, HeldBytes: 4 * testPieceSize, DurableBytes: 2 * testPieceSize}, draft.GetProgress())
@@ -265,7 +261,7 @@ func FuzzParsePack(f *testing.F) {
 func TestFoundReleaseIsNotPinnedAndReportsItsDeletion(t *testing.T) {
 	store, release := openStore(t, t.TempDir(), Options{}), newTestRelease(1, 2)
 	view := storeRelease(t, store, release)
-	require.NoError(t, view.SaveManifest(release.Marshal()))
+	saveManifest(t, view, release)
 	view.Close()
 	found := store.FindRelease(release.getDigest())
 	require.True(t, found.GetHeldPieces().All())

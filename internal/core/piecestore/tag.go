@@ -25,19 +25,18 @@ func computeTag(data []byte) pieceTag {
 }
 
 // isIntact reports whether data is the piece stored. It hashes only a piece that has no tag yet.
-func (s *Store) isIntact(stored *entry, data []byte) bool {
+func (s *Store) isIntact(stored entry, data []byte) bool {
 	actual := computeTag(data)
-	s.mutex.Lock()
-	expected := stored.tag
-	s.mutex.Unlock()
-	if expected != (pieceTag{}) {
-		return actual == expected
+	if stored.tag != (pieceTag{}) {
+		return actual == stored.tag
 	}
 	if !stored.hash.MatchesPiece(data) {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stored.tag = actual
+	if current := s.entries.findEntry(stored.hash); current != nil {
+		current.tag = actual
+	}
 	return true
 }

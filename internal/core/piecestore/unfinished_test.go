@@ -13,7 +13,7 @@ func TestCompleteUploadIsEvictableUntilItsPublisherFinishesIt(t *testing.T) {
 	store.SetPolicy(retention.Policy{Entries: []retention.Entry{{ID: release.getDigest(), Class: retention.ClassUpload}}})
 	isEvictable := func() bool { return store.measureUsage(0).ComputeReclaimable(retention.ClassUpload).Bytes > 0 }
 	store.MarkUnfinished(release.getDigest())
-	require.NoError(t, storeRelease(t, store, release).SaveManifest(release.Marshal()))
+	saveManifest(t, storeRelease(t, store, release), release)
 	require.True(t, isEvictable())
 	store.MarkFinishing(release.getDigest())
 	require.False(t, isEvictable())

@@ -123,20 +123,21 @@ func (u *diskUsage) listAllocationsLocked() {
 		retainedFlags[index] = u.packSpaces != nil && u.policy.IsRetained(item.id)
 	}
 	isRetained := func(owner int) bool { return owner >= cacheItemCount && retainedFlags[owner] }
-	for _, piece := range u.store.entries {
+	for _, piece := range u.store.entries.iterateEntries() {
 		var allocation retention.Allocation
 		owners = owners[:0]
-		for _, user := range piece.references {
-			if owners = append(owners, u.owners[user.view]); piece.state == stateAbsent && user.index < user.view.reservedCount {
-				allocation.Reserved = getRecordSpace(user.view.layout.Pieces[user.index].Size)
+		for view, index := range u.store.iterateUsers(piece) {
+			if owners = append(owners, u.owners[view]); piece.state == stateAbsent && index < view.reservedCount {
+				allocation.Reserved = getRecordSpace(view.getPieceSize(index))
 			}
 		}
 		if piece.state != stateAbsent {
-			if allocation.Stored.Bytes = int64(piece.location.size); len(owners) == 0 {
+			if allocation.Stored.Bytes = int64(piece.size); len(owners) == 0 {
 				owners = append(owners, u.getCacheIndex(piece))
 			}
 			if u.packSpaces != nil {
-				allocation.Stored.Bytes = u.packSpaces[piece.location.pack].attributePiece(piece.location, owners, slices.ContainsFunc(owners, isRetained))
+				where := u.store.getLocation(piece)
+				allocation.Stored.Bytes = u.packSpaces[where.pack].attributePiece(where, owners, slices.ContainsFunc(owners, isRetained))
 			}
 		}
 		allocation.Owners = owners
@@ -148,8 +149,8 @@ func (u *diskUsage) listAllocationsLocked() {
 	for _, view := range u.store.openViews {
 		if view.reservedCount > 0 {
 			unknown := retention.Allocation{Owners: []int{u.owners[view]}}
-			for _, piece := range view.layout.Pieces[view.reservedCount:] {
-				unknown.Unknown = unknown.Unknown.Add(getRecordSpace(piece.Size))
+			for index := view.reservedCount; index < view.pieceCount; index++ {
+				unknown.Unknown = unknown.Unknown.Add(getRecordSpace(view.getPieceSize(index)))
 			}
 			allocations.Add(unknown)
 		}
@@ -158,7 +159,7 @@ func (u *diskUsage) listAllocationsLocked() {
 }
 
 func (u *diskUsage) getCacheIndex(piece *entry) int {
-	if piece.location.pack.writeTime.Before(u.cacheDeadline) {
+	if u.store.getLocation(piece).pack.writeTime.Before(u.cacheDeadline) {
 		return oldCacheIndex
 	}
 	return newCacheIndex
@@ -199,18 +200,22 @@ func (u *diskUsage) removePieces(index int) (freedBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	u.deleted = append(u.deleted, index)
-	isKept := func(user reference) bool {
-		owner, isMeasured := u.owners[user.view]
-		return !isMeasured || !slices.Contains(u.deleted, owner)
+	isKept := func(piece *entry) bool {
+		for view := range s.iterateUsers(piece) {
+			if owner, isMeasured := u.owners[view]; !isMeasured || !slices.Contains(u.deleted, owner) {
+				return true
+			}
+		}
+		return !piece.hasUsers() && u.getCacheIndex(piece) != index
 	}
-	for _, piece := range s.entries {
-		if piece.state == stateAbsent || slices.ContainsFunc(piece.references, isKept) || len(piece.references) == 0 && u.getCacheIndex(piece) != index {
+	for _, piece := range s.entries.iterateEntries() {
+		if piece.state == stateAbsent || isKept(piece) {
 			continue
 		}
-		for _, user := range piece.references {
-			user.view.isEvicted, user.view.reservedCount = user.view.isUpload, 0
+		for view := range s.iterateUsers(piece) {
+			view.isEvicted, view.reservedCount = view.isUpload, 0
 		}
-		freedBytes += int64(piece.location.size)
+		freedBytes += int64(piece.size)
 		s.removePiece(piece)
 	}
 	s.removedBytes += freedBytes

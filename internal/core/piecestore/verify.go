@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -90,7 +89,7 @@ func (s *Store) recheckWithdrawnRecords(owner *pack) {
 		err := s.readRecordFromDisk(where, data)
 		isIntact := err == nil && record.Hash.MatchesPiece(data)
 		s.mutex.Lock()
-		switch piece := s.entries[record.Hash]; {
+		switch piece := s.entries.findEntry(record.Hash); {
 		case isIntact:
 			s.addPiece(record.Hash, where, stateDurable, reference{})
 		case err != nil && !isLost(err) && (piece != nil && piece.state != stateDurable || piece == nil && s.hasUnreadableManifestLocked()):
@@ -113,18 +112,20 @@ func (s *Store) readRecordFromDisk(where location, data []byte) error {
 func (s *Store) replaceRecords(owner *pack, records []packRecord) (lostCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	lost := maps.Clone(owner.entries)
+	lost := make(map[*entry]struct{}, owner.pieceCount)
+	for stored := range s.iteratePieces(owner) {
+		lost[stored] = struct{}{}
+	}
 	for _, record := range records {
 		where := location{pack: owner, offset: record.Offset, size: int(record.Size)}
-		s.addPiece(record.Hash, where, stateDurable, reference{})
-		if s.entries[record.Hash].location == where {
-			delete(lost, record.Hash)
+		if added := s.addPiece(record.Hash, where, stateDurable, reference{}); s.getLocation(added) == where {
+			delete(lost, added)
 		}
 	}
-	for _, damaged := range lost {
+	for damaged := range lost {
 		s.withdrawPiece(damaged)
 	}
-	owner.hasGarbage = owner.hasGarbage || len(owner.entries) == 0
+	owner.hasGarbage = owner.hasGarbage || owner.pieceCount == 0
 	return len(lost)
 }
 

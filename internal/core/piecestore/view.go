@@ -5,20 +5,26 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"weak"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/sparse"
 )
 
 // View is the pieces of one release or draft. Unless it is an upload whose space a higher
 // priority needs, they are not removed until it is closed.
 type View struct {
-	store    *Store
-	id       manifest.Digest
-	layout   *manifest.Manifest
-	weights  []int64 // by piece index: its size times its number of extents
-	onChange func()
+	store *Store
+	id    manifest.Digest
+	slot  int32 // its ID in Store.viewSlots, until Close
+	// layout has no Pieces in the view of a stored release, which has pieceSizes and takes the hashes from its entries.
+	layout            *manifest.Manifest
+	pieceSizes        []int32
+	pieceCount        int
+	extraExtentCounts *sparse.Array[int32] // by piece index: its number of extents, minus 1
+	onChange          func()
 	// getPieceStarts caches listPieceStarts.
 	getPieceStarts func() [][]int64
 
@@ -31,7 +37,11 @@ type View struct {
 	unconfirmedDigests []manifest.Digest // for which Options.ConfirmReplicated has failed
 
 	// Guarded by Store.mutex.
-	entries        []*entry // by piece index, for the pieces whose hashes are known
+	entryIDs       []int32                         // by piece index, for the pieces whose hashes are known
+	nextUsers      []link                          // by piece index; see entry.firstUser
+	nextRepeats    *sparse.Array[int32]            // by piece index: another index of the piece that is in repeated, or 0 after the last
+	storedLayout   weak.Pointer[manifest.Manifest] // the last result of GetLayout for a stored release
+	closedLayout   *manifest.Manifest              // keeps storedLayout after Close
 	changed        *bitset.BitSet
 	changeCount    int64
 	progress       Progress
@@ -39,11 +49,10 @@ type View struct {
 	manifestDigest manifest.Digest // zero until SaveManifest
 
 	// Space, also guarded by Store.mutex.
-	isLearned     map[*entry]bool // nil once every hash is known
-	repeated      bitset.BitSet   // the indexes at which a draft has the piece of an earlier index
-	missingBytes  int64           // of the records of the distinct known pieces that are absent
-	reservedCount int             // the leading pieces whose space is reserved
-	unusableBytes int64           // that statfs showed as available when a write was refused
+	repeated      bitset.BitSet // the indexes at which a draft has the piece of an earlier index
+	missingBytes  int64         // of the records of the distinct known pieces that are absent
+	reservedCount int           // the leading pieces whose space is reserved
+	unusableBytes int64         // that statfs showed as available when a write was refused
 	isUpload      bool
 	isEvicted     bool // an upload has lost pieces, which its publisher does not send again
 }
@@ -69,58 +78,139 @@ func (s *Store) OpenView(id manifest.Digest, layout *manifest.Manifest, onChange
 }
 
 func (s *Store) newView(id manifest.Digest, layout *manifest.Manifest, onChange func()) *View {
+	pieceCount := len(layout.Pieces)
 	view := &View{
-		store: s, id: id, layout: layout, weights: make([]int64, len(layout.Pieces)), onChange: onChange,
-		changed: bitset.New(0), isLearned: map[*entry]bool{},
+		store: s, id: id, layout: layout, pieceCount: pieceCount, extraExtentCounts: sparse.NewArray[int32](pieceCount), onChange: onChange,
+		entryIDs: make([]int32, 0, pieceCount), nextUsers: make([]link, pieceCount), nextRepeats: sparse.NewArray[int32](pieceCount), changed: bitset.New(0),
 	}
-	view.getPieceStarts = sync.OnceValue(func() [][]int64 { return listPieceStarts(layout) })
+	view.getPieceStarts = sync.OnceValue(view.listPieceStarts)
+	listed := bitset.New(uint(pieceCount))
 	for _, file := range layout.Files {
 		for _, index := range file.Pieces {
-			view.weights[index] += int64(layout.Pieces[index].Size)
+			if listed.Test(uint(index)) {
+				view.extraExtentCounts.Set(int(index), view.extraExtentCounts.Get(int(index))+1)
+			}
+			listed.Set(uint(index))
 		}
 		view.progress.TotalBytes += file.Size
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view.slot = s.viewSlots.addValue(view)
 	return view
 }
+
+// newStoredView returns the view of a stored release. It does not keep release.Pieces in memory.
+func (s *Store) newStoredView(digest manifest.Digest, release *manifest.Manifest) *View {
+	view, sizes := s.newView(digest, release, nil), make([]int32, len(release.Pieces))
+	for index, piece := range release.Pieces {
+		sizes[index] = int32(piece.Size)
+	}
+	view.LearnHashes(len(release.Pieces))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view.layout = &manifest.Manifest{Files: release.Files, EmptyDirectories: release.EmptyDirectories}
+	view.pieceSizes, view.storedLayout = sizes, weak.Make(release)
+	return view
+}
+
+func (v *View) getPieceSize(index int) int {
+	if v.pieceSizes != nil {
+		return int(v.pieceSizes[index])
+	}
+	return v.layout.Pieces[index].Size
+}
+
+// getWeight returns the bytes of all extents of the piece at index.
+func (v *View) getWeight(index int) int64 {
+	return int64(v.getPieceSize(index)) * int64(1+v.extraExtentCounts.Get(index))
+}
+
+// getEntry requires Store.mutex.
+func (v *View) getEntry(index int) *entry { return v.store.entries.getEntry(v.entryIDs[index]) }
 
 // OpenManifestView is OpenView for a manifest, whose hashes are all known.
 func (s *Store) OpenManifestView(id manifest.Digest, release *manifest.Manifest, onChange func()) *View {
 	view := s.OpenView(id, release, onChange)
-	view.LearnHashes(listHashes(release))
+	view.LearnHashes(len(release.Pieces))
 	return view
 }
 
-func listHashes(release *manifest.Manifest) []manifest.Digest {
-	hashes := make([]manifest.Digest, len(release.Pieces))
-	for index, piece := range release.Pieces {
-		hashes[index] = piece.Hash
-	}
-	return hashes
-}
+// GetPieceCount returns the number of pieces in the result of GetLayout.
+func (v *View) GetPieceCount() int { return v.pieceCount }
 
-// GetLayout returns the manifest or draft layout that the view was opened with.
-func (v *View) GetLayout() *manifest.Manifest { return v.layout }
+// GetFileCount returns the number of files in the result of GetLayout.
+func (v *View) GetFileCount() int { return len(v.layout.Files) }
 
-// LearnHashes extends the view to hashes, which is a prefix of its pieces. Those that
-// are stored already appear in TakeChanges.
-func (v *View) LearnHashes(hashes []manifest.Digest) {
+// GetLayout returns the manifest or draft layout that the view was opened with. It
+// rebuilds that of a stored release, unless an earlier result is still in memory.
+func (v *View) GetLayout() *manifest.Manifest {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
-	for index := len(v.entries); index < len(hashes) && !v.isClosed; index++ {
-		learned := v.store.ensureEntry(hashes[index])
-		learned.references = append(learned.references, reference{v, index})
-		v.entries = append(v.entries, learned)
-		v.progress.KnownBytes += v.weights[index]
-		if v.repeated.SetTo(uint(index), v.isLearned[learned]); !v.isLearned[learned] {
-			v.missingBytes += getRecordSpace(v.layout.Pieces[index].Size).Bytes
+	return v.getLayoutLocked()
+}
+
+func (v *View) getLayoutLocked() *manifest.Manifest {
+	if v.pieceSizes == nil {
+		return v.layout
+	}
+	layout := v.storedLayout.Value()
+	if layout == nil {
+		layout = new(*v.layout)
+		layout.Pieces = slices.Grow(layout.Pieces, v.pieceCount)
+		for index := range v.pieceCount {
+			layout.Pieces = append(layout.Pieces, manifest.Piece{Hash: v.getEntry(index).hash, Size: v.getPieceSize(index)})
 		}
-		if v.isLearned[learned] = true; learned.state != stateAbsent {
+		v.storedLayout = weak.Make(layout)
+	}
+	return layout
+}
+
+// LearnHashes extends the view to the first knownCount pieces of its layout, which have
+// their hashes. Those that are stored already appear in TakeChanges.
+func (v *View) LearnHashes(knownCount int) {
+	v.store.mutex.Lock()
+	defer v.store.mutex.Unlock()
+	for index := len(v.entryIDs); index < knownCount && !v.isClosed; index++ {
+		v.entryIDs = append(v.entryIDs, v.store.entries.ensureEntry(v.layout.Pieces[index].Hash))
+		v.progress.KnownBytes += v.getWeight(index)
+		learned := v.getEntry(index)
+		if v.addReference(learned, index); learned.state != stateAbsent {
 			v.applyChange(index, stateAbsent, learned.state, true)
 		}
 	}
-	if len(v.entries) == len(v.layout.Pieces) {
-		v.isLearned = nil
+}
+
+// addReference requires Store.mutex.
+func (v *View) addReference(used *entry, index int) {
+	for view, first := range v.store.iterateUsers(used) {
+		if view == v {
+			v.repeated.Set(uint(index))
+			v.nextRepeats.Set(index, v.nextRepeats.Get(first))
+			v.nextRepeats.Set(first, int32(index))
+			return
+		}
 	}
+	v.nextUsers[index], used.firstUser = used.firstUser, link{v.slot, int32(index)}
+	v.missingBytes += getRecordSpace(v.getPieceSize(index)).Bytes
+}
+
+// ListExclusivePieces returns the known pieces from index start on that repeat no earlier one, and that none of others has.
+func (v *View) ListExclusivePieces(start int, others []*View) (indexes []int) {
+	v.store.mutex.Lock()
+	defer v.store.mutex.Unlock()
+	for index := start; index < len(v.entryIDs); index++ {
+		isShared := v.repeated.Test(uint(index))
+		for view := range v.store.iterateUsers(v.getEntry(index)) {
+			if isShared = isShared || slices.Contains(others, view); isShared {
+				break
+			}
+		}
+		if !isShared {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // applyChange requires Store.mutex.
@@ -135,10 +225,10 @@ func (v *View) applyChange(index int, previous, current pieceState, isReported b
 		return 0
 	}
 	heldChange := computeChange(stateWritten)
-	v.progress.HeldBytes += heldChange * v.weights[index]
-	v.progress.DurableBytes += computeChange(stateDurable) * v.weights[index]
+	v.progress.HeldBytes += heldChange * v.getWeight(index)
+	v.progress.DurableBytes += computeChange(stateDurable) * v.getWeight(index)
 	if !v.repeated.Test(uint(index)) {
-		v.missingBytes -= heldChange * getRecordSpace(v.layout.Pieces[index].Size).Bytes
+		v.missingBytes -= heldChange * getRecordSpace(v.getPieceSize(index)).Bytes
 	}
 	if heldChange != 0 {
 		if v.changeCount++; isReported {
@@ -156,7 +246,7 @@ func (v *View) TakeChanges() (acquired, lost []int) {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
 	for index := range v.changed.EachSet() {
-		if v.entries[index].state == stateAbsent {
+		if v.getEntry(int(index)).state == stateAbsent {
 			lost = append(lost, int(index))
 		} else {
 			acquired = append(acquired, int(index))
@@ -171,8 +261,8 @@ func (v *View) ListMissingPieces(start int) []int {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
 	var missing []int
-	for index := start; index < len(v.entries); index++ {
-		if v.entries[index].state == stateAbsent {
+	for index := start; index < len(v.entryIDs); index++ {
+		if v.getEntry(index).state == stateAbsent {
 			missing = append(missing, index)
 		}
 	}
@@ -193,34 +283,33 @@ func (v *View) GetProgress() Progress {
 	return v.progress
 }
 
-// findPiece returns the entry at index, and its location at the time of the call.
-func (v *View) findPiece(index int) (*entry, location, error) {
+// findPiece returns a copy of the entry at index, and its location.
+func (v *View) findPiece(index int) (entry, location, error) {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
-	if index < 0 || index >= len(v.entries) {
-		return nil, location{}, fmt.Errorf("piece index %d is out of range for %d known hashes", index, len(v.entries))
+	if index < 0 || index >= len(v.entryIDs) {
+		return entry{}, location{}, fmt.Errorf("piece index %d is out of range for %d known hashes", index, len(v.entryIDs))
 	}
-	return v.entries[index], v.entries[index].location, nil
+	return *v.getEntry(index), v.store.getLocation(v.getEntry(index)), nil
 }
 
 // Close ends the view's reservation. Its pieces stay, as cache if no other view has them.
 func (v *View) Close() {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
-	v.store.reservationTime = time.Now()
-	v.store.openViews = slices.DeleteFunc(v.store.openViews, func(open *View) bool { return open == v })
-	isDetached := make(map[*entry]bool, len(v.entries))
-	for _, detached := range v.entries {
-		if isDetached[detached] {
-			continue // a draft may repeat one piece a million times
-		}
-		isDetached[detached] = true
-		detached.references = slices.DeleteFunc(detached.references, func(user reference) bool { return user.view == v })
-		if len(detached.references) == 0 && detached.state == stateAbsent {
-			v.store.removePiece(detached)
+	s := v.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if v.isClosed {
+		return
+	}
+	s.reservationTime, v.closedLayout = time.Now(), v.getLayoutLocked()
+	s.openViews = slices.DeleteFunc(s.openViews, func(open *View) bool { return open == v })
+	for index := range v.entryIDs {
+		if !v.repeated.Test(uint(index)) {
+			s.removeUser(v.getEntry(index), v)
 		}
 	}
-	v.entries, v.progress, v.isClosed = nil, Progress{TotalBytes: v.progress.TotalBytes}, true
+	s.viewSlots.removeValue(v.slot)
+	v.entryIDs, v.nextUsers, v.progress, v.isClosed = nil, nil, Progress{TotalBytes: v.progress.TotalBytes}, true
 	v.changed.ClearAll()
 	v.changeCount++
 }

@@ -73,10 +73,9 @@ func (s *Store) appendPiece(piece manifest.VerifiedPiece, writer reference) erro
 
 	s.mutex.Lock()
 	if err == nil {
-		s.addPiece(piece.GetHash(), where, stateWritten, writer)
-		added := s.entries[piece.GetHash()]
-		if added.tag = tag; added.location == where {
-			added.verifiedTime = time.Now()
+		added := s.addPiece(piece.GetHash(), where, stateWritten, writer)
+		if added.tag = tag; s.getLocation(added) == where {
+			added.verifiedAt = convertToClock(time.Now())
 		}
 	} else {
 		target.hasGarbage = true
@@ -186,8 +185,8 @@ func (s *Store) syncPack(finished *pack) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, synced := range finished.entries {
-		synced.setState(stateDurable, reference{})
+	for synced := range s.iteratePieces(finished) {
+		s.setState(synced, stateDurable, reference{})
 	}
 	return nil
 }
@@ -196,7 +195,7 @@ func (s *Store) syncPack(finished *pack) error {
 // clean, so neither a read nor a later sync would reveal what the disk holds.
 func (s *Store) discardPack(failed *pack) {
 	s.mutex.Lock()
-	for _, lost := range failed.entries {
+	for lost := range s.iteratePieces(failed) {
 		s.removePiece(lost)
 	}
 	delete(s.packs, failed.id)
@@ -209,7 +208,7 @@ func (s *Store) listRecords(owner *pack) []packRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	records := slices.Clone(owner.withdrawn)
-	for _, stored := range owner.entries {
+	for stored := range s.iteratePieces(owner) {
 		records = append(records, stored.getRecord())
 	}
 	slices.SortFunc(records, func(a, b packRecord) int { return cmp.Compare(a.Offset, b.Offset) })

@@ -24,23 +24,24 @@ func (s *Store) OpenDraft(ctx context.Context, draft *manifest.Draft, onChange f
 	return s.openLayout(ctx, l, onChange)
 }
 
-// AddHashes extends a draft to hashes, which is a prefix of its pieces. It returns how many leading
+// AddHashes extends a draft to at most maxKnownCount of its known pieces. It returns how many leading
 // pieces are known now, and which of the newly known ones are held. A piece is held as soon as an
 // equal one is. A lack of space for their files is reported through GetFault.
-func (r *Release) AddHashes(ctx context.Context, hashes []manifest.Digest) (held []int, knownCount int, err error) {
+func (r *Release) AddHashes(ctx context.Context, maxKnownCount int) (held []int, knownCount int, err error) {
 	if !r.beginCall() {
 		return nil, 0, ErrClosed
 	}
 	defer r.calls.Done()
 	r.planMutex.Lock()
 	defer r.planMutex.Unlock()
-	learned := run{r.knownCount, min(len(hashes), len(r.manifest.Pieces))}
+	pieces := r.draft.GetKnownPieces()
+	learned := run{r.knownCount, min(len(pieces), maxKnownCount)}
 	if learned.getLength() <= 0 {
 		return nil, r.knownCount, nil
 	}
-	r.rehashResumedExtents(ctx, learned, hashes)
-	r.saveOrDiscardHashes(learned, func(index int) manifest.Digest { return hashes[index] })
-	for _, stale := range r.setHashes(learned, hashes) {
+	r.rehashResumedExtents(ctx, learned, pieces)
+	r.saveOrDiscardHashes(learned, func(index int) manifest.Digest { return pieces[index].Hash })
+	for _, stale := range r.setHashes(learned, pieces) {
 		r.deallocateSharedBlocks(stale)
 	}
 	for _, source := range r.sources.releases {
@@ -73,9 +74,8 @@ func (r *Release) SetManifest(m *manifest.Manifest) error {
 	if r.committed.Load() != nil {
 		return nil
 	}
-	hasHash := func(piece manifest.Piece, hash manifest.Digest) bool { return piece.Hash == hash }
-	if err := r.draft.CheckManifest(m); err != nil || !slices.EqualFunc(r.manifest.Pieces[:r.knownCount], m.ListExtentHashes(), hasHash) {
-		return fmt.Errorf("set manifest of release %s: %w", r.id, cmp.Or(err, errors.New("the draft has other hashes")))
+	if err := r.draft.CheckManifest(m); err != nil || r.knownCount < len(r.manifest.Pieces) {
+		return fmt.Errorf("set manifest of release %s: %w", r.id, cmp.Or(err, errors.New("the draft lacks hashes")))
 	}
 	defer r.onChange()
 	r.setManifestUnsaved(true)
@@ -106,14 +106,14 @@ func (r *Release) bindManifest(l *layout) error {
 
 // rehashResumedExtents replaces each saved hash that differs from the signed one by that of the stored bytes,
 // since the file of hashes has no checksum. The caller holds planMutex.
-func (r *Release) rehashResumedExtents(ctx context.Context, learned run, hashes []manifest.Digest) {
+func (r *Release) rehashResumedExtents(ctx context.Context, learned run, pieces []manifest.Piece) {
 	var extents []int32
 	r.mutex.Lock()
 	for index := range learned.listExtents() {
-		if r.resumedExtents.Test(uint(index)) && r.extentsAwaitingHashes.Test(uint(index)) && r.getExtentHash(index) != hashes[index] {
+		if r.resumedExtents.Test(uint(index)) && r.extentsAwaitingHashes.Test(uint(index)) && r.getExtentHash(index) != pieces[index].Hash {
 			extents = append(extents, int32(index))
 			// This placeholder selects the algorithm of the signed hash, but differs from it unless the read succeeds.
-			r.manifest.Pieces[index].Hash = hashes[index]
+			r.manifest.Pieces[index].Hash = pieces[index].Hash
 			r.manifest.Pieces[index].Hash[0] ^= 1
 		}
 	}
@@ -127,17 +127,17 @@ func (r *Release) rehashResumedExtents(ctx context.Context, learned run, hashes 
 
 // setHashes makes pieces known, and keeps the stored extents that turn out to be right. It returns,
 // by file, a run that contains the wrong ones.
-func (r *Release) setHashes(learned run, hashes []manifest.Digest) map[int]run {
+func (r *Release) setHashes(learned run, pieces []manifest.Piece) map[int]run {
 	stale := make(map[int]run)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.knownCount = learned.end
 	for index := range learned.listExtents() {
-		isStored := r.extentsAwaitingHashes.Test(uint(index)) && r.getExtentHash(index) == hashes[index]
+		isStored := r.extentsAwaitingHashes.Test(uint(index)) && r.getExtentHash(index) == pieces[index].Hash
 		if file := r.getExtentFile(index); !isStored && r.extentsAwaitingHashes.Test(uint(index)) {
 			stale[file] = run{max(learned.first, r.getFileRun(file).first), index + 1}
 		}
-		r.manifest.Pieces[index].Hash = hashes[index]
+		r.manifest.Pieces[index].Hash = pieces[index].Hash
 		r.mergeRepeatedPieceLocked(index)
 		if isStored {
 			r.extentsAwaitingHashes.Clear(uint(index))
@@ -152,8 +152,7 @@ func (r *Release) setHashes(learned run, hashes []manifest.Digest) map[int]run {
 
 // mergeRepeatedPieceLocked makes an extent an occurrence of the first piece with its hash.
 func (r *Release) mergeRepeatedPieceLocked(index int) {
-	pieces := r.manifest.Pieces
-	first := int32(r.piecesByHash.AddOccurrence(index, pieces[index].Hash, func(earlierIndex int) bool { return pieces[earlierIndex] == pieces[index] }))
+	first := int32(r.draft.GetFirstOccurrence(index))
 	if int(first) == index {
 		return
 	}
@@ -209,7 +208,10 @@ func (d directories) loadSavedHashes(id manifest.Digest, pieceCount int) (hashes
 // lacks those that could not be read.
 func (d directories) loadDraftLayout(draft *manifest.Draft) (*layout, error) {
 	m := *draft.Layout
-	m.Pieces = slices.Clone(m.Pieces)
+	m.Pieces = make([]manifest.Piece, len(m.Pieces))
+	for index := range m.Pieces {
+		m.Pieces[index].Size = draft.Layout.Pieces[index].Size
+	}
 	hashes, err := d.loadSavedHashes(draft.GetDigest(), len(m.Pieces))
 	for index, hash := range hashes {
 		m.Pieces[index].Hash = hash

@@ -46,11 +46,11 @@ func openDraftDownload(t testingT, store *Store, final *fixture, keySeed byte) *
 // learnHashes makes the pieces up to end known, and returns the reusable ones.
 func (d *draftDownload) learnHashes(end int) []int {
 	d.t.Helper()
-	for index := len(d.draft.GetKnownHashes()); index < end; index++ {
+	for index := len(d.draft.GetKnownPieces()); index < end; index++ {
 		segment := d.draft.SignSegment(d.privateKey, index, []manifest.Digest{d.fixture.manifest.Pieces[index].Hash})
 		require.NoError(d.t, d.draft.AddSegment(index, segment))
 	}
-	reusable, knownCount, err := d.AddHashes(d.t.Context(), d.draft.GetKnownHashes())
+	reusable, knownCount, err := d.AddHashes(d.t.Context(), end)
 	require.NoError(d.t, err)
 	require.Equal(d.t, end, knownCount)
 	return reusable
@@ -59,7 +59,7 @@ func (d *draftDownload) learnHashes(end int) []int {
 // streamPieces learns the hashes up to end one by one, and writes each piece that is not reusable.
 func (d *draftDownload) streamPieces(end int) {
 	d.t.Helper()
-	for index := len(d.draft.GetKnownHashes()); index < end; index++ {
+	for index := len(d.draft.GetKnownPieces()); index < end; index++ {
 		if len(d.learnHashes(index+1)) == 0 {
 			d.writePieces(index, index+1)
 		}

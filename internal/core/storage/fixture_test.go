@@ -41,7 +41,8 @@ func TestDataDirectoryOfEarlierVersionOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	resumed, err := store.OpenDraft(t.Context(), draft, nil)
 	require.NoError(t, err)
-	held, _, err := resumed.AddHashes(t.Context(), streamed.manifest.ListExtentHashes())
+	require.NoError(t, draft.AdoptManifest(streamed.manifest))
+	held, _, err := resumed.AddHashes(t.Context(), streamed.manifest.CountExtents())
 	require.NoError(t, errors.Join(err, resumed.Close()))
 	require.Len(t, held, 157)
 

@@ -49,7 +49,16 @@ func (s *Store) OpenReader(digest manifest.Digest) (*Reader, error) {
 	return reader, nil
 }
 
-// GetManifest returns the manifest of the release.
+// DeduplicatePieces returns a reader that has the piece indexes of the encoded manifest.
+func (reader *Reader) DeduplicatePieces() *Reader {
+	l := reader.layout
+	if distinct := l.manifest.DeduplicatePieces(); distinct != l.manifest {
+		l = newLayout(l.directory, l.id, l.manifestDigest, distinct)
+	}
+	return &Reader{reader.store, l, reader.durable}
+}
+
+// GetManifest returns the manifest of the release, which may have the piece indexes of its draft.
 func (reader *Reader) GetManifest() *manifest.Manifest { return reader.layout.manifest }
 
 // GetHeldPieces returns the pieces whose first extents were durable at OpenReader.

@@ -83,10 +83,9 @@ type Release struct {
 	retryDelay     time.Duration
 	isIndexWritten bool // by the last commit
 
-	// planMutex serializes the search for local pieces and for space, and guards the next two fields.
-	planMutex    sync.Mutex
-	sources      *sourceIndex              // nil unless planning is in progress, as it is until a draft has all hashes
-	piecesByHash *manifest.OccurrenceIndex // the distinct pieces of a draft, until it has all hashes
+	// planMutex serializes the search for local pieces and for space, and guards sources.
+	planMutex sync.Mutex
+	sources   *sourceIndex // nil unless planning is in progress, as it is until a draft has all hashes
 
 	mutex        sync.Mutex
 	progress     chan struct{} // closed and replaced after each commit, seal pass or fault
@@ -165,7 +164,7 @@ func (s *Store) OpenRelease(ctx context.Context, id manifest.Digest, m *manifest
 }
 
 func (s *Store) newManifestLayout(id manifest.Digest, m *manifest.Manifest) *layout {
-	return newLayout(s.GetReleasePath(id), id, manifest.ComputeDigest(m.Marshal()), m)
+	return newLayout(s.GetReleasePath(id), id, m.ComputeDigest(), m)
 }
 
 func (s *Store) openLayout(ctx context.Context, l *layout, onChange func()) (*Release, error) {
@@ -225,8 +224,6 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 	}
 	if l.draft == nil {
 		r.knownCount = len(l.manifest.Pieces)
-	} else {
-		r.piecesByHash = manifest.NewOccurrenceIndex(len(l.manifest.Pieces))
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for index, file := range l.manifest.Files {

@@ -83,7 +83,7 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 		r.markPlannedLocked(file)
 	}
 	if r.knownCount == len(r.manifest.Pieces) {
-		r.sources, r.piecesByHash, r.cachedSourceIDs = nil, nil, nil
+		r.sources, r.cachedSourceIDs = nil, nil
 	}
 }
 

@@ -2,13 +2,13 @@ package manifest
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"rackswarm/internal/format/manifest/manifestpb"
+	"rackswarm/internal/support/sparse"
 )
 
 // MaxSegmentPieceCount limits the hashes in one hash segment, and so its size to 256 KiB.
@@ -20,7 +20,8 @@ const MaxSegmentPieceCount = 1 << 13
 //
 // A Draft is safe for concurrent use.
 type Draft struct {
-	// Layout has one piece per extent, numbered in file order, and zero hashes. It is immutable.
+	// Layout has one piece per extent, numbered in file order. It is immutable, except that each hash is
+	// written once. So only GetKnownPieces may be copied or hashed: of a later piece, read just the Size field.
 	Layout *Manifest
 
 	digest    Digest
@@ -29,16 +30,20 @@ type Draft struct {
 	segmentStarts []int
 
 	mutex             sync.Mutex
-	hashes            []Digest // by piece index; an element is written once
-	signatures        [][]byte // by segment index; nil until the segment is added
-	knownSegmentCount int      // the number of leading segments that are added
+	signatures        [][]byte             // by segment index; nil until the segment is added
+	knownSegmentCount int                  // the number of leading segments that are added
+	knownPieceCount   int                  // the number of leading pieces that have their hashes
+	occurrences       *OccurrenceIndex     // of the known pieces; nil if none or all are known
+	repeatDistances   *sparse.Array[int32] // as in Manifest
+	hasRepeats        bool
+	// sizeConflict is the error of two known pieces with one hash and different sizes.
+	sizeConflict error
 }
 
 // MarshalDraft returns an encoded draft. layout has one piece per extent, whose hash is
 // ignored, and segmentPieceCounts divides those pieces into hash segments.
 func MarshalDraft(layout *Manifest, segmentPieceCounts []int, publicKey ed25519.PublicKey) []byte {
 	message := &manifestpb.Draft{Layout: layout.buildMessage(), PublicKey: publicKey}
-	message.Layout.PieceHashes = nil
 	for _, pieceCount := range segmentPieceCounts {
 		message.SegmentPieceCounts = append(message.SegmentPieceCounts, uint32(pieceCount))
 	}
@@ -66,7 +71,7 @@ func ParseDraft(encoded []byte) (*Draft, error) {
 
 func decodeDraft(encoded []byte) (*Draft, error) {
 	var message manifestpb.Draft
-	if err := unmarshalMessage(encoded, &message); err != nil {
+	if err := mergeMessage(encoded, &message); err != nil {
 		return nil, err
 	}
 	if len(message.ProtoReflect().GetUnknown()) > 0 {
@@ -85,7 +90,7 @@ func decodeDraft(encoded []byte) (*Draft, error) {
 	}
 	return &Draft{
 		Layout: layout, digest: ComputeDigest(encoded), publicKey: message.GetPublicKey(), segmentStarts: segmentStarts,
-		hashes: make([]Digest, len(layout.Pieces)), signatures: make([][]byte, len(segmentStarts)-1),
+		repeatDistances: sparse.NewArray[int32](len(layout.Pieces)), signatures: make([][]byte, len(segmentStarts)-1),
 	}, nil
 }
 
@@ -96,8 +101,7 @@ func decodeLayout(message *manifestpb.Manifest) (*Manifest, error) {
 	if err := CheckPieceCount(len(message.GetPieceSizes())); err != nil {
 		return nil, err
 	}
-	message.PieceHashes = make([]byte, len(message.GetPieceSizes())*sha256.Size)
-	layout, err := decodeMessage(message)
+	layout, err := decodeMessage(message, make([]Piece, len(message.GetPieceSizes())))
 	if err != nil {
 		return nil, err
 	}
@@ -130,48 +134,76 @@ func decodeSegmentStarts(segmentPieceCounts []uint32, pieceCount int) ([]int, er
 // GetDigest returns the hash of the encoded draft.
 func (d *Draft) GetDigest() Digest { return d.digest }
 
-// GetKnownHashes returns the hashes of the longest prefix of pieces whose segments are
-// added. The prefix only grows, and its elements never change.
-func (d *Draft) GetKnownHashes() []Digest {
+// GetKnownPieces returns the longest prefix of Layout.Pieces whose hashes are known.
+// The prefix only grows, and its elements never change.
+func (d *Draft) GetKnownPieces() []Piece {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Clip(d.hashes[:d.segmentStarts[d.knownSegmentCount]])
+	return slices.Clip(d.Layout.Pieces[:d.knownPieceCount])
+}
+
+// GetFirstOccurrence returns the lowest index of the known piece at index.
+func (d *Draft) GetFirstOccurrence(index int) int { return index - int(d.repeatDistances.Get(index)) }
+
+// extendKnownPiecesLocked requires that the pieces before end have their hashes.
+func (d *Draft) extendKnownPiecesLocked(end int) {
+	pieces := d.Layout.Pieces
+	for ; d.knownPieceCount < end; d.knownPieceCount++ {
+		if d.occurrences == nil {
+			d.occurrences = d.Layout.newPieceIndex()
+		}
+		switch index, first := d.knownPieceCount, d.occurrences.AddOccurrence(d.knownPieceCount); {
+		case pieces[first].Size != pieces[index].Size:
+			d.sizeConflict = fmt.Errorf("pieces %d and %d have one hash, but %d and %d bytes", first, index, pieces[first].Size, pieces[index].Size)
+		case first != index:
+			d.repeatDistances.Set(index, int32(index-first))
+			d.hasRepeats = true
+		}
+	}
+	if d.knownPieceCount == len(pieces) {
+		d.occurrences = nil
+	}
 }
 
 // VerifyPiece is Manifest.VerifyPiece for a piece in the known prefix. For a later
 // piece, the error does not wrap ErrHashMismatch.
 func (d *Draft) VerifyPiece(index int, data []byte) (VerifiedPiece, error) {
-	hashes := d.GetKnownHashes()
-	if index < 0 || index >= len(hashes) {
-		return VerifiedPiece{}, fmt.Errorf("piece index %d is out of range for %d known hashes", index, len(hashes))
+	pieces := d.GetKnownPieces()
+	if index < 0 || index >= len(pieces) {
+		return VerifiedPiece{}, fmt.Errorf("piece index %d is out of range for %d known hashes", index, len(pieces))
 	}
-	return verifyData(index, Piece{Hash: hashes[index], Size: d.Layout.Pieces[index].Size}, data)
+	return pieces[index].VerifyData(index, data)
 }
 
-// BuildManifest returns the manifest that the draft has become, once every segment is added.
-func (d *Draft) BuildManifest() (*Manifest, error) { return Build(d.Layout, d.GetKnownHashes()) }
+// GetManifest returns the manifest that the draft has become, once every hash is known. It shares the draft's
+// memory and piece indexes, so a repeated piece has several. Its encoding has the distinct pieces, in order of first occurrence.
+func (d *Draft) GetManifest() (*Manifest, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	result := *d.Layout
+	if d.knownPieceCount < len(result.Pieces) {
+		return nil, fmt.Errorf("draft has %d of %d hashes", d.knownPieceCount, len(result.Pieces))
+	}
+	if d.hasRepeats {
+		result.repeatDistances = d.repeatDistances
+	}
+	return &result, d.sizeConflict
+}
 
 // Build returns the manifest of layout, which has one piece per extent, given the hash of each.
 func Build(layout *Manifest, hashes []Digest) (*Manifest, error) {
-	if len(hashes) < len(layout.Pieces) {
-		return nil, fmt.Errorf("draft has %d of %d hashes", len(hashes), len(layout.Pieces))
+	draft := &Draft{
+		Layout:          &Manifest{Files: layout.Files, EmptyDirectories: layout.EmptyDirectories, Pieces: slices.Clone(layout.Pieces)},
+		repeatDistances: sparse.NewArray[int32](len(layout.Pieces)),
 	}
-	result := &Manifest{Files: slices.Clone(layout.Files), EmptyDirectories: layout.EmptyDirectories}
-	// The distinct pieces are numbered in order of first occurrence.
-	indexByHash := make(map[Digest]int32, len(hashes))
-	for fileIndex := range result.Files {
-		file := &result.Files[fileIndex]
-		file.Pieces = slices.Clone(file.Pieces)
-		for position, extentIndex := range file.Pieces {
-			hash := hashes[extentIndex]
-			pieceIndex, isKnown := indexByHash[hash]
-			if !isKnown {
-				pieceIndex = int32(len(result.Pieces))
-				indexByHash[hash] = pieceIndex
-				result.Pieces = append(result.Pieces, Piece{Hash: hash, Size: layout.Pieces[extentIndex].Size})
-			}
-			file.Pieces[position] = pieceIndex
-		}
+	hashes = hashes[:min(len(hashes), len(layout.Pieces))]
+	for index, hash := range hashes {
+		draft.Layout.Pieces[index].Hash = hash
 	}
-	return result, result.validateFilePieces()
+	draft.extendKnownPiecesLocked(len(hashes))
+	built, err := draft.GetManifest()
+	if err != nil {
+		return nil, err
+	}
+	return built.DeduplicatePieces(), nil
 }

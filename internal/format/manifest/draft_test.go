@@ -41,13 +41,13 @@ func newSignedDraft(t *testing.T) (*Draft, [][]byte) {
 func TestDraftHashesGrowAsPrefix(t *testing.T) {
 	draft, segments := newSignedDraft(t)
 	require.NoError(t, draft.AddSegment(1, segments[1]))
-	require.Empty(t, draft.GetKnownHashes())
+	require.Empty(t, draft.GetKnownPieces())
 	_, err := draft.VerifyPiece(1, []byte("bb"))
 	require.Error(t, err)
 	require.NotErrorIs(t, err, ErrHashMismatch, "an unknown hash blames no peer")
 
 	require.NoError(t, draft.AddSegment(0, segments[0]))
-	require.Len(t, draft.GetKnownHashes(), 3)
+	require.Len(t, draft.GetKnownPieces(), 3)
 	_, err = draft.VerifyPiece(1, []byte("bb"))
 	require.NoError(t, err)
 	_, err = draft.VerifyPiece(1, []byte("bx"))
@@ -58,7 +58,7 @@ func TestDraftHashesGrowAsPrefix(t *testing.T) {
 	require.Equal(t, segments[1], relayed)
 	_, err = draft.AppendSegment(nil, 2)
 	require.ErrorContains(t, err, "not held")
-	_, err = draft.BuildManifest()
+	_, err = draft.GetManifest()
 	require.ErrorContains(t, err, "3 of 4 hashes")
 }
 
@@ -67,12 +67,15 @@ func TestDraftBuildsManifestWithDistinctPieces(t *testing.T) {
 	for index, segment := range segments {
 		require.NoError(t, draft.AddSegment(index, segment))
 	}
-	actual, err := draft.BuildManifest()
+	built, err := draft.GetManifest()
 	require.NoError(t, err)
+	actual := built.DeduplicatePieces()
 	require.NoError(t, actual.Validate())
 	require.Equal(t, []int32{0, 1, 0}, actual.Files[0].Pieces)
 	require.Equal(t, []int32{2}, actual.Files[1].Pieces)
-	require.Equal(t, newDraftLayout(), draft.Layout)
+	require.Equal(t, newDraftLayout(), draft.Layout.BuildLayout())
+	require.Equal(t, actual.Marshal(), built.Marshal())
+	require.Equal(t, []int32{0, 1, 3}, built.ListDistinctPieces())
 }
 
 func TestAddSegmentRejectsUnsignedHashes(t *testing.T) {
@@ -90,7 +93,7 @@ func TestAddSegmentRejectsUnsignedHashes(t *testing.T) {
 		require.ErrorIs(t, draft.AddSegment(0, segment), ErrHashMismatch, name)
 	}
 	require.ErrorContains(t, draft.AddSegment(3, segments[0]), "out of range")
-	require.Empty(t, draft.GetKnownHashes())
+	require.Empty(t, draft.GetKnownPieces())
 }
 
 func TestParseDraftRejectsInvalidInput(t *testing.T) {

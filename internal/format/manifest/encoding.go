@@ -17,18 +17,12 @@ const (
 	pathTerminator = "\x00"
 )
 
-// Marshal returns the encoded manifest, whose hash is the release's digest.
-func (m *Manifest) Marshal() []byte { return marshalMessage(m.buildMessage()) }
-
+// buildMessage omits PieceHashes.
 func (m *Manifest) buildMessage() *manifestpb.Manifest {
-	message := &manifestpb.Manifest{
-		Version:     formatVersion,
-		PieceHashes: make([]byte, 0, len(m.Pieces)*sha256.Size),
-		PieceSizes:  make([]uint32, 0, len(m.Pieces)),
-	}
-	for _, piece := range m.Pieces {
-		message.PieceHashes = append(message.PieceHashes, piece.Hash[:]...)
-		message.PieceSizes = append(message.PieceSizes, uint32(piece.Size))
+	getEncodedIndex, distinctCount := m.numberDistinctPieces()
+	message := &manifestpb.Manifest{Version: formatVersion, PieceSizes: make([]uint32, distinctCount), PieceIndexDeltas: make([]int32, 0, len(m.Pieces))}
+	for index := range m.Pieces {
+		message.PieceSizes[getEncodedIndex(int32(index))] = uint32(m.Pieces[index].Size)
 	}
 	var previousIndex int32
 	for _, file := range m.Files {
@@ -36,8 +30,8 @@ func (m *Manifest) buildMessage() *manifestpb.Manifest {
 		message.FileIsExecutable = append(message.FileIsExecutable, file.IsExecutable)
 		message.FilePieceCounts = append(message.FilePieceCounts, uint32(len(file.Pieces)))
 		for _, pieceIndex := range file.Pieces {
-			message.PieceIndexDeltas = append(message.PieceIndexDeltas, pieceIndex-previousIndex)
-			previousIndex = pieceIndex
+			message.PieceIndexDeltas = append(message.PieceIndexDeltas, getEncodedIndex(pieceIndex)-previousIndex)
+			previousIndex = getEncodedIndex(pieceIndex)
 		}
 	}
 	for _, path := range m.EmptyDirectories {
@@ -55,34 +49,22 @@ func marshalMessage(message proto.Message) []byte {
 	return encoded
 }
 
-// Parse decodes and validates a manifest. The result does not share memory with encoded.
-func Parse(encoded []byte) (*Manifest, error) {
-	parsed, err := decodeManifest(encoded)
-	if err == nil {
-		err = parsed.Validate()
+func checkEncodedSize(size int) error {
+	if size > MaxEncodedSize {
+		return fmt.Errorf("size of %d bytes is above the limit of %d", size, MaxEncodedSize)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("invalid manifest: %w", err)
-	}
-	return parsed, nil
+	return nil
 }
 
-func decodeManifest(encoded []byte) (*Manifest, error) {
-	var message manifestpb.Manifest
-	if err := unmarshalMessage(encoded, &message); err != nil {
-		return nil, err
+func mergeMessage(encoded []byte, message proto.Message) error {
+	if err := checkEncodedSize(len(encoded)); err != nil {
+		return err
 	}
-	return decodeMessage(&message)
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(encoded, message)
 }
 
-func unmarshalMessage(encoded []byte, message proto.Message) error {
-	if len(encoded) > MaxEncodedSize {
-		return fmt.Errorf("size of %d bytes is above the limit of %d", len(encoded), MaxEncodedSize)
-	}
-	return proto.Unmarshal(encoded, message)
-}
-
-func decodeMessage(message *manifestpb.Manifest) (*Manifest, error) {
+// decodeMessage takes the hashes from pieces, whose sizes it sets.
+func decodeMessage(message *manifestpb.Manifest, pieces []Piece) (*Manifest, error) {
 	if message.GetVersion() != formatVersion {
 		return nil, fmt.Errorf("unsupported format version %d, expected %d", message.GetVersion(), formatVersion)
 	}
@@ -91,9 +73,11 @@ func decodeMessage(message *manifestpb.Manifest) (*Manifest, error) {
 		return nil, fmt.Errorf("unknown field in format version %d", formatVersion)
 	}
 
-	pieces, err := decodePieces(message)
-	if err != nil {
-		return nil, err
+	if len(pieces) != len(message.PieceSizes) {
+		return nil, fmt.Errorf("%d bytes of hashes do not match %d piece sizes", len(pieces)*sha256.Size, len(message.PieceSizes))
+	}
+	for index, size := range message.PieceSizes {
+		pieces[index].Size = int(size)
 	}
 	files, err := decodeFiles(message, pieces)
 	if err != nil {
@@ -104,17 +88,6 @@ func decodeMessage(message *manifestpb.Manifest) (*Manifest, error) {
 		return nil, err
 	}
 	return &Manifest{Files: files, EmptyDirectories: emptyDirectories, Pieces: pieces}, nil
-}
-
-func decodePieces(message *manifestpb.Manifest) ([]Piece, error) {
-	if len(message.PieceHashes) != len(message.PieceSizes)*sha256.Size {
-		return nil, fmt.Errorf("%d bytes of hashes do not match %d piece sizes", len(message.PieceHashes), len(message.PieceSizes))
-	}
-	pieces := make([]Piece, len(message.PieceSizes))
-	for index, size := range message.PieceSizes {
-		pieces[index] = Piece{Hash: Digest(message.PieceHashes[index*sha256.Size:]), Size: int(size)}
-	}
-	return pieces, nil
 }
 
 func decodeFiles(message *manifestpb.Manifest, pieces []Piece) ([]File, error) {

@@ -12,6 +12,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"strconv"
+
+	"rackswarm/internal/support/sparse"
 )
 
 // Limits of the format. Validate and Parse refuse a manifest that exceeds one.
@@ -67,6 +69,10 @@ type Manifest struct {
 	EmptyDirectories []string
 	// Pieces are distinct and in download order. Repeated content shares an index.
 	Pieces []Piece
+
+	// repeatDistances is nil, except in a result of Draft.GetManifest whose Pieces are not distinct.
+	// It has, by index in Pieces, the distance to the first equal piece.
+	repeatDistances *sparse.Array[int32]
 }
 
 // GetSizeBytes returns the sum of the file sizes.

@@ -11,10 +11,13 @@ import (
 func TestOccurrenceIndexAgreesWithALinearSearch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for count := range 200 {
-		hashes, occurrences := make([]Digest, count), NewOccurrenceIndex(count)
+		hashes := make([]Digest, count)
+		occurrences := NewOccurrenceIndex(count, func(index int) Digest { return hashes[index] })
 		for index := range hashes {
 			hashes[index] = Digest{31: byte(random.Uint32())}
-			actual := occurrences.AddOccurrence(index, hashes[index], func(earlierIndex int) bool { return hashes[earlierIndex] == hashes[index] })
+			_, isFound := occurrences.FindOccurrence(hashes[index])
+			actual := occurrences.AddOccurrence(index)
+			require.Equal(t, actual != index, isFound)
 			require.Equal(t, slices.Index(hashes, hashes[index]), actual)
 		}
 	}

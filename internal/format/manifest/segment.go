@@ -60,12 +60,13 @@ func (d *Draft) AddSegment(index int, segment []byte) error {
 	}
 	d.signatures[index] = bytes.Clone(signature)
 	start, end := d.GetSegmentRange(index)
-	for offset := range end - start {
-		d.hashes[start+offset] = Digest(encodedHashes[offset*sha256.Size:])
+	for pieceIndex := max(start, d.knownPieceCount); pieceIndex < end; pieceIndex++ { // AdoptManifest may have supplied them.
+		d.Layout.Pieces[pieceIndex].Hash = Digest(encodedHashes[(pieceIndex-start)*sha256.Size:])
 	}
 	for d.knownSegmentCount < len(d.signatures) && d.signatures[d.knownSegmentCount] != nil {
 		d.knownSegmentCount++
 	}
+	d.extendKnownPiecesLocked(d.segmentStarts[d.knownSegmentCount])
 	return nil
 }
 
@@ -77,7 +78,11 @@ func (d *Draft) AppendSegment(buffer []byte, index int) ([]byte, error) {
 		return nil, fmt.Errorf("segment %d is not held", index)
 	}
 	start, end := d.GetSegmentRange(index)
-	return appendHashes(append(buffer, d.signatures[index]...), d.hashes[start:end]), nil
+	buffer = append(slices.Grow(buffer, d.GetSegmentSize(index)), d.signatures[index]...)
+	for pieceIndex := start; pieceIndex < end; pieceIndex++ {
+		buffer = append(buffer, d.Layout.Pieces[pieceIndex].Hash[:]...)
+	}
+	return buffer, nil
 }
 
 func (d *Draft) buildSignedMessage(index int, encodedHashes []byte) []byte {

@@ -112,10 +112,9 @@ func (m *Manifest) validatePieces() error {
 }
 
 func (m *Manifest) validateHashes() error {
-	hashes := make(map[Digest]struct{}, len(m.Pieces))
+	occurrences := m.newPieceIndex()
 	for index, piece := range m.Pieces {
-		hashes[piece.Hash] = struct{}{}
-		if len(hashes) != index+1 {
+		if occurrences.AddOccurrence(index) != index {
 			return fmt.Errorf("piece %d has duplicate hash %s", index, piece.Hash)
 		}
 	}

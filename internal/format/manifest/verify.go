@@ -8,8 +8,8 @@ import (
 // ErrHashMismatch reports data that differs from the piece in the manifest.
 var ErrHashMismatch = errors.New("hash mismatch")
 
-// VerifiedPiece is data that matched a piece of a manifest or a draft. Only their
-// VerifyPiece methods construct one. It shares memory with the data passed to them.
+// VerifiedPiece is data that matched a piece of a manifest or a draft. Only
+// Piece.VerifyData constructs one. It shares memory with the data passed to that.
 type VerifiedPiece struct {
 	index int
 	hash  Digest
@@ -31,15 +31,16 @@ func (m *Manifest) VerifyPiece(index int, data []byte) (VerifiedPiece, error) {
 	if index < 0 || index >= len(m.Pieces) {
 		return VerifiedPiece{}, fmt.Errorf("piece index %d is out of range for %d pieces", index, len(m.Pieces))
 	}
-	return verifyData(index, m.Pieces[index], data)
+	return m.Pieces[index].VerifyData(index, data)
 }
 
-func verifyData(index int, expected Piece, data []byte) (VerifiedPiece, error) {
-	if len(data) != expected.Size {
-		return VerifiedPiece{}, fmt.Errorf("piece %d has %d bytes, expected %d: %w", index, len(data), expected.Size, ErrHashMismatch)
+// VerifyData is Manifest.VerifyPiece for a manifest or draft that has p at index.
+func (p Piece) VerifyData(index int, data []byte) (VerifiedPiece, error) {
+	if len(data) != p.Size {
+		return VerifiedPiece{}, fmt.Errorf("piece %d has %d bytes, expected %d: %w", index, len(data), p.Size, ErrHashMismatch)
 	}
-	if !expected.Hash.MatchesPiece(data) {
+	if !p.Hash.MatchesPiece(data) {
 		return VerifiedPiece{}, fmt.Errorf("piece %d: %w", index, ErrHashMismatch)
 	}
-	return VerifiedPiece{index: index, hash: expected.Hash, data: data}, nil
+	return VerifiedPiece{index: index, hash: p.Hash, data: data}, nil
 }

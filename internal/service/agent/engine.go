@@ -67,8 +67,8 @@ func (p *treePieces) GetProgress() replica.Progress {
 	}
 }
 
-func (p *treePieces) LearnHashes(ctx context.Context, hashes []manifest.Digest) {
-	reusable, _, _ := p.AddHashes(ctx, hashes) // It fails only once the release is closed.
+func (p *treePieces) LearnHashes(ctx context.Context, knownCount int) {
+	reusable, _, _ := p.AddHashes(ctx, knownCount) // It fails only once the release is closed.
 	p.acquired = append(p.acquired, reusable...)
 }
 

@@ -43,6 +43,7 @@ func (r *retainedTrees) findTree(manifestDigest manifest.Digest) replica.Retaine
 	if err != nil {
 		return nil
 	}
+	reader = reader.DeduplicatePieces()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.trees[manifestDigest] = &retainedTree{reader: reader, held: reader.GetHeldPieces()}

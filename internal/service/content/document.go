@@ -19,10 +19,16 @@ type Document struct {
 	id       swarm.ContentID
 	digest   manifest.Digest
 	size     int
-	encoded  atomic.Pointer[[]byte]
-	received chan struct{} // closed once encoded is set
+	held     atomic.Pointer[heldDocument]
+	received chan struct{} // closed once held is set
 
 	isDownloading atomic.Bool
+}
+
+// heldDocument has exactly one of its fields.
+type heldDocument struct {
+	encoded []byte
+	parsed  *manifest.Manifest
 }
 
 // ShareDocument serves a document until Close. It holds it at once if stored is an intact copy.
@@ -48,23 +54,38 @@ func (d *Document) SetDownloading(isDownloading bool) {
 	}
 }
 
-// WatchReceipt returns a channel that is closed once GetBytes has a result.
+// WatchReceipt returns a channel that is closed once IsHeld is true.
 func (d *Document) WatchReceipt() <-chan struct{} { return d.received }
 
 // GetDigest returns the hash that the document has.
 func (d *Document) GetDigest() manifest.Digest { return d.digest }
 
-// GetBytes returns the verified document, or nil.
+// IsHeld reports whether the node has the document.
+func (d *Document) IsHeld() bool { return d.held.Load() != nil }
+
+// GetBytes returns the verified document. It returns nil if that is not held, and after SupplyManifest has accepted one.
 func (d *Document) GetBytes() []byte {
-	if encoded := d.encoded.Load(); encoded != nil {
-		return *encoded
+	if held := d.held.Load(); held != nil {
+		return held.encoded
 	}
 	return nil
 }
 
+// SupplyManifest reports whether the document is the encoding of parsed. If so, it keeps no bytes, and encodes parsed for each request.
+func (d *Document) SupplyManifest(parsed *manifest.Manifest) bool {
+	if parsed.ComputeDigest() != d.digest {
+		return false
+	}
+	if d.held.Swap(&heldDocument{parsed: parsed}) == nil {
+		close(d.received)
+		d.exchange.AddPieces(d.id, []int{0})
+	}
+	return true
+}
+
 // Supply offers a copy that arrived outside the swarm, and ignores any other bytes.
 func (d *Document) Supply(encoded []byte) {
-	if d.GetBytes() == nil && d.WritePiece(0, encoded) == nil {
+	if !d.IsHeld() && d.WritePiece(0, encoded) == nil {
 		d.exchange.AddPieces(d.id, []int{0})
 	}
 }
@@ -77,10 +98,14 @@ func (d *Document) GetPieceSize(int) int { return d.size }
 
 // ReadPiece implements exchange.Content.
 func (d *Document) ReadPiece(_ int, buffer []byte) ([]byte, error) {
-	if d.GetBytes() == nil {
+	switch held := d.held.Load(); {
+	case held == nil:
 		return nil, errors.New("document is not held")
+	case held.parsed != nil:
+		return held.parsed.AppendEncoding(buffer[:0]), nil
+	default:
+		return append(buffer[:0], held.encoded...), nil
 	}
-	return append(buffer[:0], d.GetBytes()...), nil
 }
 
 // WritePiece implements exchange.Content.
@@ -88,7 +113,7 @@ func (d *Document) WritePiece(_ int, data []byte) error {
 	if manifest.ComputeDigest(data) != d.digest {
 		return fmt.Errorf("document %.12s: %w", d.digest, manifest.ErrHashMismatch)
 	}
-	if d.encoded.CompareAndSwap(nil, new(bytes.Clone(data))) {
+	if !d.IsHeld() && d.held.CompareAndSwap(nil, &heldDocument{encoded: bytes.Clone(data)}) {
 		close(d.received)
 	}
 	return nil

@@ -11,14 +11,15 @@ import (
 
 // Hashes is the hash segments of a draft, as a content with one piece per segment.
 type Hashes struct {
-	exchange *exchange.Exchange
-	draft    *manifest.Draft
-	onAdded  func()
+	exchange      *exchange.Exchange
+	draft         *manifest.Draft
+	onAdded       func()
+	suppliedCount int // the leading segments that Supply has offered
 
 	isDownloading atomic.Bool
 }
 
-// ShareHashes serves the segments of draft, which has none yet, until Close. onAdded
+// ShareHashes serves the segments of draft until Close; those that it has already, only after Supply. onAdded
 // is called after each one arrives, and must not block.
 func ShareHashes(swarm *exchange.Exchange, draft *manifest.Draft, onAdded func()) *Hashes {
 	h := &Hashes{exchange: swarm, draft: draft, onAdded: onAdded}
@@ -38,13 +39,16 @@ func (h *Hashes) SetDownloading(isDownloading bool) {
 	}
 }
 
-// Supply offers the leading segments that source, another copy of the draft, has.
+// Supply offers the leading segments of source, which is the draft or a copy of it. Its calls must not overlap.
 func (h *Hashes) Supply(source *manifest.Draft) {
 	var added []int
-	for index := h.draft.GetKnownSegmentCount(); index < source.GetKnownSegmentCount(); index++ {
-		if segment, err := source.AppendSegment(nil, index); err == nil && h.WritePiece(index, segment) == nil {
-			added = append(added, index)
+	for ; h.suppliedCount < source.GetKnownSegmentCount(); h.suppliedCount++ {
+		if h.suppliedCount >= h.draft.GetKnownSegmentCount() {
+			if segment, err := source.AppendSegment(nil, h.suppliedCount); err != nil || h.WritePiece(h.suppliedCount, segment) != nil {
+				break
+			}
 		}
+		added = append(added, h.suppliedCount)
 	}
 	if len(added) > 0 {
 		h.exchange.AddPieces(GetHashesID(h.draft.GetDigest()), added)

@@ -61,7 +61,7 @@ func (e *pieceEngine) FindUpload(release *record.Release) *replica.Upload {
 	for _, open := range e.uploads {
 		completed := open.completed.Load()
 		if open.closedPosition == nil && (open.Draft.GetDigest() == release.GetID() || completed.digest == release.ManifestDigest) {
-			return &replica.Upload{Draft: open.Draft, EncodedDraft: open.EncodedDraft, EncodedManifest: completed.bytes, IsFinished: open.isFinished.Load()}
+			return &replica.Upload{Draft: open.Draft, EncodedDraft: open.EncodedDraft, Manifest: completed.release, IsFinished: open.isFinished.Load()}
 		}
 	}
 	return nil
@@ -137,9 +137,9 @@ func (p *viewPieces) RequireRehash(since time.Time) { p.rehash.requireSince(sinc
 // FindReusablePieces does nothing: TakeChanges reports the pieces that any view stores.
 func (*viewPieces) FindReusablePieces(context.Context) {}
 
-func (p *viewPieces) LearnHashes(_ context.Context, hashes []manifest.Digest) {
-	p.View.LearnHashes(hashes)
-	p.rehash.setKnownCount(len(hashes))
+func (p *viewPieces) LearnHashes(_ context.Context, knownCount int) {
+	p.View.LearnHashes(knownCount)
+	p.rehash.setKnownCount(knownCount)
 }
 
 func (p *viewPieces) Close() error {
@@ -158,11 +158,11 @@ func (p *viewPieces) Persist(release *manifest.Manifest) error {
 		return nil
 	}
 	if p.savedDigest.Load() == nil {
-		encoded := release.Marshal()
-		if err := p.SaveManifest(encoded); err != nil {
+		digest, err := p.SaveManifest(release)
+		if err != nil {
 			return err
 		}
-		p.savedDigest.Store(new(manifest.ComputeDigest(encoded)))
+		p.savedDigest.Store(&digest)
 	}
 	switch progress := p.View.GetProgress(); {
 	case progress.HeldBytes < progress.TotalBytes:

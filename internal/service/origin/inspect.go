@@ -12,7 +12,7 @@ import (
 // verifyStored implements replica.Config.VerifyStored.
 func (e *pieceEngine) verifyStored(ctx context.Context, manifestDigest manifest.Digest) bool {
 	view := e.FindRelease(manifestDigest)
-	return view != nil && view.RehashPieces(ctx, listRange(0, len(view.GetLayout().Pieces)), time.Now()) == nil && view.GetProgress().IsDurable()
+	return view != nil && view.RehashPieces(ctx, listRange(0, view.GetPieceCount()), time.Now()) == nil && view.GetProgress().IsDurable()
 }
 
 // listStoredPieces implements replica.Config.ListStoredPieces.
@@ -21,7 +21,7 @@ func (e *pieceEngine) listStoredPieces(manifestDigest manifest.Digest) []bool {
 	if view == nil {
 		return nil
 	}
-	isStored := make([]bool, len(view.GetLayout().Pieces))
+	isStored := make([]bool, view.GetPieceCount())
 	for index := range view.GetHeldPieces().EachSet() {
 		isStored[index] = true
 	}

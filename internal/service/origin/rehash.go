@@ -9,26 +9,25 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rackswarm/internal/core/piecestore"
-	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/upload"
 )
 
 // uploadRehash reads, in the background, the stored pieces that an upload does not send. Each
 // must be intact before the commit, unless a server has it too. replicaRehash reads those.
 type uploadRehash struct {
-	view      *piecestore.View
-	startTime time.Time
-	ctx       context.Context
-	cancel    context.CancelFunc
+	view       *piecestore.View
+	replicated []*piecestore.View // the releases that a server holds
+	startTime  time.Time
+	ctx        context.Context
+	cancel     context.CancelFunc
 
 	mutex     sync.Mutex
-	isCovered map[manifest.Digest]bool // held by a server, sent, or already scheduled
 	segments  errgroup.Group
 	readMutex sync.Mutex // lets one segment read at a time
 }
 
 func (o *Origin) newUploadRehash(view *piecestore.View, request upload.OpenRequest) *uploadRehash {
-	r := &uploadRehash{view: view, startTime: time.Now(), isCovered: map[manifest.Digest]bool{}}
+	r := &uploadRehash{view: view, startTime: time.Now()}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	go func() {
 		defer r.cancel()
@@ -39,25 +38,20 @@ func (o *Origin) newUploadRehash(view *piecestore.View, request upload.OpenReque
 	}()
 	for _, digest := range request.ReplicatedDigests {
 		if replicated := o.engine.FindRelease(digest); replicated != nil {
-			for _, piece := range replicated.GetLayout().Pieces {
-				r.isCovered[piece.Hash] = true
-			}
+			r.replicated = append(r.replicated, replicated)
 		}
 	}
 	return r
 }
 
-// addSegment schedules the pieces of hashes from start on, except those at the ascending missingIndexes.
-func (r *uploadRehash) addSegment(hashes []manifest.Digest, start int, missingIndexes []int) {
+// addSegment schedules the known pieces from start on, except those at the ascending missingIndexes.
+func (r *uploadRehash) addSegment(start int, missingIndexes []int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var indexes []int
-	for index := start; index < len(hashes); index++ {
-		if _, isMissing := slices.BinarySearch(missingIndexes, index); !isMissing && !r.isCovered[hashes[index]] {
-			indexes = append(indexes, index)
-		}
-		r.isCovered[hashes[index]] = true
-	}
+	indexes := slices.DeleteFunc(r.view.ListExclusivePieces(start, r.replicated), func(index int) bool {
+		_, isMissing := slices.BinarySearch(missingIndexes, index)
+		return isMissing
+	})
 	if len(indexes) > 0 {
 		r.segments.Go(func() error {
 			r.readMutex.Lock()

@@ -86,7 +86,7 @@ func (r *replicaRehash) setKnownCount(knownCount int) {
 func (r *replicaRehash) getResult() (isRehashed bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.since.IsZero() || r.rehashedCount == len(r.view.GetLayout().Pieces), r.err
+	return r.since.IsZero() || r.rehashedCount == r.view.GetPieceCount(), r.err
 }
 
 func (r *replicaRehash) stopReads() {

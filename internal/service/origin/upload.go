@@ -34,15 +34,15 @@ type draftUpload struct {
 	view   *piecestore.View
 	rehash *uploadRehash
 	// completed is zero until every hash is known.
-	completed  atomic.Pointer[encodedManifest]
+	completed  atomic.Pointer[completedManifest]
 	isFinished atomic.Bool
 	// closedPosition is nil until Close, and then that of the newest record. pieceEngine.mutex guards it.
 	closedPosition *record.Position
 }
 
-type encodedManifest struct {
-	digest manifest.Digest
-	bytes  []byte
+type completedManifest struct {
+	digest  manifest.Digest
+	release *manifest.Manifest
 }
 
 // LoadManifest implements upload.Backend.
@@ -74,7 +74,7 @@ func (o *Origin) OpenFile(digest manifest.Digest, fileIndex int) (io.ReaderAt, e
 	if err != nil {
 		return nil, err
 	}
-	if fileCount := len(view.GetLayout().Files); fileIndex < 0 || fileIndex >= fileCount {
+	if fileCount := view.GetFileCount(); fileIndex < 0 || fileIndex >= fileCount {
 		return nil, fmt.Errorf("file index %d is out of range for %d files", fileIndex, fileCount)
 	}
 	return view.OpenFile(fileIndex), nil
@@ -117,7 +117,7 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 		opened.view.AllowLastCopyEviction()
 	}
 	opened.rehash = o.newUploadRehash(opened.view, request)
-	opened.completed.Store(&encodedManifest{})
+	opened.completed.Store(&completedManifest{})
 	o.engine.updatePolicy(func() {
 		o.engine.uploads = slices.Insert(o.engine.uploads, 0, opened)
 		slices.SortStableFunc(o.engine.uploads, func(a, b *draftUpload) int { return b.Publication.Compare(a.Publication) })
@@ -133,27 +133,26 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 func (u *draftUpload) listPolicyEntries() []retention.Entry {
 	completed := u.completed.Load()
 	entries := []retention.Entry{{ID: u.Draft.GetDigest(), ManifestDigest: completed.digest, Class: retention.ClassUpload}}
-	if completed.bytes == nil && u.BaseDigest != (manifest.Digest{}) {
+	if completed.release == nil && u.BaseDigest != (manifest.Digest{}) {
 		entries = append(entries, retention.Entry{ID: u.BaseDigest, ManifestDigest: u.BaseDigest, Class: retention.ClassPinned})
 	}
 	return entries
 }
 
 func (u *draftUpload) LearnHashes(start int) ([]int, error) {
-	hashes := u.Draft.GetKnownHashes()
-	u.view.LearnHashes(hashes)
+	knownCount := len(u.Draft.GetKnownPieces())
+	u.view.LearnHashes(knownCount)
 	missing := u.view.ListMissingPieces(start)
 	if !u.SkipsRehash {
-		u.rehash.addSegment(hashes, start, missing)
+		u.rehash.addSegment(start, missing)
 	}
 	defer u.origin.replicas.NotifyUploadChanged()
-	if len(hashes) == len(u.Draft.Layout.Pieces) {
-		release, err := u.Draft.BuildManifest()
+	if knownCount == len(u.Draft.Layout.Pieces) {
+		release, err := u.Draft.GetManifest()
 		if err != nil {
 			return nil, err
 		}
-		encoded := release.Marshal()
-		completed := &encodedManifest{digest: manifest.ComputeDigest(encoded), bytes: encoded}
+		completed := &completedManifest{digest: release.ComputeDigest(), release: release}
 		u.origin.engine.MarkUnfinished(completed.digest)
 		u.origin.engine.updatePolicy(func() { u.completed.Store(completed) })
 	}
@@ -171,8 +170,8 @@ func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece) error {
 }
 
 func (u *draftUpload) Finish() error {
-	encoded := u.completed.Load().bytes
-	if encoded == nil {
+	release := u.completed.Load().release
+	if release == nil {
 		return errors.New("the draft lacks hash segments")
 	}
 	u.origin.engine.MarkFinishing(u.completed.Load().digest)
@@ -183,7 +182,10 @@ func (u *draftUpload) Finish() error {
 		return err
 	}
 	var syncs errgroup.Group
-	syncs.Go(func() error { return u.view.SaveManifest(encoded) })
+	syncs.Go(func() error {
+		_, err := u.view.SaveManifest(release)
+		return err
+	})
 	syncs.Go(u.origin.engine.Sync)
 	if err := syncs.Wait(); err != nil {
 		return err

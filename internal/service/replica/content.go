@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -23,35 +22,33 @@ type filesContent struct {
 	id       swarm.ContentID
 	layout   *manifest.Manifest // with the swarm's piece indexes
 	// verifyPiece takes the engine's piece indexes.
-	verifyPiece atomic.Pointer[verifyFunc]
+	verifyPiece func(index int, data []byte) (manifest.VerifiedPiece, error)
+	draft       *manifest.Draft // nil if the copy was opened with its manifest
 	// engineIndexes maps the swarm's piece indexes to the engine's. It is nil if they are equal.
 	engineIndexes []int32
 
 	// Only the replica's goroutine uses the remaining fields.
-	firstExtents  []int32 // by the engine's piece index: the swarm's first piece with that hash; nil for the identity
+	firstExtents  []int32 // by the engine's piece index: the swarm's first piece with that hash; nil if engineIndexes is
 	detachDeltas  func()
-	knownCount    int                       // the leading pieces whose hashes are known
-	extentByHash  *manifest.OccurrenceIndex // nil once every hash is known
+	knownCount    int // the leading pieces whose hashes are known
 	isDownloading bool
 }
-
-type verifyFunc = func(index int, data []byte) (manifest.VerifiedPiece, error)
 
 // openContent opens the manifest of described, or else its draft, and adds it to the swarm.
 func openContent(ctx context.Context, config *Config, id manifest.Digest, described *documents, mayDownload func(Pieces) bool, onChange func()) (_ *filesContent, err error) {
 	c := &filesContent{exchange: config.Exchange, id: content.GetFilesID(id)}
-	if release := described.manifest; release != nil {
+	if described.manifest != nil {
+		release := described.deduplicateManifest()
 		c.pieces, err = config.Engine.OpenRelease(ctx, id, release, onChange)
 		c.layout = release
 		if id != described.manifestDocument.GetDigest() {
 			c.numberExtents(release)
 		}
 		c.knownCount = len(c.layout.Pieces)
-		c.verifyPiece.Store(new(release.VerifyPiece))
+		c.verifyPiece = release.VerifyPiece
 	} else {
 		c.pieces, err = config.Engine.OpenDraft(ctx, described.draft, onChange)
-		c.layout, c.extentByHash = described.draft.Layout, manifest.NewOccurrenceIndex(len(described.draft.Layout.Pieces))
-		c.verifyPiece.Store(new(described.draft.VerifyPiece))
+		c.draft, c.layout, c.verifyPiece = described.draft, described.draft.Layout, described.draft.VerifyPiece
 	}
 	if err != nil {
 		return nil, err
@@ -71,9 +68,17 @@ func openContent(ctx context.Context, config *Config, id manifest.Digest, descri
 	return c, nil
 }
 
+// listEngineIndexes returns the piece index of each extent of release, or nil if they are equal.
+func listEngineIndexes(release *manifest.Manifest) []int32 {
+	if indexes := release.ListExtentPieces(); len(indexes) != len(release.Pieces) || !slices.IsSorted(indexes) {
+		return indexes
+	}
+	return nil
+}
+
 func (c *filesContent) numberExtents(release *manifest.Manifest) {
-	indexes := release.ListExtentPieces()
-	if len(indexes) == len(release.Pieces) && slices.IsSorted(indexes) {
+	indexes := listEngineIndexes(release)
+	if indexes == nil {
 		return
 	}
 	c.layout, c.engineIndexes, c.firstExtents = release.BuildLayout(), indexes, make([]int32, len(release.Pieces))
@@ -101,6 +106,9 @@ func (c *filesContent) takeChanges() (acquired, lost []int) {
 func (c *filesContent) listFirstExtents(engineIndexes []int) []int {
 	extents := engineIndexes[:0]
 	for _, index := range engineIndexes {
+		if c.draft != nil {
+			index = c.draft.GetFirstOccurrence(index)
+		}
 		extents = append(extents, translateIndex(c.firstExtents, index))
 	}
 	slices.Sort(extents)
@@ -123,9 +131,9 @@ func (c *filesContent) takeHeldPieces() *bitset.BitSet {
 }
 
 // offerChanges tells the engine of new hashes, and the swarm of those and of the pieces that are held.
-func (c *filesContent) offerChanges(ctx context.Context, described *documents) {
+func (c *filesContent) offerChanges(ctx context.Context) {
 	previousCount := c.knownCount
-	repeated := c.learnHashes(ctx, described)
+	repeated := c.learnHashes(ctx)
 	acquired, lost := c.takeChanges()
 	if c.pieces.GetProgress().Fault != nil {
 		c.setDownloading(false) // The swarm would otherwise request new or lost pieces that cannot be stored.
@@ -143,33 +151,20 @@ func (c *filesContent) offerChanges(ctx context.Context, described *documents) {
 }
 
 // learnHashes returns the newly known pieces that repeat an earlier one.
-func (c *filesContent) learnHashes(ctx context.Context, described *documents) (repeated []int) {
-	var hashes []manifest.Digest
-	switch {
-	case c.knownCount == c.GetPieceCount():
-		c.extentByHash = nil
+func (c *filesContent) learnHashes(ctx context.Context) (repeated []int) {
+	if c.knownCount == c.GetPieceCount() {
 		return nil
-	case described.manifest != nil: // The commit has overtaken the last hash segments.
-		hashes = described.manifest.ListExtentHashes()
-		hashed := &manifest.Manifest{Pieces: slices.Clone(c.layout.Pieces)}
-		for index, hash := range hashes {
-			hashed.Pieces[index].Hash = hash
-		}
-		c.verifyPiece.Store(new(hashed.VerifyPiece))
-	default:
-		if hashes = described.draft.GetKnownHashes(); len(hashes) == c.knownCount {
-			return nil
-		}
 	}
-	for ; c.knownCount < len(hashes); c.knownCount++ {
-		hash := hashes[c.knownCount]
-		first := c.extentByHash.AddOccurrence(c.knownCount, hash, func(earlierIndex int) bool { return hashes[earlierIndex] == hash })
-		if first != c.knownCount {
+	knownCount := len(c.draft.GetKnownPieces())
+	if knownCount == c.knownCount {
+		return nil
+	}
+	for ; c.knownCount < knownCount; c.knownCount++ {
+		if c.draft.GetFirstOccurrence(c.knownCount) != c.knownCount {
 			repeated = append(repeated, c.knownCount)
 		}
-		c.firstExtents = append(c.firstExtents, int32(first))
 	}
-	c.pieces.LearnHashes(ctx, hashes)
+	c.pieces.LearnHashes(ctx, knownCount)
 	return repeated
 }
 
@@ -195,7 +190,7 @@ func (c *filesContent) ReadPiece(index int, buffer []byte) ([]byte, error) {
 }
 
 func (c *filesContent) WritePiece(index int, data []byte) error {
-	piece, err := (*c.verifyPiece.Load())(translateIndex(c.engineIndexes, index), data)
+	piece, err := c.verifyPiece(translateIndex(c.engineIndexes, index), data)
 	if err != nil {
 		return err
 	}

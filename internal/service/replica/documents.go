@@ -28,7 +28,7 @@ func (d *documents) update(goal Goal, upload *Upload) error {
 		return nil
 	}
 	switch {
-	case d.manifestDocument != nil && d.manifestDocument.GetBytes() == nil:
+	case d.manifestDocument != nil && !d.manifestDocument.IsHeld():
 		// An upload may have stored it since, or a read error may have ended.
 		d.manifestDocument.Supply(d.engine.LoadDocument(&goal.Release))
 	case d.manifestDocument != nil:
@@ -45,7 +45,10 @@ func (d *documents) update(goal Goal, upload *Upload) error {
 
 // shareDocument returns nil for a release that no record describes and whose manifest is lost.
 func (d *documents) shareDocument(release record.Release) *content.Document {
-	stored := d.engine.LoadDocument(&release)
+	var stored []byte
+	if built := d.buildManifest(); built == nil || built.ComputeDigest() != release.ManifestDigest {
+		stored = d.engine.LoadDocument(&release)
+	}
 	digest, size := release.ManifestDigest, int(release.ManifestSize)
 	if size == 0 {
 		if stored == nil {
@@ -68,7 +71,9 @@ func (d *documents) updateDraft(upload *Upload, mayDownload bool) (err error) {
 		return nil
 	}
 	if d.draft == nil {
-		if d.draft, err = manifest.ParseDraft(d.draftDocument.GetBytes()); err != nil {
+		if upload != nil && upload.Draft.GetDigest() == d.draftDocument.GetDigest() {
+			d.draft = upload.Draft
+		} else if d.draft, err = manifest.ParseDraft(d.draftDocument.GetBytes()); err != nil {
 			return err
 		}
 		d.hashes = content.ShareHashes(d.exchange, d.draft, d.onHashes)
@@ -80,31 +85,55 @@ func (d *documents) updateDraft(upload *Upload, mayDownload bool) (err error) {
 	return nil
 }
 
-func (d *documents) updateManifest(upload *Upload, mayDownload bool) error {
-	if d.manifestDocument == nil {
-		return nil
-	}
-	if upload != nil {
-		d.manifestDocument.Supply(upload.EncodedManifest)
-	}
-	if d.draft != nil && d.manifestDocument.GetBytes() == nil {
-		if built, err := d.draft.BuildManifest(); err == nil {
-			d.manifestDocument.Supply(built.Marshal())
+// buildManifest returns nil unless the draft has all its hashes.
+func (d *documents) buildManifest() *manifest.Manifest {
+	if d.draft != nil {
+		if built, err := d.draft.GetManifest(); err == nil {
+			return built
 		}
 	}
-	if d.manifestDocument.GetBytes() == nil {
+	return nil
+}
+
+// offerManifest reports whether candidate, which may be nil, is the signed manifest. It then replaces the draft.
+func (d *documents) offerManifest(candidate *manifest.Manifest) bool {
+	if candidate == nil || !d.manifestDocument.SupplyManifest(candidate) {
+		return false
+	}
+	d.manifest = candidate
+	d.closeDraft()
+	return true
+}
+
+func (d *documents) updateManifest(upload *Upload, mayDownload bool) error {
+	if d.manifestDocument == nil || d.offerManifest(d.buildManifest()) {
+		return nil
+	}
+	if upload != nil && upload.Manifest != nil && !d.manifestDocument.IsHeld() {
+		d.manifestDocument.Supply(upload.Manifest.Marshal())
+	}
+	if !d.manifestDocument.IsHeld() {
 		d.manifestDocument.SetDownloading(mayDownload)
 		return nil
 	}
 	parsed, err := manifest.Parse(d.manifestDocument.GetBytes())
 	if err == nil && d.draft != nil {
-		err = d.draft.CheckManifest(parsed)
+		err = d.draft.AdoptManifest(parsed) // The commit has overtaken the last hash segments.
 	}
-	if err == nil {
+	// The draft's manifest needs no further memory. Neither is accepted if the signed encoding is not the canonical one.
+	if err == nil && !d.offerManifest(d.buildManifest()) && !d.offerManifest(parsed) {
 		d.manifest = parsed
 		d.closeDraft()
 	}
 	return err
+}
+
+// deduplicateManifest gives the manifest the piece indexes of its encoding, as Engine.OpenRelease requires.
+func (d *documents) deduplicateManifest() *manifest.Manifest {
+	if distinct := d.manifest.DeduplicatePieces(); distinct != d.manifest {
+		d.offerManifest(distinct)
+	}
+	return d.manifest
 }
 
 // watchReceipt returns a channel that is closed when the awaited document arrives, or nil.

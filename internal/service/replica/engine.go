@@ -48,10 +48,10 @@ type Engine interface {
 
 // Upload is what a publisher has sent directly to this node.
 type Upload struct {
-	Draft           *manifest.Draft
-	EncodedDraft    []byte
-	EncodedManifest []byte // nil until every hash is known
-	IsFinished      bool
+	Draft        *manifest.Draft
+	EncodedDraft []byte
+	Manifest     *manifest.Manifest // nil until every hash is known
+	IsFinished   bool
 }
 
 // Pieces is an open copy of a release. ReadPiece, WritePiece, RequireRehash and GetProgress are
@@ -65,8 +65,8 @@ type Pieces interface {
 	RequireRehash(since time.Time)
 	GetProgress() Progress
 
-	// LearnHashes extends a draft to hashes, which is a prefix of its pieces.
-	LearnHashes(ctx context.Context, hashes []manifest.Digest)
+	// LearnHashes extends a draft to its first knownCount pieces, whose hashes it has.
+	LearnHashes(ctx context.Context, knownCount int)
 	// FindReusablePieces acquires the pieces that other releases gained while the download was suspended.
 	FindReusablePieces(ctx context.Context)
 	// TakeChanges returns each piece that became held, other than by WritePiece, and each that was lost.

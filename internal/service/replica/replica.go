@@ -134,7 +134,7 @@ func (r *replica) run(ctx context.Context) {
 		}
 		if retryTimer != nil {
 			if r.content != nil {
-				r.content.offerChanges(ctx, &r.documents)
+				r.content.offerChanges(ctx)
 			}
 		} else if err := r.advanceContent(ctx); err != nil {
 			retryTimer = time.After(delays.NextBackOff())
@@ -179,7 +179,7 @@ func (r *replica) advanceContent(ctx context.Context) (err error) {
 		if !c.isDownloading && r.mayDownload(c.pieces) && !c.pieces.GetProgress().IsComplete {
 			c.pieces.FindReusablePieces(ctx)
 		}
-		c.offerChanges(ctx, &r.documents)
+		c.offerChanges(ctx)
 		err = c.pieces.Persist(r.documents.manifest)
 		c.setDownloading(err == nil && r.mayDownload(c.pieces))
 	}

@@ -15,8 +15,9 @@ import (
 const maxServedRetainedCount = pieceset.MaxTotalPieceCount / pieceset.MaxPieceCount / 2
 
 // RetainedPieces is a stored release that is not open, so the engine may delete it at any time.
-// Its methods are called concurrently, and only ReadPiece waits for the disk.
+// Its methods are called concurrently, and only GetLayout and ReadPiece wait for the disk.
 type RetainedPieces interface {
+	// GetLayout returns nil if the manifest cannot be loaded. Callers do not keep the result, so that an idle release needs little memory.
 	GetLayout() *manifest.Manifest
 	ReadPiece(index int, buffer []byte) ([]byte, error)
 	GetHeldPieces() *bitset.BitSet
@@ -41,12 +42,13 @@ func (r *replica) serveRetained(ctx context.Context) {
 			continue
 		}
 		r.config.Exchange.RemoveContent(contentID)
-		if offered = stored; stored != nil {
-			offeredChangeCount = stored.GetChangeCount()
+		if offered = nil; stored == nil {
+			continue
+		}
+		if layout := stored.GetLayout(); layout != nil {
+			offered, offeredChangeCount = stored, stored.GetChangeCount()
 			retained := &retainedContent{pieces: stored, onReadError: r.wake.Notify}
-			if r.id != manifestDigest {
-				retained.engineIndexes = stored.GetLayout().ListExtentPieces()
-			}
+			retained.numberPieces(layout, r.id != manifestDigest)
 			r.config.Exchange.AddContent(contentID, retained, retained.getHeldPieces(), false)
 		}
 	}
@@ -56,7 +58,19 @@ func (r *replica) serveRetained(ctx context.Context) {
 type retainedContent struct {
 	pieces        RetainedPieces
 	engineIndexes []int32 // by the swarm's piece index; nil for the identity
+	pieceSizes    []int32 // by the engine's piece index
 	onReadError   func()
+}
+
+// numberPieces sets pieceSizes and engineIndexes. The swarm numbers the extents of a release that was streamed.
+func (c *retainedContent) numberPieces(layout *manifest.Manifest, wasStreamed bool) {
+	c.pieceSizes = make([]int32, len(layout.Pieces))
+	for index, piece := range layout.Pieces {
+		c.pieceSizes[index] = int32(piece.Size)
+	}
+	if wasStreamed {
+		c.engineIndexes = listEngineIndexes(layout)
+	}
 }
 
 func (c *retainedContent) getHeldPieces() *bitset.BitSet {
@@ -71,11 +85,11 @@ func (c *retainedContent) GetPieceCount() int {
 	if c.engineIndexes != nil {
 		return len(c.engineIndexes)
 	}
-	return len(c.pieces.GetLayout().Pieces)
+	return len(c.pieceSizes)
 }
 
 func (c *retainedContent) GetPieceSize(index int) int {
-	return c.pieces.GetLayout().Pieces[translateIndex(c.engineIndexes, index)].Size
+	return int(c.pieceSizes[translateIndex(c.engineIndexes, index)])
 }
 
 func (c *retainedContent) ReadPiece(index int, buffer []byte) ([]byte, error) {

@@ -47,12 +47,12 @@ func (e *fakeEngine) LoadDocument(release *record.Release) []byte {
 	return encoded
 }
 
-func (e *fakeEngine) OpenDraft(context.Context, *manifest.Draft, func()) (Pieces, error) {
+func (e *fakeEngine) OpenDraft(_ context.Context, draft *manifest.Draft, _ func()) (Pieces, error) {
 	if err := e.openError.Load(); err != nil {
 		return nil, *err
 	}
 	e.openCount.Add(1)
-	return &fakePieces{engine: e}, nil
+	return &fakePieces{draft: draft, engine: e}, nil
 }
 
 func (e *fakeEngine) OpenRelease(ctx context.Context, _ manifest.Digest, _ *manifest.Manifest, onChange func()) (Pieces, error) {
@@ -78,6 +78,7 @@ type fakePieces struct {
 	Pieces
 
 	engine     *fakeEngine
+	draft      *manifest.Draft
 	hashes     atomic.Pointer[[]manifest.Digest]
 	since      atomic.Pointer[time.Time]
 	isComplete atomic.Bool
@@ -85,8 +86,8 @@ type fakePieces struct {
 
 func (p *fakePieces) RequireRehash(since time.Time) { p.since.Store(&since) }
 func (p *fakePieces) GetProgress() Progress         { return Progress{IsComplete: p.isComplete.Load()} }
-func (p *fakePieces) LearnHashes(_ context.Context, hashes []manifest.Digest) {
-	p.hashes.Store(&hashes)
+func (p *fakePieces) LearnHashes(_ context.Context, knownCount int) {
+	p.hashes.Store(new(p.draft.Layout.ListExtentHashes()[:knownCount]))
 }
 func (*fakePieces) FindReusablePieces(context.Context)  {}
 func (*fakePieces) TakeChanges() (acquired, lost []int) { return nil, nil }

@@ -77,7 +77,8 @@ func (u memoryUpload) LearnHashes(start int) (missing []int, err error) {
 	if u.hasAllHashes != nil && start > 0 && u.draft.GetKnownSegmentCount() == u.draft.GetSegmentCount() {
 		close(u.hasAllHashes)
 	}
-	for index, hash := range u.draft.GetKnownHashes()[start:] {
+	for index, piece := range u.draft.GetKnownPieces()[start:] {
+		hash := piece.Hash
 		if _, isHeld := u.hashes.Load(hash); !isHeld {
 			missing = append(missing, start+index)
 		}
@@ -99,7 +100,7 @@ func (u memoryUpload) Finish() error {
 	if missing, _ := u.LearnHashes(0); len(missing) > 0 {
 		return errors.New("pieces are missing")
 	}
-	_, err := u.draft.BuildManifest()
+	_, err := u.draft.GetManifest()
 	return err
 }
 

@@ -108,7 +108,7 @@ func (s *Server) leaveUpload(shared *sharedUpload) {
 
 // addSegments adds the draft's next segments, and returns their pieces that the origin lacks.
 func (u *sharedUpload) addSegments(segments [][]byte) (missing []int, err error) {
-	start := len(u.draft.GetKnownHashes())
+	start := len(u.draft.GetKnownPieces())
 	for _, segment := range segments {
 		if err := u.draft.AddSegment(u.draft.GetKnownSegmentCount(), segment); err != nil {
 			return nil, err

@@ -266,7 +266,7 @@ func (s *session) receivePiece(index, encodedSize int) error {
 	if err != nil {
 		return fmt.Errorf("read piece %d: %w", index, err)
 	}
-	if len(s.upload.draft.GetKnownHashes()) < len(pieces) {
+	if len(s.upload.draft.GetKnownPieces()) < len(pieces) {
 		s.earlyWriteTime.Store(new(time.Now()))
 		defer s.earlyWriteTime.Store(nil)
 	}
