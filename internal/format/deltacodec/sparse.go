@@ -1,6 +1,7 @@
 package deltacodec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -191,6 +192,9 @@ func (e *sparseEncoder) selectCodes(header *sparseHeader, offsets []uint16) {
 // encodeSparseBlock prepends the bytes from start that correspond to base as a sparse block, and reports whether it did.
 func (e *pieceEncoder) encodeSparseBlock(start int, base []byte, formatIndex int) bool {
 	block, elementSize := e.piece[start:][:len(base)], elementFormats[formatIndex].size
+	if e.isFast && isDense(block, base, elementSize) {
+		return false
+	}
 	offsets := e.sparse.findChanges(e.group.kernels, block, base, elementSize)
 	if len(offsets) == 0 {
 		return false
@@ -203,6 +207,18 @@ func (e *pieceEncoder) encodeSparseBlock(start int, base []byte, formatIndex int
 	e.prependPlainBlock(start + len(block))
 	e.prependBlock(blockSparse, start, binary.AppendUvarint(parameters, uint64(len(payload))), payload)
 	return true
+}
+
+// isDense reports whether so many sampled runs of block have changed that findChanges would almost certainly fail.
+func isDense(block, base []byte, elementSize int) bool {
+	const runCount, runElementCount, minChangedRunCount = 16, 4, 11
+	changedCount, runSize := 0, runElementCount*elementSize
+	for run := range runCount {
+		if start := run * (len(block) - runSize) / (runCount - 1); !bytes.Equal(block[start:][:runSize], base[start:][:runSize]) {
+			changedCount++
+		}
+	}
+	return changedCount >= minChangedRunCount
 }
 
 // isSparse reports whether a sample of data has so few changed bytes that a low-rank term cannot help.

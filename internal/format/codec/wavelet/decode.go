@@ -52,15 +52,21 @@ func (d *Decoder) decodeNode(input, symbols, scratch []byte, symbolCount, depth 
 		return nil, fmt.Errorf("the wavelet tree is deeper than %d levels", maxDepth)
 	}
 	oneCount := int(tag - nodeConstant)
-	if input, err = d.decodeNode(input, scratch, symbols, oneCount, depth+1); err != nil {
-		return nil, err
-	}
-	if input, err = d.decodeNode(input, scratch[oneCount:], symbols[oneCount:], symbolCount-oneCount, depth+1); err != nil {
-		return nil, err
+	var actualCount int
+	if len(input) >= 4 && input[0] == nodeConstant && input[2] == nodeConstant {
+		actualCount, input = d.kernels.mergeConstants(symbols, payload, input[3], input[1]), input[4:]
+	} else {
+		if input, err = d.decodeNode(input, scratch, symbols, oneCount, depth+1); err != nil {
+			return nil, err
+		}
+		if input, err = d.decodeNode(input, scratch[oneCount:], symbols[oneCount:], symbolCount-oneCount, depth+1); err != nil {
+			return nil, err
+		}
+		actualCount = d.kernels.mergeSymbols(symbols, scratch[oneCount:], scratch, payload)
 	}
 	// Without set bits in the padding, a matching count implies that the merge used only decoded symbols.
 	paddingBits := binary.LittleEndian.Uint16(payload[payloadSize-2:]) >> 1 >> ((symbolCount - 1) % 16)
-	if actualCount := d.kernels.mergeSymbols(symbols, scratch[oneCount:], scratch, payload); actualCount != oneCount || paddingBits != 0 {
+	if actualCount != oneCount || paddingBits != 0 {
 		return nil, fmt.Errorf("a bitmap has %d set bits and the padding %#x, expected %d and 0", actualCount, paddingBits, oneCount)
 	}
 	return input, nil

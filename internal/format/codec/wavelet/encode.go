@@ -60,7 +60,9 @@ func (e *Encoder) appendNode(node *treeNode, symbols, scratch []byte, symbolCoun
 			continue
 		}
 		if zeroCount := symbolCount - oneCount; oneCount > 0 {
-			e.kernels.partitionSymbols(symbols, scratch[zeroCount:], bitmap)
+			if !node.children[0].isConstant() || !node.children[1].isConstant() {
+				e.kernels.partitionSymbols(symbols, scratch[zeroCount:], bitmap)
+			}
 			actualSize := binary.PutUvarint(header[:], uint64(nodeConstant+oneCount))
 			if e.output = e.output[:start+actualSize+bitmapSize]; actualSize != headerSize {
 				copy(e.output[start+actualSize:], bitmap)
@@ -71,7 +73,7 @@ func (e *Encoder) appendNode(node *treeNode, symbols, scratch []byte, symbolCoun
 		}
 		node = node.children[0]
 	}
-	if node.leafCount == 1 && node.symbol != unsampledSymbol {
+	if node.isConstant() {
 		e.output = append(e.output, nodeConstant, byte(node.symbol))
 	} else {
 		e.output = append(append(e.output, nodeRaw), symbols[:symbolCount]...)

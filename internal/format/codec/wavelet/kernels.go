@@ -6,12 +6,13 @@ type kernelSet struct {
 	classifySymbols  func(bitmap, symbols []byte, members *symbolSet) (oneCount int)
 	partitionSymbols func(symbols, ones, bitmap []byte)
 	mergeSymbols     func(symbols, zeros, ones, bitmap []byte) (oneCount int)
+	mergeConstants   func(symbols, bitmap []byte, zero, one byte) (oneCount int)
 	fillSymbols      func(symbols []byte, value byte)
 }
 
 var (
 	// supportedKernels lists the sets that this processor can run, fastest first.
-	supportedKernels = append(listVectorKernels(), &kernelSet{classifySymbols, partitionSymbols, mergeSymbols, FillSymbols})
+	supportedKernels = append(listVectorKernels(), &kernelSet{classifySymbols, partitionSymbols, mergeSymbols, mergeConstants, FillSymbols})
 	fastestKernels   = supportedKernels[0]
 )
 
@@ -47,6 +48,16 @@ func mergeSymbols(symbols, zeros, ones, bitmap []byte) (oneCount int) {
 	for index := range symbols[:8*len(bitmap)] {
 		bit := bitmap[index/8] >> (index % 8) & 1
 		symbols[index] = ones[oneCount]&-bit | zeros[index-oneCount]&^-bit
+		oneCount += int(bit)
+	}
+	return oneCount
+}
+
+// mergeConstants is mergeSymbols for two constant children.
+func mergeConstants(symbols, bitmap []byte, zero, one byte) (oneCount int) {
+	for index := range symbols[:8*len(bitmap)] {
+		bit := bitmap[index/8] >> (index % 8) & 1
+		symbols[index] = one&-bit | zero&^-bit
 		oneCount += int(bit)
 	}
 	return oneCount

@@ -36,10 +36,11 @@ func listVectorKernels() []*kernelSet {
 		}
 		FillSymbols(shuffles.mergeLow[mask][8:], oneCount)
 	}
-	return []*kernelSet{{classifySymbolsAVX2, partitionSymbolsAVX2, mergeSymbolsAVX2, fillSymbolsAVX2}}
+	return []*kernelSet{{classifySymbolsAVX2, partitionSymbolsAVX2, mergeSymbolsAVX2, mergeConstantsAVX2, fillSymbolsAVX2}}
 }
 
 func classifySymbolsAVX2(bitmap, symbols []byte, members *symbolSet) (oneCount int)
 func partitionSymbolsAVX2(symbols, ones, bitmap []byte)
 func mergeSymbolsAVX2(symbols, zeros, ones, bitmap []byte) (oneCount int)
+func mergeConstantsAVX2(symbols, bitmap []byte, zero, one byte) (oneCount int)
 func fillSymbolsAVX2(symbols []byte, value byte)

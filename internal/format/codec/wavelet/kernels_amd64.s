@@ -36,7 +36,7 @@ TEXT ·classifySymbolsAVX2(SB), NOSPLIT, $0-64
 	XORL           DX, DX
 	LEAQ           -32(SI)(CX*1), R8
 	JMP            check
-	PCALIGN        $32
+	PCALIGN $32
 
 loop:
 	CLASSIFY
@@ -79,7 +79,7 @@ TEXT ·partitionSymbolsAVX2(SB), NOSPLIT, $0-72
 	MOVQ    $0x08090a0b0c0d0e0f, AX
 	VMOVQ   AX, X7
 	MOVQ    $0x0001020304050607, AX
-	VPINSRQ $1, AX, X7, X7                           // Reverses 16 bytes.
+	VPINSRQ $1, AX, X7, X7                            // Reverses 16 bytes.
 	START_LOOP
 	JZ      done
 	LEAQ    (shuffleTables_partitionHigh+8)(R10), R11
@@ -145,6 +145,60 @@ loop:
 done:
 	SUBQ ones_base+48(FP), R8
 	MOVQ R8, oneCount+96(FP)
+	RET
+
+// SELECT_CONSTANTS sets Y0 to the 32 symbols whose bits are in AX and in each doubleword of Y0, and counts those bits.
+#define SELECT_CONSTANTS \
+	VPSHUFB   Y4, Y0, Y0;     \
+	VPAND     Y5, Y0, Y0;     \
+	VPCMPEQB  Y5, Y0, Y0;     \
+	VPBLENDVB Y0, Y7, Y6, Y0; \
+	POPCNTL   AX, AX;         \
+	ADDQ      AX, DX
+
+DATA bitmapByteIndexes<>+0(SB)/8, $0
+DATA bitmapByteIndexes<>+8(SB)/8, $0x0101010101010101
+DATA bitmapByteIndexes<>+16(SB)/8, $0x0202020202020202
+DATA bitmapByteIndexes<>+24(SB)/8, $0x0303030303030303
+GLOBL bitmapByteIndexes<>(SB), RODATA|NOPTR, $32
+
+// func mergeConstantsAVX2(symbols, bitmap []byte, zero, one byte) (oneCount int)
+TEXT ·mergeConstantsAVX2(SB), NOSPLIT, $0-64
+	MOVQ         symbols_base+0(FP), DI
+	MOVQ         bitmap_base+24(FP), SI
+	MOVQ         bitmap_len+32(FP), CX
+	VMOVDQU      bitmapByteIndexes<>(SB), Y4
+	BROADCAST_QUADWORD($0x8040201008040201, X5, Y5)
+	MOVBLZX      zero+48(FP), AX
+	MOVBLZX      one+49(FP), BX
+	VMOVD        AX, X6
+	VMOVD        BX, X7
+	VPBROADCASTB X6, Y6
+	VPBROADCASTB X7, Y7
+	XORL         DX, DX
+	JMP          check
+
+loop:
+	MOVL         (SI), AX
+	VPBROADCASTD (SI), Y0
+	SELECT_CONSTANTS
+	VMOVDQU      Y0, (DI)
+	ADDQ         $4, SI
+	ADDQ         $32, DI
+
+check:
+	SUBQ    $4, CX
+	JGE     loop
+	TESTQ   $2, CX
+	JZ      done
+	MOVWLZX (SI), AX
+	VMOVD   AX, X0
+	SELECT_CONSTANTS
+	VMOVDQU X0, (DI)
+
+done:
+	MOVQ DX, oneCount+56(FP)
+	VZEROUPPER
 	RET
 
 // func fillSymbolsAVX2(symbols []byte, value byte)

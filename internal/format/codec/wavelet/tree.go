@@ -35,6 +35,8 @@ type treeNode struct {
 	weight, leafCount, symbol int32
 }
 
+func (n *treeNode) isConstant() bool { return n.leafCount == 1 && n.symbol != unsampledSymbol }
+
 // treeBuilder is the reusable memory of a Huffman tree.
 type treeBuilder struct {
 	histogram [alphabetSize]int32

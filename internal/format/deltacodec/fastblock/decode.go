@@ -75,10 +75,11 @@ func (d *Decoder) decodeFloats(format Format, block, base []byte, input *codec.C
 	g, bitCount := &d.group, 0
 	g.mantissaBits = format.getMantissaBits()
 	for index := 0; index < len(scales) && bitCount <= 8*len(rawBits); index++ {
-		if int(scales[index]) > format.getMaxScale() {
-			return fmt.Errorf("scale %d of group %d exceeds %d", scales[index], index, format.getMaxScale())
+		scale := int(scales[index])
+		if scale < format.getMinScale() || scale > format.getMaxScale() {
+			return fmt.Errorf("scale %d of group %d is outside %d to %d", scale, index, format.getMinScale(), format.getMaxScale())
 		}
-		g.setScale(int(scales[index]))
+		g.setScale(scale)
 		elements, groupSymbols := block[index*groupBytes:], symbols[index*groupSize:]
 		isIncomplete := len(groupSymbols) < groupSize
 		if isIncomplete {

@@ -74,5 +74,5 @@ func selectScale(format Format, changeSum float32, elementCount int) int {
 	const float64Bias, float32Bias = 1023, 127
 	width := float64(changeSum) * (2 * maxBinWidth) / float64(elementCount)
 	exponent := int(math.Float64bits(width)<<1>>53) - float64Bias + float32Bias
-	return min(max(exponent+format.getMantissaBits()-1, 0), format.getMaxScale())
+	return min(max(exponent+format.getMantissaBits()-1, format.getMinScale()), format.getMaxScale())
 }

@@ -50,6 +50,14 @@ func (f Format) getMantissaBits() int {
 	return 7
 }
 
+// getMinScale excludes bins below 2^-119 for formats with 8 exponent bits, so that their vector kernels need no case for subnormals.
+func (f Format) getMinScale() int {
+	if f == FP16 {
+		return 0
+	}
+	return 14
+}
+
 // getMaxScale returns the largest exponent field of a float, less one.
 func (f Format) getMaxScale() int { return 1<<(15-f.getMantissaBits()) - 2 }
 

@@ -47,7 +47,7 @@ func TestKernelsRestoreEveryElementAtEveryScale(t *testing.T) {
 	}
 	stream := make([]byte, 1+bitPaddingSize)
 	for _, format := range []Format{BF16, FP16} {
-		for scale := range format.getMaxScale() + 1 {
+		for scale := format.getMinScale(); scale <= format.getMaxScale(); scale++ {
 			if scale > 32 && scale < format.getMaxScale()-4 && scale%16 != 0 {
 				continue // These scales differ only by a constant exponent.
 			}
@@ -84,9 +84,10 @@ func TestDecodeRejectsInvalidInput(t *testing.T) {
 	for expectedError, input := range map[string]codec.Cursor{
 		"invalid element format 4":       {4},
 		"format 2 for a block of 6":      {byte(FP32)},
-		"scale 31 of group 0 exceeds 30": {byte(FP16), 2, 1, 0, 2, 1, 31, 0},
-		"48 raw bits were read from 1":   {byte(BF16), 2, 1, symbolLiteral, 2, 1, 0, 1, 0},
-		"0 raw bits were read from 1":    {byte(BF16), 2, 1, symbolUnchanged, 2, 1, 0, 1, 0},
+		"scale 31 of group 0 is outside": {byte(FP16), 2, 1, 0, 2, 1, 31, 0},
+		"scale 13 of group 0 is outside": {byte(BF16), 2, 1, 0, 2, 1, 13, 0},
+		"48 raw bits were read from 1":   {byte(BF16), 2, 1, symbolLiteral, 2, 1, 99, 1, 0},
+		"0 raw bits were read from 1":    {byte(BF16), 2, 1, symbolUnchanged, 2, 1, 99, 1, 0},
 	} {
 		require.ErrorContains(t, new(Decoder).Decode(make([]byte, 6), base[:6], &input), expectedError)
 	}

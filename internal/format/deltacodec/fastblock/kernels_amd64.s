@@ -4,28 +4,27 @@
 #include "textflag.h"
 
 // kernels.go defines each function. R8 points to the group, and CX is an offset within it.
-// A macro parameter m is the number of mantissa bits, 7 or 10.
 
 #define VECTOR(name, low, high) \
-	DATA  name+0(SB)/8, $low;   \
-	DATA  name+8(SB)/8, $high;  \
-	DATA  name+16(SB)/8, $low;  \
-	DATA  name+24(SB)/8, $high; \
-	GLOBL name(SB), RODATA|NOPTR, $32
+DATA name+0(SB)/8, $low; \
+DATA name+8(SB)/8, $high; \
+DATA name+16(SB)/8, $low; \
+DATA name+24(SB)/8, $high; \
+GLOBL name(SB), RODATA|NOPTR, $32
 
 #define WORDS(name, value) VECTOR(name, (value*0x0001000100010001), (value*0x0001000100010001))
 
 WORDS(one<>, 1)
+WORDS(thirteen<>, 13)
 WORDS(fifteen<>, 15)
 WORDS(magnitudeMask<>, 0x7fff)
 WORDS(maxDifference<>, const_maxDifference)
 WORDS(literal<>, const_symbolLiteral)
 WORDS(unchanged<>, 0xff80)
+WORDS(byteOnes<>, 0x0101)
 WORDS(highIndexOffset<>, 0x0800)
-WORDS(maxBin7<>, 0x80)
-WORDS(maxBin10<>, 0x400)
-WORDS(maxShift7<>, 10)
-WORDS(maxShift10<>, 13)
+WORDS(implicitBitBF16<>, 0x80)
+WORDS(implicitBitFP16<>, 0x400)
 
 // These are VPSHUFB tables.
 VECTOR(duplicateLowBytes<>, 0x0606040402020000, 0x0e0e0c0c0a0a0808)
@@ -37,39 +36,83 @@ VECTOR(lowLengths<>, 0x0505050504040300, 0x0606060606060606)
 VECTOR(middleLengths<>, 0x0909090908080700, 0x0a0a0a0a0a0a0a0a)
 VECTOR(highLengths<>, 0x0d0d0d0d0c0c0b00, 0)
 
-// POWER replaces each word n of y, which is at most 15, with 1<<n or 0x8000>>n according to table.
-#define POWER(table, y) \
-	VPSHUFB duplicateLowBytes<>(SB), y, y; \
-	VPXOR   highIndexOffset<>(SB), y, y;   \
-	VPSHUFB y, table, y
+// A nonzero nibble of a bf16 bin maps to its exponent above that of zeroBinStart, less one,
+// which is 7 to 14. That selects the bin's mask, and the factor that shifts the mask's bits out.
+VECTOR(lowExponents<>, 0x0909090908080700, 0x0a0a0a0a0a0a0a0a)
+VECTOR(highExponents<>, 0x0d0d0d0d0c0c0b00, 0x0e)
+VECTOR(exponentMasks<>, 0x7f00000000000000, 0x0103070f1f3f)
+VECTOR(exponentFactors<>, 0x0100000000000000, 0x80402010080402)
 
-// Y15 holds the scale, Y14 fallingPowers, Y13 magnitudeMask and Y12 zero.
-#define LOAD_BIN_CONSTANTS \
+// APPLY_SIGN complements bin where element is negative.
+#define APPLY_SIGN(element, bin, scratch) \
+	VPSRAW $15, element, scratch; \
+	VPXOR  scratch, bin, bin
+
+#define LOAD_FP16_CONSTANTS \
 	VPBROADCASTW group_scale(R8), Y15;     \
 	VMOVDQU      fallingPowers<>(SB), Y14; \
 	VMOVDQU      magnitudeMask<>(SB), Y13; \
-	VPXOR        Y12, Y12, Y12;            \
-	XORL         CX, CX
+	VMOVDQU      risingPowers<>(SB), Y9
 
-// BIN computes the bins of magnitudes, and their shifts up to 15. A multiplication replaces the variable shift that AVX2 lacks.
-#define BIN(m, magnitude, bin, shift, scratch) \
-	VPSRLW   $m, magnitude, shift;                    \
-	VPSUBUSW one<>(SB), shift, shift;                 \
-	VPMINUW  Y15, shift, shift;                       \
-	VPSLLW   $m, shift, scratch;                      \
-	VPSUBW   scratch, magnitude, bin;                 \
-	VPSUBW   shift, Y15, shift;                       \
-	VPMINUW  fifteen<>(SB), shift, shift;             \
-	VPADDW   bin, bin, bin;                           \
-	VPSHUFB  duplicateLowBytes<>(SB), shift, shift;   \
-	VPXOR    highIndexOffset<>(SB), shift, shift;     \
-	VPSHUFB  shift, Y14, scratch;                     \
+// INDEX_POWERS turns each word n of y, at most 15, into the indexes of 1<<n in risingPowers and of 0x8000>>n in fallingPowers.
+#define INDEX_POWERS(y) \
+	VPSHUFB duplicateLowBytes<>(SB), y, y; \
+	VPXOR   highIndexOffset<>(SB), y, y
+
+// BIN_FP16 computes unsigned bins, and INDEX_POWERS of their shifts. A multiplication replaces the variable shift that AVX2 lacks.
+#define BIN_FP16(element, bin, shift, scratch) \
+	VPAND    element, Y13, bin;           \
+	VPSRLW   $10, bin, shift;             \
+	VPSUBUSW one<>(SB), shift, shift;     \
+	VPMINUW  Y15, shift, shift;           \
+	VPSLLW   $10, shift, scratch;         \
+	VPSUBW   scratch, bin, bin;           \
+	VPSUBW   shift, Y15, shift;           \
+	VPMINUW  fifteen<>(SB), shift, shift; \
+	VPADDW   bin, bin, bin;               \
+	INDEX_POWERS(shift);                  \
+	VPSHUFB  shift, Y14, scratch;         \
 	VPMULHUW scratch, bin, bin
+
+// The high bytes of Y15 and Y13 hold the scale and the exponent of zeroBinStart, which is in Y11.
+#define LOAD_BF16_CONSTANTS \
+	VPBROADCASTW group_scale(R8), Y15;       \
+	VPSLLW       $8, Y15, Y15;               \
+	VMOVDQU      exponentFactors<>(SB), Y14; \
+	VPADDW       Y11, Y11, Y13;              \
+	VMOVDQU      byteOnes<>(SB), Y10;        \
+	VMOVDQU      exponentMasks<>(SB), Y9
+
+// BIN_BF16 computes unsigned bins from doubled elements, whose high bytes are their exponents.
+// The high bytes of exponent become indexes of exponentMasks.
+#define BIN_BF16(doubled, bin, exponent, scratch) \
+	VPSUBUSB Y10, doubled, exponent;  \
+	VPMINUB  Y15, exponent, exponent; \
+	VPSUBW   exponent, doubled, bin;  \
+	VPSUBUSB Y13, exponent, exponent; \
+	VPSHUFB  exponent, Y14, scratch;  \
+	VPMULHUW scratch, bin, bin
+
+#define NEXT_16_ELEMENTS(loop) \
+	ADDQ $16, CX;              \
+	CMPQ CX, $const_groupSize; \
+	JB   loop;                 \
+	XORL CX, CX
+
+// FIND_LARGE_SYMBOLS sets the high bit of a byte of Y0 if a symbol at pointer exceeds maxDifference in magnitude.
+#define FIND_LARGE_SYMBOLS(pointer) \
+	VPXOR   Y0, Y0, Y0;            \
+	scan:                          \
+	VPABSB  (pointer)(CX*1), Y1;   \
+	VPMAXUB Y1, Y0, Y0;            \
+	ADDQ    $16, CX;               \
+	NEXT_16_ELEMENTS(scan);        \
+	VPADDB  byteOnes<>(SB), Y0, Y0
 
 // ADD_CHANGES adds the absolute differences of the floats in Y0 and Y1 to sum.
 #define ADD_CHANGES(sum) \
-	VSUBPS Y1, Y0, Y0; \
-	VPAND  Y0, Y7, Y0; \
+	VSUBPS Y1, Y0, Y0;  \
+	VPAND  Y0, Y7, Y0;  \
 	VADDPS Y0, sum, sum
 
 // WIDEN_FP16 converts the high halves of y, given the mask of the resulting bits in Y6.
@@ -138,49 +181,24 @@ reduce:
 	VZEROUPPER
 	RET
 
-// COMPUTE_SYMBOLS handles 16 elements. Y11 holds zeroBinStart, Y10 zeroBinMask, and Y9 risingPowers.
-#define COMPUTE_SYMBOLS(m) \
-	VMOVDQU      (DX)(CX*2), Y0;                 \
-	VMOVDQU      (SI)(CX*2), Y1;                 \
-	PREFETCHT0   2048(DX)(CX*2);                 \
-	PREFETCHT0   2048(SI)(CX*2);                 \
-	VPAND        Y0, Y13, Y2;                    \
-	VPAND        Y1, Y13, Y3;                    \
-	BIN(m, Y2, Y2, Y4, Y5);                      \
-	BIN(m, Y3, Y6, Y7, Y5);                      \
-	VPSRAW       $15, Y0, Y4;                    \
-	VPSRAW       $15, Y1, Y5;                    \
-	VPXOR        Y4, Y2, Y2;                     \
-	VPXOR        Y5, Y6, Y5;                     \
-	VPSUBW       Y2, Y5, Y2;                     \ // The difference.
-	VPCMPEQW     Y6, Y12, Y6;                    \ // The element is in bin 0.
-	VPSHUFB      Y7, Y9, Y7;                     \
-	VPSUBW       one<>(SB), Y7, Y7;              \
-	VPOR         Y6, Y7, Y7;                     \
-	VPAND        Y10, Y7, Y7;                    \ // The mask of a codable element.
-	VPABSW       Y2, Y4;                         \
-	VPSUBUSW     maxDifference<>(SB), Y4, Y4;    \
-	VPSUBUSW     Y3, Y11, Y5;                    \
-	VPCMPEQW     Y0, Y1, Y0;                     \ // The element equals its base.
-	VPCMPEQW     Y3, Y12, Y3;                    \
-	VPAND        Y0, Y3, Y3;                     \
-	VPOR         Y4, Y5, Y4;                     \
-	VPOR         Y4, Y3, Y4;                     \
-	VPCMPEQW     Y4, Y12, Y4;                    \ // The symbol is the difference.
-	VPAND        Y4, Y6, Y6;                     \
-	VPAND        Y11, Y6, Y6;                    \
-	VPSUBW       Y6, Y1, Y1;                     \
-	VMOVDQU      Y1, group_values(R8)(CX*2);     \
-	VPCMPEQW     Y0, Y12, Y5;                    \
-	VPBLENDVB    Y4, Y7, Y5, Y7;                 \
-	VMOVDQU      Y7, group_masks(R8)(CX*2);      \
-	VPXOR        literal<>(SB), Y0, Y0;          \ // symbolUnchanged is the complement of symbolLiteral.
-	VPBLENDVB    Y4, Y2, Y0, Y2;                 \
-	VEXTRACTI128 $1, Y2, X0;                     \
-	VPACKSSWB    X0, X2, X2;                     \
-	VMOVDQU      X2, (DI)(CX*1);                 \
-	ADDQ         $16, CX;                        \
-	CMPQ         CX, $const_groupSize
+#define LOAD_ELEMENTS \
+	VMOVDQU    (DX)(CX*2), Y0; \
+	VMOVDQU    (SI)(CX*2), Y1; \
+	PREFETCHT0 2048(DX)(CX*2); \
+	PREFETCHT0 2048(SI)(CX*2)
+
+// STORE_SYMBOLS takes the unsigned bins of Y0 and Y1 in Y2 and Y3, and the masks in Y4. The differences
+// saturate. Only the mask of bin 0 has bits that the subtraction of zeroBinStart changes.
+#define STORE_SYMBOLS \
+	VMOVDQU      Y4, group_masks(R8)(CX*2);  \
+	APPLY_SIGN(Y0, Y2, Y4);                  \
+	APPLY_SIGN(Y1, Y3, Y4);                  \
+	VPSUBW       Y11, Y1, Y1;                \
+	VMOVDQU      Y1, group_values(R8)(CX*2); \
+	VPSUBW       Y2, Y3, Y2;                 \
+	VEXTRACTI128 $1, Y2, X0;                 \
+	VPACKSSWB    X0, X2, X2;                 \
+	VMOVDQU      X2, (DI)(CX*1)
 
 // func computeSymbolsAVX2(current *group, symbols *[groupSize]byte, elements, base *[groupBytes]byte)
 TEXT ·computeSymbolsAVX2(SB), NOSPLIT, $0-32
@@ -188,122 +206,209 @@ TEXT ·computeSymbolsAVX2(SB), NOSPLIT, $0-32
 	MOVQ         symbols+8(FP), DI
 	MOVQ         elements+16(FP), SI
 	MOVQ         base+24(FP), DX
-	LOAD_BIN_CONSTANTS
+	XORL         CX, CX
+	VPXOR        Y12, Y12, Y12
 	VPBROADCASTW group_zeroBinStart(R8), Y11
-	VPBROADCASTW group_zeroBinMask(R8), Y10
-	VMOVDQU      risingPowers<>(SB), Y9
+	VPCMPEQW     Y8, Y8, Y8                  // Twice the smallest magnitude.
 	CMPQ         group_mantissaBits(R8), $7
-	JEQ          bf16
+	JEQ          startBF16
+	LOAD_FP16_CONSTANTS
+	VPBROADCASTW group_zeroBinMask(R8), Y10
 
 fp16:
-	COMPUTE_SYMBOLS(10)
-	JB fp16
-	VZEROUPPER
-	RET
+	LOAD_ELEMENTS
+	VPADDW   Y1, Y1, Y3
+	VPMINUW  Y3, Y8, Y8
+	BIN_FP16(Y0, Y2, Y4, Y5)
+	BIN_FP16(Y1, Y3, Y4, Y5)
+	VPCMPEQW Y3, Y12, Y5
+	VPSHUFB  Y4, Y9, Y4
+	VPSUBW   one<>(SB), Y4, Y4
+	VPOR     Y5, Y4, Y4
+	VPAND    Y10, Y4, Y4
+	STORE_SYMBOLS
+	NEXT_16_ELEMENTS(fp16)
+	JMP      check
+
+startBF16:
+	LOAD_BF16_CONSTANTS
 
 bf16:
-	COMPUTE_SYMBOLS(7)
-	JB bf16
+	LOAD_ELEMENTS
+	VPADDW   Y0, Y0, Y2
+	VPADDW   Y1, Y1, Y3
+	VPMINUW  Y3, Y8, Y8
+	BIN_BF16(Y2, Y2, Y4, Y5)
+	BIN_BF16(Y3, Y3, Y4, Y5)
+	VPCMPEQW Y3, Y12, Y5
+	VPSRLW   $8, Y4, Y4
+	VPSRLW   $6, Y5, Y5
+	VPSHUFB  Y4, Y9, Y4
+	VPOR     Y5, Y4, Y4
+	STORE_SYMBOLS
+	NEXT_16_ELEMENTS(bf16)
+
+check:
+	// Most groups have no large symbol, and no magnitude of zeroBinStart or less.
+	FIND_LARGE_SYMBOLS(DI)
+	VPSRLW    $1, Y8, Y8
+	VPSUBUSW  Y11, Y8, Y8
+	VPCMPEQW  Y8, Y12, Y8
+	VPOR      Y8, Y0, Y0
+	VPMOVMSKB Y0, AX
+	TESTL     AX, AX
+	JZ        done
+
+exceptions:
+	VMOVDQU      (SI)(CX*2), Y1
+	VPMOVSXBW    (DI)(CX*1), Y2
+	VPCMPEQW     (DX)(CX*2), Y1, Y0                 // The element equals its base.
+	VPAND        magnitudeMask<>(SB), Y1, Y3
+	VPABSW       Y2, Y4
+	VPSUBUSW     maxDifference<>(SB), Y4, Y4
+	VPSUBUSW     Y3, Y11, Y5
+	VPCMPEQW     Y3, Y12, Y3
+	VPAND        Y0, Y3, Y3
+	VPOR         Y4, Y5, Y4
+	VPOR         Y4, Y3, Y4
+	VPCMPEQW     Y4, Y12, Y4                        // The symbol is the difference.
+	VPBLENDVB    Y4, group_values(R8)(CX*2), Y1, Y1
+	VMOVDQU      Y1, group_values(R8)(CX*2)
+	VPCMPEQW     Y0, Y12, Y5
+	VPBLENDVB    Y4, group_masks(R8)(CX*2), Y5, Y5
+	VMOVDQU      Y5, group_masks(R8)(CX*2)
+	VPXOR        literal<>(SB), Y0, Y0              // symbolUnchanged is the complement of symbolLiteral.
+	VPBLENDVB    Y4, Y2, Y0, Y2
+	VEXTRACTI128 $1, Y2, X0
+	VPACKSSWB    X0, X2, X2
+	VMOVDQU      X2, (DI)(CX*1)
+	NEXT_16_ELEMENTS(exceptions)
+
+done:
 	VZEROUPPER
 	RET
 
-// ADD_BASE_BINS stores the bins of 16 elements in values. It is a separate pass because shorter dependency chains overlap better.
-#define ADD_BASE_BINS(m) \
-	VMOVDQU    (DX)(CX*2), Y0;             \
-	PREFETCHT0 2048(DX)(CX*2);             \
-	VPMOVSXBW  (SI)(CX*1), Y1;             \
-	VPAND      Y0, Y13, Y2;                \
-	BIN(m, Y2, Y2, Y3, Y4);                \
-	VPSRAW     $15, Y0, Y3;                \
-	VPXOR      Y3, Y2, Y2;                 \
-	VPADDW     Y1, Y2, Y2;                 \
-	VMOVDQU    Y2, group_values(R8)(CX*2); \
-	ADDQ       $16, CX;                    \
-	CMPQ       CX, $const_groupSize
+#define LOAD_BASE \
+	VMOVDQU    (DX)(CX*2), Y0; \
+	PREFETCHT0 2048(DX)(CX*2)
 
-// LOW_LENGTHS sets Y4 to the bit length plus 2 of the bins in Y3, or to 0 for bin 0. It ignores their high bytes.
-#define LOW_LENGTHS(maxBin) \
-	VPMINUW maxBin(SB), Y3, Y6;    \
-	VPMINUW fifteen<>(SB), Y3, Y4; \
-	VPSRLW  $4, Y6, Y5;            \
-	VPSHUFB Y4, Y8, Y4;            \
-	VPSHUFB Y5, Y7, Y5;            \
-	VPMAXUW Y5, Y4, Y4
+// STORE_BINS adds the symbols to the bins of Y0, which Y2 holds unsigned. The bins
+// pass through memory because two short dependency chains overlap better than a long one.
+#define STORE_BINS \
+	VPMOVSXBW (SI)(CX*1), Y1;            \
+	APPLY_SIGN(Y0, Y2, Y3);              \
+	VPADDW    Y1, Y2, Y2;                \
+	VMOVDQU   Y2, group_values(R8)(CX*2)
 
-// LOAD_BINS sets Y3 to the magnitudes of 16 bins, and Y2 to their signs.
-#define LOAD_BINS \
-	VMOVDQU group_values(R8)(CX*2), Y2; \
-	VPSRAW  $15, Y2, Y3;                \
-	VPXOR   Y2, Y3, Y3;                 \
-	VPANDN  Y2, Y13, Y2
-
-// INVERT_BINS continues from LOW_LENGTHS. Y11 holds zeroBinStart, Y10 zeroBinBits, and Y9 risingPowers.
-#define INVERT_BINS(m, maxShift) \
-	VMOVDQU   maxShift(SB), Y5;           \
-	VPSUBW    Y4, Y5, Y4;                 \
-	VPMINUW   Y10, Y4, Y4;                \ // The number of raw bits.
-	VPSUBW    Y4, Y15, Y5;                \
-	VPSLLW    $m, Y5, Y5;                 \
-	VPCMPEQW  Y3, Y12, Y6;                \
-	VPBLENDVB Y6, Y11, Y5, Y5;            \
-	POWER(Y9, Y4);                        \
-	VPMULLW   Y4, Y3, Y3;                 \
-	VPSUBW    one<>(SB), Y4, Y4;          \
-	VPADDW    Y5, Y3, Y3;                 \
-	VPOR      Y2, Y3, Y3;                 \
-	VPMOVSXBW (SI)(CX*1), Y1;             \
-	VPCMPEQW  literal<>(SB), Y1, Y5;      \
-	VPCMPEQW  unchanged<>(SB), Y1, Y1;    \
-	VPOR      Y5, Y4, Y4;                 \
-	VPANDN    Y4, Y1, Y4;                 \
-	VMOVDQU   Y4, group_masks(R8)(CX*2);  \
-	VPANDN    Y3, Y5, Y3;                 \
-	VPBLENDVB Y1, (DX)(CX*2), Y3, Y3;     \
-	VMOVDQU   Y3, group_values(R8)(CX*2); \
-	ADDQ      $16, CX;                    \
-	CMPQ      CX, $const_groupSize
+// LOAD_BINS sets Y2 to the signs of the bins, Y3 to their magnitudes, and Y6 to those up to implicitBit.
+#define LOAD_BINS(implicitBit) \
+	VMOVDQU group_values(R8)(CX*2), Y3; \
+	VPANDN  Y3, Y13, Y2;                \
+	APPLY_SIGN(Y3, Y3, Y4);             \
+	VPMINUW implicitBit(SB), Y3, Y6
 
 // func invertSymbolsAVX2(current *group, symbols *[groupSize]byte, base *[groupBytes]byte)
 TEXT ·invertSymbolsAVX2(SB), NOSPLIT, $0-24
 	MOVQ         current+0(FP), R8
 	MOVQ         symbols+8(FP), SI
 	MOVQ         base+16(FP), DX
-	LOAD_BIN_CONSTANTS
+	XORL         CX, CX
+	VPXOR        Y12, Y12, Y12
 	VPBROADCASTW group_zeroBinStart(R8), Y11
-	VPBROADCASTW group_zeroBinBits(R8), Y10
-	VMOVDQU      risingPowers<>(SB), Y9
-	VMOVDQU      lowLengths<>(SB), Y8
-	VMOVDQU      middleLengths<>(SB), Y7
 	CMPQ         group_mantissaBits(R8), $7
-	JEQ          addBF16
+	JEQ          startBF16
+	LOAD_FP16_CONSTANTS
 
 addFP16:
-	ADD_BASE_BINS(10)
-	JB      addFP16
-	XORL    CX, CX
-	VMOVDQU highLengths<>(SB), Y14
+	LOAD_BASE
+	BIN_FP16(Y0, Y2, Y3, Y4)
+	STORE_BINS
+	NEXT_16_ELEMENTS(addFP16)
+	VPBROADCASTW group_zeroBinBits(R8), Y10
+	VMOVDQU      lowLengths<>(SB), Y8
+	VMOVDQU      middleLengths<>(SB), Y7
+	VMOVDQU      highLengths<>(SB), Y14
+	VMOVDQU      thirteen<>(SB), Y0
 
 invertFP16:
-	LOAD_BINS
-	LOW_LENGTHS(maxBin10<>)
-	VPSRLW  $8, Y6, Y6
-	VPSHUFB Y6, Y14, Y6
-	VPMAXUW Y6, Y4, Y4
-	INVERT_BINS(10, maxShift10<>)
-	JB      invertFP16
-	VZEROUPPER
-	RET
+	LOAD_BINS(implicitBitFP16<>)
+	VPMINUW   fifteen<>(SB), Y3, Y4
+	VPSRLW    $4, Y6, Y5
+	VPSRLW    $8, Y6, Y6
+	VPSHUFB   Y4, Y8, Y4
+	VPSHUFB   Y5, Y7, Y5
+	VPSHUFB   Y6, Y14, Y6
+	VPMAXUW   Y5, Y4, Y4
+	VPMAXUW   Y6, Y4, Y4
+	VPSUBW    Y4, Y0, Y4
+	VPMINUW   Y10, Y4, Y4                // The number of raw bits.
+	VPSUBW    Y4, Y15, Y5
+	VPSLLW    $10, Y5, Y5
+	VPCMPEQW  Y3, Y12, Y6
+	VPBLENDVB Y6, Y11, Y5, Y5
+	INDEX_POWERS(Y4)
+	VPSHUFB   Y4, Y9, Y4
+	VPMULLW   Y4, Y3, Y3
+	VPSUBW    one<>(SB), Y4, Y4
+	VMOVDQU   Y4, group_masks(R8)(CX*2)
+	VPADDW    Y5, Y3, Y3
+	VPOR      Y2, Y3, Y3
+	VMOVDQU   Y3, group_values(R8)(CX*2)
+	NEXT_16_ELEMENTS(invertFP16)
+	JMP       check
+
+startBF16:
+	LOAD_BF16_CONSTANTS
 
 addBF16:
-	ADD_BASE_BINS(7)
-	JB   addBF16
-	XORL CX, CX
+	LOAD_BASE
+	VPADDW  Y0, Y0, Y2
+	BIN_BF16(Y2, Y2, Y3, Y4)
+	STORE_BINS
+	NEXT_16_ELEMENTS(addBF16)
+	VMOVDQU magnitudeMask<>(SB), Y13
+	VMOVDQU lowExponents<>(SB), Y8
+	VMOVDQU highExponents<>(SB), Y7
 
 invertBF16:
-	LOAD_BINS
-	LOW_LENGTHS(maxBin7<>)
-	INVERT_BINS(7, maxShift7<>)
-	JB invertBF16
+	LOAD_BINS(implicitBitBF16<>)
+	VPSRLW   $4, Y6, Y5
+	VPSHUFB  Y6, Y8, Y4
+	VPSHUFB  Y5, Y7, Y5
+	VPMAXUW  Y5, Y4, Y5
+	VPSHUFB  Y5, Y9, Y4
+	VPSLLW   $7, Y5, Y5
+	VPCMPEQW Y3, Y12, Y6
+	VPSRLW   $6, Y6, Y6
+	VPOR     Y4, Y6, Y6
+	VMOVDQU  Y6, group_masks(R8)(CX*2)
+	VPMULLW  Y3, Y4, Y4
+	VPADDW   Y11, Y3, Y3
+	VPADDW   Y5, Y3, Y3
+	VPADDW   Y4, Y3, Y3
+	VPOR     Y2, Y3, Y3
+	VMOVDQU  Y3, group_values(R8)(CX*2)
+	NEXT_16_ELEMENTS(invertBF16)
+
+check:
+	FIND_LARGE_SYMBOLS(SI)
+	VPMOVMSKB Y0, AX
+	TESTL     AX, AX
+	JZ        done
+
+exceptions:
+	VPMOVSXBW (SI)(CX*1), Y1
+	VPCMPEQW  literal<>(SB), Y1, Y5
+	VPCMPEQW  unchanged<>(SB), Y1, Y1
+	VPOR      group_masks(R8)(CX*2), Y5, Y4
+	VPANDN    Y4, Y1, Y4
+	VMOVDQU   Y4, group_masks(R8)(CX*2)
+	VPANDN    group_values(R8)(CX*2), Y5, Y3
+	VPBLENDVB Y1, (DX)(CX*2), Y3, Y3
+	VMOVDQU   Y3, group_values(R8)(CX*2)
+	NEXT_16_ELEMENTS(exceptions)
+
+done:
 	VZEROUPPER
 	RET
 
@@ -378,28 +483,23 @@ separate:
 	WRITE_BITS(R10, R11)
 	JMP next
 
-// ADD_BITS handles 4 elements. It branches to long if their bits may span 9 bytes.
-#define ADD_BITS(offset, long, deposit) \
-	MOVQ    (group_masks+offset)(R8)(CX*1), DX;  \
-	MOVQ    BX, R9;                              \
-	SHRQ    $3, R9;                              \
-	ANDNL   BX, R12, R10;                        \
-	SHRXQ   R10, (SI)(R9*1), AX;                 \
-	POPCNTQ DX, R11;                             \
-	CMPL    R11, $56;                            \
-	JA      long;                                \
-deposit:                                         \
-	ADDQ    R11, BX;                             \
-	PDEPQ   DX, AX, AX;                          \
-	ADDQ    (group_values+offset)(R8)(CX*1), AX; \
-	MOVQ    AX, offset(DI)(CX*1)
+// PEEK_BITS sets value to at least 57 bits from the bit index in BX.
+#define PEEK_BITS(value) \
+	MOVQ  BX, R9;                \
+	SHRQ  $3, R9;                \
+	ANDNL BX, R12, R10;          \
+	SHRXQ R10, (SI)(R9*1), value
 
-#define LOAD_NINTH_BYTE \
+// READ_BITS reads up to 64 bits for mask.
+#define READ_BITS(mask, value) \
+	PEEK_BITS(value);        \
 	MOVBLZX 8(SI)(R9*1), R9; \
 	ADDL    R9, R9;          \
 	NOTL    R10;             \
 	SHLXQ   R10, R9, R9;     \
-	ORQ     R9, AX
+	ORQ     R9, value;       \
+	POPCNTQ mask, R9;        \
+	ADDQ    R9, BX
 
 // func addRawBitsBMI2(current *group, elements *[groupBytes]byte, stream []byte, bitIndex int) int
 TEXT ·addRawBitsBMI2(SB), NOSPLIT, $0-56
@@ -408,22 +508,35 @@ TEXT ·addRawBitsBMI2(SB), NOSPLIT, $0-56
 	MOVQ    stream_base+16(FP), SI
 	MOVQ    bitIndex+40(FP), BX
 	MOVL    $-8, R12
-	XORL    CX, CX
+	MOVQ    $-const_groupBytes, CX
 	PCALIGN $32
 
 loop:
-	ADD_BITS(0, firstLong, firstDeposit)
-	ADD_BITS(8, secondLong, secondDeposit)
-	ADDQ $16, CX
-	CMPQ CX, $const_groupBytes
-	JB   loop
-	MOVQ BX, ret+48(FP)
+	// Eight elements are read at once if their bits fit in a quadword.
+	MOVQ    (group_masks+const_groupBytes)(R8)(CX*1), DX
+	MOVQ    (group_masks+const_groupBytes+8)(R8)(CX*1), R11
+	POPCNTQ DX, R13
+	POPCNTQ R11, R14
+	ADDL    R13, R14
+	CMPL    R14, $56
+	JA      separate
+	PEEK_BITS(AX)
+	SHRXQ   R13, AX, R13
+	ADDQ    R14, BX
+
+deposit:
+	PDEPQ DX, AX, AX
+	PDEPQ R11, R13, R13
+	ADDQ  (group_values+const_groupBytes)(R8)(CX*1), AX
+	ADDQ  (group_values+const_groupBytes+8)(R8)(CX*1), R13
+	MOVQ  AX, const_groupBytes(DI)(CX*1)
+	MOVQ  R13, (const_groupBytes+8)(DI)(CX*1)
+	ADDQ  $16, CX
+	JNZ   loop
+	MOVQ  BX, ret+48(FP)
 	RET
 
-firstLong:
-	LOAD_NINTH_BYTE
-	JMP firstDeposit
-
-secondLong:
-	LOAD_NINTH_BYTE
-	JMP secondDeposit
+separate:
+	READ_BITS(DX, AX)
+	READ_BITS(R11, R13)
+	JMP deposit
