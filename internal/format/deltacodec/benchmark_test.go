@@ -18,6 +18,7 @@ var (
 	basePath      = flag.String("base", "", "model file that BenchmarkDelta uses as the base, instead of generated weights")
 	successorPath = flag.String("successor", "", "model file with the layout of -base, which BenchmarkDelta encodes")
 	coreCount     = flag.Int("cores", 4, "core count from which BenchmarkDelta selects ranks")
+	isOpaque      = flag.Bool("opaque", false, "whether BenchmarkDelta hides the types and shapes of the tensors")
 	isFast        = flag.Bool("fast", false, "whether BenchmarkDelta measures EncodeFast instead of Encode")
 )
 
@@ -81,9 +82,13 @@ func measurePair(b *testing.B, name string, successor, base []byte) {
 	}
 	for _, pieceSize := range []int{64 << 10, 1 << 20} {
 		jobs, buffer, encodedSize := cutJobs(b, name, successor, base, pieceSize), make([]byte, pieceSize), 0
-		for index, job := range jobs {
-			jobs[index].encoded, _ = encodePiece(NewEncoder(*coreCount), nil, job.piece, job.base, job.spans)
-			encodedSize += checkDecoding(b, jobs[index].encoded, job.piece, job.base)
+		for index := range jobs {
+			job := &jobs[index]
+			if *isOpaque {
+				job.spans = []Span{{Size: len(job.piece)}}
+			}
+			job.encoded, _ = encodePiece(NewEncoder(*coreCount), nil, job.piece, job.base, job.spans)
+			encodedSize += checkDecoding(b, job.encoded, job.piece, job.base)
 		}
 		measureRate := func(operation string, processJob func(job *pieceJob)) {
 			b.Run(fmt.Sprintf("%dKiB/%s", pieceSize>>10, operation), func(b *testing.B) {

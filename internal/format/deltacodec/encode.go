@@ -216,16 +216,26 @@ func (e *pieceEncoder) prependPrediction() {
 
 // encodeBlocks encodes the bytes from start that correspond to base, except those of the seed.
 func (e *pieceEncoder) encodeBlocks(start int, base []byte, elementType layout.ElementType) {
+	declared := blockFormat{formatIndex: findFormatIndex(elementType)}
+	format, previousEncodedSize := declared, maxBlockSize
 	for size := min(len(base), len(e.piece)-seedSize-start); size > 0; {
-		offset := (size - 1) / maxBlockSize * maxBlockSize
-		e.encodeBlock(start+offset, base[offset:size], elementType)
-		size = offset
+		offset, position := (size-1)/maxBlockSize*maxBlockSize, e.position
+		e.encodeBlock(start+offset, base[offset:size], &format)
+		// A detection takes longer than a fast block, so its result is reused until a block is plain or grows by a quarter.
+		encodedSize := position - e.position
+		if !e.isFast || encodedSize == 0 || 4*encodedSize > 5*previousEncodedSize {
+			format = declared
+		}
+		size, previousEncodedSize = offset, encodedSize
 	}
 }
 
+// blockFormat is the result of detectFormat. formatIndex is negative if it is not known.
+type blockFormat struct{ formatIndex, leadingBytes int }
+
 // encodeBlock prepends the bytes from start that correspond to base as a copy, sparse, fast or
 // difference block, if that is their smallest form. Otherwise they join the next plain block.
-func (e *pieceEncoder) encodeBlock(start int, base []byte, elementType layout.ElementType) {
+func (e *pieceEncoder) encodeBlock(start int, base []byte, format *blockFormat) {
 	end := start + len(base)
 	if end-start < minBlockSize {
 		return
@@ -235,12 +245,10 @@ func (e *pieceEncoder) encodeBlock(start int, base []byte, elementType layout.El
 		e.prependBlock(blockCopy, start, nil, nil)
 		return
 	}
-	formatIndex := findFormatIndex(elementType)
-	if formatIndex < 0 {
-		var leadingBytes int
-		formatIndex, leadingBytes = e.detectFormat(e.piece[start:end], base)
-		start, base = start+leadingBytes, base[leadingBytes:]
+	if format.formatIndex < 0 {
+		format.formatIndex, format.leadingBytes = e.detectFormat(e.piece[start:end], base)
 	}
+	formatIndex, start, base := format.formatIndex, start+format.leadingBytes, base[format.leadingBytes:]
 	end -= (end - start) % elementFormats[formatIndex].size
 	if end-start < minBlockSize || e.encodeSparseBlock(start, base[:end-start], formatIndex) {
 		return

@@ -50,3 +50,10 @@ func TestEncodeFastHandlesPrunedAndWidenedWeights(t *testing.T) {
 	require.Less(t, measureFastRatio(t, piece, base, layout.BF16), denseRatio/2+0.07)
 	require.Less(t, measureFastRatio(t, piece, base, layout.FP32), denseRatio/2+0.005)
 }
+
+// One of the 16 blocks has the previous alignment, and is plain: (0.67 - 0.31) / 16 = 0.023.
+func TestEncodeFastDetectsChangeOfAlignment(t *testing.T) {
+	piece, base := generatePair(layout.BF16, 4*maxBlockSize, 0.02)
+	expected := measureFastRatio(t, piece, base, layout.BF16)
+	require.InDelta(t, expected, measureFastRatio(t, slices.Concat(piece[1:], piece[1:]), slices.Concat(base[1:], base[1:]), layout.Opaque), 0.025)
+}

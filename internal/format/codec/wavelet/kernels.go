@@ -16,6 +16,9 @@ var (
 	fastestKernels   = supportedKernels[0]
 )
 
+// IsVectorized reports whether this processor has vector kernels. The portable ones are slower than a Huffman bit stream.
+func IsVectorized() bool { return len(supportedKernels) > 1 }
+
 // classifySymbols sets the bit of each symbol that is in members, and clears the other bits of bitmap.
 func classifySymbols(bitmap, symbols []byte, members *symbolSet) (oneCount int) {
 	var memberBits [alphabetSize]byte

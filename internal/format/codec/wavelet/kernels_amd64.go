@@ -17,7 +17,7 @@ type shuffleTables struct {
 
 var shuffles shuffleTables
 
-func listVectorKernels() []*kernelSet {
+func listVectorKernels() (sets []*kernelSet) {
 	if !cpu.X86.HasAVX2 || !cpu.X86.HasBMI2 || !cpu.X86.HasPOPCNT {
 		return nil
 	}
@@ -36,7 +36,10 @@ func listVectorKernels() []*kernelSet {
 		}
 		FillSymbols(shuffles.mergeLow[mask][8:], oneCount)
 	}
-	return []*kernelSet{{classifySymbolsAVX2, partitionSymbolsAVX2, mergeSymbolsAVX2, mergeConstantsAVX2, fillSymbolsAVX2}}
+	if cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512BW {
+		sets = append(sets, &kernelSet{classifySymbolsAVX2, partitionSymbolsAVX512, mergeSymbolsAVX512, mergeConstantsAVX2, fillSymbolsAVX2})
+	}
+	return append(sets, &kernelSet{classifySymbolsAVX2, partitionSymbolsAVX2, mergeSymbolsAVX2, mergeConstantsAVX2, fillSymbolsAVX2})
 }
 
 func classifySymbolsAVX2(bitmap, symbols []byte, members *symbolSet) (oneCount int)
@@ -44,3 +47,6 @@ func partitionSymbolsAVX2(symbols, ones, bitmap []byte)
 func mergeSymbolsAVX2(symbols, zeros, ones, bitmap []byte) (oneCount int)
 func mergeConstantsAVX2(symbols, bitmap []byte, zero, one byte) (oneCount int)
 func fillSymbolsAVX2(symbols []byte, value byte)
+
+func partitionSymbolsAVX512(symbols, ones, bitmap []byte)
+func mergeSymbolsAVX512(symbols, zeros, ones, bitmap []byte) (oneCount int)

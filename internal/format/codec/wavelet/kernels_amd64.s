@@ -60,7 +60,7 @@ check:
 	VZEROUPPER
 	RET
 
-// In both loops below, CX rises from -len(bitmap) to 0, and 8*CX is the index of a symbol from the end.
+// In a partition or merge, CX rises from -len(bitmap) to 0, and 8*CX is the index of a symbol from the end.
 // R8 points to the next one. R9+8*CX points to the next zero, so R9 falls by 1 for each one.
 #define START_LOOP \
 	LEAQ ·shuffles(SB), R10; \
@@ -69,78 +69,156 @@ check:
 	LEAQ (R9)(CX*8), R9;     \
 	NEGQ CX
 
+DATA reversedIndexes<>+0(SB)/8, $0x08090a0b0c0d0e0f
+DATA reversedIndexes<>+8(SB)/8, $0x0001020304050607
+GLOBL reversedIndexes<>(SB), RODATA|NOPTR, $16
+
+// PARTITION_WORDS handles the remaining symbols, 16 at a time, and continues at done.
+#define PARTITION_WORDS \
+	TESTQ   CX, CX;                                    \
+	JZ      done;                                      \
+	VMOVDQU reversedIndexes<>(SB), X7;                 \
+	LEAQ    (shuffleTables_partitionHigh+8)(R10), R11; \
+	PCALIGN $32;                                       \
+	loop:                                              \
+	MOVWLZX (SI)(CX*1), DX;                            \
+	MOVBLZX (SI)(CX*1), AX;                            \
+	MOVBLZX 1(SI)(CX*1), BX;                           \
+	POPCNTL DX, DX;                                    \
+	SHLL    $4, AX;                                    \
+	SHLL    $4, BX;                                    \
+	VMOVDQU shuffleTables_partitionLow(R10)(AX*1), X0; \
+	POPCNTL AX, AX;                                    \
+	SUBQ    AX, BX;                                    \
+	VPOR    (R11)(BX*1), X0, X0;                       \
+	VMOVDQU (DI)(CX*8), X1;                            \
+	VPSHUFB X0, X1, X1;                                \
+	VMOVDQU X1, (R8);                                  \
+	VPSHUFB X7, X1, X1;                                \
+	VMOVDQU X1, (R9)(CX*8);                            \
+	ADDQ    DX, R8;                                    \
+	SUBQ    DX, R9;                                    \
+	ADDQ    $2, CX;                                    \
+	JNZ     loop
+
 // func partitionSymbolsAVX2(symbols, ones, bitmap []byte)
 TEXT ·partitionSymbolsAVX2(SB), NOSPLIT, $0-72
-	MOVQ    symbols_base+0(FP), DI
-	MOVQ    ones_base+24(FP), R8
-	MOVQ    bitmap_base+48(FP), SI
-	MOVQ    bitmap_len+56(FP), CX
-	MOVQ    DI, R9
-	MOVQ    $0x08090a0b0c0d0e0f, AX
-	VMOVQ   AX, X7
-	MOVQ    $0x0001020304050607, AX
-	VPINSRQ $1, AX, X7, X7                            // Reverses 16 bytes.
+	MOVQ symbols_base+0(FP), DI
+	MOVQ ones_base+24(FP), R8
+	MOVQ bitmap_base+48(FP), SI
+	MOVQ bitmap_len+56(FP), CX
+	MOVQ DI, R9
 	START_LOOP
-	JZ      done
-	LEAQ    (shuffleTables_partitionHigh+8)(R10), R11
-	PCALIGN $32
-
-loop:
-	MOVWLZX (SI)(CX*1), DX
-	MOVBLZX (SI)(CX*1), AX
-	MOVBLZX 1(SI)(CX*1), BX
-	POPCNTL DX, DX
-	SHLL    $4, AX
-	SHLL    $4, BX
-	VMOVDQU shuffleTables_partitionLow(R10)(AX*1), X0
-	POPCNTL AX, AX
-	SUBQ    AX, BX
-	VPOR    (R11)(BX*1), X0, X0
-	VMOVDQU (DI)(CX*8), X1
-	VPSHUFB X0, X1, X1
-	VMOVDQU X1, (R8)
-	VPSHUFB X7, X1, X1
-	VMOVDQU X1, (R9)(CX*8)
-	ADDQ    DX, R8
-	SUBQ    DX, R9
-	ADDQ    $2, CX
-	JNZ     loop
+	PARTITION_WORDS
 
 done:
 	RET
 
+// func partitionSymbolsAVX512(symbols, ones, bitmap []byte)
+TEXT ·partitionSymbolsAVX512(SB), NOSPLIT, $0-72
+	MOVQ symbols_base+0(FP), DI
+	MOVQ ones_base+24(FP), R8
+	MOVQ bitmap_base+48(FP), SI
+	MOVQ bitmap_len+56(FP), CX
+	MOVQ DI, R9
+	START_LOOP
+	JMP  check
+
+wide:
+	MOVQ        (SI)(CX*1), DX
+	KMOVQ       DX, K1
+	KNOTQ       K1, K2
+	POPCNTQ     DX, DX
+	VMOVDQU8    (DI)(CX*8), Z0
+	VMOVDQA64   Z0, Z1
+	VPCOMPRESSB Z0, K1, Z0
+	VPCOMPRESSB Z1, K2, Z1
+	VMOVDQU8    Z0, (R8)
+	VMOVDQU8    Z1, (R9)(CX*8)
+	ADDQ        DX, R8
+	SUBQ        DX, R9
+	ADDQ        $8, CX
+
+check:
+	CMPQ CX, $-8
+	JLE  wide
+	VZEROUPPER
+	PARTITION_WORDS
+
+done:
+	RET
+
+// MERGE_WORDS handles the remaining symbols, 16 at a time, and continues at done.
+#define MERGE_WORDS \
+	TESTQ    CX, CX;                                     \
+	JZ       done;                                       \
+	VPCMPEQB X7, X7, X7;                                 \
+	PCALIGN  $32;                                        \
+	loop:                                                \
+	MOVWLZX  (SI)(CX*1), DX;                             \
+	MOVBLZX  (SI)(CX*1), AX;                             \
+	MOVBLZX  1(SI)(CX*1), BX;                            \
+	POPCNTL  DX, DX;                                     \
+	ADDL     AX, AX;                                     \
+	ADDL     BX, BX;                                     \
+	VMOVDQU  shuffleTables_mergeLow(R10)(AX*8), X0;      \
+	VPADDB   shuffleTables_mergeHigh(R10)(BX*8), X0, X0; \
+	VMOVDQU  (R8), X1;                                   \
+	VMOVDQU  (R9)(CX*8), X2;                             \
+	VPSHUFB  X0, X1, X1;                                 \
+	VPXOR    X0, X7, X0;                                 \
+	VPSHUFB  X0, X2, X2;                                 \
+	VPOR     X1, X2, X1;                                 \
+	VMOVDQU  X1, (DI)(CX*8);                             \
+	ADDQ     DX, R8;                                     \
+	SUBQ     DX, R9;                                     \
+	ADDQ     $2, CX;                                     \
+	JNZ      loop
+
 // func mergeSymbolsAVX2(symbols, zeros, ones, bitmap []byte) (oneCount int)
 TEXT ·mergeSymbolsAVX2(SB), NOSPLIT, $0-104
-	MOVQ     symbols_base+0(FP), DI
-	MOVQ     zeros_base+24(FP), R9
-	MOVQ     ones_base+48(FP), R8
-	MOVQ     bitmap_base+72(FP), SI
-	MOVQ     bitmap_len+80(FP), CX
-	VPCMPEQB X7, X7, X7
+	MOVQ symbols_base+0(FP), DI
+	MOVQ zeros_base+24(FP), R9
+	MOVQ ones_base+48(FP), R8
+	MOVQ bitmap_base+72(FP), SI
+	MOVQ bitmap_len+80(FP), CX
 	START_LOOP
-	JZ       done
-	PCALIGN  $32
+	MERGE_WORDS
 
-loop:
-	MOVWLZX (SI)(CX*1), DX
-	MOVBLZX (SI)(CX*1), AX
-	MOVBLZX 1(SI)(CX*1), BX
-	POPCNTL DX, DX
-	ADDL    AX, AX
-	ADDL    BX, BX
-	VMOVDQU shuffleTables_mergeLow(R10)(AX*8), X0
-	VPADDB  shuffleTables_mergeHigh(R10)(BX*8), X0, X0
-	VMOVDQU (R8), X1
-	VMOVDQU (R9)(CX*8), X2
-	VPSHUFB X0, X1, X1
-	VPXOR   X0, X7, X0
-	VPSHUFB X0, X2, X2
-	VPOR    X1, X2, X1
-	VMOVDQU X1, (DI)(CX*8)
-	ADDQ    DX, R8
-	SUBQ    DX, R9
-	ADDQ    $2, CX
-	JNZ     loop
+done:
+	SUBQ ones_base+48(FP), R8
+	MOVQ R8, oneCount+96(FP)
+	RET
+
+// func mergeSymbolsAVX512(symbols, zeros, ones, bitmap []byte) (oneCount int)
+TEXT ·mergeSymbolsAVX512(SB), NOSPLIT, $0-104
+	MOVQ symbols_base+0(FP), DI
+	MOVQ zeros_base+24(FP), R9
+	MOVQ ones_base+48(FP), R8
+	MOVQ bitmap_base+72(FP), SI
+	MOVQ bitmap_len+80(FP), CX
+	START_LOOP
+	JMP  check
+
+wide:
+	MOVQ      (SI)(CX*1), DX
+	KMOVQ     DX, K1
+	KNOTQ     K1, K2
+	POPCNTQ   DX, DX
+	VMOVDQU8  (R8), Z0
+	VMOVDQU8  (R9)(CX*8), Z1
+	VPEXPANDB Z0, K1, Z0
+	VPEXPANDB Z1, K2, Z0
+	VMOVDQU8  Z0, (DI)(CX*8)
+	ADDQ      DX, R8
+	SUBQ      DX, R9
+	ADDQ      $8, CX
+
+check:
+	CMPQ CX, $-8
+	JLE  wide
+	VZEROUPPER
+	MERGE_WORDS
 
 done:
 	SUBQ ones_base+48(FP), R8

@@ -23,7 +23,7 @@ const (
 	// maxDepth bounds the recursion of the decoder. A Huffman tree of that depth needs a sample of millions of symbols.
 	maxDepth = 32
 	// paddingSize is the number of bytes beyond a node's symbols that a kernel may read or write.
-	paddingSize = 32
+	paddingSize = 64
 )
 
 // getBitmapSize returns the number of bytes in the bitmap of symbolCount symbols, which has whole 16-bit words.

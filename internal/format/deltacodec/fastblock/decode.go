@@ -32,7 +32,7 @@ func (d *Decoder) Decode(block, base []byte, input *codec.Cursor) error {
 	case format == Bytes:
 		differences, err := input.ReadWaveletTree(&d.symbols, len(block))
 		if err == nil {
-			addBytes(block, differences, base)
+			d.kernels.addBytes(block, differences, base)
 		}
 		return err
 	case format == FP32:
@@ -44,14 +44,14 @@ func (d *Decoder) Decode(block, base []byte, input *codec.Cursor) error {
 
 func (d *Decoder) decodeHalves(block, base []byte, input *codec.Cursor) error {
 	d.low, d.high = resizeBuffer(d.low, len(block)/2), resizeBuffer(d.high, len(block)/2)
-	splitHalves(d.low, d.high, base)
+	d.kernels.splitHalves(d.low, d.high, base)
 	if err := d.decodeFloats(FP32, d.high, d.high, input); err != nil {
 		return err
 	}
 	if err := input.ReadPlainBytes(d.low); err != nil {
 		return err
 	}
-	joinHalves(block, d.low, d.high)
+	d.kernels.joinHalves(d.low, d.high, block)
 	return nil
 }
 

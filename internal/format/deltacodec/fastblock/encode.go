@@ -28,13 +28,13 @@ func (e *Encoder) Encode(format Format, block, base []byte) []byte {
 	e.kernels, e.output = cmp.Or(e.kernels, fastestKernels), append(e.output[:0], byte(format))
 	switch format {
 	case Bytes:
-		subtractBytes(e.huffman.GetInputBuffer(len(block)), block, base)
+		e.kernels.subtractBytes(e.huffman.GetInputBuffer(len(block)), block, base)
 		e.output = codec.AppendLengthPrefixed(e.output, e.huffman.EncodeInputBuffer())
 	case FP32:
 		halfSize := len(block) / 2
 		e.low, e.high, e.baseHigh = resizeBuffer(e.low, halfSize), resizeBuffer(e.high, halfSize), resizeBuffer(e.baseHigh, halfSize)
-		splitHalves(e.low, e.baseHigh, base)
-		splitHalves(e.low, e.high, block)
+		e.kernels.splitHalves(e.low, e.baseHigh, base)
+		e.kernels.splitHalves(e.low, e.high, block)
 		e.appendFloats(format, e.high, e.baseHigh)
 		low, isSmaller := codec.EncodeFast(e.high, e.low)
 		if !isSmaller {

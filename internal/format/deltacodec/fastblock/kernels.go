@@ -41,12 +41,19 @@ type kernelSet struct {
 	invertSymbols  func(g *group, symbols *[groupSize]byte, base *[groupBytes]byte)
 	packRawBits    func(g *group, stream []byte, bitIndex int) int
 	addRawBits     func(g *group, elements *[groupBytes]byte, stream []byte, bitIndex int) int
+
+	subtractBytes, addBytes, splitHalves, joinHalves sliceKernel
 }
+
+// sliceKernel is a function of words.go. Its first two slices are equally long.
+type sliceKernel func(first, second, third []byte)
 
 var (
 	// supportedKernels lists the sets that this processor can run, fastest first.
-	supportedKernels = append(listVectorKernels(), &kernelSet{sumChanges, computeSymbols, invertSymbols, packRawBits, addRawBits})
-	fastestKernels   = supportedKernels[0]
+	supportedKernels = append(listVectorKernels(), &kernelSet{
+		sumChanges, computeSymbols, invertSymbols, packRawBits, addRawBits, subtractBytes, addBytes, splitHalves, joinHalves,
+	})
+	fastestKernels = supportedKernels[0]
 )
 
 func loadElement(elements *[groupBytes]byte, index int) uint16 {

@@ -28,6 +28,7 @@ WORDS(implicitBitFP16<>, 0x400)
 
 // These are VPSHUFB tables.
 VECTOR(duplicateLowBytes<>, 0x0606040402020000, 0x0e0e0c0c0a0a0808)
+VECTOR(evenThenOddWords<>, 0x0d0c090805040100, 0x0f0e0b0a07060302)
 VECTOR(risingPowers<>, 0x8040201008040201, 0)
 VECTOR(fallingPowers<>, 0, 0x0102040810204080)
 
@@ -540,3 +541,81 @@ separate:
 	READ_BITS(DX, AX)
 	READ_BITS(R11, R13)
 	JMP deposit
+
+// func subtractBytesAVX2(first, second, third []byte)
+TEXT ·subtractBytesAVX2(SB), NOSPLIT, $0-72
+	MOVQ first_base+0(FP), DI
+	MOVQ second_base+24(FP), SI
+	MOVQ third_base+48(FP), DX
+	XORL CX, CX
+
+loop:
+	VMOVDQU (SI)(CX*1), Y0
+	VPSUBB  (DX)(CX*1), Y0, Y0
+	VMOVDQU Y0, (DI)(CX*1)
+	ADDQ    $32, CX
+	CMPQ    CX, first_len+8(FP)
+	JB      loop
+	VZEROUPPER
+	RET
+
+// func addBytesAVX2(first, second, third []byte)
+TEXT ·addBytesAVX2(SB), NOSPLIT, $0-72
+	MOVQ first_base+0(FP), DI
+	MOVQ second_base+24(FP), SI
+	MOVQ third_base+48(FP), DX
+	XORL CX, CX
+
+loop:
+	VMOVDQU (SI)(CX*1), Y0
+	VPADDB  (DX)(CX*1), Y0, Y0
+	VMOVDQU Y0, (DI)(CX*1)
+	ADDQ    $32, CX
+	CMPQ    CX, first_len+8(FP)
+	JB      loop
+	VZEROUPPER
+	RET
+
+// func splitHalvesAVX2(first, second, third []byte)
+TEXT ·splitHalvesAVX2(SB), NOSPLIT, $0-72
+	MOVQ first_base+0(FP), DI
+	MOVQ second_base+24(FP), SI
+	MOVQ third_base+48(FP), DX
+	XORL CX, CX
+
+loop:
+	VMOVDQU     (DX)(CX*2), X0
+	VMOVDQU     16(DX)(CX*2), X1
+	VINSERTI128 $1, 32(DX)(CX*2), Y0, Y0
+	VINSERTI128 $1, 48(DX)(CX*2), Y1, Y1
+	VPSHUFB     evenThenOddWords<>(SB), Y0, Y0
+	VPSHUFB     evenThenOddWords<>(SB), Y1, Y1
+	VPUNPCKLQDQ Y1, Y0, Y2
+	VPUNPCKHQDQ Y1, Y0, Y3
+	VMOVDQU     Y2, (DI)(CX*1)
+	VMOVDQU     Y3, (SI)(CX*1)
+	ADDQ        $32, CX
+	CMPQ        CX, first_len+8(FP)
+	JB          loop
+	VZEROUPPER
+	RET
+
+// func joinHalvesAVX2(first, second, third []byte)
+TEXT ·joinHalvesAVX2(SB), NOSPLIT, $0-72
+	MOVQ first_base+0(FP), DI
+	MOVQ second_base+24(FP), SI
+	MOVQ third_base+48(FP), DX
+	XORL CX, CX
+
+loop:
+	VPERMQ     $0xd8, (DI)(CX*1), Y0
+	VPERMQ     $0xd8, (SI)(CX*1), Y1
+	VPUNPCKLWD Y1, Y0, Y2
+	VPUNPCKHWD Y1, Y0, Y3
+	VMOVDQU    Y2, (DX)(CX*2)
+	VMOVDQU    Y3, 32(DX)(CX*2)
+	ADDQ       $32, CX
+	CMPQ       CX, first_len+8(FP)
+	JB         loop
+	VZEROUPPER
+	RET
