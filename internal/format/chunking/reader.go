@@ -235,14 +235,6 @@ func (r *Reader) DiscardPieces() {
 	}
 }
 
-// CopyPiece copies a piece of a hashed segment to buffer, and reports whether the piece was in memory.
-func (r *Reader) CopyPiece(index int, buffer []byte) bool {
-	data, release := r.BorrowPiece(index)
-	defer release()
-	copy(buffer, data)
-	return data != nil
-}
-
 // BorrowPiece returns a piece of a hashed segment, or nil if that is not in memory. data is read-only,
 // and valid until release is called, once, even if its segment is released before.
 func (r *Reader) BorrowPiece(index int) (data []byte, release func()) {

@@ -159,7 +159,7 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 	return missing, u.origin.explainShortage(u.view.Reserve())
 }
 
-func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece) error {
+func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, _ upload.Payload) error {
 	for {
 		err := u.view.WritePiece(piece)
 		if !errors.Is(err, retention.ErrUndecided) || wakeup.IsClosed(u.Ended) {

@@ -41,8 +41,20 @@ func (k *PayloadKey) newCipher() cipher.AEAD {
 // EncryptPayload encrypts plaintext under a new random key. It uses the memory
 // of plaintext if that has PayloadOverhead bytes of spare capacity.
 func EncryptPayload(plaintext []byte) (key PayloadKey, ciphertext []byte) {
+	key = NewPayloadKey()
+	return key, key.AppendCiphertext(plaintext[:0], plaintext)
+}
+
+// NewPayloadKey returns a random key.
+func NewPayloadKey() (key PayloadKey) {
 	_, _ = rand.Read(key[:]) // It never fails.
-	return key, key.newCipher().Seal(plaintext[:0], key[aesKeySize:], plaintext, nil)
+	return key
+}
+
+// AppendCiphertext appends the encryption of plaintext to destination. The ciphertexts
+// of two different plaintexts under one key must never both leave the process.
+func (k *PayloadKey) AppendCiphertext(destination, plaintext []byte) []byte {
+	return k.newCipher().Seal(destination, k[aesKeySize:], plaintext, nil)
 }
 
 // DecryptPayload authenticates ciphertext and decrypts it into plaintext, which is PayloadOverhead

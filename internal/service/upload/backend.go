@@ -67,6 +67,12 @@ type OpenRequest struct {
 	Ended <-chan struct{}
 }
 
+// Payload is the form in which a piece has arrived.
+type Payload struct {
+	// Encoded is the compressed piece or the delta, or nil if the piece was raw.
+	Encoded []byte
+}
+
 // Upload is a draft whose stored pieces are not removed until Close. Its methods are called concurrently.
 type Upload interface {
 	// LearnHashes takes up the draft's known hashes, and returns the ascending indexes of
@@ -74,8 +80,8 @@ type Upload interface {
 	LearnHashes(start int) (missing []int, err error)
 
 	// WritePiece stores piece and offers it to the swarm at once. A piece that is
-	// already held is ignored. The bytes of piece are reused after the call.
-	WritePiece(piece manifest.VerifiedPiece) error
+	// already held is ignored. The bytes of piece and payload are reused after the call.
+	WritePiece(piece manifest.VerifiedPiece, payload Payload) error
 
 	// Finish returns nil once the manifest and every piece are durable. It fails if a piece is missing.
 	Finish() error

@@ -35,6 +35,10 @@ type connection struct {
 	isSendStalled atomic.Bool
 	needsHashes   wakeup.Signal
 	networkTime   time.Duration // at the last readNetworkTime
+
+	// The goroutine that has taken a data connection owns these.
+	isJoining  bool // the response to Join is outstanding
+	ciphertext []byte
 }
 
 func dialConnection(ctx context.Context, dialer *transport.Dialer, address string, needsHashes wakeup.Signal) (*connection, error) {
@@ -125,13 +129,34 @@ func (c *connection) readResponse() error {
 	}
 }
 
+// startJoin attaches the connection to an upload, without waiting for a response.
+func (c *connection) startJoin(request *uploadpb.Join) error {
+	err := c.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: request}}, nil)
+	c.isJoining = request.GetDetachesPieces()
+	return err
+}
+
+// waitForJoin precedes each write, since the origin's TLS reads ahead until it has answered startJoin.
+func (c *connection) waitForJoin() error {
+	if !c.isJoining {
+		return nil
+	}
+	select {
+	case <-c.responses:
+		c.isJoining = false
+		return nil
+	case <-c.closed:
+		return c.err
+	}
+}
+
 // sendRequest writes request and the payload that follows it.
 func (c *connection) sendRequest(request *uploadpb.Request, payload []byte) error {
 	header, err := transport.AppendMessage(nil, request)
 	if err != nil {
 		return err
 	}
-	if c.conn.WriteBuffers(header, payload) != nil {
+	if c.waitForJoin() != nil || c.conn.WriteBuffers(header, payload) != nil {
 		<-c.closed // the reader fails too, and knows the cause
 		return c.err
 	}

@@ -86,7 +86,7 @@ func (u memoryUpload) LearnHashes(start int) (missing []int, err error) {
 	return missing, nil
 }
 
-func (u memoryUpload) WritePiece(piece manifest.VerifiedPiece) error {
+func (u memoryUpload) WritePiece(piece manifest.VerifiedPiece, _ Payload) error {
 	if u.onWrite != nil {
 		if err := u.onWrite(piece.GetIndex()); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"rackswarm/internal/format/codec"
+	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
 	"rackswarm/internal/support/wakeup"
 )
@@ -48,14 +49,17 @@ type pieceSender struct {
 	idle     chan *connection
 	deltas   deltaEncoder
 	link     linkMeter
+	// detachesPieces is false for an origin that reads pieces only inside TLS.
+	detachesPieces bool
 }
 
-// newSender attaches the data connections to the upload with uploadID.
-func (c *Client) newSender(ctx context.Context, transfer *Transfer, uploadID uint64) (*pieceSender, error) {
+// newSender attaches the data connections to an upload.
+func (c *Client) newSender(ctx context.Context, transfer *Transfer, join *uploadpb.Join) (*pieceSender, error) {
 	sender := &pieceSender{client: c, transfer: transfer, limiter: newLimiter(transfer.MaxBitsPerSecond), idle: make(chan *connection, len(c.data))}
 	sender.link.maxBytesPerSecond, sender.link.connectionCount = float64(transfer.MaxBitsPerSecond)/8, len(c.data)
+	sender.detachesPieces = join.GetDetachesPieces()
 	for _, connection := range c.data {
-		if connection.sendRequest(&uploadpb.Request{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: uploadID}}}, nil) != nil {
+		if connection.startJoin(join) != nil {
 			return nil, connection.explainFailure(ctx)
 		}
 		sender.idle <- connection
@@ -101,7 +105,7 @@ func (s *pieceSender) sendPass(ctx context.Context, source *readerPass, fillQueu
 
 // sendQueue returns once the queue of source is closed and empty.
 func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
-	var piece, encodedBuffer []byte
+	var encodedBuffer []byte
 	for {
 		var next queuedPiece
 		var isOpen bool
@@ -112,11 +116,13 @@ func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
 		if !isOpen {
 			return context.Cause(ctx)
 		}
-		if piece = resizeBuffer(piece, source.Draft.Layout.Pieces[next.index].Size); !source.takePiece(next, piece) {
+		piece, release := source.borrowPiece(next)
+		if piece == nil {
 			continue
 		}
 		data := s.encodePiece(ctx, next.index, piece, &encodedBuffer)
-		if err := s.sendPiece(ctx, next.index, data); err != nil {
+		err := s.sendPiece(ctx, next.index, data)
+		if release(); err != nil {
 			return err
 		}
 		source.Progress.SentBytes.Add(int64(len(piece)))
@@ -149,28 +155,45 @@ func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte) err
 	}
 	connection := <-s.idle
 	defer func() { s.idle <- connection }()
+	if connection.waitForJoin() != nil {
+		return connection.explainFailure(ctx)
+	}
+	if s.detachesPieces {
+		// The buffer of the connection is still in the CPU's cache when the kernel copies it.
+		key := transport.NewPayloadKey()
+		connection.ciphertext = key.AppendCiphertext(connection.ciphertext[:0], data)
+		header.PayloadKey, data = key[:], connection.ciphertext
+	}
 	startTime := time.Now()
-	if s.writePiece(ctx, connection, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}}, data) != nil {
+	if s.writePiece(ctx, connection, header, data) != nil {
 		return connection.explainFailure(ctx)
 	}
 	s.link.addWrite(len(data), time.Since(startTime), connection.readNetworkTime())
 	return nil
 }
 
-func (s *pieceSender) writePiece(ctx context.Context, connection *connection, request *uploadpb.Request, data []byte) error {
-	if s.limiter == nil {
-		return connection.sendRequest(request, data)
-	}
-	if err := connection.sendRequest(request, nil); err != nil {
+func (s *pieceSender) writePiece(ctx context.Context, connection *connection, header *uploadpb.Piece, data []byte) error {
+	message, err := transport.AppendMessage(nil, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}})
+	if err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(data, cappedChunkSize) {
+	chunkSize := len(data)
+	if s.limiter != nil {
+		chunkSize = cappedChunkSize
+	}
+	for chunk := range slices.Chunk(data, chunkSize) {
 		// Limiter.WaitN would fail before the deadline of ctx, with an error of its own.
-		if !wakeup.Sleep(ctx, s.limiter.ReserveN(time.Now(), len(chunk)).Delay()) {
+		if s.limiter != nil && !wakeup.Sleep(ctx, s.limiter.ReserveN(time.Now(), len(chunk)).Delay()) {
 			return ctx.Err()
 		}
-		if err := connection.conn.WriteBuffers(chunk); err != nil {
-			return err
+		if s.detachesPieces {
+			err = connection.conn.WriteDetached(message, chunk)
+		} else {
+			err = connection.conn.WriteBuffers(message, chunk)
+		}
+		if message = nil; err != nil {
+			<-connection.closed // the reader fails too, and knows the cause
+			return connection.err
 		}
 	}
 	return nil

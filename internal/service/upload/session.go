@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rackswarm/internal/format/codec"
-	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
@@ -33,6 +32,8 @@ type session struct {
 	upload        *sharedUpload
 	pieceBuffer   []byte
 	encodedBuffer []byte
+	// detachedReader is nil unless pieces arrive as detached payloads.
+	detachedReader io.Reader
 
 	sendMutex sync.Mutex
 	watchers  sync.WaitGroup
@@ -106,7 +107,7 @@ func (s *session) sendResponse(response *uploadpb.Response) error {
 func (s *session) sendFailure(err error) {
 	s.server.config.Logger.Warn("publication request failed", "remote_address", s.conn.RemoteAddr().String(), "error", err)
 	if s.conn.SetDeadline(time.Now().Add(silenceTimeout)) == nil && s.sendResponse(encodeFailure(err)) == nil {
-		_, _ = io.Copy(io.Discard, s.conn) // ends with the connection
+		_, _ = io.Copy(io.Discard, cmp.Or[io.Reader](s.detachedReader, s.conn)) // ends with the connection
 	}
 }
 
@@ -156,9 +157,9 @@ func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) 
 	case *uploadpb.Request_SetDeltaBase:
 		return s.setDeltaBase(kind.SetDeltaBase)
 	case *uploadpb.Request_Join:
-		return s.joinUpload(ctx, kind.Join.GetUploadId())
+		return s.joinUpload(ctx, kind.Join)
 	case *uploadpb.Request_Piece:
-		return s.receivePiece(int(kind.Piece.GetIndex()), int(kind.Piece.GetEncodedSize()))
+		return s.receivePiece(kind.Piece)
 	case *uploadpb.Request_Flush:
 		return s.sendResponse(&uploadpb.Response{})
 	case *uploadpb.Request_Finish:
@@ -193,8 +194,8 @@ func (s *session) attachUpload(shared *sharedUpload, err error) error {
 }
 
 // joinUpload closes the connection once the one that opened the upload has ended.
-func (s *session) joinUpload(ctx context.Context, id uint64) error {
-	if err := s.attachUpload(s.server.joinUpload(id)); err != nil {
+func (s *session) joinUpload(ctx context.Context, request *uploadpb.Join) error {
+	if err := s.attachUpload(s.server.joinUpload(request.GetUploadId())); err != nil {
 		return err
 	}
 	ended := s.upload.ended
@@ -205,7 +206,11 @@ func (s *session) joinUpload(ctx context.Context, id uint64) error {
 		case <-ctx.Done():
 		}
 	})
-	return nil
+	if !request.GetDetachesPieces() {
+		return nil
+	}
+	s.detachedReader = s.conn.OpenDetachedReader()
+	return s.sendResponse(&uploadpb.Response{})
 }
 
 // openUpload starts an upload that ends with ctx.
@@ -236,7 +241,7 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 	if err := s.attachUpload(s.server.openUpload(opened)); err != nil {
 		return err
 	}
-	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id})
+	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id, AcceptsDetachedPieces: true})
 }
 
 func (s *session) addHashes(segments [][]byte) error {
@@ -252,54 +257,6 @@ func (s *session) addHashes(segments [][]byte) error {
 		response.MissingPieces = append(response.MissingPieces, uint32(index))
 	}
 	return s.sendResponse(response)
-}
-
-func (s *session) receivePiece(index, encodedSize int) error {
-	if s.upload == nil {
-		return errNoUpload
-	}
-	pieces := s.upload.draft.Layout.Pieces
-	if index >= len(pieces) {
-		return fmt.Errorf("piece index %d is out of range for %d pieces", index, len(pieces))
-	}
-	verified, err := s.readPiece(index, pieces[index].Size, encodedSize)
-	if err != nil {
-		return fmt.Errorf("read piece %d: %w", index, err)
-	}
-	if len(s.upload.draft.GetKnownPieces()) < len(pieces) {
-		s.earlyWriteTime.Store(new(time.Now()))
-		defer s.earlyWriteTime.Store(nil)
-	}
-	return s.upload.WritePiece(verified)
-}
-
-// readPiece returns the piece at index, of size bytes, in pieceBuffer.
-func (s *session) readPiece(index, size, encodedSize int) (verified manifest.VerifiedPiece, err error) {
-	if encodedSize >= size {
-		return verified, fmt.Errorf("encoded size %d is not below the piece size %d", encodedSize, size)
-	}
-	s.pieceBuffer, s.encodedBuffer = resizeBuffer(s.pieceBuffer, size), resizeBuffer(s.encodedBuffer, encodedSize)
-	received := s.pieceBuffer
-	if encodedSize > 0 {
-		received = s.encodedBuffer
-	}
-	if _, err := io.ReadFull(s.conn, received); err != nil {
-		return verified, err
-	}
-	isDelta := encodedSize > 0 && deltacodec.IsDelta(received)
-	if isDelta {
-		err = s.upload.deltaBase.Load().decodePiece(index, s.pieceBuffer, received)
-	} else if encodedSize > 0 {
-		err = codec.Decode(s.pieceBuffer, received)
-	}
-	if err == nil {
-		verified, err = s.upload.draft.VerifyPiece(index, s.pieceBuffer)
-	}
-	if err != nil && isDelta {
-		// The base may be damaged or evicted here, and the next attempt sends no delta.
-		err = transientError{fmt.Errorf("decode delta: %w", err)}
-	}
-	return verified, err
 }
 
 func (s *session) finishUpload() error {

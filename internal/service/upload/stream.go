@@ -96,7 +96,7 @@ func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error
 			return err
 		}
 	}
-	sender, err := c.newSender(ctx, transfer, source.uploadID)
+	sender, err := c.newSender(ctx, transfer, source.join)
 	if err != nil {
 		return err
 	}
@@ -204,15 +204,15 @@ func (p *readerPass) addPending(segmentIndex, count int) {
 	}
 }
 
-// takePiece copies a queued piece to buffer, or else defers it to the next pass.
-func (p *readerPass) takePiece(piece queuedPiece, buffer []byte) (isCopied bool) {
+// borrowPiece is Reader.BorrowPiece for a queued piece. If data is nil, the piece is deferred to the next pass.
+func (p *readerPass) borrowPiece(piece queuedPiece) (data []byte, release func()) {
 	defer p.addPending(piece.segmentIndex, -1)
-	if isCopied = p.reader.CopyPiece(piece.index, buffer); !isCopied {
+	if data, release = p.reader.BorrowPiece(piece.index); data == nil {
 		p.deferredMutex.Lock()
 		defer p.deferredMutex.Unlock()
 		p.deferred = append(p.deferred, piece.index)
 	}
-	return isCopied
+	return data, release
 }
 
 // hashOfferPass is the first pass of an attempt, which offers the hashes.
@@ -220,7 +220,7 @@ type hashOfferPass struct {
 	*readerPass
 
 	client   *Client
-	uploadID uint64
+	join     *uploadpb.Join
 	isQueued map[manifest.Digest]bool
 }
 
@@ -236,7 +236,8 @@ func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOffer
 	if err != nil {
 		return nil, err
 	}
-	return &hashOfferPass{readerPass: transfer.newPass(transfer.Reader), client: c, uploadID: response.GetUploadId(), isQueued: map[manifest.Digest]bool{}}, nil
+	join := &uploadpb.Join{UploadId: response.GetUploadId(), DetachesPieces: response.GetAcceptsDetachedPieces()}
+	return &hashOfferPass{readerPass: transfer.newPass(transfer.Reader), client: c, join: join, isQueued: map[manifest.Digest]bool{}}, nil
 }
 
 // offerSegments sends each segment once it is hashed, and queues its missing pieces.

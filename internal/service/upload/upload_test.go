@@ -116,16 +116,26 @@ func TestHungDiskFailsTheUploadWithoutRefusingIt(t *testing.T) {
 	require.NotErrorAs(t, err, new(*RefusedError))
 }
 
-// openSender returns a sender that has joined an upload of one piece, and that piece.
-func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
+// joinUpload returns a sender that has joined an upload of one piece, and that piece.
+func joinUpload(t *testing.T, detachesPieces bool) (*Client, *pieceSender, []byte) {
 	t.Helper()
 	client, transfer := startOrigin(t, &memoryBackend{}, t.TempDir()).dialClient(t), startSimpleTransfer(t, listSeeds(1))
 	source, err := client.openUpload(t.Context(), transfer)
 	require.NoError(t, err)
 	require.NoError(t, source.offerSegments(t.Context()))
-	piece := make([]byte, testPieceSize)
-	require.True(t, transfer.Reader.CopyPiece(0, piece))
-	sender := &pieceSender{client: client, transfer: transfer, idle: make(chan *connection, 1)}
+	piece, release := transfer.Reader.BorrowPiece(0)
+	defer release()
+	source.join.DetachesPieces = detachesPieces
+	sender, err := client.newSender(t.Context(), transfer, source.join)
+	require.NoError(t, err)
+	return client, sender, bytes.Clone(piece)
+}
+
+// openSender is joinUpload for a sender that uses the control connection, so that FinishUpload follows its piece.
+func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
+	t.Helper()
+	client, sender, piece := joinUpload(t, false)
+	sender.idle = make(chan *connection, 1)
 	sender.idle <- client.control
 	return client, sender, piece
 }
@@ -223,6 +233,7 @@ func FuzzSession(f *testing.F) {
 	origin, transfer := startOrigin(f, &memoryBackend{}, f.TempDir()), startSimpleTransfer(f, listSeeds(2))
 	dialer := transport.NewDialer(origin.fleet.Operator, transport.Options{})
 	for _, request := range []*uploadpb.Request{
+		{Kind: &uploadpb.Request_Join{Join: &uploadpb.Join{UploadId: 1, DetachesPieces: true}}},
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 1}}},
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{Index: 2}}},
 		{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{EncodedSize: 9}}},

@@ -704,12 +704,14 @@ func (x *SetDeltaBase) GetMapSize() uint32 {
 	return 0
 }
 
-// Join attaches the connection to an upload of another connection. It has no response.
+// Join attaches the connection to an upload of another connection. It has no response without detaches_pieces.
 type Join struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UploadId      uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UploadId uint64                 `protobuf:"varint,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// Pieces follow as detached payloads. The client sends nothing more until the response.
+	DetachesPieces bool `protobuf:"varint,2,opt,name=detaches_pieces,json=detachesPieces,proto3" json:"detaches_pieces,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -749,13 +751,22 @@ func (x *Join) GetUploadId() uint64 {
 	return 0
 }
 
+func (x *Join) GetDetachesPieces() bool {
+	if x != nil {
+		return x.DetachesPieces
+	}
+	return false
+}
+
 // Piece precedes the bytes of a piece. It has no response.
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the draft.
 	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Zero if the raw piece follows, else the size of the compressed piece or the delta.
-	EncodedSize   uint32 `protobuf:"varint,2,opt,name=encoded_size,json=encodedSize,proto3" json:"encoded_size,omitempty"`
+	EncodedSize uint32 `protobuf:"varint,2,opt,name=encoded_size,json=encodedSize,proto3" json:"encoded_size,omitempty"`
+	// After Join.detaches_pieces: the AES key and the nonce of the payload.
+	PayloadKey    []byte `protobuf:"bytes,3,opt,name=payload_key,json=payloadKey,proto3" json:"payload_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +813,13 @@ func (x *Piece) GetEncodedSize() uint32 {
 		return x.EncodedSize
 	}
 	return 0
+}
+
+func (x *Piece) GetPayloadKey() []byte {
+	if x != nil {
+		return x.PayloadKey
+	}
+	return nil
 }
 
 // Flush is answered once every earlier piece on the connection is written.
@@ -948,6 +966,8 @@ type Response struct {
 	ContentHash *uint64 `protobuf:"fixed64,12,opt,name=content_hash,json=contentHash,proto3,oneof" json:"content_hash,omitempty"`
 	// For Open.
 	UploadId uint64 `protobuf:"varint,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// For Open: the origin knows Join.detaches_pieces.
+	AcceptsDetachedPieces bool `protobuf:"varint,13,opt,name=accepts_detached_pieces,json=acceptsDetachedPieces,proto3" json:"accepts_detached_pieces,omitempty"`
 	// For AddHashes: the pieces of the segments that the origin lacks.
 	MissingPieces []uint32 `protobuf:"varint,8,rep,packed,name=missing_pieces,json=missingPieces,proto3" json:"missing_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1059,6 +1079,13 @@ func (x *Response) GetUploadId() uint64 {
 		return x.UploadId
 	}
 	return 0
+}
+
+func (x *Response) GetAcceptsDetachedPieces() bool {
+	if x != nil {
+		return x.AcceptsDetachedPieces
+	}
+	return false
 }
 
 func (x *Response) GetMissingPieces() []uint32 {
@@ -1228,16 +1255,19 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\bsegments\x18\x01 \x03(\fR\bsegments\"R\n" +
 	"\fSetDeltaBase\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x19\n" +
-	"\bmap_size\x18\x02 \x01(\rR\amapSize\"#\n" +
+	"\bmap_size\x18\x02 \x01(\rR\amapSize\"L\n" +
 	"\x04Join\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\x04R\buploadId\"@\n" +
+	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12'\n" +
+	"\x0fdetaches_pieces\x18\x02 \x01(\bR\x0edetachesPieces\"a\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
-	"\fencoded_size\x18\x02 \x01(\rR\vencodedSize\"\a\n" +
+	"\fencoded_size\x18\x02 \x01(\rR\vencodedSize\x12\x1f\n" +
+	"\vpayload_key\x18\x03 \x01(\fR\n" +
+	"payloadKey\"\a\n" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xf6\x03\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xae\x04\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fneeds_hashes\x18\n" +
@@ -1250,7 +1280,8 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\rnamed_release\x18\x05 \x01(\v2\x1c.rackswarm.record.v1.ReleaseR\fnamedRelease\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12&\n" +
 	"\fcontent_hash\x18\f \x01(\x06H\x00R\vcontentHash\x88\x01\x01\x12\x1b\n" +
-	"\tupload_id\x18\a \x01(\x04R\buploadId\x12%\n" +
+	"\tupload_id\x18\a \x01(\x04R\buploadId\x126\n" +
+	"\x17accepts_detached_pieces\x18\r \x01(\bR\x15acceptsDetachedPieces\x12%\n" +
 	"\x0emissing_pieces\x18\b \x03(\rR\rmissingPiecesB\x0f\n" +
 	"\r_content_hashJ\x04\b\v\x10\f\"F\n" +
 	"\aFailure\x12\x18\n" +

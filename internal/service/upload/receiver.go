@@ -1,0 +1,85 @@
+package upload
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"rackswarm/internal/format/codec"
+	"rackswarm/internal/format/deltacodec"
+	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/service/transport"
+	"rackswarm/internal/service/upload/uploadpb"
+)
+
+// receivePiece decrypts, verifies and writes a piece on the connection's goroutine
+// and in its buffers, which thus stay in one core's cache.
+func (s *session) receivePiece(header *uploadpb.Piece) error {
+	if s.upload == nil {
+		return errNoUpload
+	}
+	index, draft := int(header.GetIndex()), s.upload.draft
+	if index >= len(draft.Layout.Pieces) {
+		return fmt.Errorf("piece index %d is out of range for %d pieces", index, len(draft.Layout.Pieces))
+	}
+	payload, err := s.readPayload(header, draft.Layout.Pieces[index].Size)
+	var verified manifest.VerifiedPiece
+	if err == nil {
+		verified, err = s.decodePiece(index, payload.Encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("read piece %d: %w", index, err)
+	}
+	if draft.GetKnownSegmentCount() < draft.GetSegmentCount() {
+		s.earlyWriteTime.Store(new(time.Now()))
+		defer s.earlyWriteTime.Store(nil)
+	}
+	return s.upload.WritePiece(verified, payload)
+}
+
+// readPayload resizes pieceBuffer to pieceSize, and reads a raw piece into it, or an encoded one into encodedBuffer.
+func (s *session) readPayload(header *uploadpb.Piece, pieceSize int) (payload Payload, err error) {
+	encodedSize := int(header.GetEncodedSize())
+	if encodedSize >= pieceSize {
+		return payload, fmt.Errorf("encoded size %d is not below the piece size %d", encodedSize, pieceSize)
+	}
+	s.pieceBuffer = resizeBuffer(s.pieceBuffer, pieceSize+transport.PayloadOverhead)[:pieceSize]
+	plaintext := s.pieceBuffer
+	if encodedSize > 0 {
+		s.encodedBuffer = resizeBuffer(s.encodedBuffer, encodedSize+transport.PayloadOverhead)[:encodedSize]
+		plaintext, payload.Encoded = s.encodedBuffer, s.encodedBuffer
+	}
+	if s.detachedReader == nil {
+		_, err = io.ReadFull(s.conn, plaintext)
+		return payload, err
+	}
+	if keySize := len(header.GetPayloadKey()); keySize != transport.PayloadKeySize {
+		return payload, fmt.Errorf("payload key has %d bytes, expected %d", keySize, transport.PayloadKeySize)
+	}
+	key, ciphertext := transport.PayloadKey(header.GetPayloadKey()), plaintext[:len(plaintext)+transport.PayloadOverhead]
+	if _, err := io.ReadFull(s.detachedReader, ciphertext); err != nil {
+		return payload, err
+	}
+	if err := key.DecryptPayload(plaintext, ciphertext); err != nil {
+		return payload, transientError{err} // The network has changed the ciphertext.
+	}
+	return payload, nil
+}
+
+// decodePiece verifies pieceBuffer, after it has decoded encoded into it unless that is nil.
+func (s *session) decodePiece(index int, encoded []byte) (verified manifest.VerifiedPiece, err error) {
+	isDelta := encoded != nil && deltacodec.IsDelta(encoded)
+	if isDelta {
+		err = s.upload.deltaBase.Load().decodePiece(index, s.pieceBuffer, encoded)
+	} else if encoded != nil {
+		err = codec.Decode(s.pieceBuffer, encoded)
+	}
+	if err == nil {
+		verified, err = s.upload.draft.VerifyPiece(index, s.pieceBuffer)
+	}
+	if err != nil && isDelta {
+		// The base may be damaged or evicted here, and the next attempt sends no delta.
+		err = transientError{fmt.Errorf("decode delta: %w", err)}
+	}
+	return verified, err
+}
