@@ -19,8 +19,8 @@ func TestFileWithAnEarlierWriterIsReadAgain(t *testing.T) {
 	require.NoError(t, err)
 	source := scanDirectory(t, directory, Options{})
 	require.NoError(t, writer.Close())
-	source.Listing.files[0].storage = storageDisk // Files on tmpfs are always read again.
-	isUncertain, err := source.Listing.listUncertainFiles(t.Context())
+	source.Listing.files[0].storage = storageDisk // Without a watch, files on tmpfs are always read again.
+	isUncertain, err := source.Listing.listUncertainFiles(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, []bool{true}, isUncertain)
 	require.NoError(t, source.CheckUnchanged(t.Context()), "an idle writer is no change")
