@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 )
 
-// markers are the constant parts of a key. Each has at least 2×wordSize-1
+// markers are the constant parts of a key. Each is ASCII of at least 2×wordSize-1
 // bytes, so one of its words lies at a multiple of wordSize in any data.
 var markers = append(listMarkers(derKeyPrefix, pemKeyPrefix, "PRIVATE KEY-----", "PRIVATE KEY BLOCK"), listReencodedMarkers(pemKeyPrefix)...)
 
@@ -68,8 +68,30 @@ func findMarker(data []byte, start int) int {
 	return -1
 }
 
-// findMarkerWord returns the offset of the first word from start on that may be part of a marker, or -1.
+// The range in which words are looked up has minLookupSize bytes, and doubles up to maxLookupSize while nothing is skipped.
+const (
+	minLookupSize = 128 + wordSize
+	maxLookupSize = 64 << 10
+)
+
+// findMarkerWord returns the offset of the first word from start on that may be part of a marker, or -1. A marker is ASCII, so a run
+// that skipNonASCII stops at starts at its first aligned word or 4 bytes before. In weights, such a run occurs about once in 16 KiB.
 func findMarkerWord(data []byte, start int) int {
+	for size := minLookupSize; start < len(data); start, size = start+size, min(2*size, maxLookupSize) {
+		if previous := start - wordSize; previous >= 0 {
+			if next := previous + skipNonASCII(data[previous:]); next > start {
+				start, size = next, minLookupSize
+			}
+		}
+		if index := lookUpWords(data[:min(start+size, len(data))], start); index >= 0 {
+			return index
+		}
+	}
+	return -1
+}
+
+// lookUpWords returns the offset of the first word from start on that isMarkerWord has, or -1.
+func lookUpWords(data []byte, start int) int {
 	isCandidate := func(word []byte) bool { return isMarkerWord[hashWord(word)] }
 	remaining := data[start:]
 	// Unrolling nearly doubles the rate.

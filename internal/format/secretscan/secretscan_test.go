@@ -137,7 +137,12 @@ func BenchmarkScanner(b *testing.B) {
 	for index := range digits {
 		digits[index] = '0' + digits[index]%10
 	}
-	for name, data := range map[string][]byte{"random": random, "digits": digits} {
+	// A quarter of the words of such token IDs have no byte above ASCII.
+	tokens := make([]byte, len(random))
+	for index := 0; index < len(tokens); index += wordSize {
+		copy(tokens[index:], random[index:][:2])
+	}
+	for name, data := range map[string][]byte{"random": random, "digits": digits, "tokens": tokens} {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {
