@@ -6,6 +6,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/agent"
+	"rackswarm/internal/support/memorylimit"
 )
 
 type originCommand struct {
@@ -20,7 +21,11 @@ func (c *originCommand) Validate() error {
 	return checkRange("--retain-releases", c.RetainReleases, 1, record.MaxHistoryCount)
 }
 
+// originHeapBudgetBytes leaves room for the program's code and the runtime's overshoot in an origin's 512 MiB.
+const originHeapBudgetBytes = 420 << 20
+
 func (c *originCommand) Run(ctx context.Context, environment *environment) error {
+	go memorylimit.Run(ctx, originHeapBudgetBytes)
 	return c.runNode(ctx, environment, agent.Config{
 		Self:                 topology.Member{Location: topology.Location{Rack: c.Rack}, IsOrigin: true},
 		RetainedReleaseCount: c.RetainReleases,

@@ -32,7 +32,7 @@ func (r *Release) overwriteBadBlocks(extents run) error {
 			return err
 		}
 		for index := range r.listFileExtents(file) {
-			if r.extents[index].offset < offset+blockSize && offset < r.getExtentEnd(index) {
+			if r.getExtentOffset(index) < offset+blockSize && offset < r.getExtentEnd(index) {
 				r.reportDamagedExtent(index, syscall.EIO)
 			}
 		}

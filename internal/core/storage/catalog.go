@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,20 +57,22 @@ func (d directories) getDocumentPath(l *layout) string {
 	return d.getManifestPath(l.id)
 }
 
+// iterateDocument yields the content of the file at getDocumentPath. manifest.ChunkSize is a multiple of maxFolioSize.
+func (l *layout) iterateDocument() iter.Seq[[]byte] {
+	switch {
+	case l.draft != nil:
+		return slices.Values([][]byte{l.draft.Marshal()})
+	case l.wasStreamed():
+		return l.manifest.IterateEncoding(l.manifestDigest[:])
+	}
+	return l.manifest.IterateEncoding(nil)
+}
+
 // saveManifest durably stores the encoded manifest or draft of l.
 func (s *Store) saveManifest(l *layout) error {
-	var encoded []byte
-	if l.draft != nil {
-		encoded = l.draft.Marshal()
-	} else {
-		encoded = l.manifest.Marshal()
-	}
-	if l.wasStreamed() {
-		encoded = slices.Concat(l.manifestDigest[:], encoded)
-	}
-	path := s.getDocumentPath(l)
-	if !isOnDisk(path, encoded) {
-		if err := s.disk.overwriteFile(path, encoded); err != nil {
+	path, chunks := s.getDocumentPath(l), l.iterateDocument()
+	if !isOnDisk(path, chunks) {
+		if err := s.disk.overwriteChunks(path, chunks); err != nil {
 			return fmt.Errorf("save manifest: %w", newDiskError(err))
 		}
 	}
@@ -81,14 +84,21 @@ func (s *Store) saveManifest(l *layout) error {
 }
 
 // isOnDisk reports whether the file at path has the expected content, whatever is cached.
-func isOnDisk(path string, expected []byte) bool {
+func isOnDisk(path string, expected iter.Seq[[]byte]) bool {
 	h, err := openHandle(path)
 	if err != nil {
 		return false
 	}
 	defer h.release()
-	actual := make([]byte, len(expected))
-	return h.opened.size == int64(len(expected)) && h.readFromDisk(actual, 0) == nil && bytes.Equal(actual, expected)
+	var buffer []byte
+	var offset int64
+	for chunk := range expected {
+		if actual := resizeBuffer(&buffer, int64(len(chunk))); h.readFromDisk(actual, offset) != nil || !bytes.Equal(actual, chunk) {
+			return false
+		}
+		offset += int64(len(chunk))
+	}
+	return h.opened.size == offset
 }
 
 // LoadManifest returns the encoded manifest of the release with the given ID or, until it has
@@ -108,22 +118,6 @@ func (d directories) LoadManifest(id manifest.Digest) ([]byte, error) {
 		return nil, fmt.Errorf("load manifest %s: stored bytes do not match the digest, so an intact %w", id, fs.ErrNotExist)
 	}
 	return encoded, nil
-}
-
-// loadLayout builds the layout of a release from its stored manifest or draft.
-func (d directories) loadLayout(id manifest.Digest) (*layout, error) {
-	encoded, err := d.LoadManifest(id)
-	if err != nil {
-		return nil, err
-	}
-	m, err := manifest.Parse(encoded)
-	if err == nil {
-		return newLayout(d.GetReleasePath(id), id, manifest.ComputeDigest(encoded), m), nil
-	}
-	if draft, draftErr := manifest.ParseDraft(encoded); draftErr == nil {
-		return d.loadDraftLayout(draft)
-	}
-	return nil, err
 }
 
 // ListReleases returns the ID of every release on disk, complete or not.

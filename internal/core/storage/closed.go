@@ -49,6 +49,7 @@ func repeatClosedCheck(ctx context.Context, runCheck func() time.Duration) {
 func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool, duration time.Duration) {
 	s.mutex.Lock()
 	states, changeCount := maps.Clone(s.closed), s.changeCount
+	maps.DeleteFunc(s.layouts, func(id manifest.Digest, _ *cachedLayout) bool { return states[id] == closedState{} })
 	maps.DeleteFunc(states, func(id manifest.Digest, _ closedState) bool { return s.releases[id] != nil })
 	maps.DeleteFunc(s.unsealed, func(id manifest.Digest, _ unsealedFiles) bool { return states[id] == closedState{} })
 	s.mutex.Unlock()
@@ -97,16 +98,14 @@ func (s *Store) findStoredPieces(l *layout, indexed *bitset.BitSet) []bool {
 			}
 		}
 	}
-	missingPieces := map[manifest.Digest]int{}
-	for index, piece := range l.manifest.Pieces {
-		if !isStored[index] {
-			missingPieces[piece.Hash] = index
-		}
+	if !slices.Contains(isStored, false) {
+		return isStored
 	}
+	pieces := l.manifest.IndexPieces()
 	for _, r := range s.listOpenReleases() {
-		if len(missingPieces) > 0 && r.isComplete() {
+		if r.isComplete() {
 			for _, piece := range r.committed.Load().manifest.Pieces {
-				if index, isMissing := missingPieces[piece.Hash]; isMissing {
+				if index, isListed := pieces.FindOccurrence(piece.Hash); isListed {
 					isStored[index] = true
 				}
 			}
@@ -157,7 +156,7 @@ func (l *layout) findExtentsOfFinalFiles() *bitset.BitSet {
 }
 
 func (s *Store) hashAllExtents(ctx context.Context, l *layout, cached *cachedExtents) (isIntact bool, err error) {
-	extents := make([]int32, len(l.extents))
+	extents := make([]int32, l.getExtentCount())
 	for index := range extents {
 		extents[index] = int32(index)
 	}

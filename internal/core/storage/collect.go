@@ -137,7 +137,7 @@ func (r *Release) discardFiles(ctx context.Context) error {
 	defer r.calls.Done()
 	r.mutex.Lock()
 	r.recordFaultLocked(errDisplaced)
-	for index := range r.extents {
+	for index := range r.getExtentCount() {
 		r.withdrawExtentLocked(index)
 	}
 	files := slices.DeleteFunc(r.listAllFiles(), func(file int) bool { return !r.files[file].isPlanned })

@@ -41,13 +41,13 @@ func (r *Release) queueCopyLocked(index int) {
 }
 
 func (r *Release) isCopyNeededLocked(index int) bool {
-	return !r.written.Test(uint(index)) && r.files[r.getExtentFile(index)].isPlanned && r.locations[r.getExtentPiece(index)].isValid()
+	return !r.written.Test(uint(index)) && r.files[r.getExtentFile(index)].isPlanned && r.getLocationLocked(r.getExtentPiece(index)).isValid()
 }
 
 // canCloneLocked reports whether a missing extent can share the blocks of its piece's location.
 // A repair copies instead, which hashes the source first.
 func (r *Release) canCloneLocked(index int) bool {
-	source := r.locations[r.getExtentPiece(index)]
+	source := r.getLocationLocked(r.getExtentPiece(index))
 	return !r.written.Test(uint(index)) && !r.damagedPieces.Test(uint(r.getExtentPiece(index))) && r.canClone(index, source)
 }
 
@@ -55,7 +55,7 @@ func (r *Release) canClone(index int, source location) bool {
 	if !source.isValid() || source.release.cloneBlockSize == 0 {
 		return false
 	}
-	return (source.getOffset()-r.extents[index].offset)%source.release.cloneBlockSize == 0
+	return (source.getOffset()-r.getExtentOffset(index))%source.release.cloneBlockSize == 0
 }
 
 // runCopier fills in whatever needs no download: it preallocates files,
@@ -175,7 +175,7 @@ func (r *Release) planCopyJobs(extents []int32, isClone bool) []copyJob {
 	r.mutex.Lock()
 	for _, index := range extents {
 		if r.isCopyNeededLocked(int(index)) && (!isClone || r.canCloneLocked(int(index))) {
-			needed, sources = append(needed, index), append(sources, r.locations[r.getExtentPiece(int(index))])
+			needed, sources = append(needed, index), append(sources, r.getLocationLocked(r.getExtentPiece(int(index))))
 		}
 	}
 	r.mutex.Unlock()

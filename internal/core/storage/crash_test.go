@@ -61,7 +61,7 @@ func (c *crashRecorder) capturePoint(name string) {
 		defer d.mutex.Unlock()
 		point.download = d.fixture
 		for index := range d.durable.EachSet() {
-			point.durablePieces = append(point.durablePieces, uint(d.extents[index].piece))
+			point.durablePieces = append(point.durablePieces, uint(d.getExtentPiece(int(index))))
 			c.durableHashes[d.getExtentHash(int(index))] = true
 		}
 	}
@@ -207,7 +207,7 @@ func checkRecovery(t *testing.T, point crashPoint, directory string) {
 	require.NoError(t, err)
 	d := openDownload(t, store, point.download)
 	for _, piece := range point.durablePieces {
-		require.True(t, written.Test(uint(d.pieceStarts[piece])), "durable piece %d was lost", piece)
+		require.True(t, written.Test(uint(d.getFirstExtent(int(piece)))), "durable piece %d was lost", piece)
 		_, err := d.ReadPiece(int(piece), nil)
 		require.NoError(t, err)
 	}

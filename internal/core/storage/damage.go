@@ -17,7 +17,7 @@ func (r *Release) withdrawLocation(piece int, source location, cause error) {
 		return
 	}
 	r.mutex.Lock()
-	isCurrent := r.locations[piece] == source
+	isCurrent := r.getLocationLocked(piece) == source
 	if isCurrent {
 		r.damagedCount++
 		r.damagedSources[source.release.id] = append(r.damagedSources[source.release.id], source.index)
@@ -54,7 +54,7 @@ func (r *Release) reportDamagedExtent(index int, cause error) {
 	}
 	if wasWritten {
 		r.logger.Warn("stored piece is damaged", "path", r.manifest.Files[file].Path,
-			"piece_index", r.getExtentPiece(index), "offset", r.extents[index].offset, "error", cause)
+			"piece_index", r.getExtentPiece(index), "offset", r.getExtentOffset(index), "error", cause)
 		r.store.suspectPiece(r.getExtentHash(index), r)
 		r.invalidateFile(file)
 	}
@@ -141,7 +141,7 @@ func (r *Release) recheckUnreadableExtents(ctx context.Context) {
 		r.unreadableExtents.SetTo(uint(check.index), check.err != nil && !durable.IsDataLoss(check.err) && !errors.Is(check.err, manifest.ErrHashMismatch))
 		if piece := r.getExtentPiece(check.index); check.err == nil && !r.isHeldLocked(piece) {
 			r.adoptExtentLocked(check.index)
-			r.changed[piece] = struct{}{}
+			r.changed.Set(uint(piece))
 			r.onChange()
 		}
 	})

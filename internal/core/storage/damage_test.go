@@ -223,7 +223,7 @@ func TestSealingReadsNothingBackFromAWatchedFile(t *testing.T) {
 	waitUntilTrue(t, func() bool {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		return d.sealedCount == len(files)-1 && !slices.Contains(d.checkedAt[:lastPiece], 0)
+		return d.sealedCount == len(files)-1 && !slices.ContainsFunc(listRange(0, lastPiece), func(index int) bool { return d.checkedAt.Get(index) == 0 })
 	})
 	d.activate()
 }

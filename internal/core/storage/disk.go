@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,18 +152,26 @@ func (d disk) writeToHandle(h *handle, data []byte, offset int64) error {
 // overwriteFile replaces the content of path in place, without syncing. A crash may
 // tear the file, so its reader must validate it.
 func (d disk) overwriteFile(path string, data []byte) error {
+	return d.overwriteChunks(path, slices.Values([][]byte{data}))
+}
+
+// overwriteChunks is overwriteFile for chunks, each of which starts at a multiple of maxFolioSize.
+func (d disk) overwriteChunks(path string, chunks iter.Seq[[]byte]) error {
 	file, err := d.openWritable(path)
 	if err != nil {
 		return err
 	}
-	// A write to a part of an unreadable block fails until that block is freed.
-	if err = d.writeAt(file, data, 0); errors.Is(err, unix.EIO) && file.Truncate(roundDown(int64(len(data)), maxFolioSize)) == nil {
-		err = d.writeAt(file, data, 0)
+	var offset int64
+	for data := range chunks {
+		// A write to a part of an unreadable block fails until that block is freed.
+		if err = d.writeAt(file, data, offset); errors.Is(err, unix.EIO) && file.Truncate(offset+roundDown(int64(len(data)), maxFolioSize)) == nil {
+			err = d.writeAt(file, data, offset)
+		}
+		if offset += int64(len(data)); err != nil {
+			return errors.Join(err, file.Close())
+		}
 	}
-	if err == nil {
-		err = file.Truncate(int64(len(data)))
-	}
-	return errors.Join(err, file.Close())
+	return errors.Join(file.Truncate(offset), file.Close())
 }
 
 // appendFile appends data to path, or replaces its content if isTruncated, without syncing.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/sparse"
 )
 
 const hashSize = len(manifest.Digest{})
@@ -79,7 +80,9 @@ func (r *Release) SetManifest(m *manifest.Manifest) error {
 	}
 	defer r.onChange()
 	r.setManifestUnsaved(true)
-	err := r.bindManifest(r.store.newManifestLayout(r.id, m))
+	committed := r.store.newManifestLayout(r.id, m)
+	committed.positions = r.positions // They are equal.
+	err := r.bindManifest(committed)
 	r.setManifestUnsaved(err != nil)
 	return err
 }
@@ -113,15 +116,16 @@ func (r *Release) rehashResumedExtents(ctx context.Context, learned run, pieces 
 		if r.resumedExtents.Test(uint(index)) && r.extentsAwaitingHashes.Test(uint(index)) && r.getExtentHash(index) != pieces[index].Hash {
 			extents = append(extents, int32(index))
 			// This placeholder selects the algorithm of the signed hash, but differs from it unless the read succeeds.
-			r.manifest.Pieces[index].Hash = pieces[index].Hash
-			r.manifest.Pieces[index].Hash[0] ^= 1
+			placeholder := pieces[index].Hash
+			placeholder[0] ^= 1
+			r.storedHashes.Set(index, placeholder)
 		}
 	}
 	r.mutex.Unlock()
 	_ = r.store.handles.checkExtents(ctx, r.layout, extents, func(check extentCheck) { // An unread piece is downloaded.
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.manifest.Pieces[check.index].Hash = check.hash
+		r.storedHashes.Set(check.index, check.hash)
 	})
 }
 
@@ -137,7 +141,8 @@ func (r *Release) setHashes(learned run, pieces []manifest.Piece) map[int]run {
 		if file := r.getExtentFile(index); !isStored && r.extentsAwaitingHashes.Test(uint(index)) {
 			stale[file] = run{max(learned.first, r.getFileRun(file).first), index + 1}
 		}
-		r.manifest.Pieces[index].Hash = pieces[index].Hash
+		r.signedCount.Store(int32(index + 1))
+		r.storedHashes.Set(index, manifest.Digest{})
 		r.mergeRepeatedPieceLocked(index)
 		if isStored {
 			r.extentsAwaitingHashes.Clear(uint(index))
@@ -152,11 +157,10 @@ func (r *Release) setHashes(learned run, pieces []manifest.Piece) map[int]run {
 
 // mergeRepeatedPieceLocked makes an extent an occurrence of the first piece with its hash.
 func (r *Release) mergeRepeatedPieceLocked(index int) {
-	first := int32(r.draft.GetFirstOccurrence(index))
-	if int(first) == index {
-		return
+	if first := r.getExtentPiece(index); first != index {
+		r.nextExtents.Set(index, r.nextExtents.Get(first))
+		r.nextExtents.Set(first, int32(index))
 	}
-	r.extents[index].piece, r.extents[index].next, r.extents[first].next = first, r.extents[first].next, int32(index)
 }
 
 // getHashesPath returns the file that holds, for each piece of a draft, the hash that it has
@@ -167,16 +171,18 @@ func (d directories) getHashesPath(digest manifest.Digest) string {
 
 // saveHashes writes the hashes of pieces, without syncing. The caller holds planMutex.
 func (r *Release) saveHashes(pieces run, getHash func(index int) manifest.Digest) error {
-	encoded := make([]byte, 0, pieces.getLength()*hashSize)
-	for index := range pieces.listExtents() {
-		hash := getHash(index)
-		encoded = append(encoded, hash[:]...)
-	}
 	file, err := r.store.disk.openWritable(r.store.getHashesPath(r.id))
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.store.disk.writeAt(file, encoded, int64(pieces.first*hashSize)), file.Close())
+	encoded := make([]byte, 0, min(pieces.getLength()*hashSize, manifest.ChunkSize))
+	for index := pieces.first; index < pieces.end && err == nil; index++ {
+		hash := getHash(index)
+		if encoded = append(encoded, hash[:]...); len(encoded) == manifest.ChunkSize || index+1 == pieces.end {
+			err, encoded = r.store.disk.writeAt(file, encoded, int64((index+1)*hashSize-len(encoded))), encoded[:0]
+		}
+	}
+	return errors.Join(err, file.Close())
 }
 
 // saveOrDiscardHashes is saveHashes with a sync in the next commit. After a failure it removes
@@ -207,16 +213,11 @@ func (d directories) loadSavedHashes(id manifest.Digest, pieceCount int) (hashes
 // loadDraftLayout returns a layout that has the saved hashes of draft. With an error, the layout
 // lacks those that could not be read.
 func (d directories) loadDraftLayout(draft *manifest.Draft) (*layout, error) {
-	m := *draft.Layout
-	m.Pieces = make([]manifest.Piece, len(m.Pieces))
-	for index := range m.Pieces {
-		m.Pieces[index].Size = draft.Layout.Pieces[index].Size
-	}
-	hashes, err := d.loadSavedHashes(draft.GetDigest(), len(m.Pieces))
+	l := newLayout(d.GetReleasePath(draft.GetDigest()), draft.GetDigest(), manifest.Digest{}, draft.Layout)
+	l.draft, l.storedHashes = draft, sparse.NewArray[manifest.Digest](l.getExtentCount())
+	hashes, err := d.loadSavedHashes(l.id, l.getExtentCount())
 	for index, hash := range hashes {
-		m.Pieces[index].Hash = hash
+		l.storedHashes.Set(index, hash)
 	}
-	l := newLayout(d.GetReleasePath(draft.GetDigest()), draft.GetDigest(), manifest.Digest{}, &m)
-	l.draft = draft
 	return l, err
 }

@@ -12,14 +12,14 @@ func (l location) getFile() int { return l.release.getExtentFile(l.index) }
 
 func (l location) getPath() string { return l.release.getFilePath(l.getFile()) }
 
-func (l location) getOffset() int64 { return l.release.extents[l.index].offset }
+func (l location) getOffset() int64 { return l.release.getExtentOffset(l.index) }
 
 // setLocationLocked makes a piece held, or moves it.
 func (r *Release) setLocationLocked(piece int, source location) {
-	wasHeld := r.locations[piece].isValid()
-	r.locations[piece] = source
+	wasHeld := r.getLocationLocked(piece).isValid()
+	r.storeLocationLocked(piece, source)
 	if !wasHeld {
-		delete(r.changed, piece)
+		r.changed.Clear(uint(piece))
 		for index := range r.listPieceExtents(piece) {
 			r.queueCopyLocked(index)
 		}
@@ -27,8 +27,8 @@ func (r *Release) setLocationLocked(piece int, source location) {
 }
 
 func (r *Release) losePieceLocked(piece int) {
-	r.locations[piece] = location{}
-	r.changed[piece] = struct{}{}
+	r.storeLocationLocked(piece, location{})
+	r.changed.Set(uint(piece))
 	r.onChange()
 }
 
@@ -41,7 +41,9 @@ func (r *Release) markWrittenLocked(index int) bool {
 	r.written.Set(uint(index))
 	r.missingBytes -= r.getExtentSize(index)
 	r.files[r.getExtentFile(index)].missingCount--
-	if r.writtenCounts[piece]++; r.writtenCounts[piece] == 1 {
+	if r.getLocationLocked(piece).release == r.self {
+		r.extraCopyCounts.Set(piece, r.extraCopyCounts.Get(piece)+1)
+	} else {
 		r.setLocationLocked(piece, location{r.self, index})
 	}
 	r.queueSealLocked(r.getExtentFile(index))
@@ -62,7 +64,7 @@ func (r *Release) adoptExtentLocked(index int) {
 // markCheckedLocked records that an extent was right at verifiedAt, if a watch can preserve that.
 func (r *Release) markCheckedLocked(index int, verifiedAt int64) {
 	if r.files[r.getExtentFile(index)].watch != nil {
-		r.checkedAt[index] = verifiedAt
+		r.checkedAt.Set(index, verifiedAt)
 	}
 }
 
@@ -70,7 +72,7 @@ func (r *Release) markCheckedLocked(index int, verifiedAt int64) {
 // The copier restores it if the piece has another local copy.
 func (r *Release) withdrawExtentLocked(index int) bool {
 	r.extentsAwaitingHashes.Clear(uint(index))
-	r.checkedAt[index] = 0
+	r.checkedAt.Set(index, 0)
 	if !r.written.Test(uint(index)) {
 		return false
 	}
@@ -82,18 +84,19 @@ func (r *Release) withdrawExtentLocked(index int) bool {
 	r.files[file].generation++
 	r.unsealFileLocked(file)
 	r.markFileDirtyLocked(file, nil) // The next commit rewrites the index.
-	if r.writtenCounts[piece]--; r.writtenCounts[piece] == 0 {
+	if r.extraCopyCounts.Get(piece) == 0 {
 		r.losePieceLocked(piece)
 		return true
 	}
+	r.extraCopyCounts.Set(piece, r.extraCopyCounts.Get(piece)-1)
 	// Continuing from the last location keeps the withdrawal of all repetitions linear.
-	other := r.locations[piece].index
+	other := r.getLocationLocked(piece).index
 	for !r.written.Test(uint(other)) {
-		if other = int(r.extents[other].next); other == noExtent {
-			other = int(r.pieceStarts[piece])
+		if other = r.getNextExtent(other); other == noExtent {
+			other = r.getFirstExtent(piece)
 		}
 	}
-	r.locations[piece].index = other
+	r.storeLocationLocked(piece, location{r.self, other})
 	r.queueCopyLocked(index)
 	return true
 }

@@ -57,9 +57,9 @@ func loadFixture(t *testing.T, store *Store, id manifest.Digest, files content) 
 	l, err := store.loadLayout(id)
 	require.NoError(t, err)
 	f := &fixture{content: files, manifest: l.manifest, digest: id}
-	for _, index := range l.pieceStarts {
-		first := l.extents[index]
-		f.pieces = append(f.pieces, files[l.manifest.Files[first.file].Path][first.offset:][:first.size])
+	for piece := range l.manifest.Pieces {
+		first := l.getFirstExtent(piece)
+		f.pieces = append(f.pieces, files[l.manifest.Files[l.getExtentFile(first)].Path][l.getExtentOffset(first):l.getExtentEnd(first)])
 	}
 	return f
 }

@@ -117,7 +117,7 @@ func (r *Release) rewriteExtents(ctx context.Context, file int, extents []int32)
 func (r *Release) writeIntactExtents(ctx context.Context, target *os.File, extents []int32) error {
 	var buffer []byte
 	for _, index := range slices.Sorted(slices.Values(extents)) {
-		data, offset := resizeBuffer(&buffer, r.getExtentSize(int(index))), r.extents[index].offset
+		data, offset := resizeBuffer(&buffer, r.getExtentSize(int(index))), r.getExtentOffset(int(index))
 		_, err := target.ReadAt(data, offset)
 		if err = errors.Join(err, ctx.Err(), r.verifyExtent(int(index), data)); err == nil {
 			err = r.store.disk.writeAt(target, data, offset)
@@ -137,11 +137,11 @@ func (c *handleCache) checkExtentOnDevice(l *layout, index int) (isIntact bool, 
 	}
 	defer h.release()
 	data := make([]byte, l.getExtentSize(index))
-	if deviceErr := directio.ReadBlockDevice(h.file, data, l.extents[index].offset); deviceErr != nil {
+	if deviceErr := directio.ReadBlockDevice(h.file, data, l.getExtentOffset(index)); deviceErr != nil {
 		isFromCache := true // The cause may have been a concurrent read.
 		for attemptCount := 0; isFromCache && attemptCount < maxEvictionAttemptCount; attemptCount++ {
 			time.Sleep(time.Duration(attemptCount) * minRetryDelay)
-			data, isFromCache, err = h.readIntoBuffer(new(directio.Buffer), l.extents[index].offset, int(l.getExtentSize(index)))
+			data, isFromCache, err = h.readIntoBuffer(new(directio.Buffer), l.getExtentOffset(index), int(l.getExtentSize(index)))
 		}
 		if isFromCache {
 			return false, fmt.Errorf("cannot verify %s: a process has mapped it, and its file system has no direct I/O; stop that process, or run as root: %w", h.file.Name(), deviceErr)

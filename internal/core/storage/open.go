@@ -127,7 +127,7 @@ func (r *Release) detachWatchLocked(file int) *watch {
 	state := &r.files[file]
 	detached := state.watch
 	if detached != nil {
-		clear(r.checkedAt[r.fileStarts[file]:r.fileStarts[file+1]])
+		r.checkedAt.ClearRange(r.getFileRun(file).first, r.getFileRun(file).end)
 	}
 	state.watch = nil
 	return detached

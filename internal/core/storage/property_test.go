@@ -137,7 +137,7 @@ func (m *storeMachine) checkCounters(t *rapid.T) {
 	for _, d := range m.downloads {
 		var durableBytes, missingBytes int64
 		d.mutex.Lock()
-		for index := range d.extents {
+		for index := range d.getExtentCount() {
 			if d.durable.Test(uint(index)) {
 				durableBytes += d.getExtentSize(index)
 			} else if !d.written.Test(uint(index)) {

@@ -20,7 +20,7 @@ func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, e
 	for r.ctx.Err() == nil {
 		r.mutex.Lock()
 		storedPiece := r.resolvePieceLocked(index)
-		source := r.locations[storedPiece]
+		source := r.getLocationLocked(storedPiece)
 		r.mutex.Unlock()
 		if !source.isValid() {
 			return manifest.VerifiedPiece{}, fmt.Errorf("read piece %d: %w", index, ErrPieceNotHeld)

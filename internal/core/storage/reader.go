@@ -63,9 +63,9 @@ func (reader *Reader) GetManifest() *manifest.Manifest { return reader.layout.ma
 
 // GetHeldPieces returns the pieces whose first extents were durable at OpenReader.
 func (reader *Reader) GetHeldPieces() *bitset.BitSet {
-	held := bitset.New(uint(len(reader.layout.pieceStarts)))
-	for piece, first := range reader.layout.pieceStarts {
-		held.SetTo(uint(piece), reader.durable.Test(uint(first)))
+	held := bitset.New(uint(len(reader.layout.manifest.Pieces)))
+	for piece := range reader.layout.manifest.Pieces {
+		held.SetTo(uint(piece), reader.durable.Test(uint(reader.layout.getFirstExtent(piece))))
 	}
 	return held
 }
@@ -78,7 +78,7 @@ func (reader *Reader) ReadRange(file int, offset int64, data []byte) error {
 
 // ReadPiece is Release.ReadPiece. If the release is open, it learns of any damage.
 func (reader *Reader) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
-	first := int(reader.layout.pieceStarts[index])
+	first := reader.layout.getFirstExtent(index)
 	if r := reader.store.getOpenRelease(reader.layout.id); r != nil {
 		openIndex := index
 		if r.draft != nil {
@@ -90,7 +90,7 @@ func (reader *Reader) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiec
 	}
 	data := resizeBuffer(&buffer, reader.layout.getExtentSize(first))
 	var piece manifest.VerifiedPiece
-	err := reader.ReadRange(reader.layout.getExtentFile(first), reader.layout.extents[first].offset, data)
+	err := reader.ReadRange(reader.layout.getExtentFile(first), reader.layout.getExtentOffset(first), data)
 	if err == nil {
 		piece, err = reader.layout.manifest.VerifyPiece(index, data)
 	}

@@ -113,7 +113,7 @@ func (r *Release) recheckSuspectPieces() error {
 	r.mutex.Lock()
 	requestCounts := maps.Clone(r.suspectPieces)
 	for piece := range requestCounts {
-		if source := r.locations[piece]; source.isValid() && source.release != r.self {
+		if source := r.getLocationLocked(piece); source.isValid() && source.release != r.self {
 			addLocation(piece, source)
 		}
 		for index := range r.listPieceExtents(piece) {

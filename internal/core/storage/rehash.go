@@ -49,7 +49,7 @@ func (r *Release) RequireRehash(since time.Time) {
 
 // isCheckedLocked reports whether an extent is right, unless its file's watch breaks.
 func (r *Release) isCheckedLocked(index int) bool {
-	return r.checkedAt[index] >= max(1, r.minVerifiedAt)
+	return r.checkedAt.Get(index) >= max(1, r.minVerifiedAt)
 }
 
 // startSealPass returns the present requirement, and a context that ends when it changes.

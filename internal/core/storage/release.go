@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/sparse"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -113,7 +113,7 @@ type Release struct {
 	suspectPieces map[int]int
 
 	// checkedAt holds, by extent, the bootClock reading at which a watched file had the right bytes, or 0.
-	checkedAt      []int64
+	checkedAt      *sparse.Array[int64]
 	rehashTime     time.Time
 	minVerifiedAt  int64 // rehashTime as a bootClock reading, or 0
 	cancelSealPass context.CancelFunc
@@ -122,9 +122,11 @@ type Release struct {
 	// switchChannel is that of the last attempt to switch to the release, or empty.
 	switchChannel string
 
-	locations     []location       // by piece: where it can be read. This is the set of held pieces.
-	writtenCounts []int32          // by piece: its written extents
-	changed       map[int]struct{} // pieces for TakeChanges
+	// A held piece is in piecesAtFirstExtent or has one of otherLocations.
+	piecesAtFirstExtent bitset.BitSet
+	otherLocations      *sparse.Array[location]
+	extraCopyCounts     *sparse.Array[int32] // by piece: its written extents beyond one
+	changed             bitset.BitSet        // pieces for TakeChanges
 
 	links           map[int]sourceFile // the files that are about to become hard links
 	cachedSourceIDs []manifest.Digest  // the releases that planning may still take over
@@ -211,12 +213,11 @@ func newRelease(s *Store, l *layout, onChange func()) *Release {
 		durable:               l.newExtentSet(),
 		extentsAwaitingHashes: l.newExtentSet(),
 		unreadableExtents:     l.newExtentSet(),
-		checkedAt:             make([]int64, len(l.extents)),
+		checkedAt:             sparse.NewArray[int64](l.getExtentCount()),
 		missingBytes:          l.manifest.GetSizeBytes(),
-		locations:             make([]location, len(l.manifest.Pieces)),
-		writtenCounts:         make([]int32, len(l.manifest.Pieces)),
+		otherLocations:        sparse.NewArray[location](len(l.manifest.Pieces)),
+		extraCopyCounts:       sparse.NewArray[int32](len(l.manifest.Pieces)),
 		links:                 make(map[int]sourceFile),
-		changed:               make(map[int]struct{}),
 		pending:               newCommitBatch(),
 	}
 	if onChange == nil {
@@ -287,10 +288,10 @@ func (r *Release) beginCall() bool {
 // GetHeldPieces returns the pieces that ReadPiece can return: those in the release's files, and
 // those that another local release supplies until they are copied.
 func (r *Release) GetHeldPieces() *bitset.BitSet {
-	held := bitset.New(uint(len(r.locations)))
+	held := bitset.New(uint(len(r.manifest.Pieces)))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for piece := range r.locations {
+	for piece := range r.manifest.Pieces {
 		held.SetTo(uint(piece), r.isHeldLocked(piece))
 	}
 	return held
@@ -305,7 +306,7 @@ func (r *Release) resolvePieceLocked(piece int) int {
 }
 
 func (r *Release) isHeldLocked(piece int) bool {
-	return r.locations[r.resolvePieceLocked(piece)].isValid()
+	return r.getLocationLocked(r.resolvePieceLocked(piece)).isValid()
 }
 
 // TakeChanges returns, once, the pieces that became held without WritePiece or AddHashes, and
@@ -313,14 +314,14 @@ func (r *Release) isHeldLocked(piece int) bool {
 func (r *Release) TakeChanges() (acquired, lost []int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, piece := range slices.Sorted(maps.Keys(r.changed)) {
-		if r.isHeldLocked(piece) {
-			acquired = append(acquired, piece)
+	for piece := range r.changed.EachSet() {
+		if r.isHeldLocked(int(piece)) {
+			acquired = append(acquired, int(piece))
 		} else {
-			lost = append(lost, piece)
+			lost = append(lost, int(piece))
 		}
 	}
-	clear(r.changed)
+	r.changed = bitset.BitSet{}
 	return acquired, lost
 }
 

@@ -24,7 +24,7 @@ func (r *Release) loadStoredExtents(ctx context.Context) error {
 	}
 	r.resumedExtents = indexed
 	if r.draft != nil && !stored.Equal(indexed) {
-		r.saveOrDiscardHashes(run{0, len(r.extents)}, r.getExtentHash)
+		r.saveOrDiscardHashes(run{0, r.getExtentCount()}, r.getExtentHash)
 	}
 	for file := range r.files {
 		if err := ctx.Err(); err != nil {
@@ -92,7 +92,8 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 		mutex.Lock()
 		defer mutex.Unlock()
 		if l.draft != nil && errors.Is(check.err, manifest.ErrHashMismatch) {
-			l.manifest.Pieces[check.index].Hash, check.err = check.hash, nil
+			l.storedHashes.Set(check.index, check.hash)
+			check.err = nil
 		}
 		stored.SetTo(uint(check.index), check.err == nil)
 		readErrs = append(readErrs, check.err)
@@ -107,16 +108,16 @@ func (d directories) loadIndex(l *layout) (*bitset.BitSet, error) {
 	if err != nil {
 		return l.newExtentSet(), err
 	}
-	indexed, err := parseIndex(encoded, l.id, len(l.extents))
+	indexed, err := parseIndex(encoded, l.id, l.getExtentCount())
 	if err != nil {
 		return l.newExtentSet(), err
 	}
-	hashes, err := d.loadSavedHashes(l.id, len(l.extents))
+	hashes, err := d.loadSavedHashes(l.id, l.getExtentCount())
 	if err != nil {
 		return l.newExtentSet(), err
 	}
 	// A draft may have been closed before it learned that the bytes which it had taken over differ.
-	for index := range l.extents {
+	for index := range l.getExtentCount() {
 		isDifferent := index < len(hashes) && hashes[index] != l.getExtentHash(index) && hashes[index] != manifest.Digest{}
 		if isHashLost := l.getExtentHash(index) == (manifest.Digest{}); isDifferent || isHashLost {
 			indexed.Clear(uint(index))
@@ -150,7 +151,7 @@ func (s *Store) appendUnindexedData(candidates []int32, l *layout, file int, ind
 	defer h.release()
 	descriptor, dataOffset, isSynced := int(h.file.Fd()), int64(-1), false
 	for index := range l.listFileExtents(file) {
-		offset, end := l.extents[index].offset, l.getExtentEnd(index)
+		offset, end := l.getExtentOffset(index), l.getExtentEnd(index)
 		if indexed.Test(uint(index)) || end > h.opened.size {
 			continue
 		}

@@ -48,7 +48,7 @@ func (r *Release) planAllFiles(ctx context.Context, evictedID manifest.Digest) e
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, piece := range acquired {
-		r.changed[piece] = struct{}{}
+		r.changed.Set(uint(piece))
 		r.onChange()
 	}
 	return ctx.Err()
@@ -59,12 +59,12 @@ func (r *Release) planAllFiles(ctx context.Context, evictedID manifest.Digest) e
 func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 	r.mutex.Lock()
 	for piece := firstPiece; piece < r.knownCount; piece++ {
-		if r.locations[piece].isValid() || r.resolvePieceLocked(piece) != piece {
+		if r.getLocationLocked(piece).isValid() || r.resolvePieceLocked(piece) != piece {
 			continue
 		}
 		if source, isFound := r.sources.findPiece(r.manifest.Pieces[piece].Hash); isFound {
 			r.setLocationLocked(piece, source)
-			source.release.supplied[source.index] = piece
+			source.release.supplied.Set(source.index, int32(piece+1))
 		}
 	}
 	r.updateReusedBytesLocked(firstPiece)
@@ -90,12 +90,12 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 // preferRetainedSourcesLocked reads the pieces from firstPiece on that no takeover has moved from a
 // retained release, if one has them. The cache can then be deleted at no cost.
 func (r *Release) preferRetainedSourcesLocked(firstPiece int) {
-	for piece := firstPiece; piece < r.knownCount && len(r.sources.retainedPieces) > 0; piece++ {
-		cached := r.locations[piece]
+	for piece := firstPiece; piece < r.knownCount && len(r.sources.cachedPieces.releases) > 0; piece++ {
+		cached := r.getLocationLocked(piece)
 		if r.resolvePieceLocked(piece) != piece || cached.isValid() && !cached.release.allowsTakeover {
 			continue
 		}
-		if retained, isFound := r.sources.findRetainedPiece(r.manifest.Pieces[piece].Hash); isFound {
+		if retained, isFound := r.sources.retainedPieces.findPiece(r.manifest.Pieces[piece].Hash); isFound {
 			r.setLocationLocked(piece, retained)
 		}
 	}

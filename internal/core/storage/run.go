@@ -36,7 +36,7 @@ func (r run) listExtents() iter.Seq[int] {
 	}
 }
 
-func (l *layout) getRunOffset(extents run) int64 { return l.extents[extents.first].offset }
+func (l *layout) getRunOffset(extents run) int64 { return l.getExtentOffset(extents.first) }
 
 func (l *layout) getRunSize(extents run) int64 {
 	return l.getExtentEnd(extents.end-1) - l.getRunOffset(extents)
@@ -44,7 +44,7 @@ func (l *layout) getRunSize(extents run) int64 {
 
 // sliceExtent returns the part of a run's data that belongs to one of its extents.
 func (l *layout) sliceExtent(extents run, index int, data []byte) []byte {
-	return data[l.extents[index].offset-l.getRunOffset(extents):][:l.getExtentSize(index)]
+	return data[l.getExtentOffset(index)-l.getRunOffset(extents):][:l.getExtentSize(index)]
 }
 
 // groupRuns joins consecutive extents into runs of at most maxBytes. canJoin, if it is not
@@ -54,7 +54,7 @@ func (l *layout) groupRuns(extents []int32, maxBytes int64, canJoin func(positio
 	for position, index := range extents {
 		if position > 0 {
 			last := &runs[len(runs)-1]
-			isAdjacent := last.end == int(index) && l.extents[index].offset > 0
+			isAdjacent := last.end == int(index) && l.getExtentOffset(int(index)) > 0
 			if isAdjacent && l.getRunSize(run{last.first, last.end + 1}) <= maxBytes && (canJoin == nil || canJoin(position)) {
 				last.end++
 				continue

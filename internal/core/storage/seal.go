@@ -279,7 +279,7 @@ func (r *Release) endFileWatch(file int, pending *seal) []int32 {
 			continue
 		}
 		if stored = append(stored, int32(index)); r.isCheckedLocked(index) {
-			oldestCheck = min(oldestCheck, r.checkedAt[index])
+			oldestCheck = min(oldestCheck, r.checkedAt.Get(index))
 		} else {
 			unchecked = append(unchecked, int32(index))
 		}
@@ -351,7 +351,7 @@ func (r *Release) checkQueuedExtents() error {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			if r.files[file].watch == watches[file] && r.written.Test(uint(check.index)) {
-				r.checkedAt[check.index] = startReading
+				r.checkedAt.Set(check.index, startReading)
 			}
 		}
 	})

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/directio"
 )
@@ -29,10 +31,11 @@ type activeIndex struct {
 	unindexedFiles map[contentKey][]int
 	fileByInode    map[uint64]int
 
-	unindexedPieces map[uint64]int32 // by shortenHash
-	isFileIndexed   map[int]bool
-	fileByBlocks    map[blocksKey]int
-	sealByFile      map[int]seal
+	pieces      *manifest.OccurrenceIndex
+	clonedFiles map[int]clonedFile
+	// fileByBlocks has the extents of indexedRepeats, which are pieces with several.
+	fileByBlocks   map[blocksKey]int
+	indexedRepeats bitset.BitSet
 }
 
 // allowsSharingLocked is false while it costs little to copy and reread all that the release reuses.
@@ -50,7 +53,7 @@ func (r *Release) HasUnreadPieces() bool {
 
 // updateReusedBytesLocked follows the search for local copies of the known pieces from firstPiece on.
 func (r *Release) updateReusedBytesLocked(firstPiece int) {
-	searched := run{0, len(r.extents)}
+	searched := run{0, r.getExtentCount()}
 	if r.draft != nil {
 		searched = run{firstPiece, r.knownCount} // A draft has one piece for each extent.
 	}

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"rackswarm/internal/core/volume"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/directio"
 )
 
@@ -22,7 +23,7 @@ func listClonedRanges(path string) []directio.Extent {
 
 // computeBlocksKey reports false unless ranges, which are from listClonedRanges, cover the extent.
 func (l *layout) computeBlocksKey(index int, ranges []directio.Extent) (key blocksKey, isCovered bool) {
-	hash, offset, end := l.getExtentHash(index), uint64(l.extents[index].offset), uint64(l.getExtentEnd(index))
+	hash, offset, end := l.getExtentHash(index), uint64(l.getExtentOffset(index)), uint64(l.getExtentEnd(index))
 	encoded, nextAddress := hash[:], uint64(0)
 	first := sort.Search(len(ranges), func(position int) bool { return ranges[position].Logical+ranges[position].Length > offset })
 	for _, mapped := range ranges[first:] {
@@ -64,10 +65,9 @@ func (r *Release) exemptClonedExtents(attempt *sealAttempt, unchecked []int32, i
 			if !isCovered {
 				return false
 			}
-			index.addPiece(shortenHash(r.getExtentHash(int(extent))))
-			activeFile, isShared := index.fileByBlocks[key]
+			activeFile, isShared := index.findClonedFile(r.getExtentHash(int(extent)), key)
 			if isShared {
-				activeSeal := index.sealByFile[activeFile]
+				activeSeal := index.clonedFiles[activeFile].seal
 				granted.activeFiles[activeFile], attempt.seal.verifiedAt = activeSeal.status, min(attempt.seal.verifiedAt, activeSeal.verifiedAt)
 			}
 			return isShared
@@ -80,43 +80,57 @@ func (r *Release) exemptClonedExtents(attempt *sealAttempt, unchecked []int32, i
 	return unchecked
 }
 
-// addPiece indexes the files that contain the piece with shortHash.
-func (i *activeIndex) addPiece(shortHash uint64) {
-	l := i.release.committed.Load()
-	if l == nil {
-		return
+// findClonedFile returns the file that has the piece with hash in the blocks that key identifies.
+func (i *activeIndex) findClonedFile(hash manifest.Digest, key blocksKey) (file int, isFound bool) {
+	active := i.release
+	if active.committed.Load() == nil {
+		return 0, false
 	}
-	if i.unindexedPieces == nil {
-		i.unindexedPieces, i.isFileIndexed = make(map[uint64]int32, len(l.manifest.Pieces)), map[int]bool{}
-		i.fileByBlocks, i.sealByFile = map[blocksKey]int{}, map[int]seal{}
-		for piece, description := range l.manifest.Pieces {
-			i.unindexedPieces[shortenHash(description.Hash)] = int32(piece)
+	if i.pieces == nil {
+		i.pieces, i.fileByBlocks, i.clonedFiles = active.manifest.IndexPieces(), map[blocksKey]int{}, map[int]clonedFile{}
+	}
+	piece, isListed := i.pieces.FindOccurrence(hash)
+	if !isListed {
+		return 0, false
+	}
+	if first := active.getFirstExtent(piece); active.getNextExtent(first) == noExtent {
+		activeKey, isCovered := i.computeActiveKey(first)
+		return active.getExtentFile(first), isCovered && activeKey == key
+	}
+	if !i.indexedRepeats.Test(uint(piece)) {
+		i.indexedRepeats.Set(uint(piece))
+		for extent := range active.listPieceExtents(piece) {
+			if activeKey, isCovered := i.computeActiveKey(extent); isCovered {
+				i.fileByBlocks[activeKey] = active.getExtentFile(extent)
+			}
 		}
 	}
-	piece, isUnindexed := i.unindexedPieces[shortHash]
-	if !isUnindexed {
-		return
-	}
-	delete(i.unindexedPieces, shortHash)
-	for extent := range l.listPieceExtents(int(piece)) {
-		if file := l.getExtentFile(extent); !i.isFileIndexed[file] {
-			i.isFileIndexed[file] = true
-			i.addFile(l, file)
-		}
-	}
+	file, isFound = i.fileByBlocks[key]
+	return file, isFound
 }
 
-func (i *activeIndex) addFile(l *layout, file int) {
-	before, _, _ := i.release.findSeal(file)
-	ranges := listClonedRanges(l.getFinalPath(file))
+// computeActiveKey is computeBlocksKey for an extent of the active release.
+func (i *activeIndex) computeActiveKey(extent int) (key blocksKey, isCovered bool) {
+	file := i.release.getExtentFile(extent)
+	if _, isRead := i.clonedFiles[file]; !isRead {
+		i.clonedFiles[file] = i.release.readClonedFile(file)
+	}
+	return i.release.computeBlocksKey(extent, i.clonedFiles[file].ranges)
+}
+
+// clonedFile is the result of listClonedRanges, with the seal that the file had meanwhile.
+type clonedFile struct {
+	seal   seal
+	ranges []directio.Extent
+}
+
+// readClonedFile returns the zero value unless the file has a trusted seal.
+func (r *Release) readClonedFile(file int) clonedFile {
+	before, _, _ := r.findSeal(file)
+	ranges := listClonedRanges(r.getFinalPath(file))
 	// A seal from a repair in between says nothing about ranges.
-	if after, isTrusted := i.release.findTrustedSeal(file); !isTrusted || after.status != before.status {
-		return
+	if after, isTrusted := r.findTrustedSeal(file); !isTrusted || after.status != before.status {
+		return clonedFile{}
 	}
-	i.sealByFile[file] = before
-	for extent := range l.listFileExtents(file) {
-		if key, isCovered := l.computeBlocksKey(extent, ranges); isCovered {
-			i.fileByBlocks[key] = file
-		}
-	}
+	return clonedFile{before, ranges}
 }

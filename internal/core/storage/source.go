@@ -3,13 +3,14 @@ package storage
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/sparse"
 )
 
 // sourceRelease is a snapshot of another local release, whose pieces and files a release reuses.
@@ -28,7 +29,12 @@ type sourceRelease struct {
 	class          retention.Class
 	allowsTakeover bool
 	stored         *bitset.BitSet
-	supplied       map[int]int // by extent: the piece whose location it became
+	supplied       *sparse.Array[int32] // by extent: 1 plus the piece whose location it became, or 0
+}
+
+func (s *sourceRelease) findSuppliedPiece(index int) (piece int, isSupplied bool) {
+	piece = int(s.supplied.Get(index)) - 1
+	return piece, piece >= 0
 }
 
 // sourceFile is a file of some local release.
@@ -42,31 +48,20 @@ func (f sourceFile) getPath() string { return f.release.getFilePath(f.index) }
 // sourceIndex finds the content of the other local releases.
 type sourceIndex struct {
 	releases []*sourceRelease
-	pieces   map[uint64]location // by the first bytes of the hash
-	// retainedPieces has the locations that those in cache have replaced in pieces.
-	retainedPieces map[uint64]location
-	linkableFiles  map[linkKey]sourceFile
-	isLinkable     []bool                // by file of the release that made the index
-	cachedFiles    map[string]sourceFile // those that contain data and may be taken over, by relative path
+	// cachedPieces are those of the releases that allow a takeover, and retainedPieces those of the others.
+	cachedPieces, retainedPieces *locationIndex
+	linkableFiles                map[linkKey]sourceFile
+	isLinkable                   []bool                // by file of the release that made the index
+	cachedFiles                  map[string]sourceFile // those that contain data and may be taken over, by relative path
 	// ignoresThreshold allows hard links below Options.SharingThreshold.
 	ignoresThreshold bool
 }
 
-func shortenHash(hash manifest.Digest) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
-
 func (i *sourceIndex) findPiece(hash manifest.Digest) (location, bool) {
-	found := i.pieces[shortenHash(hash)]
-	return found, found.hasPiece(hash)
-}
-
-// findRetainedPiece returns a location outside the cache for a piece that findPiece finds in it.
-func (i *sourceIndex) findRetainedPiece(hash manifest.Digest) (location, bool) {
-	found := i.retainedPieces[shortenHash(hash)]
-	return found, found.hasPiece(hash)
-}
-
-func (l location) hasPiece(hash manifest.Digest) bool {
-	return l.isValid() && l.release.stored.Test(uint(l.index)) && l.release.getExtentHash(l.index) == hash
+	if found, isStored := i.cachedPieces.findPiece(hash); found.isValid() {
+		return found, isStored
+	}
+	return i.retainedPieces.findPiece(hash)
 }
 
 // loadSources indexes every other local release.
@@ -112,9 +107,7 @@ func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*
 }
 
 func newSourceIndex(releases []*sourceRelease) *sourceIndex {
-	i := &sourceIndex{
-		releases: releases, pieces: make(map[uint64]location), retainedPieces: make(map[uint64]location), cachedFiles: make(map[string]sourceFile),
-	}
+	i := &sourceIndex{releases: releases, cachedFiles: make(map[string]sourceFile)}
 	// Later entries replace earlier ones. A piece is best taken from cache, whose file can be
 	// taken over, then from an active release, whose blocks need no reread, and otherwise from the release that is kept longest.
 	getRank := func(source *sourceRelease) retention.Class {
@@ -135,19 +128,14 @@ func newSourceIndex(releases []*sourceRelease) *sourceIndex {
 				i.cachedFiles[description.Path] = sourceFile{source, file}
 			}
 		}
-		for index := range source.stored.EachSet() {
-			key := shortenHash(source.getExtentHash(int(index)))
-			if replaced := i.pieces[key]; source.allowsTakeover && replaced.isValid() && !replaced.release.allowsTakeover {
-				i.retainedPieces[key] = replaced
-			}
-			i.pieces[key] = location{source, int(index)}
-		}
 	}
+	retainedCount := sort.Search(len(releases), func(position int) bool { return releases[position].allowsTakeover })
+	i.retainedPieces, i.cachedPieces = newLocationIndex(releases[:retainedCount]), newLocationIndex(releases[retainedCount:])
 	return i
 }
 
 func (s *Store) loadSource(ctx context.Context, id manifest.Digest) (*sourceRelease, error) {
-	source := &sourceRelease{supplied: make(map[int]int)}
+	source := &sourceRelease{}
 	s.mutex.Lock()
 	source.class, source.openCount, source.isActive = s.getClassLocked(id), s.closed[id].openCount, s.isActivatedLocked(id)
 	s.mutex.Unlock()
@@ -169,6 +157,7 @@ func (s *Store) loadSource(ctx context.Context, id manifest.Digest) (*sourceRele
 		}
 		durable = source.stored
 	}
+	source.supplied = sparse.NewArray[int32](source.getExtentCount())
 	source.contentKeys = make([]contentKey, len(source.manifest.Files))
 	for file := range source.contentKeys {
 		source.contentKeys[file] = source.computeContentKey(file, durable)
@@ -181,7 +170,7 @@ func (r *Release) listSourceFiles() map[sourceFile]struct{} {
 	files := make(map[sourceFile]struct{})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, source := range r.locations {
+	for _, source := range r.otherLocations.IterateNonZero() {
 		if source.isValid() && source.release != r.self {
 			files[sourceFile{source.release, source.getFile()}] = struct{}{}
 		}
@@ -197,7 +186,12 @@ func (r *Release) isSourceOfOthers(id manifest.Digest) bool {
 	return slices.ContainsFunc(r.store.listRegisteredReleases(), func(other *Release) bool {
 		other.mutex.Lock()
 		defer other.mutex.Unlock()
-		return other != r && slices.ContainsFunc(other.locations, func(source location) bool { return source.isValid() && source.release.id == id })
+		for _, source := range other.otherLocations.IterateNonZero() {
+			if source.release.id == id {
+				return other != r
+			}
+		}
+		return false
 	})
 }
 
@@ -205,7 +199,7 @@ func (r *Release) isSourceOfOthers(id manifest.Digest) bool {
 func (r *Release) forgetSource(id manifest.Digest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for piece, source := range r.locations {
+	for piece, source := range r.otherLocations.IterateNonZero() {
 		if source.isValid() && source.release != r.self && source.release.id == id {
 			r.losePieceLocked(piece)
 		}

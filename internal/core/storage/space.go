@@ -102,16 +102,16 @@ func (r *Release) countClonableBytesLocked(index int) int64 {
 	if !r.canCloneLocked(index) {
 		return 0
 	}
-	source := r.locations[r.getExtentPiece(index)]
+	source := r.getLocationLocked(r.getExtentPiece(index))
 	blockSize, last := source.release.cloneBlockSize, index
 	blocksEnd := roundUp(r.getExtentEnd(index), blockSize)
 	for ; r.getExtentEnd(last) < min(blocksEnd, r.getFileSize(r.getExtentFile(index))); last++ {
 		next := location{source.release, source.index + last + 1 - index}
-		if r.locations[r.getExtentPiece(last+1)] != next || next.getOffset() == 0 || !r.canCloneLocked(last+1) {
+		if r.getLocationLocked(r.getExtentPiece(last+1)) != next || next.getOffset() == 0 || !r.canCloneLocked(last+1) {
 			break
 		}
 	}
-	return max(0, min(blocksEnd, roundDown(r.getExtentEnd(last), blockSize))-roundUp(r.extents[index].offset, blockSize))
+	return max(0, min(blocksEnd, roundDown(r.getExtentEnd(last), blockSize))-roundUp(r.getExtentOffset(index), blockSize))
 }
 
 func (s *Store) sumReservations() (reserved retention.Space) {

@@ -131,6 +131,7 @@ type Store struct {
 	releases  map[manifest.Digest]*Release // open, or being opened or closed
 	closed    map[manifest.Digest]closedState
 	unsealed  map[manifest.Digest]unsealedFiles // of closed rollback releases
+	layouts   map[manifest.Digest]*cachedLayout
 	claims    map[manifest.Digest]chan struct{} // closed when the claim ends
 	activated map[string]manifest.Digest        // by channel: the target that its symlink should have
 	// activatedIDs caches the values of activated, or is nil.
@@ -165,6 +166,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		releases:           make(map[manifest.Digest]*Release),
 		closed:             make(map[manifest.Digest]closedState),
 		unsealed:           make(map[manifest.Digest]unsealedFiles),
+		layouts:            make(map[manifest.Digest]*cachedLayout),
 		claims:             make(map[manifest.Digest]chan struct{}),
 		manifestErrorTimes: make(map[manifest.Digest]time.Time),
 		scanErrorTimes:     make(map[manifest.Digest]time.Time),

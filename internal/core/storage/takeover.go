@@ -54,7 +54,7 @@ func (r *Release) findCachedFileLocked(file int) (sourceFile, bool) {
 	best, isFound := r.sources.cachedFiles[r.manifest.Files[file].Path]
 	pieceCounts := make(map[sourceFile]int)
 	for index := range r.listFileExtents(file) {
-		source := r.locations[r.getExtentPiece(index)]
+		source := r.getLocationLocked(r.getExtentPiece(index))
 		if !source.isValid() || source.release == r.self || !source.release.allowsTakeover {
 			continue
 		}
@@ -76,12 +76,12 @@ func (r *Release) matchExtentsLocked(file int, source sourceFile) []extentMatch 
 		if !old.stored.Test(uint(sourceIndex)) {
 			continue
 		}
-		offset, size := old.extents[sourceIndex].offset, old.getExtentSize(sourceIndex)
-		for index < extents.end-1 && r.extents[index].offset < offset {
+		offset, size := old.getExtentOffset(sourceIndex), old.getExtentSize(sourceIndex)
+		for index < extents.end-1 && r.getExtentOffset(index) < offset {
 			index++
 		}
-		isSameRange := r.extents[index].offset == offset && r.getExtentSize(index) == size
-		_, isSupplied := old.supplied[sourceIndex]
+		isSameRange := r.getExtentOffset(index) == offset && r.getExtentSize(index) == size
+		_, isSupplied := old.findSuppliedPiece(sourceIndex)
 		switch {
 		case isSameRange && (r.getExtentPiece(index) >= r.knownCount || r.getExtentHash(index) == old.getExtentHash(sourceIndex)):
 			matches = append(matches, extentMatch{index, sourceIndex})
@@ -147,7 +147,7 @@ func (r *Release) prepareTakeovers(takeovers []takeover) error {
 		r.mutex.Lock()
 		for _, match := range t.matches {
 			if match.index >= r.knownCount {
-				r.manifest.Pieces[match.index].Hash = t.source.release.getExtentHash(match.sourceIndex)
+				r.storedHashes.Set(match.index, t.source.release.getExtentHash(match.sourceIndex))
 			}
 		}
 		r.mutex.Unlock()
@@ -185,7 +185,7 @@ func (r *Release) takeOverFile(t takeover) error {
 	}
 	for sourceIndex := range old.listFileExtents(t.source.index) {
 		old.stored.Clear(uint(sourceIndex))
-		if piece, isSupplied := old.supplied[sourceIndex]; isSupplied && r.locations[piece] == (location{old, sourceIndex}) {
+		if piece, isSupplied := old.findSuppliedPiece(sourceIndex); isSupplied && r.getLocationLocked(piece) == (location{old, sourceIndex}) {
 			r.losePieceLocked(piece)
 		}
 	}

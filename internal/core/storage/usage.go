@@ -73,7 +73,7 @@ func (u *diskUsage) addPendingClones(r *Release, owner int) {
 	for file, source := range r.links {
 		u.pendingClones[source.getPath()] = append(u.pendingClones[source.getPath()], volume.PendingClone{Size: r.getFileSize(file), Owner: owner})
 	}
-	for piece, source := range r.locations {
+	for piece, source := range r.otherLocations.IterateNonZero() {
 		if !source.isValid() || source.release == r.self {
 			continue
 		}

@@ -63,7 +63,7 @@ func VerifyDirectory(ctx context.Context, directory string, m *manifest.Manifest
 	if err != nil {
 		return nil, err
 	}
-	digest := manifest.ComputeDigest(m.Marshal())
+	digest := m.ComputeDigest()
 	return verifyLayout(ctx, newLayout(resolved, digest, digest, m))
 }
 
@@ -116,7 +116,7 @@ func loadActiveLayout(dataDirectory, channel string) (*layout, error) {
 	if !isActive {
 		return nil, ErrNoActiveRelease
 	}
-	l, err := directories{manifestsDirectory: filepath.Join(directory, manifestsName)}.loadLayout(digest)
+	l, err := directories{manifestsDirectory: filepath.Join(directory, manifestsName)}.reloadLayout(digest, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (r *Release) chooseExtent(piece manifest.VerifiedPiece) (int, error) {
 	if r.isHeldLocked(piece.GetIndex()) {
 		return noExtent, nil
 	}
-	return int(r.pieceStarts[r.resolvePieceLocked(piece.GetIndex())]), nil
+	return r.getFirstExtent(r.resolvePieceLocked(piece.GetIndex())), nil
 }
 
 // runWrite is a way to store the extents of a run.
@@ -118,7 +118,7 @@ func (r *Release) attemptWrite(write runWrite) (bool, error) {
 	if err != nil || verifiedAt == 0 {
 		// Even a failed clone may have replaced an extent that was downloaded after the clone was planned.
 		state.unverifiedWriteCount++
-		clear(r.checkedAt[write.extents.first:write.extents.end])
+		r.checkedAt.ClearRange(write.extents.first, write.extents.end)
 	}
 	if err != nil || state.generation != generation {
 		return false, err

@@ -16,6 +16,9 @@ import (
 // reofferDelay is how long a piece of a rollback release is withdrawn after a failed read, which may be temporary.
 const reofferDelay = 10 * time.Second
 
+// readerIdleTimeout is how long the manifest of a rollback release stays in memory after its last use.
+const readerIdleTimeout = 5 * time.Second
+
 // retainedTrees presents a server's rollback releases to the swarm, so that peers can repair theirs.
 type retainedTrees struct {
 	store *storage.Store
@@ -39,20 +42,26 @@ func (r *retainedTrees) findTree(manifestDigest manifest.Digest) replica.Retaine
 	if !slices.Contains(completeDigests, manifestDigest) {
 		return nil
 	}
-	reader, err := r.store.OpenReader(manifestDigest)
+	tree = &retainedTree{store: r.store, manifestDigest: manifestDigest}
+	reader, err := tree.openReader()
 	if err != nil {
 		return nil
 	}
-	reader = reader.DeduplicatePieces()
+	tree.held = reader.GetHeldPieces()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.trees[manifestDigest] = &retainedTree{reader: reader, held: reader.GetHeldPieces()}
-	return r.trees[manifestDigest]
+	r.trees[manifestDigest] = tree
+	return tree
 }
 
 // retainedTree implements replica.RetainedPieces.
 type retainedTree struct {
-	reader *storage.Reader
+	store          *storage.Store
+	manifestDigest manifest.Digest
+
+	readerMutex sync.Mutex      // held while the manifest is loaded
+	reader      *storage.Reader // nil while the release is idle
+	idleTimer   *time.Timer
 
 	mutex        sync.Mutex
 	held         *bitset.BitSet
@@ -60,14 +69,45 @@ type retainedTree struct {
 	failureTime  time.Time // of the last failed read
 }
 
-func (t *retainedTree) GetLayout() *manifest.Manifest { return t.reader.GetManifest() }
+// openReader loads the manifest, unless it was used within readerIdleTimeout.
+func (t *retainedTree) openReader() (*storage.Reader, error) {
+	t.readerMutex.Lock()
+	defer t.readerMutex.Unlock()
+	if t.reader != nil {
+		t.idleTimer.Reset(readerIdleTimeout)
+		return t.reader, nil
+	}
+	reader, err := t.store.OpenReader(t.manifestDigest)
+	if err != nil {
+		return nil, err
+	}
+	t.reader, t.idleTimer = reader.DeduplicatePieces(), time.AfterFunc(readerIdleTimeout, func() {
+		t.readerMutex.Lock()
+		defer t.readerMutex.Unlock()
+		t.reader = nil
+	})
+	return t.reader, nil
+}
+
+func (t *retainedTree) GetLayout() *manifest.Manifest {
+	if reader, err := t.openReader(); err == nil {
+		return reader.GetManifest()
+	}
+	return nil
+}
 
 func (t *retainedTree) ReadPiece(index int, buffer []byte) ([]byte, error) {
-	piece, err := t.reader.ReadPiece(index, buffer)
+	var piece manifest.VerifiedPiece
+	reader, err := t.openReader()
+	if err == nil {
+		piece, err = reader.ReadPiece(index, buffer)
+	}
 	if err != nil {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.held.Clear(uint(index))
+		if t.held.Clear(uint(index)); reader == nil {
+			t.held.ClearAll()
+		}
 		t.failureCount, t.failureTime = t.failureCount+1, time.Now()
 	}
 	return piece.GetBytes(), err

@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"weak"
+
+	"rackswarm/internal/format/manifest"
+)
+
+// cachedLayout lets the concurrent users of a stored manifest share one layout. It keeps none in memory.
+type cachedLayout struct {
+	mutex  sync.Mutex // held while the manifest is read
+	layout weak.Pointer[layout]
+}
+
+// loadLayout is reloadLayout with a result that may be shared, unless it is a draft's.
+func (s *Store) loadLayout(id manifest.Digest) (*layout, error) {
+	s.mutex.Lock()
+	if s.layouts[id] == nil {
+		s.layouts[id] = &cachedLayout{}
+	}
+	cached := s.layouts[id]
+	s.mutex.Unlock()
+
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	l, err := s.reloadLayout(id, cached.layout.Value())
+	if err == nil && l.draft == nil {
+		cached.layout = weak.Make(l)
+	}
+	return l, err
+}
+
+// reloadLayout builds the layout of a release from its stored manifest or draft. It returns
+// previous, which may be nil, if that has the stored manifest. Its errors are those of LoadManifest.
+func (d directories) reloadLayout(id manifest.Digest, previous *layout) (*layout, error) {
+	for _, path := range []string{d.getBindingPath(id), d.getManifestPath(id)} {
+		switch l, err := d.readManifestLayout(path, id, previous); {
+		case errors.Is(err, fs.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, manifest.ErrHashMismatch), errors.Is(err, manifest.ErrInvalid):
+		default:
+			return l, err
+		}
+	}
+	encoded, err := d.LoadManifest(id)
+	if err != nil {
+		return nil, err
+	}
+	if draft, err := manifest.ParseDraft(encoded); err == nil {
+		return d.loadDraftLayout(draft)
+	}
+	m, err := manifest.Parse(encoded) // It succeeds if the manifest was stored during this call.
+	if err != nil {
+		return nil, err
+	}
+	return newLayout(d.GetReleasePath(id), id, manifest.ComputeDigest(encoded), m), nil
+}
+
+// readManifestLayout is reloadLayout for one file, which it does not hold in memory.
+func (d directories) readManifestLayout(path string, id manifest.Digest, previous *layout) (*layout, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	status, err := statOpenFile(file)
+	digest, digestSize := id, 0
+	if err == nil && path == d.getBindingPath(id) {
+		digestSize, err = file.ReadAt(digest[:], 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	encoded := io.NewSectionReader(file, int64(digestSize), max(0, status.size-int64(digestSize)))
+	if previous != nil && previous.manifestDigest == digest {
+		if err := digest.VerifyStream(encoded); err != nil {
+			return nil, err
+		}
+		return previous, nil
+	}
+	m, err := manifest.ParseVerified(encoded, int(encoded.Size()), digest)
+	if err != nil {
+		return nil, err
+	}
+	return newLayout(d.GetReleasePath(id), id, digest, m), nil
+}
