@@ -15,6 +15,7 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/deltamap"
 	"rackswarm/internal/format/manifest"
@@ -172,13 +173,13 @@ func (c *RangeCoder) findRanges(start Extent, size int) []deltamap.Range {
 }
 
 // EncodePiece is EncodeRange for the piece at index.
-func (c *Coder) EncodePiece(index int, dst, piece []byte) (encoded []byte, isSmaller bool, err error) {
-	return c.EncodeRange(c.extents[index], dst, piece)
+func (c *Coder) EncodePiece(index int, level effort.Level, dst, piece []byte) (encoded []byte, isSmaller bool, err error) {
+	return c.EncodeRange(c.extents[index], level, dst, piece)
 }
 
-// EncodeRange is deltacodec.Encoder.Encode for the data at start. It verifies the base,
+// EncodeRange is deltacodec.Encoder.Encode, or EncodeFast at effort.Fast, for the data at start. It verifies the base,
 // since receivers blame the sender of a delta that yields other bytes.
-func (c *RangeCoder) EncodeRange(start Extent, dst, data []byte) (encoded []byte, isSmaller bool, err error) {
+func (c *RangeCoder) EncodeRange(start Extent, level effort.Level, dst, data []byte) (encoded []byte, isSmaller bool, err error) {
 	w := getWorkspace()
 	defer workspacePool.Put(w)
 	w.base, w.spans = slices.Grow(w.base[:0], len(data))[:len(data)], w.spans[:0]
@@ -195,7 +196,11 @@ func (c *RangeCoder) EncodeRange(start Extent, dst, data []byte) (encoded []byte
 			})
 		}
 	}
-	encoded, isSmaller = getEncoder().Encode(dst, data, w.base, w.spans)
+	encode := getEncoder().Encode
+	if level == effort.Fast {
+		encode = getEncoder().EncodeFast
+	}
+	encoded, isSmaller = encode(dst, data, w.base, w.spans)
 	return encoded, isSmaller, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/chunking/layout/layouttest"
 	"rackswarm/internal/format/codec"
@@ -67,7 +68,7 @@ func (r *testRelease) checkRoundTrips(t *testing.T, coder *Coder) float64 {
 	t.Helper()
 	encodedSize := 0
 	for index, piece := range r.pieces {
-		encoded, isSmaller, err := coder.EncodePiece(index, nil, piece)
+		encoded, isSmaller, err := coder.EncodePiece(index, effort.Smallest, nil, piece)
 		require.NoError(t, err)
 		if encodedSize += len(encoded); !isSmaller {
 			encodedSize += len(piece)
@@ -120,7 +121,7 @@ func TestEncodeBoundsReadsOfSmallBasePieces(t *testing.T) {
 	coder := release.buildCoder(t, base)
 	release.checkRoundTrips(t, coder)
 	base.pieces[len(base.pieces)-1][0]++
-	_, _, err := coder.EncodePiece(0, nil, release.pieces[0])
+	_, _, err := coder.EncodePiece(0, effort.Smallest, nil, release.pieces[0])
 	require.NoError(t, err, "the last base piece is beyond maxBasePieceReads")
 }
 
@@ -131,7 +132,7 @@ func TestDamagedBaseFailsEncodingAndVerifiedReads(t *testing.T) {
 	base, release := buildRelease(), buildRelease(synthetic.ChangeLight)
 	coder, buffer := release.buildCoder(t, base), make([]byte, 16<<10)
 	base.pieces[3][100]++
-	_, _, err := coder.EncodePiece(3, nil, release.pieces[3])
+	_, _, err := coder.EncodePiece(3, effort.Smallest, nil, release.pieces[3])
 	require.ErrorIs(t, err, manifest.ErrHashMismatch)
 	require.ErrorIs(t, coder.ReadBase(3, buffer, true), manifest.ErrHashMismatch)
 	require.NoError(t, coder.ReadBase(3, buffer, false))

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"rackswarm/internal/core/deltacoder"
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/deltamap"
@@ -148,7 +149,7 @@ func encodeSample(coder *deltacoder.RangeCoder, sample *deltapb.Sample, data, bu
 	var isSmaller bool
 	var err error
 	if coder != nil {
-		encoded, isSmaller, err = coder.EncodeRange(start, buffer, data)
+		encoded, isSmaller, err = coder.EncodeRange(start, effort.Smallest, buffer, data)
 	}
 	if coder == nil || err != nil {
 		encoded, isSmaller = codec.Encode(buffer, data)

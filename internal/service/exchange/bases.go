@@ -2,11 +2,11 @@ package exchange
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/core/swarm"
 )
 
@@ -23,8 +23,8 @@ type DeltaCoder interface {
 	GetRank() int
 	// HasBase reports whether this node holds a counterpart of the piece. It does not block.
 	HasBase(index int) bool
-	// EncodePiece is deltacodec.Encoder.Encode, against verified bytes of the base.
-	EncodePiece(index int, dst, piece []byte) (encoded []byte, isSmaller bool, err error)
+	// EncodePiece is deltacodec.Encoder.Encode or EncodeFast, against verified bytes of the base.
+	EncodePiece(index int, level effort.Level, dst, piece []byte) (encoded []byte, isSmaller bool, err error)
 	// ReadBase fills base with the counterpart of the piece, and hashes it if isVerified.
 	ReadBase(index int, base []byte, isVerified bool) error
 }
@@ -83,7 +83,7 @@ func (e *Exchange) SetDeltaCoders(id swarm.ContentID, coders []DeltaCoder) {
 	for _, coder := range slices.Backward(coders) {
 		closest = &deltaBase{
 			DeltaCoder: coder, next: closest, congestion: congestion,
-			encoding: firstDeltaEncoding + encoding(coder.GetID()%uint32(math.MaxUint32-firstDeltaEncoding)),
+			encoding: firstDeltaEncoding + encoding(coder.GetID())%(encodingFastFlag-firstDeltaEncoding),
 		}
 	}
 	e.mutex.Lock()

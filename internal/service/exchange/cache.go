@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 )
 
 // cacheIdleChecks is the number of maintenance runs without a use that empties the cache.
@@ -32,6 +33,8 @@ type cachedPiece struct {
 	loadOnce sync.Once
 	frame    *frameBuffer
 	loadErr  error
+	// encodingTime is set with frame, and guarded by Exchange.mutex from then on.
+	encodingTime time.Duration
 
 	// Guarded by Exchange.mutex.
 	referenceCount int           // uploads, plus one while the cache lists the piece
@@ -139,11 +142,8 @@ func (c *pieceCache) evictAllIfIdle() bool {
 	return true
 }
 
-// ensurePiece returns the cache's entry for request, in the requested encoding if
-// this node can produce it. The caller holds e.mutex.
-func (e *Exchange) ensurePiece(content *sharedContent, request header) *cachedPiece {
-	selected, base := e.selectResponseEncoding(request)
-	key := cacheKey{request.key, selected}
+// ensurePiece returns the cache's entry for key, whose encoding may need base. The caller holds e.mutex.
+func (e *Exchange) ensurePiece(content *sharedContent, key cacheKey, base *deltaBase) *cachedPiece {
 	if piece := e.cache.findPiece(key); piece != nil {
 		e.statistics.CacheHits++
 		return piece

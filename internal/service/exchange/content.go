@@ -34,6 +34,8 @@ type sharedContent struct {
 	// Guarded by Exchange.mutex.
 	writes    map[*fetch]struct{} // fetches whose piece is being written
 	isRemoved bool
+	requests  requestSelector
+	responses map[string]*responseSelector // by peer
 }
 
 // AddContent starts sharing content, of which the pieces in held are servable.

@@ -29,8 +29,9 @@ type fetch struct {
 	base      *deltaBase // set if the request accepts a delta
 	sizeBytes int
 	// budgetBytes is its share of the connection's receive window, and queueDelay what the connection measured when it arrived.
-	budgetBytes int
-	queueDelay  time.Duration
+	budgetBytes  int
+	queueDelay   time.Duration
+	decodingTime time.Duration
 
 	// isFinished is set with FetchFinished. A cancelled fetch finishes at once,
 	// but stays listed until the peer answers it.
@@ -83,7 +84,6 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	if action.IsCrossRack {
 		fetch.request.kind = kindRequestCrossRack
 	}
-	e.selectRequestEncodings(now, fetch)
 
 	d := e.selectStripe(now, action.Peer)
 	if len(d.sent) == 0 {
@@ -173,6 +173,7 @@ func (d *downloader) fillPipeline() {
 		fetch := d.waiting[0]
 		d.waiting = slices.Delete(d.waiting, 0, 1)
 		d.sent = append(d.sent, fetch)
+		d.exchange.selectRequestEncodings(time.Now(), fetch)
 		d.sendHeader(fetch.request)
 	}
 }
@@ -245,7 +246,7 @@ func (d *downloader) runConnection(ctx context.Context) {
 	e.mutex.Lock()
 	e.hostRoundTrip = cmp.Or(min(e.hostRoundTrip, state.MinRoundTrip), e.hostRoundTrip, state.MinRoundTrip)
 	hello := e.buildHello(d.peer)
-	hello.Stripe, hello.AcceptsDetachedPayloads = uint32(d.index), true
+	hello.Stripe, hello.AcceptsDetachedPayloads, hello.AcceptsFastEncodings = uint32(d.index), true, true
 	err = d.outbox.prependMessage(hello)
 	e.mutex.Unlock()
 	e.goroutines.Go(func() { failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })

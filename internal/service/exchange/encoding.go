@@ -5,55 +5,40 @@ import (
 	"fmt"
 	"time"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/manifest"
 )
 
-// encoding names the form in which a piece is requested. Values from
-// firstDeltaEncoding each identify one base release and delta map.
+// encoding names the form in which a piece is requested. Apart from encodingFastFlag,
+// values from firstDeltaEncoding each identify one base release and delta map.
 type encoding uint32
 
 const (
 	encodingRaw encoding = iota
 	encodingPlain
 	firstDeltaEncoding
+
+	// encodingFastFlag marks the variant of an encoding at effort.Fast.
+	encodingFastFlag encoding = 1 << 31
 )
 
-// getPlainEncoding returns the smallest form that needs no base.
-func (e *Exchange) getPlainEncoding() encoding {
-	if e.config.IsCompressionDisabled {
-		return encodingRaw
-	}
-	return encodingPlain
-}
-
-// selectRequestEncodings makes fetch, whose request has its kind, accept a delta against the closest
-// base that this node has for the piece, and against the farthest for a sender that lacks that one. The caller holds e.mutex.
-func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
-	fetch.request.encoding = e.getPlainEncoding()
-	for base := range e.deltaBases[fetch.Content].iterateUsable(fetch.Piece) {
-		switch {
-		case fetch.request.kind == kindRequestInRack && now.Before(base.congestion.inRackPlainUntil):
-			return
-		case fetch.base == nil:
-			fetch.request.encoding, fetch.base = base.encoding, base
-		default:
-			fetch.request.payloadBytes = int(base.encoding) // See getFallbackEncoding.
-		}
+func (e encoding) getLevel() effort.Level {
+	switch {
+	case e == encodingRaw:
+		return effort.Raw
+	case e&encodingFastFlag != 0:
+		return effort.Fast
+	default:
+		return effort.Smallest
 	}
 }
 
-// selectResponseEncoding returns the smallest form that request accepts and this node can
-// produce, and its base if that is a delta. The caller holds e.mutex.
-func (e *Exchange) selectResponseEncoding(request header) (encoding, *deltaBase) {
-	for base := range e.deltaBases[request.key.content].iterateUsable(request.key.index) {
-		if request.acceptsEncoding(base.encoding) {
-			return base.encoding, base
-		}
-	}
-	return min(request.encoding, e.getPlainEncoding()), nil
+// withLevel returns the variant at level of e, which is not encodingRaw.
+func (e encoding) withLevel(level effort.Level) encoding {
+	return [...]encoding{e &^ encodingFastFlag, e | encodingFastFlag, encodingRaw}[level]
 }
 
 // encodeFrame returns the frame of piece in its encoding, given the raw frame,
@@ -71,12 +56,18 @@ func (e *Exchange) encodeFrame(piece *cachedPiece, raw *frameBuffer) *frameBuffe
 		var err error
 		encoded, isSmaller, err = e.encodeDelta(piece, scratch.getPayload(), raw.getPayload())
 		if e.recordBaseUse(piece.shared, piece.base, piece.index, err); err != nil {
-			response.encoding = encodingPlain
+			response.encoding = encodingPlain | encodingFastFlag
 		}
 	}
-	if response.encoding == encodingPlain {
+	startTime := time.Now()
+	switch response.encoding {
+	case encodingPlain:
 		encoded, isSmaller = codec.Encode(scratch.getPayload(), raw.getPayload())
+	case encodingPlain | encodingFastFlag:
+		encoded, isSmaller = codec.EncodeFast(scratch.getPayload(), raw.getPayload())
+	default:
 	}
+	piece.encodingTime += time.Since(startTime)
 	if !isSmaller {
 		response.kind = kindRawPiece
 		raw.setHeader(response)
@@ -94,7 +85,12 @@ func (e *Exchange) encodeDelta(piece *cachedPiece, dst, data []byte) (encoded []
 	if reservedBytes := int64(min(len(data), maxDeltaEncodeBytes)); !e.config.Self.IsOrigin && e.encodeMemory.Acquire(e.lifetime, reservedBytes) == nil {
 		defer e.encodeMemory.Release(reservedBytes)
 	}
-	return piece.base.EncodePiece(piece.index, dst, data)
+	defer addElapsedTime(&piece.encodingTime, time.Now())
+	return piece.base.EncodePiece(piece.index, piece.encoding.getLevel(), dst, data)
+}
+
+func addElapsedTime(total *time.Duration, startTime time.Time) {
+	*total += time.Since(startTime)
 }
 
 // decodeAndWritePiece stores the piece in frame, which answers fetch.
@@ -102,6 +98,9 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 	payload := frame.getPayload()
 	if response.kind == kindRawPiece {
 		return writePiece(fetch, payload)
+	}
+	if response.encoding == encodingPlain && !codec.IsVersion1(payload) { // An older node would blame this one for forwarding it.
+		return swarm.OutcomeCorrupt, errors.New("payload of encoding 1 is not in version 1 of the codec")
 	}
 	reservedBytes := int64(min(fetch.sizeBytes, maxDecodedBytes))
 	if err := e.decodeMemory.Acquire(e.lifetime, reservedBytes); err != nil {
@@ -111,16 +110,18 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 	decoded := allocateFrame(header{payloadBytes: fetch.sizeBytes})
 	defer decoded.release()
 	data := decoded.getPayload()
-	if response.encoding == encodingPlain || !deltacodec.IsDelta(payload) {
+	if response.encoding.withLevel(effort.Smallest) == encodingPlain || !deltacodec.IsDelta(payload) {
+		startTime := time.Now()
 		if err := codec.Decode(data, payload); err != nil {
 			return swarm.OutcomeCorrupt, err
 		}
+		fetch.decodingTime = time.Since(startTime)
 		return writePiece(fetch, data)
 	}
 
 	// The hash of the result also checks the base, so the base is hashed only to
 	// decide whether a wrong result is the peer's fault.
-	base := fetch.base.findByEncoding(response.encoding)
+	base := fetch.base.findByEncoding(response.encoding.withLevel(effort.Smallest))
 	outcome, err := e.applyDelta(fetch, base, data, payload, false)
 	if outcome == swarm.OutcomeCorrupt || outcome == swarm.OutcomeCancelled {
 		outcome, err = e.applyDelta(fetch, base, data, payload, true)
@@ -144,6 +145,7 @@ func (e *Exchange) applyDelta(fetch *fetch, base *deltaBase, data, delta []byte,
 	if err := deltacodec.Decode(data, delta, data); err != nil {
 		return swarm.OutcomeCorrupt, err
 	}
+	fetch.decodingTime = time.Since(startTime)
 	return writePiece(fetch, data)
 }
 

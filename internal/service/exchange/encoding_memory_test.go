@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
+
+	"rackswarm/internal/core/effort"
 )
 
 // blockedCoder encodes nothing, and returns once unblocked is closed.
@@ -16,7 +18,7 @@ type blockedCoder struct {
 	unblocked chan struct{}
 }
 
-func (c *blockedCoder) EncodePiece(int, []byte, []byte) ([]byte, bool, error) {
+func (c *blockedCoder) EncodePiece(int, effort.Level, []byte, []byte) ([]byte, bool, error) {
 	c.callCount.Add(1)
 	<-c.unblocked
 	return nil, false, nil
@@ -26,8 +28,8 @@ func TestServerBoundsTheBytesThatItEncodesAtOnce(t *testing.T) {
 	for sizeBytes, expectedCount := range map[int]int64{1 << 20: maxConcurrentLoads, 2 << 20: 2, 8 << 20: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			server, coder := New(Config{}), &blockedCoder{unblocked: make(chan struct{})}
-			piece := &cachedPiece{shared: &sharedContent{}, base: &deltaBase{DeltaCoder: coder}, sizeBytes: sizeBytes, cacheKey: cacheKey{encoding: firstDeltaEncoding}}
 			for range maxConcurrentLoads {
+				piece := &cachedPiece{shared: &sharedContent{}, base: &deltaBase{DeltaCoder: coder}, sizeBytes: sizeBytes, cacheKey: cacheKey{encoding: firstDeltaEncoding}}
 				go server.encodeFrame(piece, allocateFrame(header{payloadBytes: sizeBytes}))
 			}
 			synctest.Wait()

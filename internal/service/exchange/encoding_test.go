@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/deltacodec"
@@ -40,13 +41,17 @@ func (c *memoryCoder) GetID() uint32  { return c.id }
 func (*memoryCoder) GetRank() int     { return 1 }
 func (*memoryCoder) HasBase(int) bool { return true }
 
-func (c *memoryCoder) EncodePiece(index int, dst, piece []byte) ([]byte, bool, error) {
+func (c *memoryCoder) EncodePiece(index int, level effort.Level, dst, piece []byte) ([]byte, bool, error) {
 	c.encodeCount.Add(1)
 	base := make([]byte, len(piece))
 	if err := c.ReadBase(index, base, true); err != nil {
 		return nil, false, err
 	}
-	encoded, isSmaller := deltacodec.NewEncoder(1).Encode(dst, piece, base, []deltacodec.Span{{Size: len(piece)}})
+	encode := deltacodec.NewEncoder(1).Encode
+	if level == effort.Fast {
+		encode = deltacodec.NewEncoder(1).EncodeFast
+	}
+	encoded, isSmaller := encode(dst, piece, base, []deltacodec.Span{{Size: len(piece)}})
 	return encoded, isSmaller, nil
 }
 
@@ -87,7 +92,7 @@ func (n deltaNode) requireStored(peer string, piece int) (wireBytes int) {
 
 func (n deltaNode) requirePlainStored(peer string, piece int) {
 	n.tb.Helper()
-	expected, _ := codec.Encode(nil, n.content.pieces[piece])
+	expected, _ := codec.EncodeFast(nil, n.content.pieces[piece])
 	require.Len(n.tb, expected, n.requireStored(peer, piece))
 }
 
@@ -156,8 +161,9 @@ func TestRelayDoesNotRetryDeltaThatDidNotPay(t *testing.T) {
 	source, relay := fleet.startDeltaNode("source", true, 1), fleet.startDeltaNode("relay", false, 1)
 	clear(source.coder.expected[0])
 	clear(source.coder.stored[0])
-	relay.requirePlainStored("source", 0)
-	fleet.startDeltaNode("sink", false, 1).requirePlainStored("relay", 0)
+	expected, _ := codec.Encode(nil, source.content.pieces[0])
+	require.Len(t, expected, relay.requireStored("source", 0))
+	require.Len(t, expected, fleet.startDeltaNode("sink", false, 1).requireStored("relay", 0))
 	require.Zero(t, relay.coder.encodeCount.Load())
 }
 

@@ -81,7 +81,9 @@ func (h header) getFallbackEncoding() encoding { return encoding(h.payloadBytes)
 
 // acceptsEncoding reports whether the request h may be answered in that encoding.
 func (h header) acceptsEncoding(answered encoding) bool {
-	return answered == h.encoding || answered == h.getFallbackEncoding() || answered <= min(h.encoding, encodingPlain)
+	smallest := answered &^ encodingFastFlag
+	return answered == encodingRaw || h.encoding != encodingRaw && smallest != encodingRaw &&
+		(smallest == encodingPlain || smallest == h.encoding&^encodingFastFlag || smallest == h.getFallbackEncoding())
 }
 
 // validateRequest checks a header that a downloader sent.

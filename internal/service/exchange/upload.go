@@ -43,6 +43,8 @@ type upload struct {
 	request header
 	piece   *cachedPiece // referenced and charged to the quota
 	refusal frameKind
+	// hasBacklog is the result of hasCoderBacklog when the writer took the upload.
+	hasBacklog bool
 }
 
 func (u *upload) isAdmitted() bool { return u.piece != nil || u.refusal != 0 }
@@ -57,7 +59,8 @@ type uploader struct {
 	conn     *connection
 	cancel   context.CancelCauseFunc
 	wakeups  wakeup.Signal
-	isPaced  bool // used by the writer only
+	isPaced  bool      // used by the writer only
+	sentAt   time.Time // of the last piece; used by the writer only
 
 	queue []upload // guarded by Exchange.mutex
 }
@@ -85,6 +88,7 @@ func (e *Exchange) newUploader(peer string, conn *connection, cancel context.Can
 		conn:      conn,
 		cancel:    cancel,
 		wakeups:   wakeup.NewSignal(),
+		sentAt:    time.Now(),
 	}
 }
 
@@ -195,7 +199,8 @@ func (u *uploader) admitRequest(request header) upload {
 		e.statistics.RefusedRequests++
 		return upload{request: request, refusal: kindBusy}
 	}
-	piece := e.ensurePiece(content, request)
+	selected, base := u.selectResponseEncoding(content, request)
+	piece := e.ensurePiece(content, cacheKey{request.key, selected}, base)
 	piece.referenceCount++
 	classQuota.reservePiece(piece.sizeBytes)
 	return upload{request: request, piece: piece}
@@ -245,6 +250,7 @@ func (u *uploader) takeUpload() (_ upload, isQueued bool) {
 		first = u.admitRequest(first.request)
 	}
 	u.readAhead()
+	first.hasBacklog = u.hasCoderBacklog()
 	return first, true
 }
 
@@ -254,7 +260,12 @@ func (u *uploader) writeResponse(upload upload) error {
 	if piece == nil {
 		return u.writeRefusal(upload.request, upload.refusal)
 	}
+	startTime := time.Now()
 	frame, err := e.prepareFrame(piece)
+	times := writerTimes{idle: startTime.Sub(u.sentAt)}
+	if upload.hasBacklog {
+		times.stalled = time.Since(startTime)
+	}
 	sentBytes := 0
 	if err != nil {
 		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)
@@ -262,10 +273,12 @@ func (u *uploader) writeResponse(upload upload) error {
 	} else if err = u.writeFrame(frame, upload.request.kind); err == nil {
 		sentBytes = len(frame.getPayload())
 	}
+	times.total, u.sentAt = time.Since(u.sentAt), time.Now()
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if sentBytes > 0 {
+		u.recordResponse(piece, sentBytes, times)
 		e.statistics.UploadedBytes += int64(piece.sizeBytes)
 		e.addTraffic(u.peer, Traffic{SentBytes: int64(sentBytes)})
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"rackswarm/internal/core/deltacoder"
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/deltamap"
 	"rackswarm/internal/format/manifest"
@@ -60,7 +61,7 @@ func (e *deltaEncoder) encodePiece(ctx context.Context, client *Client, base *De
 	if !e.isAccepted {
 		return nil, false
 	}
-	encoded, isSmaller, err := base.coder.EncodePiece(index, buffer, piece)
+	encoded, isSmaller, err := base.coder.EncodePiece(index, effort.Smallest, buffer, piece)
 	if err != nil {
 		e.failureCount.Add(1)
 	}

@@ -37,8 +37,10 @@ type Hello struct {
 	SenderAddress string `protobuf:"bytes,5,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
 	// True if the dialler reads encrypted payloads outside TLS.
 	AcceptsDetachedPayloads bool `protobuf:"varint,6,opt,name=accepts_detached_payloads,json=acceptsDetachedPayloads,proto3" json:"accepts_detached_payloads,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// True if the dialler decodes the fast variants of the encodings, and marks them with the highest bit.
+	AcceptsFastEncodings bool `protobuf:"varint,7,opt,name=accepts_fast_encodings,json=acceptsFastEncodings,proto3" json:"accepts_fast_encodings,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -113,6 +115,13 @@ func (x *Hello) GetAcceptsDetachedPayloads() bool {
 	return false
 }
 
+func (x *Hello) GetAcceptsFastEncodings() bool {
+	if x != nil {
+		return x.AcceptsFastEncodings
+	}
+	return false
+}
+
 // HelloReply is the first message that the acceptor sends on a control connection.
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -164,14 +173,15 @@ var File_internal_service_exchange_exchangepb_hello_proto protoreflect.FileDescr
 
 const file_internal_service_exchange_exchangepb_hello_proto_rawDesc = "" +
 	"\n" +
-	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"\xd2\x01\n" +
+	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"\x88\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1c\n" +
 	"\trecipient\x18\x03 \x01(\tR\trecipient\x12\x16\n" +
 	"\x06stripe\x18\x04 \x01(\rR\x06stripe\x12%\n" +
 	"\x0esender_address\x18\x05 \x01(\tR\rsenderAddress\x12:\n" +
-	"\x19accepts_detached_payloads\x18\x06 \x01(\bR\x17acceptsDetachedPayloads\"7\n" +
+	"\x19accepts_detached_payloads\x18\x06 \x01(\bR\x17acceptsDetachedPayloads\x124\n" +
+	"\x16accepts_fast_encodings\x18\a \x01(\bR\x14acceptsFastEncodings\"7\n" +
 	"\n" +
 	"HelloReply\x12)\n" +
 	"\x10is_bidirectional\x18\x01 \x01(\bR\x0fisBidirectionalB0Z.rackswarm/internal/service/exchange/exchangepbb\x06proto3"

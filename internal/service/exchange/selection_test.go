@@ -1,0 +1,131 @@
+package exchange
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/effort"
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/format/codec"
+)
+
+// raiseLevel reports an overloaded host to controller until it selects level for every piece.
+func raiseLevel(controller *effort.Controller, level effort.Level) {
+	controller.AddPiece(time.Now(), effort.Piece{Level: effort.Fast, SizeBytes: 100, WireBytes: 50, CodingTime: time.Second})
+	for controller.SelectLevel(0) < level {
+		controller.AdjustLevel(true)
+	}
+}
+
+func (n deltaNode) raiseRequestLevel(level effort.Level) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	raiseLevel(&n.contents[testContent].requests.Controller, level)
+}
+
+func (n deltaNode) raiseResponseLevel(peer string, level effort.Level) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	raiseLevel(&n.contents[testContent].ensureResponseSelector(peer).Controller, level)
+}
+
+// measureWireBytes returns the size of piece 0 at each level.
+func (n deltaNode) measureWireBytes() (sizes [effort.Raw + 1]int) {
+	for level := range effort.Raw {
+		encoded, _, err := n.coder.EncodePiece(0, level, nil, n.content.pieces[0])
+		require.NoError(n.tb, err)
+		sizes[level] = len(encoded)
+	}
+	require.NotEqual(n.tb, sizes[effort.Smallest], sizes[effort.Fast])
+	sizes[effort.Raw] = weightPieceBytes
+	return sizes
+}
+
+func (n deltaNode) importPiece(peer string) (wireBytes int) {
+	n.tb.Helper()
+	finished := n.fetchPiece(peer, 0, true)
+	require.Equal(n.tb, swarm.OutcomeStored, finished.Outcome)
+	return finished.WireBytes
+}
+
+func TestSimplifiedImportIsForwardedInRackAndEncodedAgainForOtherRacks(t *testing.T) {
+	for _, level := range []effort.Level{effort.Fast, effort.Raw} {
+		fleet := newTestFleet(t)
+		expected := fleet.startDeltaNode("source", true, 1).measureWireBytes()
+		importer, sink := fleet.startDeltaNode("importer", false, 1), fleet.startDeltaNode("sink", false, 1)
+		importer.raiseRequestLevel(level)
+		require.Equal(t, expected[level], importer.importPiece("source"))
+		require.Equal(t, expected[level], sink.requireStored("importer", 0))
+		require.Zero(t, importer.content.readCount.Load())
+		require.Equal(t, expected[effort.Smallest], sink.importPiece("importer"))
+	}
+}
+
+func TestSenderSimplifiesOnlyThePathThatItLimits(t *testing.T) {
+	for _, level := range []effort.Level{effort.Fast, effort.Raw} {
+		fleet := newTestFleet(t)
+		source, near, far := fleet.startDeltaNode("source", true, 1), fleet.startDeltaNode("near", false, 1), fleet.startDeltaNode("far", false, 1)
+		expected := source.measureWireBytes()
+		source.raiseResponseLevel("near", level)
+		require.Equal(t, expected[level], near.importPiece("source"))
+		require.Equal(t, expected[effort.Smallest], far.importPiece("source"))
+		require.Equal(t, expected[effort.Smallest], near.importPiece("source"), "a cached smaller frame costs the sender nothing")
+	}
+}
+
+func TestSenderSimplifiesOnlyWhileItsWriterWaitsForCoders(t *testing.T) {
+	for name, test := range map[string]struct {
+		times    writerTimes
+		expected effort.Level
+	}{
+		"slow coders": {writerTimes{stalled: 60, total: 100}, effort.Fast},
+		"slow link":   {writerTimes{stalled: 5, total: 100}, effort.Smallest},
+		"capped link": {writerTimes{idle: 60, stalled: 30, total: 100}, effort.Smallest},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var u uploader
+			piece := &cachedPiece{shared: new(sharedContent), sizeBytes: 1 << 20, cacheKey: cacheKey{encoding: firstDeltaEncoding}}
+			for range 110 {
+				time.Sleep(time.Millisecond)
+				u.recordResponse(piece, piece.sizeBytes/3, test.times)
+			}
+			require.Equal(t, test.expected, piece.shared.ensureResponseSelector("").SelectLevel(0), name)
+		})
+	}
+}
+
+func TestReceiverSimplifiesWhileItsDecodersAreSaturated(t *testing.T) {
+	for decoderCount, expected := range map[time.Duration]effort.Level{1: effort.Smallest, 2 * saturatedDecoderCount: effort.Fast} {
+		synctest.Test(t, func(t *testing.T) {
+			var selector requestSelector
+			for range 70 {
+				time.Sleep(time.Hour)
+				selector.recordDecoding(&fetch{sizeBytes: 1 << 20, decodingTime: decoderCount * time.Hour}, header{payloadBytes: 1 << 18, encoding: firstDeltaEncoding}) //nolint:durationcheck // decoderCount has no unit.
+			}
+			require.Equal(t, expected, selector.SelectLevel(0))
+		})
+	}
+}
+
+func TestEarlierVersionGetsVersion1OfThePlainCodec(t *testing.T) {
+	fleet := newTestFleet(t)
+	source := fleet.startDeltaNode("source", true, 1)
+	fleet.startDeltaNode("no-base", false, 0).requirePlainStored("source", 0)
+	expected, _ := codec.Encode(nil, source.content.pieces[0])
+	conn, key := fleet.dialNode("earlier", source.testNode, dataProtocol), pieceKey{testContent, 0}
+	for _, requested := range []encoding{encodingPlain, (firstDeltaEncoding + 1) | encodingFastFlag} {
+		require.NoError(t, conn.WriteBuffers(header{kind: kindRequestInRack, key: key, encoding: requested}.appendTo(nil)))
+		require.Equal(t, header{kindEncodedPiece, key, len(expected), encodingPlain}, conn.receiveFrame())
+	}
+}
+
+func TestFastPayloadLabelledAsVersion1IsCorrupt(t *testing.T) {
+	node, content, conn := startMockDownload(newTestFleet(t), false)
+	clear(content.pieces[0])
+	payload, _ := codec.EncodeFast(nil, content.pieces[0])
+	conn.sendFrame(kindEncodedPiece, 0, len(payload), payload)
+	require.Equal(t, swarm.OutcomeCorrupt, receiveValue(t, node.fetches).Outcome)
+}
