@@ -28,6 +28,11 @@ func (a *archiveSearch) searchSevenZipStream(where location, stream io.Reader) {
 // searchSevenZipFile searches the members of file that are not encrypted.
 func (a *archiveSearch) searchSevenZipFile(where location, file *io.SectionReader) {
 	defer a.reserveMemory(maxDictionaryMemory)()
+	defer func() {
+		if cause := recover(); cause != nil { // The PPMd decoder panics on some damaged streams.
+			a.reportSevenZipError(where, fmt.Errorf("%v", cause))
+		}
+	}()
 	archive, err := sevenzip.NewReader(file, file.Size())
 	if err != nil {
 		a.reportSevenZipError(where, err)

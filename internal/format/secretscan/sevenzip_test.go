@@ -1,6 +1,7 @@
 package secretscan
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,19 +13,19 @@ import (
 )
 
 // runSevenZip returns an archive whose second member holds content.
-func runSevenZip(t *testing.T, flags string, content []byte) []byte {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), "7zz", slices.Concat([]string{"a"}, strings.Fields(flags), []string{"archive.out", "a", "b"})...)
+func runSevenZip(tb testing.TB, flags string, content []byte) []byte {
+	tb.Helper()
+	command := exec.CommandContext(tb.Context(), "7zz", slices.Concat([]string{"a"}, strings.Fields(flags), []string{"archive.out", "a", "b"})...)
 	if command.Err != nil {
-		t.Skip(command.Err)
+		tb.Skip(command.Err)
 	}
-	command.Dir = t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(command.Dir, "a"), generateRandomBytes(2*maxConfigurationSize), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(command.Dir, "b"), append(make([]byte, 1000), content...), 0o600))
+	command.Dir = tb.TempDir()
+	require.NoError(tb, os.WriteFile(filepath.Join(command.Dir, "a"), generateRandomBytes(2*maxConfigurationSize), 0o600))
+	require.NoError(tb, os.WriteFile(filepath.Join(command.Dir, "b"), append(make([]byte, 1000), content...), 0o600))
 	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NoError(tb, err, "%s", output)
 	archive, err := os.ReadFile(filepath.Join(command.Dir, "archive.out"))
-	require.NoError(t, err)
+	require.NoError(tb, err)
 	return archive
 }
 
@@ -60,4 +61,27 @@ func TestEncryptedSevenZipArchiveCanBeAllowed(t *testing.T) {
 		require.ErrorIs(t, checkEncodedContent(scanner, archive), ErrSecret, flags)
 		require.NoError(t, checkEncodedContent(scanner.AllowSecrets(), archive), flags)
 	}
+}
+
+func TestDamagedPPMdStreamIsRefusedWithoutAPanic(t *testing.T) {
+	const streamOffset = 32
+	scanner, _ := createScannedFleet(t)
+	archive := runSevenZip(t, "-m0=PPMd", []byte("weights"))
+	var errs []error
+	for offset := streamOffset + 1; offset < len(archive)/2; offset += 4001 {
+		damaged := slices.Clone(archive)
+		damaged[offset]++
+		errs = append(errs, checkEncodedContent(scanner.AllowSecrets(), damaged))
+	}
+	require.ErrorContains(t, errors.Join(errs...), "its 7-Zip data cannot be searched (runtime error")
+}
+
+func FuzzSevenZipArchive(f *testing.F) {
+	scanner, _ := createScannedFleet(f)
+	for _, flags := range []string{"-mhc=off -ms=off", "-m0=PPMd", "-mhc=off -mf=BCJ2"} {
+		f.Add(runSevenZip(f, flags, []byte("weights")))
+	}
+	f.Fuzz(func(t *testing.T, archive []byte) {
+		require.NotErrorIs(t, checkEncodedContent(scanner.AllowSecrets(), archive), ErrFleetKey)
+	})
 }
