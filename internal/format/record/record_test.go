@@ -317,9 +317,12 @@ func FuzzVerify(f *testing.F) {
 
 // FuzzDecodeState covers the code behind the signature check, which FuzzVerify cannot reach.
 func FuzzDecodeState(f *testing.F) {
-	seed, err := proto.Marshal(encodeState(buildFullState(), nil))
-	require.NoError(f, err)
-	f.Add(seed)
+	variants := State{Channels: map[string]Channel{DefaultChannel: {Active: newVariantRelease("gpu=a100", "gpu=h100")}}}
+	for _, state := range []State{buildFullState(), variants} {
+		seed, err := proto.Marshal(encodeState(state, nil))
+		require.NoError(f, err)
+		f.Add(seed)
+	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var message recordpb.State
 		if proto.Unmarshal(payload, &message) != nil {
@@ -328,6 +331,10 @@ func FuzzDecodeState(f *testing.F) {
 		expected, err := decodeState(&message)
 		if err != nil || expected.validateFleet() != nil || expected.validateChannels() != nil {
 			return
+		}
+		for name, channel := range expected.Channels {
+			channel.Plan = channel.GetPlan() // The encoder drops the plan of another release.
+			expected.Channels[name] = channel
 		}
 		actual, err := decodeState(encodeState(expected, nil))
 		require.NoError(t, err)

@@ -25,3 +25,17 @@ func TestDetailsChangeHasOnlyTheChangedChannel(t *testing.T) {
 	require.Nil(t, NewDetailsChange(previous, expected))
 	require.Nil(t, NewDetailsChange(nil, expected))
 }
+
+func FuzzApplyDetailsChange(f *testing.F) {
+	previous := &Details{Channels: []*ChannelDetails{{Name: "a"}, {Name: "b"}}, HeldDigests: [][]byte{{1}, {2}}}
+	seed, err := proto.Marshal(&DetailsChange{Details: &Details{Channels: previous.GetChannels()[1:], HeldDigests: [][]byte{{3}}}, RemovedDigests: [][]byte{{1}}})
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		change, base := &DetailsChange{}, proto.CloneOf(previous)
+		if proto.Unmarshal(encoded, change) == nil {
+			require.Len(t, change.ApplyTo(base).GetChannels(), len(previous.GetChannels()))
+			require.True(t, proto.Equal(previous, base), "ApplyTo has modified its argument")
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/format/record"
 )
@@ -41,5 +42,22 @@ func FuzzEnvelopeCompression(f *testing.F) {
 		actual, err := DecompressEnvelope(compressed, previous)
 		require.NoError(t, err)
 		require.Equal(t, string(envelope), string(actual))
+	})
+}
+
+func FuzzDecodeMembership(f *testing.F) {
+	seed, err := CompressMembership([]*Member{{Name: "a", Generation: 2}, {Name: "b", IsRemoved: true}})
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, compressed []byte) {
+		expected, err := (&TrackerMessage{CompressedMembership: compressed}).DecodeMembership(proto.Unmarshal)
+		if err != nil {
+			return
+		}
+		compressed, err = CompressMembership(expected.GetMembers())
+		require.NoError(t, err)
+		actual, err := (&TrackerMessage{CompressedMembership: compressed}).DecodeMembership(proto.Unmarshal)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(&Membership{Members: expected.GetMembers()}, &Membership{Members: actual.GetMembers()}))
 	})
 }
