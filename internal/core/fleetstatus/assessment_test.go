@@ -110,7 +110,7 @@ func TestStepThatHasLostItsOnlyServerIsNotBaking(t *testing.T) {
 	fixture.EditRollout(snapshot, v2).IsBaking = true
 	require.Equal(t, "step 1 of 2 (c) is baking for 1m0s", snapshot.DescribePlan(record.DefaultChannel, plan).DescribeProgress())
 
-	snapshot.Nodes[1].IsReachable = false
+	snapshot.Nodes[1].IsReachable, snapshot.Nodes[1].SilentTime, snapshot.Uptime = false, fleetstatus.AbsenceTimeout, fleetstatus.AbsenceTimeout
 	require.False(t, snapshot.DescribePlan(record.DefaultChannel, plan).IsBaking)
 	require.Equal(t, "step 1 of 2 (c) has no reachable, uncordoned server", snapshot.DescribePlan(record.DefaultChannel, plan).DescribeProgress())
 	require.Contains(t, snapshot.DescribeRollout(record.DefaultChannel, v2).Servers[0].Reason, "step 1 has no reachable, uncordoned server")

@@ -78,7 +78,7 @@ func (r *Rollout) findFault() Condition {
 		return Condition{ConditionStalled, r.describeReasons(blocked)}
 	case r.controlled.snapshot.explainStoppedController() != "" && r.IsControlled() && r.PhaseCounts[PhaseDownloading] == 0 && (unfinishedCount > 0 || r.Plan != nil):
 		return Condition{ConditionStalled, r.controlled.snapshot.explainStoppedController()}
-	case r.isStepUnreachable():
+	case r.Plan != nil && r.Plan.LacksServers:
 		return Condition{ConditionStalled, r.Plan.DescribeStep() + " has no reachable server; start one, or run rollback and deploy with other steps"}
 	default:
 		return Condition{}

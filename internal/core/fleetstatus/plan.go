@@ -19,7 +19,7 @@ type Plan struct {
 	// FallbackRelease is empty if no earlier release is known to be good.
 	FallbackRelease string `json:"fallback_release"`
 	RollsBack       bool   `json:"rolls_back"`
-	// LacksServers is set while the current step matches no reachable, uncordoned server, so that it cannot finish.
+	// LacksServers is set while every server of the current step is absent, cordoned or removed.
 	LacksServers bool `json:"lacks_servers"`
 }
 
@@ -46,7 +46,7 @@ func (s *Snapshot) DescribePlan(channelName string, plan *record.Plan) *Plan {
 		described.StepNumber, described.IsBaking = min(max(state.StepIndex, 0), len(plan.Steps))+1, state.IsBaking
 	}
 	described.LacksServers = !slices.ContainsFunc(s.ListServers(channelName), func(server *NodeStatus) bool {
-		return server.IsReachable && !s.State.IsCordoned(server.Name) && plan.IsInStep(server.Member, described.StepNumber-1)
+		return !s.IsAbsent(server) && !s.State.IsCordoned(server.Name) && plan.IsInStep(server.Member, described.StepNumber-1)
 	})
 	described.IsBaking = described.IsBaking && !described.LacksServers
 	return described
@@ -92,11 +92,4 @@ func FindRolledBackRelease(channel record.Channel, rollback *record.Release) *re
 		}
 	}
 	return nil
-}
-
-// isStepUnreachable reports whether a plan is running, and every server of its current step is absent, cordoned or gone.
-func (r *Rollout) isStepUnreachable() bool {
-	return r.Plan != nil && !slices.ContainsFunc(r.Servers, func(server *Node) bool {
-		return r.controlled.plan.IsInStep(server.Source.Member, r.Plan.StepNumber-1) && !server.IsCordoned && !r.controlled.snapshot.IsAbsent(server.Source)
-	})
 }
