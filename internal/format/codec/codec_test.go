@@ -126,6 +126,17 @@ func TestDecodeReadsVersion1(t *testing.T) {
 	require.Equal(t, "a-b-c-z", string(decoded))
 }
 
+func TestDecodeReadsVersion3(t *testing.T) {
+	decoded := make([]byte, 3)
+	require.NoError(t, Decode(decoded, []byte{3, 1, 3, 7, 2, 0b010, 0, 1, 'b', 1, 'a'}))
+	require.Equal(t, "aba", string(decoded))
+}
+
+func TestEncodeUsesNoTagOfVersion3(t *testing.T) {
+	encoded, _ := Encode(nil, bytes.Repeat([]byte("abcab"), 1000))
+	require.Equal(t, []byte{1, 1, planeHuffman}, encoded[:3])
+}
+
 func TestDecodeRejectsInvalidInput(t *testing.T) {
 	const size = 4096
 	valid, _ := Encode(nil, generateData(synthetic.KindBF16, size, 1))

@@ -3,6 +3,7 @@ package fastblock
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -130,4 +131,15 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, expected, actual)
 		}
 	})
+}
+
+func TestEncodingIsFrozen(t *testing.T) {
+	hash := crc32.NewIEEE()
+	for format := range Bytes + 1 {
+		for _, changeMask := range []uint16{7, 0x81ff} {
+			block, base := generatePair(1500, 0x3000, 0x8fff, changeMask)
+			hash.Write(checkRoundTrip(t, format, block, base))
+		}
+	}
+	require.Equal(t, uint32(0x7643d7a8), hash.Sum32(), "a change that older decoders cannot read needs a new encoding revision")
 }

@@ -44,6 +44,19 @@ VECTOR(highExponents<>, 0x0d0d0d0d0c0c0b00, 0x0e)
 VECTOR(exponentMasks<>, 0x7f00000000000000, 0x0103070f1f3f)
 VECTOR(exponentFactors<>, 0x0100000000000000, 0x80402010080402)
 
+// These macros serve each sliceKernel.
+#define LOAD_SLICES \
+	MOVQ first_base+0(FP), DI;   \
+	MOVQ second_base+24(FP), SI; \
+	MOVQ third_base+48(FP), DX;  \
+	XORL CX, CX
+
+#define NEXT_32_BYTES \
+	ADDQ $32, CX;             \
+	CMPQ CX, first_len+8(FP); \
+	JB   loop;                \
+	VZEROUPPER
+
 // APPLY_SIGN complements bin where element is negative.
 #define APPLY_SIGN(element, bin, scratch) \
 	VPSRAW $15, element, scratch; \
@@ -544,44 +557,29 @@ separate:
 
 // func subtractBytesAVX2(first, second, third []byte)
 TEXT ·subtractBytesAVX2(SB), NOSPLIT, $0-72
-	MOVQ first_base+0(FP), DI
-	MOVQ second_base+24(FP), SI
-	MOVQ third_base+48(FP), DX
-	XORL CX, CX
+	LOAD_SLICES
 
 loop:
 	VMOVDQU (SI)(CX*1), Y0
 	VPSUBB  (DX)(CX*1), Y0, Y0
 	VMOVDQU Y0, (DI)(CX*1)
-	ADDQ    $32, CX
-	CMPQ    CX, first_len+8(FP)
-	JB      loop
-	VZEROUPPER
+	NEXT_32_BYTES
 	RET
 
 // func addBytesAVX2(first, second, third []byte)
 TEXT ·addBytesAVX2(SB), NOSPLIT, $0-72
-	MOVQ first_base+0(FP), DI
-	MOVQ second_base+24(FP), SI
-	MOVQ third_base+48(FP), DX
-	XORL CX, CX
+	LOAD_SLICES
 
 loop:
 	VMOVDQU (SI)(CX*1), Y0
 	VPADDB  (DX)(CX*1), Y0, Y0
 	VMOVDQU Y0, (DI)(CX*1)
-	ADDQ    $32, CX
-	CMPQ    CX, first_len+8(FP)
-	JB      loop
-	VZEROUPPER
+	NEXT_32_BYTES
 	RET
 
 // func splitHalvesAVX2(first, second, third []byte)
 TEXT ·splitHalvesAVX2(SB), NOSPLIT, $0-72
-	MOVQ first_base+0(FP), DI
-	MOVQ second_base+24(FP), SI
-	MOVQ third_base+48(FP), DX
-	XORL CX, CX
+	LOAD_SLICES
 
 loop:
 	VMOVDQU     (DX)(CX*2), X0
@@ -594,18 +592,12 @@ loop:
 	VPUNPCKHQDQ Y1, Y0, Y3
 	VMOVDQU     Y2, (DI)(CX*1)
 	VMOVDQU     Y3, (SI)(CX*1)
-	ADDQ        $32, CX
-	CMPQ        CX, first_len+8(FP)
-	JB          loop
-	VZEROUPPER
+	NEXT_32_BYTES
 	RET
 
 // func joinHalvesAVX2(first, second, third []byte)
 TEXT ·joinHalvesAVX2(SB), NOSPLIT, $0-72
-	MOVQ first_base+0(FP), DI
-	MOVQ second_base+24(FP), SI
-	MOVQ third_base+48(FP), DX
-	XORL CX, CX
+	LOAD_SLICES
 
 loop:
 	VPERMQ     $0xd8, (DI)(CX*1), Y0
@@ -614,8 +606,5 @@ loop:
 	VPUNPCKHWD Y1, Y0, Y3
 	VMOVDQU    Y2, (DX)(CX*2)
 	VMOVDQU    Y3, 32(DX)(CX*2)
-	ADDQ       $32, CX
-	CMPQ       CX, first_len+8(FP)
-	JB         loop
-	VZEROUPPER
+	NEXT_32_BYTES
 	RET
