@@ -22,7 +22,7 @@ func (c *originCommand) Validate() error {
 }
 
 // originHeapBudgetBytes leaves room for the program's code and the runtime's overshoot in an origin's 512 MiB.
-const originHeapBudgetBytes = 420 << 20
+const originHeapBudgetBytes = 384 << 20
 
 func (c *originCommand) Run(ctx context.Context, environment *environment) error {
 	go memorylimit.Run(ctx, originHeapBudgetBytes)

@@ -140,11 +140,11 @@ func (p *publisher) explainCompression(newPieces []int) string {
 
 // listNewPieces returns the first extent of each piece that none of held has, as indexes into the layout.
 func (p *publisher) listNewPieces(held []*manifest.Manifest) (pieces []int) {
-	isCounted := indexPieces(held)
+	heldPieces, isCounted := manifest.NewPieceSet(held), make([]bool, len(p.manifest.Pieces))
 	for fileIndex, file := range p.manifest.Files {
 		for position, index := range file.Pieces {
-			if hash := p.manifest.Pieces[index].Hash; !isCounted[hash] {
-				isCounted[hash] = true
+			if !isCounted[index] && !heldPieces.HasPiece(p.manifest.Pieces[index].Hash) {
+				isCounted[index] = true
 				pieces = append(pieces, int(p.source.Layout.Files[fileIndex].Pieces[position]))
 			}
 		}
@@ -203,21 +203,11 @@ func (p *publisher) fetchOmittedManifests(ctx context.Context, isNeeded func(man
 	return releases, nil
 }
 
-func indexPieces(releases []*manifest.Manifest) map[manifest.Digest]bool {
-	isHeld := map[manifest.Digest]bool{}
-	for _, release := range releases {
-		for _, piece := range release.Pieces {
-			isHeld[piece.Hash] = true
-		}
-	}
-	return isHeld
-}
-
 // measureNewPieces returns the size of the distinct pieces of release that none of held has.
 func measureNewPieces(release *manifest.Manifest, held []*manifest.Manifest) (sizeBytes int64) {
-	isHeld := indexPieces(held)
+	heldPieces := manifest.NewPieceSet(held)
 	for _, piece := range release.Pieces {
-		if !isHeld[piece.Hash] {
+		if !heldPieces.HasPiece(piece.Hash) {
 			sizeBytes += int64(piece.Size)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"rackswarm/internal/format/deltamap"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/support/sparse"
 )
 
 // maxBasePieceReads bounds the base pieces that are hashed to encode one piece.
@@ -60,20 +61,21 @@ type Extent struct {
 
 // RangeCoder encodes any range of a release.
 type RangeCoder struct {
-	deltaMap *deltamap.Map
-	base     Base
-	// basePieceStarts has, for each file of the base, the offset of each piece.
-	basePieceStarts [][]int64
+	deltaMap    *deltamap.Map
+	base        Base
+	baseOffsets *manifest.OffsetTable
 }
 
 // Coder is the exchange.DeltaCoder of a manifest or draft.
 type Coder struct {
 	*RangeCoder
 
-	id      uint32
-	rank    int
-	layout  *manifest.Manifest
-	extents []Extent // by piece index
+	id                uint32
+	rank              int
+	layout            *manifest.Manifest
+	offsets           *manifest.OffsetTable
+	fileStarts        []int32              // the number of each file's first extent
+	firstExtentShifts *sparse.Array[int32] // by piece index: the number of its first extent, minus that index
 	// codablePieces have a counterpart in the base, all of which is held.
 	codablePieces bitset.BitSet
 }
@@ -106,14 +108,15 @@ func New(named record.DeltaBase, rank int, deltaMap *deltamap.Map, base Base, la
 		return nil, err
 	}
 	c := &Coder{
-		RangeCoder: NewRangeCoder(deltaMap, base), layout: layout, extents: ListFirstExtents(layout),
+		RangeCoder: NewRangeCoder(deltaMap, base), layout: layout, offsets: manifest.NewOffsetTable(layout.Files, layout.GetPieceSize),
 		id: binary.BigEndian.Uint32(named.BaseDigest[:]) ^ binary.BigEndian.Uint32(named.MapDigest[:]) ^ EncodingRevision,
 	}
+	c.indexExtents()
 	if base.IsComplete() {
 		c.rank = rank
 	}
 	for index := range layout.Pieces {
-		ranges := c.findRanges(c.extents[index], layout.Pieces[index].Size)
+		ranges := c.findRanges(c.getFirstExtent(index), layout.Pieces[index].Size)
 		c.codablePieces.SetTo(uint(index), len(ranges) > 0 && !slices.ContainsFunc(ranges, c.isRangeMissing))
 	}
 	return c, nil
@@ -128,22 +131,33 @@ func (c *RangeCoder) isRangeMissing(matched deltamap.Range) bool {
 
 // findBasePiece returns the position, among the pieces of a base file, of the one that contains offset.
 func (c *RangeCoder) findBasePiece(fileIndex int, offset int64) int {
-	next, _ := slices.BinarySearch(c.basePieceStarts[fileIndex], offset+1)
-	return next - 1
+	position, _ := c.baseOffsets.FindPosition(fileIndex, offset)
+	return position
 }
 
 // NewRangeCoder requires that the ranges of deltaMap lie within base.
 func NewRangeCoder(deltaMap *deltamap.Map, base Base) *RangeCoder {
-	c := &RangeCoder{deltaMap: deltaMap, base: base}
-	for _, file := range base.Manifest.Files {
-		starts, offset := make([]int64, len(file.Pieces)), int64(0)
-		for position, index := range file.Pieces {
-			starts[position] = offset
-			offset += int64(base.Manifest.Pieces[index].Size)
+	return &RangeCoder{deltaMap: deltaMap, base: base, baseOffsets: manifest.NewOffsetTable(base.Manifest.Files, base.Manifest.GetPieceSize)}
+}
+
+// indexExtents sets fileStarts and firstExtentShifts.
+func (c *Coder) indexExtents() {
+	c.fileStarts, c.firstExtentShifts = make([]int32, len(c.layout.Files)), sparse.NewArray[int32](len(c.layout.Pieces))
+	extent := int32(c.layout.CountExtents())
+	for fileIndex, file := range slices.Backward(c.layout.Files) {
+		for _, index := range slices.Backward(file.Pieces) {
+			extent--
+			c.firstExtentShifts.Set(int(index), extent-index)
 		}
-		c.basePieceStarts = append(c.basePieceStarts, starts)
+		c.fileStarts[fileIndex] = extent
 	}
-	return c
+}
+
+// getFirstExtent returns the first occurrence of the piece at index.
+func (c *Coder) getFirstExtent(index int) Extent {
+	extent := int32(index) + c.firstExtentShifts.Get(index)
+	next, _ := slices.BinarySearch(c.fileStarts, extent+1)
+	return Extent{next - 1, c.offsets.GetOffset(next-1, int(extent-c.fileStarts[next-1]))}
 }
 
 // ListFirstExtents returns the first occurrence of each piece of layout.
@@ -174,7 +188,7 @@ func (c *RangeCoder) findRanges(start Extent, size int) []deltamap.Range {
 
 // EncodePiece is EncodeRange for the piece at index.
 func (c *Coder) EncodePiece(index int, level effort.Level, dst, piece []byte) (encoded []byte, isSmaller bool, err error) {
-	return c.EncodeRange(c.extents[index], level, dst, piece)
+	return c.EncodeRange(c.getFirstExtent(index), level, dst, piece)
 }
 
 // EncodeRange is deltacodec.Encoder.Encode, or EncodeFast at effort.Fast, for the data at start. It verifies the base,
@@ -207,7 +221,7 @@ func (c *RangeCoder) EncodeRange(start Extent, level effort.Level, dst, data []b
 // ReadBase fills base with the counterpart of the piece at index. Unmapped bytes
 // are zero, so that every node decodes any delta to the same bytes.
 func (c *Coder) ReadBase(index int, base []byte, isVerified bool) error {
-	return c.readCounterpart(c.extents[index], base, isVerified)
+	return c.readCounterpart(c.getFirstExtent(index), base, isVerified)
 }
 
 // IsReused reports whether data, at start and at pieceOffset within its piece, is at the same offset
@@ -218,8 +232,9 @@ func (c *RangeCoder) IsReused(start Extent, pieceOffset int64, data []byte) bool
 		return false
 	}
 	first := ranges[0]
-	_, isAligned := slices.BinarySearch(c.basePieceStarts[first.BaseFileIndex], first.BaseOffset-(first.Offset-start.Offset)-pieceOffset)
-	return isAligned && !slices.ContainsFunc(ranges, func(matched deltamap.Range) bool {
+	expectedStart := first.BaseOffset - (first.Offset - start.Offset) - pieceOffset
+	_, pieceStart := c.baseOffsets.FindPosition(first.BaseFileIndex, max(0, expectedStart))
+	return pieceStart == expectedStart && !slices.ContainsFunc(ranges, func(matched deltamap.Range) bool {
 		offset := matched.Offset - start.Offset
 		return !bytes.Equal(data[offset:][:matched.Size], counterpart[offset:][:matched.Size])
 	})
@@ -248,9 +263,9 @@ func (c *RangeCoder) readCounterpart(start Extent, base []byte, isVerified bool)
 
 // readVerifiedRange fills data from whole pieces of the base, until w has read maxReadCount of them.
 func (c *RangeCoder) readVerifiedRange(w *workspace, matched deltamap.Range, data []byte, maxReadCount int) (size int, err error) {
-	pieces, starts := c.base.Manifest.Files[matched.BaseFileIndex].Pieces, c.basePieceStarts[matched.BaseFileIndex]
+	pieces := c.base.Manifest.Files[matched.BaseFileIndex].Pieces
 	for position := c.findBasePiece(matched.BaseFileIndex, matched.BaseOffset); size < len(data); position++ {
-		index, pieceOffset, piece := int(pieces[position]), matched.BaseOffset+int64(size)-starts[position], w.piece
+		index, pieceOffset, piece := int(pieces[position]), matched.BaseOffset+int64(size)-c.baseOffsets.GetOffset(matched.BaseFileIndex, position), w.piece
 		if index != w.pieceIndex {
 			if w.readCount++; w.readCount > maxReadCount {
 				break

@@ -98,13 +98,13 @@ func (s *Store) withdrawDamaged(hash manifest.Digest, where location, cause erro
 // OpenFile returns a reader of the file at fileIndex in the view's layout. It keeps the
 // last piece that it has read.
 func (v *View) OpenFile(fileIndex int) io.ReaderAt {
-	return &fileReader{view: v, pieces: v.layout.Files[fileIndex].Pieces, starts: v.getPieceStarts()[fileIndex]}
+	return &fileReader{view: v, pieces: v.layout.Files[fileIndex].Pieces, fileIndex: fileIndex}
 }
 
 type fileReader struct {
-	view   *View
-	pieces []int32
-	starts []int64 // the offset of each piece, and then the file's size
+	view      *View
+	pieces    []int32
+	fileIndex int
 
 	mutex          sync.Mutex
 	cached         []byte // nil if no piece is cached
@@ -115,9 +115,8 @@ func (r *fileReader) ReadAt(buffer []byte, offset int64) (readCount int, err err
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for readCount < len(buffer) {
-		next, _ := slices.BinarySearch(r.starts, offset+1)
-		position := next - 1
-		if position < 0 || position == len(r.pieces) {
+		position, start := r.view.getOffsets().FindPosition(r.fileIndex, max(0, offset))
+		if offset < 0 || position == len(r.pieces) {
 			return readCount, io.EOF
 		}
 		if r.cached == nil || r.cachedPosition != position {
@@ -126,7 +125,7 @@ func (r *fileReader) ReadAt(buffer []byte, offset int64) (readCount int, err err
 			}
 			r.cachedPosition = position
 		}
-		copiedCount := copy(buffer[readCount:], r.cached[offset-r.starts[position]:])
+		copiedCount := copy(buffer[readCount:], r.cached[offset-start:])
 		readCount, offset = readCount+copiedCount, offset+int64(copiedCount)
 	}
 	return readCount, nil

@@ -25,8 +25,7 @@ type View struct {
 	pieceCount        int
 	extraExtentCounts *sparse.Array[int32] // by piece index: its number of extents, minus 1
 	onChange          func()
-	// getPieceStarts caches listPieceStarts.
-	getPieceStarts func() [][]int64
+	getOffsets        func() *manifest.OffsetTable
 
 	mayEvictLastCopies bool
 
@@ -83,7 +82,7 @@ func (s *Store) newView(id manifest.Digest, layout *manifest.Manifest, onChange 
 		store: s, id: id, layout: layout, pieceCount: pieceCount, extraExtentCounts: sparse.NewArray[int32](pieceCount), onChange: onChange,
 		entryIDs: make([]int32, 0, pieceCount), nextUsers: make([]link, pieceCount), nextRepeats: sparse.NewArray[int32](pieceCount), changed: bitset.New(0),
 	}
-	view.getPieceStarts = sync.OnceValue(view.listPieceStarts)
+	view.getOffsets = sync.OnceValue(func() *manifest.OffsetTable { return manifest.NewOffsetTable(view.layout.Files, view.getPieceSize) })
 	listed := bitset.New(uint(pieceCount))
 	for _, file := range layout.Files {
 		for _, index := range file.Pieces {

@@ -85,7 +85,7 @@ func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, stat
 	return (isIndexed || !hasUnreadExtents) && hasAllPieces(), hashDuration // A read error may be temporary.
 }
 
-// findStoredPieces returns, by piece index, whether an extent in indexed is within its file and has no
+// findStoredPieces returns, by piece index in the encoded manifest, whether an extent in indexed is within its file and has no
 // known damage, or an open release has the piece. It changes indexed.
 func (s *Store) findStoredPieces(l *layout, indexed *bitset.BitSet) []bool {
 	s.clearDamagedExtents(l, indexed)
@@ -94,12 +94,21 @@ func (s *Store) findStoredPieces(l *layout, indexed *bitset.BitSet) []bool {
 		storedSize := getStoredSize(l.getFilePath(file))
 		for index := range l.listFileExtents(file) {
 			if indexed.Test(uint(index)) && l.getExtentEnd(index) <= storedSize {
-				isStored[l.getExtentPiece(index)] = true
+				isStored[l.manifest.GetFirstOccurrence(l.getExtentPiece(index))] = true
 			}
 		}
 	}
-	if !slices.Contains(isStored, false) {
-		return isStored
+	selectDistinct := func() []bool {
+		selected := make([]bool, 0, len(isStored))
+		for index := range isStored {
+			if l.manifest.GetFirstOccurrence(index) == index {
+				selected = append(selected, isStored[index])
+			}
+		}
+		return selected
+	}
+	if distinct := selectDistinct(); !slices.Contains(distinct, false) {
+		return distinct
 	}
 	pieces := l.manifest.IndexPieces()
 	for _, r := range s.listOpenReleases() {
@@ -111,7 +120,7 @@ func (s *Store) findStoredPieces(l *layout, indexed *bitset.BitSet) []bool {
 			}
 		}
 	}
-	return isStored
+	return selectDistinct()
 }
 
 // ListStoredPieces returns, by piece index, what the store has of the release with manifestDigest; nil without its manifest.

@@ -100,6 +100,7 @@ func (r *Release) bindManifest(l *layout) error {
 		return err
 	}
 	r.prepareActivation()
+	r.store.shareLayout(l)
 	if r.committed.Store(l); l.wasStreamed() {
 		// What remains is removed with the release.
 		_ = errors.Join(r.store.disk.removeAll(r.store.getHashesPath(r.id)), r.store.disk.removeAll(r.store.getManifestPath(r.id)))

@@ -40,6 +40,7 @@ type layout struct {
 	largestPieceSize  int
 	// filesBeingReplaced has the index of each file that an open release stores at its getReplacementPath.
 	filesBeingReplaced sync.Map
+	isOwned            bool // it is or was a Release.layout
 
 	// A draft's first signedCount pieces have their hashes in manifest. For each later one,
 	// storedHashes has that of the bytes which may be stored at its offset, or zero.

@@ -28,14 +28,30 @@ func (s *Store) loadLayout(id manifest.Digest) (*layout, error) {
 
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	l, err := s.reloadLayout(id, cached.layout.Value())
-	if err == nil && l.draft == nil {
+	previous := cached.layout.Value()
+	l, err := s.reloadLayout(id, previous)
+	if err == nil && l.draft == nil && (previous == nil || previous.manifest != l.manifest) {
 		cached.layout = weak.Make(l)
 	}
 	return l, err
 }
 
-// reloadLayout builds the layout of a release from its stored manifest or draft. It returns
+// shareLayout lets loadLayout reuse l, which is that of an open release, for as long as it is in memory.
+func (s *Store) shareLayout(l *layout) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.layouts[l.id] = &cachedLayout{layout: weak.Make(l)}
+}
+
+// withFinalPaths returns l, or an equal layout if an open release may store a file of l at another path.
+func (l *layout) withFinalPaths() *layout {
+	if l.isOwned {
+		return newLayout(l.directory, l.id, l.manifestDigest, l.manifest)
+	}
+	return l
+}
+
+// reloadLayout builds the layout of a release from its stored manifest or draft. It reuses
 // previous, which may be nil, if that has the stored manifest. Its errors are those of LoadManifest.
 func (d directories) reloadLayout(id manifest.Digest, previous *layout) (*layout, error) {
 	for _, path := range []string{d.getBindingPath(id), d.getManifestPath(id)} {
@@ -79,7 +95,7 @@ func (d directories) readManifestLayout(path string, id manifest.Digest, previou
 		if err := digest.VerifyStream(encoded); err != nil {
 			return nil, err
 		}
-		return previous, nil
+		return previous.withFinalPaths(), nil
 	}
 	m, err := manifest.ParseVerified(encoded, int(encoded.Size()), digest)
 	if err != nil {

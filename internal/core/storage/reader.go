@@ -14,9 +14,10 @@ import (
 // Reader reads a local release, open or not, as the base of a delta. It holds no
 // resource and does not protect the release: after a deletion, its reads fail.
 type Reader struct {
-	store   *Store
-	layout  *layout
-	durable *bitset.BitSet // extents
+	store          *Store
+	layout         *layout
+	durable        *bitset.BitSet // extents
+	distinctPieces []int32        // nil unless the piece indexes differ from those of layout
 }
 
 // OpenReader opens the release with the given ID or manifest digest. It returns an error unless a
@@ -49,13 +50,17 @@ func (s *Store) OpenReader(digest manifest.Digest) (*Reader, error) {
 	return reader, nil
 }
 
-// DeduplicatePieces returns a reader that has the piece indexes of the encoded manifest.
+// DeduplicatePieces returns a reader whose GetHeldPieces and ReadPiece have the piece indexes of the encoded manifest.
 func (reader *Reader) DeduplicatePieces() *Reader {
-	l := reader.layout
-	if distinct := l.manifest.DeduplicatePieces(); distinct != l.manifest {
-		l = newLayout(l.directory, l.id, l.manifestDigest, distinct)
+	return &Reader{reader.store, reader.layout, reader.durable, reader.layout.manifest.ListDistinctPieces()}
+}
+
+// getLayoutPiece returns the index in GetManifest of the piece at index.
+func (reader *Reader) getLayoutPiece(index int) int {
+	if reader.distinctPieces == nil {
+		return index
 	}
-	return &Reader{reader.store, l, reader.durable}
+	return int(reader.distinctPieces[index])
 }
 
 // GetManifest returns the manifest of the release, which may have the piece indexes of its draft.
@@ -63,9 +68,10 @@ func (reader *Reader) GetManifest() *manifest.Manifest { return reader.layout.ma
 
 // GetHeldPieces returns the pieces whose first extents were durable at OpenReader.
 func (reader *Reader) GetHeldPieces() *bitset.BitSet {
-	held := bitset.New(uint(len(reader.layout.manifest.Pieces)))
-	for piece := range reader.layout.manifest.Pieces {
-		held.SetTo(uint(piece), reader.durable.Test(uint(reader.layout.getFirstExtent(piece))))
+	pieceCount := cmp.Or(len(reader.distinctPieces), len(reader.layout.manifest.Pieces))
+	held := bitset.New(uint(pieceCount))
+	for piece := range pieceCount {
+		held.SetTo(uint(piece), reader.durable.Test(uint(reader.layout.getFirstExtent(reader.getLayoutPiece(piece)))))
 	}
 	return held
 }
@@ -78,6 +84,7 @@ func (reader *Reader) ReadRange(file int, offset int64, data []byte) error {
 
 // ReadPiece is Release.ReadPiece. If the release is open, it learns of any damage.
 func (reader *Reader) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
+	index = reader.getLayoutPiece(index)
 	first := reader.layout.getFirstExtent(index)
 	if r := reader.store.getOpenRelease(reader.layout.id); r != nil {
 		openIndex := index

@@ -192,6 +192,7 @@ func (s *Store) openLayout(ctx context.Context, l *layout, onChange func()) (*Re
 }
 
 func newRelease(s *Store, l *layout, onChange func()) *Release {
+	l.isOwned = true
 	r := &Release{
 		layout:                l,
 		store:                 s,

@@ -35,7 +35,7 @@ type cutSelector struct {
 	minPieceSize int
 	releases     []releaseIndex
 	commonSizes  []int // of the earlier files, most bytes first
-	getHeld      func() map[manifest.Digest]bool
+	getHeld      func() manifest.PieceSet
 	// algorithms are the default one, and then any other of the earlier files.
 	algorithms []manifest.HashAlgorithm
 }
@@ -83,15 +83,7 @@ func newCutSelector(tables []layout.Table, options CutOptions, pieceSize int) *c
 		return cmp.Or(cmp.Compare(bytesByPieceSize[b], bytesByPieceSize[a]), cmp.Compare(a, b))
 	})
 	selector.commonSizes = sizes[:min(len(sizes), maxCommonSizeCount)]
-	selector.getHeld = sync.OnceValue(func() map[manifest.Digest]bool {
-		isHeld := map[manifest.Digest]bool{}
-		for _, release := range options.History {
-			for _, piece := range release.Pieces {
-				isHeld[piece.Hash] = true
-			}
-		}
-		return isHeld
-	})
+	selector.getHeld = sync.OnceValue(func() manifest.PieceSet { return manifest.NewPieceSet(options.History) })
 	return selector
 }
 
@@ -202,7 +194,7 @@ func (s *cutSelector) countHeldSamples(file io.ReaderAt, fileSize int64, candida
 			}
 			// Unrelated files share runs of one byte value, at any piece size.
 			isConstant := bytes.Equal(data[1:], data[:len(data)-1])
-			if (candidate.isCopied || !isConstant) && s.getHeld()[candidate.algorithm.HashPiece(data)] {
+			if (candidate.isCopied || !isConstant) && s.getHeld().HasPiece(candidate.algorithm.HashPiece(data)) {
 				heldCount += sampleIndex - firstSampleIndex
 			}
 		}

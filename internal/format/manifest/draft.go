@@ -102,11 +102,18 @@ func decodeLayout(message *manifestpb.Manifest) (*Manifest, error) {
 		return nil, err
 	}
 	layout, err := decodeMessage(message, make([]Piece, len(message.GetPieceSizes())))
+	if err == nil {
+		err = CheckPieceCount(layout.CountExtents())
+	}
 	if err != nil {
 		return nil, err
 	}
 	var extentIndex int32
-	for _, file := range layout.Files {
+	sharedIndexes := getAscendingIndexes(layout.CountExtents())
+	for fileIndex, file := range layout.Files {
+		if len(file.Pieces) > 0 {
+			layout.Files[fileIndex].Pieces = slices.Clip(sharedIndexes[extentIndex:][:len(file.Pieces)])
+		}
 		for _, pieceIndex := range file.Pieces {
 			if pieceIndex != extentIndex {
 				return nil, fmt.Errorf("extent %d has piece index %d, expected one piece per extent", extentIndex, pieceIndex)
@@ -115,6 +122,24 @@ func decodeLayout(message *manifestpb.Manifest) (*Manifest, error) {
 		}
 	}
 	return layout, layout.ValidateLayout()
+}
+
+// ascendingIndexes is the File.Pieces of every draft. Each element equals its index.
+var ascendingIndexes struct {
+	sync.Mutex
+
+	values []int32
+}
+
+func getAscendingIndexes(count int) []int32 {
+	ascendingIndexes.Lock()
+	defer ascendingIndexes.Unlock()
+	values := slices.Grow(ascendingIndexes.values, max(0, count-len(ascendingIndexes.values)))
+	for len(values) < count {
+		values = append(values, int32(len(values)))
+	}
+	ascendingIndexes.values = values
+	return values[:count]
 }
 
 func decodeSegmentStarts(segmentPieceCounts []uint32, pieceCount int) ([]int, error) {

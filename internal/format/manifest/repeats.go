@@ -5,8 +5,8 @@ import "slices"
 // This file relates the piece indexes of Draft.GetManifest, which has one piece per extent, to
 // those of the encoded manifest, which lists each distinct piece once.
 
-// getFirstOccurrence returns the lowest index in m.Pieces of the piece at index.
-func (m *Manifest) getFirstOccurrence(index int) int {
+// GetFirstOccurrence returns the lowest index in m.Pieces of the piece at index.
+func (m *Manifest) GetFirstOccurrence(index int) int {
 	if m.repeatDistances == nil {
 		return index
 	}
@@ -20,7 +20,7 @@ func (m *Manifest) ListDistinctPieces() []int32 {
 	}
 	indexes := make([]int32, 0, len(m.Pieces))
 	for index := range m.Pieces {
-		if m.getFirstOccurrence(index) == index {
+		if m.GetFirstOccurrence(index) == index {
 			indexes = append(indexes, int32(index))
 		}
 	}
@@ -34,7 +34,7 @@ func (m *Manifest) numberDistinctPieces() (getEncodedIndex func(int32) int32, di
 	}
 	indexes := make([]int32, len(m.Pieces))
 	for index := range indexes {
-		if first := m.getFirstOccurrence(index); first != index {
+		if first := m.GetFirstOccurrence(index); first != index {
 			indexes[index] = indexes[first]
 		} else {
 			indexes[index] = int32(distinctCount)
@@ -59,4 +59,14 @@ func (m *Manifest) DeduplicatePieces() *Manifest {
 		}
 	}
 	return result
+}
+
+// ListEncodedCuts returns the size of each piece of the encoded manifest, and the index among those of each extent's piece.
+func (m *Manifest) ListEncodedCuts() (pieceSizes, extentPieces []int32) {
+	getEncodedIndex, distinctCount := m.numberDistinctPieces()
+	pieceSizes, extentPieces = make([]int32, distinctCount), m.ListExtentPieces()
+	for extent, index := range extentPieces {
+		extentPieces[extent], pieceSizes[getEncodedIndex(index)] = getEncodedIndex(index), int32(m.Pieces[index].Size)
+	}
+	return pieceSizes, extentPieces
 }

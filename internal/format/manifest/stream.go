@@ -27,6 +27,7 @@ const ChunkSize = 2 << 20
 // IterateEncoding yields prefix and the encoded manifest in chunks, each of which is valid until the next.
 func (m *Manifest) IterateEncoding(prefix []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		const maxPartSize = 4096 // of each append to buffer
 		buffer := slices.Clone(prefix)
 		yieldFullChunks := func() bool {
 			for ; len(buffer) > ChunkSize; buffer = buffer[:copy(buffer, buffer[ChunkSize:])] {
@@ -39,17 +40,17 @@ func (m *Manifest) IterateEncoding(prefix []byte) iter.Seq[[]byte] {
 		message := m.buildMessage()
 		if hashesSize := len(message.PieceSizes) * sha256.Size; hashesSize > 0 {
 			buffer = protowire.AppendVarint(append(buffer, hashesHeader...), uint64(hashesSize))
-			buffer, message.Version = slices.Grow(buffer, min(hashesSize, ChunkSize)), 0
+			buffer, message.Version = slices.Grow(buffer, min(hashesSize, ChunkSize+maxPartSize)), 0
 		}
 		for index := range m.Pieces {
-			if m.getFirstOccurrence(index) != index {
+			if m.GetFirstOccurrence(index) != index {
 				continue
 			}
 			if buffer = append(buffer, m.Pieces[index].Hash[:]...); !yieldFullChunks() {
 				return
 			}
 		}
-		for part := range slices.Chunk(marshalMessage(message), ChunkSize) {
+		for part := range slices.Chunk(marshalMessage(message), maxPartSize) {
 			if buffer = append(buffer, part...); !yieldFullChunks() {
 				return
 			}
@@ -156,8 +157,9 @@ func decodeStream(source *bufio.Reader, size int) (*Manifest, error) {
 		return nil, err
 	}
 	var message manifestpb.Manifest
+	placeholder := []byte{0} // A second piece_hashes field, even an empty one, replaces it.
 	if pieces != nil {
-		message.Version = formatVersion
+		message.Version, message.PieceHashes = formatVersion, placeholder
 	}
 	rest := make([]byte, size-readSize)
 	if _, err := io.ReadFull(source, rest); err != nil {
@@ -166,10 +168,10 @@ func decodeStream(source *bufio.Reader, size int) (*Manifest, error) {
 	if err := mergeMessage(rest, &message); err != nil {
 		return nil, err
 	}
-	if hashesSize := len(message.PieceHashes); hashesSize > 0 { // Protobuf allows any order of fields.
-		if pieces != nil {
-			return nil, errors.New("piece_hashes is repeated")
-		}
+	switch hashesSize := len(message.PieceHashes); {
+	case pieces != nil && (hashesSize == 0 || &message.PieceHashes[0] != &placeholder[0]):
+		return nil, errors.New("piece_hashes is repeated")
+	case pieces == nil && hashesSize > 0: // Protobuf allows any order of fields.
 		if pieces, err = readHashes(bytes.NewReader(message.PieceHashes), hashesSize); err != nil {
 			return nil, err
 		}

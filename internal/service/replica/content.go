@@ -68,17 +68,14 @@ func openContent(ctx context.Context, config *Config, id manifest.Digest, descri
 	return c, nil
 }
 
-// listEngineIndexes returns the piece index of each extent of release, or nil if they are equal.
-func listEngineIndexes(release *manifest.Manifest) []int32 {
-	if indexes := release.ListExtentPieces(); len(indexes) != len(release.Pieces) || !slices.IsSorted(indexes) {
-		return indexes
-	}
-	return nil
+// isIdentity reports whether extentPieces, which lists each of pieceCount pieces, has each at its own index.
+func isIdentity(extentPieces []int32, pieceCount int) bool {
+	return len(extentPieces) == pieceCount && slices.IsSorted(extentPieces)
 }
 
 func (c *filesContent) numberExtents(release *manifest.Manifest) {
-	indexes := listEngineIndexes(release)
-	if indexes == nil {
+	indexes := release.ListExtentPieces()
+	if isIdentity(indexes, len(release.Pieces)) {
 		return
 	}
 	c.layout, c.engineIndexes, c.firstExtents = release.BuildLayout(), indexes, make([]int32, len(release.Pieces))

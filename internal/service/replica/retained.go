@@ -18,6 +18,7 @@ const maxServedRetainedCount = pieceset.MaxTotalPieceCount / pieceset.MaxPieceCo
 // Its methods are called concurrently, and only GetLayout and ReadPiece wait for the disk.
 type RetainedPieces interface {
 	// GetLayout returns nil if the manifest cannot be loaded. Callers do not keep the result, so that an idle release needs little memory.
+	// The other methods have the piece indexes of its encoding.
 	GetLayout() *manifest.Manifest
 	ReadPiece(index int, buffer []byte) ([]byte, error)
 	GetHeldPieces() *bitset.BitSet
@@ -64,12 +65,9 @@ type retainedContent struct {
 
 // numberPieces sets pieceSizes and engineIndexes. The swarm numbers the extents of a release that was streamed.
 func (c *retainedContent) numberPieces(layout *manifest.Manifest, wasStreamed bool) {
-	c.pieceSizes = make([]int32, len(layout.Pieces))
-	for index, piece := range layout.Pieces {
-		c.pieceSizes[index] = int32(piece.Size)
-	}
-	if wasStreamed {
-		c.engineIndexes = listEngineIndexes(layout)
+	sizes, extentPieces := layout.ListEncodedCuts()
+	if c.pieceSizes = sizes; wasStreamed && !isIdentity(extentPieces, len(sizes)) {
+		c.engineIndexes = extentPieces
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"io"
 	"math"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload/uploadpb"
@@ -28,7 +31,10 @@ func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 		space = backend.MeasureSpace(request.GetAllowsEviction())
 	}
 	response := &uploadpb.Response{AvailableBytes: space.AvailableBytes, NamedRelease: s.server.namedReleases[request.GetReleaseName()]}
-	totalSize := 0
+	// Encoding the manifests as part of response would copy them twice.
+	manifestsField := response.ProtoReflect().Descriptor().Fields().ByName("manifests").Number()
+	var buffers [][]byte
+	totalSize, headersSize := 0, 0
 	for _, encodedDigest := range request.GetDigests() {
 		digest, err := decodeDigest(encodedDigest)
 		if err != nil {
@@ -38,9 +44,17 @@ func (s *session) sendManifests(request *uploadpb.GetManifests) error {
 		if totalSize += len(encoded); totalSize > maxManifestsSize {
 			return fmt.Errorf("the requested manifests exceed the limit of %d bytes", maxManifestsSize)
 		}
-		response.Manifests = append(response.Manifests, encoded)
+		header := protowire.AppendVarint(protowire.AppendTag(nil, manifestsField, protowire.BytesType), uint64(len(encoded)))
+		buffers, headersSize = append(buffers, header, encoded), headersSize+len(header)
 	}
-	return s.sendResponse(response)
+	size := protowire.AppendVarint(nil, uint64(proto.Size(response)+headersSize+totalSize))
+	start, err := proto.MarshalOptions{}.MarshalAppend(size, response)
+	if err != nil {
+		return err
+	}
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	return s.conn.WriteBuffers(append([][]byte{start}, buffers...)...)
 }
 
 func (s *session) openFile(encodedDigest []byte, fileIndex uint32) (io.ReaderAt, error) {

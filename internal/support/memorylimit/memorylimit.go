@@ -13,9 +13,10 @@ import (
 const (
 	// sampleCount exceeds the two collections that empty a sync.Pool, so the least of that many live sizes omits idle buffers.
 	sampleCount = 4
-	// minHeadroomShare is the share of the needed memory that garbage may always take.
-	// Without it, a process that needs more than its budget would collect continuously.
-	minHeadroomShare = 0.25
+	// Garbage may always take minHeadroomShare of the needed memory, and scannedHeadroomShare of the part that a
+	// collection scans. Otherwise a process that needs more than its budget would collect continuously.
+	minHeadroomShare     = 0.1
+	scannedHeadroomShare = 0.25
 )
 
 // Run sets the runtime's soft memory limit to budgetBytes until ctx ends, and raises it while
@@ -28,7 +29,7 @@ func Run(ctx context.Context, budgetBytes int64) {
 	var neededBytes [sampleCount]int64
 	for index := 0; waitForCollection(ctx); index++ {
 		neededBytes[index%sampleCount] = readNeededBytes()
-		debug.SetMemoryLimit(max(budgetBytes, int64((1+minHeadroomShare)*float64(slices.Min(neededBytes[:])))))
+		debug.SetMemoryLimit(max(budgetBytes, slices.Min(neededBytes[:])))
 	}
 }
 
@@ -44,9 +45,10 @@ func waitForCollection(ctx context.Context) bool {
 	}
 }
 
-// readNeededBytes returns the live heap of the last collection, plus the memory that no collection frees.
+// readNeededBytes returns the live heap of the last collection, plus the memory that no collection frees, plus the headroom.
 func readNeededBytes() int64 {
 	samples := []metrics.Sample{
+		{Name: "/gc/scan/total:bytes"},
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
@@ -54,9 +56,9 @@ func readNeededBytes() int64 {
 		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	neededBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64()
-	for _, sample := range samples[2:] {
+	neededBytes := samples[1].Value.Uint64() + samples[2].Value.Uint64()
+	for _, sample := range samples[3:] {
 		neededBytes -= sample.Value.Uint64()
 	}
-	return int64(neededBytes)
+	return int64(neededBytes) + int64(max(minHeadroomShare*float64(neededBytes), scannedHeadroomShare*float64(samples[0].Value.Uint64())))
 }

@@ -30,7 +30,7 @@ func TestLimitIsTheBudgetUnlessTheProcessNeedsMore(t *testing.T) {
 	waitForLimit(t, func(limitBytes int64) bool { return limitBytes == budgetBytes })
 
 	needed := make([]byte, 2*budgetBytes)
-	waitForLimit(t, func(limitBytes int64) bool { return limitBytes > (1+minHeadroomShare)*2*budgetBytes })
+	waitForLimit(t, func(limitBytes int64) bool { return float64(limitBytes) > (1+minHeadroomShare)*2*budgetBytes })
 	runtime.KeepAlive(needed)
 	waitForLimit(t, func(limitBytes int64) bool { return limitBytes == budgetBytes })
 
