@@ -172,6 +172,9 @@ func (e *Exchange) prepareFrame(piece *cachedPiece) (*frameBuffer, error) {
 }
 
 func (e *Exchange) loadFrame(piece *cachedPiece) (*frameBuffer, error) {
+	if frame := takeRelayedFrame(piece.cacheKey); frame != nil {
+		return frame, nil
+	}
 	e.loadSlots <- struct{}{}
 	defer func() { <-e.loadSlots }()
 
