@@ -172,9 +172,6 @@ func (e *Exchange) prepareFrame(piece *cachedPiece) (*frameBuffer, error) {
 }
 
 func (e *Exchange) loadFrame(piece *cachedPiece) (*frameBuffer, error) {
-	if frame := takeRelayedFrame(piece.cacheKey); frame != nil {
-		return frame, nil
-	}
 	e.loadSlots <- struct{}{}
 	defer func() { <-e.loadSlots }()
 

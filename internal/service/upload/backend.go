@@ -71,8 +71,6 @@ type OpenRequest struct {
 type Payload struct {
 	// Encoded is the compressed piece or the delta, or nil if the piece was raw.
 	Encoded []byte
-
-	offerCiphertext func()
 }
 
 // Upload is a draft whose stored pieces are not removed until Close. Its methods are called concurrently.

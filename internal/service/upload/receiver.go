@@ -8,8 +8,6 @@ import (
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/manifest"
-	"rackswarm/internal/service/content"
-	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
 )
@@ -31,9 +29,6 @@ func (s *session) receivePiece(header *uploadpb.Piece) error {
 	}
 	if err != nil {
 		return fmt.Errorf("read piece %d: %w", index, err)
-	}
-	if payload.offerCiphertext != nil {
-		payload.offerCiphertext()
 	}
 	if draft.GetKnownSegmentCount() < draft.GetSegmentCount() {
 		s.earlyWriteTime.Store(new(time.Now()))
@@ -62,14 +57,6 @@ func (s *session) readPayload(header *uploadpb.Piece, pieceSize int) (payload Pa
 		return payload, fmt.Errorf("payload key has %d bytes, expected %d", keySize, transport.PayloadKeySize)
 	}
 	key, ciphertext := transport.PayloadKey(header.GetPayloadKey()), plaintext[:len(plaintext)+transport.PayloadOverhead]
-	if encodedSize == 0 {
-		if relayed := exchange.ReserveRelayBuffer(pieceSize); relayed != nil {
-			ciphertext = relayed.GetCiphertext()
-			payload.offerCiphertext = func() {
-				relayed.OfferPiece(content.GetFilesID(s.upload.draft.GetDigest()), int(header.GetIndex()), key)
-			}
-		}
-	}
 	if _, err := io.ReadFull(s.detachedReader, ciphertext); err != nil {
 		return payload, err
 	}
