@@ -172,6 +172,7 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 	if p.source, err = listing.OpenSource(ctx, p.restoreLostCuts(ctx, listing, options, base), base); err != nil {
 		return err
 	}
+	p.source.FingerprintAlgorithm = p.selectFingerprintAlgorithm()
 	if p.transfer, err = upload.NewTransfer(p.source); err != nil {
 		return err
 	}

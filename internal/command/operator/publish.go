@@ -245,5 +245,6 @@ func (p *publisher) describeRelease(document []byte) record.Release {
 		Name: p.request.Name, ManifestDigest: manifest.ComputeDigest(document), ManifestSize: int64(len(document)),
 		SizeBytes: p.source.Layout.GetSizeBytes(), PieceSize: p.source.PieceSize, SkipsRehash: p.request.SkipsRehash,
 		Source: p.describeSource(), Delta: p.getDeltaPlan().Delta, IsSearched: true, Variant: p.variantName,
+		FingerprintAlgorithm: p.source.FingerprintAlgorithm,
 	}
 }

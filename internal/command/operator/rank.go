@@ -36,7 +36,7 @@ func compareFiles(upload *record.Release, release record.Release) (isEqual, isDi
 		return false, hasDifferentVariants(upload, &release)
 	case upload.SizeBytes != release.SizeBytes, upload.SampleHash != 0 && release.SampleHash != 0 && upload.SampleHash != release.SampleHash:
 		return false, true
-	case upload.Fingerprint != 0 && release.Fingerprint != 0:
+	case upload.Fingerprint != 0 && release.Fingerprint != 0 && upload.FingerprintAlgorithm == release.FingerprintAlgorithm:
 		return upload.Fingerprint == release.Fingerprint, upload.Fingerprint != release.Fingerprint
 	default:
 		return !upload.IsDraft && upload.ManifestDigest == release.ManifestDigest || upload.VersionHash != 0 && upload.VersionHash == release.VersionHash, false

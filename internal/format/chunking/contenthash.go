@@ -6,18 +6,22 @@ import (
 	"errors"
 	"io"
 	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"rackswarm/internal/format/manifest"
 )
 
-// leafSize is the size of the aligned ranges of a file whose SHA-256 a content hash sums.
+// leafSize is the size of the aligned ranges of a file whose hashes a content hash sums.
 const leafSize = 16 << 10
 
 // HashContent returns the content hash of a file, which does not depend on its cuts.
-func HashContent(file io.Reader) (sum uint64, _ error) {
+func HashContent(file io.Reader, algorithm manifest.FingerprintAlgorithm) (sum uint64, _ error) {
 	buffer := make([]byte, 1024*leafSize)
 	for offset := int64(0); ; offset += int64(len(buffer)) {
 		size, err := io.ReadFull(file, buffer)
 		for start := 0; start < size; start += leafSize {
-			sum += hashLeaf(offset+int64(start), buffer[start:min(start+leafSize, size)])
+			sum += hashLeaf(algorithm, offset+int64(start), buffer[start:min(start+leafSize, size)])
 		}
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return sum, nil
@@ -27,7 +31,11 @@ func HashContent(file io.Reader) (sum uint64, _ error) {
 	}
 }
 
-func hashLeaf(offset int64, data []byte) uint64 {
+func hashLeaf(algorithm manifest.FingerprintAlgorithm, offset int64, data []byte) uint64 {
+	if algorithm == manifest.FingerprintXXH3 {
+		digest, description := xxh3.Hash128(data).Bytes(), make([]byte, 0, 24)
+		return hashTerm(binary.BigEndian.AppendUint64(append(description, digest[:]...), uint64(offset)))
+	}
 	digest := sha256.Sum256(data)
 	return hashTerm(binary.BigEndian.AppendUint64(digest[:], uint64(offset)))
 }
@@ -48,7 +56,7 @@ type partialLeaf struct {
 }
 
 // addRange adds data, which starts at offset in a file of fileSize bytes.
-func (h *contentHasher) addRange(fileSize, offset int64, data []byte) {
+func (h *contentHasher) addRange(algorithm manifest.FingerprintAlgorithm, fileSize, offset int64, data []byte) {
 	var sum uint64
 	for len(data) > 0 {
 		leafOffset, start := offset-offset%leafSize, int(offset%leafSize)
@@ -58,7 +66,7 @@ func (h *contentHasher) addRange(fileSize, offset int64, data []byte) {
 			leaf = h.completeLeaf(leafOffset, size, start, leaf)
 		}
 		if leaf != nil {
-			sum += hashLeaf(leafOffset, leaf)
+			sum += hashLeaf(algorithm, leafOffset, leaf)
 		}
 	}
 	h.mutex.Lock()

@@ -6,22 +6,34 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/manifest"
 )
 
 func TestContentHashDoesNotDependOnTheRanges(t *testing.T) {
 	for _, fileSize := range []int{1, leafSize, 5*leafSize + 7} {
 		data := make([]byte, fileSize)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-		expected, err := HashContent(bytes.NewReader(data))
+		expected, err := HashContent(bytes.NewReader(data), manifest.FingerprintXXH3)
 		require.NoError(t, err)
 		for _, rangeSize := range []int{1000, leafSize, 2*leafSize + 1} {
 			var hasher contentHasher
 			for _, index := range rand.New(rand.NewPCG(1, 2)).Perm((fileSize + rangeSize - 1) / rangeSize) {
 				offset := index * rangeSize
-				hasher.addRange(int64(fileSize), int64(offset), data[offset:min(offset+rangeSize, fileSize)])
+				hasher.addRange(manifest.FingerprintXXH3, int64(fileSize), int64(offset), data[offset:min(offset+rangeSize, fileSize)])
 			}
 			require.Equal(t, expected, hasher.sum)
 			require.Empty(t, hasher.partialLeaves)
 		}
+	}
+}
+
+// The expected values come from Python's hashlib, and the reference implementation of XXH3.
+func TestContentHashMatchesItsSpecification(t *testing.T) {
+	data := bytes.Repeat([]byte("0123456789"), 5000)
+	for algorithm, expected := range map[manifest.FingerprintAlgorithm]uint64{manifest.FingerprintSHA256: 0xdd5dd362f3749aaf, manifest.FingerprintXXH3: 0x97d9833dd705a2ab} {
+		actual, err := HashContent(bytes.NewReader(data), algorithm)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	}
 }

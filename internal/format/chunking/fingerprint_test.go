@@ -38,7 +38,7 @@ func TestFingerprintDistinguishesFilesThatEndInTheirChecksum(t *testing.T) {
 func TestFingerprintOfAListedFileEqualsThatOfItsContentHash(t *testing.T) {
 	content := strings.Repeat("0123456789", blockSize/4)
 	reader := scanDirectory(t, writeTree(t, map[string]string{"model": content}), Options{})
-	contentHash, err := HashContent(strings.NewReader(content))
+	contentHash, err := HashContent(strings.NewReader(content), manifest.FingerprintXXH3)
 	require.NoError(t, err)
 	require.Equal(t, FingerprintFile(manifest.File{Path: "model", Size: int64(len(content))}, contentHash), reader.ComputeFingerprint())
 }

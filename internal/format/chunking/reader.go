@@ -174,7 +174,7 @@ func (r *Reader) hashBlock(hashed *block, read fileRange, onHashed func(*block))
 		rest = rest[len(piece):]
 	}
 	if location := r.source.locations[hashed.start]; !r.isRereading {
-		r.contentHashers[location.fileIndex].addRange(r.source.listing.files[location.fileIndex].version.size, location.offset, data[:hashed.size])
+		r.contentHashers[location.fileIndex].addRange(r.source.FingerprintAlgorithm, r.source.listing.files[location.fileIndex].version.size, location.offset, data[:hashed.size])
 	}
 	hashed.data, hashed.buffer = data, read.data
 	onHashed(hashed)

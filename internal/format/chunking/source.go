@@ -49,6 +49,8 @@ type Source struct {
 	Location string
 	// IsBasePath has the paths of the files that the base release supplies.
 	IsBasePath map[string]bool
+	// FingerprintAlgorithm is that of Reader.ComputeFingerprint. It may be changed before NewReader.
+	FingerprintAlgorithm manifest.FingerprintAlgorithm
 
 	listing    *Listing
 	baseFiles  []layout.File
@@ -106,7 +108,7 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 	slices.SortFunc(entries, func(a, b cutFileEntry) int { return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(a.Path, b.Path)) })
 
 	source := &Source{
-		Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes,
+		Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes, FingerprintAlgorithm: manifest.FingerprintXXH3,
 		Location: l.Location, IsBasePath: map[string]bool{}, listing: l, baseFiles: options.BaseFiles, windowSize: WindowSize, hashAlgorithms: cuts.HashAlgorithms,
 	}
 	for _, entry := range entries {

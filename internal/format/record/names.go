@@ -20,12 +20,13 @@ const (
 	nameEntrySize  = 2*namePrefixSize + nameTagSize
 
 	supersededTag = math.MaxUint32
-	// fingerprintKeySeparator is part of no release name. The entries of version 3 have "\x00" and
-	// are never read, since their fingerprints reduced each file to its CRC-32C.
-	fingerprintKeySeparator = "\x01"
 	// removalKeyName is no release name. Its entry has the key of the release that was active when the channel was removed.
 	removalKeyName = "\x02"
 )
+
+// fingerprintKeySeparators are part of no release name. The entries of version 3 have "\x00" and
+// are never read, since their fingerprints reduced each file to its CRC-32C.
+var fingerprintKeySeparators = [...]string{manifest.FingerprintSHA256: "\x01", manifest.FingerprintXXH3: "\x03"}
 
 // NameTable binds the names of releases to their content, in up to MaxNameCount entries, oldest first.
 // Each record carries it, so it survives whenever any record does.
@@ -35,9 +36,10 @@ type NameTable []byte
 type NameBinding struct {
 	// PieceSize is that of the release's largest pieces.
 	PieceSize int
-	// Fingerprint is Release.Fingerprint.
-	Fingerprint  uint64
-	digestPrefix []byte
+	// The next two fields are those of the Release.
+	Fingerprint          uint64
+	FingerprintAlgorithm manifest.FingerprintAlgorithm
+	digestPrefix         []byte
 }
 
 // HasContent is false for the name of a publication that was superseded before its commit.
@@ -60,8 +62,12 @@ func (t NameTable) FindBinding(channel, name string) (binding NameBinding, isBou
 		return NameBinding{}, value != nil
 	}
 	binding = NameBinding{PieceSize: int(binary.BigEndian.Uint32(value[namePrefixSize:])), digestPrefix: value[:namePrefixSize]}
-	if value := t.findValue(computeNameKey(channel, name+fingerprintKeySeparator+string(binding.digestPrefix))); value != nil {
-		binding.Fingerprint, binding.digestPrefix = binary.BigEndian.Uint64(value), slices.Concat(binding.digestPrefix, value[namePrefixSize:])
+	for algorithm := range manifest.FingerprintAlgorithm(len(fingerprintKeySeparators)) {
+		if value := t.findValue(computeFingerprintKey(channel, name, algorithm, binding.digestPrefix)); value != nil {
+			binding.Fingerprint, binding.FingerprintAlgorithm = binary.BigEndian.Uint64(value), algorithm
+			binding.digestPrefix = slices.Concat(binding.digestPrefix, value[namePrefixSize:])
+			break
+		}
 	}
 	return binding, true
 }
@@ -75,7 +81,7 @@ func (t NameTable) Bind(channel string, release Release) NameTable {
 	entries := binary.BigEndian.AppendUint32(slices.Concat(computeNameKey(channel, release.Name), digest[:namePrefixSize]), uint32(release.PieceSize))
 	if release.Fingerprint != 0 {
 		fingerprint := binary.BigEndian.AppendUint64(nil, release.Fingerprint)
-		entries = slices.Concat(entries, computeNameKey(channel, release.Name+fingerprintKeySeparator+string(digest[:namePrefixSize])), fingerprint, digest[namePrefixSize:][:nameTagSize])
+		entries = slices.Concat(entries, computeFingerprintKey(channel, release.Name, release.FingerprintAlgorithm, digest), fingerprint, digest[namePrefixSize:][:nameTagSize])
 	}
 	return t.Merge(entries)
 }
@@ -158,6 +164,10 @@ func isSupersededValue(value []byte) bool {
 func computeNameKey(channel, name string) []byte {
 	digest := sha256.Sum256([]byte(channel + "/" + name))
 	return digest[:namePrefixSize]
+}
+
+func computeFingerprintKey(channel, name string, algorithm manifest.FingerprintAlgorithm, manifestDigest []byte) []byte {
+	return computeNameKey(channel, name+fingerprintKeySeparators[algorithm]+string(manifestDigest[:namePrefixSize]))
 }
 
 func (t NameTable) validate() error {

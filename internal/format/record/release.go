@@ -37,7 +37,8 @@ type Release struct {
 	SelectedPosition Position
 	SkipsRehash      bool
 	// Fingerprint is a hash of the files that does not depend on their cuts, or zero if it is unknown.
-	Fingerprint uint64
+	Fingerprint          uint64
+	FingerprintAlgorithm manifest.FingerprintAlgorithm
 	// VersionHash and SampleHash compare uploads whose Fingerprint is unknown. An equal VersionHash implies equal files,
 	// and a different SampleHash different ones. Each is zero if it is unknown, and in a committed release.
 	VersionHash, SampleHash uint64
@@ -61,26 +62,27 @@ func EncodeRelease(release *Release) *recordpb.Release {
 		return nil
 	}
 	message := &recordpb.Release{
-		Name:              release.Name,
-		ManifestDigest:    release.ManifestDigest[:],
-		ManifestSize:      release.ManifestSize,
-		SizeBytes:         release.SizeBytes,
-		PieceSize:         int32(release.PieceSize),
-		Position:          EncodePosition(release.Position),
-		ContinuedPosition: EncodePosition(release.ContinuedPosition),
-		IsRollback:        release.IsRollback,
-		IsOnlyStaged:      release.IsOnlyStaged,
-		IsSearched:        release.IsSearched,
-		IsDraft:           release.IsDraft,
-		SelectedPosition:  EncodePosition(release.SelectedPosition),
-		SkipsRehash:       release.SkipsRehash,
-		Fingerprint:       release.Fingerprint,
-		VersionHash:       release.VersionHash,
-		SampleHash:        release.SampleHash,
-		Source:            release.Source,
-		Delta:             encodeDelta(release.Delta),
-		Variants:          encodeVariants(release.Variants),
-		Variant:           release.Variant,
+		Name:                 release.Name,
+		ManifestDigest:       release.ManifestDigest[:],
+		ManifestSize:         release.ManifestSize,
+		SizeBytes:            release.SizeBytes,
+		PieceSize:            int32(release.PieceSize),
+		Position:             EncodePosition(release.Position),
+		ContinuedPosition:    EncodePosition(release.ContinuedPosition),
+		IsRollback:           release.IsRollback,
+		IsOnlyStaged:         release.IsOnlyStaged,
+		IsSearched:           release.IsSearched,
+		IsDraft:              release.IsDraft,
+		SelectedPosition:     EncodePosition(release.SelectedPosition),
+		SkipsRehash:          release.SkipsRehash,
+		Fingerprint:          release.Fingerprint,
+		FingerprintAlgorithm: uint32(release.FingerprintAlgorithm),
+		VersionHash:          release.VersionHash,
+		SampleHash:           release.SampleHash,
+		Source:               release.Source,
+		Delta:                encodeDelta(release.Delta),
+		Variants:             encodeVariants(release.Variants),
+		Variant:              release.Variant,
 	}
 	if release.DraftDigest != (manifest.Digest{}) {
 		message.DraftDigest = release.DraftDigest[:]
@@ -105,29 +107,31 @@ func decodeReleaseFields(message *recordpb.Release) (*Release, error) {
 	manifestDigest, manifestErr := decodeOptionalDigest("manifest", message.GetManifestDigest())
 	draftDigest, draftErr := decodeOptionalDigest("draft", message.GetDraftDigest())
 	delta, deltaErr := decodeDelta(message.GetDelta())
-	if err := cmp.Or(manifestErr, draftErr, deltaErr); err != nil {
+	algorithm := manifest.FingerprintAlgorithm(message.GetFingerprintAlgorithm())
+	if err := cmp.Or(manifestErr, draftErr, deltaErr, algorithm.Validate()); err != nil {
 		return nil, fmt.Errorf("release %q: %w", message.GetName(), err)
 	}
 	return &Release{
-		Name:              message.GetName(),
-		ManifestDigest:    manifestDigest,
-		ManifestSize:      message.GetManifestSize(),
-		SizeBytes:         message.GetSizeBytes(),
-		PieceSize:         int(message.GetPieceSize()),
-		Position:          DecodePosition(message.GetPosition()),
-		ContinuedPosition: DecodePosition(message.GetContinuedPosition()),
-		IsRollback:        message.GetIsRollback(),
-		IsOnlyStaged:      message.GetIsOnlyStaged(),
-		IsSearched:        message.GetIsSearched(),
-		IsDraft:           message.GetIsDraft(),
-		DraftDigest:       draftDigest,
-		SelectedPosition:  DecodePosition(message.GetSelectedPosition()),
-		SkipsRehash:       message.GetSkipsRehash(),
-		Fingerprint:       message.GetFingerprint(),
-		VersionHash:       message.GetVersionHash(),
-		SampleHash:        message.GetSampleHash(),
-		Source:            message.GetSource(),
-		Delta:             delta,
+		Name:                 message.GetName(),
+		ManifestDigest:       manifestDigest,
+		ManifestSize:         message.GetManifestSize(),
+		SizeBytes:            message.GetSizeBytes(),
+		PieceSize:            int(message.GetPieceSize()),
+		Position:             DecodePosition(message.GetPosition()),
+		ContinuedPosition:    DecodePosition(message.GetContinuedPosition()),
+		IsRollback:           message.GetIsRollback(),
+		IsOnlyStaged:         message.GetIsOnlyStaged(),
+		IsSearched:           message.GetIsSearched(),
+		IsDraft:              message.GetIsDraft(),
+		DraftDigest:          draftDigest,
+		SelectedPosition:     DecodePosition(message.GetSelectedPosition()),
+		SkipsRehash:          message.GetSkipsRehash(),
+		Fingerprint:          message.GetFingerprint(),
+		FingerprintAlgorithm: algorithm,
+		VersionHash:          message.GetVersionHash(),
+		SampleHash:           message.GetSampleHash(),
+		Source:               message.GetSource(),
+		Delta:                delta,
 	}, nil
 }
 

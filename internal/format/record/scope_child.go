@@ -90,7 +90,7 @@ func (r *Record) hasOtherNamesIn(child *Record) bool {
 		}
 		for _, release := range channel.Recent {
 			isOwnKey[string(computeNameKey(channelName, release.Name))] = true
-			isOwnKey[string(computeNameKey(channelName, release.Name+fingerprintKeySeparator+string(release.ManifestDigest[:namePrefixSize])))] = true
+			isOwnKey[string(computeFingerprintKey(channelName, release.Name, release.FingerprintAlgorithm, release.ManifestDigest[:]))] = true
 		}
 	}
 	removeOwnEntries := func(table NameTable) NameTable {

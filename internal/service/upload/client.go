@@ -148,8 +148,8 @@ func (c *Client) OpenFile(ctx context.Context, digest manifest.Digest, fileIndex
 }
 
 // ChecksumFile returns the chunking.HashContent of a file of a retained release, which the origin reads whole.
-func (c *Client) ChecksumFile(ctx context.Context, digest manifest.Digest, fileIndex int) (uint64, error) {
-	request := &uploadpb.ChecksumFile{ManifestDigest: digest[:], FileIndex: uint32(fileIndex)}
+func (c *Client) ChecksumFile(ctx context.Context, digest manifest.Digest, fileIndex int, algorithm manifest.FingerprintAlgorithm) (uint64, error) {
+	request := &uploadpb.ChecksumFile{ManifestDigest: digest[:], FileIndex: uint32(fileIndex), FingerprintAlgorithm: uint32(algorithm)}
 	response, err := c.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_ChecksumFile{ChecksumFile: request}}, nil)
 	if err == nil && response.ContentHash == nil {
 		err = errors.New("the response has no content hash; the origin is older than the command")

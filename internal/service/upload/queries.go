@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/format/chunking"
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload/uploadpb"
 )
@@ -67,7 +68,8 @@ func (s *session) openFile(encodedDigest []byte, fileIndex uint32) (io.ReaderAt,
 
 func (s *session) sendChecksum(ctx context.Context, request *uploadpb.ChecksumFile) error {
 	file, err := s.openFile(request.GetManifestDigest(), request.GetFileIndex())
-	if err != nil {
+	algorithm := manifest.FingerprintAlgorithm(request.GetFingerprintAlgorithm())
+	if err := errors.Join(err, algorithm.Validate()); err != nil {
 		return err
 	}
 	cancellable := readerAtFunc(func(buffer []byte, offset int64) (int, error) {
@@ -76,7 +78,7 @@ func (s *session) sendChecksum(ctx context.Context, request *uploadpb.ChecksumFi
 		}
 		return file.ReadAt(buffer, offset)
 	})
-	contentHash, err := chunking.HashContent(io.NewSectionReader(cancellable, 0, math.MaxInt64))
+	contentHash, err := chunking.HashContent(io.NewSectionReader(cancellable, 0, math.MaxInt64), algorithm)
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type Release struct {
 	SkipsRehash bool `protobuf:"varint,12,opt,name=skips_rehash,json=skipsRehash,proto3" json:"skips_rehash,omitempty"`
 	// Hash of the files that does not depend on their cuts, or zero.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// 0 for SHA-256, or since version 5, 1 for XXH3. That of a release applies to its variants.
+	FingerprintAlgorithm uint32 `protobuf:"varint,21,opt,name=fingerprint_algorithm,json=fingerprintAlgorithm,proto3" json:"fingerprint_algorithm,omitempty"`
 	// The directory or the URL from which the whole release was read, or empty.
 	Source string `protobuf:"bytes,14,opt,name=source,proto3" json:"source,omitempty"`
 	// Only in Channel.recent: this commit staged the release, and no command activated it.
@@ -181,6 +183,13 @@ func (x *Release) GetSkipsRehash() bool {
 func (x *Release) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Release) GetFingerprintAlgorithm() uint32 {
+	if x != nil {
+		return x.FingerprintAlgorithm
 	}
 	return 0
 }
@@ -926,7 +935,7 @@ var File_internal_format_record_recordpb_channel_proto protoreflect.FileDescript
 
 const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	"\n" +
-	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\xd1\x06\n" +
+	"-internal/format/record/recordpb/channel.proto\x12\x13rackswarm.record.v1\x1a+internal/format/record/recordpb/delta.proto\x1a.internal/format/record/recordpb/position.proto\"\x86\a\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fmanifest_digest\x18\x02 \x01(\fR\x0emanifestDigest\x12#\n" +
@@ -944,7 +953,8 @@ const file_internal_format_record_recordpb_channel_proto_rawDesc = "" +
 	" \x01(\fR\vdraftDigest\x12J\n" +
 	"\x11selected_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10selectedPosition\x12!\n" +
 	"\fskips_rehash\x18\f \x01(\bR\vskipsRehash\x12 \n" +
-	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x123\n" +
+	"\x15fingerprint_algorithm\x18\x15 \x01(\rR\x14fingerprintAlgorithm\x12\x16\n" +
 	"\x06source\x18\x0e \x01(\tR\x06source\x12$\n" +
 	"\x0eis_only_staged\x18\x10 \x01(\bR\fisOnlyStaged\x12!\n" +
 	"\fversion_hash\x18\x11 \x01(\x06R\vversionHash\x12\x1f\n" +

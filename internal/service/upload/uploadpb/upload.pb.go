@@ -468,8 +468,10 @@ type ChecksumFile struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ManifestDigest []byte                 `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	FileIndex      uint32                 `protobuf:"varint,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in a Release.
+	FingerprintAlgorithm uint32 `protobuf:"varint,3,opt,name=fingerprint_algorithm,json=fingerprintAlgorithm,proto3" json:"fingerprint_algorithm,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChecksumFile) Reset() {
@@ -512,6 +514,13 @@ func (x *ChecksumFile) GetManifestDigest() []byte {
 func (x *ChecksumFile) GetFileIndex() uint32 {
 	if x != nil {
 		return x.FileIndex
+	}
+	return 0
+}
+
+func (x *ChecksumFile) GetFingerprintAlgorithm() uint32 {
+	if x != nil {
+		return x.FingerprintAlgorithm
 	}
 	return 0
 }
@@ -1237,11 +1246,12 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\n" +
 	"file_index\x18\x02 \x01(\rR\tfileIndex\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\rR\x04size\"V\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"\x8b\x01\n" +
 	"\fChecksumFile\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1d\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\rR\tfileIndex\"\x82\x02\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\x123\n" +
+	"\x15fingerprint_algorithm\x18\x03 \x01(\rR\x14fingerprintAlgorithm\"\x82\x02\n" +
 	"\x04Open\x12\x1d\n" +
 	"\n" +
 	"draft_size\x18\x01 \x01(\rR\tdraftSize\x12?\n" +
