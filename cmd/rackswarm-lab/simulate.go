@@ -22,6 +22,7 @@ type simulateCommand struct {
 	PairQueues      bool          `help:"Queue at topology.host_pair_share instead of dropping."`
 	DecodeRate      float64       `help:"Piece bytes per second that one server can import."`
 	PieceScale      int           `help:"Simulate this many pieces as one, and charge CPU and control bytes for all."`
+	Sequential      bool          `help:"Simulate even a large fleet on one goroutine, without the delays between shards."`
 	JSON            bool          `help:"Print the measurements as one line of JSON."`
 }
 
@@ -34,9 +35,10 @@ func (c *simulateCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	prepareSimulationHeap(len(description.Topology.BuildLayout().Racks))
 	measurements, err := simulator.Run(description, simulator.Options{
 		Seed: c.Seed, Tuning: parameters, HashingDuration: c.HashingDuration, HasPairQueues: c.PairQueues, DecodeBytesPerSecond: c.DecodeRate,
-		PieceScale: c.PieceScale,
+		PieceScale: c.PieceScale, IsSequential: c.Sequential,
 	})
 	if err != nil {
 		return err

@@ -1,11 +1,19 @@
 package simulator
 
-import "time"
+import (
+	"math"
+	"math/bits"
+	"time"
+)
 
-// epoch is the wall-clock time that the nodes see at virtual time zero.
-var epoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+// epoch is the wall-clock time that the nodes see at virtual time zero. It has a monotonic
+// reading, as an agent's times do, which makes their differences several times cheaper.
+var epoch = func() time.Time {
+	now := time.Now()
+	return now.Add(time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC).Sub(now))
+}()
 
-// A clock runs callbacks in virtual time. Callbacks with equal times run in
+// A clock fires timers in virtual time. Timers with equal times fire in
 // the order of their scheduling.
 type clock struct {
 	now        time.Duration
@@ -13,51 +21,76 @@ type clock struct {
 	timerCount uint64
 }
 
+// A timerHandler is a callback or a packet, which needs no closure for each hop.
+type timerHandler interface{ handleTimer() }
+
+type timerCallback func()
+
+func (callback timerCallback) handleTimer() { callback() }
+
 type timer struct {
 	dueAt    time.Duration
 	sequence uint64
-	callback func()
+	handler  timerHandler
 }
 
-func (t *timer) isBefore(other *timer) bool {
-	return t.dueAt < other.dueAt || (t.dueAt == other.dueAt && t.sequence < other.sequence)
+// countIfBefore returns 1 if t fires before other, and otherwise 0. It has no branch, which would be mispredicted half of the time.
+func (t *timer) countIfBefore(other *timer) int {
+	_, borrow := bits.Sub64(t.sequence, other.sequence, 0)
+	_, borrow = bits.Sub64(uint64(t.dueAt), uint64(other.dueAt), borrow)
+	return int(borrow)
 }
 
 func (c *clock) runAfter(delay time.Duration, callback func()) {
-	c.timerCount++
-	c.timers = append(c.timers, timer{})
-	c.siftUp(len(c.timers)-1, timer{dueAt: c.now + max(delay, 0), sequence: c.timerCount, callback: callback})
+	c.addTimer(c.now+delay, timerCallback(callback))
 }
 
-// advance runs the callbacks that are due within duration.
-func (c *clock) advance(duration time.Duration) {
-	end := c.now + duration
-	for len(c.timers) > 0 && c.timers[0].dueAt <= end {
+// addTimer schedules handler for dueAt, or for now if dueAt has passed.
+func (c *clock) addTimer(dueAt time.Duration, handler timerHandler) {
+	c.timerCount++
+	c.timers = append(c.timers, timer{})
+	c.siftUp(len(c.timers)-1, timer{dueAt: max(dueAt, c.now), sequence: c.timerCount, handler: handler})
+}
+
+// getNextDueTime returns the time of the first timer, or the highest duration if there is none.
+func (c *clock) getNextDueTime() time.Duration {
+	if len(c.timers) == 0 {
+		return math.MaxInt64
+	}
+	return c.timers[0].dueAt
+}
+
+// advanceTo fires the timers that are due until end, and returns their number.
+func (c *clock) advanceTo(end time.Duration) (firedCount int) {
+	for ; c.getNextDueTime() <= end; firedCount++ {
 		next := c.popTimer()
 		c.now = next.dueAt
-		next.callback()
+		next.handler.handleTimer()
 	}
 	c.now = end
+	return firedCount
 }
 
 // siftUp stores added at the free index, or at an ancestor of it.
 func (c *clock) siftUp(index int, added timer) {
-	for ; index > 0 && added.isBefore(&c.timers[(index-1)/2]); index = (index - 1) / 2 {
-		c.timers[index] = c.timers[(index-1)/2]
+	timers := c.timers
+	for ; index > 0 && added.countIfBefore(&timers[(index-1)/2]) > 0; index = (index - 1) / 2 {
+		timers[index] = timers[(index-1)/2]
 	}
-	c.timers[index] = added
+	timers[index] = added
 }
 
 func (c *clock) popTimer() timer {
-	first, count := c.timers[0], len(c.timers)-1
+	timers := c.timers
+	first, count := timers[0], len(timers)-1
 	index := 0
 	for child := 1; child < count; child = 2*index + 1 {
-		if child+1 < count && c.timers[child+1].isBefore(&c.timers[child]) {
-			child++
+		if child+1 < count {
+			child += timers[child+1].countIfBefore(&timers[child])
 		}
-		c.timers[index], index = c.timers[child], child
+		timers[index], index = timers[child], child
 	}
-	c.siftUp(index, c.timers[count])
-	c.timers = c.timers[:count]
+	c.siftUp(index, timers[count])
+	c.timers = timers[:count]
 	return first
 }

@@ -1,6 +1,12 @@
 package simulator
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/core/swarm/swarmpb"
+)
 
 // A TCP and TLS handshake is handshakeFlightCount flights of handshakeBytes each.
 const (
@@ -9,103 +15,132 @@ const (
 )
 
 // A connection delivers small messages in order, in both directions, after a handshake.
+// Its ends may be in different shards, so isEstablished and isClosed change only in runExclusively.
 type connection struct {
-	*simulation
+	simulation *simulation
 
 	ends          [2]*server // the dialler, then the acceptor
-	paths         [2][]*link // from each end
-	queues        [2][]*envelope
+	shards        [2]*shard  // of each end
 	isEstablished bool
 	isClosed      bool
-	onClose       func()
+	paths         [2][]*link // from each end
+	streams       [2]stream  // from each end
+	onClose       func(end int)
 }
 
+// A stream is one direction of a connection.
+type stream struct {
+	sentCount, deliveredCount int
+	unsent                    []envelope // until the connection is established
+	reordered                 []envelope // that have arrived before an earlier message
+}
+
+// An envelope is a control message, or a callback for the receiving process.
 type envelope struct {
-	byteCount  int
-	hasArrived bool
-	deliver    func()
+	sequence     int
+	messageBytes int
+	message      *swarmpb.Message
+	deliver      func()
 }
 
-func (s *simulation) dial(from, to *server, delay time.Duration, onClose func()) *connection {
+// dial opens a connection after delay. Each end calls onClose with its index.
+func (s *server) dial(acceptor *server, delay time.Duration, onClose func(end int)) *connection {
 	c := &connection{
-		simulation: s, ends: [2]*server{from, to}, onClose: onClose,
-		paths: [2][]*link{findPath(from, to), findPath(to, from)},
+		simulation: s.simulation, ends: [2]*server{s, acceptor}, shards: [2]*shard{s.shard, acceptor.shard}, onClose: onClose,
+		paths: [2][]*link{findPath(s, acceptor), findPath(acceptor, s)},
 	}
-	from.addConnection(c)
-	to.addConnection(c)
+	s.addConnection(c)
+	c.runExclusively(s.shard, func() { acceptor.addConnection(c) })
 	s.runAfter(delay, func() { c.sendHandshake(0) })
 	s.runAfter(delay+connectionTimeout, func() {
 		if !c.isEstablished {
-			c.close()
+			c.close(s.shard)
 		}
 	})
 	return c
 }
 
+// runExclusively runs callback once it may access both ends. caller is the running shard.
+func (c *connection) runExclusively(caller *shard, callback func()) {
+	caller.runExclusively(c.shards[0], c.shards[1], callback)
+}
+
 func (c *connection) sendHandshake(flightIndex int) {
 	if flightIndex < handshakeFlightCount {
-		c.transmit(flightIndex%2, handshakeBytes, func() { c.sendHandshake(flightIndex + 1) })
+		c.transmitEnvelope(packetHandshake, flightIndex%2, envelope{messageBytes: handshakeBytes, deliver: func() { c.sendHandshake(flightIndex + 1) }})
 		return
 	}
-	c.isEstablished = true
-	for end, queue := range c.queues {
-		for _, queued := range queue {
-			c.transmitEnvelope(end, queued)
+	c.runExclusively(c.shards[flightIndex%2], func() {
+		c.isEstablished = true
+		for end := range c.streams {
+			for _, queued := range c.streams[end].unsent {
+				c.transmitEnvelope(packetMessage, end, queued)
+			}
+			c.streams[end].unsent = nil
 		}
-	}
+	})
 }
 
 // A packetFilter reports whether the network drops a packet of byteCount bytes on c.
 type packetFilter func(c *connection, byteCount int) bool
 
-// selectPath returns the path from end, or a cut link if the packet filter drops the packet.
-func (c *connection) selectPath(end, byteCount int) []*link {
-	if c.isDropped != nil && c.isDropped(c, byteCount) {
-		return []*link{{}}
-	}
-	return c.paths[end]
-}
-
-// transmit calls deliver in the process opposite to end, or closes the
-// connection if no process runs there.
-func (c *connection) transmit(end, byteCount int, deliver func()) {
-	receiver := c.ends[1-end]
-	c.forwardPacket(&packet{path: c.selectPath(end, byteCount), byteCount: byteCount, isMessage: true, onTimeout: c.close, onArrival: func(*packet) {
-		if receiver.node == nil {
-			c.close()
-		}
-		receiver.execute(func() {
-			if !c.isClosed {
-				deliver()
-			}
-		})
-	}})
-}
-
-func (c *connection) send(sender *server, byteCount int, deliver func()) {
-	end, sent := 0, &envelope{byteCount: byteCount, deliver: deliver}
+func (c *connection) send(sender *server, sent envelope) {
+	end := 0
 	if sender == c.ends[1] {
 		end = 1
 	}
-	c.queues[end] = append(c.queues[end], sent)
-	if c.isEstablished {
-		c.transmitEnvelope(end, sent)
+	outgoing := &c.streams[end]
+	sent.sequence = outgoing.sentCount
+	if outgoing.sentCount++; c.isEstablished {
+		c.transmitEnvelope(packetMessage, end, sent)
+	} else {
+		outgoing.unsent = append(outgoing.unsent, sent)
 	}
 }
 
-func (c *connection) transmitEnvelope(end int, sent *envelope) {
-	c.transmit(end, sent.byteCount, func() {
-		for sent.hasArrived = true; len(c.queues[end]) > 0 && c.queues[end][0].hasArrived; {
-			first := c.queues[end][0]
-			c.queues[end] = c.queues[end][1:]
-			first.deliver()
+func (c *connection) transmitEnvelope(kind packetKind, end int, sent envelope) {
+	p := c.newPacket(kind, end, sent.messageBytes)
+	p.envelope = sent
+	p.enterLink()
+}
+
+func (c *connection) receiveMessage(arrived *packet) {
+	received, end, kind := arrived.envelope, arrived.senderEnd, arrived.kind
+	arrived.releasePacket()
+	switch incoming := &c.streams[end]; {
+	case c.isClosed:
+	case kind == packetHandshake:
+		received.deliver()
+	case received.sequence > incoming.deliveredCount:
+		index, _ := slices.BinarySearchFunc(incoming.reordered, received.sequence, func(other envelope, sequence int) int { return other.sequence - sequence })
+		incoming.reordered = slices.Insert(incoming.reordered, index, received)
+	default:
+		c.deliverEnvelope(end, received)
+		for len(incoming.reordered) > 0 && incoming.reordered[0].sequence == incoming.deliveredCount {
+			received, incoming.reordered = incoming.reordered[0], incoming.reordered[1:]
+			c.deliverEnvelope(end, received)
+		}
+	}
+}
+
+func (c *connection) deliverEnvelope(senderEnd uint8, received envelope) {
+	if c.streams[senderEnd].deliveredCount++; received.message == nil {
+		received.deliver()
+		return
+	}
+	receiver := c.ends[1-senderEnd]
+	receiver.controlByteCount += received.messageBytes
+	receiver.handleEvent(swarm.MessageReceived{Peer: c.ends[senderEnd].Name, Message: received.message})
+}
+
+// close ends c. caller is the running shard.
+func (c *connection) close(caller *shard) {
+	c.runExclusively(caller, func() {
+		if !c.isClosed {
+			c.isClosed = true
+			for end, owner := range c.shards {
+				owner.runAfter(hopDelay, func() { c.onClose(end) })
+			}
 		}
 	})
-}
-
-func (c *connection) close() {
-	if !c.isClosed {
-		c.isClosed = true
-		c.runAfter(hopDelay, c.onClose)
-	}
 }

@@ -108,14 +108,14 @@ func (s *server) findShared(id swarm.ContentID) *content {
 	return nil
 }
 
-func (s *server) readPiece(transfer swarm.Transfer, receiver *server) (outcome swarm.Outcome, payloadBytes int) {
+func (s *server) readPiece(transfer swarm.Transfer, receiverHasBase bool) (outcome swarm.Outcome, payloadBytes int) {
 	c := s.findShared(transfer.Content)
 	switch {
 	case c == nil || !s.held[c.id].Test(uint(transfer.Piece)) || s.misbehavior == misbehaviorFalseHoldings:
 		return swarm.OutcomeMissing, 0
 	case s.misbehavior == misbehaviorWrongBytes:
 		return swarm.OutcomeCorrupt, c.pieceBytes
-	case s.hasBase(c) && receiver.hasBase(c):
+	case s.hasBase(c) && receiverHasBase:
 		return swarm.OutcomeStored, int(c.deltaRatio * float64(c.pieceBytes))
 	default:
 		return swarm.OutcomeStored, int(c.encodedRatio * float64(c.pieceBytes))

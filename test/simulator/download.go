@@ -14,6 +14,8 @@ const (
 	// A segment occupies the slowest link of its path for segmentDuration.
 	segmentDuration = 3 * time.Millisecond
 	minSegmentBytes = 1448
+	// A receive window divides a scaled piece into at most scaledBurstCount segments.
+	scaledBurstCount = 32
 	// The congestion window counts segments, and follows CUBIC's decrease.
 	initialWindow  = 2
 	windowDecrease = 0.7
@@ -43,15 +45,19 @@ type download struct {
 	inFlight    int
 	decreasedAt time.Duration // zero during slow start
 
+	bitsPerSecond float64 // of the slowest link, as of rateVersion
+	rateVersion   int
 	baseRoundTrip time.Duration
+	isInRack      bool
+	budgetBytes   int // sum of the queue budgets of requests
 	inFlightBytes int
 	transitBytes  int // the part of the receive window that covers the round trip without queues
 }
 
 // A segment is a part of one response.
 type segment struct {
+	download      *download
 	request       *request
-	byteCount     int
 	sentAt        time.Duration
 	inFlightBytes int // of the connection when the segment was sent, itself included
 }
@@ -61,17 +67,26 @@ type request struct {
 
 	outcome       swarm.Outcome
 	payloadBytes  int
+	burstBytes    int // the segment size that any receive window admits
 	sentBytes     int
 	receivedBytes int
 	isCancelled   bool
+}
+
+// isAnswered reads payloadBytes only after the first segment, since the source's shard writes it until then.
+func (r *request) isAnswered() bool {
+	return r.receivedBytes > 0 && r.receivedBytes == frameHeaderBytes+r.payloadBytes
 }
 
 func (s *server) openDownload(source *server) *download {
 	if index := slices.IndexFunc(s.downloads, func(d *download) bool { return d.ends[1] == source && !d.isClosed }); index >= 0 {
 		return s.downloads[index]
 	}
-	d, node := &download{window: initialWindow}, s.node
-	d.connection = s.dial(s, source, 0, func() {
+	d, node := &download{window: initialWindow, isInRack: source.rack == s.rack}, s.node
+	d.connection = s.dial(source, 0, func(end int) {
+		if end != 0 {
+			return
+		}
 		s.execute(func() {
 			s.downloads = slices.DeleteFunc(s.downloads, func(other *download) bool { return other == d })
 			for _, r := range d.requests {
@@ -92,11 +107,23 @@ func (s *server) openDownload(source *server) *download {
 func (d *download) requestPiece(action swarm.FetchPiece) {
 	r := &request{FetchPiece: action}
 	d.requests = append(d.requests, r)
-	d.send(d.ends[0], frameHeaderBytes, func() {
-		r.outcome, r.payloadBytes = d.ends[1].readPiece(r.Transfer, d.ends[0])
+	d.addBudget(r.QueueBudgetBytes)
+	c := d.ends[0].findShared(r.Content)
+	hasBase := c != nil && d.ends[0].hasBase(c)
+	d.send(d.ends[0], envelope{messageBytes: frameHeaderBytes, deliver: func() {
+		r.outcome, r.payloadBytes = d.ends[1].readPiece(r.Transfer, hasBase)
+		if d.simulation.options.PieceScale > 1 {
+			r.burstBytes = frameHeaderBytes + r.payloadBytes/scaledBurstCount
+		}
 		d.unsent = append(d.unsent, r)
 		d.sendSegments()
-	})
+	}})
+}
+
+func (d *download) addBudget(byteCount int) {
+	if byteCount != 0 {
+		d.runExclusively(d.shards[0], func() { d.budgetBytes += byteCount })
+	}
 }
 
 // cancelRequest reports whether it found transfer. A piece that the source has
@@ -108,14 +135,14 @@ func (d *download) cancelRequest(transfer swarm.Transfer) bool {
 	}
 	r := d.requests[index]
 	r.isCancelled = true
-	d.send(d.ends[0], frameHeaderBytes, func() {
+	d.send(d.ends[0], envelope{messageBytes: frameHeaderBytes, deliver: func() {
 		if r.sentBytes == 0 {
 			r.payloadBytes = 0
 		}
-	})
-	d.runAfter(abandonTimeout, func() {
+	}})
+	d.shards[0].runAfter(abandonTimeout, func() {
 		if slices.Contains(d.requests, r) && !slices.ContainsFunc(d.requests, func(other *request) bool { return !other.isCancelled }) {
-			d.close()
+			d.close(d.shards[0])
 		}
 	})
 	return true
@@ -125,61 +152,60 @@ func (d *download) hasCongestionRoom() bool { return d.inFlight < max(int(d.wind
 
 // computeReceiveWindow returns the bytes that may be in flight.
 func (d *download) computeReceiveWindow() int {
-	if d.ends[0].rack == d.ends[1].rack {
+	if d.isInRack {
 		return math.MaxInt
 	}
-	budgetBytes := 0
-	for _, r := range d.requests {
-		budgetBytes += r.QueueBudgetBytes
-	}
-	return d.transitBytes + queueScale*max(budgetBytes, minQueueBudgetBytes)
+	return d.transitBytes + queueScale*max(d.budgetBytes, minQueueBudgetBytes)
 }
 
 func (d *download) computeSegmentBytes() int {
-	bitsPerSecond := d.paths[1][0].bitsPerSecond
-	for _, l := range d.paths[1] {
-		bitsPerSecond = min(bitsPerSecond, l.getSpareRate())
+	if d.rateVersion != d.simulation.rateVersion {
+		d.rateVersion, d.bitsPerSecond = d.simulation.rateVersion, d.paths[1][0].bitsPerSecond
+		for _, l := range d.paths[1] {
+			d.bitsPerSecond = min(d.bitsPerSecond, l.getSpareRate())
+		}
 	}
-	return max(int(min(d.window, 1)*bitsPerSecond/8*segmentDuration.Seconds()), minSegmentBytes)
+	return max(int(min(d.window, 1)*d.bitsPerSecond/8*segmentDuration.Seconds()), minSegmentBytes)
 }
 
 func (d *download) sendSegments() {
 	for receiveWindow := d.computeReceiveWindow(); !d.isClosed && len(d.unsent) > 0 && d.hasCongestionRoom(); {
 		r := d.unsent[0]
-		byteCount := min(frameHeaderBytes+r.payloadBytes-r.sentBytes, d.computeSegmentBytes(), receiveWindow/2)
+		byteCount := min(frameHeaderBytes+r.payloadBytes-r.sentBytes, d.computeSegmentBytes(), max(receiveWindow/2, r.burstBytes))
 		isStalled := d.ends[1].misbehavior == misbehaviorStall && r.sentBytes+byteCount > r.payloadBytes/2
-		if isStalled || d.inFlightBytes+byteCount/2 > receiveWindow {
+		if isStalled || (d.inFlight > 0 && d.inFlightBytes+byteCount/2 > receiveWindow) {
 			return
 		}
 		if r.sentBytes += byteCount; r.sentBytes == frameHeaderBytes+r.payloadBytes {
-			d.unsent = d.unsent[1:]
+			d.unsent = slices.Delete(d.unsent, 0, 1)
 		}
 		d.inFlight, d.inFlightBytes = d.inFlight+1, d.inFlightBytes+byteCount
-		sent := segment{request: r, byteCount: byteCount, sentAt: d.now, inFlightBytes: d.inFlightBytes}
-		d.forwardPacket(&packet{path: d.selectPath(1, byteCount), byteCount: byteCount, onTimeout: d.close, onArrival: func(arrived *packet) {
-			d.ends[0].execute(func() { d.receiveSegment(sent, arrived) })
-		}})
+		p := d.newPacket(packetSegment, 1, byteCount)
+		p.segment = segment{download: d, request: r, sentAt: p.shard.now, inFlightBytes: d.inFlightBytes}
+		p.enterLink()
 	}
 }
 
-func (d *download) receiveSegment(received segment, arrived *packet) {
+func (d *download) receiveSegment(arrived *packet) {
 	if d.isClosed {
 		return
 	}
 	// A receive window covers the queues of the reverse path, so between racks they cost no rate.
-	delay := d.baseRoundTrip / 2
-	if !received.request.IsCrossRack {
+	now, delay := arrived.shard.now, d.baseRoundTrip/2
+	if !arrived.request.IsCrossRack {
 		for _, l := range d.paths[0] {
-			delay += l.getQueueDelay(d.now)
+			delay += l.getQueueDelay(now)
 		}
 	}
-	d.runAfter(delay, func() { d.ends[1].execute(func() { d.acknowledgeSegment(received, arrived) }) })
+	arrived.kind, arrived.senderEnd = packetAcknowledgement, 0
+	arrived.moveToShard(d.shards[1], now+delay)
 
-	d.receivedBytes += received.byteCount
-	received.request.receivedBytes += received.byteCount
-	for len(d.requests) > 0 && d.requests[0].receivedBytes == frameHeaderBytes+d.requests[0].payloadBytes {
+	d.receivedBytes += arrived.byteCount
+	arrived.request.receivedBytes += arrived.byteCount
+	for len(d.requests) > 0 && d.requests[0].isAnswered() {
 		answered := d.requests[0]
-		d.requests = d.requests[1:]
+		d.requests = slices.Delete(d.requests, 0, 1)
+		d.addBudget(-answered.QueueBudgetBytes)
 		if !answered.isCancelled {
 			d.ends[0].decodePiece(answered, arrived.queueDelay/queueScale)
 		}
@@ -202,22 +228,24 @@ func (s *server) decodePiece(r *request, queueDelay time.Duration) {
 	})
 }
 
-func (d *download) acknowledgeSegment(acknowledged segment, arrived *packet) {
+func (d *download) acknowledgeSegment(acknowledged *packet) {
+	now := acknowledged.shard.now
 	switch {
-	case arrived.isCongested && acknowledged.sentAt > d.decreasedAt:
-		d.window, d.decreasedAt = max(d.window*windowDecrease, minWindow), d.now
-	case arrived.isCongested || d.hasCongestionRoom():
+	case acknowledged.isCongested && acknowledged.sentAt > d.decreasedAt:
+		d.window, d.decreasedAt = max(d.window*windowDecrease, minWindow), now
+	case acknowledged.isCongested || d.hasCongestionRoom():
 	case d.decreasedAt == 0:
 		d.window++
 	default:
 		d.window += min(1/d.window, d.window)
 	}
-	roundTrip, transitTime := d.now-acknowledged.sentAt, float64(d.baseRoundTrip)
+	roundTrip, transitTime := now-acknowledged.sentAt, float64(d.baseRoundTrip)
 	if d.baseRoundTrip >= minDistantRoundTrip { // the window doubles while the segments meet no queue
-		gain := max(2-float64(arrived.queueDelay)/float64(queueScale*d.options.Tuning.QueueDelayTarget), 1)
-		transitTime = gain * float64(roundTrip-arrived.queueDelay)
+		gain := max(2-float64(acknowledged.queueDelay)/float64(queueScale*d.simulation.options.Tuning.QueueDelayTarget), 1)
+		transitTime = gain * float64(roundTrip-acknowledged.queueDelay)
 	}
 	d.transitBytes = int(float64(acknowledged.inFlightBytes) * transitTime / float64(roundTrip))
 	d.inFlight, d.inFlightBytes = d.inFlight-1, d.inFlightBytes-acknowledged.byteCount
+	acknowledged.releasePacket()
 	d.sendSegments()
 }

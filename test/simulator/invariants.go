@@ -10,8 +10,8 @@ import (
 
 // checkAction records the first action that breaks the contract of swarm.Node.
 func (s *server) checkAction(action swarm.Action) {
-	if violation := s.findViolation(action); violation != "" && s.violation == nil {
-		s.violation = fmt.Errorf("at %s, %s %s: %+v", s.now, s.Name, violation, action)
+	if violation := s.findViolation(action); violation != "" && s.firstViolation == nil {
+		s.firstViolation = fmt.Errorf("at %s, %s %s: %+v", s.now, s.Name, violation, action)
 	}
 }
 

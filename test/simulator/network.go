@@ -23,6 +23,7 @@ const (
 
 // A link is one direction of a port, uplink or site link: a FIFO queue.
 type link struct {
+	shard         *shard // of its sending end
 	bitsPerSecond float64
 	share         float64 // of bitsPerSecond; 0 drops every packet
 	delay         time.Duration
@@ -40,10 +41,10 @@ func (l *link) getQueueDelay(now time.Duration) time.Duration { return max(l.bus
 // A duplex is both directions of a link. For a port or an uplink, in is toward the servers.
 type duplex struct{ in, out *link }
 
-func newDuplex(bitsPerSecond float64, delay time.Duration) duplex {
+func newDuplex(owner *shard, bitsPerSecond float64, delay time.Duration) duplex {
 	return duplex{
-		in:  &link{bitsPerSecond: bitsPerSecond, share: 1, delay: delay},
-		out: &link{bitsPerSecond: bitsPerSecond, share: 1, delay: delay},
+		in:  &link{shard: owner, bitsPerSecond: bitsPerSecond, share: 1, delay: delay},
+		out: &link{shard: owner, bitsPerSecond: bitsPerSecond, share: 1, delay: delay},
 	}
 }
 
@@ -53,12 +54,14 @@ func (d duplex) setShare(share float64) { d.in.share, d.out.share = share, share
 type rack struct {
 	name   string
 	site   *site
+	shard  *shard
 	uplink duplex
 	pool   *link // shared by everything that its servers send, or nil
 }
 
 type site struct {
 	name    string
+	shard   *shard // of its core and its outgoing links
 	ingress []*link
 	routes  map[*site][]*link // static shortest paths
 }
@@ -91,55 +94,12 @@ func findPath(from, to *server) []*link {
 
 // getPairLimit returns the link that limits what s sends to receiver, or nil.
 func (s *server) getPairLimit(receiver *server) *link {
-	pair := [2]*server{s, receiver}
-	if s.Topology.HostPairShare > 0 && s.pairLimits[pair] == nil {
-		s.pairLimits[pair] = &link{bitsPerSecond: s.Topology.HostPairShare * float64(s.Topology.UplinkRate), share: 1, isPolicer: !s.options.HasPairQueues}
+	if s.Topology.HostPairShare == 0 {
+		return nil
 	}
-	return s.pairLimits[pair]
-}
-
-// A packet is a message or a segment of a piece, on its way along a path.
-type packet struct {
-	path      []*link
-	byteCount int
-	isMessage bool
-	onArrival func(*packet)
-	onTimeout func()
-
-	isCongested bool
-	queueDelay  time.Duration // of a segment, times queueScale
-	stalledFor  time.Duration
-}
-
-func (s *simulation) forwardPacket(p *packet) {
-	if len(p.path) == 0 {
-		p.onArrival(p)
-		return
-	}
-	l := p.path[0]
-	if l.share == 0 {
-		if p.stalledFor += retransmissionTimeout; p.stalledFor > connectionTimeout {
-			p.onTimeout()
-		} else {
-			s.runAfter(retransmissionTimeout, func() { s.forwardPacket(p) })
-		}
-		return
-	}
-	wireBytes, delay := float64(p.byteCount)*wireOverhead, l.delay
-	if p.isMessage {
-		wireBytes, delay = wireBytes+messageOverhead, delay+l.competingDelay
-	} else if !l.isPolicer {
-		delay += queueScale * l.competingDelay
-		p.queueDelay += l.getQueueDelay(s.now) + queueScale*l.competingDelay
-	}
-	if l.getQueueDelay(s.now) > s.Topology.Queue.Duration {
-		p.isCongested = true
-		if p.isMessage && s.random.Float64() < lossProbability {
-			delay += retransmissionTimeout
-		}
-	}
-	l.busyUntil = max(l.busyUntil, s.now) + time.Duration(8*wireBytes/l.getSpareRate()*float64(time.Second))
-	l.payloadBytes += int64(p.byteCount)
-	p.path = p.path[1:]
-	s.runAfter(l.busyUntil-s.now+delay, func() { s.forwardPacket(p) })
+	stored, _ := s.pairLimits.LoadOrStore([2]*server{s, receiver}, &link{
+		shard: receiver.shard, bitsPerSecond: s.Topology.HostPairShare * float64(s.Topology.UplinkRate), share: 1, isPolicer: !s.options.HasPairQueues,
+	})
+	limit, _ := stored.(*link)
+	return limit
 }

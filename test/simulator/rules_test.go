@@ -1,6 +1,6 @@
 //go:build !race
 
-// A simulation uses one goroutine, so the race detector would only slow these tests.
+// A small simulation uses one goroutine, so the race detector would only slow these tests.
 
 package simulator
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/core/swarm"
+	"rackswarm/internal/core/swarm/swarmpb"
 	"rackswarm/internal/format/topology"
 )
 
@@ -24,6 +25,7 @@ const (
 // A server is one machine, and the process that drives its swarm.Node.
 type server struct {
 	*simulation
+	*shard // of its rack
 	topology.Member
 
 	rack *rack
@@ -39,9 +41,12 @@ type server struct {
 	decoderBusyUntil time.Duration
 
 	connections []*connection
-	sessions    map[*server]*connection
+	sessions    map[string]*connection // by peer
 	downloads   []*download
 	fetches     map[swarm.Transfer]bool
+
+	lastMessage      *swarmpb.Message // often sent to several peers
+	lastMessageBytes int
 }
 
 func (s *server) start() {
@@ -51,7 +56,7 @@ func (s *server) start() {
 	s.node = swarm.NewNode(swarm.Config{
 		Self: s.Member, Tuning: s.options.Tuning, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
-	s.sessions, s.fetches, s.timerAt, s.shared = map[*server]*connection{}, map[swarm.Transfer]bool{}, 0, nil
+	s.sessions, s.fetches, s.timerAt, s.shared = map[string]*connection{}, map[swarm.Transfer]bool{}, 0, nil
 	s.knownCounts, s.leasedRacks = map[swarm.ContentID]int{}, map[*rack]bool{}
 	s.handleEvent(swarm.FleetChanged{Fleet: s.fleet})
 	s.applyRecord()
@@ -60,7 +65,7 @@ func (s *server) start() {
 func (s *server) kill() {
 	s.node, s.isPaused, s.backlog, s.downloads = nil, false, nil, nil
 	for _, c := range s.connections {
-		c.close()
+		c.close(s.shard)
 	}
 }
 
@@ -142,42 +147,46 @@ func (s *server) fireTimer(dueAt time.Duration) {
 }
 
 func (s *server) sendMessage(action swarm.SendMessage) {
-	peer, byteCount := s.serversByName[action.Peer], s.options.PieceScale*proto.Size(action.Message)
-	s.controlByteCount += byteCount
-	s.openSession(peer).send(s, byteCount, func() {
-		peer.controlByteCount += byteCount
-		peer.handleEvent(swarm.MessageReceived{Peer: s.Name, Message: action.Message})
-	})
+	if action.Message != s.lastMessage {
+		s.lastMessage, s.lastMessageBytes = action.Message, s.options.PieceScale*proto.Size(action.Message)
+	}
+	s.controlByteCount += s.lastMessageBytes
+	s.openSession(action.Peer).send(s, envelope{messageBytes: s.lastMessageBytes, message: action.Message})
 }
 
 func (s *server) disconnectPeer(peer *server) {
-	if session := s.sessions[peer]; session != nil {
-		session.close()
+	if session := s.sessions[peer.Name]; session != nil {
+		session.close(s.shard)
 	}
 	for _, d := range s.downloads {
 		if d.ends[1] == peer {
-			d.close()
+			d.close(s.shard)
 		}
 	}
 }
 
-func (s *server) openSession(peer *server) *connection {
+func (s *server) openSession(peerName string) *connection {
 	var delay time.Duration
-	if session := s.sessions[peer]; session != nil {
+	if session := s.sessions[peerName]; session != nil {
 		if !session.isClosed {
 			return session
 		}
 		delay = redialDelay
 	}
 	var session *connection
-	session = s.dial(s, peer, delay, func() {
-		s.execute(func() { s.handleEvent(swarm.PeerDisconnected{Peer: peer.Name}) })
-		if session.isEstablished || len(session.queues[1]) > 0 {
-			peer.execute(func() { peer.handleEvent(swarm.PeerDisconnected{Peer: s.Name}) })
+	peer := s.serversByName[peerName]
+	session = s.dial(peer, delay, func(end int) {
+		if notified := session.ends[end]; end == 0 || session.isEstablished || session.streams[1].sentCount > 0 {
+			notified.execute(func() { notified.handleEvent(swarm.PeerDisconnected{Peer: session.ends[1-end].Name}) })
 		}
 	})
-	if s.sessions[peer] = session; peer.node != nil && (s.isDropped == nil || !s.isDropped(session, handshakeBytes)) {
-		peer.sessions[s] = session
-	}
+	s.sessions[peerName] = session
+	session.runExclusively(s.shard, func() {
+		// A peer in another shard may have dialled at the same time. It keeps its session, and so the order of its messages.
+		hasDialled := peer.shard != s.shard && peer.sessions[s.Name] != nil && !peer.sessions[s.Name].isClosed
+		if peer.node != nil && !hasDialled && (s.isDropped == nil || !s.isDropped(session, handshakeBytes)) {
+			peer.sessions[s.Name] = session
+		}
+	})
 	return session
 }

@@ -4,15 +4,15 @@
 // It models FIFO links, congestion and receive windows, handshakes, the loss of
 // small messages, competing traffic, wire sizes, and process and disk faults. It
 // models no tracker, and no CPU or disk time but that of scheduling and decoding. A run
-// uses one goroutine, and is determined by its scenario and options.
+// is determined by its scenario and options. A large fleet uses several goroutines (shard.go).
 package simulator
 
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"rackswarm/internal/core/swarm"
@@ -37,22 +37,29 @@ type Options struct {
 	// PieceScale is how many real pieces one simulated piece stands for; 1 if zero.
 	// It multiplies the size and the CPU time of a piece, and the size of each control message.
 	PieceScale int
+	// IsSequential simulates even a large fleet as one shard.
+	IsSequential bool
 }
 
 type simulation struct {
-	clock
+	*shard
 	*scenario.Scenario
 
 	options       Options
-	random        *rand.Rand
 	fleet         *topology.Fleet
 	sites         []*site
 	racks         []*rack
 	servers       []*server // the origin last
 	serversByName map[string]*server
-	links         map[string]duplex    // uplinks and site links
-	pairLimits    map[[2]*server]*link // by sender and receiver
-	isDropped     packetFilter         // nil drops nothing
+	links         map[string]duplex // uplinks and site links
+	pairLimits    sync.Map          // *link by [2]*server, the sender and the receiver
+	isDropped     packetFilter      // nil drops nothing
+	rateVersion   int               // increases whenever a step may have changed the rate of a link
+
+	shardGroups           []*shardGroup // that of the simulation's own shard first
+	siteInterval          time.Duration
+	firedCount            int // timers of the latest siteInterval
+	minParallelTimerCount int
 
 	releases        map[string]*release
 	contentCount    int
@@ -78,15 +85,15 @@ func startSimulation(description *scenario.Scenario, options Options) *simulatio
 	options.Tuning = cmp.Or(options.Tuning, tuning.GetDefaults())
 	options.PieceScale = max(options.PieceScale, 1)
 	s := &simulation{
-		Scenario: description, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		Scenario: description, options: options,
 		serversByName: map[string]*server{}, links: map[string]duplex{},
-		releases: map[string]*release{}, pairLimits: map[[2]*server]*link{},
+		releases: map[string]*release{},
 	}
 	s.buildFleet(s.Topology.BuildLayout())
 	s.addServiceLoad()
 	for _, machine := range s.servers {
 		if !s.selector.MatchNode(s.Fleet.Offline, machine) {
-			s.runAfter(time.Duration(s.random.Int64N(int64(time.Second))), machine.start)
+			machine.runAfter(time.Duration(s.random.Int64N(int64(time.Second))), machine.start)
 		}
 	}
 	s.advance(startupDuration)
@@ -107,14 +114,12 @@ func (s *simulation) executeSteps() ([]Measurement, error) {
 	return s.measurements, s.violation
 }
 
-func (s *simulation) buildSites(layout scenario.Layout) []topology.SiteLink {
-	for _, name := range layout.Sites {
-		s.sites = append(s.sites, &site{name: name, routes: map[*site][]*link{}})
-	}
+func (s *simulation) buildSiteLinks(layout scenario.Layout) []topology.SiteLink {
 	var declared []topology.SiteLink
 	for _, planned := range layout.SiteLinks {
-		a, b, pipe := s.sites[planned.A], s.sites[planned.B], newDuplex(float64(planned.Rate), planned.RoundTrip/2)
-		s.links[planned.Name] = pipe
+		a, b := s.sites[planned.A], s.sites[planned.B]
+		pipe := newDuplex(a.shard, float64(planned.Rate), planned.RoundTrip/2)
+		s.links[planned.Name], pipe.out.shard = pipe, b.shard
 		a.routes[b], b.ingress = []*link{pipe.in}, append(b.ingress, pipe.in)
 		b.routes[a], a.ingress = []*link{pipe.out}, append(a.ingress, pipe.out)
 		declared = append(declared, topology.SiteLink{A: a.name, B: b.name})
@@ -124,15 +129,20 @@ func (s *simulation) buildSites(layout scenario.Layout) []topology.SiteLink {
 }
 
 func (s *simulation) buildFleet(layout scenario.Layout) {
-	siteLinks := s.buildSites(layout)
+	for _, name := range layout.Sites {
+		s.sites = append(s.sites, &site{name: name, routes: map[*site][]*link{}})
+	}
+	rackShards := s.buildShards(layout)
+	siteLinks := s.buildSiteLinks(layout)
 	var originRack *rack
 	if index := slices.Index(layout.Sites, s.Topology.Origin); index >= 0 {
-		originRack = &rack{name: s.Topology.Origin, site: s.sites[index]}
+		originRack = &rack{name: s.Topology.Origin, site: s.sites[index], shard: s.sites[index].shard}
 	}
-	for _, planned := range layout.Racks {
-		r := &rack{name: planned.Name, site: s.sites[planned.SiteIndex], uplink: newDuplex(float64(planned.UplinkRate), 0)}
+	for index, planned := range layout.Racks {
+		r := &rack{name: planned.Name, site: s.sites[planned.SiteIndex], shard: rackShards[index]}
+		r.uplink = newDuplex(r.shard, float64(planned.UplinkRate), 0)
 		if s.Topology.HasRackPool {
-			r.pool = &link{bitsPerSecond: float64(s.Topology.GetRackPoolRate()), share: 1}
+			r.pool = &link{shard: r.shard, bitsPerSecond: float64(s.Topology.GetRackPoolRate()), share: 1}
 		}
 		if r.name == s.Topology.Origin {
 			originRack = r
@@ -155,7 +165,7 @@ func (s *simulation) addServer(name string, parent *rack) *server {
 	_, rackName, _ := strings.Cut(parent.name, "-")
 	portRate, _ := s.Topology.GetPortRate(name)
 	machine := &server{
-		simulation: s, rack: parent, port: newDuplex(float64(portRate), hopDelay),
+		simulation: s, shard: parent.shard, rack: parent, port: newDuplex(parent.shard, float64(portRate), hopDelay),
 		Member: topology.Member{Name: name, Location: topology.Location{Site: parent.site.name, Rack: rackName}},
 	}
 	machine.eraseDisk()

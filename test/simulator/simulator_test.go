@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -36,6 +37,21 @@ func TestSeedDeterminesResult(t *testing.T) {
 	expected := runScenario(t, description, 1)
 	assert.Equal(t, expected, runScenario(t, description, 1))
 	assert.NotEqual(t, expected, runScenario(t, description, 2))
+}
+
+func TestShardedResultIsIndependentOfTheCoreCount(t *testing.T) {
+	description, err := scenario.Load("faults/rack-killed", "", "topology.sites = 2", "topology.rack_counts = [60, 4]", "topology.servers_per_rack = 2",
+		`topology.uplink_rate = "25Gbit"`, `topology.site_round_trip = "20ms"`, `release.size = "100MB"`, `release.piece_size = "1MiB"`)
+	require.NoError(t, err)
+	runOnCores := func(coreCount int) []Measurement {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
+		s := startSimulation(description, Options{Seed: 1})
+		s.minParallelTimerCount = 0
+		measurements, err := s.executeSteps()
+		require.NoError(t, err)
+		return measurements
+	}
+	assert.Equal(t, runOnCores(1), runOnCores(4))
 }
 
 func TestEachPieceEntersEachRackAndSiteOnce(t *testing.T) {

@@ -121,6 +121,6 @@ func (s *simulation) executeCommand(step scenario.Step) error {
 
 func (s *simulation) broadcastRecord() {
 	for _, machine := range s.servers {
-		s.runAfter(time.Duration(s.random.Int64N(int64(maxRecordDelay))), func() { machine.execute(machine.applyRecord) })
+		machine.runAfter(time.Duration(s.random.Int64N(int64(maxRecordDelay))), func() { machine.execute(machine.applyRecord) })
 	}
 }
