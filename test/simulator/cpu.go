@@ -11,8 +11,8 @@ const (
 	messageCost = 5 * time.Microsecond
 	fetchCost   = 5 * time.Microsecond
 	// A lease or an offer costs leaseCost, plus leaseCostPerRack for each rack to which its scheduler leases.
-	leaseCost        = 24 * time.Microsecond
-	leaseCostPerRack = 900 * time.Nanosecond
+	leaseCost        = 6 * time.Microsecond
+	leaseCostPerRack = 300 * time.Nanosecond
 	// minLoopBacklog is the backlog from which messages are delayed. A shorter one is not worth a timer.
 	minLoopBacklog = 5 * time.Millisecond
 )

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -82,8 +81,10 @@ func TestSplitSiteWithPortsAtTheUplinkRateIsNearItsFloor(t *testing.T) {
 	description, err := scenario.Load("many-racks", "", "topology.racks_per_site = 32", "topology.servers_per_rack = 2",
 		`topology.uplink_rate = "25Gbit"`, `topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1 }`, `release.size = "60GB"`)
 	require.NoError(t, err)
-	measurements, err := Run(description, Options{Seed: 1, PieceScale: 64})
+	measurements, err := Run(description, Options{Seed: 1, PieceScale: 16})
 	require.NoError(t, err)
 	t.Log(measurements[0])
-	knownissue.ExpectFailure(t, "a large site whose ports are no faster than its uplinks takes over 1.2 floors", measurements[0].Floors > 1.2)
+	require.Less(t, measurements[0].Floors, 1.2)
+	require.Less(t, measurements[0].RackEgressCopies, 1.15)
+	require.Less(t, measurements[0].NodeCores, 0.5)
 }

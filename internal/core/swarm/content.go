@@ -113,7 +113,9 @@ func (n *Node) addPiece(c *content, piece int) {
 	c.unneeded.Set(uint(piece))
 	c.missingCount--
 	c.pieceInterval, c.progressAt = c.pieceInterval+(min(n.now.Sub(c.progressAt), n.Tuning.MaxDelay)-c.pieceInterval)/8, n.now
-	n.cancelFetches(func(f *fetch) bool { return f.Piece == piece && f.content == c })
+	if n.fetchCounts[piece] > 0 {
+		n.cancelFetches(func(f *fetch) bool { return f.Piece == piece && f.content == c })
+	}
 	n.forScheduler.addPiece(c, piece)
 	n.queueHave(c, piece)
 	if c.missingCount == 0 {

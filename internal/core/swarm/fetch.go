@@ -27,6 +27,9 @@ type fetch struct {
 }
 
 func (n *Node) findFetch(transfer Transfer) int {
+	if n.fetchCounts[transfer.Piece] == 0 {
+		return -1
+	}
 	return slices.IndexFunc(n.fetches, func(f *fetch) bool { return f.Piece == transfer.Piece && f.Transfer == transfer })
 }
 
@@ -41,6 +44,7 @@ func (n *Node) startFetch(c *content, piece int, source string, r *neighbor, que
 	}
 	c.unneeded.Set(uint(piece))
 	n.fetches = append(n.fetches, f)
+	n.fetchCounts[piece]++
 	n.actions = append(n.actions, FetchPiece{Transfer: f.Transfer, IsCrossRack: r == nil, QueueBudgetBytes: queueBudgetBytes})
 	return f
 }
@@ -82,6 +86,9 @@ func (n *Node) finishFetch(event FetchFinished) {
 	}
 	f := n.fetches[index]
 	n.fetches, n.needsPick = slices.Delete(n.fetches, index, index+1), true
+	if n.fetchCounts[f.Piece]--; n.fetchCounts[f.Piece] == 0 {
+		delete(n.fetchCounts, f.Piece)
+	}
 	switch {
 	case f.neighbor != nil:
 		n.updateNeighborHealth(f, event.Outcome)

@@ -58,9 +58,10 @@ type Node struct {
 	limitsPosition record.Position
 	contents       []*content // in order of addition
 	contentsByID   map[ContentID]*content
-	downloads      []*content // the incomplete contents, smallest first
-	fetches        []*fetch   // in order of issue
-	silenceCount   int        // checks that found a silent source since a lease last completed
+	downloads      []*content  // the incomplete contents, smallest first
+	fetches        []*fetch    // in order of issue
+	fetchCounts    map[int]int // by piece index, of any content
+	silenceCount   int         // checks that found a silent source since a lease last completed
 
 	neighborhood
 	picker
@@ -74,7 +75,7 @@ func NewNode(config Config) *Node {
 	if config.Tuning == nil {
 		config.Tuning = tuning.GetDefaults()
 	}
-	return &Node{Config: config, fleet: topology.NewFleet(nil, nil), routes: map[string]route{}, contentsByID: map[ContentID]*content{}}
+	return &Node{Config: config, fleet: topology.NewFleet(nil, nil), routes: map[string]route{}, contentsByID: map[ContentID]*content{}, fetchCounts: map[int]int{}}
 }
 
 // HandleEvent applies event. The returned slice is valid until the next call.

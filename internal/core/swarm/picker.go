@@ -8,9 +8,6 @@ import (
 	"rackswarm/internal/core/swarm/pieceset"
 )
 
-// maxExtraRequestCount bounds the requests in flight to all neighbors.
-const maxExtraRequestCount = 56
-
 // picker is the part of a Node that chooses the pieces to fetch from its neighbors.
 type picker struct {
 	needsPick      bool
@@ -38,7 +35,7 @@ func (n *Node) observeNeighborLatency(r *neighbor, latency time.Duration) {
 		*average += (latency - *average) / 8
 	}
 	if latency < n.Tuning.CongestedLatency {
-		n.extraRequestCount = min(n.extraRequestCount+1, maxExtraRequestCount)
+		n.extraRequestCount = min(n.extraRequestCount+1, n.Tuning.MaxExtraRequestCount)
 	} else {
 		n.extraRequestCount = n.extraRequestCount * 3 / 4
 	}

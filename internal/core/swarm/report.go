@@ -93,12 +93,12 @@ func (n *Node) expediteReport() {
 	leaseCount := 0
 	for _, f := range n.fetches {
 		if f.needsResult {
-			leaseCount++
+			if leaseCount++; leaseCount > len(n.results) {
+				return
+			}
 		}
 	}
-	if leaseCount <= len(n.results) {
-		n.reportAt = earliest
-	}
+	n.reportAt = earliest
 }
 
 func (n *Node) flushReport() {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -70,6 +71,14 @@ func (c *Candidates) ExcludeHeld(sets ...*bitset.BitSet) bool {
 // GetFirst returns the lowest candidate.
 func (c *Candidates) GetFirst() uint {
 	return uint(c.words[0].index*wordBits + bits.TrailingZeros64(c.words[0].mask))
+}
+
+// RemoveFirst drops the lowest candidate, and reports whether any remains.
+func (c *Candidates) RemoveFirst() bool {
+	if c.words[0].mask &= c.words[0].mask - 1; c.words[0].mask == 0 {
+		c.words = slices.Delete(c.words, 0, 1)
+	}
+	return len(c.words) > 0
 }
 
 // ChooseRandom returns any candidate, so that nodes that search at the same time choose different ones.

@@ -139,10 +139,9 @@ func (p *pass) hasIngressRoom(state *rackContent) bool {
 
 // leaseNewPiece leases to a rack a piece from a rack with unreplicated pieces, or from another site.
 func (p *pass) leaseNewPiece(state *rackContent) bool {
+	previousCount := state.coveredCount
 	isLeased := p.canImport(p.content, state) && (p.leaseFromRack(state, true) || p.acceptOffer(state))
-	if isLeased {
-		state.backlogPieceCount++
-	}
+	state.backlogPieceCount += int(state.coveredCount - previousCount)
 	return isLeased
 }
 
@@ -177,17 +176,30 @@ func (p *pass) leaseFromEligibleRack(state *rackContent, isEligible func(*rackCo
 		return isEligible(other) && p.hasPathRoom(state, supplier{rack: other.rack}) && (!other.isBlocked || p.canUseBlockedRack(state, other)) &&
 			!p.hasHealthierSupplier(state, other)
 	})
-	return t != nil && p.leasePiece(state, t)
+	if t == nil || !p.leasePiece(state, t) {
+		return false
+	}
+	p.extendBatch(t, func(next *transfer) { p.issueLease(state, next) })
+	return true
 }
 
 func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 	if t.importer = p.chooseImporter(state, t); t.importer == nil {
 		return false
 	}
+	p.issueLease(state, t)
+	return true
+}
+
+func (p *pass) issueLease(state *rackContent, t *transfer) {
 	p.startTransfer(t)
 	directive := p.getDirective(t.importer)
 	lease := t.encodeLease()
-	lease.QueueBudgetBytes = state.rack.computeLeaseBudget()
+	weight := 1.0
+	if p.isSibling(t.site) {
+		weight = p.Tuning.GroupBudgetGain
+	}
+	lease.QueueBudgetBytes = state.rack.computeLeaseBudget(weight)
 	directive.Leases = append(directive.Leases, lease)
 	if t.site != nil && slices.ContainsFunc(p.content.racks, func(other *rackContent) bool { return other.isBlocked }) {
 		p.probePieceCount++
@@ -196,11 +208,10 @@ func (p *pass) leasePiece(state *rackContent, t *transfer) bool {
 		p.covered.Set(t.piece)
 	}
 	p.advertised.Pieces.Set(t.piece)
-	return true
 }
 
 func (s *Scheduler) sumTransferBytes(isIncluded func(*transfer) bool) (byteCount float64) {
-	for _, t := range s.transfers {
+	for t := range s.transfers.iterateAll() {
 		if isIncluded(t) {
 			byteCount += t.expectedSize
 		}

@@ -33,7 +33,7 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 		state.isBlocked = (wasBlocked || (isSampleDue && !state.isUnusedSource())) && hasOtherCopy && !state.hasUnreplicatedPieces &&
 			slices.ContainsFunc(c.racks, func(waiter *rackContent) bool { return s.blocksRack(c, state, waiter) })
 		if state.isBlocked && !wasBlocked { // its transfers fill the windows of the waiters
-			s.cancelSlowImports(func(t *transfer) bool {
+			s.cancelSlowImports(0, func(t *transfer) bool {
 				return t.content == c && t.source != nil && t.source.rack == state.rack
 			})
 		}

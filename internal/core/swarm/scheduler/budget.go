@@ -91,8 +91,11 @@ func (b *queueBudget) applyRate(now time.Time, ingress *window, rate float64) {
 	}
 }
 
-// computeLeaseBudget returns one transfer's share of r's queue budget. The shares are
-// equal, so a link divides its rate among its flows by their numbers of transfers.
-func (r *rack) computeLeaseBudget() uint32 {
-	return uint32(min(max(r.budget.getBytes(&r.ingress)/r.ingress.computeSize(), 1), math.MaxInt32))
+// computeLeaseBudget returns weight shares of r's queue budget. A link divides its rate among its flows by their shares.
+func (r *rack) computeLeaseBudget(weight float64) uint32 {
+	shareCount := r.ingress.computeSize()
+	if r.groupImportCount > 0 {
+		shareCount = max(shareCount, float64(r.ingress.transferCount)+(r.ingress.tuning.GroupBudgetGain-1)*float64(r.groupImportCount))
+	}
+	return uint32(min(max(weight*r.budget.getBytes(&r.ingress)/shareCount, 1), math.MaxInt32))
 }

@@ -12,11 +12,12 @@ import (
 
 // A content is the site's state for one sequence of pieces.
 type content struct {
-	id         uint64
-	pieceCount uint
-	pieceBytes float64 // mean size
-	racks      []*rackContent
-	sites      []*siteContent // of the connected sites that share it
+	id           uint64
+	pieceCount   uint
+	pieceBytes   float64 // mean size
+	racks        []*rackContent
+	sites        []*siteContent // of the connected sites that share it
+	statesBySite map[*remoteSite]*siteContent
 
 	isActive     bool // a rack or a remote site needs pieces
 	isChanged    bool // since the last pass
@@ -30,7 +31,8 @@ type content struct {
 type receiver struct {
 	*pieceset.Holding
 
-	pending      *bitset.BitSet // leased or offered
+	pending      *bitset.BitSet     // leased or offered
+	transfers    map[uint]*transfer // of the pending pieces
 	sourceCounts flowCounts
 	paths        map[supplier]*path // into a rack
 	expectedSize float64            // moving average of the wire bytes of a piece
@@ -39,6 +41,9 @@ type receiver struct {
 	// hasOtherSources is set once a remote site has had pieces that this site lacked.
 	hasOtherSources bool
 
+	deferred    *bitset.BitSet // caches getDeferredPieces
+	deferralKey deferralKey
+
 	// Computed in each pass.
 	coveredCount uint // of Pieces and pending
 	firstMissing uint
@@ -46,11 +51,10 @@ type receiver struct {
 }
 
 func newReceiver(c *content, holding *pieceset.Holding) receiver {
-	return receiver{Holding: holding, sourceCounts: flowCounts{}, paths: map[supplier]*path{}, pending: bitset.New(c.pieceCount), expectedSize: c.pieceBytes}
-}
-
-func (r *receiver) getCoveredWord(index int) uint64 {
-	return r.Pieces.Words()[index] | r.pending.Words()[index]
+	return receiver{
+		Holding: holding, sourceCounts: flowCounts{}, paths: map[supplier]*path{},
+		pending: bitset.New(c.pieceCount), transfers: map[uint]*transfer{}, expectedSize: c.pieceBytes,
+	}
 }
 
 func (r *receiver) updateProgress() {
@@ -111,7 +115,7 @@ func (s *Scheduler) addContent(reporter *member, entry *swarmpb.Holdings) *conte
 		return nil
 	}
 	c = &content{id: id, pieceCount: count, pieceBytes: max(float64(entry.GetSizeBytes())/float64(count), 1), scratch: bitset.New(count)}
-	c.demand = newDemand(s.now, count)
+	c.demand, c.statesBySite = newDemand(s.now, count), map[*remoteSite]*siteContent{}
 	s.contents, s.contentsByID[id] = append(s.contents, c), c
 	for _, site := range s.remoteSites {
 		s.linkSiteContent(site, c)
@@ -187,6 +191,7 @@ func (s *Scheduler) checkContents() {
 				state.isStale = state.isStale || state.hasUnresolvedSuspect
 			}
 			s.checkBlockedRacks(c)
+			c.stripeClock.advanceSamples(s.now, s.Tuning.StripeTimeout, c.covered)
 		}
 		s.checkDemand(c)
 	}

@@ -31,14 +31,15 @@ type demand struct {
 	downloadingRank int // highest BaseRank of a downloading rack
 
 	stallDetector
-	bypass bypass
+	bypass      bypass
+	stripeClock stripeClock
 }
 
 func newDemand(now time.Time, pieceCount uint) demand {
 	newSet := func() *bitset.BitSet { return bitset.New(pieceCount) }
 	return demand{
 		advertised: pieceset.Holding{Pieces: newSet()}, covered: newSet(), unique: newSet(), stallDetector: stallDetector{importExpectedAt: now},
-		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{pieceCount: pieceCount},
+		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{pieceCount: pieceCount}, stripeClock: stripeClock{overdue: newSet(), recent: newSet()},
 	}
 }
 
@@ -90,32 +91,38 @@ func (s *Scheduler) updateDemand(c *content) {
 }
 
 func (c *content) updateCoverage() {
-	covered, unique := c.covered.Words(), c.unique.Words()
-	for index := range covered {
-		var once, twice, needed uint64
-		for _, state := range c.racks {
-			word := state.getCoveredWord(index)
-			if !state.hasUnreplicatedPieces && c.canRelay(state) {
-				once, twice = once|word, twice|once&word
-			}
-			if !state.hasUnreplicatedPieces && state.IsDownloading {
-				needed |= ^state.Pieces.Words()[index]
+	once, twice, needed := c.covered.ClearAll().Words(), c.unique.ClearAll().Words(), c.scratch.ClearAll().Words()
+	for _, state := range c.racks {
+		held, pending := state.Pieces.Words(), state.pending.Words()
+		if !state.hasUnreplicatedPieces && c.canRelay(state) {
+			for index, word := range held {
+				word |= pending[index]
+				once[index], twice[index] = once[index]|word, twice[index]|once[index]&word
 			}
 		}
-		for _, state := range c.sites {
-			if state.OfferLimit > 0 {
-				needed |= ^state.getCoveredWord(index)
+		if !state.hasUnreplicatedPieces && state.IsDownloading {
+			for index, word := range held {
+				needed[index] |= ^word
 			}
 		}
-		covered[index], unique[index] = once, once&^twice&needed
+	}
+	for _, state := range c.sites {
+		if pending := state.pending.Words(); state.OfferLimit > 0 {
+			for index, word := range state.Pieces.Words() {
+				needed[index] |= ^(word | pending[index])
+			}
+		}
+	}
+	for index, word := range once {
+		twice[index] = word &^ twice[index] & needed[index]
 	}
 }
 
 // requestMissingPieces withdraws from the advertisement what a rack lacks and the site does not cover.
 func (d *demand) requestMissingPieces(state *rackContent) {
-	unneeded := d.advertised.Pieces.Words()
+	unneeded, held, pending := d.advertised.Pieces.Words(), state.Pieces.Words(), state.pending.Words()
 	for index, expected := range d.covered.Words() {
-		unneeded[index] &= expected | state.getCoveredWord(index)
+		unneeded[index] &= expected | held[index] | pending[index]
 	}
 }
 

@@ -15,6 +15,9 @@ const (
 // gatewayShareGain lets a gateway exceed an equal share of its rack's transfers, so that flows seldom move.
 const gatewayShareGain = 1.25
 
+// minFlowsPerBusyPort is the flows per importer from which its port may be the limit.
+const minFlowsPerBusyPort = 4
+
 // getGatewayCount returns how many members of r import, and how many supply other racks.
 func (r *rack) getGatewayCount() int { return int(r.flowCount) }
 
@@ -80,10 +83,15 @@ func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	if p.isUrgent { // a connection delivers in order
 		flowShare = 1
 	}
+	// The importer of a new piece sends it to every other rack, which can fill one port of a small rack.
+	balancesPorts := float64(len(state.importers)*minFlowsPerBusyPort) <= state.rack.flowCount && t.isNewToSite()
 	var best *member
 	var lowestCost gatewayCost
 	for _, h := range state.importers {
 		cost := computeGatewayCost(&h.imports, h.importCounts, t.sourceName, gatewayShareGain*windowSize/float64(len(state.importers)), flowShare)
+		if balancesPorts {
+			cost.excessCount = h.uploads.transferCount + h.imports.transferCount + h.newImportCount*len(p.content.racks)
+		}
 		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
 			best, lowestCost = h.member, cost
 		}

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"rackswarm/internal/format/topology"
@@ -74,7 +73,7 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 	for siteName, relays := range relaysBySite {
 		slices.SortFunc(relays, func(a, b *siteContent) int { return cmp.Compare(a.site.name, b.site.name) })
 		if siteName == s.Self.Site {
-			s.chooseSiblings(relays)
+			s.chooseSiblings(c, relays)
 		} else {
 			relays[ComputeRank(s.Self.Site)>>32%uint64(len(relays))].isNearest = true
 		}
@@ -85,15 +84,9 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 	}
 }
 
-// chooseSiblings takes the sorted relays at geometrically growing distances after this group, from 1.
-// So the graph is connected, its paths are short, and each group supplies as many groups as supply it.
-func (s *Scheduler) chooseSiblings(relays []*siteContent) {
-	nextIndex, _ := slices.BinarySearchFunc(relays, s.groupName, func(state *siteContent, name string) int { return cmp.Compare(state.site.name, name) })
-	distance := 0
-	for slot := range s.Tuning.SourceGroupCount {
-		distance = max(distance+1, int(math.Round(math.Pow(float64(len(relays)+1), float64(slot)/float64(s.Tuning.SourceGroupCount)))))
-		relays[(nextIndex+distance-1)%len(relays)].isNearest = true
-	}
+// isSibling reports whether group, which may be nil, is another group of this site.
+func (s *Scheduler) isSibling(group *remoteSite) bool {
+	return group != nil && group.siteName == s.Self.Site
 }
 
 func (site *remoteSite) isWholeSite() bool { return site.name == site.siteName }

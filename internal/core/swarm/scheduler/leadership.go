@@ -76,9 +76,9 @@ func (s *Scheduler) checkOwnUplink() {
 	// A new scheduler imports some pieces again, so an uplink that is merely slower than the others keeps this one.
 	minQueueSeconds := minBudgetBytes * s.Tuning.StallTimeout.Seconds() / max(countNewBytes(self.rack), 1)
 	delaysReports := max(self.rack.ingress.queueDelay.Seconds(), minQueueSeconds) > s.Tuning.BatchInterval.Seconds()
-	if index >= 0 && delaysReports && slices.ContainsFunc(s.transfers, func(t *transfer) bool {
+	if index >= 0 && delaysReports && s.sumTransferBytes(func(t *transfer) bool {
 		return t.importer != nil && t.importer.rack == self.rack && s.now.Sub(t.startedAt) > s.Tuning.OverdueTime
-	}) {
+	}) > 0 {
 		s.getDirective(s.standbys[index]).ShouldTakeOver = true
 	}
 	for _, r := range s.racks {

@@ -28,6 +28,7 @@ type member struct {
 	imports, uploads port
 	importDelay      time.Duration // from the start of its latest lease until that completed or was late
 	importCounts     flowCounts
+	newImportCount   int // running imports of pieces that are new to the site
 
 	isResponsive    bool
 	silentAt        time.Time // when it stops being responsive
@@ -97,7 +98,7 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 		s.updateSuspects(m.rack) // one of its downloads may have started or ended
 	}
 	for _, result := range report.GetResults() {
-		s.handleResult(result, func(t *transfer) bool { return t.importer == m })
+		s.handleResult(result, m, nil)
 	}
 	if have.GetIsSnapshot() {
 		m.rack.ingress.adoptCapacity(float64(report.GetCapacityBytesPerSecond()))
@@ -152,7 +153,7 @@ func (s *Scheduler) updateSuspects(r *rack) {
 		}
 		if m.suspectedAt.IsZero() {
 			m.suspectedAt = s.now
-			for _, t := range s.transfers {
+			for t := range s.transfers.iterateAll() {
 				if t.importer == m || t.source == m {
 					s.markLate(t, swarmpb.Status_STATUS_DECLINED)
 				}

@@ -23,15 +23,20 @@ func (p *pass) makeOffer(state *siteContent) bool {
 	if state.waitingCount >= min(state.OfferLimit, MaxWindow) {
 		return false
 	}
-	t := p.chooseSource(&state.receiver, func(*rackContent) bool { return true })
+	t := p.chooseSource(&state.receiver, func(source *rackContent) bool { return !p.isReservedSeed(source, state) })
 	if t == nil {
 		return false
 	}
 	t.site = state.site
-	p.startTransfer(t)
-	state.waitingCount++
-	update := state.site.getUpdate()
-	update.Offers = append(update.Offers, &swarmpb.Offer{Lease: t.encodeLease(), HasCloserHolder: t.hasCloserHolder})
+	sendOffer := func(t *transfer) {
+		p.startTransfer(t)
+		state.waitingCount++
+		update := state.site.getUpdate()
+		update.Offers = append(update.Offers, &swarmpb.Offer{Lease: t.encodeLease(), HasCloserHolder: t.hasCloserHolder})
+	}
+	if sendOffer(t); state.waitingCount+computeBatchSize(MaxWindow) <= min(state.OfferLimit, MaxWindow) {
+		p.extendBatch(t, sendOffer)
+	}
 	return true
 }
 
@@ -68,13 +73,22 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 		return false
 	}
 	offer := best.offers[bestIndex]
-	isLeased := p.leasePiece(state, &transfer{
+	first := &transfer{
 		content: p.content, receiver: &state.receiver, piece: offer.piece, sourceName: offer.sourceName, site: best.site, hasCloserHolder: offer.hasCloserHolder,
-	})
-	if isLeased {
-		best.offers = slices.Delete(best.offers, bestIndex, bestIndex+1)
 	}
-	return isLeased
+	if !p.leasePiece(state, first) {
+		return false
+	}
+	endIndex := bestIndex + 1
+	for _, next := range best.offers[endIndex:min(bestIndex+computeBatchSize(state.rack.ingress.computeSize()), len(best.offers))] {
+		if next.sourceName != offer.sourceName || !p.needsPiece(state, next.piece) || !p.canExtendBatch(first, next.piece) {
+			break
+		}
+		p.issueLease(state, first.copyForPiece(next.piece))
+		endIndex++
+	}
+	best.offers = slices.Delete(best.offers, bestIndex, endIndex)
+	return true
 }
 
 // chooseOffer returns the site and the index of the best offer for state's rack, or nil.
@@ -157,7 +171,10 @@ func (s *Scheduler) requestOffers(c *content) {
 				state.requestedCount = 1
 			}
 		}
-		state.hasRequestedOffers = state.hasRequestedOffers || state.requestedCount > 0 || state.OfferLimit > 0
+		if state.requestedCount > 0 || state.OfferLimit > 0 {
+			state.offersRequestedAt = s.now
+		}
+		state.hasRequestedOffers = s.now.Sub(state.offersRequestedAt) < s.Tuning.SessionTimeout
 	}
 }
 

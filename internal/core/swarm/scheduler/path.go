@@ -87,7 +87,10 @@ func (s *Scheduler) hasSlowIngress(c *content, state *rackContent) bool {
 	isSlow := false
 	for _, remote := range c.sites {
 		from := supplier{site: remote.site}
-		own := state.getPath(from)
+		own := state.paths[from]
+		if own == nil {
+			continue
+		}
 		isOutpaced := slices.ContainsFunc(c.racks, func(other *rackContent) bool {
 			reference := other.getPath(from)
 			maxLatency := tuning.ScaleDuration(max(reference.latency, s.Tuning.MinQueueTime), s.Tuning.LateFactor)
@@ -176,7 +179,8 @@ func (c *content) canSupply(remote *siteContent, piece uint) bool {
 // cancelOverdueImports cancels the leases that another path would have completed long ago.
 // The timeout of a lease follows its own path, so it never ends one that is always slow.
 func (s *Scheduler) cancelOverdueImports() {
-	s.cancelSlowImports(func(t *transfer) bool {
+	minAge := tuning.ScaleDuration(s.Tuning.MinQueueTime, s.Tuning.LateFactor)
+	s.cancelSlowImports(minAge, func(t *transfer) bool {
 		return slices.ContainsFunc(t.content.racks, func(waiter *rackContent) bool { return s.hasFasterPath(waiter, t) })
 	})
 }
@@ -199,15 +203,14 @@ func (s *Scheduler) cancelExcessImports() {
 	}
 }
 
-// cancelSlowImports cancels the leases that isSlow selects, and backs off their paths.
-func (s *Scheduler) cancelSlowImports(isSlow func(*transfer) bool) {
-	s.cancelTransfers(func(t *transfer) bool {
-		isCancelled := t.importer != nil && isSlow(t)
-		if isCancelled {
+// cancelSlowImports cancels the leases of at least minAge that isSlow selects, and backs off their paths.
+func (s *Scheduler) cancelSlowImports(minAge time.Duration, isSlow func(*transfer) bool) {
+	for t := range s.transfers.iterateUntil(s.now.Add(-minAge)) {
+		if t.importer != nil && isSlow(t) {
 			t.path.addFailure(s.now, t.startedAt, s.Tuning)
+			s.cancelTransfer(t)
 		}
-		return isCancelled
-	})
+	}
 }
 
 // hasFasterPath reports whether waiter depends on the lease t, and could have imported its piece several times meanwhile.

@@ -54,8 +54,10 @@ type siteContent struct {
 	offers             []waitingOffer // from it
 	requestedCount     int            // the offer limit that it gets
 	isNearest          bool
-	isPermitted        bool // it is in this site, or this group is the entry group
-	hasRequestedOffers bool // either end has, at any time
+	otherStripes       uint8 // that this group gets from other groups
+	isPermitted        bool  // it is in this site, or this group is the entry group
+	hasRequestedOffers bool  // either end has, recently
+	offersRequestedAt  time.Time
 }
 
 // isSuspended reports whether the site neither has nor downloads the whole content.
@@ -63,14 +65,7 @@ func (state *siteContent) isSuspended() bool {
 	return !state.IsDownloading && !state.HasSeed && !state.Pieces.All()
 }
 
-func (c *content) findSite(site *remoteSite) *siteContent {
-	for _, state := range c.sites {
-		if state.site == site {
-			return state
-		}
-	}
-	return nil
-}
+func (c *content) findSite(site *remoteSite) *siteContent { return c.statesBySite[site] }
 
 // linkSiteContent makes c.sites agree with site's inventory.
 func (s *Scheduler) linkSiteContent(site *remoteSite, c *content) {
@@ -79,16 +74,18 @@ func (s *Scheduler) linkSiteContent(site *remoteSite, c *content) {
 	case holding != nil && state != nil:
 		state.Holding = holding
 	case holding != nil:
-		c.sites = append(c.sites, &siteContent{receiver: newReceiver(c, holding), site: site})
+		state = &siteContent{receiver: newReceiver(c, holding), site: site}
+		c.sites, c.statesBySite[site] = append(c.sites, state), state
 	case state != nil:
 		s.cancelTransfers(func(t *transfer) bool { return t.receiver == &state.receiver })
 		c.sites = slices.DeleteFunc(c.sites, func(other *siteContent) bool { return other == state })
+		delete(c.statesBySite, site)
 	}
 }
 
 func (s *Scheduler) rebuildRemoteSites() {
 	previous := s.remoteSites
-	s.remoteSites = nil
+	s.remoteSites, s.sitesByRack = nil, map[topology.Location]*remoteSite{}
 	for _, siteName := range s.Fleet.ListSites() {
 		for _, group := range ListGroups(s.Fleet, siteName, s.Tuning.MaxGroupRackCount) {
 			if group.Name == s.Self.Site || slices.Contains(group.Racks, s.Self.Location) {
@@ -101,6 +98,9 @@ func (s *Scheduler) rebuildRemoteSites() {
 				previous = slices.Delete(previous, index, index+1)
 			}
 			site.racks, s.remoteSites = group.Racks, append(s.remoteSites, site)
+			for _, location := range group.Racks {
+				s.sitesByRack[location] = site
+			}
 		}
 	}
 	for _, site := range previous {
@@ -134,12 +134,7 @@ func (site *remoteSite) countFreeSlots(now time.Time) int {
 // findRemoteSite returns nil unless peer is a member of another site.
 func (s *Scheduler) findRemoteSite(peer string) *remoteSite {
 	node, _ := s.Fleet.FindMember(peer)
-	for _, site := range s.remoteSites {
-		if site.siteName == node.Site && slices.Contains(site.racks, node.Location) {
-			return site
-		}
-	}
-	return nil
+	return s.sitesByRack[node.Location]
 }
 
 // findSiteByName returns the first remote group of the site called name, or nil.
@@ -205,7 +200,7 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 		}
 	}
 	for _, result := range update.GetResults() {
-		s.handleResult(result, func(t *transfer) bool { return t.site == site && t.importer == nil })
+		s.handleResult(result, nil, site)
 	}
 	s.chargeRemotePermits(update.GetPermits())
 	for _, offer := range update.GetOffers() {
@@ -329,11 +324,14 @@ func (site *remoteSite) advertiseContent(c *content, needsProgress bool) {
 		current.Pieces = sent.Pieces
 	}
 	current.OfferLimit, current.IsSeedExhausted = site.getRequestedCount(c), c.isSeedExhausted(site)
+	if current.OfferLimit > 0 && !c.isStalled {
+		current.DeferredStripes = c.findSite(site).otherStripes
+	}
 	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.HasSeed != current.HasSeed ||
 		!slices.Equal(sent.SourceSites, current.SourceSites) {
 		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
 	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount ||
-		sent.IsSeedExhausted != current.IsSeedExhausted {
+		sent.IsSeedExhausted != current.IsSeedExhausted || sent.DeferredStripes != current.DeferredStripes {
 		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))
 		entry.RemovedRuns = pieceset.Encode(sent.Pieces.Difference(current.Pieces).EachSet())
 		site.addHoldings(entry)

@@ -72,9 +72,10 @@ type Scheduler struct {
 	members      map[string]*member
 	racks        []*rack
 	remoteSites  []*remoteSite
+	sitesByRack  map[topology.Location]*remoteSite
 	contents     []*content // in order of arrival
 	contentsByID map[uint64]*content
-	transfers    []*transfer // in order of issue
+	transfers    transferList
 
 	permitQueue []*member // with permit requests, the least recently served first
 	// remoteEgress paces this site's share of the egress cap of the racks in other sites, for permits.
@@ -127,7 +128,7 @@ func (s *Scheduler) ExtendDeadlines(stall time.Duration) {
 	for _, site := range s.remoteSites {
 		site.silentAt = site.silentAt.Add(stall)
 	}
-	for _, t := range s.transfers {
+	for t := range s.transfers.iterateAll() {
 		t.startedAt = t.startedAt.Add(stall)
 	}
 }
@@ -189,7 +190,7 @@ func (s *Scheduler) runPass() {
 			}
 		}
 	}
-	s.isActive = len(active) > 0 || len(s.transfers) > 0 || len(s.permitQueue) > 0 || s.now.Before(s.activeUntil)
+	s.isActive = len(active) > 0 || s.transfers.count > 0 || len(s.permitQueue) > 0 || s.now.Before(s.activeUntil)
 	slices.SortStableFunc(active, func(a, b *content) int { return cmp.Compare(a.missingBytes, b.missingBytes) })
 	for _, c := range active {
 		if !s.isAwaitingLeader() {

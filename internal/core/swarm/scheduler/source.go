@@ -93,7 +93,10 @@ func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bo
 // collectCandidates reports whether source has any piece for r. A source without the
 // delta base of r sends only what r cannot get from a holder of a closer base.
 func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool {
-	excluded := append(make([]*bitset.BitSet, 0, 3), r.Pieces, r.pending)
+	excluded := append(make([]*bitset.BitSet, 0, 4), r.Pieces, r.pending)
+	if r.DeferredStripes != 0 && source.rack.computeExportLoad() >= p.Tuning.IdleQuotaShare {
+		excluded = append(excluded, p.getDeferredPieces(r))
+	}
 	if r.BaseRank > source.BaseRank && !p.acceptsAnySource() {
 		excluded = append(excluded, p.getPiecesAboveRank(r, source.BaseRank))
 	}

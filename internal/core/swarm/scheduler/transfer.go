@@ -21,10 +21,13 @@ type transfer struct {
 	path       *path       // nil for an offer
 	// hasCloserHolder is set if a holder of a closer delta base than the source's has the piece too.
 	hasCloserHolder bool
+	wasNewToSite    bool // when the lease started
 
 	windows      []*window // for a lease, the ingress of its rack is first
 	expectedSize float64   // charged to each of windows
 	startedAt    time.Time
+	slotIndex    int        // in the transferList
+	windowArray  [3]*window // backs windows
 	// lateAt is zero until the transfer is late. It then occupies no window, but may still complete.
 	lateAt time.Time
 }
@@ -43,11 +46,18 @@ func (t *transfer) hasSuspectedEnd() bool {
 
 // startTransfer charges t to the resources of this site on its path.
 func (s *Scheduler) startTransfer(t *transfer) {
+	t.windows = t.windowArray[:0]
 	if t.importer != nil {
 		t.windows = append(t.windows, &t.importer.rack.ingress)
 		t.path = t.receiver.getPath(t.getSupplier())
 		t.path.addTransfer(s.now)
+		if s.isSibling(t.site) {
+			t.importer.rack.groupImportCount++
+		}
 		t.importer.imports.transferCount++
+		if t.wasNewToSite = t.isNewToSite(); t.wasNewToSite {
+			t.importer.newImportCount++
+		}
 		t.importer.importCounts[t.sourceName]++
 		if t.site != nil {
 			t.windows = append(t.windows, t.site.listRouteWindows()...)
@@ -67,9 +77,8 @@ func (s *Scheduler) startTransfer(t *transfer) {
 		}
 	}
 	t.receiver.sourceCounts[t.sourceName]++
-	t.receiver.pending.Set(t.piece)
 	t.receiver.coveredCount, t.receiver.isIdle = t.receiver.coveredCount+1, false
-	s.transfers = append(s.transfers, t)
+	s.transfers.addTransfer(t)
 }
 
 // adoptLeases takes on the running leases that m's snapshot lists and this
@@ -92,15 +101,29 @@ func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
 	}
 }
 
-// handleResult ends the transfer that result names, if its sender owns it.
-func (s *Scheduler) handleResult(result *swarmpb.Result, isOwner func(*transfer) bool) {
+// findTransfer returns the transfer of piece into the rack of importer or, if that is nil, into site.
+func (c *content) findTransfer(piece uint, importer *member, site *remoteSite) *transfer {
+	if importer != nil {
+		if state := c.findRack(importer.rack); state != nil {
+			return state.transfers[piece]
+		}
+	} else if state := c.findSite(site); state != nil {
+		return state.transfers[piece]
+	}
+	return nil
+}
+
+// handleResult ends the transfer that result names, if it is a lease of importer or, with a nil importer, an offer to site.
+func (s *Scheduler) handleResult(result *swarmpb.Result, importer *member, site *remoteSite) {
 	lease := result.GetLease()
-	index := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.matchesLease(lease) && isOwner(t) })
-	if index < 0 {
+	var t *transfer
+	if c := s.contentsByID[lease.GetContent()]; c != nil {
+		t = c.findTransfer(uint(lease.GetPiece()), importer, site)
+	}
+	if t == nil || t.importer != importer || !t.matchesLease(lease) {
 		return
 	}
-	t := s.transfers[index]
-	s.transfers = slices.Delete(s.transfers, index, index+1)
+	s.transfers.removeTransfer(t)
 	answer := &swarmpb.Result{Lease: lease, Status: result.GetStatus(), WireBytes: result.GetWireBytes(), QueueDelayUs: result.GetQueueDelayUs()}
 	if result.GetStatus() == swarmpb.Status_STATUS_STORED {
 		answer.TargetLatencyMs = EncodeDuration(s.recordCompletion(t, result))
@@ -112,7 +135,6 @@ func (s *Scheduler) handleResult(result *swarmpb.Result, isOwner func(*transfer)
 		}
 	}
 	s.releaseTransfer(t, answer)
-	t.receiver.pending.Clear(t.piece)
 }
 
 // recordCompletion updates the measurements of t's path. It returns the latency that the source's windows should allow for.
@@ -183,7 +205,13 @@ func (s *Scheduler) releaseTransfer(t *transfer, result *swarmpb.Result) {
 	}
 	if t.importer != nil {
 		t.path.removeTransfer(s.now)
+		if s.isSibling(t.site) {
+			t.importer.rack.groupImportCount--
+		}
 		t.importer.imports.transferCount--
+		if t.wasNewToSite {
+			t.importer.newImportCount--
+		}
 		t.importer.importCounts[t.sourceName]--
 	}
 	status := result.GetStatus()
@@ -219,21 +247,23 @@ func (s *Scheduler) markLate(t *transfer, status swarmpb.Status) {
 
 // cancelTransfers ends the transfers that shouldCancel selects, and tells their importers.
 func (s *Scheduler) cancelTransfers(shouldCancel func(*transfer) bool) {
-	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
-		if !shouldCancel(t) {
-			return false
+	for t := range s.transfers.iterateAll() {
+		if shouldCancel(t) {
+			s.cancelTransfer(t)
 		}
-		lease := t.encodeLease()
-		s.releaseTransfer(t, &swarmpb.Result{Lease: lease, Status: swarmpb.Status_STATUS_DECLINED})
-		t.receiver.pending.Clear(t.piece)
-		if t.importer != nil {
-			directive := s.getDirective(t.importer)
-			// A member applies cancellations first, so it must not get a lease with its own.
-			directive.Leases = slices.DeleteFunc(directive.Leases, t.matchesLease)
-			directive.CancelledLeases = append(directive.CancelledLeases, lease)
-		}
-		return true
-	})
+	}
+}
+
+func (s *Scheduler) cancelTransfer(t *transfer) {
+	lease := t.encodeLease()
+	s.releaseTransfer(t, &swarmpb.Result{Lease: lease, Status: swarmpb.Status_STATUS_DECLINED})
+	s.transfers.removeTransfer(t)
+	if t.importer != nil {
+		directive := s.getDirective(t.importer)
+		// A member applies cancellations first, so it must not get a lease with its own.
+		directive.Leases = slices.DeleteFunc(directive.Leases, t.matchesLease)
+		directive.CancelledLeases = append(directive.CancelledLeases, lease)
+	}
 }
 
 // computeTimeout returns the age at which t is late.
@@ -256,7 +286,8 @@ func (s *Scheduler) computeTimeout(t *transfer) time.Duration {
 
 // checkTransfers frees the windows of late transfers, and cancels those that their racks cannot wait for.
 func (s *Scheduler) checkTransfers() {
-	for _, t := range s.transfers {
+	s.transfers.compactSlots()
+	for t := range s.transfers.iterateUntil(s.now.Add(-tuning.ScaleDuration(s.Tuning.MinQueueTime, s.Tuning.LateFactor/2))) {
 		if s.now.Sub(t.startedAt) > s.computeTimeout(t) {
 			status := swarmpb.Status_STATUS_INTERRUPTED
 			if t.importer == nil {

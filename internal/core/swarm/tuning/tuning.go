@@ -25,6 +25,8 @@ type Parameters struct {
 	CatchUpGain float64
 	// SharedQuotaShare is the share of a rack's export quota that receivers with other sources may fill.
 	SharedQuotaShare float64
+	// GroupBudgetGain is the weight in the queue budget of an import from another group of the site, for which many racks wait.
+	GroupBudgetGain float64
 	// WindowReserve is the number of transfers that a window admits beyond its measured rate.
 	WindowReserve float64
 	// InitialWindow is the number of transfers that a rack imports before its rate is known.
@@ -56,6 +58,10 @@ type Parameters struct {
 	// OverdueTime is how long a rack waits for a piece that a blocked rack
 	// of its site has, before the site imports it again.
 	OverdueTime time.Duration
+	// A group offers a piece outside the tree of its stripe once it has had it for between one and two
+	// times StripeTimeout, or from a rack that uses less than IdleQuotaShare of its export quota.
+	StripeTimeout  time.Duration
+	IdleQuotaShare float64
 	// StallTimeout is how long a site at first waits without any import before it asks every site.
 	StallTimeout time.Duration
 	// QuietPeriod and ReadyTimeout bound how long a rack waits for its members to
@@ -107,8 +113,6 @@ type Parameters struct {
 
 	// MaxGroupRackCount is the most racks that one scheduler serves. A larger site is split into groups.
 	MaxGroupRackCount int
-	// SourceGroupCount is from how many groups of its site a group imports.
-	SourceGroupCount int
 	// StandbyCount is how many members are ready to succeed a scheduler.
 	StandbyCount int
 	// ElectionTimeout is how long any other member waits for the scheduler.
@@ -123,6 +127,8 @@ type Parameters struct {
 	EndgamePieceCount int
 	// MinRequestCount is how many requests a node keeps in flight however slow they are.
 	MinRequestCount int
+	// MaxExtraRequestCount is how many more it keeps in flight while they are fast.
+	MaxExtraRequestCount int
 	// CongestedLatency is the latency above which a node sends fewer requests.
 	CongestedLatency time.Duration
 }
@@ -138,6 +144,7 @@ func GetDefaults() *Parameters {
 		CatchUpGain:      1.4,
 		SharedQuotaShare: 0.8,
 		PathGain:         1.6,
+		GroupBudgetGain:  4,
 		WindowReserve:    2,
 		InitialWindow:    6,
 		RateTimeConstant: 300 * time.Millisecond,
@@ -153,9 +160,12 @@ func GetDefaults() *Parameters {
 		FlowBudgetBytes:           32 << 10,
 		OfferLeadTime:             250 * time.Millisecond,
 		OverdueTime:               time.Second,
-		StallTimeout:              3 * time.Second,
-		QuietPeriod:               100 * time.Millisecond,
-		ReadyTimeout:              600 * time.Millisecond,
+		StripeTimeout:             time.Second,
+		IdleQuotaShare:            0.1,
+
+		StallTimeout: 3 * time.Second,
+		QuietPeriod:  100 * time.Millisecond,
+		ReadyTimeout: 600 * time.Millisecond,
 
 		ProgressTimeout:     2 * time.Second,
 		LateFactor:          4,
@@ -179,15 +189,15 @@ func GetDefaults() *Parameters {
 		RetryInterval:     500 * time.Millisecond,
 
 		MaxGroupRackCount: 12,
-		SourceGroupCount:  6,
 		StandbyCount:      3,
 		ElectionTimeout:   2 * time.Second,
 
-		NeighborCount:     4,
-		HaveInterval:      150 * time.Millisecond,
-		EndgamePieceCount: 48,
-		MinRequestCount:   8,
-		CongestedLatency:  120 * time.Millisecond,
+		NeighborCount:        4,
+		HaveInterval:         150 * time.Millisecond,
+		EndgamePieceCount:    48,
+		MinRequestCount:      8,
+		MaxExtraRequestCount: 56,
+		CongestedLatency:     120 * time.Millisecond,
 	}
 }
 
