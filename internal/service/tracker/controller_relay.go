@@ -126,6 +126,9 @@ func (t *Tracker) storeRelayedReports(statuses []*trackerpb.NodeStatus) {
 				relayed.activations[index].healthySince = relayed.receivedAt.Add(-time.Duration(milliseconds) * time.Millisecond)
 			}
 		}
+		if t.reserveReport(relayed, reportHolder{name: name}, reportSize{}.withParts(nil, relayed.details, nil)) != nil {
+			continue
+		}
 		t.controller.relayedReports[name] = &relayedReport{member: status.GetMember(), report: relayed, relayedAt: now}
 		t.controller.passRequests.Notify()
 	}

@@ -32,7 +32,9 @@ func (t *Tracker) loadState() error {
 	}
 	t.hasMembership = len(t.replica.ListMembers()) > 0
 	for _, saved := range file.GetReports() {
-		t.getOrCreateNode(saved.GetName()).lastReport = &report{details: saved.GetDetails(), progress: saved.GetProgress(), activations: decodeActivations(saved.GetDetails(), nil, time.Time{})}
+		loaded := &report{details: saved.GetDetails(), progress: saved.GetProgress(), activations: decodeActivations(saved.GetDetails(), nil, time.Time{})}
+		t.getOrCreateNode(saved.GetName()).lastReport = loaded
+		_ = t.reserveReport(loaded, reportHolder{name: saved.GetName()}, reportSize{}.withParts(nil, loaded.details, loaded.progress)) // It discards what does not fit.
 	}
 	t.observation.links.decode(&file)
 	return nil

@@ -60,6 +60,7 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	defer t.mutex.Unlock()
 	t.reconcileUploads(now)
 	t.reconcileAdmissions(now)
+	t.releaseReplacedReports(nil)
 	hasContestedName := false
 	for name, known := range t.nodes {
 		if _, isMember := t.replica.FindMember(name); !isMember && len(known.sessions) == 0 {

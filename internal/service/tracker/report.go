@@ -28,6 +28,8 @@ type report struct {
 	probeNumber uint64
 	activations []activationReport // in the order of details.Channels
 	rates       []releaseRate      // in the order of progress.VerifiedBytes
+	size        reportSize
+	isDiscarded bool // by discardReport
 }
 
 // releaseRate measures the verified bytes of one release.

@@ -45,6 +45,7 @@ type session struct {
 	// hasNewName is set if the membership lacked the name at the admission.
 	hasNewName bool
 	openedAt   time.Time
+	isOpen     bool // handleHello has accepted it
 	close      context.CancelFunc
 	wake       wakeup.Signal // signals the writer
 
@@ -176,9 +177,12 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 		// A reconnection does not restart a bake.
 		opened.report.activations = omitHealthyTime(known.lastReport.activations, now.Sub(known.lastReport.receivedAt))
 	}
-	t.applyReport(opened, message, now)
+	if err := t.applyReport(opened, message, now); err != nil {
+		return nil, err
+	}
 	isAdmitted, err := t.tryAdmission(opened, now)
-	if err != nil {
+	if opened.isOpen = err == nil; err != nil {
+		t.reportBudget.detachSession(opened)
 		return nil, err
 	}
 	if !isAdmitted {
@@ -194,6 +198,7 @@ func (t *Tracker) closeSession(closed *session) {
 	t.lockForSession(closed)
 	defer t.mutex.Unlock()
 	t.sessionCount--
+	t.reportBudget.detachSession(closed)
 	isClosed := func(other *session) bool { return other == closed }
 	if t.unadmitted = slices.DeleteFunc(t.unadmitted, isClosed); closed.node != nil {
 		closed.node.sessions = slices.DeleteFunc(closed.node.sessions, isClosed)
@@ -245,7 +250,9 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 
 	t.lockForSession(current)
 	defer t.mutex.Unlock()
-	t.applyReport(current, message, now)
+	if err := t.applyReport(current, message, now); err != nil {
+		return err
+	}
 	if message.GetIsDeparting() {
 		t.recordDeparture(current)
 		return nil
@@ -272,7 +279,12 @@ func (t *Tracker) handleMessage(current *session, message *trackerpb.NodeMessage
 }
 
 // applyReport requires t.mutex.
-func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, now time.Time) {
+func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, now time.Time) error {
+	size := current.report.size.withParts(message.GetHello(), message.GetDetails(), message.GetProgress())
+	size.hello = max(size.hello, current.report.size.hello) // The session keeps its first.
+	if err := t.reserveReport(current.report, reportHolder{current.member.Name, current}, size); err != nil {
+		return err
+	}
 	t.counters.reports.Inc()
 	current.probedAt = time.Time{}
 	current.reportDeadline = now.Add(current.settings.GetReportTimeout())
@@ -292,4 +304,5 @@ func (t *Tracker) applyReport(current *session, message *trackerpb.NodeMessage, 
 		t.resolveDigest(current)
 		t.updateWitness(current)
 	}
+	return nil
 }

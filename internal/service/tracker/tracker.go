@@ -89,6 +89,7 @@ type Tracker struct {
 	replica      replica
 	batch        membershipBatch
 	load         load
+	reportBudget reportBudget
 	nodes        map[string]*node
 	localHosts   map[string]bool // the advertised hosts of the nodes on this machine
 	unadmitted   []*session
@@ -130,6 +131,7 @@ func New(config Config) (*Tracker, error) {
 		caughtUp:             make(chan struct{}),
 		startedAt:            time.Now(),
 		nodes:                map[string]*node{},
+		reportBudget:         reportBudget{holders: map[*report]reportHolder{}},
 		localHosts:           map[string]bool{},
 		uploads:              map[record.Position]*upload{},
 		isOwnAddress:         map[string]bool{},
