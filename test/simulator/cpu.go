@@ -15,6 +15,8 @@ const (
 	leaseCostPerRack = 300 * time.Nanosecond
 	// minLoopBacklog is the backlog from which messages are delayed. A shorter one is not worth a timer.
 	minLoopBacklog = 5 * time.Millisecond
+	// peakPeriod is the time over which the peak load of an event loop is averaged.
+	peakPeriod = 5 * time.Second
 )
 
 // An eventLoop accounts for the CPU time and the control bytes of one node. The node
@@ -25,6 +27,9 @@ type eventLoop struct {
 	leasedRacks      map[*rack]bool
 	cpuTime          time.Duration // since the clock started
 	controlByteCount int           // sent and received since then
+
+	periodStartedAt            time.Duration // of the current peakPeriod
+	periodCPUTime, peakCPUTime time.Duration
 }
 
 func (s *server) chargeAction(action swarm.Action) {
@@ -41,6 +46,11 @@ func (s *server) chargeAction(action swarm.Action) {
 		cost = messageCost + time.Duration(s.options.PieceScale*leaseCount)*(leaseCost+time.Duration(len(s.leasedRacks))*leaseCostPerRack)
 	}
 	s.cpuTime, s.loopBusyUntil = s.cpuTime+cost, max(s.loopBusyUntil, s.now)+cost
+	if s.now-s.periodStartedAt >= peakPeriod {
+		s.periodStartedAt, s.periodCPUTime = s.now, 0
+	}
+	s.periodCPUTime += cost
+	s.peakCPUTime = max(s.peakCPUTime, s.periodCPUTime)
 }
 
 // queueMessage sends the message of action after the event loop's backlog, and after all earlier messages.

@@ -115,9 +115,16 @@ func (d *download) requestPiece(action swarm.FetchPiece) {
 		if d.simulation.options.PieceScale > 1 {
 			r.burstBytes = frameHeaderBytes + r.payloadBytes/scaledBurstCount
 		}
+		d.countCrossSiteBytes(1, r)
 		d.unsent = append(d.unsent, r)
 		d.sendSegments()
 	}})
+}
+
+func (d *download) countCrossSiteBytes(end int, r *request) {
+	if !d.isInRack && d.ends[0].rack.site != d.ends[1].rack.site {
+		d.ends[end].crossSiteBytes += int64(r.payloadBytes)
+	}
 }
 
 func (d *download) addBudget(byteCount int) {
@@ -205,6 +212,7 @@ func (d *download) receiveSegment(arrived *packet) {
 	for len(d.requests) > 0 && d.requests[0].isAnswered() {
 		answered := d.requests[0]
 		d.requests = slices.Delete(d.requests, 0, 1)
+		d.countCrossSiteBytes(0, answered)
 		d.addBudget(-answered.QueueBudgetBytes)
 		if !answered.isCancelled {
 			d.ends[0].decodePiece(answered, arrived.queueDelay/queueScale)

@@ -23,6 +23,9 @@ type Measurement struct {
 	// NodeCores and ControlBitsPerSecond are the highest means of any node: its event loop's CPU, and its control messages.
 	NodeCores            float64 `json:"node_cores"`
 	ControlBitsPerSecond float64 `json:"control_bits_per_second"`
+
+	Worst Extremes       `json:"worst"`
+	Sites []SiteExtremes `json:"sites"`
 }
 
 func (m Measurement) String() string {
@@ -39,8 +42,10 @@ func (s *simulation) resetClock() {
 	}
 	for _, machine := range s.servers {
 		record(machine.port)
-		machine.cpuTime, machine.controlByteCount = 0, 0
+		machine.cpuTime, machine.peakCPUTime, machine.controlByteCount = 0, 0, 0
 	}
+	s.ratePeriods = nil
+	s.startRatePeriod()
 }
 
 // countBytes returns the payload that links have carried since the clock started.
@@ -61,12 +66,14 @@ func (s *simulation) computeFloor() time.Duration {
 	return s.Topology.ComputeFloor(int64(s.Release.Size))
 }
 
-func (s *simulation) recordMeasurement(servers []*server, duration time.Duration) {
+func (s *simulation) recordMeasurement(servers []*server, awaited *content, duration time.Duration) {
 	m := Measurement{
 		Seconds: duration.Seconds(), Floors: duration.Seconds() / s.computeFloor().Seconds(),
 		Bounds:             duration.Seconds() / s.Topology.ComputeBound(int64(s.Release.Size)).Seconds(),
 		SingleCopyBounds:   duration.Seconds() / s.Topology.ComputeSingleCopyBound(int64(s.Release.Size)).Seconds(),
 		OriginEgressCopies: s.countCopies(s.getOrigin().port.out),
+		Worst:              s.measureExtremes(servers, awaited, func(*site) bool { return true }),
+		Sites:              s.measureSites(servers, awaited),
 	}
 	seconds := max(s.now-s.startedAt, pollInterval).Seconds()
 	for _, machine := range s.servers {

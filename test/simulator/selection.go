@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"slices"
 
 	"rackswarm/test/lab/scenario"
@@ -16,6 +17,7 @@ func (s *simulation) selectServers(step scenario.Step) []*server {
 			}
 			return sentBytes, nil
 		},
+		RankRelays: s.rankRelays,
 		FindSchedulers: func(candidates []*server) ([]*server, error) {
 			return slices.DeleteFunc(slices.Clone(candidates), func(machine *server) bool {
 				return machine.node == nil || !machine.node.IsScheduler()
@@ -23,4 +25,24 @@ func (s *simulation) selectServers(step scenario.Step) []*server {
 		},
 	})
 	return selected
+}
+
+// rankRelays takes turns among the running servers with the most bytes to and from
+// other sites, the most CPU time (the schedulers), and the most bytes sent.
+func (s *simulation) rankRelays(candidates []*server) []*server {
+	ranked := slices.DeleteFunc(slices.Clone(candidates), func(machine *server) bool { return machine.node == nil || machine.IsOrigin })
+	metrics := []func(*server) int64{
+		func(machine *server) int64 { return machine.crossSiteBytes },
+		func(machine *server) int64 { return int64(machine.cpuTime) },
+		func(machine *server) int64 { return s.countBytes(machine.port.out) },
+	}
+	scores := map[*server]int{}
+	for metricIndex, getMetric := range metrics {
+		slices.SortStableFunc(ranked, func(a, b *server) int { return cmp.Compare(getMetric(a), getMetric(b)) })
+		for index, machine := range ranked {
+			scores[machine] = max(scores[machine], index*len(metrics)-metricIndex)
+		}
+	}
+	slices.SortStableFunc(ranked, func(a, b *server) int { return scores[b] - scores[a] })
+	return ranked
 }

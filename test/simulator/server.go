@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,6 +35,9 @@ type server struct {
 	eventLoop
 
 	node             *swarm.Node // nil while no process runs
+	firstStartedAt   time.Duration
+	isUnlisted       bool  // the membership lacks it
+	crossSiteBytes   int64 // of the pieces that it has sent to and received from other sites
 	misbehavior      string
 	isPaused         bool
 	backlog          []func() // deferred until the process resumes
@@ -53,6 +57,7 @@ func (s *server) start() {
 	if s.node != nil {
 		return
 	}
+	s.firstStartedAt = cmp.Or(s.firstStartedAt, s.now)
 	s.node = swarm.NewNode(swarm.Config{
 		Self: s.Member, Tuning: s.options.Tuning, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})

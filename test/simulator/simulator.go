@@ -65,11 +65,13 @@ type simulation struct {
 	contentCount    int
 	current         []*release // of every channel
 	newest          *release   // of the default channel
+	failoverEndsAt  time.Duration
 	isRolloutPaused bool
 	limits          swarm.Limits
 	selector        scenario.Selector[*server]
 
 	startedAt    time.Duration
+	ratePeriods  []ratePeriod // since startedAt
 	startBytes   map[*link]int64
 	measurements []Measurement
 	violation    error
@@ -155,11 +157,8 @@ func (s *simulation) buildFleet(layout scenario.Layout) {
 	}
 	s.addServer(scenario.OriginName, originRack).IsOrigin = true
 	s.selector = scenario.Selector[*server]{Nodes: s.servers, GetName: func(machine *server) string { return machine.Name }}
-	members := make([]topology.Member, len(s.servers))
-	for index, machine := range s.servers {
-		members[index] = machine.Member
-	}
-	s.fleet = topology.NewFleet(members, siteLinks)
+	s.excludeJoiningServers()
+	s.buildMembership(siteLinks)
 }
 
 func (s *simulation) addServer(name string, parent *rack) *server {

@@ -45,6 +45,10 @@ func (s *simulation) executeStep(step scenario.Step) error {
 	}
 	s.advance(step.After.Duration + time.Duration(step.AfterFloors*float64(s.computeFloor())))
 	servers := s.selectServers(step)
+	s.killTrackers(step)
+	if step.Action == "set-rate" {
+		defer s.startRatePeriod()
+	}
 	switch {
 	case step.Action == "publish" || step.Action == "publish-channel":
 		return s.publishRelease(step)
@@ -55,7 +59,9 @@ func (s *simulation) executeStep(step scenario.Step) error {
 	case step.Action == "command":
 		return s.executeCommand(step)
 	case step.Action == "hold":
-		s.recordMeasurement(servers, s.now-s.startedAt)
+		s.recordMeasurement(servers, nil, s.now-s.startedAt)
+	case step.IsJoin:
+		s.joinServers(servers)
 	case step.Action == "add-load":
 		s.addServiceLoad()
 	case step.Action == "reset-clock":
@@ -98,7 +104,7 @@ func (s *simulation) waitForRelease(awaited *release, servers []*server) error {
 	if err != nil && s.violation == nil {
 		return fmt.Errorf("%w: %d servers are incomplete; %s holds %.3f of the release", err, len(pending), pending[0].Name, pending[0].computeShare(c))
 	}
-	s.recordMeasurement(servers, lastAt-s.startedAt)
+	s.recordMeasurement(servers, c, lastAt-s.startedAt)
 	return err
 }
 
@@ -117,10 +123,4 @@ func (s *simulation) executeCommand(step scenario.Step) error {
 	}
 	s.broadcastRecord()
 	return nil
-}
-
-func (s *simulation) broadcastRecord() {
-	for _, machine := range s.servers {
-		machine.runAfter(time.Duration(s.random.Int64N(int64(maxRecordDelay))), func() { machine.execute(machine.applyRecord) })
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,7 +44,7 @@ func ListNames() ([]string, error) {
 }
 
 // Load reads the built-in scenario called name, or the file name if that ends in
-// ".toml", or generates the network that RandomPrefix and a seed name. A non-empty profile replaces the scenario's own. Each override is a TOML document.
+// ".toml", or generates the network that RandomPrefix or TargetPrefix and a seed name. A non-empty profile replaces the scenario's own. Each override is a TOML document.
 func Load(name, profile string, overrides ...string) (*Scenario, error) {
 	var own Scenario
 	if err := own.applyFile(name); err != nil {
@@ -89,16 +90,16 @@ func Load(name, profile string, overrides ...string) (*Scenario, error) {
 }
 
 func (s *Scenario) applyFile(name string) error {
-	for prefix, generate := range map[string]func(uint64){RandomPrefix: s.generateRollout, TargetPrefix: s.generateTarget} {
-		seedText, isGenerated := strings.CutPrefix(name, prefix)
-		if !isGenerated {
-			continue
-		}
+	generators := map[string]func(uint64){RandomPrefix: s.generateRollout}
+	for shapeName, shape := range targetShapes {
+		generators[TargetPrefix+shapeName] = func(seed uint64) { s.generateTarget(shape, seed) }
+	}
+	if prefix, seedText := path.Split(name); generators[prefix] != nil {
 		seed, err := strconv.ParseUint(seedText, 10, 64)
 		if err != nil {
 			return fmt.Errorf("scenario %s: expected a seed after %s", name, prefix)
 		}
-		generate(seed)
+		generators[prefix](seed)
 		return nil
 	}
 	var document []byte

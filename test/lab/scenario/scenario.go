@@ -136,6 +136,8 @@ type Step struct {
 	Except []string `toml:"except"`
 	Label  string   `toml:"label"` // adds the selected nodes to the group @label
 	Links  []string `toml:"links"` // patterns of uplinks (s1-r1) and site links (s1:s2)
+	// RelayCount is the size of the group @relays, which only generated targets use.
+	RelayCount int `toml:"-"`
 
 	Release string   `toml:"release"`
 	Args    []string `toml:"args"`
@@ -151,6 +153,8 @@ type Step struct {
 	ChecksResume bool `toml:"check_resume"`
 	// IsCompared omits the step from a control run, against which slowdown and added_seconds are measured.
 	IsCompared bool `toml:"compare"`
+	// IsJoin makes a generated start step add its servers to the simulator's membership, which otherwise lists them from the beginning.
+	IsJoin bool `toml:"-"`
 
 	// Limits on metrics, checked only in benchmark mode.
 	Max map[string]float64 `toml:"max"`

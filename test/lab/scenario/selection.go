@@ -17,12 +17,14 @@ type Selector[N comparable] struct {
 	groups map[string][]N
 }
 
-// Probes observe the fleet for the groups @busiest and @schedulers.
+// Probes observe the fleet for the groups @busiest, @schedulers and @relays.
 type Probes[N comparable] struct {
 	// ReadSentBytes returns what each node has sent since the clock started.
 	ReadSentBytes func() (map[N]int64, error)
 	// FindSchedulers returns the site schedulers among candidates.
 	FindSchedulers func(candidates []N) ([]N, error)
+	// RankRelays returns the servers among candidates, those that others depend on most first. Only the simulator has it.
+	RankRelays func(candidates []N) []N
 }
 
 // SelectNodes resolves the nodes and except keys of step. The default is every server.
@@ -46,6 +48,10 @@ func (s *Selector[N]) SelectNodes(step Step, probes Probes[N]) (selected []N, er
 		if s.groups["schedulers"], err = probes.FindSchedulers(candidates); err != nil {
 			return nil, err
 		}
+	}
+	if step.RelayCount > 0 && probes.RankRelays != nil {
+		ranked := probes.RankRelays(candidates)
+		s.groups["relays"] = ranked[:min(step.RelayCount, len(ranked))]
 	}
 	selected = slices.DeleteFunc(candidates, func(node N) bool { return !s.MatchNode(selectors, node) })
 	if step.Label != "" {
