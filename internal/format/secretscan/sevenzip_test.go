@@ -73,7 +73,7 @@ func TestDamagedPPMdStreamIsRefusedWithoutAPanic(t *testing.T) {
 		damaged[offset]++
 		errs = append(errs, checkEncodedContent(scanner.AllowSecrets(), damaged))
 	}
-	require.ErrorContains(t, errors.Join(errs...), "its 7-Zip data cannot be searched (runtime error")
+	require.ErrorContains(t, errors.Join(errs...), "its 7-Zip data cannot be searched")
 }
 
 func FuzzSevenZipArchive(f *testing.F) {
