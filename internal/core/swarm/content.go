@@ -60,6 +60,9 @@ func (n *Node) addContent(event ContentAdded) {
 		id: event.Content, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
 	}
 	n.contents, n.contentsByID[c.id] = append(n.contents, c), c
+	if event.UnknownPieceCount > 0 {
+		n.draftAddedAt = n.now
+	}
 	n.announceContent(c)
 }
 
@@ -149,6 +152,13 @@ func (n *Node) announceContent(c *content) {
 	n.forScheduler.getChange(c.id).isReplaced = true
 	n.listDownloads()
 	n.requestReport()
+}
+
+// limitBatchInterval shortens interval to a share of the newest draft's age. Its first piece
+// waits for a chain of messages about its hash segments, each of which interval would delay.
+func (n *Node) limitBatchInterval(interval time.Duration) time.Duration {
+	const ageDivisor = 8
+	return min(interval, max(n.now.Sub(n.draftAddedAt)/ageDivisor, n.Tuning.PassInterval))
 }
 
 func (n *Node) listDownloads() {

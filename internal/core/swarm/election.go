@@ -18,6 +18,9 @@ const (
 	splitTimeout = 10 * time.Second
 	// splitTakeoverInterval spaces one node's takeovers for that reason, in case they do not help.
 	splitTakeoverInterval = 5 * time.Minute
+	// A successor's claim arrives within claimRoundTripCount round trips, or minClaimDelay if that is longer.
+	claimRoundTripCount = 4
+	minClaimDelay       = 100 * time.Millisecond
 )
 
 // comparePreference orders candidates for leadership: agents first, then by rank.
@@ -79,7 +82,9 @@ func (n *Node) computeTakeoverTime() time.Time {
 	case n.standbyOrder == 0:
 		delay += n.Tuning.ElectionTimeout
 	case n.isDisconnected:
-		delay = time.Duration(n.standbyOrder-1) * timeout
+		// Every standby has seen the same reset, so the claim of an earlier one needs only a connection setup.
+		// The running leases last longer than that, even if an earlier standby has failed too.
+		delay = time.Duration(n.standbyOrder-1) * min(max(minClaimDelay, claimRoundTripCount*n.peakDelay), timeout)
 	default:
 		delay = time.Duration(n.standbyOrder) * timeout
 	}

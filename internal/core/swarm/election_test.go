@@ -124,3 +124,12 @@ func TestNewRecordsCauseNoElection(t *testing.T) {
 		require.Equal(t, elected, site.requireOneScheduler(t, site.names))
 	}
 }
+
+func TestSecondStandbyTakesOverBeforeLeasesRunOut(t *testing.T) {
+	n := startDownload("a1-x")
+	n.receiveDirective("a1-x", &swarmpb.Directive{StandbyOrder: 2})
+	n.deliverEvent(PeerDisconnected{Peer: "a1-x"})
+	require.False(t, n.node.IsScheduler(), "the first standby has had no time to claim")
+	n.advanceTime(n.node.Tuning.MinQueueTime)
+	require.True(t, n.node.IsScheduler())
+}

@@ -188,7 +188,7 @@ func (n *Node) flushHaves() {
 	if !n.forSubscribers.isPending() || n.now.Before(n.haveAt) {
 		return
 	}
-	n.haveAt = n.now.Add(n.Tuning.HaveInterval)
+	n.haveAt = n.now.Add(n.limitBatchInterval(n.Tuning.HaveInterval))
 	message := &swarmpb.Message{Kind: &swarmpb.Message_Have{Have: n.drainChanges(&n.forSubscribers)}}
 	for _, subscriber := range n.subscribers {
 		n.sendMessage(subscriber, message)

@@ -58,6 +58,7 @@ type Node struct {
 	limitsPosition record.Position
 	contents       []*content // in order of addition
 	contentsByID   map[ContentID]*content
+	draftAddedAt   time.Time   // of the latest content that was added with unknown hashes
 	downloads      []*content  // the incomplete contents, smallest first
 	fetches        []*fetch    // in order of issue
 	fetchCounts    map[int]int // by piece index, of any content
@@ -245,7 +246,7 @@ func (n *Node) computeDeadline() time.Time {
 	}
 	if n.forSubscribers.isPending() {
 		// A Have usually leaves during another event, which saves a timer's wake-up.
-		considerDeadline(n.haveAt.Add(n.Tuning.HaveInterval / 2))
+		considerDeadline(n.haveAt.Add(n.limitBatchInterval(n.Tuning.HaveInterval) / 2))
 	}
 	if n.schedulerName != "" {
 		considerDeadline(n.reportAt)

@@ -43,7 +43,11 @@ type follower struct {
 // requestReport sends the next report as soon as batching allows.
 func (n *Node) requestReport() {
 	n.isReportRequested = true
-	if earliest := n.pacer.GetReadyTime(); earliest.Before(n.reportAt) && !n.isDisconnected {
+	earliest := n.pacer.GetReadyTime()
+	if interval := earliest.Sub(n.reportedAt); interval > 0 {
+		earliest = n.reportedAt.Add(n.limitBatchInterval(interval))
+	}
+	if earliest.Before(n.reportAt) && !n.isDisconnected {
 		n.reportAt = earliest
 	}
 }

@@ -22,7 +22,7 @@ func TestFastNodeReportsBeforeItsLeasesRunOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, now := NewNode(Config{}), time.Unix(1, 0)
-			node.reportedAt, node.reportAt, node.batchInterval = now, now.Add(time.Second), batchInterval
+			node.now, node.reportedAt, node.reportAt, node.batchInterval = now, now, now.Add(time.Second), batchInterval
 			for !node.pacer.GetReadyTime().After(now) {
 				node.pacer.AddMessage(now, batchInterval)
 			}
@@ -32,5 +32,24 @@ func TestFastNodeReportsBeforeItsLeasesRunOut(t *testing.T) {
 			node.addResult(Transfer{}, &swarmpb.Result{WireBytes: test.wireBytes})
 			require.Equal(t, test.expected, node.reportAt.Sub(now))
 		})
+	}
+}
+
+func TestNewDraftShortensBatching(t *testing.T) {
+	const draftContent, batchInterval = testContent + 1, 80 * time.Millisecond
+	for draftAge, expected := range map[time.Duration]struct{ have, report time.Duration }{
+		0:           {4 * time.Millisecond, 4 * time.Millisecond},
+		time.Second: {125 * time.Millisecond, batchInterval},
+		time.Minute: {150 * time.Millisecond, batchInterval},
+	} {
+		n := startDownload("a1-x")
+		n.receiveDirective("a1-x", &swarmpb.Directive{BatchIntervalMs: uint32(batchInterval.Milliseconds())})
+		n.deliverEvent(ContentAdded{Content: draftContent, PieceCount: 100, UnknownPieceCount: 100, IsDownloading: true})
+		n.node.draftAddedAt = n.node.draftAddedAt.Add(-draftAge)
+		for baseRank := range 20 { // Each change is announced, which exhausts the pacer's burst.
+			n.deliverEvent(BaseChanged{Content: draftContent, BaseRank: baseRank})
+		}
+		require.Equal(t, expected.have, n.node.haveAt.Sub(n.node.now), "draft age %s", draftAge)
+		require.Equal(t, expected.report, n.node.reportAt.Sub(n.node.now), "draft age %s", draftAge)
 	}
 }
