@@ -76,7 +76,7 @@ The arithmetic passes did halve, but the table look-ups did not: they were then 
 A group uses only 12 tables, which are symmetric, so the slots of the differences from −15 to 15 fit in ten registers. The kernels now search those, and gather only for 32 values among which one lies outside.
 Alone on a core, that decodes no faster (1,598 against 1,619 MB/s) and encodes 15% faster, because the chain of dependent steps is as long. It has fewer operations, which counts on a busy server:
 with 12 copies on saturated hyperthreads, decoding took 1.19 (1.18 to 1.29) CPU s/GB instead of 1.59 (1.57 to 1.68), and encoding 1.45 (1.45 to 1.47) instead of 1.65 (1.63 to 1.81).
-A further large gain needs a format with more states, or one that codes runs of unchanged values.
+A further large gain needs a format with more states, or one that codes runs of unchanged values. [Fast blocks](fast-coders.md) later avoided the look-ups instead.
 
 ## A first trial of a low-rank predictor
 

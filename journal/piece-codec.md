@@ -17,6 +17,7 @@ shared machine, so treat differences under 30% as noise.
 
 SSE2 needs no feature detection, and after it the planes are 7% of the profile, against about 70% in `huff0`. AVX2 could gain little.
 At 1 Gbit/s one rack's encoding is about 0.2 core and its decoding 0.1 core (extrapolated), spread over its servers, so tuning stopped there.
+Faster links later needed [another entropy coder](fast-coders.md).
 
 **Selecting the mode.** Counting equal pairs in four 256-byte lanes replaces an entropy estimate. It needs no logarithm and has no
 small-sample bias, and uniform bytes lie 5.7 standard deviations below the threshold. It costs 1 µs per block, so random data is

@@ -14,6 +14,11 @@ A block can be a [list of its changed elements](../docs/formats/delta-encoding.m
 | New values | 0.278, 0.024 | 0.635, 0.022 | 0.204, 0.039 | 0.163, 0.037 |
 
 New 8-bit values cannot reach 3%: that allows 12 bits per change, and the position takes 7.1.
+The new values themselves have an entropy of 7.4 bits in int8 and 6.6 in fp8 (measured on 64 MiB), so a coder of independent values needs 3.59% and 3.37%.
+The block takes 3.92% and 3.69%. A second kind of sparse block could save at most a twelfth of that, and was not built.
+
+A model that had not written the decoder checked its bounds, and fuzzed it with 150,000 inputs, without a finding.
+Two codes read at most 20 bytes beyond the last checked position, the padding has 32, and each iteration consumes an element.
 
 ## Results
 
