@@ -69,22 +69,21 @@ func (p Progress) IsDurable() bool { return p.DurableBytes == p.TotalBytes }
 // onChange, which may be nil, is called when TakeChanges or GetProgress has a new result. It must
 // not block or call the store.
 func (s *Store) OpenView(id manifest.Digest, layout *manifest.Manifest, onChange func()) *View {
-	view := s.newView(id, layout, onChange)
+	view := s.addView(&View{id: id, layout: layout, pieceCount: len(layout.Pieces), onChange: onChange})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.openViews = append(s.openViews, view)
 	return view
 }
 
-func (s *Store) newView(id manifest.Digest, layout *manifest.Manifest, onChange func()) *View {
-	pieceCount := len(layout.Pieces)
-	view := &View{
-		store: s, id: id, layout: layout, pieceCount: pieceCount, extraExtentCounts: sparse.NewArray[int32](pieceCount), onChange: onChange,
-		entryIDs: make([]int32, 0, pieceCount), nextUsers: make([]link, pieceCount), nextRepeats: sparse.NewArray[int32](pieceCount), changed: bitset.New(0),
-	}
+// addView completes view, which has its layout and pieceCount, and gives it a slot.
+func (s *Store) addView(view *View) *View {
+	pieceCount := view.pieceCount
+	view.store, view.entryIDs, view.nextUsers = s, make([]int32, 0, pieceCount), make([]link, pieceCount)
+	view.extraExtentCounts, view.nextRepeats, view.changed = sparse.NewArray[int32](pieceCount), sparse.NewArray[int32](pieceCount), bitset.New(0)
 	view.getOffsets = sync.OnceValue(func() *manifest.OffsetTable { return manifest.NewOffsetTable(view.layout.Files, view.getPieceSize) })
 	listed := bitset.New(uint(pieceCount))
-	for _, file := range layout.Files {
+	for _, file := range view.layout.Files {
 		for _, index := range file.Pieces {
 			if listed.Test(uint(index)) {
 				view.extraExtentCounts.Set(int(index), view.extraExtentCounts.Get(int(index))+1)
@@ -99,17 +98,20 @@ func (s *Store) newView(id manifest.Digest, layout *manifest.Manifest, onChange 
 	return view
 }
 
-// newStoredView returns the view of a stored release. It does not keep release.Pieces in memory.
+// newStoredView returns the view of a stored release, with the piece indexes of its encoding. It neither copies nor keeps release.Pieces.
 func (s *Store) newStoredView(digest manifest.Digest, release *manifest.Manifest) *View {
-	view, sizes := s.newView(digest, release, nil), make([]int32, len(release.Pieces))
-	for index, piece := range release.Pieces {
-		sizes[index] = int32(piece.Size)
+	layout, distinct := &manifest.Manifest{Files: release.Files, EmptyDirectories: release.EmptyDirectories}, release.ListDistinctPieces()
+	sizes, extentPieces := release.ListEncodedCuts()
+	getHash, storedLayout := func(index int) manifest.Digest { return release.Pieces[index].Hash }, weak.Make(release)
+	if distinct != nil {
+		layout.Files = slices.Clone(layout.Files)
+		for index, file := range layout.Files {
+			layout.Files[index].Pieces, extentPieces = slices.Clip(extentPieces[:len(file.Pieces)]), extentPieces[len(file.Pieces):]
+		}
+		getHash, storedLayout = func(index int) manifest.Digest { return release.Pieces[distinct[index]].Hash }, weak.Pointer[manifest.Manifest]{}
 	}
-	view.LearnHashes(len(release.Pieces))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	view.layout = &manifest.Manifest{Files: release.Files, EmptyDirectories: release.EmptyDirectories}
-	view.pieceSizes, view.storedLayout = sizes, weak.Make(release)
+	view := s.addView(&View{id: digest, layout: layout, pieceSizes: sizes, pieceCount: len(sizes), storedLayout: storedLayout})
+	view.addHashes(len(sizes), getHash)
 	return view
 }
 
@@ -168,10 +170,14 @@ func (v *View) getLayoutLocked() *manifest.Manifest {
 // LearnHashes extends the view to the first knownCount pieces of its layout, which have
 // their hashes. Those that are stored already appear in TakeChanges.
 func (v *View) LearnHashes(knownCount int) {
+	v.addHashes(knownCount, func(index int) manifest.Digest { return v.layout.Pieces[index].Hash })
+}
+
+func (v *View) addHashes(knownCount int, getHash func(index int) manifest.Digest) {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
 	for index := len(v.entryIDs); index < knownCount && !v.isClosed; index++ {
-		v.entryIDs = append(v.entryIDs, v.store.entries.ensureEntry(v.layout.Pieces[index].Hash))
+		v.entryIDs = append(v.entryIDs, v.store.entries.ensureEntry(getHash(index)))
 		v.progress.KnownBytes += v.getWeight(index)
 		learned := v.getEntry(index)
 		if v.addReference(learned, index); learned.state != stateAbsent {
