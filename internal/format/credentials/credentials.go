@@ -22,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -60,6 +61,8 @@ type Credentials struct {
 	nodeName      string      // set by BindNodeName
 
 	revocations revocationSet
+	// lastIssued is the last certificate whose signature verifyIssuer has checked. Most fleets share one among their nodes.
+	lastIssued atomic.Pointer[x509.Certificate]
 }
 
 // keyPair is a certificate with its private key.
@@ -210,8 +213,11 @@ func (c *Credentials) VerifySigner(encoded []byte) (ed25519.PublicKey, Identity,
 // verifyIssuer checks that the authority signed certificate directly. A fleet
 // has no intermediate authorities, so there is no chain to build.
 func (c *Credentials) verifyIssuer(certificate *x509.Certificate) (Identity, error) {
-	if certificate.CheckSignatureFrom(c.authority) != nil {
-		return Identity{}, fmt.Errorf("%w, expected fleet %s", ErrForeignFleet, c.fleetID)
+	if !certificate.Equal(c.lastIssued.Load()) {
+		if certificate.CheckSignatureFrom(c.authority) != nil {
+			return Identity{}, fmt.Errorf("%w, expected fleet %s", ErrForeignFleet, c.fleetID)
+		}
+		c.lastIssued.Store(certificate)
 	}
 	return ParseIdentity(certificate)
 }

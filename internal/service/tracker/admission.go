@@ -56,8 +56,7 @@ func (t *Tracker) classifyRecord(current *session) recordRelation {
 
 // isPinnedToOtherFleet reports whether the --fleet flag of a node excludes the tracker's fleet.
 func (t *Tracker) isPinnedToOtherFleet(current *session) bool {
-	pinnedName := current.hello.GetPinnedFleetName()
-	return pinnedName != "" && !slices.Contains([]string{"", pinnedName}, t.ledger.GetFleetName())
+	return current.hasPinnedFleet && !slices.Contains([]string{"", current.hello.GetPinnedFleetName()}, t.ledger.GetFleetName())
 }
 
 // canMergeTable reports whether the table of a node is known to be this fleet's. One that was admitted
@@ -69,11 +68,13 @@ func (t *Tracker) canMergeTable(current *session) bool {
 
 // listSessions includes those that are not admitted. It requires t.mutex.
 func (t *Tracker) listSessions() []*session {
-	sessions := append(make([]*session, 0, t.sessionCount), t.unadmitted...)
-	for _, known := range t.nodes {
-		sessions = append(sessions, known.sessions...)
+	if t.admitted == nil {
+		t.admitted = make([]*session, 0, t.sessionCount)
+		for _, known := range t.nodes {
+			t.admitted = append(t.admitted, known.sessions...)
+		}
 	}
-	return sessions
+	return slices.Concat(t.unadmitted, t.admitted)
 }
 
 // checkRedundant keeps one stream of a process that knows this tracker by two
@@ -108,6 +109,7 @@ func (t *Tracker) tryAdmission(candidate *session, now time.Time) (isAdmitted bo
 	if err := t.getOrCreateNode(name).addSession(candidate, now); err != nil {
 		return false, err
 	}
+	t.admitted = nil
 	_, isMember := t.replica.FindMember(name)
 	candidate.node, candidate.hasNewName = t.nodes[name], !isMember
 	candidate.node.witness.hasLostDisk = candidate.node.witness.hasLostDisk || candidate.hello.GetHasLostDisk()
@@ -140,7 +142,7 @@ func (t *Tracker) reconcileAdmissions(now time.Time) {
 func (t *Tracker) expelSession(expelled *session) {
 	known := expelled.node
 	known.sessions = slices.DeleteFunc(known.sessions, func(other *session) bool { return other == expelled })
-	expelled.node = nil
+	expelled.node, t.admitted = nil, nil
 	expelled.close()
 	known.electOwner(time.Now())
 	if _, isMember := t.replica.FindMember(expelled.member.Name); isMember && expelled.hasNewName && len(known.sessions) == 0 {

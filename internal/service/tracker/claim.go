@@ -12,8 +12,13 @@ func (t *Tracker) claimName(known *node, now time.Time) {
 		return
 	}
 	owner := known.owner
+	checked := statusParts{t.replica.FindEntry(owner.member.Name), owner.report.details}
+	if checked.member != nil && checked == owner.registered {
+		return
+	}
 	registration := membership.Registration{Member: owner.member, Channels: owner.listSubscriptions(), ExpireAfter: owner.hello.GetMember().GetExpireAfter()}
 	if t.replica.IsRegistered(registration) {
+		owner.registered = checked
 		return
 	}
 	// No other process claims a name that is missing, as after a compaction or an expiry at another tracker.

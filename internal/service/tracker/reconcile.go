@@ -19,6 +19,8 @@ const (
 	quietReconcileInterval = 5 * time.Second
 	// passDelayPerSession separates two passes, up to reconcileInterval.
 	passDelayPerSession = 500 * time.Microsecond
+	// maxStartupPassDelay replaces that limit until the first confirmation, for which commands wait several passes.
+	maxStartupPassDelay = 150 * time.Millisecond
 	// sessionTimeout is the time, after the report timeout, until a silent session is closed.
 	sessionTimeout = 30 * time.Second
 
@@ -63,9 +65,11 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 	t.releaseReplacedReports(nil)
 	hasContestedName := false
 	for name, known := range t.nodes {
-		if _, isMember := t.replica.FindMember(name); !isMember && len(known.sessions) == 0 {
-			delete(t.nodes, name)
-			continue
+		if len(known.sessions) == 0 {
+			if _, isMember := t.replica.FindMember(name); !isMember {
+				delete(t.nodes, name)
+				continue
+			}
 		}
 		hasContestedName = hasContestedName || len(known.sessions) > 1
 		for _, open := range known.sessions {
@@ -93,6 +97,9 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 		}
 	}
 	minDelay = min(time.Duration(t.sessionCount)*passDelayPerSession, reconcileInterval)
+	if minDelay > maxStartupPassDelay && t.confirmation.validAt.IsZero() && now.Sub(t.startedAt) < maxUploadWaitTime {
+		return maxStartupPassDelay, maxStartupPassDelay
+	}
 	if isConfirmed && len(sources) == 0 && !hasContestedName && !hasPendingExpiry && t.batch.Version == t.replica.GetVersion() {
 		return minDelay, quietReconcileInterval
 	}

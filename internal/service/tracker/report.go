@@ -54,6 +54,7 @@ func (t *Tracker) updateReport(current *session, message *trackerpb.NodeMessage,
 	}
 	if details := message.GetDetails(); details != nil {
 		status.setDetails(details)
+		current.registered = statusParts{}
 		status.activations = decodeActivations(details, status.activations, now)
 		t.controller.passRequests.Notify()
 		t.isDirty = true

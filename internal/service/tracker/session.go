@@ -39,9 +39,10 @@ var errLimitReached = errors.New("the fleet has reached the limit")
 
 // session is the stream of one process. Tracker.mutex guards its mutable fields.
 type session struct {
-	member topology.Member
-	hello  *trackerpb.Hello
-	node   *node // nil until the session is admitted
+	member         topology.Member
+	hello          *trackerpb.Hello
+	hasPinnedFleet bool  // spares each pass over the sessions a cache miss on hello
+	node           *node // nil until the session is admitted
 	// hasNewName is set if the membership lacked the name at the admission.
 	hasNewName bool
 	openedAt   time.Time
@@ -53,6 +54,7 @@ type session struct {
 	reportDeadline time.Time // when the node becomes unreachable
 	probedAt       time.Time // zero unless a probe is unanswered
 	claimLimiter   *rate.Limiter
+	registered     statusParts // the last entry and details that claimName has found to agree
 	hasDeparted    bool
 
 	// What the node holds, as far as the tracker knows.
@@ -146,14 +148,15 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 		return nil, errors.New("the first message lacks hello, inventory or details")
 	}
 	opened := &session{
-		member:       message.GetHello().GetMember().ToTopologyMember(),
-		hello:        message.GetHello(),
-		openedAt:     now,
-		close:        cancel,
-		wake:         wakeup.NewSignal(),
-		report:       &report{instanceID: message.GetHello().GetInstanceId()},
-		claimLimiter: rate.NewLimiter(rate.Every(claimInterval), claimBurstCount),
-		outbox:       &trackerpb.TrackerMessage{},
+		member:         message.GetHello().GetMember().ToTopologyMember(),
+		hello:          message.GetHello(),
+		hasPinnedFleet: message.GetHello().GetPinnedFleetName() != "",
+		openedAt:       now,
+		close:          cancel,
+		wake:           wakeup.NewSignal(),
+		report:         &report{instanceID: message.GetHello().GetInstanceId()},
+		claimLimiter:   rate.NewLimiter(rate.Every(claimInterval), claimBurstCount),
+		outbox:         &trackerpb.TrackerMessage{},
 	}
 	refusal := errors.Join(membership.ValidateMember(opened.member), fleetstatus.ValidateDetails(message.GetDetails()))
 
@@ -198,6 +201,7 @@ func (t *Tracker) closeSession(closed *session) {
 	t.lockForSession(closed)
 	defer t.mutex.Unlock()
 	t.sessionCount--
+	t.admitted = nil
 	t.reportBudget.detachSession(closed)
 	isClosed := func(other *session) bool { return other == closed }
 	if t.unadmitted = slices.DeleteFunc(t.unadmitted, isClosed); closed.node != nil {

@@ -93,6 +93,7 @@ type Tracker struct {
 	nodes        map[string]*node
 	localHosts   map[string]bool // the advertised hosts of the nodes on this machine
 	unadmitted   []*session
+	admitted     []*session // caches the sessions of nodes, or is nil
 	uploads      map[record.Position]*upload
 	isOwnAddress map[string]bool // has the results of updateOwnAddresses
 	witnessProbe witnessProbe

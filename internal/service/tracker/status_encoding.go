@@ -1,0 +1,35 @@
+package tracker
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"rackswarm/internal/format/trackerpb"
+)
+
+// statusEncoder keeps the encodings of the immutable parts of each node, most of which the next snapshot repeats.
+type statusEncoder struct {
+	previous map[statusParts][]byte
+}
+
+type statusParts struct {
+	member  *trackerpb.Member
+	details *trackerpb.Details
+}
+
+// encodeParts replaces Member and Details of each of nodes by unknown fields with the same encoding.
+func (e *statusEncoder) encodeParts(nodes []*trackerpb.NodeStatus) (err error) {
+	current := make(map[statusParts][]byte, len(nodes))
+	for _, status := range nodes {
+		parts := statusParts{status.GetMember(), status.GetDetails()}
+		encoded, isKnown := e.previous[parts]
+		if !isKnown {
+			if encoded, err = proto.Marshal(&trackerpb.NodeStatus{Member: parts.member, Details: parts.details}); err != nil {
+				return err
+			}
+		}
+		current[parts], status.Member, status.Details = encoded, nil, nil
+		status.ProtoReflect().SetUnknown(encoded)
+	}
+	e.previous = current
+	return nil
+}
