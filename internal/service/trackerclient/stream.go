@@ -23,6 +23,10 @@ import (
 )
 
 const (
+	// Every stored piece notifies the session. After a burst, the status is built and compared only once per minStatusCheckGap.
+	minStatusCheckGap     = 5 * time.Millisecond
+	statusCheckBurstCount = 32
+
 	// The reconnection delay is uniform and does not grow: a tracker that starts
 	// relies on hearing from every reachable node within maxReconnectDelay.
 	minReconnectDelay = 250 * time.Millisecond
@@ -184,6 +188,9 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 		}}, false)
 	}
 	limiter := rate.NewLimiter(rate.Every(minReportGap), reportBurstCount)
+	checkLimiter := rate.NewLimiter(rate.Every(minStatusCheckGap), statusCheckBurstCount)
+	wake := c.wake
+	var checkTimer <-chan time.Time // wake is nil until it fires
 	for err == nil {
 		if c.session.hasResetTable() != wasTableReset {
 			return errTableReset
@@ -202,7 +209,12 @@ func (c *connection) serve(ctx context.Context, messages <-chan *trackerpb.Track
 			ledgerChanged = ledger.WatchChanges()
 			c.checkCaughtUp()
 			c.wake.Notify()
-		case <-c.wake:
+		case <-checkTimer:
+			wake = c.wake
+		case <-wake:
+			if delay := checkLimiter.Reserve().Delay(); delay > 0 {
+				wake, checkTimer = nil, time.After(delay)
+			}
 			if c.session.getAddress() != self.Address {
 				return errAddressChanged
 			}
