@@ -52,7 +52,7 @@ func (s *Store) readRecord(where location, data []byte) error {
 // readFileAt opens the file for each read, which costs little beside hashing a piece,
 // and needs no cache of descriptors.
 func readFileAt(path string, data []byte, offset int64) error {
-	file, err := os.Open(path)
+	file, err := openUnpolledFile(path)
 	if err != nil {
 		return err
 	}
@@ -63,6 +63,18 @@ func readFileAt(path string, data []byte, offset int64) error {
 	}
 	_, err = file.ReadAt(data, offset)
 	return err
+}
+
+// openUnpolledFile is os.Open without the attempt to add the file to the runtime's poller, which takes five system calls and a global lock.
+func openUnpolledFile(path string) (*os.File, error) {
+	for {
+		descriptor, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+		if err == nil {
+			return os.NewFile(uintptr(descriptor), path), nil
+		} else if !errors.Is(err, syscall.EINTR) {
+			return nil, &os.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
 }
 
 // isLost reports whether the stored bytes are certainly wrong or gone.

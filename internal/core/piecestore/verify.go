@@ -17,6 +17,9 @@ import (
 // readChunkSize is the amount of a pack that one unreadable sector costs.
 const readChunkSize = 1 << 20
 
+// verifierCount packs without an index are in memory at once.
+const verifierCount = 4
+
 // maxPackSize bounds the memory for reading a pack that another program has extended.
 const maxPackSize = defaultPackSize + manifest.MaxPieceSize + int64(recordHeaderSize)
 
@@ -36,7 +39,7 @@ func (s *Store) loadPacks() error {
 	}
 	// Of two copies of a piece the first is kept, and the newer may have replaced a damaged one.
 	unindexed := slices.DeleteFunc(s.listSyncedPacks(), s.loadIndex)
-	return parallel.RunJobs(context.Background(), maxWriterCount, len(unindexed), func(_, index int) error {
+	return parallel.RunJobs(context.Background(), verifierCount, len(unindexed), func(_, index int) error {
 		if err := s.verifyPack(unindexed[index]); !isDamage(err) {
 			return err
 		}

@@ -20,7 +20,7 @@ const (
 	// defaultPackSize is the size at which a pack is synced and the next one begins.
 	defaultPackSize = 64 << 20
 	// maxWriterCount packs are appended to at once, since Linux serializes the buffered writes to one file.
-	maxWriterCount = 4
+	maxWriterCount = 8
 	// writebackSize is the amount after which writeback is started, so that the disk
 	// works during an upload and the last sync is short.
 	writebackSize = 4 << 20
