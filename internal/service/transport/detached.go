@@ -2,12 +2,12 @@ package transport
 
 import (
 	"bufio"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
-
-	"rackswarm/internal/support/aesgcm"
 )
 
 // A detached payload is encrypted with AES-128-GCM under a key of its own, and crosses the socket
@@ -16,10 +16,11 @@ import (
 // user space, and may be encrypted and decrypted on any goroutine. See journal/fast-path.md.
 const (
 	// PayloadKeySize is the size of a PayloadKey.
-	PayloadKeySize = aesgcm.KeySize
+	PayloadKeySize = aesKeySize + 12
 	// PayloadOverhead is by how much a ciphertext exceeds its plaintext.
-	PayloadOverhead = aesgcm.TagSize
+	PayloadOverhead = 16
 
+	aesKeySize       = 16
 	recordHeaderSize = 5
 	// recordBufferSize holds the record that announces a payload. Larger reads bypass the buffer.
 	recordBufferSize = 256
@@ -27,6 +28,15 @@ const (
 
 // PayloadKey is the AES key and the nonce of exactly one payload.
 type PayloadKey [PayloadKeySize]byte
+
+func (k *PayloadKey) newCipher() cipher.AEAD {
+	block, _ := aes.NewCipher(k[:aesKeySize]) // Only another key size fails.
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(fmt.Sprintf("AES-GCM is unavailable: %v", err))
+	}
+	return aead
+}
 
 // EncryptPayload encrypts plaintext under a new random key. It uses the memory
 // of plaintext if that has PayloadOverhead bytes of spare capacity.
@@ -44,13 +54,16 @@ func NewPayloadKey() (key PayloadKey) {
 // AppendCiphertext appends the encryption of plaintext to destination. The ciphertexts
 // of two different plaintexts under one key must never both leave the process.
 func (k *PayloadKey) AppendCiphertext(destination, plaintext []byte) []byte {
-	return (*aesgcm.Key)(k).Seal(destination, plaintext)
+	return k.newCipher().Seal(destination, k[aesKeySize:], plaintext, nil)
 }
 
 // DecryptPayload authenticates ciphertext and decrypts it into plaintext, which is PayloadOverhead
 // bytes shorter. The two start at the same address or do not overlap.
 func (k *PayloadKey) DecryptPayload(plaintext, ciphertext []byte) error {
-	if err := (*aesgcm.Key)(k).Open(plaintext, ciphertext); err != nil {
+	if len(ciphertext) != len(plaintext)+PayloadOverhead {
+		return fmt.Errorf("ciphertext has %d bytes, expected %d", len(ciphertext), len(plaintext)+PayloadOverhead)
+	}
+	if _, err := k.newCipher().Open(plaintext[:0], k[aesKeySize:], ciphertext, nil); err != nil {
 		return fmt.Errorf("decrypt a payload of %d bytes: %w", len(plaintext), err)
 	}
 	return nil
