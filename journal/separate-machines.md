@@ -74,3 +74,11 @@ No machine was late or missing, and no run missed a limit of its scenario.
 - **Idle agents.** The mean was 0.09% of a core over 12 s, but 13 of 969 exceeded the target of 0.2%. One in each site used 0.6 to 1.1%; these are probably the schedulers.
 - **The next limit is a rack's egress.** In a site without the origin, each of n racks sends (n - 1) / n copies to the others, and more if the site is in transit:
   0.94 at six racks, when its uplinks sent at over 90% of their rate.
+
+## Many racks
+
+**Question.** Do 1,000 real agents in 250 racks agree with the simulator? On 32 cores `many-racks` took 1.89 floors against a simulated 1.17, but kept 28 cores busy.
+Lower rates do not free the machine: at 4 Mbit it still used 25 to 28 cores and took 1.58, 1.36 and 1.33 floors. With one server per rack at 10 Mbit it used 25, and took 1.30, 1.23 and 1.22.
+So a rack costs about 0.08 cores at any of these rates, in packets and wake-ups, and memory limits the release to 50 MB.
+
+The smallest cluster that removes both limits gives each rack one core, and the origin eight.
