@@ -17,10 +17,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/manifest"
+	"rackswarm/internal/support/parallel"
 )
 
 // maxTimeGranularity covers file systems that keep whole seconds, as sshfs does, and some skew of their clocks.
 const maxTimeGranularity = 3 * time.Second
+
+// Up to maxStatCount entries of a directory are examined in parallel.
+const (
+	maxStatCount          = 4096
+	minStatCountPerWorker = 32
+)
 
 // ListDirectory lists the files below directory, following symbolic links. If it is a regular file, that is the only one.
 func ListDirectory(ctx context.Context, directory string, options ListOptions) (*Listing, error) {
@@ -70,7 +77,7 @@ func (d directoryTree) listSingleFile(ctx context.Context, listing *Listing) err
 	directory, name := filepath.Split(string(d))
 	parent := directoryTree(directory + ".")
 	listing.tree = singleFileTree{d, parent}
-	if err := parent.startWalk(listing, func() {}).addEntry(ctx, name, isSymbolicLink(string(d)), nil, false); err != nil {
+	if err := parent.startWalk(listing, func() {}).addEntry(ctx, parent.statEntry(name, isSymbolicLink(string(d))), nil, false); err != nil {
 		return fmt.Errorf("read %s: %w", listing.tree, err)
 	}
 	listing.Location = filepath.Join(listing.Location, name)
@@ -134,9 +141,18 @@ func (w *directoryWalk) addDirectory(ctx context.Context, relativePath string, a
 		return err
 	}
 	previousCount := w.countEntries()
-	for _, entry := range entries {
-		w.restartTimeout()
-		if err := cmp.Or(ctx.Err(), w.addEntry(ctx, path.Join(relativePath, entry.Name()), entry.Type() == fs.ModeSymlink, ancestors, isBelowLink)); err != nil {
+	for chunk := range slices.Chunk(entries, maxStatCount) {
+		described := make([]directoryEntry, len(chunk))
+		err := parallel.RunJobs(ctx, min(1+len(chunk)/minStatCountPerWorker, minWorkerCount), len(chunk), func(_, index int) error {
+			described[index] = w.root.statEntry(path.Join(relativePath, chunk[index].Name()), chunk[index].Type() == fs.ModeSymlink)
+			w.restartTimeout()
+			return nil
+		})
+		for index := 0; index < len(described) && err == nil; index++ {
+			w.restartTimeout()
+			err = cmp.Or(ctx.Err(), w.addEntry(ctx, described[index], ancestors, isBelowLink))
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -146,9 +162,22 @@ func (w *directoryWalk) addDirectory(ctx context.Context, relativePath string, a
 	return manifest.CheckFileCount(w.countEntries())
 }
 
-func (w *directoryWalk) addEntry(ctx context.Context, relativePath string, isSymlink bool, ancestors []fs.FileInfo, isBelowLink bool) error {
+// directoryEntry has the result of os.Stat.
+type directoryEntry struct {
+	relativePath string
+	isSymlink    bool
+	info         fs.FileInfo
+	err          error
+}
+
+func (d directoryTree) statEntry(relativePath string, isSymlink bool) directoryEntry {
+	info, err := os.Stat(d.resolvePath(relativePath))
+	return directoryEntry{relativePath, isSymlink, info, err}
+}
+
+func (w *directoryWalk) addEntry(ctx context.Context, entry directoryEntry, ancestors []fs.FileInfo, isBelowLink bool) error {
+	relativePath, isSymlink, info, err := entry.relativePath, entry.isSymlink, entry.info, entry.err
 	fullPath := w.root.resolvePath(relativePath)
-	info, err := os.Stat(fullPath)
 	isDirectory := err == nil && info.IsDir()
 	if w.omitEntry(relativePath, isDirectory, isDirectory && isRepositoryMetadata(relativePath, func(name string) (bool, bool) {
 		child, err := os.Stat(fullPath + "/" + name)
@@ -260,7 +289,7 @@ func (d directoryTree) openFile(_ context.Context, listed *sourceFile) (fileHand
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.SetNonblock(descriptor, false); err != nil {
+	if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, 0); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	return localFile{os.NewFile(uintptr(descriptor), listed.path), listed}, nil

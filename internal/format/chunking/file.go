@@ -23,9 +23,6 @@ const (
 	// minReportedStall is how long a call must have blocked to be named as a cause when its context ends.
 	minReportedStall = time.Second
 
-	// A file of up to smallFileSize bytes is read whole.
-	smallFileSize = 16 << 10
-
 	// A request to a bucket reads at least minReadahead bytes, and up to maxReadahead while reads are sequential.
 	minReadahead = 64 << 10
 	maxReadahead = 16 << 20
@@ -85,14 +82,7 @@ type openFile struct {
 // useFile calls use with the open file, and then checks that the file is still the listed
 // version. A change takes precedence over the error of use, which it probably caused.
 func (l *Listing) useFile(ctx context.Context, fileIndex int, use func(*openFile) error) error {
-	listed := &l.files[fileIndex]
-	var err error
-	if listed.version.size <= smallFileSize {
-		err = l.useSmallFile(ctx, listed, use)
-	} else {
-		err = l.useHandle(ctx, listed, use)
-	}
-	return listed.explainError(err)
+	return l.useFiles(ctx, []int{fileIndex}, func(_ int, file *openFile) error { return use(file) })
 }
 
 // explainError adds the path of the file to the error of a read, which may be nil.
@@ -107,31 +97,6 @@ func (listed *sourceFile) explainError(err error) error {
 	default:
 		return fmt.Errorf("read source file %q: %w", listed.path, err)
 	}
-}
-
-var smallFileBuffers = sync.Pool{New: func() any { return new([smallFileSize]byte) }}
-
-// useSmallFile opens, reads and closes the file in one blocking call, since each starts a goroutine.
-func (l *Listing) useSmallFile(ctx context.Context, listed *sourceFile, use func(*openFile) error) error {
-	buffer := smallFileBuffers.Get().(*[smallFileSize]byte)
-	err := callBlocking(ctx, func(func()) error {
-		handle, err := l.tree.openFile(ctx, listed)
-		if err != nil {
-			return err
-		}
-		if listed.version.size > 0 {
-			_, err = handle.ReadAt(buffer[:listed.version.size], 0)
-		}
-		return errors.Join(err, handle.Close())
-	})
-	if err != nil {
-		return err
-	}
-	defer smallFileBuffers.Put(buffer)
-	return use(&openFile{sourceFile: listed, checkRead: l.options.CheckRead, readFull: func(data []byte, offset int64) error {
-		copy(data, buffer[offset:])
-		return nil
-	}})
 }
 
 func (l *Listing) useHandle(ctx context.Context, listed *sourceFile, use func(*openFile) error) error {
@@ -234,10 +199,17 @@ func (r fileRange) getChecked(offset int64, size int) ([]byte, error) {
 
 // readFile is useFile for reads of headers and samples. The reader is not safe for concurrent use.
 func (l *Listing) readFile(ctx context.Context, fileIndex int, read func(*bufferedReader) error) error {
-	return l.useFile(ctx, fileIndex, func(file *openFile) error {
-		largeFileCount := sort.Search(min(len(l.files), maxReadCount), func(index int) bool { return l.files[index].version.size < totalReadahead/maxReadCount })
-		reader := &bufferedReader{buffered: fileRange{file: file}, readaheadLimit: min(totalReadahead/max(largeFileCount, 1), maxReadahead)}
-		err := read(reader)
+	return l.readFiles(ctx, []int{fileIndex}, func(_ int, reader *bufferedReader) error { return read(reader) })
+}
+
+// readFiles is readFile for one batch of planBatches.
+func (l *Listing) readFiles(ctx context.Context, fileIndexes []int, read func(fileIndex int, reader *bufferedReader) error) error {
+	largeFileCount := sort.Search(min(len(l.files), maxReadCount), func(index int) bool { return l.files[index].version.size < totalReadahead/maxReadCount })
+	var buffer []byte
+	return l.useFiles(ctx, fileIndexes, func(position int, file *openFile) error {
+		reader := &bufferedReader{buffered: fileRange{file: file, data: buffer[:0]}, readaheadLimit: min(totalReadahead/max(largeFileCount, 1), maxReadahead)}
+		err := read(fileIndexes[position], reader)
+		buffer = reader.buffered.data
 		return cmp.Or(reader.err, err)
 	})
 }

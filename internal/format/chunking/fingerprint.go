@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"rackswarm/internal/format/manifest"
 )
@@ -13,17 +16,34 @@ import (
 // tree follows from those of its parts. It detects mistakes, not forgeries. Every segment must be hashed.
 func (r *Reader) ComputeFingerprint() uint64 {
 	layout := r.source.Layout
-	sum := FingerprintDirectories(layout)
-	for _, file := range layout.Files {
+	return FingerprintDirectories(layout) + sumTerms(layout.Files, func(file manifest.File) uint64 {
 		switch {
 		case r.source.IsBasePath[file.Path]:
+			return 0
 		case len(file.Pieces) == 0:
-			sum += FingerprintFile(file, 0)
+			return FingerprintFile(file, 0)
 		default:
-			sum += FingerprintFile(file, r.contentHashers[r.source.locations[file.Pieces[0]].fileIndex].sum)
+			return FingerprintFile(file, r.contentHashers[r.source.locations[file.Pieces[0]].fileIndex].sum)
 		}
+	})
+}
+
+// sumTerms calls computeTerm concurrently if there are many items.
+func sumTerms[T any](items []T, computeTerm func(T) uint64) uint64 {
+	const itemsPerWorker = 4096
+	var total atomic.Uint64
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(items, itemsPerWorker) {
+		workers.Go(func() {
+			var sum uint64
+			for _, item := range chunk {
+				sum += computeTerm(item)
+			}
+			total.Add(sum)
+		})
 	}
-	return sum
+	workers.Wait()
+	return total.Load()
 }
 
 // FingerprintFile returns the term of a fingerprint for file, whose HashContent is contentHash.

@@ -43,12 +43,19 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 	tables := make([]layout.Table, len(l.files)+len(options.BaseFiles))
 	inspections := make([]inspection, len(tables))
 	requestSlots, prefetchSlots := semaphore.NewWeighted(2*maxReadCount), semaphore.NewWeighted(2*maxPrefetchCount)
-	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(l.files), func(_, index int) error {
-		holes, err := l.probeFile(ctx, &l.files[index], false)
+	fileIndexes := make([]int, len(l.files))
+	for index := range fileIndexes {
+		fileIndexes[index] = index
+	}
+	batches := planBatches(l, fileIndexes, func(index int) int { return index })
+	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(batches), func(_, batchIndex int) error {
+		ctx, cancel := context.WithCancel(ctx) // The contexts of its files then contend for no shared parent.
+		defer cancel()
+		holes, err := l.probeFile(ctx, &l.files[batches[batchIndex][0]], false) // It skips small files.
 		if err != nil {
 			return err
 		}
-		return l.readFile(ctx, index, func(reader *bufferedReader) (err error) {
+		return l.readFiles(ctx, batches[batchIndex], func(index int, reader *bufferedReader) (err error) {
 			source := &l.files[index]
 			if source.storage == storageBucket {
 				defer func() { prefetchSlots.Release(int64(len(reader.prefetched))) }()

@@ -102,6 +102,8 @@ const (
 	storageBucket
 )
 
+func (k storageKind) isLocal() bool { return k == storageDisk || k == storageUntracked }
+
 func listTree(ctx context.Context, tree fileTree, options ListOptions) (*Listing, error) {
 	listing := &Listing{tree: tree, options: options, ExcludedCounts: make([]int, len(options.Excludes))}
 	if err := tree.listEntries(ctx, listing); err != nil {
@@ -155,25 +157,34 @@ func (l *Listing) listUncertainFiles(ctx context.Context, isUnwritten []bool) (i
 	if err != nil {
 		return nil, fmt.Errorf("check that the source is unchanged: %w", err)
 	}
-	listed, found := l.indexEntries(), current.indexEntries()
-	for entryPath := range found {
-		if _, isListed := listed[entryPath]; !isListed {
-			return nil, newChangedError(entryPath, "added")
-		}
-	}
-	for entryPath, expected := range listed {
-		if actual, isFound := found[entryPath]; !isFound {
-			return nil, newChangedError(entryPath, "removed")
-		} else if actual.version != expected.version {
-			return nil, newChangedError(entryPath, "modified")
-		}
+	isSameVersion := func(a, b sourceFile) bool { return a.path == b.path && a.version == b.version }
+	if !slices.EqualFunc(l.files, current.files, isSameVersion) || !slices.Equal(l.emptyDirectories, current.emptyDirectories) {
+		return nil, l.describeDifference(current)
 	}
 	isUncertain = make([]bool, len(l.files))
 	for index, file := range l.files {
 		mayBeMapped := file.storage == storageUntracked && (index >= len(isUnwritten) || !isUnwritten[index])
-		isUncertain[index] = mayBeMapped || file.isTimeAmbiguous || file.hasWriter || found[file.path].inode != file.inode
+		isUncertain[index] = mayBeMapped || file.isTimeAmbiguous || file.hasWriter || current.files[index].inode != file.inode
 	}
 	return isUncertain, nil
+}
+
+// describeDifference returns an ErrSourceChanged that names a path in which current differs from l.
+func (l *Listing) describeDifference(current *Listing) error {
+	listed, found := l.indexEntries(), current.indexEntries()
+	for entryPath := range found {
+		if _, isListed := listed[entryPath]; !isListed {
+			return newChangedError(entryPath, "added")
+		}
+	}
+	for entryPath, expected := range listed {
+		if actual, isFound := found[entryPath]; !isFound {
+			return newChangedError(entryPath, "removed")
+		} else if actual.version != expected.version {
+			return newChangedError(entryPath, "modified")
+		}
+	}
+	return fmt.Errorf("%s %w", l.tree, ErrSourceChanged)
 }
 
 // indexEntries maps each path to its file, which is zero for a directory.

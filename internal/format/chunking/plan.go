@@ -109,6 +109,8 @@ func (s *Source) planRuns(segments []*segment) (runs [][]*block) {
 	return runs
 }
 
+func (s *Source) getRunFileIndex(run []*block) int { return s.locations[run[0].start].fileIndex }
+
 const (
 	minReadCount = 4
 	// maxReadCount blocks of a bucket fill three quarters of the window.

@@ -93,7 +93,8 @@ func (r *Reader) Run(ctx context.Context) error {
 		})
 	}
 	limit, samples, runningCount := readLimit{count: minReadCount, maxCount: r.source.listing.getWorkerCount()}, make(chan readSample, maxReadCount), 0
-	for _, run := range r.source.planRuns(r.segments) {
+	for _, batch := range planBatches(r.source.listing, r.source.planRuns(r.segments), r.source.getRunFileIndex) {
+		run := batch[0]
 		for ; runningCount >= limit.count; runningCount-- {
 			sample := <-samples
 			limit.addSample(sample.size, sample.duration)
@@ -106,8 +107,8 @@ func (r *Reader) Run(ctx context.Context) error {
 		group.Go(func() error {
 			startNextRun, startTime := sync.OnceFunc(func() { close(nearlyRead) }), time.Now()
 			defer startNextRun()
-			defer func() { samples <- readSample{run[0].size, time.Since(startTime) / time.Duration(len(run))} }()
-			return r.readRun(groupCtx, run, startNextRun, verifyBlock)
+			defer func() { samples <- readSample{run[0].size, time.Since(startTime) / time.Duration(len(batch)*len(run))} }()
+			return r.readBatch(groupCtx, batch, startNextRun, verifyBlock)
 		})
 		if len(run) > runOverlapBlockCount {
 			<-nearlyRead
@@ -120,7 +121,7 @@ func (r *Reader) Run(ctx context.Context) error {
 }
 
 func (s *segment) waitForWindow(ctx context.Context) error {
-	if s.predecessor != nil {
+	if s.predecessor != nil && !wakeup.IsClosed(s.predecessor.released) {
 		select {
 		case <-s.predecessor.released:
 		case <-ctx.Done():
@@ -129,34 +130,44 @@ func (s *segment) waitForWindow(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// readRun reads the blocks of run in order, and hashes each while it reads the next.
-func (r *Reader) readRun(ctx context.Context, run []*block, startNextRun func(), onHashed func(*block)) error {
-	return r.source.listing.useFile(ctx, r.source.locations[run[0].start].fileIndex, func(file *openFile) error {
-		if r.isRereading {
-			file.checkRead = nil // The bytes must equal those that it has accepted.
-		}
-		hashers, ctx := errgroup.WithContext(ctx)
-		for position, next := range run {
-			if len(run)-position <= runOverlapBlockCount {
-				startNextRun()
-			}
-			var read fileRange
-			err := next.segment.waitForWindow(ctx)
-			if err == nil {
-				read, err = file.readRange(r.source.takeBuffer(next), r.source.locations[next.start].offset, next.size)
-			}
-			if err == nil && position == len(run)-1 {
-				err = r.hashBlock(next, read, onHashed)
-			} else if err == nil {
-				hashers.Go(func() error { return r.hashBlock(next, read, onHashed) })
-			}
-			if err != nil {
-				hashers.Go(func() error { return err })
-				break
-			}
-		}
-		return hashers.Wait()
+func (r *Reader) readBatch(ctx context.Context, runs [][]*block, startNextRun func(), onHashed func(*block)) error {
+	ctx, cancel := context.WithCancel(ctx) // The contexts of its runs then contend for no shared parent.
+	defer cancel()
+	fileIndexes := make([]int, len(runs))
+	for position, run := range runs {
+		fileIndexes[position] = r.source.getRunFileIndex(run)
+	}
+	return r.source.listing.useFiles(ctx, fileIndexes, func(position int, file *openFile) error {
+		return r.readRun(ctx, file, runs[position], startNextRun, onHashed)
 	})
+}
+
+// readRun reads the blocks of run in order, and hashes each while it reads the next.
+func (r *Reader) readRun(ctx context.Context, file *openFile, run []*block, startNextRun func(), onHashed func(*block)) error {
+	if r.isRereading {
+		file.checkRead = nil // The bytes must equal those that it has accepted.
+	}
+	hashers, ctx := errgroup.WithContext(ctx)
+	for position, next := range run {
+		if len(run)-position <= runOverlapBlockCount {
+			startNextRun()
+		}
+		var read fileRange
+		err := next.segment.waitForWindow(ctx)
+		if err == nil {
+			read, err = file.readRange(r.source.takeBuffer(next), r.source.locations[next.start].offset, next.size)
+		}
+		if err == nil && position == len(run)-1 {
+			err = r.hashBlock(next, read, onHashed)
+		} else if err == nil {
+			hashers.Go(func() error { return r.hashBlock(next, read, onHashed) })
+		}
+		if err != nil {
+			hashers.Go(func() error { return err })
+			break
+		}
+	}
+	return hashers.Wait()
 }
 
 func (r *Reader) hashBlock(hashed *block, read fileRange, onHashed func(*block)) error {

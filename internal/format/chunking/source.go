@@ -99,6 +99,7 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 	if err != nil {
 		return nil, err
 	}
+	entries = slices.Grow(entries, len(l.files))
 	for index, listed := range l.files {
 		entries = append(entries, cutFileEntry{
 			File:         manifest.File{Path: listed.path, Size: listed.version.size, IsExecutable: listed.version.isExecutable},
@@ -111,6 +112,7 @@ func (l *Listing) OpenSource(ctx context.Context, options CutOptions, base *Base
 		Layout: &manifest.Manifest{EmptyDirectories: emptyDirectories}, PieceSize: cuts.PieceSize, ListedBytes: l.sizeBytes, FingerprintAlgorithm: manifest.FingerprintXXH3,
 		Location: l.Location, IsBasePath: map[string]bool{}, listing: l, baseFiles: options.BaseFiles, windowSize: WindowSize, hashAlgorithms: cuts.HashAlgorithms,
 	}
+	source.Layout.Files, source.Tables = slices.Grow(source.Layout.Files, len(entries)), slices.Grow(source.Tables, len(entries))
 	for _, entry := range entries {
 		source.appendFile(entry)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/parallel"
 )
 
@@ -17,11 +18,9 @@ const (
 // HashFileVersions hashes the metadata that changes when a listed file is written or replaced.
 // Two sources with equal results list the same, unmodified files.
 func (s *Source) HashFileVersions() uint64 {
-	sum := s.hashPaths()
-	for _, file := range s.listing.files {
-		sum += hashTerm(fmt.Appendf(nil, "version %q %d %d %s", file.version.tag, file.inode.number, file.inode.changeTimeNanoseconds, file.path))
-	}
-	return sum
+	return s.hashPaths() + sumTerms(s.listing.files, func(file sourceFile) uint64 {
+		return hashTerm(fmt.Appendf(nil, "version %q %d %d %s", file.version.tag, file.inode.number, file.inode.changeTimeNanoseconds, file.path))
+	})
 }
 
 // HashSamples hashes the paths, the sizes and the middle of the largest files. Two sources with different results have different
@@ -45,9 +44,5 @@ func (s *Source) HashSamples(ctx context.Context) uint64 {
 
 // hashPaths returns the fingerprint of the layout without the content of its files.
 func (s *Source) hashPaths() uint64 {
-	sum := FingerprintDirectories(s.Layout)
-	for _, file := range s.Layout.Files {
-		sum += FingerprintFile(file, 0)
-	}
-	return sum
+	return FingerprintDirectories(s.Layout) + sumTerms(s.Layout.Files, func(file manifest.File) uint64 { return FingerprintFile(file, 0) })
 }
