@@ -143,6 +143,9 @@ type fileRange struct {
 // if its capacity suffices. It is not safe for concurrent use.
 func (f *openFile) readRange(buffer []byte, offset int64, size int) (fileRange, error) {
 	start, end := max(offset-ReadMargin, 0), min(offset+int64(size)+ReadMargin, f.version.size)
+	if f.storage.isLocal() && size >= minDirectReadSize { // A direct read of whole blocks needs no copy.
+		start, end = start&-directAlignment, min((end+directAlignment-1)&-directAlignment, f.version.size)
+	}
 	data, copiedCount := slices.Grow(buffer[:0], int(end-start))[:end-start], 0
 	if skippedCount := start - f.tailOffset; skippedCount >= 0 && skippedCount < int64(len(f.tail)) {
 		copiedCount = copy(data, f.tail[skippedCount:])

@@ -293,34 +293,3 @@ func (r *Reader) CheckUnchanged(ctx context.Context) error {
 	rereader.DiscardPieces()
 	return rereader.Run(ctx)
 }
-
-// takeBuffer returns memory for read and its margins, or nil if it is too small to be worth a pooled buffer.
-func (s *Source) takeBuffer(read *block) []byte {
-	fullSize := max(s.getBlockSize(s.locations[read.start].fileIndex), s.PieceSize)
-	if read.size < fullSize/2 {
-		return nil
-	}
-	if pooled, isPooled := blockBuffers.Get().(*[]byte); isPooled {
-		return *pooled
-	}
-	return make([]byte, fullSize+2*ReadMargin)
-}
-
-// returnBuffer ends the segment's use of the memory of read. It may be repeated.
-func (s *Source) returnBuffer(read *block) {
-	if read.data != nil {
-		read.data = nil
-		s.releaseBuffer(read)
-	}
-}
-
-// releaseBuffer recycles the buffer of read once its segment and all borrowers have called it.
-func (s *Source) releaseBuffer(read *block) {
-	if read.borrowCount.Add(-1) >= 0 {
-		return
-	}
-	if cap(read.buffer) >= s.getBlockSize(s.locations[read.start].fileIndex) {
-		blockBuffers.Put(new(read.buffer))
-	}
-	read.buffer = nil
-}

@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
 
 	"rackswarm/internal/format/chunking/layout"
 	"rackswarm/internal/format/manifest"
@@ -59,9 +58,6 @@ type Source struct {
 	// hashAlgorithms is Cuts.HashAlgorithms.
 	hashAlgorithms []manifest.HashAlgorithm
 }
-
-// blockBuffers holds *[]byte. The sources of a release's variants are read in turn, and so need the memory of one.
-var blockBuffers sync.Pool
 
 // pieceLocation is a position in a listed file.
 type pieceLocation struct {

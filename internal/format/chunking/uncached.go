@@ -2,14 +2,19 @@ package chunking
 
 import (
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/support/directio"
 )
 
-// minDirectReadSize leaves headers and small files to the page cache and its readahead.
-const minDirectReadSize = 256 << 10
+const (
+	// minDirectReadSize leaves headers and small files to the page cache and its readahead.
+	minDirectReadSize = 256 << 10
+	// directAlignment is a multiple of the logical block size of common devices.
+	directAlignment = 4 << 10
+)
 
 // uncachedReader reads large ranges that are not in the page cache directly from the disk.
 // A source is read once, so caching it would only evict other files, and in a virtual machine
@@ -18,7 +23,7 @@ type uncachedReader struct{ file *os.File }
 
 func (r uncachedReader) ReadAt(data []byte, offset int64) (int, error) {
 	if len(data) >= minDirectReadSize && !directio.IsCached(r.file, offset, len(data)) && r.setFlags(unix.O_DIRECT) == nil {
-		readErr := directio.ReadAt(r.file, data, offset)
+		readErr := r.readDirectly(data, offset)
 		if err := r.setFlags(0); err != nil {
 			return 0, err
 		}
@@ -28,6 +33,14 @@ func (r uncachedReader) ReadAt(data []byte, offset int64) (int, error) {
 	}
 	// This read also reports a short file, and serves a file system without direct I/O.
 	return r.file.ReadAt(data, offset)
+}
+
+func (r uncachedReader) readDirectly(data []byte, offset int64) error {
+	if (uintptr(unsafe.Pointer(&data[0]))|uintptr(len(data))|uintptr(offset))%directAlignment != 0 {
+		return directio.ReadAt(r.file, data, offset)
+	}
+	_, err := r.file.ReadAt(data, offset)
+	return err
 }
 
 func (r uncachedReader) setFlags(flags int) error {
