@@ -60,6 +60,7 @@ func newRemoteLink(b *testing.B, endpoint string, readBytes *atomic.Int64) http.
 }
 
 // serveSource returns the arguments and variables of publish for the files in directory/models.
+// If readBytes is nil, the server is reached without newRemoteLink.
 func serveSource(b *testing.B, kind, directory string, readBytes *atomic.Int64) (args, environment []string) {
 	b.Helper()
 	startServer := func(handler http.Handler) string {
@@ -68,6 +69,10 @@ func serveSource(b *testing.B, kind, directory string, readBytes *atomic.Int64) 
 		return server.URL
 	}
 	addLink := func(handler http.Handler) http.Handler { return newRemoteLink(b, startServer(handler), readBytes) }
+	startLink := func(endpoint string) string { return startServer(newRemoteLink(b, endpoint, readBytes)) }
+	if readBytes == nil {
+		addLink, startLink = func(handler http.Handler) http.Handler { return handler }, func(endpoint string) string { return endpoint }
+	}
 	models := filepath.Join(directory, "models")
 	names, err := fs.Glob(os.DirFS(models), "*")
 	require.NoError(b, err)
@@ -81,7 +86,7 @@ func serveSource(b *testing.B, kind, directory string, readBytes *atomic.Int64) 
 	case "oci":
 		address := startRegistry(b)
 		runClient(b, models, logInToRegistry(b, address), "oras", append([]string{"push", "--plain-http", address + "/models:v1"}, names...)...)
-		address = strings.TrimPrefix(startServer(newRemoteLink(b, "http://"+address, readBytes)), "http://")
+		address = strings.TrimPrefix(startLink("http://"+address), "http://")
 		return []string{"oci://" + address + "/models:v1"}, logInToRegistry(b, address)
 	case "https":
 		endpoint, environment := startHTTPSServer(b, addLink(http.FileServer(http.Dir(models))))
@@ -91,7 +96,7 @@ func serveSource(b *testing.B, kind, directory string, readBytes *atomic.Int64) 
 		require.NoError(b, os.Chtimes(filepath.Join(models, name), time.Time{}, time.Now().Add(-time.Hour)))
 	}
 	environment = startObjectStore(b, directory, "--etag-hash", "", "--buffer-size", "0")
-	endpoint := startServer(newRemoteLink(b, strings.TrimPrefix(environment[0], "AWS_ENDPOINT_URL="), readBytes))
+	endpoint := startLink(strings.TrimPrefix(environment[0], "AWS_ENDPOINT_URL="))
 	if environment = append(environment, "AWS_ENDPOINT_URL="+endpoint); kind == "mount" {
 		return []string{filepath.Join(mountStore(b, environment, endpoint), "models")}, environment
 	}
@@ -119,26 +124,49 @@ func mountStore(b *testing.B, environment []string, endpoint string) string {
 	return mountPoint
 }
 
+// writeSourceFiles writes 1.5 GB to models, which is in directory.
+func writeSourceFiles(b *testing.B, kind string) (directory, models string) {
+	b.Helper()
+	directory, fileCount := b.TempDir(), 4
+	if kind == "file" || kind == "https" {
+		fileCount = 1
+	}
+	models = filepath.Join(directory, "models")
+	require.NoError(b, os.Rename(filepath.Join(writeSyncedFiles(b, fileCount, 1.5e9/fileCount, true), "0"), models))
+	return directory, models
+}
+
+// BenchmarkUnlimitedSource is BenchmarkSource without a cap, a slow link or a delay.
+func BenchmarkUnlimitedSource(b *testing.B) {
+	for _, kind := range []string{"directory", "s3", "hf", "oci", "file", "https"} {
+		b.Run(kind, func(b *testing.B) {
+			directory, models := writeSourceFiles(b, kind)
+			args, environment := serveSource(b, kind, directory, nil)
+			measurePublication(b, StartFleet(b, 1), models, args, environment)
+		})
+	}
+}
+
+func measurePublication(b *testing.B, fleet *Fleet, models string, args, environment []string) {
+	b.Helper()
+	startTime := time.Now()
+	b.Log(startPublishWith(b, fleet, environment, append(args, "--name", "v1", "--wait")...).Wait().RequireSuccess(b).Stderr)
+	b.ReportMetric(time.Since(startTime).Seconds(), "total-s")
+	b.ReportMetric(0, "ns/op")
+	fleet.RequireActive(models)
+}
+
 // BenchmarkSource times the rollout of 1.5 GB to one server behind a cap of 1 Gbit/s. Run it with -benchtime 1x.
 func BenchmarkSource(b *testing.B) {
 	for _, kind := range []string{"directory", "s3", "hf", "oci", "mount", "file", "https"} {
 		b.Run(kind, func(b *testing.B) {
-			directory, fileCount := b.TempDir(), 4
-			if kind == "file" || kind == "https" {
-				fileCount = 1
-			}
-			models := filepath.Join(directory, "models")
-			require.NoError(b, os.Rename(filepath.Join(writeSyncedFiles(b, fileCount, 1.5e9/fileCount, true), "0"), models))
+			directory, models := writeSourceFiles(b, kind)
 			var readBytes atomic.Int64
 			args, environment := serveSource(b, kind, directory, &readBytes)
 			fleet := StartFleet(b, 1)
 			fleet.MustRun("limit", "--rack-uplink", "1Gbit")
-			startTime := time.Now()
-			b.Log(startPublishWith(b, fleet, environment, append(args, "--name", "v1", "--wait")...).Wait().RequireSuccess(b).Stderr)
-			b.ReportMetric(time.Since(startTime).Seconds(), "total-s")
+			measurePublication(b, fleet, models, args, environment)
 			b.ReportMetric(float64(readBytes.Load())/1e6, "store-MB")
-			b.ReportMetric(0, "ns/op")
-			fleet.RequireActive(models)
 		})
 	}
 }
