@@ -71,7 +71,10 @@ func TestHealthyServersFinishAmongGeneratedDegradations(t *testing.T) {
 
 func TestHealthyServerAmongMixedDegradationsIsNearItsFloor(t *testing.T) {
 	t.Parallel()
-	floors := measureGeneratedDegradation(t, 1216)
+	floors := 0.0
+	for _, seed := range []uint64{50, 78, 115, 197, 294, 1216} {
+		floors = max(floors, measureGeneratedDegradation(t, seed))
+	}
 	knownissue.ExpectFailure(t, fmt.Sprintf("the healthy servers take %.1f floors, expected at most 3", floors), floors > 3)
 }
 

@@ -20,6 +20,12 @@ const reservedSubscriberCount = 64
 // maxUnannouncedBytes is how much a node acquires before it sends a Have without waiting for HaveInterval.
 const maxUnannouncedBytes = 2 << 20
 
+// maxStrideCount is how many replacements of a neighbor keep its distance. Later ones are consecutive, so that all members are tried.
+const maxStrideCount = 3
+
+// minJoinerLagCount is the least number of pieces by which a neighbor counts as far behind.
+const minJoinerLagCount = 1024
+
 // neighborhood is the part of a Node that exchanges holdings with its rack peers.
 type neighborhood struct {
 	neighbors      []*neighbor
@@ -56,7 +62,8 @@ func (n *Node) findNeighbor(name string) *neighbor {
 
 // chooseNeighbors takes the members at fixed distances after this node, which grow
 // geometrically from 1. So the graph is connected, its paths are short, and every node has
-// as many subscribers as neighbors. The members after one that cannot supply a download are added too.
+// as many subscribers as neighbors. For one that cannot supply a download, it adds that one's
+// own neighbor at the same distance, which has lost a subscriber. So no port gets further load.
 func (n *Node) chooseNeighbors() []string {
 	members := n.fleet.ListRackMembers(n.Self.Location)
 	ownIndex := max(slices.IndexFunc(members, func(m topology.Member) bool { return m.Name == n.Self.Name }), 0)
@@ -68,10 +75,11 @@ func (n *Node) chooseNeighbors() []string {
 	for _, c := range downloads {
 		var visited []string
 		for slot := range n.Tuning.NeighborCount {
-			start := ownIndex + int(math.Round(math.Pow(float64(len(members)), float64(slot)/float64(n.Tuning.NeighborCount))))
+			distance := int(math.Round(math.Pow(float64(len(members)), float64(slot)/float64(n.Tuning.NeighborCount))))
 			skipCount := 0
-			for offset := 0; offset < len(members) && len(visited) < maxSubscriberCount; offset++ {
-				name := members[(start+offset)%len(members)].Name
+			for offset := 0; offset < maxStrideCount+len(members) && len(visited) < maxSubscriberCount; offset++ {
+				strideCount := min(offset, maxStrideCount)
+				name := members[(ownIndex+(1+strideCount)*distance+offset-strideCount)%len(members)].Name
 				if name == n.Self.Name || slices.Contains(visited, name) {
 					continue
 				}
@@ -86,7 +94,7 @@ func (n *Node) chooseNeighbors() []string {
 	return chosen
 }
 
-// canSupply is false once r is known to fail or to lack c, or has been silent with
+// canSupply is false once r is known to fail or to lack c, or is silent or far behind with
 // nothing to give. Each skipped member lengthens that timeout, since the whole rack may be waiting.
 func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 	if r == nil {
@@ -94,10 +102,12 @@ func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 	}
 	holding := r.findHolding(c)
 	switch {
-	case r.failureCount > 0 || !r.resubscribeAt.IsZero():
+	case r.failureCount > 0 || !r.resubscribeAt.IsZero() || n.isSlowNeighbor(r):
 		return false
 	case holding == nil && r.inventory.HasSnapshot():
 		return n.now.Sub(c.startedAt) < n.Tuning.ReadyTimeout/2
+	case holding != nil && c.Pieces.IsSuperSet(holding.Pieces) && holding.Pieces.Count()+max(minJoinerLagCount, c.Pieces.Len()/8) < c.Pieces.Count():
+		return false
 	}
 	timeout := time.Duration(1+skipCount) * max(n.computeTimeout(), tuning.ScaleDuration(c.pieceInterval, n.Tuning.LateFactor))
 	return min(n.now.Sub(r.heardAt), n.now.Sub(c.startedAt)) < timeout || (holding != nil && !c.Pieces.IsSuperSet(holding.Pieces))

@@ -160,6 +160,7 @@ func (n *Node) applyEvent(event Event) {
 			n.checkAt = n.now.Add(n.Tuning.HeartbeatInterval)
 			n.checkFetches()
 			n.checkStarvation()
+			n.updateRequestBias()
 			n.checkDirectImport()
 			n.updateSubscriptions()
 		}

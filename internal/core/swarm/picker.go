@@ -2,10 +2,18 @@ package swarm
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"rackswarm/internal/core/swarm/pieceset"
+)
+
+const (
+	// fullBiasLag is the lag behind the neighbors at which a node has Tuning.MaxRequestBias.
+	fullBiasLag = 500 * time.Millisecond
+	// maxComparableLag excludes the neighbors that started at another time.
+	maxComparableLag = 3 * time.Second
 )
 
 // picker is the part of a Node that chooses the pieces to fetch from its neighbors.
@@ -18,6 +26,7 @@ type picker struct {
 	// extraRequestCount is how many requests are allowed beyond MinRequestCount. It shrinks
 	// while they are slow, so that a saturated port or switch queues little.
 	extraRequestCount int
+	requestBias       float64       // the share by which the node exceeds its limit
 	typicalLatency    time.Duration // moving average; zero until a fetch completes
 }
 
@@ -26,7 +35,7 @@ type supplier struct {
 	*neighbor
 	*pieceset.Holding
 
-	isExhausted bool
+	isExhausted, isSlow bool
 }
 
 func (n *Node) observeNeighborLatency(r *neighbor, latency time.Duration) {
@@ -49,10 +58,38 @@ func (n *Node) isCongested() bool {
 
 // getRequestLimit returns how many requests may be in flight to all neighbors. It follows
 // their latency, and so the wire size of the pieces and the time to decode them.
-func (n *Node) getRequestLimit() int { return n.Tuning.MinRequestCount + n.extraRequestCount }
+func (n *Node) getRequestLimit() int {
+	return int(math.Round((1 + n.requestBias) * float64(n.Tuning.MinRequestCount+n.extraRequestCount)))
+}
+
+// updateRequestBias gives a node that lags its neighbors more requests, and one that leads them fewer. Saturated
+// ports divide their rate by requests, and those of a node with a busy port wait behind its own uploads.
+func (n *Node) updateRequestBias() {
+	if n.requestBias = 0; len(n.downloads) != 1 || n.typicalLatency == 0 || n.typicalLatency > n.Tuning.CongestedLatency {
+		return
+	}
+	c := n.downloads[0]
+	secondsPerPiece := n.typicalLatency.Seconds() / float64(n.getRequestLimit())
+	var totalSeconds, neighborCount float64
+	for _, r := range n.listSuppliers(c) {
+		seconds := secondsPerPiece * (float64(r.findHolding(c).Pieces.Count()) - float64(c.Pieces.Count()))
+		if r.failureCount == 0 && math.Abs(seconds) < maxComparableLag.Seconds() {
+			totalSeconds, neighborCount = totalSeconds+seconds, neighborCount+1
+		}
+	}
+	n.requestBias = n.Tuning.MaxRequestBias * min(max(totalSeconds/max(neighborCount, 1)/fullBiasLag.Seconds(), -1), 1)
+}
 
 // getPipelineDepth returns how many requests may be in flight to one neighbor.
 func (n *Node) getPipelineDepth() int { return n.getRequestLimit()/n.Tuning.NeighborCount + 1 }
+
+// isSlowNeighbor reports whether the fetches from r queue far longer than those from another neighbor.
+func (n *Node) isSlowNeighbor(r *neighbor) bool {
+	const minLatencyRatio = 8
+	return r.latency > n.Tuning.CongestedLatency && slices.ContainsFunc(n.neighbors, func(other *neighbor) bool {
+		return other.latency > 0 && other.failureCount == 0 && minLatencyRatio*other.latency < r.latency
+	})
+}
 
 func (n *Node) pickPieces() {
 	if !n.needsPick || n.now.Before(n.suspendedUntil) {
@@ -78,7 +115,7 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 		// Of equally busy suppliers the first is chosen, so each takes its turn at the front.
 		r := n.neighbors[(index+n.pickCount)%len(n.neighbors)]
 		if holding := r.findHolding(c); holding != nil && !n.now.Before(r.retryAt) {
-			suppliers = append(suppliers, supplier{neighbor: r, Holding: holding})
+			suppliers = append(suppliers, supplier{neighbor: r, Holding: holding, isSlow: n.isSlowNeighbor(r)})
 		}
 	}
 	n.pickCount++
@@ -88,7 +125,7 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 		var next *supplier
 		for index := range suppliers {
 			s := &suppliers[index]
-			isFull := s.fetchCount >= depth || (s.failureCount > 0 && s.fetchCount > 0)
+			isFull := s.fetchCount >= depth || ((s.failureCount > 0 || s.isSlow) && s.fetchCount > 0)
 			if !s.isExhausted && !isFull && (next == nil || s.fetchCount < next.fetchCount) {
 				next = s
 			}
@@ -111,9 +148,13 @@ func (n *Node) choosePiece(c *content, from *supplier, suppliers []supplier) (pi
 	if !n.candidates.CollectPieces(from.Pieces, c.firstMissing, min(c.KnownCount, from.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
 		return 0, false
 	}
+	// A node that is far behind can upload nothing unless it fetches what its rack is importing now.
+	if n.candidates.CountWords() == n.Tuning.LookaheadWordCount && from.IsIncomplete() {
+		n.candidates.CollectLastPieces(from.Pieces, min(c.KnownCount, from.EndPiece), c.unneeded)
+	}
 	isSoleHolder := true
 	for _, other := range suppliers {
-		if other.neighbor != from.neighbor && other.failureCount == 0 {
+		if other.neighbor != from.neighbor && other.failureCount == 0 && !other.isSlow {
 			isSoleHolder = n.candidates.ExcludeHeld(other.Pieces) && isSoleHolder
 		}
 	}

@@ -49,6 +49,17 @@ func (c *Candidates) CollectPieces(offered *bitset.BitSet, start, end uint, word
 	return len(c.words) > 0
 }
 
+// CollectLastPieces is CollectPieces for the last one or two words that have any candidate.
+func (c *Candidates) CollectLastPieces(offered *bitset.BitSet, end uint, excluded ...*bitset.BitSet) {
+	start := end - min(end, wordBits)
+	for !c.CollectPieces(offered, start, end, 2, excluded...) && start > 0 {
+		start, end = start-min(start, wordBits), start
+	}
+}
+
+// CountWords returns the number of words that have a candidate.
+func (c *Candidates) CountWords() int { return len(c.words) }
+
 // ExcludeHeld drops the candidates that any of sets has, unless none would remain.
 // It reports whether the candidates are now outside sets.
 func (c *Candidates) ExcludeHeld(sets ...*bitset.BitSet) bool {

@@ -93,7 +93,7 @@ func compareBacklogs(a, b *rackContent) int {
 	return cmp.Compare(a.computeBacklogShare(), b.computeBacklogShare())
 }
 
-// isBelowImportShare is false for a rack that is behind, since the others would wait for its new pieces.
+// isBelowImportShare is false for a rack that is behind and slow, since the others would wait for its new pieces.
 func (p *pass) isBelowImportShare(state *rackContent) bool {
 	rackCount := 0.0
 	for _, other := range p.content.racks {
@@ -108,7 +108,8 @@ func (p *pass) isBelowImportShare(state *rackContent) bool {
 			siteCount++
 		}
 	}
-	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && !p.isBehind(state) && !state.isBlocked
+	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && !state.isBlocked &&
+		(!p.isBehind(state) || p.keepsPace(state))
 }
 
 // A destination is a receiver, and the function that starts one transfer to it if possible.

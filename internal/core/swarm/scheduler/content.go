@@ -23,6 +23,7 @@ type content struct {
 	isChanged    bool // since the last pass
 	missingBytes float64
 	scratch      *bitset.BitSet
+	stripeSets   map[uint8]*bitset.BitSet // caches getStripePieces
 
 	demand
 }
@@ -40,9 +41,6 @@ type receiver struct {
 
 	// hasOtherSources is set once a remote site has had pieces that this site lacked.
 	hasOtherSources bool
-
-	deferred    *bitset.BitSet // caches getDeferredPieces
-	deferralKey deferralKey
 
 	// Computed in each pass.
 	coveredCount uint // of Pieces and pending
@@ -116,6 +114,7 @@ func (s *Scheduler) addContent(reporter *member, entry *swarmpb.Holdings) *conte
 	}
 	c = &content{id: id, pieceCount: count, pieceBytes: max(float64(entry.GetSizeBytes())/float64(count), 1), scratch: bitset.New(count)}
 	c.demand, c.statesBySite = newDemand(s.now, count), map[*remoteSite]*siteContent{}
+	c.stripeSets = map[uint8]*bitset.BitSet{}
 	s.contents, s.contentsByID[id] = append(s.contents, c), c
 	for _, site := range s.remoteSites {
 		s.linkSiteContent(site, c)
@@ -189,9 +188,10 @@ func (s *Scheduler) checkContents() {
 		if c.isActive {
 			for _, state := range c.racks {
 				state.isStale = state.isStale || state.hasUnresolvedSuspect
+				s.checkSlowMembers(c, state)
 			}
 			s.checkBlockedRacks(c)
-			c.stripeClock.advanceSamples(s.now, s.Tuning.StripeTimeout, c.covered)
+			s.checkStripes(c)
 		}
 		s.checkDemand(c)
 	}

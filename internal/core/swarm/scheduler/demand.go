@@ -31,15 +31,16 @@ type demand struct {
 	downloadingRank int // highest BaseRank of a downloading rack
 
 	stallDetector
-	bypass      bypass
-	stripeClock stripeClock
+	bypass bypass
+	// The group accepts lateStripes from any source but the entry group, and missingStripes from that too.
+	lateStripes, missingStripes uint8
 }
 
 func newDemand(now time.Time, pieceCount uint) demand {
 	newSet := func() *bitset.BitSet { return bitset.New(pieceCount) }
 	return demand{
 		advertised: pieceset.Holding{Pieces: newSet()}, covered: newSet(), unique: newSet(), stallDetector: stallDetector{importExpectedAt: now},
-		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{pieceCount: pieceCount}, stripeClock: stripeClock{overdue: newSet(), recent: newSet()},
+		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{pieceCount: pieceCount},
 	}
 }
 

@@ -60,7 +60,7 @@ type gatewayCost struct {
 func computeGatewayCost(p *port, flows flowCounts, sourceName string, gatewayShare, flowShare float64) gatewayCost {
 	flowCount, isKnown := flows[sourceName]
 	return gatewayCost{
-		failureCount: p.failureCount,
+		failureCount: p.getPenalty(),
 		excessCount:  max(p.transferCount+1-int(math.Ceil(gatewayShare)), flowCount+1-int(math.Ceil(flowShare)), 0),
 		isIdleFlow:   flowCount == 0, isNewFlow: !isKnown, transferCount: p.transferCount,
 	}
@@ -83,18 +83,40 @@ func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	if p.isUrgent { // a connection delivers in order
 		flowShare = 1
 	}
-	// The importer of a new piece sends it to every other rack, which can fill one port of a small rack.
-	balancesPorts := float64(len(state.importers)*minFlowsPerBusyPort) <= state.rack.flowCount && t.isNewToSite()
+	maxPortLoad := p.computeMaxPortLoad(state, t)
 	var best *member
 	var lowestCost gatewayCost
 	for _, h := range state.importers {
 		cost := computeGatewayCost(&h.imports, h.importCounts, t.sourceName, gatewayShareGain*windowSize/float64(len(state.importers)), flowShare)
-		if balancesPorts {
-			cost.excessCount = h.uploads.transferCount + h.imports.transferCount + h.newImportCount*len(p.content.racks)
+		if maxPortLoad < math.MaxInt {
+			cost.excessCount = max(p.computePortLoad(h.member)-maxPortLoad, 0)
 		}
 		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
 			best, lowestCost = h.member, cost
 		}
 	}
 	return best
+}
+
+// computePortLoad returns the transfers that m runs, and the uploads that its imports of new pieces will cause.
+func (p *pass) computePortLoad(m *member) int {
+	return m.uploads.transferCount + m.imports.transferCount + m.newImportCount*len(p.content.racks)
+}
+
+// computeMaxPortLoad returns the port load above which a member should not import t, or math.MaxInt.
+// The importer of a new piece sends it to every other rack, which can fill its port.
+func (p *pass) computeMaxPortLoad(state *rackContent, t *transfer) int {
+	switch {
+	case !t.isNewToSite() || len(state.importers) == 0:
+		return math.MaxInt
+	case float64(len(state.importers)*minFlowsPerBusyPort) <= state.rack.flowCount:
+		return 0
+	case p.groupName == p.Self.Site:
+		return math.MaxInt
+	}
+	totalLoad := 0
+	for _, h := range state.importers {
+		totalLoad += p.computePortLoad(h.member)
+	}
+	return totalLoad/len(state.importers) + len(p.content.racks)
 }

@@ -39,6 +39,7 @@ type member struct {
 	caps            *swarmpb.Caps     // of its newest record, or nil
 	// suspectedAt is when it became unresponsive or was reported as failing, or zero.
 	suspectedAt   time.Time
+	slowUntil     time.Time // zero unless it cannot follow its rack
 	demotionCount int
 
 	directive      *swarmpb.Directive // pending, or nil
@@ -49,7 +50,7 @@ type member struct {
 
 func (m *member) isHealthy() bool { return m.isResponsive && m.suspectedAt.IsZero() }
 
-func (m *member) isReliableSource() bool { return m.isHealthy() && m.uploads.failureCount == 0 }
+func (m *member) isReliableSource() bool { return m.isHealthy() && m.uploads.getPenalty() == 0 }
 
 // hasUploadRoom admits one transfer at a time from a suspected member.
 func (m *member) hasUploadRoom(now time.Time) bool {
@@ -144,7 +145,7 @@ func (s *Scheduler) updateSuspects(r *rack) {
 		}
 	}
 	for _, m := range slices.SortedStableFunc(slices.Values(r.members), func(a, b *member) int { return reportCounts[b] - reportCounts[a] }) {
-		if m.isResponsive && (reportCounts[m] == 0 || (reportCounts[m] < failureQuorum && !s.acceptsSoleReport(m))) {
+		if m.isResponsive && m.slowUntil.IsZero() && (reportCounts[m] == 0 || (reportCounts[m] < failureQuorum && !s.acceptsSoleReport(m))) {
 			m.suspectedAt = time.Time{}
 			continue
 		}
@@ -189,6 +190,9 @@ func (s *Scheduler) checkMembers() {
 			s.updateSuspects(r)
 		}
 		for _, m := range slices.Clone(r.members) {
+			s.expireSlowMember(m)
+			m.imports.checkTrial(s.now, s.Tuning)
+			m.uploads.checkTrial(s.now, s.Tuning)
 			if m.isResponsive && s.now.After(m.silentAt) {
 				s.suspendMember(m)
 			}

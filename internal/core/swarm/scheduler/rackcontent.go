@@ -39,6 +39,7 @@ type rackContent struct {
 	isSlow bool
 	// importerBypass lets members import that lack the rack's delta base.
 	importerBypass bypass
+	memberSample   memberSample
 
 	// KnownCount rises to nextKnownCount, which a member first reported at nextKnownAt.
 	nextKnownCount uint
@@ -69,6 +70,14 @@ func (c *content) isBehind(state *rackContent) bool {
 	maxCount := float64(state.coveredCount) + maxLagWindowCount*state.rack.ingress.computeSizeAtRate(state.rack.ingress.peakRate)
 	return slices.ContainsFunc(c.racks, func(other *rackContent) bool {
 		return other.IsDownloading && !other.hasUnreplicatedPieces && float64(other.coveredCount) > maxCount
+	})
+}
+
+// keepsPace reports whether state's rack imports nearly as fast as any other.
+func (c *content) keepsPace(state *rackContent) bool {
+	const minRateShare = 0.7
+	return !slices.ContainsFunc(c.racks, func(other *rackContent) bool {
+		return other.IsDownloading && minRateShare*other.rack.ingress.peakRate > state.rack.ingress.peakRate
 	})
 }
 
@@ -160,8 +169,9 @@ func (state *rackContent) checkImporters(now time.Time, period time.Duration) {
 	state.isStale = state.isStale || state.hasMixedImporters != state.importerBypass.isActive
 }
 
-// recordImporter accounts for the completed lease t in importerBypass.
+// recordImporter accounts for the completed lease t.
 func (state *rackContent) recordImporter(now time.Time, t *transfer) {
+	state.memberSample.importCount++
 	kind := importRegular
 	if holding := t.importer.findHolding(t.content); holding != nil && holding.BaseRank < state.BaseRank {
 		kind = importPlain

@@ -54,6 +54,7 @@ type siteContent struct {
 	offers             []waitingOffer // from it
 	requestedCount     int            // the offer limit that it gets
 	isNearest          bool
+	isEntry            bool  // it is the entry group of this site
 	otherStripes       uint8 // that this group gets from other groups
 	isPermitted        bool  // it is in this site, or this group is the entry group
 	hasRequestedOffers bool  // either end has, recently
@@ -324,8 +325,8 @@ func (site *remoteSite) advertiseContent(c *content, needsProgress bool) {
 		current.Pieces = sent.Pieces
 	}
 	current.OfferLimit, current.IsSeedExhausted = site.getRequestedCount(c), c.isSeedExhausted(site)
-	if current.OfferLimit > 0 && !c.isStalled {
-		current.DeferredStripes = c.findSite(site).otherStripes
+	if current.OfferLimit > 0 {
+		current.DeferredStripes = c.getDeferredStripes(c.findSite(site))
 	}
 	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.HasSeed != current.HasSeed ||
 		!slices.Equal(sent.SourceSites, current.SourceSites) {

@@ -10,6 +10,8 @@ import (
 // idleRackCost is added to the load of a rack that sends nothing to a receiver, so that few racks supply each.
 const idleRackCost = 0.25
 
+const maxExcludedSetCount = 5
+
 // chooseSource returns a transfer to r from a rack that isEligible accepts, or nil if none has room and a piece.
 // It prefers a reliable member, then the least loaded rack, then the member with the lowest gatewayCost.
 func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *transfer {
@@ -93,20 +95,41 @@ func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bo
 // collectCandidates reports whether source has any piece for r. A source without the
 // delta base of r sends only what r cannot get from a holder of a closer base.
 func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool {
-	excluded := append(make([]*bitset.BitSet, 0, 4), r.Pieces, r.pending)
+	excluded := p.appendExcludedSets(make([]*bitset.BitSet, 0, maxExcludedSetCount), source, r)
+	return p.candidates.CollectPieces(source.Pieces, r.firstMissing, min(r.KnownCount, source.EndPiece), wordCount, excluded...)
+}
+
+// collectDistantCandidates replaces the candidates if r is so far behind that the rare pieces are beyond the lookahead.
+func (p *pass) collectDistantCandidates(state *rackContent, source holder, r *receiver) {
+	end, excluded := min(r.KnownCount, source.EndPiece), p.appendExcludedSets(make([]*bitset.BitSet, 0, maxExcludedSetCount), source, r)
+	switch {
+	case state.hasUnreplicatedPieces && r.OfferLimit == 0:
+		if !p.candidates.CollectPieces(source.Pieces, r.firstMissing, end, p.Tuning.LookaheadWordCount, append(excluded, p.covered)...) {
+			p.collectCandidates(source, r, p.Tuning.LookaheadWordCount)
+		}
+	case r.DeferredStripes != 0 && source.IsIncomplete():
+		p.candidates.CollectLastPieces(source.Pieces, end, excluded...)
+	}
+}
+
+func (p *pass) appendExcludedSets(excluded []*bitset.BitSet, source holder, r *receiver) []*bitset.BitSet {
+	excluded = append(excluded, r.Pieces, r.pending)
 	if r.DeferredStripes != 0 && source.rack.computeExportLoad() >= p.Tuning.IdleQuotaShare {
-		excluded = append(excluded, p.getDeferredPieces(r))
+		excluded = append(excluded, p.getStripePieces(r.DeferredStripes))
 	}
 	if r.BaseRank > source.BaseRank && !p.acceptsAnySource() {
 		excluded = append(excluded, p.getPiecesAboveRank(r, source.BaseRank))
 	}
-	return p.candidates.CollectPieces(source.Pieces, r.firstMissing, min(r.KnownCount, source.EndPiece), wordCount, excluded...)
+	return excluded
 }
 
 // choosePiece returns the rarest piece that source, in state's rack, can send to r. A piece that
 // no other rack or site has comes first, so a slow source spends its capacity on first copies.
 func (p *pass) choosePiece(state *rackContent, source holder, r *receiver) uint {
 	p.collectCandidates(source, r, p.Tuning.LookaheadWordCount)
+	if p.candidates.CountWords() == p.Tuning.LookaheadWordCount {
+		p.collectDistantCandidates(state, source, r)
+	}
 	for _, other := range p.listOtherReceivers(r, &state.receiver) {
 		p.candidates.ExcludeHeld(other.Pieces, other.pending)
 	}

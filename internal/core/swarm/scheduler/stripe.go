@@ -2,8 +2,8 @@ package scheduler
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -31,7 +31,7 @@ func findStripeParent(stripe, index, groupCount int) int {
 func (s *Scheduler) chooseSiblings(c *content, relays []*siteContent) {
 	ownIndex, _ := slices.BinarySearchFunc(relays, s.groupName, func(state *siteContent, name string) int { return cmp.Compare(state.site.name, name) })
 	for _, state := range relays {
-		state.otherStripes = allStripes
+		state.otherStripes, state.isEntry = allStripes, false
 	}
 	relays[ownIndex%len(relays)].isNearest = true
 	groups := slices.Insert(relays, ownIndex, nil)
@@ -42,6 +42,7 @@ func (s *Scheduler) chooseSiblings(c *content, relays []*siteContent) {
 	if entry == nil {
 		return
 	}
+	entry.isEntry = true
 	groups = slices.Delete(groups, entryIndex, entryIndex+1)
 	ownIndex = slices.Index(groups, nil)
 	for stripe := range stripeCount {
@@ -61,37 +62,61 @@ func (p *pass) isReservedSeed(source *rackContent, sibling *siteContent) bool {
 		source.rack.computeExportLoad() >= p.Tuning.IdleQuotaShare && !p.needsTrial(source, &sibling.receiver)
 }
 
-// A stripeClock finds the pieces that the trees should have delivered by now.
-type stripeClock struct {
-	// overdue and recent are what the group covered at two times, one period apart.
-	overdue, recent *bitset.BitSet
-	advancedAt      time.Time
-}
+// firstStripeMask selects the pieces of stripe 0 in a word.
+const firstStripeMask = 0x0101010101010101
 
-func (k *stripeClock) advanceSamples(now time.Time, period time.Duration, covered *bitset.BitSet) {
-	if now.Sub(k.advancedAt) >= period {
-		k.overdue, k.recent, k.advancedAt = k.recent, k.overdue, now
-		covered.Copy(k.recent)
-	}
-}
-
-// getDeferredPieces returns the pieces that r should still get from other groups.
-func (p *pass) getDeferredPieces(r *receiver) *bitset.BitSet {
-	if r.deferred == nil {
-		r.deferred = bitset.New(p.pieceCount)
-	}
-	if key := (deferralKey{r.DeferredStripes, p.stripeClock.advancedAt}); key != r.deferralKey {
-		r.deferralKey = key
-		mask, words := uint64(r.DeferredStripes)*0x0101010101010101, r.deferred.Words()
-		for index, overdue := range p.stripeClock.overdue.Words() {
-			words[index] = mask &^ overdue
+func countStripePieces(pieces *bitset.BitSet) (counts [stripeCount]int) {
+	for _, word := range pieces.Words() {
+		for stripe := range counts {
+			counts[stripe] += bits.OnesCount64(word & (firstStripeMask << stripe))
 		}
 	}
-	return r.deferred
+	return counts
 }
 
-// A deferralKey is the inputs of getDeferredPieces.
-type deferralKey struct {
-	stripes    uint8
-	advancedAt time.Time
+// checkStripes finds the stripes of c that lag the others, so their trees have a slow or failed group.
+func (s *Scheduler) checkStripes(c *content) {
+	if c.lateStripes, c.missingStripes = 0, 0; s.groupName == s.Self.Site {
+		return
+	}
+	maxLag := 0
+	for _, state := range c.racks {
+		maxLag = max(maxLag, int(s.Tuning.WindowReserve+s.Tuning.MaxStripeLag.Seconds()*state.rack.ingress.peakRate/state.expectedSize/stripeCount))
+	}
+	counts := countStripePieces(c.advertised.Pieces)
+	for stripe, count := range counts {
+		if c.isStalled || count+maxLag < slices.Max(counts[:]) {
+			c.lateStripes |= 1 << stripe
+		}
+		// No other group can relieve the entry group, so it is the last resort.
+		if c.isStalled || count+2*maxLag < slices.Max(counts[:]) {
+			c.missingStripes |= 1 << stripe
+		}
+	}
+	for _, state := range c.sites {
+		if c.missingStripes == 0 || c.isStalled || !state.isNearest || state.isEntry {
+			continue
+		}
+		for stripe, count := range countStripePieces(state.Pieces) {
+			if count > counts[stripe]+maxLag/2 {
+				c.missingStripes &^= state.otherStripes & (1 << stripe)
+			}
+		}
+	}
+}
+
+// getDeferredStripes returns the stripes that source should leave to other groups.
+func (c *content) getDeferredStripes(source *siteContent) uint8 {
+	if source.isEntry {
+		return source.otherStripes &^ c.missingStripes
+	}
+	return source.otherStripes &^ c.lateStripes
+}
+
+// getStripePieces returns the pieces of stripes. The set is valid only for exclusion, since its last word may have further bits.
+func (c *content) getStripePieces(stripes uint8) *bitset.BitSet {
+	if c.stripeSets[stripes] == nil {
+		c.stripeSets[stripes] = bitset.From(slices.Repeat([]uint64{uint64(stripes) * firstStripeMask}, len(c.scratch.Words())))
+	}
+	return c.stripeSets[stripes]
 }

@@ -191,6 +191,22 @@ type port struct {
 	failedAt      time.Time
 	failureCount  int // consecutive
 	retryAt       time.Time
+	successCount  int // since failedAt
+	isTrialDue    bool
+}
+
+// checkTrial lets p compete for one transfer some time after a failure, which may have been the other end's.
+func (p *port) checkTrial(now time.Time, parameters *tuning.Parameters) {
+	const backoffFactor = 5
+	p.isTrialDue = p.failureCount > 0 && now.Sub(p.failedAt) > backoffFactor*parameters.ComputeBackoff(2*p.failureCount-1)
+}
+
+// getPenalty returns the failures that count against a further transfer through p.
+func (p *port) getPenalty() int {
+	if p.isTrialDue && p.transferCount == 0 {
+		return 0
+	}
+	return p.failureCount
 }
 
 // hasRoom admits one transfer at a time after a failure.
@@ -204,7 +220,7 @@ func (p *port) recordFailure(now, startedAt time.Time, parameters *tuning.Parame
 	if startedAt.Before(p.failedAt) {
 		return false
 	}
-	p.failureCount++
+	p.failureCount, p.successCount, p.isTrialDue = p.failureCount+1, 0, false
 	p.failedAt, p.retryAt = now, now.Add(parameters.ComputeBackoff(p.failureCount))
 	return true
 }
@@ -213,7 +229,9 @@ func (p *port) recordSuccess(startedAt time.Time) {
 	if startedAt.After(p.succeededAt) {
 		p.succeededAt = startedAt
 	}
-	if !startedAt.Before(p.failedAt) {
+	// A closed connection fails the newest transfers at once, while the older ones of a working end still complete.
+	const minSuccessCount = 8
+	if p.successCount++; !startedAt.Before(p.failedAt) || (p.failureCount == 1 && p.successCount >= minSuccessCount) {
 		p.failureCount = 0
 	}
 }

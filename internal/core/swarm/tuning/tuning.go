@@ -58,9 +58,9 @@ type Parameters struct {
 	// OverdueTime is how long a rack waits for a piece that a blocked rack
 	// of its site has, before the site imports it again.
 	OverdueTime time.Duration
-	// A group offers a piece outside the tree of its stripe once it has had it for between one and two
-	// times StripeTimeout, or from a rack that uses less than IdleQuotaShare of its export quota.
-	StripeTimeout  time.Duration
+	// MaxStripeLag is by how much download time a stripe may lag, before a group requests it outside its tree.
+	MaxStripeLag time.Duration
+	// IdleQuotaShare is the share of its export quota below which a rack offers the pieces of any stripe.
 	IdleQuotaShare float64
 	// StallTimeout is how long a site at first waits without any import before it asks every site.
 	StallTimeout time.Duration
@@ -129,6 +129,8 @@ type Parameters struct {
 	MinRequestCount int
 	// MaxExtraRequestCount is how many more it keeps in flight while they are fast.
 	MaxExtraRequestCount int
+	// MaxRequestBias is the share by which a node raises that limit if it lags its neighbors, or lowers it if it leads them.
+	MaxRequestBias float64
 	// CongestedLatency is the latency above which a node sends fewer requests.
 	CongestedLatency time.Duration
 }
@@ -160,7 +162,7 @@ func GetDefaults() *Parameters {
 		FlowBudgetBytes:           32 << 10,
 		OfferLeadTime:             250 * time.Millisecond,
 		OverdueTime:               time.Second,
-		StripeTimeout:             time.Second,
+		MaxStripeLag:              time.Second,
 		IdleQuotaShare:            0.1,
 
 		StallTimeout: 3 * time.Second,
@@ -197,6 +199,7 @@ func GetDefaults() *Parameters {
 		EndgamePieceCount:    48,
 		MinRequestCount:      8,
 		MaxExtraRequestCount: 56,
+		MaxRequestBias:       0.5,
 		CongestedLatency:     120 * time.Millisecond,
 	}
 }
