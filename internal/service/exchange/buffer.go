@@ -45,7 +45,7 @@ func allocateFrame(h header) *frameBuffer {
 	sizeClass, capacity := findSizeClass(h.payloadBytes)
 	frame, isPooled := bufferPools[sizeClass].Get().(*frameBuffer)
 	if !isPooled {
-		frame = &frameBuffer{bytes: allocateBuffer(headerBytes + capacity + transport.PayloadOverhead), sizeClass: sizeClass}
+		frame = &frameBuffer{bytes: make([]byte, headerBytes+capacity+transport.PayloadOverhead), sizeClass: sizeClass}
 	}
 	frame.isEncrypted = false
 	frame.setHeader(h)
