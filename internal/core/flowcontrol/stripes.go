@@ -19,6 +19,10 @@ const (
 	// lowSaturatedShare. Any connection is saturated for a moment after a burst of other traffic.
 	highSaturatedShare = 0.35
 	lowSaturatedShare  = 0.1
+
+	// One core sends each connection. Above maxStripeRate, in bytes per second over
+	// minRateInterval, that core is nearly the limit, so the count rises without a trial.
+	maxStripeRate = 600e6
 )
 
 // StripeUsage describes the first GetStripeCount stripes to one peer.
@@ -37,6 +41,8 @@ type StripeController struct {
 	previousCount int     // of the previous trial
 	previousRate  float64 // bytes per second
 	heldUntil     time.Time
+	sampledAt     time.Time
+	sampledBytes  int64 // StripeUsage.ReceivedBytes at sampledAt
 }
 
 // stripeTrial accumulates the usage at each request.
@@ -51,6 +57,7 @@ func (c *StripeController) GetStripeCount() int { return 1 + c.extraCount }
 
 // UpdateStripeCount is called before each request to a peer in site.
 func (c *StripeController) UpdateStripeCount(now time.Time, site *Site, usage StripeUsage) {
+	c.followRate(now, usage.ReceivedBytes)
 	count, trial := c.GetStripeCount(), &c.trial
 	trial.requestCount++
 	trial.saturatedSum += usage.SaturatedCount
@@ -75,4 +82,16 @@ func (c *StripeController) UpdateStripeCount(now time.Time, site *Site, usage St
 	}
 	c.extraCount, c.previousCount, c.previousRate = nextCount-1, count, rate
 	c.trial = stripeTrial{start: now, startBytes: usage.ReceivedBytes}
+}
+
+// followRate raises the count until no stripe exceeds maxStripeRate.
+func (c *StripeController) followRate(now time.Time, receivedBytes int64) {
+	elapsed := now.Sub(c.sampledAt)
+	if elapsed < minRateInterval {
+		return
+	}
+	if extraCount := min(int(float64(receivedBytes-c.sampledBytes)/elapsed.Seconds()/maxStripeRate), MaxStripeCount-1); extraCount > c.extraCount {
+		c.extraCount, c.previousCount, c.trial = extraCount, 1+extraCount, stripeTrial{start: now, startBytes: receivedBytes}
+	}
+	c.sampledAt, c.sampledBytes = now, receivedBytes
 }

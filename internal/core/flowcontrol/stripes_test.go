@@ -68,3 +68,15 @@ func TestSaturatedPeerTakesTheCountOfItsSite(t *testing.T) {
 	second.UpdateStripeCount(first.now.Add(minTrialDuration), &first.site, StripeUsage{BusyCount: 1, SaturatedCount: 1, ReceivedBytes: 1})
 	require.Equal(t, MaxStripeCount, second.GetStripeCount())
 }
+
+func TestFastPathGetsStripesBeforeTheFirstTrialEnds(t *testing.T) {
+	for connectionRate, expectedCount := range map[int]int{125e6: 1, 1200e6: 5} {
+		const linkRate, samplesPerSecond = 2900e6, int(time.Second / UpdateInterval)
+		var m stripeModel
+		for m.now = time.Unix(1, 0); m.now.Before(time.Unix(1, 0).Add(minTrialDuration / 2)); m.now = m.now.Add(UpdateInterval) {
+			m.UpdateStripeCount(m.now, &m.site, StripeUsage{ReceivedBytes: m.receivedBytes})
+			m.receivedBytes += int64(min(m.GetStripeCount()*connectionRate, linkRate) / samplesPerSecond)
+		}
+		require.Equal(t, expectedCount, m.GetStripeCount(), "%d bytes per second on each connection", connectionRate)
+	}
+}

@@ -73,6 +73,7 @@ type Window struct {
 	meanRate  float64 // the same over about meanRateSampleCount samples
 	rateStart time.Time
 	rateBytes int
+	sampledAt time.Time
 
 	pathBytes             float64   // the part of the window that is not queued
 	measuredAt            time.Time // of the latest Delay
@@ -100,6 +101,10 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 
 	lowest, highest := w.computePathBounds(sample)
 	w.pathBytes = min(max(w.pathBytes, lowest), highest)
+	if w.queuedAt.IsZero() { // At first the requests run out too often for w.rate to follow a fast link.
+		latestRate := float64(sample.ReceivedBytes) / max(sample.Time.Sub(w.sampledAt), UpdateInterval).Seconds()
+		w.pathBytes, w.sampledAt = max(w.pathBytes, latestRate*minGrowth.Seconds()), sample.Time
+	}
 	windowBytes := w.pathBytes + budgetBytes
 
 	if delay.Queue == 0 && w.rate > 0 && w.pathBytes > saturatedRoundTripCount*w.rate*delay.RoundTrip.Seconds() {

@@ -210,3 +210,18 @@ func TestQueueThatTheBudgetExplainsIsNoBurst(t *testing.T) {
 	sample.Delay.Queue *= 4
 	require.InDelta(t, minBudgetShare*budgetBytes, window.computeBudget(sample), 1)
 }
+
+func TestWindowOpensOnFastLinkAlthoughRequestsRunOut(t *testing.T) {
+	const roundTrip = 500 * time.Microsecond
+	var window Window
+	now, sizeBytes := time.Unix(1, 0), 8<<10
+	for range 5 {
+		now = now.Add(UpdateInterval)
+		window.MarkIdle()
+		sizeBytes = window.AddSample(Sample{
+			Time: now, ReceivedBytes: sizeBytes * int(UpdateInterval/roundTrip), BudgetBytes: 8 << 10, SegmentBytes: 1448,
+			Delay: Delay{RoundTrip: roundTrip, BaseRoundTrip: roundTrip, MeasuredAt: now},
+		})
+	}
+	require.Greater(t, float64(sizeBytes), 25e9/8*roundTrip.Seconds())
+}
