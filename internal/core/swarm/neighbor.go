@@ -38,6 +38,7 @@ type neighborhood struct {
 type neighbor struct {
 	name          string
 	inventory     pieceset.Inventory
+	recent        recentHoldings
 	heardAt       time.Time // of its latest Have, or of the subscription
 	resubscribeAt time.Time // zero unless it is disconnected
 

@@ -145,7 +145,7 @@ func (n *Node) fillPipelines(c *content, freeCount int) int {
 
 // choosePiece returns the rarest piece of from. A failing supplier gets only pieces that no working one holds.
 func (n *Node) choosePiece(c *content, from *supplier, suppliers []supplier) (piece int, isFound bool) {
-	if !n.candidates.CollectPieces(from.Pieces, c.firstMissing, min(c.KnownCount, from.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
+	if !n.collectCandidates(c, from) {
 		return 0, false
 	}
 	// A node that is far behind can upload nothing unless it fetches what its rack is importing now.
