@@ -29,6 +29,7 @@ type cachedPiece struct {
 	shared    *sharedContent
 	base      *deltaBase // set if the piece is to be loaded as a delta
 	sizeBytes int        // decoded
+	isImport  bool       // it was received from another rack
 
 	loadOnce sync.Once
 	frame    *frameBuffer
@@ -40,6 +41,8 @@ type cachedPiece struct {
 	referenceCount int           // uploads, plus one while the cache lists the piece
 	chargedBytes   int           // share of pieceCache.sizeBytes
 	element        *list.Element // nil once evicted
+	renewedAt      time.Time     // of its insertion or latest queued request
+	isLoaded       bool          // loadOnce has finished
 }
 
 // release drops one reference. The caller holds Exchange.mutex.
@@ -50,23 +53,26 @@ func (p *cachedPiece) release() {
 	}
 }
 
-// pieceCache holds the most recently received or loaded pieces. A rack moves
-// through a release in one direction, so eviction is first in, first out. It is
+// pieceCache holds the most recently received, loaded or requested pieces. Imports stay
+// importAgeFactor times as long as other pieces, which have further holders in the rack. It is
 // guarded by Exchange.mutex.
 type pieceCache struct {
 	// scale multiplies maxCachedPieces and maxCachedBytes.
 	scale int
 
-	pieces    map[cacheKey]*cachedPiece
-	order     list.List // of *cachedPiece, oldest first
-	sizeBytes int
+	pieces          map[cacheKey]*cachedPiece
+	imports, others list.List // of *cachedPiece, in order of renewedAt
+	sizeBytes       int
 	// pieceShares counts each piece by its encoded share, in 1/sharesPerPiece. Smaller
 	// encodings arrive more often, so the cache then spans the same time.
 	pieceShares     int
 	checksUntilIdle int // zero while the cache is unused
 }
 
-const sharesPerPiece = 16
+const (
+	sharesPerPiece  = 16
+	importAgeFactor = 4
+)
 
 func newPieceCache(scale int) pieceCache {
 	return pieceCache{scale: scale, pieces: map[cacheKey]*cachedPiece{}}
@@ -85,21 +91,53 @@ func (c *pieceCache) insertPiece(piece *cachedPiece, byteCount int) {
 	}
 	c.checksUntilIdle = cacheIdleChecks
 	c.pieces[piece.cacheKey] = piece
-	piece.element = c.order.PushBack(piece)
+	piece.element, piece.renewedAt = c.getList(piece).PushBack(piece), time.Now()
 	piece.referenceCount++
 	c.chargePiece(piece, byteCount)
 }
 
-// chargePiece replaces the charge of piece, and evicts down to the limits. The
-// newest piece is never evicted.
+// chargePiece replaces the charge of piece, and evicts down to the limits. One
+// piece always remains.
 func (c *pieceCache) chargePiece(piece *cachedPiece, byteCount int) {
 	if piece.element == nil {
 		return
 	}
 	c.setCharge(piece, byteCount)
 	for len(c.pieces) > 1 && (c.pieceShares > c.scale*maxCachedPieces*sharesPerPiece || c.sizeBytes > c.scale*maxCachedBytes) {
-		c.evictPiece(c.order.Front().Value.(*cachedPiece)) //nolint:forcetypeassert // See order.
+		c.evictPiece(c.chooseVictim(time.Now()))
 	}
+}
+
+func (c *pieceCache) getList(piece *cachedPiece) *list.List {
+	if piece.isImport {
+		return &c.imports
+	}
+	return &c.others
+}
+
+// renewPiece postpones the eviction of the piece at key, if there is one.
+func (c *pieceCache) renewPiece(now time.Time, key cacheKey) {
+	if piece := c.findPiece(key); piece != nil {
+		piece.renewedAt = now
+		c.getList(piece).MoveToBack(piece.element)
+	}
+}
+
+// chooseVictim returns the next piece to evict. The cache is not empty.
+func (c *pieceCache) chooseVictim(now time.Time) *cachedPiece {
+	imported, other := getOldestPiece(&c.imports), getOldestPiece(&c.others)
+	if other == nil || imported != nil && now.Sub(imported.renewedAt) > importAgeFactor*now.Sub(other.renewedAt) {
+		return imported
+	}
+	return other
+}
+
+// getOldestPiece returns nil if pieces is empty.
+func getOldestPiece(pieces *list.List) (oldest *cachedPiece) {
+	if front := pieces.Front(); front != nil {
+		oldest, _ = front.Value.(*cachedPiece)
+	}
+	return oldest
 }
 
 func (c *pieceCache) setCharge(piece *cachedPiece, byteCount int) {
@@ -115,7 +153,7 @@ func (c *pieceCache) evictPiece(piece *cachedPiece) {
 		return
 	}
 	delete(c.pieces, piece.cacheKey)
-	c.order.Remove(piece.element)
+	c.getList(piece).Remove(piece.element)
 	piece.element = nil
 	c.setCharge(piece, 0)
 	piece.release()
@@ -162,7 +200,7 @@ func (e *Exchange) prepareFrame(piece *cachedPiece) (*frameBuffer, error) {
 		piece.frame, piece.loadErr = e.loadFrame(piece)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		if piece.loadErr != nil {
+		if piece.isLoaded = true; piece.loadErr != nil {
 			e.cache.evictPiece(piece) // The next request reads again.
 		} else {
 			e.cache.chargePiece(piece, len(piece.frame.getPayload()))

@@ -47,7 +47,7 @@ func (e *Exchange) newConnection(conn *transport.Conn) (*connection, error) {
 		return nil, fmt.Errorf("socket is a %T, expected TCP", conn.GetSocket())
 	}
 	// A linger time of zero makes Close drop unsent bytes, which would cross an uplink unread.
-	if err := errors.Join(conn.SetUnsentLimit(maxUnsentSocketBytes), conn.SetUserTimeout(e.limits.stallTimeout), socket.SetLinger(0)); err != nil {
+	if err := errors.Join(conn.SetUnsentLimit(minUnsentSocketBytes), conn.SetUserTimeout(e.limits.stallTimeout), socket.SetLinger(0)); err != nil {
 		return nil, fmt.Errorf("set socket options: %w", err)
 	}
 	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}, nil

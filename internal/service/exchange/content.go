@@ -29,6 +29,7 @@ type sharedContent struct {
 
 	id         swarm.ContentID
 	pieceCount int
+	sizeBytes  int64
 	calls      sync.WaitGroup // ReadPiece and WritePiece calls in progress
 
 	// Guarded by Exchange.mutex.
@@ -70,6 +71,7 @@ func (e *Exchange) addContent(id swarm.ContentID, content Content, held *bitset.
 	for index := range shared.pieceCount {
 		added.SizeBytes += int64(content.GetPieceSize(index))
 	}
+	shared.sizeBytes = added.SizeBytes
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -40,6 +40,8 @@ type fetch struct {
 	isWithdrawn bool // WithdrawPieces named the piece during its write
 }
 
+func (f *fetch) isImport() bool { return f.request.kind == kindRequestCrossRack }
+
 // downloader sends this node's requests to one peer over a data connection that
 // it dials. Plain fields are guarded by Exchange.mutex.
 type downloader struct {
@@ -85,7 +87,7 @@ func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 		fetch.request.kind = kindRequestCrossRack
 	}
 
-	d := e.selectStripe(now, action.Peer)
+	d := e.selectStripe(now, action.Peer).bypassQueue(fetch)
 	if len(d.sent) == 0 {
 		d.lastActiveTime = now
 		d.window.MarkIdle()
@@ -186,8 +188,9 @@ func (d *downloader) removeAnswered() bool {
 	}
 	d.budgetBytes -= d.sent[0].budgetBytes
 	d.sent[0].queueDelay = d.path.prober.GetDelay().Queue
-	d.sent = slices.Delete(d.sent, 0, 1)
-	d.fillPipeline()
+	if d.sent = slices.Delete(d.sent, 0, 1); len(d.sent) <= maxPipelinedRequests-requestBatchSize {
+		d.fillPipeline()
+	}
 	return true
 }
 

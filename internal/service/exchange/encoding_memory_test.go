@@ -25,10 +25,10 @@ func (c *blockedCoder) EncodePiece(int, effort.Level, []byte, []byte) ([]byte, b
 }
 
 func TestServerBoundsTheBytesThatItEncodesAtOnce(t *testing.T) {
-	for sizeBytes, expectedCount := range map[int]int64{1 << 20: maxConcurrentLoads, 2 << 20: 2, 8 << 20: 1} {
+	for sizeBytes, expectedCount := range map[int]int64{1 << 20: minConcurrentLoads, 2 << 20: 2, 8 << 20: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			server, coder := New(Config{}), &blockedCoder{unblocked: make(chan struct{})}
-			for range maxConcurrentLoads {
+			for range minConcurrentLoads {
 				piece := &cachedPiece{shared: &sharedContent{}, base: &deltaBase{DeltaCoder: coder}, sizeBytes: sizeBytes, cacheKey: cacheKey{encoding: firstDeltaEncoding}}
 				go server.encodeFrame(piece, allocateFrame(header{payloadBytes: sizeBytes}))
 			}

@@ -38,6 +38,7 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/wakeup"
 )
 
 // Config configures an Exchange.
@@ -80,6 +81,7 @@ type Exchange struct {
 	decodeMemory     *semaphore.Weighted
 	encodeMemory     *semaphore.Weighted
 	loadSlots        chan struct{}
+	jobs             chan func() // to idle workers
 	probeServerCount atomic.Int64
 	nodeTimer        *time.Timer
 	maintenanceTimer *time.Timer
@@ -102,6 +104,7 @@ type Exchange struct {
 	inRackUploads          uploadQuota
 	crossRackUploads       uploadQuota
 	cache                  pieceCache
+	unforwarded            forwardingBacklog
 	statistics             Statistics
 }
 
@@ -113,7 +116,7 @@ func New(config Config) *Exchange {
 
 func newExchange(config Config, node stateMachine) *Exchange {
 	lifetime, stop := context.WithCancel(context.Background())
-	cacheScale, loadCount := 1, maxConcurrentLoads
+	cacheScale, loadCount := 1, min(max(runtime.GOMAXPROCS(0), minConcurrentLoads), maxConcurrentLoads)
 	if config.Self.IsOrigin {
 		cacheScale, loadCount = originCacheScale, maxConcurrentOriginLoads
 	}
@@ -127,6 +130,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		decodeMemory:     semaphore.NewWeighted(maxDecodedBytes),
 		encodeMemory:     semaphore.NewWeighted(maxDeltaEncodeBytes),
 		loadSlots:        make(chan struct{}, loadCount),
+		jobs:             make(chan func()),
 		nodeTimer:        newStoppedTimer(),
 		maintenanceTimer: newStoppedTimer(),
 		node:             node,
@@ -142,6 +146,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		inRackUploads:    uploadQuota{maxBytes: maxInRackUploadBytes},
 		crossRackUploads: uploadQuota{maxBytes: cacheScale * maxCrossRackUploadBytes},
 		cache:            newPieceCache(cacheScale),
+		unforwarded:      forwardingBacklog{wakeups: wakeup.NewSignal()},
 		statistics:       Statistics{Traffic: map[topology.Location]Traffic{}},
 	}
 }

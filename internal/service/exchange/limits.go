@@ -20,6 +20,8 @@ const (
 const (
 	// maxPipelinedRequests bounds the unanswered requests of one data connection.
 	maxPipelinedRequests = 64
+	// requestBatchSize is how many requests that wait for a full pipeline share one write.
+	requestBatchSize = 8
 
 	// In-rack and cross-rack uploads have separate quotas, so neither starves the other.
 	maxUploadSlots          = 512
@@ -37,10 +39,11 @@ const (
 	// their decoded size. The others wait in their smaller form.
 	maxDecodedBytes = 16 << 20
 
-	// maxConcurrentLoads bounds the pieces that are being read and encoded for uploads, and how
+	// The number of cores, within these bounds, limits the pieces that are being read and encoded for uploads, and how
 	// many queued pieces of a connection are read before their turn.
 	// An origin encodes every piece, and runs no service that needs its cores.
-	maxConcurrentLoads       = 4
+	minConcurrentLoads       = 4
+	maxConcurrentLoads       = 8
 	maxConcurrentOriginLoads = 16
 
 	// maxDeltaEncodeBytes bounds the pieces that a server encodes as deltas at once. A low-rank term takes several times their size.
@@ -57,9 +60,11 @@ const (
 	// that long; a larger piece gets a goroutine.
 	maxInlineBytes = 128 << 10
 
-	// maxUnsentSocketBytes is the TCP_NOTSENT_LOWAT of data connections. Later
+	// The TCP_NOTSENT_LOWAT of a data connection is what it sends in maxUnsentDuration, within these bounds. Later
 	// pieces wait in user space, where a cancellation still removes them.
-	maxUnsentSocketBytes = 128 << 10
+	minUnsentSocketBytes = 128 << 10
+	maxUnsentSocketBytes = 2 << 20
+	maxUnsentDuration    = 4 * time.Millisecond
 )
 
 // The slowest receivers that keep their upload slots, in bytes per second. An

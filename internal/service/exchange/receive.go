@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"rackswarm/internal/core/swarm"
 )
@@ -35,6 +36,9 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 	e := d.exchange
 	reservedBytes := int64(min(fetch.sizeBytes, maxDownloadBytes))
 	d.isBlocked.Store(true)
+	if fetch.isImport() {
+		e.waitForForwarding(ctx)
+	}
 	err = e.downloadMemory.Acquire(ctx, reservedBytes)
 	d.isBlocked.Store(false)
 	if err != nil {
@@ -50,7 +54,7 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 	}
 
 	if fetch.sizeBytes > maxInlineBytes {
-		e.goroutines.Go(func() {
+		e.startJob(func() {
 			e.storePiece(fetch, response, frame)
 			e.downloadMemory.Release(reservedBytes)
 		})
@@ -117,6 +121,9 @@ func (d *downloader) beginWrite(fetch *fetch, response header) bool {
 		e.finishFetch(fetch, swarm.OutcomeCancelled, response.payloadBytes)
 		return false
 	}
+	if fetch.isImport() {
+		e.unforwarded.addImport(time.Now(), response.key, response.payloadBytes)
+	}
 	fetch.content.calls.Add(1)
 	fetch.content.writes[fetch] = struct{}{}
 	return true
@@ -129,7 +136,10 @@ func (e *Exchange) storePiece(fetch *fetch, response header, frame *frameBuffer)
 	defer content.calls.Done()
 	// A sender without the base, or with compression disabled, has not tried the
 	// requested encoding. The frame then answers only requests for a simpler one.
-	piece := &cachedPiece{cacheKey: cacheKey{response.key, response.encoding}, shared: content, sizeBytes: fetch.sizeBytes, frame: frame, referenceCount: 1}
+	piece := &cachedPiece{
+		cacheKey: cacheKey{response.key, response.encoding}, shared: content, sizeBytes: fetch.sizeBytes, isImport: fetch.isImport(),
+		frame: frame, referenceCount: 1, isLoaded: true,
+	}
 	piece.loadOnce.Do(func() {})
 	outcome, err := e.decryptAndWritePiece(fetch, response, frame)
 	if outcome == swarm.OutcomeCorrupt {

@@ -47,6 +47,20 @@ func (e *Exchange) selectStripe(now time.Time, peer string) *downloader {
 	return leastLoaded
 }
 
+// bypassQueue returns d, or the last stripe if fetch would wait there behind many pieces of a far larger content.
+// Those leases would run out before the hashes or the manifest that the next ones need had arrived.
+func (d *downloader) bypassQueue(fetch *fetch) *downloader {
+	const minQueueLength, minSizeRatio = 16, 100
+	if len(d.sent) < minQueueLength || d.sent[0].content.sizeBytes < minSizeRatio*fetch.content.sizeBytes {
+		return d
+	}
+	key := stripeKey{d.peer, flowcontrol.MaxStripeCount - 1}
+	if last := d.exchange.downloaders[key]; last != nil {
+		return last
+	}
+	return d.exchange.startDownloader(key, d.path)
+}
+
 // ensureSite returns the state that peer shares with the others in its site.
 func (e *Exchange) ensureSite(peer string) *flowcontrol.Site {
 	member, _ := e.fleet.FindMember(peer)

@@ -59,8 +59,9 @@ type uploader struct {
 	conn     *connection
 	cancel   context.CancelCauseFunc
 	wakeups  wakeup.Signal
-	isPaced  bool      // used by the writer only
-	sentAt   time.Time // of the last piece; used by the writer only
+	isPaced  bool          // used by the writer only
+	sentAt   time.Time     // of the last piece; used by the writer only
+	unsent   unsentLimiter // used by the writer only
 
 	queue []upload // guarded by Exchange.mutex
 }
@@ -144,6 +145,14 @@ func (u *uploader) handleRequest(request header) error {
 	if len(u.queue) >= maxPipelinedRequests {
 		return fmt.Errorf("more than %d requests are unanswered", maxPipelinedRequests)
 	}
+	now := time.Now()
+	if request.kind == kindRequestInRack {
+		e.unforwarded.recordRequest(now, request.key)
+	}
+	if content := e.findHolder(request.key); content != nil { // The piece must stay cached until its turn.
+		selected, _ := u.selectResponseEncoding(content, request)
+		e.cache.renewPiece(now, cacheKey{request.key, selected})
+	}
 	u.queue = append(u.queue, upload{request: request})
 	u.readAhead()
 	u.wakeups.Notify()
@@ -162,8 +171,11 @@ func (u *uploader) readAhead() {
 		}
 		*next = u.admitRequest(next.request)
 		piece := next.piece
+		if piece.isLoaded {
+			continue
+		}
 		piece.referenceCount++
-		e.goroutines.Go(func() {
+		e.startJob(func() {
 			_, _ = e.prepareFrame(piece) // The writer gets the same error.
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
@@ -303,7 +315,12 @@ func (u *uploader) writeFrame(frame *frameBuffer, requestKind frameKind) error {
 			return fmt.Errorf("enable pacing: %w", err)
 		}
 	}
-	transferTime := time.Duration(len(frame.bytes)+maxUnsentSocketBytes) * time.Second / time.Duration(minRate)
+	if u.unsent.addFrame(time.Now(), len(frame.bytes)) {
+		if err := u.conn.SetUnsentLimit(u.unsent.limitBytes); err != nil {
+			return fmt.Errorf("set the limit of unsent bytes: %w", err)
+		}
+	}
+	transferTime := time.Duration(len(frame.bytes)+u.unsent.limitBytes) * time.Second / time.Duration(minRate)
 	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.limits.stallTimeout + transferTime)); err != nil {
 		return err
 	}
