@@ -100,8 +100,15 @@ func (p *Planner) GetSearchTimeout() time.Duration {
 // returns them closest first. Those that have failed come last.
 func (p *Planner) CompareCandidates(ctx context.Context, digests []manifest.Digest) []*Candidate {
 	var work sync.WaitGroup
-	var samples []*deltapb.Sample
-	work.Go(func() { samples = p.readTrialSamples(ctx) })
+	readShortSamples := sync.OnceValue(func() []*deltapb.Sample { return p.readTrialSamples(ctx, shortSampleCount, shortSampleSize) })
+	readWholePieces := sync.OnceValue(func() []*deltapb.Sample {
+		pieceCount := min(len(p.target.Layout.Pieces)/piecesPerTrialPiece, maxTrialPieceCount, p.target.getMaxSentPieceCount())
+		return p.readTrialSamples(ctx, pieceCount, manifest.MaxPieceSize)
+	})
+	work.Go(func() { readShortSamples() })
+	if len(digests) > 1 {
+		work.Go(func() { readWholePieces() })
+	}
 	tables := p.target.fetchTables(ctx)
 	candidates := make([]*Candidate, len(digests))
 	for position, digest := range digests {
@@ -124,20 +131,23 @@ func (p *Planner) CompareCandidates(ctx context.Context, digests []manifest.Dige
 
 	mapped := slices.DeleteFunc(slices.Clone(candidates), func(c *Candidate) bool { return c.Err != nil })
 	failed := slices.DeleteFunc(candidates, func(c *Candidate) bool { return c.Err == nil })
-	if len(mapped) > 0 {
-		p.rankCandidates(ctx, mapped, samples)
+	switch {
+	case len(mapped) > 1:
+		p.rankCandidates(ctx, mapped, slices.Concat(readShortSamples(), readWholePieces()))
+	case len(mapped) == 1: // It needs no rank, so whole pieces could only show a gain that short samples miss.
+		if p.rankCandidates(ctx, mapped, readShortSamples()); mapped[0].Err == nil && !mapped[0].HasGainBeyondReuse {
+			p.rankCandidates(ctx, mapped, readWholePieces())
+		}
 	}
 	return append(mapped, failed...)
 }
 
-func (p *Planner) readTrialSamples(ctx context.Context) []*deltapb.Sample {
+func (p *Planner) readTrialSamples(ctx context.Context, sampleCount, sampleSize int) []*deltapb.Sample {
 	pieces := make([]int, len(p.target.Layout.Pieces))
 	for index := range pieces {
 		pieces[index] = index
 	}
-	pieceCount := min(len(pieces)/piecesPerTrialPiece, maxTrialPieceCount, p.target.getMaxSentPieceCount())
-	samples := append(p.target.selectSamples(pieces, shortSampleCount, shortSampleSize), p.target.selectSamples(pieces, pieceCount, manifest.MaxPieceSize)...)
-	return listMessages(p.target.loadSamples(ctx, samples))
+	return listMessages(p.target.loadSamples(ctx, p.target.selectSamples(pieces, sampleCount, sampleSize)))
 }
 
 // rankCandidates sorts candidates by the encoded size of samples.
