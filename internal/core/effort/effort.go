@@ -8,6 +8,7 @@
 package effort
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -30,11 +31,13 @@ const (
 
 	// sampleDecay is the weight that the earlier pieces of a level keep after each further one.
 	sampleDecay = 1 - 1.0/64
+	// medianStep is the factor by which one piece moves a median at most.
+	medianStep = 1.05
 
 	// The CPU time of a host besides coding, in nanoseconds: per byte of a piece that it
 	// verifies and stores or loads, and per byte that passes its cipher and socket.
 	storageByteTime = 0.6
-	wireByteTime    = 0.6
+	wireByteTime    = 0.8
 
 	// The ratios of Fast to Smallest, until both are measured.
 	assumedSizeRatio = 1.05
@@ -45,7 +48,7 @@ const (
 	// One step towards Fast adds at most the share maxFastGrowth of the bytes, and one towards Raw changes at most maxRawStep of the pieces.
 	maxFastGrowth = 0.04
 	maxRawStep    = 0.1
-	// A step back is returnGain times the share of the bytes that a whole level saves, within these bounds.
+	// A step back is returnGain times the share of the bytes that a whole level saves, per minIntervalDuration and within these bounds.
 	returnGain                   = 0.25
 	minReturnStep, maxReturnStep = 0.005, 0.1
 )
@@ -55,10 +58,28 @@ type cost struct{ wireBytes, codingTime float64 }
 
 func (c cost) getHostTime() float64 { return storageByteTime + wireByteTime*c.wireBytes + c.codingTime }
 
-// costMeter holds decaying sums over pieces.
-type costMeter struct{ sizeBytes, wireBytes, codingTime float64 }
+// costMeter follows the recent pieces of one level.
+type costMeter struct {
+	// These are decaying sums. codedBytes omits the pieces that came from a cache.
+	sizeBytes, wireBytes, codedBytes float64
+	// medianByteTime is the coding time per byte. A mean would include the pauses of a busy host, which delay Raw as much.
+	medianByteTime float64
+}
 
-func (m costMeter) getCost() cost { return cost{m.wireBytes / m.sizeBytes, m.codingTime / m.sizeBytes} }
+func (m *costMeter) addPiece(piece Piece) {
+	m.sizeBytes = sampleDecay*m.sizeBytes + float64(piece.SizeBytes)
+	m.wireBytes = sampleDecay*m.wireBytes + float64(piece.WireBytes)
+	if m.codedBytes *= sampleDecay; piece.CodingTime > 0 {
+		m.codedBytes += float64(piece.SizeBytes)
+		byteTime := float64(piece.CodingTime) / float64(piece.SizeBytes)
+		median := cmp.Or(m.medianByteTime, byteTime)
+		m.medianByteTime = min(max(byteTime, median/medianStep), median*medianStep)
+	}
+}
+
+func (m *costMeter) getCost() cost {
+	return cost{m.wireBytes / m.sizeBytes, m.medianByteTime * m.codedBytes / m.sizeBytes}
+}
 
 // Controller selects the levels of one content on one path. The zero value selects Smallest.
 type Controller struct {
@@ -68,7 +89,11 @@ type Controller struct {
 
 	intervalStart time.Time
 	intervalBytes int
+	lastDuration  time.Duration // of the last complete interval
 }
+
+// NewController returns a Controller that selects level at first.
+func NewController(level Level) Controller { return Controller{meanLevel: float64(level)} }
 
 // SelectLevel returns the level of the piece at index. Controllers in similar states
 // simplify the same pieces, so their paths can share an encoding.
@@ -88,10 +113,7 @@ type Piece struct {
 // AddPiece records piece. If that completes an interval it returns the interval's duration, and the caller calls AdjustLevel.
 func (c *Controller) AddPiece(now time.Time, piece Piece) (elapsed time.Duration, isComplete bool) {
 	if piece.Level != Raw {
-		meter := &c.meters[piece.Level]
-		meter.sizeBytes = sampleDecay*meter.sizeBytes + float64(piece.SizeBytes)
-		meter.wireBytes = sampleDecay*meter.wireBytes + float64(piece.WireBytes)
-		meter.codingTime = sampleDecay*meter.codingTime + float64(piece.CodingTime)
+		c.meters[piece.Level].addPiece(piece)
 	}
 	if c.intervalStart.IsZero() {
 		c.intervalStart = now
@@ -100,7 +122,7 @@ func (c *Controller) AddPiece(now time.Time, piece Piece) (elapsed time.Duration
 	if elapsed = now.Sub(c.intervalStart); elapsed < minIntervalDuration || c.intervalBytes < minIntervalBytes {
 		return 0, false
 	}
-	c.intervalStart, c.intervalBytes = now, 0
+	c.intervalStart, c.intervalBytes, c.lastDuration = now, 0, elapsed
 	return elapsed, true
 }
 
@@ -120,7 +142,7 @@ func (c *Controller) AdjustLevel(isHostLimited bool) {
 		// The bytes grow by the share savedTime/addedBytes, so an overshoot is small where little can be gained.
 		share += min(savedTime/(addedBytes*addedBytes), maxRawStep)
 	default:
-		share -= min(max(returnGain*addedBytes, minReturnStep), maxReturnStep)
+		share -= min(max(returnGain*addedBytes*c.lastDuration.Seconds()/minIntervalDuration.Seconds(), minReturnStep), maxReturnStep)
 	}
 	c.meanLevel = float64(lower) + min(max(share, 0), 1)
 }

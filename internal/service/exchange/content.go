@@ -75,7 +75,7 @@ func (e *Exchange) addContent(id swarm.ContentID, content Content, held *bitset.
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.contents[id] = shared
+	e.contents[id], shared.requests = shared, e.newRequestSelector()
 	e.describeBases(&added)
 	e.dispatchEvent(added)
 }

@@ -159,7 +159,7 @@ func (e *Exchange) storePiece(fetch *fetch, response header, frame *frameBuffer)
 	case outcome == swarm.OutcomeStored:
 		e.cache.insertPiece(piece, response.payloadBytes)
 		e.scheduleMaintenance()
-		content.requests.recordDecoding(fetch, response)
+		e.recordDecoding(fetch, response)
 		if fetch.isFinished { // The piece crossed its cancellation.
 			e.dispatchEvent(swarm.PiecesAcquired{Content: fetch.Content, Pieces: []int{fetch.Piece}})
 		}

@@ -17,6 +17,11 @@ const (
 	saturatedCoreShare    = 0.85
 	saturatedDecoderCount = 8
 
+	// A node whose imports have recently exceeded fastImportRate, in bytes per second, starts the next content at effort.Fast,
+	// since few hosts fill such a link at effort.Smallest. That peak rate keeps the share importRateDecay after each interval.
+	fastImportRate  = 250e6
+	importRateDecay = 0.98
+
 	// A sender is the limit if its connections to a peer spend stalledTimeShare of their time waiting for a frame while
 	// further requests wait for a coder, and stalledIdleRatio times as long as without any request, which a cap causes.
 	stalledTimeShare = 0.15
@@ -28,6 +33,7 @@ type requestSelector struct {
 	effort.Controller
 
 	startCPUTime, decodingTime time.Duration // of the current interval
+	importedBytes              int           // in the current interval, as transferred
 }
 
 // responseSelector selects the effort.Level of a content's pieces for one peer.
@@ -64,9 +70,20 @@ func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
 	}
 }
 
+// newRequestSelector returns the selector of a new content.
+func (e *Exchange) newRequestSelector() requestSelector {
+	if e.peakImportRate > fastImportRate {
+		return requestSelector{Controller: effort.NewController(effort.Fast)}
+	}
+	return requestSelector{}
+}
+
 // recordDecoding accounts for the stored piece of fetch.
-func (s *requestSelector) recordDecoding(fetch *fetch, response header) {
-	s.decodingTime += fetch.decodingTime
+func (e *Exchange) recordDecoding(fetch *fetch, response header) {
+	s := &fetch.content.requests
+	if s.decodingTime += fetch.decodingTime; fetch.request.kind == kindRequestCrossRack {
+		s.importedBytes += response.payloadBytes
+	}
 	if s.startCPUTime == 0 {
 		s.startCPUTime = readProcessCPUTime()
 	}
@@ -75,7 +92,8 @@ func (s *requestSelector) recordDecoding(fetch *fetch, response header) {
 		cpuTime := readProcessCPUTime()
 		usedCoreCount := (cpuTime - s.startCPUTime).Seconds() / elapsed.Seconds()
 		s.AdjustLevel(usedCoreCount > saturatedCoreShare*float64(runtime.GOMAXPROCS(0)) || s.decodingTime > saturatedDecoderCount*elapsed)
-		s.startCPUTime, s.decodingTime = cpuTime, 0
+		e.peakImportRate = max(importRateDecay*e.peakImportRate, float64(s.importedBytes)/elapsed.Seconds())
+		s.startCPUTime, s.decodingTime, s.importedBytes = cpuTime, 0, 0
 	}
 }
 
@@ -106,7 +124,7 @@ func (u *uploader) selectResponseEncoding(content *sharedContent, request header
 	level = max(level, content.ensureResponseSelector(u.peer).SelectLevel(request.key.index))
 	maxCachedLevel := level
 	if request.kind == kindRequestInRack {
-		maxCachedLevel = effort.Raw
+		level, maxCachedLevel = max(level, min(content.requests.SelectLevel(request.key.index), effort.Fast)), effort.Raw
 	}
 	for cached := request.encoding.getLevel(); cached <= maxCachedLevel; cached++ {
 		if e.cache.findPiece(cacheKey{request.key, smallest.withLevel(cached)}) != nil {

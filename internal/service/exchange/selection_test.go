@@ -97,17 +97,37 @@ func TestSenderSimplifiesOnlyWhileItsWriterWaitsForCoders(t *testing.T) {
 	}
 }
 
+// recordDeltas reports 70 deltas of 1 MiB for pieces of 4 MiB, one per interval, and returns their content.
+func recordDeltas(e *Exchange, kind frameKind, interval, decodingTime time.Duration) *sharedContent {
+	stored := &fetch{request: header{kind: kind}, content: new(sharedContent), sizeBytes: 4 << 20, decodingTime: decodingTime}
+	for range 70 {
+		time.Sleep(interval)
+		e.recordDecoding(stored, header{payloadBytes: 1 << 20, encoding: firstDeltaEncoding})
+	}
+	return stored.content
+}
+
 func TestReceiverSimplifiesWhileItsDecodersAreSaturated(t *testing.T) {
-	for decoderCount, expected := range map[time.Duration]effort.Level{1: effort.Smallest, 2 * saturatedDecoderCount: effort.Fast} {
+	for decodingTime, expected := range map[time.Duration]effort.Level{time.Hour: effort.Smallest, 2 * saturatedDecoderCount * time.Hour: effort.Raw} {
 		synctest.Test(t, func(t *testing.T) {
-			var selector requestSelector
-			for range 70 {
-				time.Sleep(time.Hour)
-				selector.recordDecoding(&fetch{sizeBytes: 1 << 20, decodingTime: decoderCount * time.Hour}, header{payloadBytes: 1 << 18, encoding: firstDeltaEncoding}) //nolint:durationcheck // decoderCount has no unit.
-			}
-			require.Equal(t, expected, selector.SelectLevel(0))
+			require.Equal(t, expected, recordDeltas(New(Config{}), kindRequestCrossRack, time.Hour, decodingTime).requests.SelectLevel(1))
 		})
 	}
+}
+
+func TestNextContentStartsFastOnlyAfterFastImports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := New(Config{})
+		requireInitialLevel := func(expected effort.Level) {
+			selector := e.newRequestSelector()
+			require.Equal(t, expected, selector.SelectLevel(0))
+		}
+		recordDeltas(e, kindRequestCrossRack, 8*time.Millisecond, time.Millisecond)
+		recordDeltas(e, kindRequestInRack, time.Millisecond, time.Millisecond)
+		requireInitialLevel(effort.Smallest)
+		recordDeltas(e, kindRequestCrossRack, time.Millisecond, time.Millisecond)
+		requireInitialLevel(effort.Fast)
+	})
 }
 
 func TestEarlierVersionGetsVersion1OfThePlainCodec(t *testing.T) {
