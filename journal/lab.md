@@ -67,6 +67,9 @@ Filling 110 GB of tmpfs before a series did not remove the steal time of later r
 Eight writers filled tmpfs at 2.8 GB/s, at 27 GB/s directly after deleting those files, and at 5.4 GB/s ten seconds later (measured, one run).
 At 25 Gbit that was the limit: `59e263a` took 5.3 and 7.9 floors on `fast-server`. With `fleet.reserve_memory`, which frees touched memory 2 GiB ahead of the fleet's writes, the same binary took 1.33 and 1.54 (24 cores).
 
+The reserve at first had only the size of the copies. The last 2 GB of a run then took 30 to 60 ms per piece to write, probably because the pages of the initial lead are reused last, after the host has taken them back.
+With 2 GiB more, writes took below 3 ms to the end (one traced run each). This applies to every distributor and to a baseline, so earlier figures of the `fast` profiles are too slow.
+
 ## Labs side by side
 
 To fit more runs, `wide` ran on cores 0 to 19 and a smaller profile on cores 20 to 31. The baseline, measured in floors:

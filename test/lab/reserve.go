@@ -35,7 +35,8 @@ func (m *memoryReserve) fill(ctx context.Context, directory string, sizeBytes in
 	if err := unix.Sysinfo(&system); err != nil {
 		return fmt.Errorf("read the size of the free memory: %w", err)
 	}
-	chunkCount := int(min(sizeBytes, int64(system.Freeram)*int64(system.Unit)*3/4)/reserveChunkBytes) + 1
+	// Linux reuses the most recently freed pages first, so the initial lead stays unused, and the host takes it back.
+	chunkCount := int(min(sizeBytes+reserveLeadBytes, int64(system.Freeram)*int64(system.Unit)*3/4)/reserveChunkBytes) + 1
 	memory, err := unix.Mmap(-1, 0, chunkCount*reserveChunkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return fmt.Errorf("map a reserve of %d bytes: %w", chunkCount*reserveChunkBytes, err)
