@@ -3,6 +3,7 @@ package exchange
 import (
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -34,14 +35,14 @@ type DeltaCoder interface {
 type deltaBase struct {
 	DeltaCoder
 
-	encoding encoding
-	next     *deltaBase
+	encoding            encoding
+	next                *deltaBase
+	consecutiveFailures atomic.Int64
 
 	// Guarded by Exchange.mutex.
-	failedPieces        bitset.BitSet // their part of the base is damaged or gone
-	consecutiveFailures int
-	isLost              bool
-	congestion          *baseCongestion // shared by the list, which is on one disk
+	failedPieces bitset.BitSet // their part of the base is damaged or gone
+	isLost       bool
+	congestion   *baseCongestion // shared by the list, which is on one disk
 }
 
 // iterateUsable yields the bases that can code the piece at index. It requires Exchange.mutex.
@@ -111,17 +112,17 @@ func (e *Exchange) describeBases(added *swarm.ContentAdded) {
 
 // recordBaseUse notes whether the base of a piece could be read.
 func (e *Exchange) recordBaseUse(content *sharedContent, base *deltaBase, index int, err error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	if err == nil {
-		base.consecutiveFailures = 0
+		base.consecutiveFailures.Store(0)
 		return
 	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	if base.failedPieces.None() {
 		e.config.Logger.Warn("delta base is unusable for a piece; using the next base or its plain form", "piece_index", index, "error", err)
 	}
 	base.failedPieces.Set(uint(index))
-	if base.consecutiveFailures++; base.consecutiveFailures == maxConsecutiveBaseFailures && !base.isLost {
+	if base.consecutiveFailures.Add(1) == maxConsecutiveBaseFailures && !base.isLost {
 		e.config.Logger.Warn("delta base is lost; using the next base or plain pieces", "error", err)
 		e.changeBases(content.id, func() { base.isLost = true })
 	}

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/swarm"
@@ -22,6 +23,8 @@ const (
 
 // baseCongestion is guarded by Exchange.mutex.
 type baseCongestion struct {
+	// hasSlowReads is set while slowReadExcess is positive, and may be read without the mutex.
+	hasSlowReads   atomic.Bool
 	slowReadExcess int // slow reads minus fast ones, never below zero
 	// runStartTime and runBytes describe the reads since slowReadExcess was zero.
 	runStartTime     time.Time
@@ -45,10 +48,13 @@ func (c *baseCongestion) countRead(now time.Time, duration time.Duration, sizeBy
 
 // recordBaseRead reacts to the duration of a read for decoding. The caller does not hold e.mutex.
 func (e *Exchange) recordBaseRead(id swarm.ContentID, base *deltaBase, duration time.Duration, sizeBytes int) {
-	now := time.Now()
+	now, congestion := time.Now(), base.congestion
+	if duration < slowBaseReadDuration && !congestion.hasSlowReads.Load() {
+		return
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	congestion := base.congestion
+	defer func() { congestion.hasSlowReads.Store(congestion.slowReadExcess > 0) }()
 	if congestion.isSuspended || !congestion.countRead(now, duration, sizeBytes) {
 		return
 	}
