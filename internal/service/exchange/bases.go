@@ -82,10 +82,7 @@ func (e *Exchange) SetDeltaCoders(id swarm.ContentID, coders []DeltaCoder) {
 	var closest *deltaBase
 	congestion := new(baseCongestion)
 	for _, coder := range slices.Backward(coders) {
-		closest = &deltaBase{
-			DeltaCoder: coder, next: closest, congestion: congestion,
-			encoding: firstDeltaEncoding + encoding(coder.GetID())%(encodingFastFlag-firstDeltaEncoding),
-		}
+		closest = &deltaBase{DeltaCoder: coder, next: closest, congestion: congestion, encoding: getDeltaEncoding(coder.GetID())}
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

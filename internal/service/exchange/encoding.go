@@ -25,6 +25,10 @@ const (
 	encodingFastFlag encoding = 1 << 31
 )
 
+func getDeltaEncoding(coderID uint32) encoding {
+	return firstDeltaEncoding + encoding(coderID)%(encodingFastFlag-firstDeltaEncoding)
+}
+
 func (e encoding) getLevel() effort.Level {
 	switch {
 	case e == encodingRaw:
@@ -39,6 +43,38 @@ func (e encoding) getLevel() effort.Level {
 // withLevel returns the variant at level of e, which is not encodingRaw.
 func (e encoding) withLevel(level effort.Level) encoding {
 	return [...]encoding{e &^ encodingFastFlag, e | encodingFastFlag, encodingRaw}[level]
+}
+
+// EncodedPiece is a payload that has been decoded to a verified piece.
+type EncodedPiece struct {
+	Encoded []byte
+	Level   effort.Level
+	// CoderID is the DeltaCoder.GetID of a delta.
+	CoderID uint32
+}
+
+// CacheEncodedPiece keeps a copy of an encoding that arrived outside the swarm, so that requests
+// which follow soon need no read and no encoder. It does not offer the piece.
+func (e *Exchange) CacheEncodedPiece(id swarm.ContentID, index int, encoded EncodedPiece) {
+	response := header{kindEncodedPiece, pieceKey{id, index}, len(encoded.Encoded), encodingPlain}
+	if deltacodec.IsDelta(encoded.Encoded) {
+		response.encoding = getDeltaEncoding(encoded.CoderID).withLevel(encoded.Level)
+	} else if !codec.IsVersion1(encoded.Encoded) {
+		response.encoding |= encodingFastFlag
+	}
+	frame := allocateFrame(response)
+	frame.setPayload(encoded.Encoded)
+	piece := &cachedPiece{cacheKey: cacheKey{response.key, response.encoding}, frame: frame.encryptPayload(), referenceCount: 1}
+	piece.loadOnce.Do(func() {})
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if piece.shared = e.contents[id]; piece.shared != nil {
+		piece.sizeBytes = piece.shared.GetPieceSize(index)
+		e.cache.insertPiece(piece, response.payloadBytes)
+		e.scheduleMaintenance()
+	}
+	piece.release()
 }
 
 // encodeFrame returns the frame of piece in its encoding, given the raw frame,

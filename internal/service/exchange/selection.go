@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/effort"
+	"rackswarm/internal/format/codec/wavelet"
 )
 
 // This file selects the encoding of each request and response. Either end of a path simplifies
@@ -57,7 +58,9 @@ func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
 	if level == effort.Raw || e.config.IsCompressionDisabled {
 		return
 	}
-	request.encoding = encodingPlain
+	if request.encoding = encodingPlain; wavelet.IsVectorized() { // Both variants are equally small.
+		request.encoding |= encodingFastFlag
+	}
 	for base := range e.deltaBases[fetch.Content].iterateUsable(fetch.Piece) {
 		switch {
 		case request.kind == kindRequestInRack && now.Before(base.congestion.inRackPlainUntil):
@@ -110,14 +113,15 @@ func (u *uploader) selectResponseEncoding(content *sharedContent, request header
 	switch {
 	case request.encoding == encodingRaw || e.config.IsCompressionDisabled:
 		return encodingRaw, nil
-	case !u.conn.hello.GetAcceptsFastEncodings():
+	case request.encoding == encodingPlain || !u.conn.hello.GetAcceptsFastEncodings():
 		return encodingPlain, nil
 	}
-	smallest, level := encodingPlain, effort.Fast // Both plain forms are equally small.
+	smallest, minCachedLevel, level := encodingPlain, effort.Smallest, effort.Fast
 	var base *deltaBase
 	for usable := range e.deltaBases[content.id].iterateUsable(request.key.index) {
 		if request.acceptsEncoding(usable.encoding) {
 			smallest, level, base = usable.encoding, request.encoding.getLevel(), usable
+			minCachedLevel = level
 			break
 		}
 	}
@@ -126,7 +130,7 @@ func (u *uploader) selectResponseEncoding(content *sharedContent, request header
 	if request.kind == kindRequestInRack {
 		level, maxCachedLevel = max(level, min(content.requests.SelectLevel(request.key.index), effort.Fast)), effort.Raw
 	}
-	for cached := request.encoding.getLevel(); cached <= maxCachedLevel; cached++ {
+	for cached := minCachedLevel; cached <= maxCachedLevel; cached++ {
 		if e.cache.findPiece(cacheKey{request.key, smallest.withLevel(cached)}) != nil {
 			return smallest.withLevel(cached), base
 		}

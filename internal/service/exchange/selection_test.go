@@ -149,3 +149,20 @@ func TestFastPayloadLabelledAsVersion1IsCorrupt(t *testing.T) {
 	conn.sendFrame(kindEncodedPiece, 0, len(payload), payload)
 	require.Equal(t, swarm.OutcomeCorrupt, receiveValue(t, node.fetches).Outcome)
 }
+
+func TestUploadedEncodingIsSentWithoutAReadUnlessThePathNeedsASmallerOne(t *testing.T) {
+	for level, expectedReadCount := range map[effort.Level]int64{effort.Smallest: 0, effort.Fast: 1} {
+		fleet := newTestFleet(t)
+		origin := fleet.startDeltaNode("origin", true, 1)
+		delta, _, err := origin.coder.EncodePiece(0, level, nil, origin.content.pieces[0])
+		require.NoError(t, err)
+		plain, _ := codec.EncodeFast(nil, origin.content.pieces[0])
+		origin.CacheEncodedPiece(testContent, 0, EncodedPiece{Encoded: delta, Level: level, CoderID: 1})
+		origin.CacheEncodedPiece(testContent, 0, EncodedPiece{Encoded: plain, Level: effort.Fast})
+		origin.CacheEncodedPiece(testContent+1, 0, EncodedPiece{Encoded: plain, Level: effort.Fast})
+
+		fleet.startDeltaNode("no-base", false, 0).requirePlainStored("origin", 0)
+		require.Equal(t, origin.measureWireBytes()[effort.Smallest], fleet.startDeltaNode("sink", false, 1).importPiece("origin"))
+		require.Equal(t, expectedReadCount, origin.content.readCount.Load())
+	}
+}

@@ -16,6 +16,8 @@ import (
 	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/content"
+	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/upload"
 	"rackswarm/internal/support/wakeup"
 )
@@ -159,7 +161,10 @@ func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 	return missing, u.origin.explainShortage(u.view.Reserve())
 }
 
-func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, _ upload.Payload) error {
+func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, payload upload.Payload) error {
+	if payload.Encoded != nil { // The write offers the piece, so its frame must be cached by then.
+		u.origin.config.Exchange.CacheEncodedPiece(content.GetFilesID(u.Draft.GetDigest()), piece.GetIndex(), exchange.EncodedPiece(payload))
+	}
 	for {
 		err := u.view.WritePiece(piece)
 		if !errors.Is(err, retention.ErrUndecided) || wakeup.IsClosed(u.Ended) {

@@ -11,6 +11,7 @@ import (
 	"io"
 
 	"rackswarm/internal/core/deltacoder"
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -71,6 +72,9 @@ type OpenRequest struct {
 type Payload struct {
 	// Encoded is the compressed piece or the delta, or nil if the piece was raw.
 	Encoded []byte
+	Level   effort.Level
+	// CoderID is the deltacoder.Coder.GetID of a delta.
+	CoderID uint32
 }
 
 // Upload is a draft whose stored pieces are not removed until Close. Its methods are called concurrently.

@@ -33,7 +33,7 @@ func NewDeltaBase(digest manifest.Digest, base deltacoder.Base, encodedMap []byt
 	if err != nil {
 		return nil, err
 	}
-	coder, err := deltacoder.New(record.DeltaBase{BaseDigest: digest}, 0, deltaMap, base, layout)
+	coder, err := deltacoder.New(record.DeltaBase{BaseDigest: digest, MapDigest: manifest.ComputeDigest(encodedMap)}, 0, deltaMap, base, layout)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ type deltaEncoder struct {
 }
 
 // encodePiece encodes piece into buffer, if base is not nil and the origin has it too.
-func (e *deltaEncoder) encodePiece(ctx context.Context, client *Client, base *DeltaBase, index int, buffer, piece []byte) (encoded []byte, isSmaller bool) {
+func (e *deltaEncoder) encodePiece(ctx context.Context, client *Client, base *DeltaBase, index int, level effort.Level, buffer, piece []byte) (encoded []byte, isSmaller bool) {
 	if base == nil || e.failureCount.Load() >= maxBaseFailureCount || !base.coder.HasBase(index) {
 		return nil, false
 	}
@@ -61,7 +61,7 @@ func (e *deltaEncoder) encodePiece(ctx context.Context, client *Client, base *De
 	if !e.isAccepted {
 		return nil, false
 	}
-	encoded, isSmaller, err := base.coder.EncodePiece(index, effort.Smallest, buffer, piece)
+	encoded, isSmaller, err := base.coder.EncodePiece(index, level, buffer, piece)
 	if err != nil {
 		e.failureCount.Add(1)
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/format/deltacodec"
 	"rackswarm/internal/format/manifest"
@@ -25,7 +26,7 @@ func (s *session) receivePiece(header *uploadpb.Piece) error {
 	payload, err := s.readPayload(header, draft.Layout.Pieces[index].Size)
 	var verified manifest.VerifiedPiece
 	if err == nil {
-		verified, err = s.decodePiece(index, payload.Encoded)
+		verified, err = s.decodePiece(index, &payload)
 	}
 	if err != nil {
 		return fmt.Errorf("read piece %d: %w", index, err)
@@ -49,6 +50,9 @@ func (s *session) readPayload(header *uploadpb.Piece, pieceSize int) (payload Pa
 		s.encodedBuffer = resizeBuffer(s.encodedBuffer, encodedSize+transport.PayloadOverhead)[:encodedSize]
 		plaintext, payload.Encoded = s.encodedBuffer, s.encodedBuffer
 	}
+	if header.GetIsFast() {
+		payload.Level = effort.Fast
+	}
 	if s.detachedReader == nil {
 		_, err = io.ReadFull(s.conn, plaintext)
 		return payload, err
@@ -66,11 +70,15 @@ func (s *session) readPayload(header *uploadpb.Piece, pieceSize int) (payload Pa
 	return payload, nil
 }
 
-// decodePiece verifies pieceBuffer, after it has decoded encoded into it unless that is nil.
-func (s *session) decodePiece(index int, encoded []byte) (verified manifest.VerifiedPiece, err error) {
+// decodePiece verifies pieceBuffer, after it has decoded payload.Encoded into it unless that is nil. It sets payload.CoderID.
+func (s *session) decodePiece(index int, payload *Payload) (verified manifest.VerifiedPiece, err error) {
+	encoded := payload.Encoded
 	isDelta := encoded != nil && deltacodec.IsDelta(encoded)
 	if isDelta {
-		err = s.upload.deltaBase.Load().decodePiece(index, s.pieceBuffer, encoded)
+		base := s.upload.deltaBase.Load()
+		if err = base.decodePiece(index, s.pieceBuffer, encoded); err == nil {
+			payload.CoderID = base.coder.GetID()
+		}
 	} else if encoded != nil {
 		err = codec.Decode(s.pieceBuffer, encoded)
 	}

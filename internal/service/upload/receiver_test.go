@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/codec"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
@@ -18,7 +19,7 @@ func TestOriginAcceptsEachFormOfAPiece(t *testing.T) {
 				if sender.limiter = newLimiter(maxBitsPerSecond); isEncoded {
 					data, _ = codec.Encode(make([]byte, len(data)), data)
 				}
-				require.NoError(t, sender.sendPiece(t.Context(), 0, data))
+				require.NoError(t, sender.sendPiece(t.Context(), 0, data, effort.Smallest))
 				require.NoError(t, client.data[0].flushPieces(t.Context()))
 				require.NoError(t, client.FinishUpload(t.Context()))
 			}

@@ -8,18 +8,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"rackswarm/internal/format/codec"
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/service/transport"
 	"rackswarm/internal/service/upload/uploadpb"
 	"rackswarm/internal/support/wakeup"
 )
 
 const (
-	// Below these rates of the link, in bytes per second, it is slower than the
-	// encoder and the origin's decoder, so that compression or a delta saves time.
-	compressionThreshold = 256e6
-	deltaThreshold       = 512e6
-
 	// Up to maxWorkerCount pieces, of maxWorkerBytes together, are encoded or wait for a connection.
 	// That many cover the latency of a delta base in an object store.
 	maxWorkerCount = 32
@@ -120,8 +115,8 @@ func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
 		if piece == nil {
 			continue
 		}
-		data := s.encodePiece(ctx, next.index, piece, &encodedBuffer)
-		err := s.sendPiece(ctx, next.index, data)
+		data, level := s.encodePiece(ctx, next.index, piece, &encodedBuffer)
+		err := s.sendPiece(ctx, next.index, data, level)
 		if release(); err != nil {
 			return err
 		}
@@ -130,26 +125,9 @@ func (s *pieceSender) sendQueue(ctx context.Context, source *readerPass) error {
 	}
 }
 
-// encodePiece returns piece, or a smaller encoding of it in buffer if the link is slow enough for that to save time.
-// Writes to a link with spare capacity take no time, so a slow encoder leaves some pieces to that link.
-func (s *pieceSender) encodePiece(ctx context.Context, index int, piece []byte, buffer *[]byte) []byte {
-	if !s.link.isSlowerThan(deltaThreshold) {
-		return piece
-	}
-	*buffer = resizeBuffer(*buffer, len(piece))
-	encoded, isSmaller := s.deltas.encodePiece(ctx, s.client, s.transfer.DeltaBase.Load(), index, *buffer, piece)
-	if !isSmaller && s.link.isSlowerThan(compressionThreshold) {
-		encoded, isSmaller = codec.Encode(*buffer, piece)
-	}
-	if !isSmaller {
-		return piece
-	}
-	return encoded
-}
-
-// sendPiece sends data, which is the piece at index or a smaller encoding of it.
-func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte) error {
-	header := &uploadpb.Piece{Index: uint32(index)}
+// sendPiece sends data, which is the piece at index or a smaller encoding of it at level.
+func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte, level effort.Level) error {
+	header := &uploadpb.Piece{Index: uint32(index), IsFast: level == effort.Fast}
 	if len(data) < s.transfer.Draft.Layout.Pieces[index].Size {
 		header.EncodedSize = uint32(len(data))
 	}

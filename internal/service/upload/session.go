@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rackswarm/internal/core/deltacoder"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/transport"
@@ -241,7 +242,7 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 	if err := s.attachUpload(s.server.openUpload(opened)); err != nil {
 		return err
 	}
-	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id, AcceptsDetachedPieces: true})
+	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id, AcceptsDetachedPieces: true, DeltaRevision: deltacoder.EncodingRevision})
 }
 
 func (s *session) addHashes(segments [][]byte) error {

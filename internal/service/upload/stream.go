@@ -41,6 +41,8 @@ type Transfer struct {
 	privateKey  ed25519.PrivateKey
 	pieceSize   int // of the largest piece
 	listedBytes int64
+	// originRevision is the deltacoder.EncodingRevision of the current attempt's origin, or 0 before revision 3.
+	originRevision uint32
 }
 
 // Progress counts piece bytes.
@@ -236,6 +238,7 @@ func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOffer
 	if err != nil {
 		return nil, err
 	}
+	transfer.originRevision = response.GetDeltaRevision()
 	join := &uploadpb.Join{UploadId: response.GetUploadId(), DetachesPieces: response.GetAcceptsDetachedPieces()}
 	return &hashOfferPass{readerPass: transfer.newPass(transfer.Reader), client: c, join: join, isQueued: map[manifest.Digest]bool{}}, nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
@@ -140,16 +141,6 @@ func openSender(t *testing.T) (*Client, *pieceSender, []byte) {
 	return client, sender, piece
 }
 
-func TestOnlyASlowLinkEnablesCompression(t *testing.T) {
-	client, sender, piece := openSender(t)
-	require.Equal(t, piece, sender.encodePiece(t.Context(), 0, piece, new([]byte)))
-	sender.link.maxBytesPerSecond = 1e6
-	encoded := sender.encodePiece(t.Context(), 0, piece, new([]byte))
-	require.Less(t, len(encoded), testPieceSize)
-	require.NoError(t, sender.sendPiece(t.Context(), 0, encoded))
-	require.NoError(t, client.FinishUpload(t.Context()))
-}
-
 func TestBusyHostIsNoSlowLink(t *testing.T) {
 	for name, test := range map[string]struct {
 		writeTime, networkTime time.Duration
@@ -162,14 +153,14 @@ func TestBusyHostIsNoSlowLink(t *testing.T) {
 	} {
 		meter := linkMeter{connectionCount: 4}
 		meter.addWrite(50e6, test.writeTime, test.networkTime)
-		require.Equal(t, test.expected, meter.isSlowerThan(compressionThreshold), name)
+		require.Equal(t, test.expected, meter.isSlowerThan(version1Threshold), name)
 	}
 }
 
 func TestWrongBytesAreRefused(t *testing.T) {
 	client, sender, piece := openSender(t)
 	piece[0]++
-	require.NoError(t, sender.sendPiece(t.Context(), 0, piece))
+	require.NoError(t, sender.sendPiece(t.Context(), 0, piece, effort.Smallest))
 	requireRefusal(t, client.FinishUpload(t.Context()), "piece 0: hash mismatch")
 }
 

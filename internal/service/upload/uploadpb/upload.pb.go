@@ -775,7 +775,9 @@ type Piece struct {
 	// Zero if the raw piece follows, else the size of the compressed piece or the delta.
 	EncodedSize uint32 `protobuf:"varint,2,opt,name=encoded_size,json=encodedSize,proto3" json:"encoded_size,omitempty"`
 	// After Join.detaches_pieces: the AES key and the nonce of the payload.
-	PayloadKey    []byte `protobuf:"bytes,3,opt,name=payload_key,json=payloadKey,proto3" json:"payload_key,omitempty"`
+	PayloadKey []byte `protobuf:"bytes,3,opt,name=payload_key,json=payloadKey,proto3" json:"payload_key,omitempty"`
+	// The encoding is the fast variant, so a smaller one may exist.
+	IsFast        bool `protobuf:"varint,4,opt,name=is_fast,json=isFast,proto3" json:"is_fast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +831,13 @@ func (x *Piece) GetPayloadKey() []byte {
 		return x.PayloadKey
 	}
 	return nil
+}
+
+func (x *Piece) GetIsFast() bool {
+	if x != nil {
+		return x.IsFast
+	}
+	return false
 }
 
 // Flush is answered once every earlier piece on the connection is written.
@@ -965,7 +974,7 @@ type Response struct {
 	AvailableBytes int64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// For SetDeltaBase: the origin holds all of the base.
 	HasDeltaBase bool `protobuf:"varint,9,opt,name=has_delta_base,json=hasDeltaBase,proto3" json:"has_delta_base,omitempty"`
-	// For SetDeltaBase: the highest revision of the delta encoding that the origin decodes. Absent below 2.
+	// For Open and SetDeltaBase: the highest revision of the encodings that the origin decodes. Absent below 2.
 	DeltaRevision uint32 `protobuf:"varint,20,opt,name=delta_revision,json=deltaRevision,proto3" json:"delta_revision,omitempty"`
 	// For GetManifests and FindRelease; absent if the name is unknown.
 	NamedRelease *recordpb.Release `protobuf:"bytes,5,opt,name=named_release,json=namedRelease,proto3" json:"named_release,omitempty"`
@@ -1268,12 +1277,13 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\bmap_size\x18\x02 \x01(\rR\amapSize\"L\n" +
 	"\x04Join\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x04R\buploadId\x12'\n" +
-	"\x0fdetaches_pieces\x18\x02 \x01(\bR\x0edetachesPieces\"a\n" +
+	"\x0fdetaches_pieces\x18\x02 \x01(\bR\x0edetachesPieces\"z\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
 	"\fencoded_size\x18\x02 \x01(\rR\vencodedSize\x12\x1f\n" +
 	"\vpayload_key\x18\x03 \x01(\fR\n" +
-	"payloadKey\"\a\n" +
+	"payloadKey\x12\x17\n" +
+	"\ais_fast\x18\x04 \x01(\bR\x06isFast\"\a\n" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
