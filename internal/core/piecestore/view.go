@@ -143,6 +143,11 @@ func (v *View) GetPieceCount() int { return v.pieceCount }
 // GetFileCount returns the number of files in the result of GetLayout.
 func (v *View) GetFileCount() int { return len(v.layout.Files) }
 
+// ListEncodedCuts is that of GetLayout for a stored release, which it does not rebuild. Callers do not modify the results.
+func (v *View) ListEncodedCuts() (pieceSizes, extentPieces []int32) {
+	return v.pieceSizes, v.layout.ListExtentPieces()
+}
+
 // GetLayout returns the manifest or draft layout that the view was opened with. It
 // rebuilds that of a stored release, unless an earlier result is still in memory.
 func (v *View) GetLayout() *manifest.Manifest {

@@ -3,6 +3,9 @@ package storage
 import (
 	"crypto/ed25519"
 	"fmt"
+	"io/fs"
+	"os"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -233,4 +236,33 @@ func TestDraftTakesOverGarbageBeforeItKnowsTheHashes(t *testing.T) {
 			requireTree(t, store.GetReleasePath(fix.digest), fix)
 		})
 	}
+}
+
+func TestManifestOfADraftIsSharedAndKeepsItsEncodedPieceIndexes(t *testing.T) {
+	weights, store := generateBytes(1, 2*testPieceSize), openTemporaryStore(t)
+	final := newFixture(content{"a": weights, "b": weights, "c": generateBytes(2, 2*testPieceSize)})
+	draft := openDraftDownload(t, store, final, 1)
+	draft.streamPieces(6)
+	built, err := draft.draft.GetManifest()
+	require.NoError(t, err)
+	require.NoError(t, draft.SetManifest(built))
+	draft.activate()
+	require.NoError(t, draft.Close())
+
+	require.Equal(t, slices.Repeat([]bool{true}, 4), store.ListStoredPieces(final.digest))
+	reader, err := store.OpenReader(final.digest)
+	require.NoError(t, err)
+	require.Same(t, built, reader.GetManifest())
+	reader = reader.DeduplicatePieces()
+	require.EqualValues(t, 4, reader.GetHeldPieces().Count())
+	for index, expected := range final.pieces {
+		actual, err := reader.ReadPiece(index, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.GetBytes())
+	}
+
+	require.NoError(t, os.Truncate(store.getBindingPath(draft.id), 50))
+	_, err = store.OpenReader(final.digest)
+	require.ErrorIs(t, err, fs.ErrNotExist, "the shared manifest hides no damage to the stored one")
+	runtime.KeepAlive(reader)
 }

@@ -74,10 +74,10 @@ func FuzzParseAgreesWithProtobuf(f *testing.F) {
 }
 
 func TestCommitOfADraftCopiesNoHashes(t *testing.T) {
-	const pieceCount = 32 * MaxSegmentPieceCount
+	const pieceCount = 96 * MaxSegmentPieceCount // The hashes must outweigh the chunk buffer, which the race detector doubles.
 	expected := buildLargeManifest(1, pieceCount)
 	expected.Pieces, expected.Files[0].Pieces[pieceCount-1] = expected.Pieces[:pieceCount-1], 7
-	draft, err := ParseDraft(MarshalDraft(expected.BuildLayout(), slices.Repeat([]int{MaxSegmentPieceCount}, 32), draftPublicKey))
+	draft, err := ParseDraft(MarshalDraft(expected.BuildLayout(), slices.Repeat([]int{MaxSegmentPieceCount}, pieceCount/MaxSegmentPieceCount), draftPublicKey))
 	require.NoError(t, err)
 	require.NoError(t, draft.AdoptManifest(expected))
 	require.Equal(t, 7, draft.GetFirstOccurrence(pieceCount-1))

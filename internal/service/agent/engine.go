@@ -99,3 +99,7 @@ func (r *reconciler) openBase(digest manifest.Digest) (deltacoder.Base, error) {
 		},
 	}, nil
 }
+
+func (r *reconciler) hasRelease(digest manifest.Digest) bool {
+	return slices.Contains(r.store.GetInventory().CompleteReleases, digest)
+}

@@ -68,6 +68,7 @@ type role interface {
 	fillReport(report *fleetstatus.Report)
 	countDamagedPieces() int64
 	openBase(digest manifest.Digest) (deltacoder.Base, error)
+	hasRelease(digest manifest.Digest) bool
 }
 
 // node holds the components of one agent or origin.
@@ -156,7 +157,8 @@ func (n *node) createComponents() (err error) {
 	replica.AllowDownloaders(n.server, n.routes)
 	n.deltas = delta.New(delta.Config{
 		StateDirectory: n.store.GetStateDirectory(), Exchange: n.exchange, Logger: config.Logger,
-		OpenBase: func(digest manifest.Digest) (deltacoder.Base, error) { return n.role.openBase(digest) },
+		OpenBase:   func(digest manifest.Digest) (deltacoder.Base, error) { return n.role.openBase(digest) },
+		HasRelease: func(digest manifest.Digest) bool { return n.role.hasRelease(digest) },
 	})
 	n.peers = newPeerDirectory(config.Self, func(fleet *topology.Fleet) {
 		n.exchange.SetFleet(fleet)

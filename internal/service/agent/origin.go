@@ -50,3 +50,5 @@ func (o originRole) countDamagedPieces() int64 { return o.origin.GetDamagedPiece
 func (o originRole) openBase(digest manifest.Digest) (deltacoder.Base, error) {
 	return o.origin.OpenDeltaBase(digest)
 }
+
+func (o originRole) hasRelease(digest manifest.Digest) bool { return o.origin.HasRelease(digest) }

@@ -89,11 +89,11 @@ func (t *retainedTree) openReader() (*storage.Reader, error) {
 	return t.reader, nil
 }
 
-func (t *retainedTree) GetLayout() *manifest.Manifest {
+func (t *retainedTree) ListEncodedCuts() (pieceSizes, extentPieces []int32) {
 	if reader, err := t.openReader(); err == nil {
-		return reader.GetManifest()
+		return reader.GetManifest().ListEncodedCuts()
 	}
-	return nil
+	return nil, nil
 }
 
 func (t *retainedTree) ReadPiece(index int, buffer []byte) ([]byte, error) {

@@ -38,7 +38,9 @@ type Config struct {
 	Exchange       *exchange.Exchange
 	// OpenBase fails unless the node holds a part of the release with that manifest.
 	OpenBase func(digest manifest.Digest) (deltacoder.Base, error)
-	Logger   *slog.Logger
+	// HasRelease reports whether the node stores the release with that manifest, which it does not load.
+	HasRelease func(digest manifest.Digest) bool
+	Logger     *slog.Logger
 }
 
 // Release is what a node's plan says about a manifest or draft.

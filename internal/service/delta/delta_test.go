@@ -48,7 +48,11 @@ func startTestOrigin(t *testing.T) *testOrigin {
 	t.Helper()
 	model, logger := synthetic.GenerateWeights(synthetic.KindBF16, modelSize, 1), slog.New(slog.DiscardHandler)
 	origin := &testOrigin{fleet: credentialstest.NewFleet(t)}
-	origin.Service = New(Config{StateDirectory: t.TempDir(), Logger: logger, OpenBase: func(digest manifest.Digest) (deltacoder.Base, error) {
+	hasRelease := func(digest manifest.Digest) bool {
+		_, err := origin.config.OpenBase(digest)
+		return err == nil
+	}
+	origin.Service = New(Config{StateDirectory: t.TempDir(), Logger: logger, HasRelease: hasRelease, OpenBase: func(digest manifest.Digest) (deltacoder.Base, error) {
 		if digest != testBaseDigest && digest != secondBaseDigest {
 			return deltacoder.Base{}, errors.New("release is not retained")
 		}

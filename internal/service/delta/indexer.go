@@ -124,7 +124,7 @@ func (x *indexer) removeUnusedIndexes() {
 	entries, _ := os.ReadDir(x.store.directory) // An index that stays costs only its space.
 	for _, entry := range entries {
 		if digest, _ := hex.DecodeString(entry.Name()); len(digest) == len(manifest.Digest{}) {
-			if _, err := x.config.OpenBase(manifest.Digest(digest)); err != nil {
+			if !x.config.HasRelease(manifest.Digest(digest)) {
 				_ = os.Remove(x.store.getPath(manifest.Digest(digest)))
 			}
 		}

@@ -37,3 +37,9 @@ func (c Config) forwardReread(ctx context.Context, nodeName string, manifestDige
 	}
 	return false, fmt.Errorf("unknown node %q", nodeName)
 }
+
+// HasRelease reports whether the origin stores the manifest with digest.
+func (o *Origin) HasRelease(digest manifest.Digest) bool {
+	_, err := o.findView(digest)
+	return err == nil
+}

@@ -7,7 +7,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"rackswarm/internal/core/swarm/pieceset"
-	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/content"
 )
 
@@ -15,11 +14,11 @@ import (
 const maxServedRetainedCount = pieceset.MaxTotalPieceCount / pieceset.MaxPieceCount / 2
 
 // RetainedPieces is a stored release that is not open, so the engine may delete it at any time.
-// Its methods are called concurrently, and only GetLayout and ReadPiece wait for the disk.
+// Its methods are called concurrently, and only ListEncodedCuts and ReadPiece wait for the disk.
 type RetainedPieces interface {
-	// GetLayout returns nil if the manifest cannot be loaded. Callers do not keep the result, so that an idle release needs little memory.
-	// The other methods have the piece indexes of its encoding.
-	GetLayout() *manifest.Manifest
+	// ListEncodedCuts is that of the manifest, whose encoding has the piece indexes of the
+	// other methods. It returns nil if the manifest cannot be loaded. Callers do not modify the results.
+	ListEncodedCuts() (pieceSizes, extentPieces []int32)
 	ReadPiece(index int, buffer []byte) ([]byte, error)
 	GetHeldPieces() *bitset.BitSet
 	// GetChangeCount increases whenever the result of GetHeldPieces changes.
@@ -46,10 +45,12 @@ func (r *replica) serveRetained(ctx context.Context) {
 		if offered = nil; stored == nil {
 			continue
 		}
-		if layout := stored.GetLayout(); layout != nil {
+		if pieceSizes, extentPieces := stored.ListEncodedCuts(); pieceSizes != nil {
 			offered, offeredChangeCount = stored, stored.GetChangeCount()
-			retained := &retainedContent{pieces: stored, onReadError: r.wake.Notify}
-			retained.numberPieces(layout, r.id != manifestDigest)
+			retained := &retainedContent{pieces: stored, pieceSizes: pieceSizes, onReadError: r.wake.Notify}
+			if r.id != manifestDigest && !isIdentity(extentPieces, len(pieceSizes)) {
+				retained.engineIndexes = extentPieces
+			}
 			r.config.Exchange.AddContent(contentID, retained, retained.getHeldPieces(), false)
 		}
 	}
@@ -61,14 +62,6 @@ type retainedContent struct {
 	engineIndexes []int32 // by the swarm's piece index; nil for the identity
 	pieceSizes    []int32 // by the engine's piece index
 	onReadError   func()
-}
-
-// numberPieces sets pieceSizes and engineIndexes. The swarm numbers the extents of a release that was streamed.
-func (c *retainedContent) numberPieces(layout *manifest.Manifest, wasStreamed bool) {
-	sizes, extentPieces := layout.ListEncodedCuts()
-	if c.pieceSizes = sizes; wasStreamed && !isIdentity(extentPieces, len(sizes)) {
-		c.engineIndexes = extentPieces
-	}
 }
 
 func (c *retainedContent) getHeldPieces() *bitset.BitSet {
