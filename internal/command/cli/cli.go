@@ -20,6 +20,7 @@ import (
 
 	"rackswarm/internal/command/operator"
 	"rackswarm/internal/service/monitoring"
+	"rackswarm/internal/support/memorylimit"
 )
 
 const programName = "rackswarm"
@@ -73,6 +74,7 @@ func Main() int {
 // runCommand runs one command and returns its exit code. A command that runs a
 // node returns nil when ctx is cancelled, so that a clean shutdown exits with 0.
 func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	restoreCollector := memorylimit.DelayFirstCollection()
 	var root rootCommand
 	isAnswered := false // by --help, --version or shell completion
 	parser := newParser(&root, stdout, stderr, func() { isAnswered = true })
@@ -95,6 +97,7 @@ func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) in
 		process.stdout = &optionalOutput{stdout: stdout, stderr: stderr}
 	}
 	if err == nil && command.Selected().Tag.Has(nodeTag) {
+		restoreCollector()
 		defer process.queueLog(root.logFlags)()
 	}
 	if err != nil && root.hasJSONSetting(args, err) || err == nil && isJSONRequested(command) {

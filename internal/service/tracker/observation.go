@@ -19,6 +19,8 @@ const (
 	minSnapshotGap        = 20 * time.Millisecond
 	snapshotGapPerSession = 500 * time.Microsecond
 	snapshotGapPerChannel = 150 * time.Microsecond
+	// The least gap doubles from firstSnapshotGap to minSnapshotGap, since a command's first snapshot precedes the confirmations that it waits for.
+	firstSnapshotGap = minSnapshotGap / 8
 	// In a fleet so large that largeFleetGapPerSession adds up to more than observationInterval,
 	// only a new record ends that time early. It stays below maxObservationGap.
 	largeFleetGapPerSession = 175 * time.Microsecond
@@ -78,13 +80,13 @@ func (t *Tracker) CheckFreshness() error {
 // repeatOnChange calls step at once, after every observationInterval, and soon
 // after a node's details or the newest record change, until step fails or ctx ends.
 func (t *Tracker) repeatOnChange(ctx context.Context, step func() error) error {
-	for {
+	for minGap := firstSnapshotGap; ; minGap = min(2*minGap, minSnapshotGap) {
 		t.mutex.Lock()
 		if t.observation.changed == nil {
 			t.observation.changed = make(chan struct{})
 		}
 		nodeChanged := t.observation.changed
-		gap := min(max(time.Duration(t.sessionCount)*snapshotGapPerSession, time.Duration(len(t.ledger.GetNewest().GetState().Channels))*snapshotGapPerChannel, minSnapshotGap), observationInterval)
+		gap := min(max(time.Duration(t.sessionCount)*snapshotGapPerSession, time.Duration(len(t.ledger.GetNewest().GetState().Channels))*snapshotGapPerChannel, minGap), observationInterval)
 		interval := min(max(time.Duration(t.sessionCount)*largeFleetGapPerSession, observationInterval), 2*observationInterval)
 		t.mutex.Unlock()
 		if interval > observationInterval {
