@@ -69,6 +69,15 @@ func (k *PayloadKey) DecryptPayload(plaintext, ciphertext []byte) error {
 	return nil
 }
 
+// XORKeyStream encrypts or decrypts source into destination with AES-128-CTR, which takes half the time of AES-GCM but has no tag.
+// The receiver must compare the plaintext with a cryptographic hash that has arrived inside TLS, before any other use.
+func (k *PayloadKey) XORKeyStream(destination, source []byte) {
+	block, _ := aes.NewCipher(k[:aesKeySize]) // Only another key size fails.
+	var counter [aes.BlockSize]byte
+	copy(counter[:], k[aesKeySize:])
+	cipher.NewCTR(block, counter[:]).XORKeyStream(destination, source)
+}
+
 // WriteDetached sends message inside TLS, and then ciphertext outside it. The call is atomic, like Write.
 func (c *Conn) WriteDetached(message, ciphertext []byte) error {
 	return c.writeRecords(ciphertext, message)

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -44,7 +45,7 @@ func (s *session) readPayload(header *uploadpb.Piece, pieceSize int) (payload Pa
 	if encodedSize >= pieceSize {
 		return payload, fmt.Errorf("encoded size %d is not below the piece size %d", encodedSize, pieceSize)
 	}
-	s.pieceBuffer = resizeBuffer(s.pieceBuffer, pieceSize+transport.PayloadOverhead)[:pieceSize]
+	s.pieceBuffer = resizeBuffer(s.pieceBuffer, pieceSize)
 	plaintext := s.pieceBuffer
 	if encodedSize > 0 {
 		s.encodedBuffer = resizeBuffer(s.encodedBuffer, encodedSize+transport.PayloadOverhead)[:encodedSize]
@@ -60,7 +61,14 @@ func (s *session) readPayload(header *uploadpb.Piece, pieceSize int) (payload Pa
 	if keySize := len(header.GetPayloadKey()); keySize != transport.PayloadKeySize {
 		return payload, fmt.Errorf("payload key has %d bytes, expected %d", keySize, transport.PayloadKeySize)
 	}
-	key, ciphertext := transport.PayloadKey(header.GetPayloadKey()), plaintext[:len(plaintext)+transport.PayloadOverhead]
+	key := transport.PayloadKey(header.GetPayloadKey())
+	if encodedSize == 0 { // The hash authenticates a raw piece.
+		if _, err = io.ReadFull(s.detachedReader, plaintext); err == nil {
+			key.XORKeyStream(plaintext, plaintext)
+		}
+		return payload, err
+	}
+	ciphertext := plaintext[:encodedSize+transport.PayloadOverhead]
 	if _, err := io.ReadFull(s.detachedReader, ciphertext); err != nil {
 		return payload, err
 	}
@@ -88,6 +96,8 @@ func (s *session) decodePiece(index int, payload *Payload) (verified manifest.Ve
 	if err != nil && isDelta {
 		// The base may be damaged or evicted here, and the next attempt sends no delta.
 		err = transientError{fmt.Errorf("decode delta: %w", err)}
+	} else if errors.Is(err, manifest.ErrHashMismatch) && encoded == nil && s.detachedReader != nil {
+		err = transientError{fmt.Errorf("%w; the network may have changed the piece", err)}
 	}
 	return verified, err
 }

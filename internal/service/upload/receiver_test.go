@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,22 +29,46 @@ func TestOriginAcceptsEachFormOfAPiece(t *testing.T) {
 }
 
 func TestInvalidDetachedPayloadIsReported(t *testing.T) {
-	for expected, keySize := range map[string]int{"authentication failed": transport.PayloadKeySize, "payload key has 3 bytes": 3} {
-		client, _, piece := joinUpload(t, true)
-		connection := client.data[0]
+	for _, test := range []struct {
+		expected             string
+		keySize, encodedSize int
+		isRefused            bool
+	}{
+		{"hash mismatch", transport.PayloadKeySize, 0, false},
+		{"authentication failed", transport.PayloadKeySize, testPieceSize / 2, false},
+		{"payload key has 3 bytes", 3, 0, true},
+	} {
+		client, _, data := joinUpload(t, true)
+		connection, key := client.data[0], transport.NewPayloadKey()
 		require.NoError(t, connection.waitForJoin())
-		key, ciphertext := transport.EncryptPayload(piece)
-		ciphertext[0]++
-		header, err := transport.AppendMessage(nil, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: &uploadpb.Piece{PayloadKey: key[:keySize]}}})
+		if test.encodedSize > 0 {
+			data = key.AppendCiphertext(nil, data[:test.encodedSize])
+		} else {
+			key.XORKeyStream(data, data)
+		}
+		data[0]++
+		header := &uploadpb.Piece{PayloadKey: key[:test.keySize], EncodedSize: uint32(test.encodedSize)}
+		message, err := transport.AppendMessage(nil, &uploadpb.Request{Kind: &uploadpb.Request_Piece{Piece: header}})
 		require.NoError(t, err)
 		// More ciphertext follows the invalid payload, until the client has read the report and closed the connection.
 		for err == nil {
-			err = connection.conn.WriteDetached(header, ciphertext)
+			err = connection.conn.WriteDetached(message, data)
 		}
 		err = connection.explainFailure(t.Context())
-		if require.ErrorContains(t, err, expected); keySize == transport.PayloadKeySize {
-			require.NotErrorAs(t, err, new(*RefusedError))
-		}
+		require.ErrorContains(t, err, test.expected)
+		require.Equal(t, test.isRefused, errors.As(err, new(*RefusedError)))
 		require.ErrorContains(t, client.FinishUpload(t.Context()), "pieces are missing")
+	}
+}
+
+func TestEachRawPieceHasItsOwnKeyStream(t *testing.T) {
+	client, sender, piece := joinUpload(t, true)
+	// The second half of piece is zero, so that of each ciphertext is its key stream.
+	keyStreams := [][]byte{make([]byte, testPieceSize/2)}
+	for _, connection := range client.data {
+		require.NoError(t, sender.sendPiece(t.Context(), 0, piece))
+		keyStream := connection.ciphertext[testPieceSize/2:]
+		require.NotContains(t, keyStreams, keyStream)
+		keyStreams = append(keyStreams, keyStream)
 	}
 }

@@ -139,7 +139,12 @@ func (s *pieceSender) sendPiece(ctx context.Context, index int, data []byte, lev
 	if s.detachesPieces {
 		// The buffer of the connection is still in the CPU's cache when the kernel copies it.
 		key := transport.NewPayloadKey()
-		connection.ciphertext = key.AppendCiphertext(connection.ciphertext[:0], data)
+		if header.GetEncodedSize() > 0 {
+			connection.ciphertext = key.AppendCiphertext(connection.ciphertext[:0], data)
+		} else {
+			connection.ciphertext = resizeBuffer(connection.ciphertext, len(data))
+			key.XORKeyStream(connection.ciphertext, data)
+		}
 		header.PayloadKey, data = key[:], connection.ciphertext
 	}
 	startTime := time.Now()
