@@ -80,6 +80,7 @@ func requireReadable(t *testing.T, view *View, release testRelease) {
 	t.Helper()
 	missing := view.ListMissingPieces(0)
 	for index, expected := range release.pieces {
+		require.NotEqual(t, slices.Contains(missing, index), view.GetHeldPieces().Test(uint(index)))
 		if !slices.Contains(missing, index) {
 			actual, err := view.ReadPiece(index, nil)
 			require.NoError(t, err)

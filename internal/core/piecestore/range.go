@@ -32,11 +32,9 @@ func (v *View) ReadRange(fileIndex int, offset int64, data []byte) error {
 
 // GetHeldPieces returns the pieces that are readable.
 func (v *View) GetHeldPieces() *bitset.BitSet {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	held := bitset.New(uint(v.pieceCount))
-	for index := range v.entryIDs {
-		held.SetTo(uint(index), v.getEntry(index).state != stateAbsent)
-	}
+	held.InPlaceUnion(&v.held)
 	return held
 }

@@ -49,10 +49,12 @@ func (s *Store) readRecord(where location, data []byte) error {
 	return errors.Join(s.options.injectReadError(), readFileAt(where.pack.path, data, where.offset+int64(recordHeaderSize)))
 }
 
-// readFileAt opens the file for each read, which costs little beside hashing a piece,
-// and needs no cache of descriptors.
+// readFileAt opens the file for each read, so that it needs no cache of descriptors, and notices a deleted pack.
 func readFileAt(path string, data []byte, offset int64) error {
-	file, err := openUnpolledFile(path)
+	if len(data) < minDirectReadSize && tryRawRead(path, data, offset) {
+		return nil
+	}
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
@@ -65,16 +67,15 @@ func readFileAt(path string, data []byte, offset int64) error {
 	return err
 }
 
-// openUnpolledFile is os.Open without the attempt to add the file to the runtime's poller, which takes five system calls and a global lock.
-func openUnpolledFile(path string) (*os.File, error) {
-	for {
-		descriptor, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
-		if err == nil {
-			return os.NewFile(uintptr(descriptor), path), nil
-		} else if !errors.Is(err, syscall.EINTR) {
-			return nil, &os.PathError{Op: "open", Path: path, Err: err}
-		}
+// tryRawRead reports whether one pread(2) has filled data. It makes no os.File, whose
+// poller and finalizer take global locks that cost more than a small read.
+func tryRawRead(path string, data []byte, offset int64) bool {
+	descriptor, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return false
 	}
+	readCount, err := syscall.Pread(descriptor, data, offset)
+	return syscall.Close(descriptor) == nil && err == nil && readCount == len(data)
 }
 
 // isLost reports whether the stored bytes are certainly wrong or gone.

@@ -86,7 +86,7 @@ type Store struct {
 	catalogMutex       sync.Mutex
 	manifestCheckCount int
 
-	mutex        sync.Mutex
+	mutex        sync.RWMutex
 	entries      entryTable // the stored pieces, and those that a view refers to
 	packSlots    arena[*pack]
 	viewSlots    arena[*View]

@@ -41,6 +41,7 @@ type View struct {
 	nextRepeats    *sparse.Array[int32]            // by piece index: another index of the piece that is in repeated, or 0 after the last
 	storedLayout   weak.Pointer[manifest.Manifest] // the last result of GetLayout for a stored release
 	closedLayout   *manifest.Manifest              // keeps storedLayout after Close
+	held           bitset.BitSet
 	changed        *bitset.BitSet
 	changeCount    int64
 	progress       Progress
@@ -241,6 +242,7 @@ func (v *View) applyChange(index int, previous, current pieceState, isReported b
 		v.missingBytes -= heldChange * getRecordSpace(v.getPieceSize(index)).Bytes
 	}
 	if heldChange != 0 {
+		v.held.SetTo(uint(index), heldChange > 0)
 		if v.changeCount++; isReported {
 			v.changed.Set(uint(index))
 		}
@@ -281,22 +283,22 @@ func (v *View) ListMissingPieces(start int) []int {
 
 // GetChangeCount increases whenever the result of GetHeldPieces changes. Unlike TakeChanges, it serves several callers.
 func (v *View) GetChangeCount() int64 {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	return v.changeCount
 }
 
 // GetProgress never waits for the disk.
 func (v *View) GetProgress() Progress {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	return v.progress
 }
 
 // findPiece returns a copy of the entry at index, and its location.
 func (v *View) findPiece(index int) (entry, location, error) {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	if index < 0 || index >= len(v.entryIDs) {
 		return entry{}, location{}, fmt.Errorf("piece index %d is out of range for %d known hashes", index, len(v.entryIDs))
 	}
@@ -320,6 +322,7 @@ func (v *View) Close() {
 	}
 	s.viewSlots.removeValue(v.slot)
 	v.entryIDs, v.nextUsers, v.progress, v.isClosed = nil, nil, Progress{TotalBytes: v.progress.TotalBytes}, true
+	v.held.ClearAll()
 	v.changed.ClearAll()
 	v.changeCount++
 }

@@ -66,7 +66,7 @@ func TestEachRawPieceHasItsOwnKeyStream(t *testing.T) {
 	// The second half of piece is zero, so that of each ciphertext is its key stream.
 	keyStreams := [][]byte{make([]byte, testPieceSize/2)}
 	for _, connection := range client.data {
-		require.NoError(t, sender.sendPiece(t.Context(), 0, piece))
+		require.NoError(t, sender.sendPiece(t.Context(), 0, piece, effort.Raw))
 		keyStream := connection.ciphertext[testPieceSize/2:]
 		require.NotContains(t, keyStreams, keyStream)
 		keyStreams = append(keyStreams, keyStream)
