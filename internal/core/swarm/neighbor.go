@@ -67,6 +67,9 @@ func (n *Node) findNeighbor(name string) *neighbor {
 // own neighbor at the same distance, which has lost a subscriber. So no port gets further load.
 func (n *Node) chooseNeighbors() []string {
 	members := n.fleet.ListRackMembers(n.Self.Location)
+	if len(members) == 0 {
+		return nil
+	}
 	ownIndex := max(slices.IndexFunc(members, func(m topology.Member) bool { return m.Name == n.Self.Name }), 0)
 	downloads := n.downloads
 	if len(downloads) == 0 {
