@@ -335,15 +335,6 @@ func TestBypassTrialsCostFewCopies(t *testing.T) {
 	require.Less(t, f.measurements[0].SiteIngressCopies, 1.02)
 }
 
-func TestModeratelySlowTransitSiteIsBypassed(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, 1, threeSites, chainGraph, "topology.racks_per_site = 1")
-	f.links["s2-r1"].setShare(0.15)
-	f.publishVersion("v1")
-	f.waitForServers("s2-*")
-	knownissue.ExpectFailure(t, "a transit site at over a tenth of the rate limits the sites behind it", f.measurements[0].Floors > 4)
-}
-
 func TestQueuedDownloadIsNotImportedAgain(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 1, "topology.sites = 1", "topology.racks_per_site = 1", `fleet.offline = ["s1-r1-03"]`,

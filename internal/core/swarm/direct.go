@@ -107,7 +107,9 @@ func (n *Node) countReceivedBytes(peer string, byteCount int) {
 func (n *Node) recordCompletedLease(f *fetch) {
 	d := &n.direct
 	if d.hasLeasedBytes, d.leaseLatency = true, n.now.Sub(f.startedAt); n.uplinkCapacity > 0 {
-		d.nextLeaseDueAt = n.now.Add(tuning.ScaleDuration(time.Second, float64(f.content.getPieceBytes())/(stalledRateShare*float64(n.uplinkCapacity))))
+		// A capacity that only a manifest has shown is far too low, so the latency of this lease bounds the time per piece.
+		pieceTime := min(tuning.ScaleDuration(time.Second, float64(f.content.getPieceBytes())/float64(n.uplinkCapacity)), d.leaseLatency)
+		d.nextLeaseDueAt = n.now.Add(tuning.ScaleDuration(pieceTime, 1/stalledRateShare))
 	}
 }
 

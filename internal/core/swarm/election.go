@@ -169,7 +169,9 @@ func (n *Node) observeSecondScheduler() {
 	if n.now.Sub(n.splitSeenAt) > n.Tuning.IdleInterval {
 		n.splitSince = n.now
 	}
-	n.splitSeenAt = n.now
+	if n.splitSeenAt = n.now; n.now.Sub(n.reportedAt) > n.Tuning.ElectionTimeout {
+		n.requestReport() // a scheduler that has yielded answers with a redirect
+	}
 	isDue := n.standbyOrder > 0 && n.now.Sub(n.splitSince) > time.Duration(n.standbyOrder)*splitTimeout
 	if isDue && n.now.Sub(n.splitTakeoverAt) > splitTakeoverInterval {
 		n.splitTakeoverAt = n.now

@@ -61,24 +61,16 @@ func (n *Node) setRelay(peer, relay string) {
 func (n *Node) probeRoutes(peer string, message *swarmpb.Message) {
 	n.routes[peer] = route{heardAt: n.routes[peer].heardAt}
 	n.sendDirectly(peer, message)
-	var relays, origins []string
-	for _, member := range n.fleet.ListMembers() {
-		switch {
-		case member.Name == n.Self.Name || member.Name == peer:
-		case member.IsOrigin:
-			origins = append(origins, member.Name)
-		case member.Site == n.Self.Site:
-			relays = append(relays, member.Name)
-		}
+	isThirdNode := func(member topology.Member) bool { return member.Name != n.Self.Name && member.Name != peer }
+	relay, hasRelay := n.chooseMember(func(member topology.Member) bool { return !member.IsOrigin && isThirdNode(member) }, n.fleet.ListSiteMembers(n.Self.Site))
+	if origin, hasOrigin := n.chooseMember(isThirdNode, n.fleet.ListOrigins()); hasOrigin && (!hasRelay || n.Random.Float64() < originProbeShare) {
+		relay = origin
 	}
-	if len(relays) == 0 || (len(origins) > 0 && n.Random.Float64() < originProbeShare) {
-		relays = origins
+	if working, isPeer := n.findPeer(n.workingRelay); isPeer && n.workingRelay != peer && n.Random.Float64() < workingRelayShare {
+		relay = working
 	}
-	if _, isPeer := n.findPeer(n.workingRelay); isPeer && n.workingRelay != peer && n.Random.Float64() < workingRelayShare {
-		relays = []string{n.workingRelay}
-	}
-	if len(relays) > 0 {
-		n.sendRelayed(relays[n.Random.IntN(len(relays))], &swarmpb.Relayed{Receiver: peer, Message: message, IsProbe: true})
+	if relay.Name != "" {
+		n.sendRelayed(relay.Name, &swarmpb.Relayed{Receiver: peer, Message: message, IsProbe: true})
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
+	"rackswarm/internal/core/swarm/pieceset"
 	"rackswarm/internal/core/swarm/scheduler"
 	"rackswarm/internal/core/swarm/swarmpb"
 	"rackswarm/internal/core/swarm/tuning"
@@ -17,6 +20,8 @@ const (
 	maxRemoteDepth = 16
 	// A source may be silent or without a missing piece for a timeout that grows with the backoff, for very long paths.
 	minSourceTimeout, maxSourceTimeout = time.Second, 4 * time.Second
+	// regularSupplyDelay is how long a source that is downloading must have had a piece.
+	regularSupplyDelay = time.Second
 	// directBudgetBytes is the queue budget of all direct fetches of a node. It is below that of a rack's leases, which so prevail.
 	directBudgetBytes = 32 << 10
 )
@@ -41,6 +46,33 @@ type remoteSource struct {
 	depth     int       // requests that may be in flight
 	usedAt    time.Time // when it last had a fetch or a missing piece, or else of the subscription
 	hasFailed bool
+	// samples are its pieces of each content that it downloads, at two times. The older is first.
+	samples   [2]map[*content]*bitset.BitSet
+	sampledAt time.Time
+}
+
+// findEligiblePieces returns the pieces of holding that the node may fetch from source, or nil. The regular
+// supply gets the time to deliver a new piece. Otherwise a direct import would win every piece of a source
+// that is itself waiting for them, count as a gain, and bring one copy per server.
+func (n *Node) findEligiblePieces(source *remoteSource, c *content, holding *pieceset.Holding) *bitset.BitSet {
+	if n.IsDownloader || !holding.IsIncomplete() {
+		return holding.Pieces
+	}
+	return source.samples[0][c]
+}
+
+// sampleRemotePieces keeps a source while it has missing pieces that will become eligible.
+func (n *Node) sampleRemotePieces(source *remoteSource) {
+	if !source.inventory.HasSnapshot() || n.now.Sub(source.sampledAt) < regularSupplyDelay {
+		return
+	}
+	sample := map[*content]*bitset.BitSet{}
+	for _, c := range n.downloads {
+		if holding := source.findHolding(c); holding != nil && holding.IsIncomplete() && !c.Pieces.IsSuperSet(holding.Pieces) {
+			sample[c], source.usedAt = holding.Pieces.Clone(), n.now.Add(regularSupplyDelay)
+		}
+	}
+	source.samples, source.sampledAt = [2]map[*content]*bitset.BitSet{source.samples[1], sample}, n.now
 }
 
 func (n *Node) findRemoteSource(name string) *remoteSource {
@@ -80,6 +112,7 @@ func (n *Node) updateRemoteSources() {
 	}
 	previous := slices.Clone(d.sources)
 	d.sources = slices.DeleteFunc(d.sources, func(source *remoteSource) bool {
+		n.sampleRemotePieces(source)
 		isDropped := !d.isActive || source.hasFailed || n.now.Sub(source.usedAt) > timeout
 		if isDropped {
 			n.dropRemoteSource(source)
@@ -113,21 +146,33 @@ func (n *Node) addRemoteSources(class sourceClass, excluded []*remoteSource) {
 			source.hasFailed = source.hasFailed || slowCount > sourceCountsByClass[class]
 		}
 	}
-	if vacancyCount <= 0 {
-		return
+	isEligible := func(member topology.Member) bool {
+		return member.Location != n.Self.Location && member.Name != n.Self.Name && n.classifySource(member) == class && n.canImportFromSite(member.Site) &&
+			n.findRemoteSource(member.Name) == nil && !slices.ContainsFunc(excluded, func(source *remoteSource) bool { return source.name == member.Name })
 	}
-	members := n.fleet.ListMembers()
-	for _, index := range n.Random.Perm(len(members)) {
-		member := members[index]
-		isNear := member.Site == n.Self.Site || n.fleet.AreLinked(member.Site, n.Self.Site)
-		if vacancyCount > 0 && (isNear || n.direct.trial.allowsTransit) &&
-			member.Location != n.Self.Location && member.Name != n.Self.Name && n.classifySource(member) == class &&
-			!slices.ContainsFunc(excluded, func(source *remoteSource) bool { return source.name == member.Name }) {
+	for range vacancyCount {
+		if member, isFound := n.chooseMember(isEligible, n.listClassMembers(class)...); isFound {
 			n.direct.sources = append(n.direct.sources, &remoteSource{neighbor: neighbor{name: member.Name}, class: class, depth: 1, usedAt: n.now})
 			n.sendSubscribe(member.Name, false)
-			vacancyCount--
 		}
 	}
+}
+
+func (n *Node) canImportFromSite(site string) bool {
+	return site == n.Self.Site || n.direct.trial.allowsTransit || n.fleet.AreLinked(site, n.Self.Site)
+}
+
+// listClassMembers returns lists that include the possible sources of class.
+func (n *Node) listClassMembers(class sourceClass) (lists [][]topology.Member) {
+	if class == classOrigin {
+		return append(lists, n.fleet.ListOrigins())
+	}
+	for _, site := range n.fleet.ListSites() {
+		if (site == n.Self.Site) == (class == classOwnSite) && n.canImportFromSite(site) {
+			lists = append(lists, n.fleet.ListSiteMembers(site))
+		}
+	}
+	return lists
 }
 
 // dropRemoteSource closes the connections to source unless they have another use, since an origin accepts only so many.
@@ -218,7 +263,8 @@ func (n *Node) chooseDirectPiece(source *remoteSource, downloads ...*content) (_
 		if holding == nil || source.hasFailed || n.now.Before(source.retryAt) {
 			continue
 		}
-		if n.candidates.CollectPieces(holding.Pieces, c.firstMissing, min(c.KnownCount, holding.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
+		eligible := n.findEligiblePieces(source, c, holding)
+		if eligible != nil && n.candidates.CollectPieces(eligible, c.firstMissing, min(c.KnownCount, holding.EndPiece), n.Tuning.LookaheadWordCount, c.unneeded) {
 			n.excludeNearerPieces(c, source.class)
 			if piece = int(n.candidates.ChooseRandom(n.Random)); n.findFetch(Transfer{Peer: source.name, Content: c.id, Piece: piece}) < 0 {
 				return c, piece

@@ -68,10 +68,12 @@ func ParseSiteLink(text string) (SiteLink, error) {
 // slices that its methods return.
 type Fleet struct {
 	members   []Member
+	origins   []Member
 	links     []SiteLink
 	sites     []string
 	byName    map[string]int
 	byRack    map[Location][]Member
+	bySite    map[string][]Member
 	siteRacks map[string][]Location
 }
 
@@ -83,6 +85,7 @@ func NewFleet(members []Member, links []SiteLink) *Fleet {
 		links:     slices.Clone(links),
 		byName:    make(map[string]int, len(members)),
 		byRack:    map[Location][]Member{},
+		bySite:    map[string][]Member{},
 		siteRacks: map[string][]Location{},
 	}
 	slices.SortFunc(fleet.members, func(a, b Member) int {
@@ -90,6 +93,10 @@ func NewFleet(members []Member, links []SiteLink) *Fleet {
 	})
 	for index, member := range fleet.members {
 		fleet.byName[member.Name] = index
+		if member.IsOrigin {
+			fleet.origins = append(fleet.origins, member)
+		}
+		fleet.bySite[member.Site] = fleet.members[index-len(fleet.bySite[member.Site]) : index+1 : index+1]
 		rackSize := len(fleet.byRack[member.Location])
 		fleet.byRack[member.Location] = fleet.members[index-rackSize : index+1 : index+1]
 		if rackSize > 0 {
@@ -105,6 +112,12 @@ func NewFleet(members []Member, links []SiteLink) *Fleet {
 
 // ListMembers returns every member, ordered by location, then name.
 func (f *Fleet) ListMembers() []Member { return f.members }
+
+// ListOrigins returns the origins, in the order of ListMembers.
+func (f *Fleet) ListOrigins() []Member { return f.origins }
+
+// ListSiteMembers returns the members of site, in the order of ListMembers.
+func (f *Fleet) ListSiteMembers(site string) []Member { return f.bySite[site] }
 
 // ListSiteLinks returns the declared links. It is empty for a full mesh.
 func (f *Fleet) ListSiteLinks() []SiteLink { return f.links }

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// TargetPrefix, an optional shape and a seed name a rollout on a generated network of the largest supported sizes.
+// TargetPrefix and a seed, with an optional shape between them, name a rollout on a large generated network.
 const TargetPrefix = "target/"
 
 // The ranges of such a network.

@@ -30,6 +30,8 @@ type demand struct {
 
 	downloadingRank int // highest BaseRank of a downloading rack
 
+	nearestCache nearestCache
+
 	stallDetector
 	bypass bypass
 	// The group accepts lateStripes from any source but the entry group, and missingStripes from that too.
@@ -167,6 +169,7 @@ func (s *Scheduler) checkDemand(c *content) {
 		state.checkImporters(s.now, s.Tuning.StallTimeout)
 	}
 	c.checkStall(s.now, missingCount > 0, s.Tuning.StallTimeout)
+	s.checkRelays(c)
 	hasDistantSource := slices.ContainsFunc(c.sites, func(remote *siteContent) bool {
 		// A seed that supplies its own site no faster is the limit itself.
 		isAhead := remote.Pieces.DifferenceCardinality(c.advertised.Pieces) >= min(missingCount, minLeadPieceCount)

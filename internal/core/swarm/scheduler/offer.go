@@ -103,6 +103,7 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*siteContent) boo
 			isNeeded := p.needsPiece(state, offer.piece) && !p.hasHealthierSite(state, remote, offer.piece)
 			if isNeeded && (best == nil || cmp.Or(
 				compareTrueFirst(remote.isNearest == prefersNearest, best.isNearest == prefersNearest),
+				compareTrueFirst(!remote.relayMonitor.isBypassed, !best.relayMonitor.isBypassed),
 				compareTrueFirst(state.sourceCounts[offer.sourceName] > 0, state.sourceCounts[best.offers[bestIndex].sourceName] > 0),
 				cmp.Compare(remote.site.link.estimateWait(state.expectedSize), best.site.link.estimateWait(state.expectedSize)),
 			) < 0) {

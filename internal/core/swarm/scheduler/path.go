@@ -151,7 +151,8 @@ func (p *pass) hasHealthierSite(state *rackContent, remote *siteContent, piece u
 		failureCount = failed.failureCount
 	}
 	return failureCount > 0 && slices.ContainsFunc(p.sites, func(other *siteContent) bool {
-		return p.canSupply(other, piece) && state.getPath(supplier{site: other.site}).failureCount < failureCount
+		// Only an import from a nearest site ends a stall, so a distant one does not replace its trial.
+		return (other.isNearest || !remote.isNearest) && p.canSupply(other, piece) && state.getPath(supplier{site: other.site}).failureCount < failureCount
 	})
 }
 

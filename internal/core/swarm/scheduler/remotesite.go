@@ -23,6 +23,8 @@ type remoteSite struct {
 	// The first group of a split site stands for it, so that its groups share one site link.
 	firstHop                 *remoteSite
 	importSources, importers []string // according to its latest update
+	bypassedContents         []uint64 // likewise
+	hasSpareCapacity         bool     // likewise
 
 	scheduler   string // "" if unknown
 	inventory   pieceset.Inventory
@@ -50,6 +52,7 @@ type siteContent struct {
 	receiver
 
 	site               *remoteSite
+	relayMonitor       relayMonitor
 	waitingCount       int            // offers to it that it has not accepted; computed in each pass
 	offers             []waitingOffer // from it
 	requestedCount     int            // the offer limit that it gets
@@ -150,7 +153,7 @@ func (s *Scheduler) findSiteByName(name string) *remoteSite {
 // Leases that are already running continue.
 func (s *Scheduler) resetSession(site *remoteSite, scheduler string) {
 	site.scheduler, site.inventory, site.update = scheduler, pieceset.Inventory{}, nil
-	site.importSources, site.importers = nil, nil
+	site.importSources, site.importers, site.bypassedContents = nil, nil, nil
 	for _, c := range s.contents {
 		s.linkSiteContent(site, c)
 	}
@@ -195,6 +198,8 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 	site.silentAt = now.Add(DecodeDuration(update.GetTimeoutMs(), 3*s.Tuning.IdleInterval))
 	site.importSources = update.GetImportSources()[:min(len(update.GetImportSources()), len(s.remoteSites))]
 	site.importers = update.GetImporters()[:min(len(update.GetImporters()), len(s.remoteSites))]
+	site.bypassedContents = update.GetBypassedContents()[:min(len(update.GetBypassedContents()), len(s.contents))]
+	site.hasSpareCapacity = update.GetHasSpareCapacity()
 	for _, entry := range site.inventory.ApplyHave(update.GetHave()) {
 		if c := s.contentsByID[entry.GetContent()]; c != nil {
 			s.linkSiteContent(site, c)
@@ -292,6 +297,7 @@ func (s *Scheduler) flushSiteUpdates() (isPending bool) {
 		update := site.getUpdate()
 		update.TimeoutMs = EncodeDuration(interval + s.Tuning.SessionTimeout + s.timeout)
 		update.ImportSources, update.Importers = s.listImportSources(), s.listImporters()
+		update.BypassedContents, update.HasSpareCapacity = s.listBypassedContents(site), s.hasSpareCapacity()
 		site.update, site.updatedAt, site.interval = nil, s.now, interval
 		site.pacer.AddMessage(s.now, s.computeBatchInterval())
 		isProbe := update.GetNeedsSnapshot() && s.isUnreachable(site.connectedAt)

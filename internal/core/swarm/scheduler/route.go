@@ -35,23 +35,36 @@ func (d *stallDetector) recordProgress(nextExpectedAt time.Time, isFromNearestSi
 	}
 }
 
-// listNearestSites returns the sites that share c and are linked to this one
-// directly, or through sites that cannot relay it.
+// listNearestSites returns the sites that share c and are linked to this one directly, or
+// through sites that cannot relay it. It searches once per CheckInterval, and when c.sites has changed.
 func (s *Scheduler) listNearestSites(c *content) []*siteContent {
 	if len(s.Fleet.ListSiteLinks()) == 0 {
 		return c.sites
 	}
+	if cache := &c.nearestCache; s.now.Sub(cache.searchedAt) >= s.Tuning.CheckInterval || !slices.Equal(cache.candidates, c.sites) {
+		*cache = nearestCache{searchedAt: s.now, candidates: append(cache.candidates[:0], c.sites...), nearest: s.searchNearestSites(c)}
+	}
+	return c.nearestCache.nearest
+}
+
+type nearestCache struct {
+	searchedAt          time.Time
+	candidates, nearest []*siteContent
+}
+
+func (s *Scheduler) searchNearestSites(c *content) []*siteContent {
 	canRelay := func(name string) bool {
-		return slices.ContainsFunc(s.remoteSites, func(site *remoteSite) bool { return site.siteName == name && s.canGroupRelay(c, site) })
+		return !c.isSiteBypassed(name) &&
+			slices.ContainsFunc(s.remoteSites, func(site *remoteSite) bool { return site.siteName == name && s.canGroupRelay(c, site) })
 	}
 	isLinked := func(name string) bool { return name == s.Self.Site || s.Fleet.AreLinked(s.Self.Site, name) }
 	throughRelays := s.searchSites(canRelay)
 	throughOthers := s.searchSites(func(name string) bool { return !canRelay(name) })
 	// A route around a cut link crosses the relays, so a site behind them is never nearest.
-	return slices.DeleteFunc(slices.Clone(c.sites), func(state *siteContent) bool {
+	return s.selectBypassingSites(c, slices.DeleteFunc(slices.Clone(c.sites), func(state *siteContent) bool {
 		name := state.site.siteName
 		return !isLinked(name) && (throughOthers[name] == "" || throughRelays[name] != "")
-	})
+	}))
 }
 
 // listLinkedSites includes the sites without members.

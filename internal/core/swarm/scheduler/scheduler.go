@@ -5,7 +5,7 @@
 // piece from one source. Between sites the exporting scheduler makes offers,
 // which the importing scheduler turns into leases. Each question has one answer, in one file:
 //
-//   - What does the site need? Each piece once (demand.go), from a nearest site (route.go),
+//   - What does the site need? Each piece once (demand.go), from a nearest site (route.go, slowrelay.go),
 //     and again only if its holders cannot pass it on (blocked.go).
 //   - Who is served next? The list at assignTransfers (assign.go).
 //   - From where, and which piece? From the least loaded rack, its rarest (source.go).
@@ -85,6 +85,8 @@ type Scheduler struct {
 	standbys      []*member
 	uplinkCheckAt time.Time
 	isolatedAt    time.Time // last check that found no other site connected
+
+	fastLocalImportAt, slowRelayAt time.Time // for hasSpareCapacity
 
 	candidates pieceset.Candidates
 	directed   []*member // with a pending directive

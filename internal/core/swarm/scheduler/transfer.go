@@ -171,6 +171,7 @@ func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Du
 	c, r := t.content, t.importer.rack
 	t.importer.imports.recordSuccess(t.startedAt)
 	t.path.addCompletion(s.now, t.startedAt)
+	s.observeLocalImport(t)
 	c.bypass.recordImport(s.now, t.startedAt, c.classifyImport(t))
 	c.findRack(r).recordImporter(s.now, t)
 	remote := c.findSite(t.site)

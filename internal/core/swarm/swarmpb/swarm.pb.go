@@ -1273,9 +1273,13 @@ type SiteUpdate struct {
 	// The sites that list the sender in their import_sources. The receiver may be unable to reach them.
 	Importers []string `protobuf:"bytes,7,rep,name=importers,proto3" json:"importers,omitempty"`
 	// Granted by the sender, for sources in the receiver's site.
-	Permits       []*Permit `protobuf:"bytes,8,rep,name=permits,proto3" json:"permits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Permits []*Permit `protobuf:"bytes,8,rep,name=permits,proto3" json:"permits,omitempty"`
+	// Transfers between the sender's racks do not wait, so its uplinks do not limit it.
+	HasSpareCapacity bool `protobuf:"varint,12,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
+	// The sender has imported these through the receiver's site, which should import them from the sender.
+	BypassedContents []uint64 `protobuf:"fixed64,13,rep,packed,name=bypassed_contents,json=bypassedContents,proto3" json:"bypassed_contents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
@@ -1360,6 +1364,20 @@ func (x *SiteUpdate) GetImporters() []string {
 func (x *SiteUpdate) GetPermits() []*Permit {
 	if x != nil {
 		return x.Permits
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetHasSpareCapacity() bool {
+	if x != nil {
+		return x.HasSpareCapacity
+	}
+	return false
+}
+
+func (x *SiteUpdate) GetBypassedContents() []uint64 {
+	if x != nil {
+		return x.BypassedContents
 	}
 	return nil
 }
@@ -1522,7 +1540,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x1acompeting_bytes_per_second\x18\x0e \x01(\x04R\x17competingBytesPerSecond\"\a\n" +
 	"\x05Query\"(\n" +
 	"\bRedirect\x12\x1c\n" +
-	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xe4\x02\n" +
+	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xbf\x03\n" +
 	"\n" +
 	"SiteUpdate\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x12%\n" +
@@ -1533,7 +1551,9 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12%\n" +
 	"\x0eimport_sources\x18\x06 \x03(\tR\rimportSources\x12\x1c\n" +
 	"\timporters\x18\a \x03(\tR\timporters\x124\n" +
-	"\apermits\x18\b \x03(\v2\x1a.rackswarm.swarm.v1.PermitR\apermits\"j\n" +
+	"\apermits\x18\b \x03(\v2\x1a.rackswarm.swarm.v1.PermitR\apermits\x12,\n" +
+	"\x12has_spare_capacity\x18\f \x01(\bR\x10hasSpareCapacity\x12+\n" +
+	"\x11bypassed_contents\x18\r \x03(\x06R\x10bypassedContents\"j\n" +
 	"\x05Offer\x12/\n" +
 	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12*\n" +
 	"\x11has_closer_holder\x18\x03 \x01(\bR\x0fhasCloserHolderJ\x04\b\x02\x10\x03*s\n" +

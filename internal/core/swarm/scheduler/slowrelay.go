@@ -1,0 +1,157 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A trial needs a distant site with minLeadFactor times as many needed pieces as the relay has, or gains in one period.
+	minLeadFactor = 4
+	// A period of a relayMonitor includes slowStartRoundCount round trips, in which new connections reach their rate.
+	slowStartRoundCount = 12
+	// A bypass lasts while this site is minRelayGain times as fast as the relay.
+	// At minExtensionGain it gets one more period, since its windows may still be growing.
+	minRelayGain, minExtensionGain = 1.3, 1.05
+	// After a trial without gain, the next needs a relay whose rate has fallen, or whose pieces have grown, by retrialFactor.
+	retrialFactor = 3
+)
+
+// A relayMonitor decides whether a nearest site is too slow to relay one content. Either its racks limit it or the
+// link that supplies it, and only a trial tells which: this site imports through it, from the sites beyond. If the link is the
+// limit, the relay fetches those pieces from here and keeps up. Otherwise it falls behind, and the bypass lasts.
+type relayMonitor struct {
+	isBypassed  bool
+	isConfirmed bool // the relay has fallen behind, and is told to import from this site only
+	isExtended  bool
+
+	periodStart progressSample // zero unless the relay is nearest
+	// These describe the relay in the latest trial without gain.
+	clearedRate, clearedCount float64
+}
+
+// A progressSample is the number of pieces that a relay and this site hold or are importing.
+type progressSample struct {
+	takenAt              time.Time
+	relayCount, ownCount float64
+}
+
+// checkRelays ends the periods of the relayMonitors of c that are due.
+func (s *Scheduler) checkRelays(c *content) {
+	for _, relay := range c.sites {
+		m := &relay.relayMonitor
+		if m.clearedRate > 0 && !m.isBypassed && relay.mayBeSlow() {
+			s.slowRelayAt = s.now
+		}
+		if !c.advertised.IsDownloading || !relay.isNearest || s.isSibling(relay.site) || len(s.Fleet.ListSiteLinks()) == 0 {
+			m.isBypassed, m.periodStart = false, progressSample{}
+		} else if s.now.Sub(m.periodStart.takenAt) >= s.Tuning.ProgressTimeout+slowStartRoundCount*min(relay.site.baseLatency, s.Tuning.MinQueueTime) {
+			current := progressSample{takenAt: s.now, relayCount: float64(relay.Pieces.Count()), ownCount: float64(c.advertised.Pieces.Count())}
+			switch {
+			case m.periodStart.takenAt.IsZero():
+			case m.isBypassed:
+				m.checkGain(current)
+			case s.timeout <= s.Tuning.MinTimeout: // process stalls make the rates of one period meaningless
+				defer c.startRelayTrial(relay, m.periodStart, current) // the loop would unmark the sites that are not nearest yet
+			}
+			m.periodStart = current
+		}
+	}
+}
+
+// computeRates returns the pieces per second of the relay and of this site from start to end.
+func (start progressSample) computeRates(end progressSample) (relayRate, ownRate float64) {
+	seconds := end.takenAt.Sub(start.takenAt).Seconds()
+	return (end.relayCount - start.relayCount) / seconds, (end.ownCount - start.ownCount) / seconds
+}
+
+// checkGain confirms or ends the bypass.
+func (m *relayMonitor) checkGain(current progressSample) {
+	relayRate, ownRate := m.periodStart.computeRates(current)
+	m.isConfirmed = ownRate > minRelayGain*relayRate
+	m.isExtended = !m.isConfirmed && !m.isExtended && ownRate > minExtensionGain*relayRate
+	if m.isBypassed = m.isConfirmed || m.isExtended; !m.isBypassed {
+		m.clearedRate, m.clearedCount = relayRate, current.relayCount
+	}
+}
+
+// startRelayTrial bypasses relay if this site has exhausted it, and a site beyond it is far ahead.
+// The sites in between may be as slow as relay, so they are bypassed too.
+func (c *content) startRelayTrial(relay *siteContent, start, current progressSample) {
+	m := &relay.relayMonitor
+	// A relay without any progress may be cut off, which the stallDetector handles.
+	relayRate, _ := start.computeRates(current)
+	if !relay.mayBeSlow() || relayRate <= 0 || (retrialFactor*relayRate > m.clearedRate && current.relayCount < retrialFactor*m.clearedCount) {
+		return
+	}
+	countLead := func(state *siteContent) float64 {
+		return float64(state.Pieces.DifferenceCardinality(c.advertised.Pieces))
+	}
+	minLeadCount := max(minLeadFactor*max(countLead(relay), current.relayCount-start.relayCount), minLeadPieceCount)
+	beyond := slices.DeleteFunc(slices.Clone(c.sites), func(state *siteContent) bool {
+		return state.isNearest || state.site.siteName == relay.site.siteName || state.site.getFirstHopName() != relay.site.getFirstHopName()
+	})
+	if m.isBypassed = slices.ContainsFunc(beyond, func(state *siteContent) bool { return countLead(state) >= minLeadCount }); m.isBypassed {
+		c.nearestCache = nearestCache{}
+		for _, state := range beyond {
+			state.relayMonitor.isBypassed = state.site.isWholeSite() && state.mayBeSlow() && countLead(state) < minLeadCount
+		}
+	}
+}
+
+func (state *siteContent) mayBeSlow() bool {
+	return state.IsDownloading && !state.site.hasSpareCapacity
+}
+
+// getFirstHopName returns the linked site through which a shortest route reaches site, which may be its own.
+func (site *remoteSite) getFirstHopName() string {
+	if site.firstHop != nil {
+		return site.firstHop.siteName
+	}
+	return site.siteName
+}
+
+// isSiteBypassed reports whether the site called name is too slow to relay c.
+func (c *content) isSiteBypassed(name string) bool {
+	return slices.ContainsFunc(c.sites, func(state *siteContent) bool { return state.relayMonitor.isBypassed && state.site.siteName == name })
+}
+
+// listBypassedContents returns the contents that this site has imported through site.
+func (s *Scheduler) listBypassedContents(site *remoteSite) (ids []uint64) {
+	for _, c := range s.contents {
+		if state := c.findSite(site); state != nil && state.IsDownloading && slices.ContainsFunc(c.sites, func(other *siteContent) bool {
+			return other.relayMonitor.isConfirmed && other.site.siteName == site.siteName
+		}) {
+			ids = append(ids, c.id)
+		}
+	}
+	return ids
+}
+
+// selectBypassingSites reduces nearest to this site and those that have imported c through it, if any of them is ahead.
+// Their pieces have already crossed the links from the other sites.
+func (s *Scheduler) selectBypassingSites(c *content, nearest []*siteContent) []*siteContent {
+	var names []string
+	for _, state := range nearest {
+		isAhead := func() bool { return !state.isPartner() || !c.advertised.Pieces.IsSuperSet(state.Pieces) }
+		if slices.Contains(state.site.bypassedContents, c.id) && isAhead() {
+			names = append(names, state.site.siteName)
+		}
+	}
+	return slices.DeleteFunc(nearest, func(state *siteContent) bool {
+		return len(names) > 0 && !s.isSibling(state.site) && !slices.Contains(names, state.site.siteName)
+	})
+}
+
+// hasSpareCapacity reports whether the sites behind this one gain nothing by importing through it.
+// After a trial without gain, this site may be just as slow as its relay.
+func (s *Scheduler) hasSpareCapacity() bool {
+	return s.now.Sub(s.fastLocalImportAt) < s.Tuning.OverdueTime && s.now.Sub(s.slowRelayAt) >= s.Tuning.OverdueTime
+}
+
+// observeLocalImport records when a transfer between two racks of this site did not have to wait.
+func (s *Scheduler) observeLocalImport(t *transfer) {
+	if (t.site == nil || s.isSibling(t.site)) && t.path.latency < s.Tuning.MinQueueTime {
+		s.fastLocalImportAt = s.now
+	}
+}

@@ -1,0 +1,105 @@
+//go:build !race
+
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
+	"rackswarm/test/lab/scenario"
+)
+
+// startFastChain returns a chain of four sites with 25 Gbit/s ports and uplinks, about 9 Gbit/s at 120 ms between sites, and a release of 60 GB.
+func startFastChain(t *testing.T, settings ...string) testFleet {
+	t.Helper()
+	description, err := scenario.Load("many-racks", "", append([]string{
+		"topology.sites = 4", chainGraph, "topology.racks_per_site = 2", "topology.servers_per_rack = 3", `topology.uplink_rate = "25Gbit"`,
+		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s1:s2" = 0.4, "s*:s*" = 0.36 }`, `topology.site_round_trip = "120ms"`, `release.size = "60GB"`,
+	}, settings...)...)
+	require.NoError(t, err)
+	return testFleet{startSimulation(description, Options{Seed: 1, PieceScale: 8}), t}
+}
+
+func TestModeratelySlowTransitSiteIsBypassed(t *testing.T) {
+	t.Parallel()
+	for seed := range *degradedSeedCount {
+		f := startFleet(t, seed+1, threeSites, chainGraph, "topology.racks_per_site = 1")
+		f.links["s2-r1"].setShare(0.15)
+		f.publishVersion("v1")
+		f.waitForServers("s2-*")
+		f.waitForServers()
+		t.Log(f.measurements[0].Floors, f.measurements[1].Worst)
+		require.Less(t, f.measurements[0].Floors, 2.0)
+		require.Less(t, f.measurements[1].Sites[1].PathBounds.Value, maxPathBounds)
+		require.Less(t, f.measurements[1].Worst.SiteLinkCopies.Value, maxLinkCopies)
+	}
+}
+
+// measureSlowTransit returns the worst results with the uplinks of slowSites at 1.25 and at 3.75 Gbit/s.
+func measureSlowTransit(t *testing.T, slowSites string, settings ...string) (pathBounds, linkCopies float64) {
+	t.Helper()
+	for _, share := range []float64{0.05, 0.15} {
+		f := startFastChain(t, settings...)
+		f.runStep(scenario.Step{Action: "set-rate", Links: []string{slowSites + "-r*"}, Share: share})
+		f.publishVersion("v1")
+		f.waitForServers()
+		actual := f.measurements[0].Worst
+		t.Log(actual)
+		pathBounds, linkCopies = max(pathBounds, actual.PathBounds.Value), max(linkCopies, actual.SiteLinkCopies.Value)
+	}
+	return pathBounds, linkCopies
+}
+
+func TestSlowTransitSiteIsBypassedOnFastLongLinks(t *testing.T) {
+	t.Parallel()
+	pathBounds, linkCopies := measureSlowTransit(t, "s2")
+	require.Less(t, pathBounds, 1.5)
+	require.Less(t, linkCopies, maxLinkCopies)
+}
+
+func TestSlowHubIsBypassed(t *testing.T) {
+	t.Parallel()
+	pathBounds, linkCopies := measureSlowTransit(t, "s2", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
+	require.Less(t, pathBounds, 1.5)
+	require.Less(t, linkCopies, 2.0)
+}
+
+func TestTwoSlowTransitSitesInARowAreBypassed(t *testing.T) {
+	t.Parallel()
+	pathBounds, _ := measureSlowTransit(t, "s[23]")
+	knownissue.ExpectFailure(t, fmt.Sprintf("the last site takes %.1f bounds, expected at most 1.5", pathBounds), pathBounds > 1.5)
+}
+
+func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {
+	for rackCount, maxCopies := range map[int]float64{1: 1.1, 2: 1.02} { // one rack cannot show spare capacity, and gets a trial
+		t.Run(fmt.Sprint(rackCount, " racks"), func(t *testing.T) {
+			t.Parallel()
+			f := startFastChain(t, fmt.Sprint("topology.racks_per_site = ", rackCount))
+			f.publishVersion("v1")
+			f.waitForServers()
+			t.Log(f.measurements[0])
+			require.NoError(t, f.measurements[0].Worst.CheckTarget())
+			require.Less(t, f.measurements[0].SiteIngressCopies, maxCopies)
+			require.Less(t, f.measurements[0].RackIngressCopies, 1.01, "direct imports must not overtake the leases")
+		})
+	}
+}
+
+func TestSiteReturnsToItsNearestSiteAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	f := startFastChain(t, `topology.site_links = ["s1:s2", "s2:s3", "s2:s4"]`)
+	f.publishVersion("v1")
+	f.runStep(scenario.Step{Action: "set-rate", Links: []string{"s2:s3"}, AtProgress: 0.2})
+	f.advance(time.Minute)
+	f.partitionServers("s2-*", "s3-*") // so that the first import comes from a distant site
+	f.runStep(scenario.Step{Action: "set-rate", Links: []string{"s2:s3"}, Share: 1})
+	f.advance(time.Second)
+	f.isDropped = nil
+	f.waitForServers()
+	t.Log(f.measurements[0].Worst)
+	require.Less(t, f.measurements[0].SiteIngressCopies, maxLinkCopies)
+}
