@@ -3,10 +3,13 @@
 package simulator
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/internal/core/swarm/scheduler"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -87,4 +90,87 @@ func TestSplitSiteWithPortsAtTheUplinkRateIsNearItsFloor(t *testing.T) {
 	require.Less(t, measurements[0].Floors, 1.2)
 	require.Less(t, measurements[0].RackEgressCopies, 1.15)
 	require.Less(t, measurements[0].NodeCores, 0.5)
+}
+
+// setMembership lists every server but those that match pattern, and tells the running ones.
+func (f testFleet) setMembership(unlistedPatterns ...string) {
+	for _, machine := range f.servers {
+		machine.isUnlisted = scenario.MatchName(unlistedPatterns, machine.Name)
+	}
+	f.joinServers(nil)
+}
+
+func TestSiteSplitsAndMergesDuringARollout(t *testing.T) {
+	scaledRacks := []string{"s?-r1?-*", "s?-r2?-*"}
+	for _, isGrowing := range []bool{true, false} {
+		t.Run(fmt.Sprint("isGrowing=", isGrowing), func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, 1, append([]string{`release.size = "400MiB"`}, splitSites...)...)
+			setScaled := func(isPresent bool) {
+				if isPresent {
+					f.runStep(scenario.Step{Action: "start", IsJoin: true, Nodes: scaledRacks})
+				} else {
+					f.runStep(scenario.Step{Action: "kill", Nodes: scaledRacks})
+					f.setMembership(scaledRacks...)
+				}
+			}
+			setScaled(!isGrowing)
+			f.advance(startupDuration)
+			f.publishVersion("v1")
+			f.advance(f.computeFloor() / 2)
+			setScaled(isGrowing)
+			f.waitForServers(scaledRacks...)
+			if isGrowing {
+				f.waitForServers()
+			}
+			t.Log(f.measurements)
+			last := f.measurements[len(f.measurements)-1]
+			require.Less(t, f.measurements[0].Floors, 1.4, "the site triples, and its new racks are served first")
+			require.Less(t, last.Floors, 0.5+1.3)
+			require.Less(t, last.RackIngressCopies, 1.15)
+			require.Less(t, last.SiteIngressCopies, 1.15)
+		})
+	}
+}
+
+func TestEntryGroupThatCannotReachOtherSitesIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, append([]string{`release.size = "400MiB"`}, splitSites...)...)
+	entryRacks := scheduler.ListGroups(f.fleet, "s2", f.options.Tuning.MaxGroupRackCount)[0].Racks
+	f.isDropped = func(c *connection, _ int) bool {
+		return c.ends[0].Site != c.ends[1].Site && (slices.Contains(entryRacks, c.ends[0].Location) || slices.Contains(entryRacks, c.ends[1].Location))
+	}
+	f.completeFirstRollout()
+	t.Log(f.measurements[0])
+	require.Less(t, f.measurements[0].Floors, 1.5)
+	require.Less(t, f.measurements[0].SiteIngressCopies, 1.15)
+}
+
+func TestSplitSitesExchangeDeltas(t *testing.T) {
+	// A delta has 0.3 of the size. The racks without the base need a plain copy, which their own site has.
+	for _, name := range []string{"no rack lacks the base", "some racks lack it", "the entry group lacks it"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFleet(t, 1, append([]string{`release.size = "200MiB"`}, splitSites...)...)
+			switch name {
+			case "the entry group lacks it":
+				for _, location := range scheduler.ListGroups(f.fleet, "s2", f.options.Tuning.MaxGroupRackCount)[0].Racks {
+					f.Fleet.Offline = append(f.Fleet.Offline, "s2-"+location.Rack+"-*")
+				}
+			case "some racks lack it":
+				f.Fleet.Offline = []string{"s?-r1?-*"}
+			}
+			if len(f.Fleet.Offline) > 0 {
+				f.runStep(scenario.Step{Action: "kill", Nodes: f.Fleet.Offline})
+			}
+			f.completeFirstRollout()
+			f.publishToNewServers("delta")
+			f.waitForServers(f.Fleet.Offline...)
+			f.waitForServers()
+			t.Log(f.measurements[1:])
+			require.Less(t, f.measurements[1].Floors, 0.6)
+			require.Less(t, f.measurements[2].Floors, 1.5, "the racks without the base yield until the others finish")
+			require.Less(t, f.measurements[2].SiteIngressCopies, 0.4)
+		})
+	}
 }

@@ -29,7 +29,8 @@ type Holding struct {
 	BaseRank      int      // of the closest delta base; 0 for none
 	SourceSites   []string // from which a site with a delta base imports
 
-	IsSeedExhausted bool  // the seed has no piece that the receiving site needs
+	IsSeedExhausted bool // the seed has no piece that the receiving site needs
+	EntryStallCount uint32
 	DeferredStripes uint8 // one bit for each stripe that the group gets from others than the receiver
 }
 
@@ -94,7 +95,7 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 	}
 	holding.KnownCount = holding.Pieces.Len() - min(uint(entry.GetUnknownPieceCount()), holding.Pieces.Len())
 	holding.OfferLimit, holding.IsSeedExhausted = int(entry.GetOfferLimit()), entry.GetIsSeedExhausted()
-	holding.DeferredStripes = uint8(entry.GetDeferredStripes())
+	holding.DeferredStripes, holding.EntryStallCount = uint8(entry.GetDeferredStripes()), entry.GetEntryStallCount()
 	if errors.Join(ApplyRuns(holding.Pieces, entry.GetRuns(), true), ApplyRuns(holding.Pieces, entry.GetRemovedRuns(), false)) != nil {
 		i.removeHolding(id)
 	}
@@ -122,6 +123,6 @@ func EncodeHolding(content uint64, h *Holding) *swarmpb.Holdings {
 func EncodeDelta(content uint64, h *Holding, runs []uint32) *swarmpb.Holdings {
 	return &swarmpb.Holdings{
 		Content: content, Runs: runs, UnknownPieceCount: uint32(h.Pieces.Len() - h.KnownCount), OfferLimit: uint32(h.OfferLimit),
-		IsSeedExhausted: h.IsSeedExhausted, DeferredStripes: uint32(h.DeferredStripes),
+		IsSeedExhausted: h.IsSeedExhausted, DeferredStripes: uint32(h.DeferredStripes), EntryStallCount: h.EntryStallCount,
 	}
 }

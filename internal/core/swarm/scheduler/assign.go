@@ -12,8 +12,9 @@ type pass struct {
 	*Scheduler
 	*content
 
-	isUrgent  bool // a far larger content is active too
-	mustYield bool // a far smaller one has at least the bytes of one piece in flight
+	isUrgent        bool // a far larger content is active too
+	mustYield       bool // a far smaller one has at least the bytes of one piece in flight
+	meanExportCount float64
 	// piecesAboveRank caches getPiecesAboveRank.
 	piecesAboveRank map[rankQuery]*bitset.BitSet
 }
@@ -29,7 +30,7 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 	}
 	return &pass{
 		Scheduler: s, content: c, piecesAboveRank: map[rankQuery]*bitset.BitSet{},
-		isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes,
+		isUrgent: isFarSmaller(c, active[len(active)-1]), mustYield: urgentBytes >= c.pieceBytes, meanExportCount: c.computeMeanExportCount(),
 	}
 }
 
@@ -43,10 +44,10 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 func (p *pass) assignTransfers() {
 	racks := p.listRacksWithRoom()
 	destinations := p.listDestinations(racks)
-	serveByPriority(racks, compareBacklogs, p.leaseFromIdleRack)
-	serveByPriority(racks, compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
+	serveByPriority(racks, p.compareBacklogs, p.leaseFromIdleRack)
+	serveByPriority(racks, p.compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
 	serveByPriority(destinations, compareNeeds, func(d destination) bool { return d.startTransfer() })
-	serveByPriority(racks, compareBacklogs, p.leaseNewPiece)
+	serveByPriority(racks, p.compareBacklogs, p.leaseNewPiece)
 	for _, state := range p.content.racks {
 		if state.IsDownloading && !slices.Contains(racks, state) && p.canImport(p.content, state) {
 			_ = p.leaseBeyondWindow(state) || p.acceptOffer(state)
@@ -89,8 +90,8 @@ func (state *rackContent) computeBacklogShare() float64 {
 	return float64(state.backlogPieceCount) / state.rack.ingress.computeSize()
 }
 
-func compareBacklogs(a, b *rackContent) int {
-	return cmp.Compare(a.computeBacklogShare(), b.computeBacklogShare())
+func (p *pass) compareBacklogs(a, b *rackContent) int {
+	return cmp.Compare(a.computeBacklogShare()+p.computeCopyCost(a), b.computeBacklogShare()+p.computeCopyCost(b))
 }
 
 // isBelowImportShare is false for a rack that is behind and slow, since the others would wait for its new pieces.
@@ -209,6 +210,7 @@ func (p *pass) issueLease(state *rackContent, t *transfer) {
 		p.covered.Set(t.piece)
 	}
 	p.advertised.Pieces.Set(t.piece)
+	p.missingByStripe[t.piece%stripeCount]--
 }
 
 func (s *Scheduler) sumTransferBytes(isIncluded func(*transfer) bool) (byteCount float64) {

@@ -194,5 +194,6 @@ func (s *Scheduler) checkContents() {
 			s.checkStripes(c)
 		}
 		s.checkDemand(c)
+		s.checkEntryRole(c)
 	}
 }

@@ -33,7 +33,13 @@ type demand struct {
 	nearestCache nearestCache
 
 	stallDetector
-	bypass bypass
+	bypass          bypass
+	entryGroup      *siteContent // nil if it is this one
+	isEntryGroup    bool         // and may import from other sites
+	enteredAt       time.Time    // when a piece last came from another site, or none was expected
+	entryStallCount int
+	missingByStripe [stripeCount]int
+	maxStripeLag    int // in pieces
 	// The group accepts lateStripes from any source but the entry group, and missingStripes from that too.
 	lateStripes, missingStripes uint8
 }
@@ -42,7 +48,7 @@ func newDemand(now time.Time, pieceCount uint) demand {
 	newSet := func() *bitset.BitSet { return bitset.New(pieceCount) }
 	return demand{
 		advertised: pieceset.Holding{Pieces: newSet()}, covered: newSet(), unique: newSet(), stallDetector: stallDetector{importExpectedAt: now},
-		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{pieceCount: pieceCount},
+		samples: [2]*bitset.BitSet{newSet(), newSet()}, bypass: bypass{pieceCount: pieceCount}, enteredAt: now,
 	}
 }
 
@@ -52,7 +58,7 @@ func (s *Scheduler) updateDemand(c *content) {
 	advertised := &c.advertised
 	advertised.KnownCount, advertised.IsDownloading, advertised.BaseRank = 0, false, 0
 	advertised.HasSeed = slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.hasUnreplicatedPieces })
-	c.downloadingRank, advertised.SourceSites = 0, nil
+	c.downloadingRank, advertised.SourceSites, advertised.EntryStallCount = 0, nil, s.entryStallCount
 	for _, state := range c.racks {
 		advertised.KnownCount, advertised.BaseRank = max(advertised.KnownCount, state.KnownCount), max(advertised.BaseRank, state.BaseRank)
 		if state.IsDownloading {

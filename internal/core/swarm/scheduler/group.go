@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"rackswarm/internal/core/swarm/pieceset"
+	"rackswarm/internal/core/swarm/tuning"
 	"rackswarm/internal/format/topology"
 )
 
@@ -54,35 +56,83 @@ func (s *Scheduler) canGroupRelay(c *content, group *remoteSite) bool {
 }
 
 // chooseSourceGroups decides from which groups this one imports c: from a few of its own
-// site and, if it is the site's entry group, from one group of each nearest site.
+// site and, if it is the site's entry group, from a few of each nearest site.
 func (s *Scheduler) chooseSourceGroups(c *content) {
 	relaysBySite := map[string][]*siteContent{}
 	nearest := s.listNearestSites(c)
 	for _, state := range c.sites {
-		state.isNearest = false
+		state.isNearest, state.otherStripes = false, 0
 	}
 	for _, state := range nearest {
 		if state.isNearest = state.site.isWholeSite(); !state.isNearest && !state.isSuspended() {
 			relaysBySite[state.site.siteName] = append(relaysBySite[state.site.siteName], state)
 		}
 	}
-	// The entry group is the one with the seed. Without one, it is the first, unless another is complete.
-	isEntryGroup := c.advertised.HasSeed || !slices.ContainsFunc(relaysBySite[s.Self.Site], func(state *siteContent) bool {
-		return state.HasSeed || !state.IsDownloading || state.site.name < s.groupName
-	})
-	for siteName, relays := range relaysBySite {
+	for _, relays := range relaysBySite {
 		slices.SortFunc(relays, func(a, b *siteContent) int { return cmp.Compare(a.site.name, b.site.name) })
+	}
+	siblings := relaysBySite[s.Self.Site]
+	c.entryGroup = s.chooseEntryGroup(c, siblings)
+	// A site with a complete group needs no other site.
+	c.isEntryGroup = c.advertised.HasSeed || (c.entryGroup == nil && !slices.ContainsFunc(siblings, func(state *siteContent) bool { return !state.IsDownloading }))
+	for siteName, relays := range relaysBySite {
 		if siteName == s.Self.Site {
-			s.chooseSiblings(c, relays)
+			s.chooseParents(c, relays)
 		} else {
-			relays[ComputeRank(s.Self.Site)>>32%uint64(len(relays))].isNearest = true
+			s.chooseExporters(c, relays)
 		}
 	}
 	for _, state := range c.sites {
-		state.isPermitted = isEntryGroup || state.site.siteName == s.Self.Site
+		state.isPermitted = c.isEntryGroup || state.site.siteName == s.Self.Site
 		state.isNearest = state.isNearest && state.isPermitted
 	}
 }
+
+// chooseEntryGroup returns the one of siblings that imports c from other sites, or nil for this group.
+// It prefers a seed, then a delta base, then the group whose stall in that role is oldest.
+func (s *Scheduler) chooseEntryGroup(c *content, siblings []*siteContent) (entry *siteContent) {
+	best, bestName := &c.advertised, s.groupName
+	for _, state := range siblings {
+		if cmp.Or(
+			compareTrueFirst(state.HasSeed, best.HasSeed), compareTrueFirst(hasBase(state.Holding), hasBase(best)),
+			cmp.Compare(state.EntryStallCount, best.EntryStallCount), cmp.Compare(state.site.name, bestName),
+		) < 0 {
+			entry, best, bestName = state, state.Holding, state.site.name
+		}
+	}
+	return entry
+}
+
+// checkEntryRole passes the role of the entry group on if no other site supplies this group, which may be unable to reach them.
+func (s *Scheduler) checkEntryRole(c *content) {
+	const maxEntryTimeoutDoublings = 3
+	timeout, highestCount := s.Tuning.StallTimeout+s.Tuning.InitialLatency, s.entryStallCount
+	for _, state := range c.sites {
+		if s.isSibling(state.site) {
+			highestCount = max(highestCount, state.EntryStallCount)
+		} else {
+			timeout = max(timeout, tuning.ScaleDuration(state.site.link.latency, s.Tuning.LateFactor), state.site.link.pacedUntil.Sub(c.enteredAt)+s.Tuning.StallTimeout)
+		}
+	}
+	hasOtherSite := s.groupName != s.Self.Site && len(s.Fleet.ListSites()) > 1
+	knownCount := c.advertised.KnownCount
+	switch {
+	case !c.isEntryGroup || !hasOtherSite || c.advertised.HasSeed || !c.advertised.IsDownloading || knownCount == 0 || c.covered.Rank(knownCount-1) == knownCount:
+		c.enteredAt = s.now
+	case s.now.Sub(c.enteredAt) > timeout<<min(c.entryStallCount, maxEntryTimeoutDoublings):
+		c.enteredAt, c.entryStallCount, s.entryStallCount = s.now, c.entryStallCount+1, highestCount+1
+	}
+}
+
+// recordEntry accounts for a completed import of c from group.
+func (s *Scheduler) recordEntry(c *content, group *remoteSite) {
+	if c.isEntryGroup && group != nil && !s.isSibling(group) {
+		c.enteredAt, s.entryStallCount = s.now, 0
+	}
+}
+
+// hasBase reports whether a group has a delta base. It advertises no rank while it accepts any source.
+func hasBase(h *pieceset.Holding) bool { return h.BaseRank > 0 || len(h.SourceSites) > 0 }
 
 // isSibling reports whether group, which may be nil, is another group of this site.
 func (s *Scheduler) isSibling(group *remoteSite) bool {

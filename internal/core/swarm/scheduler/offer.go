@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -104,6 +105,7 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*siteContent) boo
 			if isNeeded && (best == nil || cmp.Or(
 				compareTrueFirst(remote.isNearest == prefersNearest, best.isNearest == prefersNearest),
 				compareTrueFirst(!remote.relayMonitor.isBypassed, !best.relayMonitor.isBypassed),
+				p.compareStripes(remote, offer.piece, best, best.offers[bestIndex].piece),
 				compareTrueFirst(state.sourceCounts[offer.sourceName] > 0, state.sourceCounts[best.offers[bestIndex].sourceName] > 0),
 				cmp.Compare(remote.site.link.estimateWait(state.expectedSize), best.site.link.estimateWait(state.expectedSize)),
 			) < 0) {
@@ -168,6 +170,9 @@ func (s *Scheduler) requestOffers(c *content) {
 		if c.advertised.IsDownloading && c.isSourceSite(state) {
 			leadBytes := site.link.getRate(s.now) * s.computeLeadTime(site).Seconds()
 			state.requestedCount = min(int(math.Round(leadBytes/max(site.link.lastBytes, 1)))+min(freeCount, site.countFreeSlots(s.now)), MaxWindow)
+			if !s.isSibling(site) { // its groups share the link
+				state.requestedCount = (state.requestedCount*bits.OnesCount8(^c.getDeferredStripes(state)) + stripeCount - 1) / stripeCount
+			}
 			if state.requestedCount == 0 && slices.ContainsFunc(c.racks, func(r *rackContent) bool { return s.canTryIdleSite(r, state) }) {
 				state.requestedCount = 1
 			}

@@ -52,7 +52,9 @@ func (s *Scheduler) sampleWindows() {
 		}
 	}
 	for _, site := range s.remoteSites {
-		site.link.decayIfCongested(s.now)
+		if !site.sharesLink {
+			site.link.decayIfCongested(s.now)
+		}
 	}
 }
 

@@ -39,6 +39,7 @@ type rackContent struct {
 	isSlow bool
 	// importerBypass lets members import that lack the rack's delta base.
 	importerBypass bypass
+	exportCount    int // completed while the rack had no unreplicated pieces
 	memberSample   memberSample
 
 	// KnownCount rises to nextKnownCount, which a member first reported at nextKnownAt.

@@ -17,10 +17,10 @@ type remoteSite struct {
 	name        string // of the Group
 	siteName    string
 	racks       []topology.Location
-	link        window        // from it
+	link        *window       // from it; the groups of another site share one
+	sharesLink  bool          // link belongs to an earlier group
 	baseLatency time.Duration // lowest of a transfer from it
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
-	// The first group of a split site stands for it, so that its groups share one site link.
 	firstHop                 *remoteSite
 	importSources, importers []string // according to its latest update
 	bypassedContents         []uint64 // likewise
@@ -57,7 +57,6 @@ type siteContent struct {
 	offers             []waitingOffer // from it
 	requestedCount     int            // the offer limit that it gets
 	isNearest          bool
-	isEntry            bool  // it is the entry group of this site
 	otherStripes       uint8 // that this group gets from other groups
 	isPermitted        bool  // it is in this site, or this group is the entry group
 	hasRequestedOffers bool  // either end has, recently
@@ -96,7 +95,7 @@ func (s *Scheduler) rebuildRemoteSites() {
 				s.groupName = group.Name
 				continue
 			}
-			site := &remoteSite{name: group.Name, siteName: siteName, connectedAt: s.now, link: s.newWindow(initialRackCount, s.Tuning.PathGain)}
+			site := &remoteSite{name: group.Name, siteName: siteName, connectedAt: s.now, link: new(s.newWindow(initialRackCount, s.Tuning.PathGain))}
 			if index := slices.IndexFunc(previous, func(other *remoteSite) bool { return other.name == group.Name }); index >= 0 {
 				site = previous[index]
 				previous = slices.Delete(previous, index, index+1)
@@ -112,8 +111,12 @@ func (s *Scheduler) rebuildRemoteSites() {
 	}
 	firstHops := s.searchSites(func(string) bool { return true })
 	for _, site := range s.remoteSites {
+		first := s.findSiteByName(site.siteName)
+		if site.sharesLink = site != first && !s.isSibling(site); site.sharesLink {
+			site.link = first.link
+		}
 		site.firstHop = nil
-		if name := firstHops[site.siteName]; s.findSiteByName(name) != site {
+		if name := firstHops[site.siteName]; name != site.siteName {
 			site.firstHop = s.findSiteByName(name)
 		}
 	}
@@ -122,9 +125,9 @@ func (s *Scheduler) rebuildRemoteSites() {
 // listRouteWindows returns the windows of the route from site.
 func (site *remoteSite) listRouteWindows() []*window {
 	if site.firstHop != nil {
-		return []*window{&site.link, &site.firstHop.link}
+		return []*window{site.link, site.firstHop.link}
 	}
-	return []*window{&site.link}
+	return []*window{site.link}
 }
 
 // countFreeSlots returns how many more transfers the route from site admits.
@@ -318,7 +321,8 @@ func (site *remoteSite) getRequestedCount(c *content) int {
 func (site *remoteSite) needsAdvertisement(c *content) bool {
 	sent := site.advertised[c.id]
 	return sent == nil || (sent.version != c.version &&
-		(site.getRequestedCount(c) > 2*sent.OfferLimit || sent.KnownCount != c.advertised.KnownCount || sent.IsDownloading != c.advertised.IsDownloading))
+		(site.getRequestedCount(c) > 2*sent.OfferLimit || sent.KnownCount != c.advertised.KnownCount || sent.IsDownloading != c.advertised.IsDownloading ||
+			sent.EntryStallCount != c.advertised.EntryStallCount))
 }
 
 func (site *remoteSite) advertiseContent(c *content, needsProgress bool) {
@@ -338,7 +342,7 @@ func (site *remoteSite) advertiseContent(c *content, needsProgress bool) {
 		!slices.Equal(sent.SourceSites, current.SourceSites) {
 		site.addHoldings(pieceset.EncodeHolding(c.id, &current))
 	} else if !sent.Pieces.Equal(current.Pieces) || sent.OfferLimit != current.OfferLimit || sent.KnownCount != current.KnownCount ||
-		sent.IsSeedExhausted != current.IsSeedExhausted || sent.DeferredStripes != current.DeferredStripes {
+		sent.IsSeedExhausted != current.IsSeedExhausted || sent.DeferredStripes != current.DeferredStripes || sent.EntryStallCount != current.EntryStallCount {
 		entry := pieceset.EncodeDelta(c.id, &current, pieceset.Encode(current.Pieces.Difference(sent.Pieces).EachSet()))
 		entry.RemovedRuns = pieceset.Encode(sent.Pieces.Difference(current.Pieces).EachSet())
 		site.addHoldings(entry)

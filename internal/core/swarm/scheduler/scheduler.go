@@ -81,10 +81,11 @@ type Scheduler struct {
 	// remoteEgress paces this site's share of the egress cap of the racks in other sites, for permits.
 	remoteEgress window
 
-	caps          Limits // in force
-	standbys      []*member
-	uplinkCheckAt time.Time
-	isolatedAt    time.Time // last check that found no other site connected
+	caps            Limits // in force
+	entryStallCount uint32 // orders the groups of a site by their latest stall as its entry group
+	standbys        []*member
+	uplinkCheckAt   time.Time
+	isolatedAt      time.Time // last check that found no other site connected
 
 	fastLocalImportAt, slowRelayAt time.Time // for hasSpareCapacity
 

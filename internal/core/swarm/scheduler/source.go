@@ -10,6 +10,12 @@ import (
 // idleRackCost is added to the load of a rack that sends nothing to a receiver, so that few racks supply each.
 const idleRackCost = 0.25
 
+// The cost of a rack rises once it has exported minExcessBytes more than the mean, for a further maxExcessCopies.
+const (
+	minExcessBytes  = 256 << 20
+	maxExcessCopies = 0.05
+)
+
 const maxExcludedSetCount = 5
 
 // chooseSource returns a transfer to r from a rack that isEligible accepts, or nil if none has room and a piece.
@@ -20,7 +26,7 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 		return &state.receiver == r || !isEligible(state) || (isFull && !p.needsTrial(state, r))
 	})
 	for _, state := range racks {
-		state.sourceCost = state.rack.computeExportLoad()
+		state.sourceCost = state.rack.computeExportLoad() + p.computeCopyCost(state)
 		if state.countTransfersTo(r) == 0 && !state.isIdleSeed() {
 			state.sourceCost += idleRackCost
 		}
@@ -37,6 +43,24 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 		}
 	}
 	return nil
+}
+
+// computeMeanExportCount omits the seed's rack, whose exports are not counted.
+func (c *content) computeMeanExportCount() float64 {
+	totalCount, rackCount := 0, 0
+	for _, state := range c.racks {
+		if !state.hasUnreplicatedPieces && len(state.sources) > 0 {
+			totalCount, rackCount = totalCount+state.exportCount, rackCount+1
+		}
+	}
+	return float64(totalCount) / float64(max(rackCount, 1))
+}
+
+// computeCopyCost returns what is added to the load of a rack that has exported more than the others.
+// Where uplinks have spare rate, the first few racks would otherwise send every copy.
+func (p *pass) computeCopyCost(state *rackContent) float64 {
+	excessCount := float64(state.exportCount) - p.meanExportCount - minExcessBytes/p.pieceBytes
+	return 2 * idleRackCost * min(max(excessCount/(maxExcessCopies*float64(p.pieceCount)), 0), 1)
 }
 
 // needsTrial reports whether r should get one transfer from the origin's rack beyond its quota.
@@ -114,7 +138,7 @@ func (p *pass) collectDistantCandidates(state *rackContent, source holder, r *re
 
 func (p *pass) appendExcludedSets(excluded []*bitset.BitSet, source holder, r *receiver) []*bitset.BitSet {
 	excluded = append(excluded, r.Pieces, r.pending)
-	if r.DeferredStripes != 0 && source.rack.computeExportLoad() >= p.Tuning.IdleQuotaShare {
+	if r.DeferredStripes != 0 {
 		excluded = append(excluded, p.getStripePieces(r.DeferredStripes))
 	}
 	if r.BaseRank > source.BaseRank && !p.acceptsAnySource() {

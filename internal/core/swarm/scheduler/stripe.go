@@ -26,32 +26,56 @@ func findStripeParent(stripe, index, groupCount int) int {
 	return (firstSlot + position - 1) / stripeCount
 }
 
-// chooseSiblings selects the parent of each stripe among relays, the other groups of this site in name order.
-// The next group is a source too, so a piece reaches every group from any holder.
-func (s *Scheduler) chooseSiblings(c *content, relays []*siteContent) {
-	ownIndex, _ := slices.BinarySearchFunc(relays, s.groupName, func(state *siteContent, name string) int { return cmp.Compare(state.site.name, name) })
-	for _, state := range relays {
-		state.otherStripes, state.isEntry = allStripes, false
+// assignStripes makes state a source, and lets it supply stripes.
+func (state *siteContent) assignStripes(stripes uint8) {
+	if !state.isNearest {
+		state.isNearest, state.otherStripes = true, allStripes
 	}
-	relays[ownIndex%len(relays)].isNearest = true
-	groups := slices.Insert(relays, ownIndex, nil)
-	entryIndex := max(slices.IndexFunc(groups, func(state *siteContent) bool {
-		return (state == nil && c.advertised.HasSeed) || (state != nil && state.HasSeed)
-	}), 0)
-	entry := groups[entryIndex]
-	if entry == nil {
+	state.otherStripes &^= stripes
+}
+
+// chooseParents selects the parent of each stripe among siblings, which are in name order.
+// The next group is a source too, so a piece reaches every group from any holder.
+func (s *Scheduler) chooseParents(c *content, siblings []*siteContent) {
+	findOwnIndex := func() int {
+		index, _ := slices.BinarySearchFunc(siblings, s.groupName, func(state *siteContent, name string) int { return cmp.Compare(state.site.name, name) })
+		return index
+	}
+	siblings[findOwnIndex()%len(siblings)].assignStripes(0)
+	if c.entryGroup == nil {
+		// It is the last to download, if another group is complete.
+		if complete := slices.DeleteFunc(siblings, func(state *siteContent) bool { return state.IsDownloading }); len(complete) > 0 {
+			s.chooseExporters(c, complete)
+		}
 		return
 	}
-	entry.isEntry = true
-	groups = slices.Delete(groups, entryIndex, entryIndex+1)
-	ownIndex = slices.Index(groups, nil)
+	// The groups without a delta base are slower, and form their own trees.
+	siblings = slices.DeleteFunc(siblings, func(state *siteContent) bool {
+		return state == c.entryGroup || (state.IsDownloading && hasBase(state.Holding) != hasBase(&c.advertised))
+	})
+	ownIndex := findOwnIndex()
+	groups := slices.Insert(siblings, ownIndex, nil)
 	for stripe := range stripeCount {
-		parent := entry
+		parent := c.entryGroup
 		if index := findStripeParent(stripe, ownIndex, len(groups)); index >= 0 {
 			parent = groups[index]
 		}
-		parent.isNearest = true
-		parent.otherStripes &^= 1 << stripe
+		parent.assignStripes(1 << stripe)
+	}
+}
+
+// chooseExporters divides the stripes among a few of groups, which are in name order, so that none exports much more than one copy.
+func (s *Scheduler) chooseExporters(c *content, groups []*siteContent) {
+	// A long link starts faster with few connections, so one group is added after each step of the download.
+	const maxExporterCount, stepCount = 4, 12
+	exporterCount := min(1+int(stepCount*c.covered.Count()/c.pieceCount), maxExporterCount)
+	// No other group can relieve the one with the seed.
+	if index := slices.IndexFunc(groups, func(state *siteContent) bool { return state.HasSeed }); index >= 0 && len(groups) > 2 {
+		groups = slices.Delete(groups, index, index+1)
+	}
+	firstIndex := int(ComputeRank(s.groupName) >> 33)
+	for stripe := range stripeCount {
+		groups[(firstIndex+stripe%exporterCount)%len(groups)].assignStripes(1 << stripe)
 	}
 }
 
@@ -65,10 +89,14 @@ func (p *pass) isReservedSeed(source *rackContent, sibling *siteContent) bool {
 // firstStripeMask selects the pieces of stripe 0 in a word.
 const firstStripeMask = 0x0101010101010101
 
-func countStripePieces(pieces *bitset.BitSet) (counts [stripeCount]int) {
+// countMissingByStripe returns how many pieces of each stripe are not in pieces.
+func countMissingByStripe(pieces *bitset.BitSet) (counts [stripeCount]int) {
+	for stripe := range counts {
+		counts[stripe] = (int(pieces.Len()) + stripeCount - 1 - stripe) / stripeCount
+	}
 	for _, word := range pieces.Words() {
 		for stripe := range counts {
-			counts[stripe] += bits.OnesCount64(word & (firstStripeMask << stripe))
+			counts[stripe] -= bits.OnesCount64(word & (firstStripeMask << stripe))
 		}
 	}
 	return counts
@@ -76,38 +104,50 @@ func countStripePieces(pieces *bitset.BitSet) (counts [stripeCount]int) {
 
 // checkStripes finds the stripes of c that lag the others, so their trees have a slow or failed group.
 func (s *Scheduler) checkStripes(c *content) {
-	if c.lateStripes, c.missingStripes = 0, 0; s.groupName == s.Self.Site {
+	if c.lateStripes, c.missingStripes = 0, 0; !slices.ContainsFunc(c.sites, func(state *siteContent) bool { return state.otherStripes != 0 }) {
 		return
 	}
 	maxLag := 0
 	for _, state := range c.racks {
 		maxLag = max(maxLag, int(s.Tuning.WindowReserve+s.Tuning.MaxStripeLag.Seconds()*state.rack.ingress.peakRate/state.expectedSize/stripeCount))
 	}
-	counts := countStripePieces(c.advertised.Pieces)
+	counts := countMissingByStripe(c.advertised.Pieces)
+	c.missingByStripe, c.maxStripeLag = counts, maxLag
+	// The limits shrink with the remaining pieces, so the last ones, and a small content, come from any source.
+	leastCount := slices.Min(counts[:])
+	lateLag, missingLag := min(maxLag, leastCount), min(2*maxLag, 4*leastCount)
 	for stripe, count := range counts {
-		if c.isStalled || count+maxLag < slices.Max(counts[:]) {
+		if c.isStalled || count > leastCount+lateLag {
 			c.lateStripes |= 1 << stripe
 		}
 		// No other group can relieve the entry group, so it is the last resort.
-		if c.isStalled || count+2*maxLag < slices.Max(counts[:]) {
+		if c.isStalled || count > leastCount+missingLag {
 			c.missingStripes |= 1 << stripe
 		}
 	}
 	for _, state := range c.sites {
-		if c.missingStripes == 0 || c.isStalled || !state.isNearest || state.isEntry {
+		if c.missingStripes == 0 || c.isStalled || !state.isNearest || state == c.entryGroup {
 			continue
 		}
-		for stripe, count := range countStripePieces(state.Pieces) {
-			if count > counts[stripe]+maxLag/2 {
+		for stripe, count := range countMissingByStripe(state.Pieces) {
+			if count < counts[stripe]-lateLag/2 {
 				c.missingStripes &^= state.otherStripes & (1 << stripe)
 			}
 		}
 	}
 }
 
+// compareStripes orders the offers of two groups behind one site link, so that no stripe becomes late.
+func (c *content) compareStripes(a *siteContent, pieceOfA uint, b *siteContent, pieceOfB uint) int {
+	if a == b || a.site.link != b.site.link {
+		return 0
+	}
+	return (c.missingByStripe[pieceOfB%stripeCount] - c.missingByStripe[pieceOfA%stripeCount]) / (1 + c.maxStripeLag/2)
+}
+
 // getDeferredStripes returns the stripes that source should leave to other groups.
 func (c *content) getDeferredStripes(source *siteContent) uint8 {
-	if source.isEntry {
+	if source == c.entryGroup {
 		return source.otherStripes &^ c.missingStripes
 	}
 	return source.otherStripes &^ c.lateStripes

@@ -160,6 +160,9 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	}
 	if t.source != nil {
 		t.source.uploads.recordSuccess(t.startedAt)
+		if state := t.content.findRack(t.source.rack); state != nil && !state.hasUnreplicatedPieces {
+			state.exportCount++
+		}
 	} else if t.site != nil { // the exporter also counts the time until an offer is accepted
 		targetLatency += s.computeLeadTime(t.site) / 2
 	}
@@ -174,6 +177,7 @@ func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Du
 	s.observeLocalImport(t)
 	c.bypass.recordImport(s.now, t.startedAt, c.classifyImport(t))
 	c.findRack(r).recordImporter(s.now, t)
+	s.recordEntry(c, t.site)
 	remote := c.findSite(t.site)
 	c.recordProgress(s.now.Add(latency), (remote != nil && remote.isNearest) || (t.source != nil && t.source.IsOrigin))
 	baseLatency := &r.baseLatency

@@ -34,7 +34,9 @@ func (s *Scheduler) ListYieldingLinks() []YieldingLink {
 		addIfYielding(&r.ingress, YieldingLink{Rack: r.Rack})
 	}
 	for _, site := range s.remoteSites {
-		addIfYielding(&site.link, YieldingLink{FromSite: site.name})
+		if !site.sharesLink && !s.isSibling(site) {
+			addIfYielding(site.link, YieldingLink{FromSite: site.siteName})
+		}
 	}
 	return links
 }

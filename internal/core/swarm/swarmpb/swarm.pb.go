@@ -460,9 +460,10 @@ type Holdings struct {
 	SourceSites []string `protobuf:"bytes,13,rep,name=source_sites,json=sourceSites,proto3" json:"source_sites,omitempty"`
 	// Sites only. The seed has none of the pieces that the receiver needs.
 	IsSeedExhausted bool `protobuf:"varint,14,opt,name=is_seed_exhausted,json=isSeedExhausted,proto3" json:"is_seed_exhausted,omitempty"`
-	// Between the groups of one site. Bit i is set if the sender gets the pieces whose index is i modulo 8 from
-	// another group. The receiver offers those only from a nearly idle rack, or once they are overdue.
+	// Groups only. Bit i is set if the receiver must not offer the pieces whose index is i modulo 8.
 	DeferredStripes uint32 `protobuf:"varint,15,opt,name=deferred_stripes,json=deferredStripes,proto3" json:"deferred_stripes,omitempty"`
+	// Groups only. An entry group that gets nothing from other sites sets it above that of every other group of its site.
+	EntryStallCount uint32 `protobuf:"varint,16,opt,name=entry_stall_count,json=entryStallCount,proto3" json:"entry_stall_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -591,6 +592,13 @@ func (x *Holdings) GetIsSeedExhausted() bool {
 func (x *Holdings) GetDeferredStripes() uint32 {
 	if x != nil {
 		return x.DeferredStripes
+	}
+	return 0
+}
+
+func (x *Holdings) GetEntryStallCount() uint32 {
+	if x != nil {
+		return x.EntryStallCount
 	}
 	return 0
 }
@@ -1462,7 +1470,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x04Have\x12\x1f\n" +
 	"\vis_snapshot\x18\x01 \x01(\bR\n" +
 	"isSnapshot\x128\n" +
-	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\xea\x03\n" +
+	"\bholdings\x18\x02 \x03(\v2\x1c.rackswarm.swarm.v1.HoldingsR\bholdings\"\x96\x04\n" +
 	"\bHoldings\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\x06R\acontent\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\rR\x04runs\x12\x1f\n" +
@@ -1482,7 +1490,8 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\bhas_seed\x18\f \x01(\bR\ahasSeed\x12!\n" +
 	"\fsource_sites\x18\r \x03(\tR\vsourceSites\x12*\n" +
 	"\x11is_seed_exhausted\x18\x0e \x01(\bR\x0fisSeedExhausted\x12)\n" +
-	"\x10deferred_stripes\x18\x0f \x01(\rR\x0fdeferredStripesJ\x04\b\v\x10\f\"\x82\x04\n" +
+	"\x10deferred_stripes\x18\x0f \x01(\rR\x0fdeferredStripes\x12*\n" +
+	"\x11entry_stall_count\x18\x10 \x01(\rR\x0fentryStallCountJ\x04\b\v\x10\f\"\x82\x04\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +

@@ -60,7 +60,7 @@ type Parameters struct {
 	OverdueTime time.Duration
 	// MaxStripeLag is by how much download time a stripe may lag, before a group requests it outside its tree.
 	MaxStripeLag time.Duration
-	// IdleQuotaShare is the share of its export quota below which a rack offers the pieces of any stripe.
+	// IdleQuotaShare is the share of its export quota below which the rack of a seed supplies other groups of its site.
 	IdleQuotaShare float64
 	// StallTimeout is how long a site at first waits without any import before it asks every site.
 	StallTimeout time.Duration
