@@ -23,7 +23,15 @@ const (
 	Raw
 )
 
+// FastPathRate is the rate, in bytes per second as transferred, from which Smallest needs several cores at each end.
+const FastPathRate = 250e6
+
 const (
+	// Above FastPathRate, Fast is used if it adds less than the share maxNegligibleGrowth of
+	// the bytes, except for the share probeShare of the pieces, which keeps Smallest measured.
+	maxNegligibleGrowth = 0.08
+	probeShare          = 0.02
+
 	// An interval lasts at least minIntervalDuration and minIntervalBytes of pieces, so a pause of a host
 	// changes nothing on a slow link, and a small content always has the smallest encoding.
 	minIntervalDuration = 50 * time.Millisecond
@@ -37,7 +45,7 @@ const (
 	// The CPU time of a host besides coding, in nanoseconds: per byte of a piece that it
 	// verifies and stores or loads, and per byte that passes its cipher and socket.
 	storageByteTime = 0.6
-	wireByteTime    = 0.8
+	wireByteTime    = 0.5
 
 	// The ratios of Fast to Smallest, until both are measured.
 	assumedSizeRatio = 1.05
@@ -87,9 +95,10 @@ type Controller struct {
 	meanLevel float64
 	meters    [Raw]costMeter
 
-	intervalStart time.Time
-	intervalBytes int
-	lastDuration  time.Duration // of the last complete interval
+	intervalStart                    time.Time
+	intervalBytes, intervalWireBytes int
+	isFastPath                       bool          // in the last complete interval
+	lastDuration                     time.Duration // of the last complete interval
 }
 
 // NewController returns a Controller that selects level at first.
@@ -119,10 +128,12 @@ func (c *Controller) AddPiece(now time.Time, piece Piece) (elapsed time.Duration
 		c.intervalStart = now
 	}
 	c.intervalBytes += piece.SizeBytes
+	c.intervalWireBytes += piece.WireBytes
 	if elapsed = now.Sub(c.intervalStart); elapsed < minIntervalDuration || c.intervalBytes < minIntervalBytes {
 		return 0, false
 	}
-	c.intervalStart, c.intervalBytes, c.lastDuration = now, 0, elapsed
+	c.lastDuration, c.isFastPath = elapsed, float64(c.intervalWireBytes) > FastPathRate*elapsed.Seconds()
+	c.intervalStart, c.intervalBytes, c.intervalWireBytes = now, 0, 0
 	return elapsed, true
 }
 
@@ -139,10 +150,13 @@ func (c *Controller) AdjustLevel(isHostLimited bool) {
 	case isHostLimited && lower == Smallest:
 		share += maxFastGrowth / max(addedBytes, maxFastGrowth)
 	case isHostLimited && savedTime > minElasticity*addedBytes:
-		// The bytes grow by the share savedTime/addedBytes, so an overshoot is small where little can be gained.
-		share += min(savedTime/(addedBytes*addedBytes), maxRawStep)
+		// The bytes grow by twice the share savedTime/addedBytes, so an overshoot is small where little can be gained.
+		share += min(2*savedTime/(addedBytes*addedBytes), maxRawStep)
 	default:
 		share -= min(max(returnGain*addedBytes*c.lastDuration.Seconds()/minIntervalDuration.Seconds(), minReturnStep), maxReturnStep)
+	}
+	if c.isFastPath && lower == Smallest && addedBytes < maxNegligibleGrowth {
+		share = max(share, 1-probeShare)
 	}
 	c.meanLevel = float64(lower) + min(max(share, 0), 1)
 }

@@ -82,6 +82,13 @@ func TestSlowLinkKeepsSmallestEncoding(t *testing.T) {
 	require.InDelta(t, lightCosts[Smallest].wireBytes, wireShare, 1e-6)
 }
 
+func TestFastPathUsesSmallestOnlyForALargeSaving(t *testing.T) {
+	_, wireShare := modelPath{lightCosts, 10 * gigabit, 64}.runTransfer(new(Controller))
+	require.InDelta(t, lightCosts[Fast].wireBytes, wireShare, 0.001)
+	_, wireShare = modelPath{adapterCosts, 5 * gigabit, 64}.runTransfer(new(NewController(Fast)))
+	require.InDelta(t, adapterCosts[Smallest].wireBytes, wireShare, 0.015)
+}
+
 func TestEncodingThatSavesHostTimeIsNeverReplacedByRaw(t *testing.T) {
 	_, wireShare := modelPath{sparseCosts, 100 * gigabit, 1}.runTransfer(new(Controller))
 	require.InDelta(t, sparseCosts[Smallest].wireBytes, wireShare, 1e-6)

@@ -10,6 +10,12 @@ import (
 // plainSampleSize is enough for the plain codec, whose ratio hardly depends on the length.
 const plainSampleSize = 32 << 10
 
+// Delta samples are whole pieces, whose encoding competes with the rollout for the origin's cores.
+const (
+	piecesPerDeltaSample = 128
+	minDeltaSampleCount  = 64
+)
+
 // Estimate describes the encoding of some pieces, in shares of their size.
 type Estimate struct {
 	// DeltaShare travels as deltas. WireShare is the encoded size of all pieces.
@@ -30,6 +36,7 @@ func (p *Planner) EstimateSize(ctx context.Context, pieces []int, base *Candidat
 	sampleCount, sampleSize := maxSampleCount, plainSampleSize
 	if base != nil {
 		bases, sampleSize = append(bases, base), manifest.MaxPieceSize
+		sampleCount = min(max(len(pieces)/piecesPerDeltaSample, minDeltaSampleCount), maxSampleCount)
 		if len(p.target.storedFiles) < len(p.target.Layout.Files) {
 			sampleCount = min(sampleCount, p.target.getMaxSentPieceCount())
 		}

@@ -64,7 +64,7 @@ func (e *Exchange) CacheEncodedPiece(id swarm.ContentID, index int, encoded Enco
 	}
 	frame := allocateFrame(response)
 	frame.setPayload(encoded.Encoded)
-	piece := &cachedPiece{cacheKey: cacheKey{response.key, response.encoding}, frame: frame.encryptPayload(), referenceCount: 1}
+	piece := &cachedPiece{cacheKey: cacheKey{response.key, response.encoding}, frame: frame.encryptPayload(), referenceCount: 1, isLoaded: true}
 	piece.loadOnce.Do(func() {})
 
 	e.mutex.Lock()
@@ -118,7 +118,8 @@ func (e *Exchange) encodeFrame(piece *cachedPiece, raw *frameBuffer) *frameBuffe
 
 // encodeDelta is DeltaCoder.EncodePiece within a server's maxDeltaEncodeBytes.
 func (e *Exchange) encodeDelta(piece *cachedPiece, dst, data []byte) (encoded []byte, isSmaller bool, err error) {
-	if reservedBytes := int64(min(len(data), maxDeltaEncodeBytes)); !e.config.Self.IsOrigin && e.encodeMemory.Acquire(e.lifetime, reservedBytes) == nil {
+	isBounded := !e.config.Self.IsOrigin && piece.encoding.getLevel() == effort.Smallest // Only that level has a low-rank term.
+	if reservedBytes := int64(min(len(data), maxDeltaEncodeBytes)); isBounded && e.encodeMemory.Acquire(e.lifetime, reservedBytes) == nil {
 		defer e.encodeMemory.Release(reservedBytes)
 	}
 	defer addElapsedTime(&piece.encodingTime, time.Now())

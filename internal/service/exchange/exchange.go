@@ -100,7 +100,7 @@ type Exchange struct {
 	paths                  map[string]*peerPath // by peer
 	sites                  map[string]*flowcontrol.Site
 	hostRoundTrip          time.Duration // the lowest to any peer; zero if unknown
-	peakImportRate         float64       // see fastImportRate
+	peakImportRate         float64       // see importRateDecay
 	uploaders              map[stripeKey]*uploader
 	inRackUploads          uploadQuota
 	crossRackUploads       uploadQuota

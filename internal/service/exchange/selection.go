@@ -18,9 +18,8 @@ const (
 	saturatedCoreShare    = 0.85
 	saturatedDecoderCount = 8
 
-	// A node whose imports have recently exceeded fastImportRate, in bytes per second, starts the next content at effort.Fast,
-	// since few hosts fill such a link at effort.Smallest. That peak rate keeps the share importRateDecay after each interval.
-	fastImportRate  = 250e6
+	// A node whose imports have recently exceeded effort.FastPathRate starts the next content at
+	// effort.Fast. That peak rate keeps the share importRateDecay after each interval.
 	importRateDecay = 0.98
 
 	// A sender is the limit if its connections to a peer spend stalledTimeShare of their time waiting for a frame while
@@ -35,6 +34,7 @@ type requestSelector struct {
 
 	startCPUTime, decodingTime time.Duration // of the current interval
 	importedBytes              int           // in the current interval, as transferred
+	saturatedUntil             time.Time     // one interval after the last one in which the cores were the limit
 }
 
 // responseSelector selects the effort.Level of a content's pieces for one peer.
@@ -45,7 +45,7 @@ type responseSelector struct {
 }
 
 // writerTimes divides the time of a connection's writer.
-type writerTimes struct{ idle, stalled, total time.Duration }
+type writerTimes struct{ idle, stalled, writing, total time.Duration }
 
 // selectRequestEncodings makes fetch, whose request has its kind, accept a delta against the closest
 // base that this node has for the piece, and against the farthest for a sender that lacks that one.
@@ -75,7 +75,7 @@ func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
 
 // newRequestSelector returns the selector of a new content.
 func (e *Exchange) newRequestSelector() requestSelector {
-	if e.peakImportRate > fastImportRate {
+	if e.peakImportRate > effort.FastPathRate {
 		return requestSelector{Controller: effort.NewController(effort.Fast)}
 	}
 	return requestSelector{}
@@ -94,7 +94,11 @@ func (e *Exchange) recordDecoding(fetch *fetch, response header) {
 	if elapsed, isComplete := s.AddPiece(time.Now(), piece); isComplete {
 		cpuTime := readProcessCPUTime()
 		usedCoreCount := (cpuTime - s.startCPUTime).Seconds() / elapsed.Seconds()
-		s.AdjustLevel(usedCoreCount > saturatedCoreShare*float64(runtime.GOMAXPROCS(0)) || s.decodingTime > saturatedDecoderCount*elapsed)
+		isSaturated := usedCoreCount > saturatedCoreShare*float64(runtime.GOMAXPROCS(0))
+		if isSaturated {
+			s.saturatedUntil = time.Now().Add(elapsed)
+		}
+		s.AdjustLevel(isSaturated || s.decodingTime > saturatedDecoderCount*elapsed)
 		e.peakImportRate = max(importRateDecay*e.peakImportRate, float64(s.importedBytes)/elapsed.Seconds())
 		s.startCPUTime, s.decodingTime, s.importedBytes = cpuTime, 0, 0
 	}
@@ -161,11 +165,14 @@ func (u *uploader) recordResponse(piece *cachedPiece, wireBytes int, times write
 	if s.times.total == 0 { // The connection may have been idle since an earlier content.
 		times.idle, times.total = 0, times.total-times.idle
 	}
-	s.times = writerTimes{s.times.idle + times.idle, s.times.stalled + times.stalled, s.times.total + times.total}
+	s.times = writerTimes{s.times.idle + times.idle, s.times.stalled + times.stalled, s.times.writing + times.writing, s.times.total + times.total}
 	sent := effort.Piece{Level: piece.encoding.getLevel(), SizeBytes: piece.sizeBytes, WireBytes: wireBytes, CodingTime: piece.encodingTime}
 	piece.encodingTime = 0
 	if _, isComplete := s.AddPiece(time.Now(), sent); isComplete {
-		s.AdjustLevel(s.times.stalled.Seconds() > stalledTimeShare*s.times.total.Seconds() && s.times.stalled > stalledIdleRatio*s.times.idle)
+		isStalled := s.times.stalled.Seconds() > stalledTimeShare*s.times.total.Seconds() && s.times.stalled > stalledIdleRatio*s.times.idle
+		// Encoding also delays this node's own download, while that lacks cores and this path has spare capacity.
+		delaysDownload := time.Now().Before(piece.shared.requests.saturatedUntil) && u.exchange.peakImportRate > effort.FastPathRate && 2*s.times.writing < s.times.total
+		s.AdjustLevel(isStalled || delaysDownload)
 		s.times = writerTimes{}
 	}
 }

@@ -76,6 +76,16 @@ func TestSenderSimplifiesOnlyThePathThatItLimits(t *testing.T) {
 	}
 }
 
+// recordUploads reports two intervals of deltas at 1 Gbit/s, and returns the resulting level.
+func recordUploads(u *uploader, content *sharedContent, times writerTimes) effort.Level {
+	piece := &cachedPiece{shared: content, sizeBytes: 1 << 20, cacheKey: cacheKey{encoding: firstDeltaEncoding}}
+	for range 70 {
+		time.Sleep(3 * time.Millisecond)
+		u.recordResponse(piece, piece.sizeBytes/3, times)
+	}
+	return content.ensureResponseSelector(u.peer).SelectLevel(0)
+}
+
 func TestSenderSimplifiesOnlyWhileItsWriterWaitsForCoders(t *testing.T) {
 	for name, test := range map[string]struct {
 		times    writerTimes
@@ -86,13 +96,7 @@ func TestSenderSimplifiesOnlyWhileItsWriterWaitsForCoders(t *testing.T) {
 		"capped link": {writerTimes{idle: 60, stalled: 30, total: 100}, effort.Smallest},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var u uploader
-			piece := &cachedPiece{shared: new(sharedContent), sizeBytes: 1 << 20, cacheKey: cacheKey{encoding: firstDeltaEncoding}}
-			for range 110 {
-				time.Sleep(time.Millisecond)
-				u.recordResponse(piece, piece.sizeBytes/3, test.times)
-			}
-			require.Equal(t, test.expected, piece.shared.ensureResponseSelector("").SelectLevel(0), name)
+			require.Equal(t, test.expected, recordUploads(new(uploader), new(sharedContent), test.times), name)
 		})
 	}
 }
@@ -128,6 +132,16 @@ func TestNextContentStartsFastOnlyAfterFastImports(t *testing.T) {
 		recordDeltas(e, kindRequestCrossRack, time.Millisecond, time.Millisecond)
 		requireInitialLevel(effort.Fast)
 	})
+}
+
+func TestSaturatedServerSimplifiesOnlyUploadsWithSpareCapacity(t *testing.T) {
+	for writingTime, expected := range map[time.Duration]effort.Level{10: effort.Fast, 90: effort.Smallest} {
+		synctest.Test(t, func(t *testing.T) {
+			u := uploader{exchange: &Exchange{peakImportRate: 2 * effort.FastPathRate}}
+			content := &sharedContent{requests: requestSelector{saturatedUntil: time.Now().Add(time.Hour)}}
+			require.Equal(t, expected, recordUploads(&u, content, writerTimes{writing: writingTime, total: 100}))
+		})
+	}
 }
 
 func TestEarlierVersionGetsVersion1OfThePlainCodec(t *testing.T) {

@@ -274,9 +274,9 @@ func (u *uploader) writeResponse(upload upload) error {
 	}
 	startTime := time.Now()
 	frame, err := e.prepareFrame(piece)
-	times := writerTimes{idle: startTime.Sub(u.sentAt)}
+	times, readyTime := writerTimes{idle: startTime.Sub(u.sentAt)}, time.Now()
 	if upload.hasBacklog {
-		times.stalled = time.Since(startTime)
+		times.stalled = readyTime.Sub(startTime)
 	}
 	sentBytes := 0
 	if err != nil {
@@ -285,7 +285,7 @@ func (u *uploader) writeResponse(upload upload) error {
 	} else if err = u.writeFrame(frame, upload.request.kind); err == nil {
 		sentBytes = len(frame.getPayload())
 	}
-	times.total, u.sentAt = time.Since(u.sentAt), time.Now()
+	times.writing, times.total, u.sentAt = time.Since(readyTime), time.Since(u.sentAt), time.Now()
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
