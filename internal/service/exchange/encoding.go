@@ -153,7 +153,7 @@ func (e *Exchange) decodeAndWritePiece(fetch *fetch, response header, frame *fra
 			return swarm.OutcomeCorrupt, err
 		}
 		fetch.decodingTime = time.Since(startTime)
-		return e.writeDecodedPiece(fetch, data)
+		return writePiece(fetch, data)
 	}
 
 	// The hash of the result also checks the base, so the base is hashed only to
@@ -183,7 +183,7 @@ func (e *Exchange) applyDelta(fetch *fetch, base *deltaBase, data, delta []byte,
 		return swarm.OutcomeCorrupt, err
 	}
 	fetch.decodingTime = time.Since(startTime)
-	return e.writeDecodedPiece(fetch, data)
+	return writePiece(fetch, data)
 }
 
 func writePiece(fetch *fetch, data []byte) (swarm.Outcome, error) {

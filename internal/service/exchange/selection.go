@@ -51,9 +51,6 @@ type writerTimes struct{ idle, stalled, writing, total time.Duration }
 // base that this node has for the piece, and against the farthest for a sender that lacks that one.
 func (e *Exchange) selectRequestEncodings(now time.Time, fetch *fetch) {
 	request, level := &fetch.request, effort.Smallest
-	if decodesOncePerRack {
-		level = effort.Raw
-	}
 	if request.kind == kindRequestCrossRack {
 		level = fetch.content.requests.SelectLevel(fetch.Piece)
 	}
