@@ -82,3 +82,12 @@ Lower rates do not free the machine: at 4 Mbit it still used 25 to 28 cores and 
 So a rack costs about 0.08 cores at any of these rates, in packets and wake-ups, and memory limits the release to 50 MB.
 
 The smallest cluster that removes both limits gives each rack one core, and the origin eight.
+Commit `627a150a` ran on it once at each rate, with an MTU of 8950. Two earlier runs were lost, since the operator's directory had already formed a fleet.
+
+| Uplink, release | Median server | Last server | Simulated | Copies into a rack | Machines' CPU: median, 90th percentile |
+|---|---|---|---|---|---|
+| 20 Mbit, 160 MB | 1.19 floors | **1.38** | 1.17 | 1.06 | 0.44, 0.66 |
+| 60 Mbit, 500 MB | Above 1.5 | **Not finished at 1.5** | 1.11 at 80 Mbit | | 0.73, 0.97 |
+
+One core for a rack's four agents, its gateway and the tunnel was a wrong guess. In the first run, the five last racks were on machines that were 77 to 87% busy.
+The second run also showed a fault of the swarm: all racks followed the slow ones at a third to a half of their rate for 20 s, while the origin was nearly idle.
