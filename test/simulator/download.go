@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -45,13 +46,14 @@ type download struct {
 	inFlight    int
 	decreasedAt time.Duration // zero during slow start
 
-	bitsPerSecond float64 // of the slowest link, as of rateVersion
-	rateVersion   int
-	baseRoundTrip time.Duration
-	isInRack      bool
-	budgetBytes   int // sum of the queue budgets of requests
-	inFlightBytes int
-	transitBytes  int // the part of the receive window that covers the round trip without queues
+	bitsPerSecond      float64 // of the slowest link, as of rateVersion
+	rateVersion        int
+	baseRoundTrip      time.Duration
+	isInRack           bool
+	budgetBytes        int // sum of the queue budgets of requests
+	requestWindowBytes int // what one request within a rack may have in flight, or zero without a limit
+	inFlightBytes      int
+	transitBytes       int // the part of the receive window that covers the round trip without queues
 }
 
 // A segment is a part of one response.
@@ -99,6 +101,9 @@ func (s *server) openDownload(source *server) *download {
 	})
 	for _, l := range d.paths[0] {
 		d.baseRoundTrip += 2 * l.delay
+	}
+	if s.options.PieceScale > 1 { // MinRequestCount scaled pieces may be far more than a real node requests
+		d.requestWindowBytes = int(s.options.Tuning.MaxRequestedBytes) / s.options.Tuning.MinRequestCount
 	}
 	s.downloads = append(s.downloads, d)
 	return d
@@ -160,7 +165,7 @@ func (d *download) hasCongestionRoom() bool { return d.inFlight < max(int(d.wind
 // computeReceiveWindow returns the bytes that may be in flight.
 func (d *download) computeReceiveWindow() int {
 	if d.isInRack {
-		return math.MaxInt
+		return cmp.Or(len(d.requests)*d.requestWindowBytes, math.MaxInt)
 	}
 	return d.transitBytes + queueScale*max(d.budgetBytes, minQueueBudgetBytes)
 }

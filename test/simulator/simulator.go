@@ -86,7 +86,6 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
 	options.Tuning = cmp.Or(options.Tuning, tuning.GetDefaults())
 	options.PieceScale = max(options.PieceScale, 1)
-	options.Tuning = scaleTuning(*options.Tuning, options.PieceScale)
 	s := &simulation{
 		Scenario: description, options: options,
 		serversByName: map[string]*server{}, links: map[string]duplex{},

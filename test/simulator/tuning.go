@@ -27,10 +27,3 @@ func ParseTuning(settings ...string) (*tuning.Parameters, error) {
 	}
 	return parameters, nil
 }
-
-// scaleTuning keeps the bytes that a node requests from its rack peers, as far as MinRequestCount allows.
-// The same number of larger pieces would fill the queues of the ports, and starve the imports.
-func scaleTuning(parameters tuning.Parameters, pieceScale int) *tuning.Parameters {
-	parameters.MaxExtraRequestCount = max((parameters.MinRequestCount+parameters.MaxExtraRequestCount)/pieceScale-parameters.MinRequestCount, 0)
-	return &parameters
-}

@@ -117,7 +117,7 @@ func (n *Node) updateNeighborHealth(f *fetch, outcome Outcome) {
 	switch outcome {
 	case OutcomeStored:
 		f.content.suppliedAt = n.now
-		n.observeNeighborLatency(r, n.now.Sub(f.startedAt))
+		n.observeNeighborLatency(r, n.now.Sub(f.startedAt), f.content.getPieceBytes())
 		if !f.isLate && r.failureCount > 0 {
 			r.failureCount = 0
 			n.requestReport()

@@ -38,13 +38,14 @@ type supplier struct {
 	isExhausted, isSlow bool
 }
 
-func (n *Node) observeNeighborLatency(r *neighbor, latency time.Duration) {
+func (n *Node) observeNeighborLatency(r *neighbor, latency time.Duration, pieceBytes int64) {
 	for _, average := range []*time.Duration{&n.typicalLatency, &r.latency} {
 		*average = cmp.Or(*average, latency)
 		*average += (latency - *average) / 8
 	}
 	if latency < n.Tuning.CongestedLatency {
-		n.extraRequestCount = min(n.extraRequestCount+1, n.Tuning.MaxExtraRequestCount)
+		maxCountByBytes := max(int(n.Tuning.MaxRequestedBytes/pieceBytes)-n.Tuning.MinRequestCount, 0)
+		n.extraRequestCount = min(n.extraRequestCount+1, n.Tuning.MaxExtraRequestCount, maxCountByBytes)
 	} else {
 		n.extraRequestCount = n.extraRequestCount * 3 / 4
 	}

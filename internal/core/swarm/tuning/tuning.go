@@ -129,6 +129,8 @@ type Parameters struct {
 	MinRequestCount int
 	// MaxExtraRequestCount is how many more it keeps in flight while they are fast.
 	MaxExtraRequestCount int
+	// MaxRequestedBytes bounds those for large pieces. More would fill the queues of the ports, and starve the imports.
+	MaxRequestedBytes int64
 	// MaxRequestBias is the share by which a node raises that limit if it lags its neighbors, or lowers it if it leads them.
 	MaxRequestBias float64
 	// CongestedLatency is the latency above which a node sends fewer requests.
@@ -199,6 +201,7 @@ func GetDefaults() *Parameters {
 		EndgamePieceCount:    48,
 		MinRequestCount:      8,
 		MaxExtraRequestCount: 56,
+		MaxRequestedBytes:    64 << 20,
 		MaxRequestBias:       0.5,
 		CongestedLatency:     120 * time.Millisecond,
 	}

@@ -1,0 +1,29 @@
+//go:build !race
+
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/lab/scenario"
+)
+
+func TestPathBoundsExcludeAnOutageAndTheTimeBeforeALateStart(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, `topology.relative_rates = { "s1:s2" = 0.5 }`, `fleet.offline = ["s2-r1-01"]`)
+	f.publishVersion("v1")
+	f.runStep(scenario.Step{Action: "set-rate", Links: []string{"s1:s2"}, After: scenario.Duration{Duration: time.Second}})
+	f.runStep(scenario.Step{Action: "set-rate", Links: []string{"s1:s2"}, Share: 1, After: scenario.Duration{Duration: time.Minute}})
+	f.runStep(scenario.Step{Action: "start"})
+	f.waitForServers()
+	actual, boundSeconds := f.measurements[0].Sites[1], 2*f.computeFloor().Seconds()
+	getSeconds := func(name string) float64 {
+		return (f.serversByName[name].completedAt[f.newest.files] - f.startedAt).Seconds()
+	}
+	require.InDelta(t, (getSeconds(actual.PathBounds.Name)-60)/boundSeconds, actual.PathBounds.Value, 1e-6)
+	require.InDelta(t, (getSeconds("s2-r1-01")-61)/boundSeconds, actual.LatePathBounds.Value, 1e-6)
+	require.ErrorContains(t, Extremes{PathBounds: Extreme{Name: "s2-r1-02", Value: 1.21}}.CheckTarget(), "path_bounds of s2-r1-02 is 1.210")
+}
