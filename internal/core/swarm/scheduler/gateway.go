@@ -107,7 +107,7 @@ func (p *pass) computePortLoad(m *member) int {
 // The importer of a new piece sends it to every other rack, which can fill its port.
 func (p *pass) computeMaxPortLoad(state *rackContent, t *transfer) int {
 	switch {
-	case !t.isNewToSite() || len(state.importers) == 0:
+	case !t.isNewToSite() || len(state.importers) == 0 || p.needsConnection:
 		return math.MaxInt
 	case float64(len(state.importers)*minFlowsPerBusyPort) <= state.rack.flowCount:
 		return 0
