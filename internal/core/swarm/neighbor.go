@@ -23,8 +23,8 @@ const maxUnannouncedBytes = 2 << 20
 // maxStrideCount is how many replacements of a neighbor keep its distance. Later ones are consecutive, so that all members are tried.
 const maxStrideCount = 3
 
-// minJoinerLagCount is the least number of pieces by which a neighbor counts as far behind.
-const minJoinerLagCount = 1024
+// minJoinerLagBytes is the least lag at which a neighbor counts as far behind.
+const minJoinerLagBytes = 1 << 30
 
 // neighborhood is the part of a Node that exchanges holdings with its rack peers.
 type neighborhood struct {
@@ -110,7 +110,7 @@ func (n *Node) canSupply(r *neighbor, c *content, skipCount int) bool {
 		return false
 	case holding == nil && r.inventory.HasSnapshot():
 		return n.now.Sub(c.startedAt) < n.Tuning.ReadyTimeout/2
-	case holding != nil && c.Pieces.IsSuperSet(holding.Pieces) && holding.Pieces.Count()+max(minJoinerLagCount, c.Pieces.Len()/8) < c.Pieces.Count():
+	case holding != nil && c.Pieces.IsSuperSet(holding.Pieces) && holding.Pieces.Count()+max(uint(minJoinerLagBytes/c.getPieceBytes()), c.Pieces.Len()/8) < c.Pieces.Count():
 		return false
 	}
 	timeout := time.Duration(1+skipCount) * max(n.computeTimeout(), tuning.ScaleDuration(c.pieceInterval, n.Tuning.LateFactor))

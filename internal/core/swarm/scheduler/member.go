@@ -22,13 +22,14 @@ const activePeriod = 2 * time.Second
 type member struct {
 	topology.Member
 
-	rack             *rack
-	rank             uint64
-	inventory        pieceset.Inventory
-	imports, uploads port
-	importDelay      time.Duration // from the start of its latest lease until that completed or was late
-	importCounts     flowCounts
-	newImportCount   int // running imports of pieces that are new to the site
+	rack              *rack
+	rank              uint64
+	inventory         pieceset.Inventory
+	imports, uploads  port
+	importDelay       time.Duration // from the start of its latest lease until that completed or was late
+	importCounts      flowCounts
+	hasHadImportTrial bool
+	newImportCount    int // running imports of pieces that are new to the site
 
 	isResponsive    bool
 	silentAt        time.Time // when it stops being responsive

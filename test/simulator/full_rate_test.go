@@ -1,0 +1,46 @@
+//go:build !race
+
+package simulator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/lab/scenario"
+)
+
+// Where ports and the origin are no faster than the uplinks, every server must upload as much as it receives.
+func TestSiteWithoutSpareRateKeepsItsFloor(t *testing.T) {
+	const faultFloors = 0.4
+	slowServer := scenario.Step{Action: "set-rate", Share: 0.05, Nodes: []string{"s1-r2-01"}}
+	for name, test := range map[string]struct {
+		rackSizes, lateServers   string
+		fault                    scenario.Step
+		maxFloors, maxLateFloors float64
+	}{
+		"a rack joins":                    {"[2]", `["s1-r2-*"]`, scenario.Step{Action: "wait-ready"}, 1.2, 1.2},
+		"servers join a rack":             {"[2, 8, 2, 2, 2, 2]", `["s1-r2-0[357]"]`, scenario.Step{Action: "wait-ready"}, 1.2, 1.2},
+		"a rack is killed":                {"[2]", "[]", scenario.Step{Action: "kill", Nodes: []string{"s1-r2-*"}}, 1.2, 0},
+		"a server becomes slow":           {"[2, 4]", "[]", slowServer, 1.2, 0},
+		"a server joins a slow rack peer": {"[2]", `["s1-r2-02"]`, slowServer, 1.2, 1.3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			description, err := scenario.Load("many-racks", "", "topology.racks_per_site = 6", "topology.rack_sizes = "+test.rackSizes, "fleet.offline = "+test.lateServers,
+				`topology.uplink_rate = "25Gbit"`, `topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1 }`, `release.size = "60GB"`)
+			require.NoError(t, err)
+			f := testFleet{startSimulation(description, Options{Seed: 1, PieceScale: 8}), t}
+			f.publishVersion("v1")
+			test.fault.AfterFloors = faultFloors
+			f.runStep(test.fault)
+			f.runStep(scenario.Step{Action: "start", Except: test.fault.Nodes})
+			f.waitForServers(append(f.Fleet.Offline, test.fault.Nodes...)...)
+			f.waitForServers(test.fault.Nodes...)
+			t.Log(f.measurements)
+			require.Less(t, f.measurements[0].Floors, test.maxFloors)
+			require.Less(t, f.measurements[0].RackIngressCopies, 1.05)
+			require.Less(t, f.measurements[1].Floors, max(faultFloors+test.maxLateFloors, test.maxFloors))
+		})
+	}
+}
