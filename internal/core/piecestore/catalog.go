@@ -119,7 +119,7 @@ func (s *Store) registerRelease(digest manifest.Digest, release *manifest.Manife
 	if s.FindRelease(digest) != nil {
 		return
 	}
-	view := s.newStoredView(digest, release.DeduplicatePieces())
+	view := s.newStoredView(digest, release)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releases[digest] = view

@@ -23,7 +23,8 @@ type View struct {
 	layout            *manifest.Manifest
 	pieceSizes        []int32
 	pieceCount        int
-	extraExtentCounts *sparse.Array[int32] // by piece index: its number of extents, minus 1
+	draftManifest     weak.Pointer[manifest.Manifest] // the one that was stored, if it has a piece per extent and layout does not
+	extraExtentCounts *sparse.Array[int32]            // by piece index: its number of extents, minus 1
 	onChange          func()
 	getOffsets        func() *manifest.OffsetTable
 
@@ -112,7 +113,9 @@ func (s *Store) newStoredView(digest manifest.Digest, release *manifest.Manifest
 		getHash, storedLayout = func(index int) manifest.Digest { return release.Pieces[distinct[index]].Hash }, weak.Pointer[manifest.Manifest]{}
 	}
 	view := s.addView(&View{id: digest, layout: layout, pieceSizes: sizes, pieceCount: len(sizes), storedLayout: storedLayout})
-	view.addHashes(len(sizes), getHash)
+	if view.addHashes(len(sizes), getHash); distinct != nil {
+		view.draftManifest = weak.Make(release)
+	}
 	return view
 }
 

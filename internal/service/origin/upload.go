@@ -67,7 +67,8 @@ func (o *Origin) OpenDeltaBase(digest manifest.Digest) (deltacoder.Base, error) 
 	if err != nil {
 		return deltacoder.Base{}, err
 	}
-	return deltacoder.Base{Manifest: view.GetLayout(), HeldPieces: view.GetHeldPieces(), ReadPiece: view.ReadPiece, ReadRange: view.ReadRange}, nil
+	reader := view.OpenReader()
+	return deltacoder.Base{Manifest: reader.Manifest, HeldPieces: reader.HeldPieces, ReadPiece: reader.ReadPiece, ReadRange: view.ReadRange}, nil
 }
 
 // OpenFile implements upload.Backend.
