@@ -31,7 +31,7 @@ The relay alone needs 22 to 28 cores to serve six servers at 25 Gbit, and its ti
 | Kernel TLS | This kernel has none. |
 | More connections | They spread the work, but keep the copies and the encryption for each receiver. |
 | Larger records under keys exported from TLS | Not built. It would save the copies, but every hop would still encrypt. |
-| AES-GCM with VAES | Not built: Go 1.26 has none, and we keep to the standard library's ciphers. |
+| AES-GCM with VAES | [Built and removed](payload-cipher.md): we keep to the standard library's ciphers. |
 | AES-CTR, with the piece's hash as the only check | Not built: decoders would read unauthenticated input, and a damaged packet would count against an honest peer. |
 | **A random key for each piece, sent inside TLS, and the AES-GCM ciphertext beside it** | A cached piece is forwarded with one `writev`. Workers decrypt right before they hash and write. |
 

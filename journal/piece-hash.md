@@ -35,4 +35,4 @@ By itself, BLAKE3 took `fast-racks` from 1.53 floors (one run) to 1.23 or 1.24 (
 ## What remains
 
 `publish` still computes SHA-256 for the fingerprint, about 0.6 CPU s/GB (extrapolated). Its ranges have equal sizes, so 16 lanes would need no format change.
-Uploads still use TLS records instead of [detached payloads](fast-path.md), and the origin copies each piece that it serves.
+The origin still [copies each piece that it serves](origin-cpu.md).

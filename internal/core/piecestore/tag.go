@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// pieceTag is the 128-bit XXH3 of a verified piece, which reveals later damage at a tenth of the cost of its hash.
+// pieceTag is the 128-bit XXH3 of a verified piece, which reveals later damage at a fraction of the cost of its hash.
 // It is no MAC: whoever can write a pack can also read the origin's credentials, and every receiver checks the hash.
 type pieceTag [16]byte
 

@@ -21,7 +21,7 @@ const (
 	// DataConnectionCount is the number of connections that a publication sends
 	// pieces on. Each adds a TCP window, and a core on either side.
 	DataConnectionCount = 4
-	// A source of largeSourceBytes or more gets twice as many, since one core of an origin receives only 350 MB/s.
+	// A source of largeSourceBytes or more gets twice as many, since one core of an origin receives only 0.5 to 1 GB/s.
 	largeSourceBytes = 1 << 30
 )
 
