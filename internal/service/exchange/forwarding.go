@@ -25,6 +25,7 @@ type forwardingBacklog struct {
 	imports        []unforwardedImport // oldest first
 	sizeBytes      int
 	forwardingRate rateMeter
+	fullAt         time.Time // when an import last waited
 	wakeups        wakeup.Signal
 }
 
@@ -65,6 +66,9 @@ func (e *Exchange) waitForForwarding(ctx context.Context) {
 	for ctx.Err() == nil {
 		e.mutex.Lock()
 		isFull := e.unforwarded.isFull(time.Now())
+		if isFull {
+			e.unforwarded.fullAt = time.Now()
+		}
 		e.mutex.Unlock()
 		if !isFull {
 			e.unforwarded.wakeups.Notify() // Another connection may be waiting.

@@ -7,6 +7,9 @@ import (
 	"rackswarm/internal/core/flowcontrol"
 )
 
+// rackLimitDuration is how long after an import has waited for its rack no stripe counts as a limit.
+const rackLimitDuration = 500 * time.Millisecond
+
 // stripeKey identifies a data connection in one direction. Where loss, a policer or the
 // socket buffers limit one connection, the requests to a peer spread over several, called stripes.
 type stripeKey struct {
@@ -72,10 +75,11 @@ func (e *Exchange) ensureSite(peer string) *flowcontrol.Site {
 
 func (e *Exchange) measureStripeUsage(peer string, path *peerPath) flowcontrol.StripeUsage {
 	usage := flowcontrol.StripeUsage{ReceivedBytes: path.receivedBytes, BaseRoundTrip: path.prober.GetDelay().BaseRoundTrip}
+	isRackTheLimit := time.Since(e.unforwarded.fullAt) < rackLimitDuration
 	for index := range path.stripes.GetStripeCount() {
 		if d := e.downloaders[stripeKey{peer, index}]; d != nil && d.countUnanswered() > 0 {
 			usage.BusyCount++
-			if d.window.IsSaturated() {
+			if d.window.IsSaturated() && !isRackTheLimit {
 				usage.SaturatedCount++
 			}
 		}
