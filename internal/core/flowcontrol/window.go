@@ -47,6 +47,10 @@ const (
 	minDoublingTime = 40 * time.Millisecond
 	rampPeriodCount = 30
 
+	// For its first startupDuration, a window covers at least startupWindow, less twice the queue.
+	startupDuration = 500 * time.Millisecond
+	startupWindow   = 4 * time.Millisecond
+
 	// A queue beyond the usual one is a burst of other
 	// traffic, and shrinks the budget down to minBudgetShare.
 	minBudgetShare = 0.125
@@ -73,7 +77,9 @@ type Window struct {
 	meanRate  float64 // the same over about meanRateSampleCount samples
 	rateStart time.Time
 	rateBytes int
-	sampledAt time.Time
+
+	startedAt, sampledAt time.Time // of the first and the latest sample
+	startupRate          float64   // the highest of one sample
 
 	pathBytes             float64   // the part of the window that is not queued
 	measuredAt            time.Time // of the latest Delay
@@ -101,11 +107,7 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 
 	lowest, highest := w.computePathBounds(sample)
 	w.pathBytes = min(max(w.pathBytes, lowest), highest)
-	if w.queuedAt.IsZero() { // At first the requests run out too often for w.rate to follow a fast link.
-		latestRate := float64(sample.ReceivedBytes) / max(sample.Time.Sub(w.sampledAt), UpdateInterval).Seconds()
-		w.pathBytes, w.sampledAt = max(w.pathBytes, latestRate*minGrowth.Seconds()), sample.Time
-	}
-	windowBytes := w.pathBytes + budgetBytes
+	windowBytes := max(w.pathBytes, w.updateStartupWindow(sample)) + budgetBytes
 
 	if delay.Queue == 0 && w.rate > 0 && w.pathBytes > saturatedRoundTripCount*w.rate*delay.RoundTrip.Seconds() {
 		w.saturatedAt = sample.Time
@@ -118,6 +120,17 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	windowBytes = max(windowBytes, minRate*delay.RoundTrip.Seconds())
 	segmentBytes := float64(max(sample.SegmentBytes, 1))
 	return int(min((max(math.Floor(windowBytes/segmentBytes), 1)+spareSegmentShare)*segmentBytes, MaxWindowBytes))
+}
+
+// updateStartupWindow returns a lower bound on pathBytes for a new connection. Its requests run
+// out too often for w.rate to follow a fast link, and a busy host's delays would end its doubling.
+func (w *Window) updateStartupWindow(sample Sample) float64 {
+	if w.startedAt = cmp.Or(w.startedAt, sample.Time); sample.Time.Sub(w.startedAt) > startupDuration {
+		return 0
+	}
+	rate := float64(sample.ReceivedBytes) / max(sample.Time.Sub(w.sampledAt), UpdateInterval).Seconds()
+	w.startupRate, w.sampledAt = max(w.startupRate, rate), sample.Time
+	return w.startupRate * (startupWindow - 2*sample.Delay.Queue).Seconds()
 }
 
 // computeBudget returns the bytes that the connection may keep queued.
