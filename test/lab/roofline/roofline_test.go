@@ -79,8 +79,8 @@ func accessPiece(access func([]byte, int64) (int, error), piece []byte, index in
 	return err
 }
 
-// buildSite returns a host at the core of a site, and the hosts of each of its racks.
-func buildSite(b *testing.B, rackCount, hostsPerRack int) (origin *network.Host, racks [][]*network.Host) {
+// buildSite returns two hosts at the core of a site, and the hosts of each of its racks.
+func buildSite(b *testing.B, rackCount, hostsPerRack int) (publisher, origin *network.Host, racks [][]*network.Host) {
 	b.Helper()
 	if os.Geteuid() != 0 {
 		b.Skip("network namespaces need root")
@@ -94,7 +94,7 @@ func buildSite(b *testing.B, rackCount, hostsPerRack int) (origin *network.Host,
 	}
 	site, err := lab.AddSite("s1")
 	require.NoError(b, err)
-	origin, racks = addHost(site, "origin"), make([][]*network.Host, rackCount)
+	publisher, origin, racks = addHost(site, "publisher"), addHost(site, "origin"), make([][]*network.Host, rackCount)
 	for rackIndex := range racks {
 		rack, err := lab.AddRack(site, fmt.Sprint("r", rackIndex), uplinkRate)
 		require.NoError(b, err)
@@ -104,7 +104,7 @@ func buildSite(b *testing.B, rackCount, hostsPerRack int) (origin *network.Host,
 	}
 	require.NoError(b, lab.InstallNeighbors())
 	require.NoError(b, lab.UpdateRoutes())
-	return origin, racks
+	return publisher, origin, racks
 }
 
 func connectHosts(b *testing.B, from, to *network.Host) (sender, receiver net.Conn) {
@@ -140,7 +140,7 @@ func BenchmarkStep(b *testing.B) {
 func BenchmarkConnection(b *testing.B) {
 	for _, protocol := range []string{"tcp", "tls"} {
 		b.Run(protocol, func(b *testing.B) {
-			origin, racks := buildSite(b, 1, 1)
+			_, origin, racks := buildSite(b, 1, 1)
 			sender, receiver := connectHosts(b, origin, racks[0][0])
 			if protocol == "tls" {
 				node := credentialstest.NewFleet(b).Node
@@ -157,8 +157,8 @@ func BenchmarkConnection(b *testing.B) {
 	}
 }
 
-// BenchmarkRelay distributes pieces along fixed trees, with no publisher, scheduler, requests or commits. The origin reads
-// and encrypts each piece once. One server of each rack forwards it, and every server decrypts, hashes and writes it.
+// BenchmarkRelay distributes pieces along fixed trees, with no scheduler, requests or commits. The publisher reads, hashes and
+// encrypts each piece once. The origin and one server of each rack forward it, and every node decrypts, hashes and writes it.
 func BenchmarkRelay(b *testing.B) {
 	b.Run("fast-server", func(b *testing.B) { measureRelay(b, 1, 1) })
 	b.Run("fast-racks", func(b *testing.B) { measureRelay(b, 2, 3) })
@@ -167,9 +167,9 @@ func BenchmarkRelay(b *testing.B) {
 func measureRelay(b *testing.B, rackCount, hostsPerRack int) {
 	b.Helper()
 	const treeCount = 6
-	origin, racks := buildSite(b, rackCount, hostsPerRack)
+	publisher, origin, racks := buildSite(b, rackCount, hostsPerRack)
 	files := map[*network.Host]*os.File{}
-	for _, host := range append(slices.Concat(racks...), origin) {
+	for _, host := range append(slices.Concat(racks...), publisher, origin) {
 		files[host] = createMemoryFile(b)
 	}
 	var tasks []func() error
@@ -188,7 +188,8 @@ func measureRelay(b *testing.B, rackCount, hostsPerRack int) {
 			}
 			importers = append(importers, addReceiver(origin, rack[tree%hostsPerRack], peers...))
 		}
-		tasks = append(tasks, repeatStep(pieceCount, newSendStep(files[origin], io.MultiWriter(importers...))))
+		upload := addReceiver(publisher, origin, importers...)
+		tasks = append(tasks, repeatStep(pieceCount, newSendStep(files[publisher], upload)))
 	}
 	reportCPUTime(b, func() error {
 		var group errgroup.Group
@@ -206,6 +207,7 @@ func newSendStep(file *os.File, next io.Writer) func(index int) error {
 	return func(index int) error {
 		piece := frame[transport.PayloadKeySize:][:pieceBytes]
 		readErr := accessPiece(file.ReadAt, piece, index)
+		hashPiece(piece)
 		key, _ := transport.EncryptPayload(piece)
 		copy(frame, key[:])
 		_, err := next.Write(frame)
