@@ -34,5 +34,5 @@ By itself, BLAKE3 took `fast-racks` from 1.53 floors (one run) to 1.23 or 1.24 (
 
 ## What remains
 
-`publish` still computes SHA-256 for the fingerprint, about 0.6 CPU s/GB (extrapolated). Its ranges have equal sizes, so 16 lanes would need no format change.
+The fingerprint of `publish` got [another hash](fingerprint-hash.md) later.
 The origin still [copies each piece that it serves](origin-cpu.md).

@@ -52,6 +52,22 @@ The server is behind a cap of 1 Gbit, and each remote source behind 1 Gbit and 3
 Without limits, the medians are 1.07 times a directory for the hub, and **1.13** for the registry, against a target of 1.1.
 The mount is read twice because it has no change time. That rule is older than this change, but had not been measured since.
 
+## Without limits, after `publish` became faster
+
+`-bench BenchmarkUnlimitedSource` reaches each server directly, with everything on tmpfs. The machine was busy, and runs on four cores vary by a factor of two, so they rank no source (measured).
+
+| Source | 24 cores, one run: seconds to hash / to activate | 4 cores: seconds to activate | `BenchmarkSource`, one run |
+|---|---|---|---|
+| Directory | 0.42 / 1.37 | 1.62, 1.49, 2.60 | 12.74 |
+| `s3://` | 0.42 / 1.28 | 1.23, 2.99, 2.64 | 13.24 |
+| `hf://` | 0.72 / 1.27 | 2.76, 1.97, 2.24 | 13.83 |
+| `oci://` | 1.09 / 1.50 | 1.93, 2.47, 3.11 | 13.51 |
+| One local file | 0.49 / 1.34 | 1.69, 2.59, 2.45 | 13.38 |
+| `https://` | 1.17 / 1.52 | 2.16, 2.15, 1.64 | 13.15 |
+
+`s3://` has no digest, and is hashed as fast as a directory. The others wait for the source's SHA-256, which no implementation can divide within a file: `openssl speed` reached 1.7 to 1.8 GB/s, or 0.86 s for these 1.5 GB.
+So 1.1 times a directory holds at 1 Gbit/s, and cannot hold for one file above about 15 Gbit/s. Several files could be hashed at once, but segments are uploaded in the order of the files, and the window covers only the end of one and the start of the next. Uploading segments out of order was not built.
+
 ## What failed
 
 - `huggingface_hub` first refused the mock. It recognizes a content server by its host name, not by its port, and so sent its token to one that refuses tokens.

@@ -90,3 +90,21 @@ No rule for a shorter return was safe. A verification of the last few minutes do
 The source of a `--base` fix usually lacks the shared pieces, but may have them, and the command says that it may be deleted. `--skip-rehash` remains the explicit way to omit the read.
 
 The first version spared a server's reread only for an origin whose report was confirmed, so a late report made the server read the release needlessly.
+
+## Why the command's time still follows the release
+
+A fix of 10 MB to 3 GB on ext4, with the origin and one server on one disk, in three alternating runs on a busy machine (measured). It was active after 0.27 to 0.66 s in all nine.
+
+| `publish --base --wait` | Seconds until it returns | Read meanwhile |
+|---|---|---|
+| By default | 2.39, 3.86, 4.28 | 3.0 GB by the origin, and 3.0 to 3.2 GB by the server |
+| `--copies 1` | 2.05, 2.02, 2.22 | 3.0 GB by the origin |
+| `--skip-rehash` | 0.73, 0.40, 0.47 | Nothing by the origin |
+
+Exit code 0 says that every piece is durable on `--copies` machines. Take two runs that differ only in one flipped bit of an unchanged piece on a holder. One may count that holder and the other must not, and nothing but a read of that piece tells them apart.
+So each piece is read `--copies` times after the command has started.
+
+| Option | Why it was not built |
+|---|---|
+| Verify only the pieces of the source | Deleting the source would stay safe, but the command could count a rotted copy. That was a finding of the independent check. |
+| Divide the reread among all holders | With 480 servers, each would read 250 MB of 60 GB (calculated). It proves two copies of each piece, but no whole copy, which `--copies` counts, and it gains nothing with one server. |

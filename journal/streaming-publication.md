@@ -57,7 +57,7 @@ beyond the origin's free space wait for the last one.
 
 Buffered reads win there, but not when the page cache must grow or evict: a sparse source of 60 GB took 33 s and 338 s of system time buffered,
 and 16 s and 9 s direct (one run each). Direct reads were chosen, since their worst case is better and they leave an origin's cache alone.
-Not tried: reading straight into aligned huge pages, which would save one copy.
+Reading straight into aligned huge pages later [halved their time](publish-cpu.md#each-change).
 
 ## Copies
 

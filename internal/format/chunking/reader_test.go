@@ -39,13 +39,19 @@ func openLargeSource(t *testing.T) (*Source, *atomic.Int64) {
 	return source, readBytes
 }
 
+// fillWindow starts a Reader in a synctest bubble, and returns once it pauses.
+func fillWindow(t *testing.T, source *Source) (*Reader, *errgroup.Group) {
+	t.Helper()
+	reader, group := source.NewReader(), new(errgroup.Group)
+	group.Go(func() error { return reader.Run(t.Context()) })
+	synctest.Wait()
+	return reader, group
+}
+
 func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 	source, readBytes := openLargeSource(t)
 	synctest.Test(t, func(t *testing.T) {
-		reader := source.NewReader()
-		var group errgroup.Group
-		group.Go(func() error { return reader.Run(t.Context()) })
-		synctest.Wait()
+		reader, group := fillWindow(t, source)
 		require.InDelta(t, testWindowSize-minSegmentSize/2, reader.GetReadBytes(), minSegmentSize/2, "reading pauses until a segment is released")
 
 		pieceIndex := 0
@@ -73,10 +79,7 @@ func TestReaderReadsSourceOnceWithinWindow(t *testing.T) {
 func TestReaderFailsIfFileChangesDuringPause(t *testing.T) {
 	source, _ := openLargeSource(t)
 	synctest.Test(t, func(t *testing.T) {
-		reader := source.NewReader()
-		var group errgroup.Group
-		group.Go(func() error { return reader.Run(t.Context()) })
-		synctest.Wait()
+		reader, group := fillWindow(t, source)
 		require.NoError(t, os.Truncate(source.listing.tree.(directoryTree).resolvePath("large"), source.ListedBytes))
 		reader.DiscardPieces()
 		require.ErrorIs(t, group.Wait(), ErrSourceChanged)
@@ -92,10 +95,7 @@ func clonePiece(reader *Reader, index int) []byte {
 func TestBorrowedPieceOutlivesItsSegment(t *testing.T) {
 	source, _ := openLargeSource(t)
 	synctest.Test(t, func(t *testing.T) {
-		reader := source.NewReader()
-		var group errgroup.Group
-		group.Go(func() error { return reader.Run(t.Context()) })
-		synctest.Wait()
+		reader, group := fillWindow(t, source)
 		borrowed := map[int][]byte{}
 		for index := 0; index < int(reader.GetReadBytes())/MinPieceSize; index += blockSize / MinPieceSize {
 			data, release := reader.BorrowPiece(index)
