@@ -138,7 +138,8 @@ func (c *Controller) AddPiece(now time.Time, piece Piece) (elapsed time.Duration
 }
 
 // AdjustLevel takes one step. isHostLimited is set if this host, not the link, limited the last interval.
-func (c *Controller) AdjustLevel(isHostLimited bool) {
+// spareShare is the share by which the link is known to be faster than that interval was, or 0.
+func (c *Controller) AdjustLevel(isHostLimited bool, spareShare float64) {
 	lower := Smallest
 	if c.meanLevel > float64(Fast) || c.meanLevel == float64(Fast) && isHostLimited {
 		lower = Fast
@@ -149,11 +150,12 @@ func (c *Controller) AdjustLevel(isHostLimited bool) {
 	switch {
 	case isHostLimited && lower == Smallest:
 		share += maxFastGrowth / max(addedBytes, maxFastGrowth)
-	case isHostLimited && savedTime > minElasticity*addedBytes:
-		// The bytes grow by twice the share savedTime/addedBytes, so an overshoot is small where little can be gained.
-		share += min(2*savedTime/(addedBytes*addedBytes), maxRawStep)
+	case isHostLimited && savedTime > 0 && (spareShare > 0 || savedTime > minElasticity*addedBytes):
+		// The bytes take a part of the known spare capacity. Beyond that they grow in
+		// proportion to savedTime/addedBytes, so an overshoot is small where little can be gained.
+		share += min(max(spareShare/3, 2*savedTime/addedBytes)/addedBytes, maxRawStep)
 	default:
-		share -= min(max(returnGain*addedBytes*c.lastDuration.Seconds()/minIntervalDuration.Seconds(), minReturnStep), maxReturnStep)
+		share -= min(max(returnGain*addedBytes*c.lastDuration.Seconds()/minIntervalDuration.Seconds(), minReturnStep), maxReturnStep) / (1 + 2*spareShare)
 	}
 	if c.isFastPath && lower == Smallest && addedBytes < maxNegligibleGrowth {
 		share = max(share, 1-probeShare)

@@ -50,7 +50,7 @@ func (p modelPath) runTransfer(controller *Controller) (byteTime, wireShare floa
 		for _, level := range levels[first:][:batchSize] {
 			piece := Piece{level, pieceBytes, int(pieceBytes * p.costs[level].wireBytes), time.Duration(pieceBytes * p.costs[level].codingTime)}
 			if _, isComplete := controller.AddPiece(now, piece); isComplete {
-				controller.AdjustLevel(hostTime > linkTime)
+				controller.AdjustLevel(hostTime > linkTime, 0)
 			}
 			levels = append(levels, controller.SelectLevel(len(levels)))
 		}
@@ -87,6 +87,17 @@ func TestFastPathUsesSmallestOnlyForALargeSaving(t *testing.T) {
 	require.InDelta(t, lightCosts[Fast].wireBytes, wireShare, 0.001)
 	_, wireShare = modelPath{adapterCosts, 5 * gigabit, 64}.runTransfer(new(NewController(Fast)))
 	require.InDelta(t, adapterCosts[Smallest].wireBytes, wireShare, 0.015)
+}
+
+func TestKnownSpareCapacityIsUsedOnlyIfRawSavesHostTime(t *testing.T) {
+	for fast, expected := range map[cost]Level{{0.31, 0.4}: Raw, sparseCosts[Fast]: Fast} {
+		controller := NewController(Fast)
+		controller.AddPiece(time.Unix(1, 0), Piece{Fast, pieceBytes, int(pieceBytes * fast.wireBytes), time.Duration(pieceBytes * fast.codingTime)})
+		for range 11 {
+			controller.AdjustLevel(true, 2)
+		}
+		require.Equal(t, expected, controller.SelectLevel(0))
+	}
 }
 
 func TestEncodingThatSavesHostTimeIsNeverReplacedByRaw(t *testing.T) {

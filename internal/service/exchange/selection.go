@@ -20,7 +20,7 @@ const (
 
 	// A node whose imports have recently exceeded effort.FastPathRate starts the next content at
 	// effort.Fast. That peak rate keeps the share importRateDecay after each interval.
-	importRateDecay = 0.98
+	importRateDecay = 0.99
 
 	// A sender is the limit if its connections to a peer spend stalledTimeShare of their time waiting for a frame while
 	// further requests wait for a coder, and stalledIdleRatio times as long as without any request, which a cap causes.
@@ -32,9 +32,9 @@ const (
 type requestSelector struct {
 	effort.Controller
 
-	startCPUTime, decodingTime time.Duration // of the current interval
-	importedBytes              int           // in the current interval, as transferred
-	saturatedUntil             time.Time     // one interval after the last one in which the cores were the limit
+	startCPUTime, decodingTime   time.Duration // of the current interval
+	receivedBytes, importedBytes int           // in the current interval, as transferred
+	saturatedUntil               time.Time     // one interval after the last one in which the cores were the limit
 }
 
 // responseSelector selects the effort.Level of a content's pieces for one peer.
@@ -84,6 +84,7 @@ func (e *Exchange) newRequestSelector() requestSelector {
 // recordDecoding accounts for the stored piece of fetch.
 func (e *Exchange) recordDecoding(fetch *fetch, response header) {
 	s := &fetch.content.requests
+	s.receivedBytes += response.payloadBytes
 	if s.decodingTime += fetch.decodingTime; fetch.request.kind == kindRequestCrossRack {
 		s.importedBytes += response.payloadBytes
 	}
@@ -98,9 +99,13 @@ func (e *Exchange) recordDecoding(fetch *fetch, response header) {
 		if isSaturated {
 			s.saturatedUntil = time.Now().Add(elapsed)
 		}
-		s.AdjustLevel(isSaturated || s.decodingTime > saturatedDecoderCount*elapsed)
 		e.peakImportRate = max(importRateDecay*e.peakImportRate, float64(s.importedBytes)/elapsed.Seconds())
-		s.startCPUTime, s.decodingTime, s.importedBytes = cpuTime, 0, 0
+		var spareShare float64
+		if e.peakImportRate > effort.FastPathRate { // What rack peers forward has crossed the same uplink.
+			spareShare = max(e.peakImportRate*elapsed.Seconds()/float64(s.receivedBytes)-1, 0)
+		}
+		s.AdjustLevel(isSaturated || s.decodingTime > saturatedDecoderCount*elapsed, spareShare)
+		s.startCPUTime, s.decodingTime, s.receivedBytes, s.importedBytes = cpuTime, 0, 0, 0
 	}
 }
 
@@ -172,7 +177,7 @@ func (u *uploader) recordResponse(piece *cachedPiece, wireBytes int, times write
 		isStalled := s.times.stalled.Seconds() > stalledTimeShare*s.times.total.Seconds() && s.times.stalled > stalledIdleRatio*s.times.idle
 		// Encoding also delays this node's own download, while that lacks cores and this path has spare capacity.
 		delaysDownload := time.Now().Before(piece.shared.requests.saturatedUntil) && u.exchange.peakImportRate > effort.FastPathRate && 2*s.times.writing < s.times.total
-		s.AdjustLevel(isStalled || delaysDownload)
+		s.AdjustLevel(isStalled || delaysDownload, 0)
 		s.times = writerTimes{}
 	}
 }

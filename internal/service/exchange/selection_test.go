@@ -16,7 +16,7 @@ import (
 func raiseLevel(controller *effort.Controller, level effort.Level) {
 	controller.AddPiece(time.Now(), effort.Piece{Level: effort.Fast, SizeBytes: 100, WireBytes: 50, CodingTime: time.Second})
 	for controller.SelectLevel(0) < level {
-		controller.AdjustLevel(true)
+		controller.AdjustLevel(true, 0)
 	}
 }
 
