@@ -53,6 +53,10 @@ const (
 
 	// minElasticity is the least share of a host's time that Raw must save per share of added bytes.
 	minElasticity = 0.04
+	// Up to slowPathRate, a little above 1 Gbit/s, the link is probably almost full. Raw must
+	// then save the share minSlowPathSaving, as it does without vector kernels.
+	slowPathRate      = 140e6
+	minSlowPathSaving = 0.6
 	// One step towards Fast adds at most the share maxFastGrowth of the bytes, and one towards Raw changes at most maxRawStep of the pieces.
 	maxFastGrowth = 0.04
 	maxRawStep    = 0.1
@@ -97,7 +101,7 @@ type Controller struct {
 
 	intervalStart                    time.Time
 	intervalBytes, intervalWireBytes int
-	isFastPath                       bool          // in the last complete interval
+	wireRate                         float64       // bytes per second in the last complete interval
 	lastDuration                     time.Duration // of the last complete interval
 }
 
@@ -132,7 +136,7 @@ func (c *Controller) AddPiece(now time.Time, piece Piece) (elapsed time.Duration
 	if elapsed = now.Sub(c.intervalStart); elapsed < minIntervalDuration || c.intervalBytes < minIntervalBytes {
 		return 0, false
 	}
-	c.lastDuration, c.isFastPath = elapsed, float64(c.intervalWireBytes) > FastPathRate*elapsed.Seconds()
+	c.lastDuration, c.wireRate = elapsed, float64(c.intervalWireBytes)/elapsed.Seconds()
 	c.intervalStart, c.intervalBytes, c.intervalWireBytes = now, 0, 0
 	return elapsed, true
 }
@@ -150,17 +154,29 @@ func (c *Controller) AdjustLevel(isHostLimited bool, spareShare float64) {
 	switch {
 	case isHostLimited && lower == Smallest:
 		share += maxFastGrowth / max(addedBytes, maxFastGrowth)
-	case isHostLimited && savedTime > 0 && (spareShare > 0 || savedTime > minElasticity*addedBytes):
+	case isHostLimited && savedTime > c.getMinRawSaving(addedBytes, spareShare):
 		// The bytes take a part of the known spare capacity. Beyond that they grow in
 		// proportion to savedTime/addedBytes, so an overshoot is small where little can be gained.
 		share += min(max(spareShare/3, 2*savedTime/addedBytes)/addedBytes, maxRawStep)
 	default:
 		share -= min(max(returnGain*addedBytes*c.lastDuration.Seconds()/minIntervalDuration.Seconds(), minReturnStep), maxReturnStep) / (1 + 2*spareShare)
 	}
-	if c.isFastPath && lower == Smallest && addedBytes < maxNegligibleGrowth {
+	if c.wireRate > FastPathRate && lower == Smallest && addedBytes < maxNegligibleGrowth {
 		share = max(share, 1-probeShare)
 	}
 	c.meanLevel = float64(lower) + min(max(share, 0), 1)
+}
+
+// getMinRawSaving returns the share of the host's time that Raw must save to justify the share addedBytes.
+func (c *Controller) getMinRawSaving(addedBytes, spareShare float64) float64 {
+	switch {
+	case spareShare > 0:
+		return 0
+	case c.wireRate > slowPathRate:
+		return minElasticity * addedBytes
+	default:
+		return max(minElasticity*addedBytes, minSlowPathSaving)
+	}
 }
 
 // computeRelativeSlope returns the derivative of the logarithm of a mean of from and to, in which to has the weight share.

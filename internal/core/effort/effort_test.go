@@ -82,6 +82,11 @@ func TestSlowLinkKeepsSmallestEncoding(t *testing.T) {
 	require.InDelta(t, lightCosts[Smallest].wireBytes, wireShare, 1e-6)
 }
 
+func TestBusyHostOnASlowLinkGetsNoRawPieces(t *testing.T) {
+	_, wireShare := modelPath{lightCosts, gigabit, 0.5}.runTransfer(new(Controller))
+	require.InDelta(t, lightCosts[Fast].wireBytes, wireShare, 0.001)
+}
+
 func TestFastPathUsesSmallestOnlyForALargeSaving(t *testing.T) {
 	_, wireShare := modelPath{lightCosts, 10 * gigabit, 64}.runTransfer(new(Controller))
 	require.InDelta(t, lightCosts[Fast].wireBytes, wireShare, 0.001)

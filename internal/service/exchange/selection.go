@@ -10,7 +10,7 @@ import (
 )
 
 // This file selects the encoding of each request and response. Either end of a path simplifies
-// it while that end limits the transfer. All functions are called under Exchange.mutex.
+// it while that end limits the transfer. Its functions are called under Exchange.mutex.
 
 const (
 	// A receiver is the limit if its process uses saturatedCoreShare of its cores, or if it decodes saturatedDecoderCount
@@ -26,6 +26,8 @@ const (
 	// further requests wait for a coder, and stalledIdleRatio times as long as without any request, which a cap causes.
 	stalledTimeShare = 0.15
 	stalledIdleRatio = 2
+	// minStallTime exceeds the time to get a frame that is ready.
+	minStallTime = 20 * time.Microsecond
 )
 
 // requestSelector selects the effort.Level of a content's imports. Rack peers forward what the importer received.
@@ -162,6 +164,15 @@ func (c *sharedContent) ensureResponseSelector(peer string) *responseSelector {
 func (u *uploader) hasCoderBacklog() bool {
 	slots := u.exchange.loadSlots
 	return len(u.queue) >= cap(slots) || len(u.queue) > 0 && len(slots) == cap(slots)
+}
+
+// measureStall returns waitTime, for which the writer has just waited for a frame, if its
+// socket has run out of data. It does not need Exchange.mutex.
+func (u *uploader) measureStall(waitTime time.Duration) time.Duration {
+	if waitTime < minStallTime || u.conn.GetTCPState().UnsentBytes > 0 {
+		return 0
+	}
+	return waitTime
 }
 
 // recordResponse accounts for a piece that has been sent. Its first upload is charged with its encoding.

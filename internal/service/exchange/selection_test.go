@@ -101,6 +101,22 @@ func TestSenderSimplifiesOnlyWhileItsWriterWaitsForCoders(t *testing.T) {
 	}
 }
 
+func TestWaitingForAFrameIsNoStallWhileTheSocketHasUnsentData(t *testing.T) {
+	fleet := newTestFleet(t)
+	node := fleet.startNode("node")
+	conn := fleet.dialNode("mock", node, dataProtocol)
+	conn.sendFrame(kindRequestInRack, 0, 0, nil)
+	conn.receiveFrame()
+	u := uploader{conn: &connection{Conn: conn.Conn}}
+	require.Equal(t, time.Second, u.measureStall(time.Second))
+
+	node.mutex.Lock() // The node stops reading at its next request.
+	defer node.mutex.Unlock()
+	conn.sendFrame(kindRequestInRack, 0, 0, nil)
+	go func() { _, _ = conn.Write(make([]byte, 64<<20)) }() // It fails once the connection is closed.
+	waitUntil(t, func() bool { return u.measureStall(time.Second) == 0 })
+}
+
 // recordDeltas reports 70 deltas of 1 MiB for pieces of 4 MiB, one per interval, and returns their content.
 func recordDeltas(e *Exchange, kind frameKind, interval, decodingTime time.Duration) *sharedContent {
 	stored := &fetch{request: header{kind: kind}, content: new(sharedContent), sizeBytes: 4 << 20, decodingTime: decodingTime}

@@ -276,7 +276,7 @@ func (u *uploader) writeResponse(upload upload) error {
 	frame, err := e.prepareFrame(piece)
 	times, readyTime := writerTimes{idle: startTime.Sub(u.sentAt)}, time.Now()
 	if upload.hasBacklog {
-		times.stalled = readyTime.Sub(startTime)
+		times.stalled = u.measureStall(readyTime.Sub(startTime))
 	}
 	sentBytes := 0
 	if err != nil {

@@ -87,6 +87,7 @@ func (c *Conn) SetWindowClamp(sizeBytes int) error {
 type TCPState struct {
 	MinRoundTrip time.Duration
 	SegmentBytes int // the largest payload that the peer may send in one packet
+	UnsentBytes  int // written, but not yet sent
 }
 
 // GetTCPState returns the zero TCPState if the socket is closed.
@@ -94,7 +95,7 @@ func (c *Conn) GetTCPState() (state TCPState) {
 	if raw, err := c.getRawSocket(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { // It fails only on a closed socket.
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				state = TCPState{MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, SegmentBytes: int(info.Advmss)}
+				state = TCPState{MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, SegmentBytes: int(info.Advmss), UnsentBytes: int(info.Notsent_bytes)}
 			}
 		})
 	}
