@@ -56,7 +56,7 @@ The first vector version missed a marker that began just before the offset at wh
 
 ## What remains
 
-- The upload starts about 30 ms after `main`, and package initialization takes 10 ms before that. Of the 30 ms, 9 build the argument parser, and 15 go to handshakes and the reservation, with a new fleet's first record.
+- The upload starts about 30 ms after `main`, and package initialization takes 10 to 17 ms before that, of which one collection takes 5. Of the 30 ms, 9 build the argument parser, and 15 go to handshakes and the reservation, with a new fleet's first record.
   Comparing a delta base delayed the announcement of 3 GB by 73 ms more (one trace).
 - Small files scale only 3.4 times on 24 cores. Page faults and `open` and `close` each take a sixth of the CPU time, and the walk over directories and the layout use one core.
 - Parent nodes are 18% of BLAKE3 with AVX2, which hashes 3.0 GB/s here. Our own assembly could save 0.06 s/GB at most (calculated). zeebo/blake3 is 10% faster with AVX2, and a third slower with AVX-512.

@@ -212,8 +212,8 @@ func (c *channelEdit) checkName(release record.Release, isStaged bool) error {
 	case isDifferent:
 		return newNameConflictError(release.Name)
 	case recent != nil && c.isTargetName(release.Name) && recent.ManifestDigest != release.ManifestDigest:
-		return fmt.Errorf("release %q has these files, but the origin lacks its manifest and so its cuts; "+
-			"repeat the command once the origin has fetched it from a server, or choose another --name", release.Name)
+		return fmt.Errorf("release %q has these files, but with other cuts: the origin lacks its manifest, or --base has its own; "+
+			"repeat the command without --base once the origin has fetched it from a server, or choose another --name", release.Name)
 	case isStaged && !isUncommitted || c.isTargetName(release.Name) || !c.isNameUsed(release.Name):
 		return nil
 	case getTarget(c.Channel) == nil && c.next.Names.WasActiveAtRemoval(c.next.ActionChannel, release.Name):
