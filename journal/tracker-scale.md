@@ -55,6 +55,26 @@ Now witnesses and origins bypass that gate, and a new record closes it for 0.1 s
 Three changes have no row, only their share of a profile before and after: assignments that are derived once and compared undecoded (7.6% of 2.7 cores, then 4.4% of 1.3),
 a relay by buckets of names (5.5%, then under 2%), and an incrementally sorted member list (not measured). Under churn the tables of two trackers always differ, so each follower had sent all reports twice a second.
 
+## Repeated work
+
+A second profile, of three trackers, was flat too. These changes have only their share of it, since they were measured together.
+
+| Change | Share before |
+|---|---|
+| A status stream keeps the encoding of each unchanged report | Up to 5.4% of a rollout |
+| A pass compares an entry only after it or the report has changed | 3.6% |
+| The list of sessions is kept, and a pass reads no hello | 2.8% |
+| The signature of the last certificate is not verified again, which helps only fleets that share one | 6.8% of a restart |
+| Passes 0.15 s apart, not 0.5 s, until the first confirmation | |
+
+| One run each | Load average | Cores of the survivors | Of the killed leader, with its restart | Command after a restart, with disk and empty |
+|---|---|---|---|---|
+| Before, with the profiler | 28 | 1.07, 1.16 | 1.43 | 4.6, 5.1 s |
+| Before; the rollout took 35 s, not 28 | 56 | 0.93, 1.03 | 1.26 | 4.8, 5.4 s |
+| After | 30 | 0.95, 1.00 | 1.26 | 4.5, 4.7 s |
+
+The three trackers together took 104 and 112 CPU seconds for the rollout before, and 92 after. The leader's restart alone is about 11 s, or 0.4 core over a rollout, so it stays above one core.
+
 ## Limits
 
 Removing more than 1,024 servers at once dropped tombstones before any node had them, and the nodes' tables brought the names back (`TestRemovalOfALargeSiteReachesTheNodes`). A table now keeps 16,384.

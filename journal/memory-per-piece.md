@@ -1,0 +1,57 @@
+# Memory per piece
+
+## Problem
+
+A release of a million pieces cost an origin 1.9 GiB and an agent 460 MiB, and a successor doubled both. The goals are 512 and 256 MiB.
+An origin had an object, two map entries and a list for each piece. Both roles held the hashes as a draft, its copies, the built, encoded and parsed manifests, and as keys of several maps.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where are a draft's hashes? | In its layout, written in place. That becomes the manifest, and only its encoding omits repeated pieces. | Sharing only if no piece repeats: one tied tensor would double the memory. |
+| Where is the encoded manifest? | Nowhere. It is streamed to the disk and the digest, and encoded for each peer that asks. | A mapping of the stored file, on paper: truncation raises `SIGBUS`, later damage passes unverified, and resident pages count all the same. |
+| The origin's index | Entries of 80 bytes without pointers, an open-addressed table, and 12 bytes for each view | Asking every view at each change, which is slow with 1,000 channels |
+| An origin's idle release | It takes its hashes from the entries, and rebuilds its manifest on request. | Reading the file, which loses the repair of a damaged manifest |
+| An agent's state | 8 bytes per extent. What differs from the usual case is in sparse arrays. | |
+| An agent's closed release | Its users share one manifest through a weak pointer. Each load still hashes the file. | |
+
+## Results
+
+Measured with `BenchmarkPieceMemory` ([command](../docs/benchmarks.md#memory)) or the same workload under a heap profiler, on a machine with a load average of 25 to 45.
+Peak resident MiB at a million pieces of 1 KiB. Each row adds to the one above, and is one run unless it has a range.
+
+| Change | Origin: first, fix, successor | Agent: first, fix, successor |
+|---|---|---|
+| None (`272002a`) | 1,883, 2,331, 3,495 | 461, 824, 1,013 |
+| One copy of the hashes, flat and sparse arrays, a heap limit for the origin | 441, 531, 606 | 192, 307, 375 |
+| Shared manifests of closed releases, sampled offsets in delta coders, less headroom for the collector | 407, 409, 523 | 205, 224, 255 |
+| No rebuilt manifests of idle releases; two runs | 404–406, 407–412, 508–519 | 202–203, 221–224, 246–248 |
+| The draft's manifest as the stored one and as a delta base; two runs | 405–409, 405–408, 486–491 | 203–204, 220–228, 245–249 |
+
+The changes of a row were not measured apart. Figures near 400 and 200 MiB are the soft heap limits: the profiles of a first release showed about 230 MiB live on the origin, and 75 on the agent.
+An agent that sends the manifest of 36 MB to a new server peaks at 254 to 257 MiB.
+
+Three alternating runs at 300,000 pieces, before the last row. The new build includes unrelated changes to the transfers.
+
+| Successor | Before | After |
+|---|---|---|
+| Time | 22.9–23.7 s | 19.6–21.0 s |
+| Origin | 1,000–1,012 MiB, 26.5–28.3 CPU s | 319–329 MiB, 22.2–23.7 CPU s |
+| Agent | 337–351 MiB, 17.7–19.8 CPU s | 172–195 MiB, 16.5–17.1 CPU s |
+| `publish` | 743–822 MiB | 813–819 MiB |
+
+At a million pieces a new server took 49 s before, 37 s after the third row, and 54 to 62 s in the last four runs. Those runs were not alternated, and the cause is unknown. At 300,000 it took 13.8–16.8 s before, and 10.5–14.8 s after.
+
+## What failed
+
+- **Unloading a rollback release raised the agent's peak at first.** The delta coder of the active release keeps its base's manifest, so each load made a second copy.
+- **Rebuilding on request hid a loop.** To test whether a release exists, the tensor indexer opened each as a delta base, which rebuilt every manifest.
+- **One commit had no effect.** It let the catalog take a manifest with repeats, but the caller still deduplicated it. A test that compared pointers found that.
+
+## What remains
+
+An origin needs about 100 bytes for each distinct stored piece, and 20 for each piece of a retained release. So eight unrelated releases of a million pieces need about 1.1 GiB (extrapolated), and only an index on the disk would bound that.
+`publish` has no heap limit, and takes 1.1 to 1.4 GiB.
+
+Default cuts give 1 TB pieces of 4 MiB. With tensor boundaries that is 239,000 to 358,000 of them, and up to 392,000 just below the next doubling (`TestDefaultCutsOfLargeModelsStayFarBelowThePieceLimit`).
