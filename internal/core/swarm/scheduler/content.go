@@ -39,6 +39,7 @@ type receiver struct {
 	expectedSize float64            // moving average of the wire bytes of a piece
 	latency      time.Duration      // moving average
 
+	isSibling bool // it is another group of this site
 	// hasOtherSources is set once a remote site has had pieces that this site lacked.
 	hasOtherSources bool
 

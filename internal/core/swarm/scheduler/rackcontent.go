@@ -39,6 +39,7 @@ type rackContent struct {
 	isSlow bool
 	// importerBypass lets members import that lack the rack's delta base.
 	importerBypass bypass
+	importCount    int // completed
 	exportCount    int // completed while the rack had no unreplicated pieces
 	memberSample   memberSample
 
@@ -172,6 +173,7 @@ func (state *rackContent) checkImporters(now time.Time, period time.Duration) {
 
 // recordImporter accounts for the completed lease t.
 func (state *rackContent) recordImporter(now time.Time, t *transfer) {
+	state.importCount++
 	state.memberSample.importCount++
 	kind := importRegular
 	if holding := t.importer.findHolding(t.content); holding != nil && holding.BaseRank < state.BaseRank {

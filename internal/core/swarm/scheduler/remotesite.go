@@ -78,6 +78,7 @@ func (s *Scheduler) linkSiteContent(site *remoteSite, c *content) {
 		state.Holding = holding
 	case holding != nil:
 		state = &siteContent{receiver: newReceiver(c, holding), site: site}
+		state.isSibling = s.isSibling(site)
 		c.sites, c.statesBySite[site] = append(c.sites, state), state
 	case state != nil:
 		s.cancelTransfers(func(t *transfer) bool { return t.receiver == &state.receiver })

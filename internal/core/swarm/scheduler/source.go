@@ -138,7 +138,7 @@ func (p *pass) collectDistantCandidates(state *rackContent, source holder, r *re
 
 func (p *pass) appendExcludedSets(excluded []*bitset.BitSet, source holder, r *receiver) []*bitset.BitSet {
 	excluded = append(excluded, r.Pieces, r.pending)
-	if r.DeferredStripes != 0 {
+	if r.DeferredStripes != 0 && (!r.isSibling || !p.findRack(source.rack).hasSpareEgress()) {
 		excluded = append(excluded, p.getStripePieces(r.DeferredStripes))
 	}
 	if r.BaseRank > source.BaseRank && !p.acceptsAnySource() {

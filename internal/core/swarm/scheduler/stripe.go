@@ -79,11 +79,35 @@ func (s *Scheduler) chooseExporters(c *content, groups []*siteContent) {
 	}
 }
 
-// isReservedSeed reports whether source has the seed, and other racks of this group keep it busy.
+// isReservedSeed reports whether source has the seed, and needs all its rate for the other racks of this group.
 // The trees start at those racks, and would not return a piece that the seed had sent to sibling.
 func (p *pass) isReservedSeed(source *rackContent, sibling *siteContent) bool {
-	return source.hasUnreplicatedPieces && p.isSibling(sibling.site) && p.advertised.IsDownloading &&
-		source.rack.computeExportLoad() >= p.Tuning.IdleQuotaShare && !p.needsTrial(source, &sibling.receiver)
+	const minSpareRateGain, minRelayCount, maxFreeShare = 1.5, 3, 0.25
+	if !source.hasUnreplicatedPieces || !sibling.isSibling || source.rack.computeExportLoad() < p.Tuning.IdleQuotaShare || p.needsTrial(source, &sibling.receiver) {
+		return false
+	}
+	relayCount, highestRate, freeShare, importedBytes := 0, 0.0, 0.0, 0.0
+	for _, state := range p.content.racks {
+		if state.IsDownloading {
+			relayCount, highestRate = relayCount+1, max(highestRate, state.rack.ingress.capacity)
+			importedBytes = max(importedBytes, float64(state.importCount)*state.expectedSize)
+			freeShare += float64(state.rack.ingress.countFreeSlots(p.now)) / state.rack.ingress.computeSize()
+		}
+	}
+	// A few slow racks cannot show the rate of the seed. Once their own is known, one transfer to each group does.
+	if relayCount > 0 && relayCount < minRelayCount && importedBytes <= 2*capacityTimeConstant.Seconds()*highestRate {
+		return true
+	}
+	isTrial := relayCount < minRelayCount && source.countTransfersTo(&sibling.receiver) == 0
+	// Racks with room in their windows are slow because they wait for the seed.
+	return relayCount > 0 && !isTrial && (source.rack.egress.capacity <= minSpareRateGain*highestRate || freeShare > maxFreeShare*float64(relayCount))
+}
+
+// hasSpareEgress reports whether state's rack has exported so little that it may offer any stripe.
+func (state *rackContent) hasSpareEgress() bool {
+	const maxExportShare, maxLoad = 0.8, 0.4
+	return !state.hasUnreplicatedPieces && float64(state.exportCount+state.rack.egress.transferCount) < maxExportShare*float64(state.importCount) &&
+		state.rack.computeExportLoad() < maxLoad
 }
 
 // firstStripeMask selects the pieces of stripe 0 in a word.

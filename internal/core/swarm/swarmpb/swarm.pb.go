@@ -460,7 +460,7 @@ type Holdings struct {
 	SourceSites []string `protobuf:"bytes,13,rep,name=source_sites,json=sourceSites,proto3" json:"source_sites,omitempty"`
 	// Sites only. The seed has none of the pieces that the receiver needs.
 	IsSeedExhausted bool `protobuf:"varint,14,opt,name=is_seed_exhausted,json=isSeedExhausted,proto3" json:"is_seed_exhausted,omitempty"`
-	// Groups only. Bit i is set if the receiver must not offer the pieces whose index is i modulo 8.
+	// Groups only. Bit i is set if the receiver should not offer the pieces whose index is i modulo 8.
 	DeferredStripes uint32 `protobuf:"varint,15,opt,name=deferred_stripes,json=deferredStripes,proto3" json:"deferred_stripes,omitempty"`
 	// Groups only. An entry group that gets nothing from other sites sets it above that of every other group of its site.
 	EntryStallCount uint32 `protobuf:"varint,16,opt,name=entry_stall_count,json=entryStallCount,proto3" json:"entry_stall_count,omitempty"`
