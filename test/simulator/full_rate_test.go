@@ -10,6 +10,9 @@ import (
 	"rackswarm/test/lab/scenario"
 )
 
+// fullRates sends 60 GB over ports and uplinks of 25 Gbit/s.
+var fullRates = []string{`topology.uplink_rate = "25Gbit"`, `topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1 }`, `release.size = "60GB"`}
+
 // Where ports and the origin are no faster than the uplinks, every server must upload as much as it receives.
 func TestSiteWithoutSpareRateKeepsItsFloor(t *testing.T) {
 	const faultFloors = 0.4
@@ -27,8 +30,9 @@ func TestSiteWithoutSpareRateKeepsItsFloor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			description, err := scenario.Load("many-racks", "", "topology.racks_per_site = 6", "topology.rack_sizes = "+test.rackSizes, "fleet.offline = "+test.lateServers,
-				`topology.uplink_rate = "25Gbit"`, `topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1 }`, `release.size = "60GB"`)
+			description, err := scenario.Load("many-racks", "", append([]string{
+				"topology.racks_per_site = 6", "topology.rack_sizes = " + test.rackSizes, "fleet.offline = " + test.lateServers,
+			}, fullRates...)...)
 			require.NoError(t, err)
 			f := testFleet{startSimulation(description, Options{Seed: 1, PieceScale: 8}), t}
 			f.publishVersion("v1")
@@ -43,4 +47,15 @@ func TestSiteWithoutSpareRateKeepsItsFloor(t *testing.T) {
 			require.Less(t, f.measurements[1].Floors, max(faultFloors+test.maxLateFloors, test.maxFloors))
 		})
 	}
+}
+
+func TestOriginInARackSendsEachPieceOnce(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Load("many-racks", "", append([]string{"topology.racks_per_site = 10", "topology.servers_per_rack = 2", `topology.origin = "s1-r3"`}, fullRates...)...)
+	require.NoError(t, err)
+	measurements, err := Run(description, Options{Seed: 1, PieceScale: 4})
+	require.NoError(t, err)
+	t.Log(measurements[0])
+	require.Less(t, measurements[0].Floors, 1.2)
+	require.Less(t, measurements[0].OriginEgressCopies, 1.15)
 }

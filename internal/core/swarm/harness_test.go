@@ -56,11 +56,8 @@ func startDownload(peers ...string) *testNode {
 	return n
 }
 
-func (n *testNode) addContent(heldPieces ...int) {
+func (n *testNode) addContent() {
 	held := bitset.New(testPieceCount)
-	for _, piece := range heldPieces {
-		held.Set(uint(piece))
-	}
 	n.deliverEvent(ContentAdded{
 		Content: testContent, PieceCount: testPieceCount, SizeBytes: testPieceCount * testPieceBytes, Held: held, IsDownloading: true,
 	})

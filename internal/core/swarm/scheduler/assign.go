@@ -87,9 +87,9 @@ func (p *pass) listDestinations(racks []*rackContent) (destinations []destinatio
 }
 
 // compareNeeds puts first a receiver without any transfer, which would otherwise count as stalled,
-// then the one with the closest delta base, and then the one that is furthest behind.
+// then the one with the closest delta base, and then the one that is furthest behind since its start.
 func compareNeeds(a, b destination) int {
-	return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount, b.coveredCount))
+	return cmp.Or(compareTrueFirst(a.isIdle, b.isIdle), cmp.Compare(b.BaseRank, a.BaseRank), cmp.Compare(a.coveredCount+a.lateStartCount, b.coveredCount+b.lateStartCount))
 }
 
 func (state *rackContent) computeBacklogShare() float64 {

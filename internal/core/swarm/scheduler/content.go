@@ -40,6 +40,9 @@ type receiver struct {
 	latency      time.Duration      // moving average
 
 	isSibling bool // it is another group of this site
+	// lateStartCount is how far the racks were ahead when it began to download.
+	lateStartCount uint
+	hasStarted     bool
 	// hasOtherSources is set once a remote site has had pieces that this site lacked.
 	hasOtherSources bool
 
@@ -177,6 +180,7 @@ func (s *Scheduler) refreshContent(c *content) {
 			c.isActive, c.missingBytes = true, max(c.missingBytes, float64(c.pieceCount-state.coveredCount)*c.pieceBytes)
 		}
 	}
+	c.recordLateStarts()
 	s.updateDemand(c)
 }
 

@@ -56,3 +56,27 @@ func (s *Scheduler) listUntriedImporters(r *rack) (untried []*member) {
 	}
 	return untried
 }
+
+// recordLateStarts sets the lateStartCount of the racks and groups that have just begun to download c.
+// They would otherwise go first until they have caught up, at the expense of all others.
+func (c *content) recordLateStarts() {
+	leadCount := uint(0)
+	for _, state := range c.racks {
+		if state.IsDownloading {
+			leadCount = max(leadCount, uint(state.importCount))
+		}
+	}
+	recordStart := func(r *receiver) {
+		if r.IsDownloading && !r.hasStarted {
+			r.hasStarted, r.lateStartCount = true, leadCount-min(leadCount, r.Pieces.Count())
+		}
+	}
+	for _, state := range c.racks {
+		recordStart(&state.receiver)
+	}
+	for _, state := range c.sites {
+		if state.isSibling {
+			recordStart(&state.receiver)
+		}
+	}
+}

@@ -66,12 +66,12 @@ func newRackContent(c *content, r *rack) *rackContent {
 	}
 }
 
-// isBehind reports whether state's rack lags another of its site by more than maxLagWindowCount windows.
+// isBehind reports whether state's rack has lost more than maxLagWindowCount windows against another of its site.
 func (c *content) isBehind(state *rackContent) bool {
 	const maxLagWindowCount = 2
-	maxCount := float64(state.coveredCount) + maxLagWindowCount*state.rack.ingress.computeSizeAtRate(state.rack.ingress.peakRate)
+	maxCount := float64(state.coveredCount+state.lateStartCount) + maxLagWindowCount*state.rack.ingress.computeSizeAtRate(state.rack.ingress.peakRate)
 	return slices.ContainsFunc(c.racks, func(other *rackContent) bool {
-		return other.IsDownloading && !other.hasUnreplicatedPieces && float64(other.coveredCount) > maxCount
+		return other.IsDownloading && !other.hasUnreplicatedPieces && float64(other.coveredCount+other.lateStartCount) > maxCount
 	})
 }
 

@@ -127,6 +127,11 @@ func (p *pass) collectCandidates(source holder, r *receiver, wordCount int) bool
 func (p *pass) collectDistantCandidates(state *rackContent, source holder, r *receiver) {
 	end, excluded := min(r.KnownCount, source.EndPiece), p.appendExcludedSets(make([]*bitset.BitSet, 0, maxExcludedSetCount), source, r)
 	switch {
+	case source.member == state.seed && state.IsDownloading && end == p.pieceCount && r.OfferLimit == 0:
+		// The rack peers of the seed fetch its first pieces, so its port would send those twice.
+		if p.candidates.CollectLastPieces(source.Pieces, end, append(excluded, p.covered, state.Pieces)...); p.candidates.CountWords() == 0 {
+			p.collectCandidates(source, r, p.Tuning.LookaheadWordCount)
+		}
 	case state.hasUnreplicatedPieces && r.OfferLimit == 0:
 		if !p.candidates.CollectPieces(source.Pieces, r.firstMissing, end, p.Tuning.LookaheadWordCount, append(excluded, p.covered)...) {
 			p.collectCandidates(source, r, p.Tuning.LookaheadWordCount)
