@@ -41,15 +41,21 @@ func (c *simulateCommand) Run() error {
 		return err
 	}
 	prepareSimulationHeap(len(description.Topology.BuildLayout().Racks))
-	measurements, err := simulator.Run(description, simulator.Options{
+	options := simulator.Options{
 		Seed: c.Seed, Tuning: parameters, HashingDuration: c.HashingDuration, HasPairQueues: c.PairQueues, DecodeBytesPerSecond: c.DecodeRate,
 		PieceScale: c.PieceScale, IsSequential: c.Sequential,
-	})
+	}
+	isTarget := strings.HasPrefix(description.Name, scenario.TargetPrefix)
+	if isTarget {
+		options.OnSiteComplete = func(site simulator.SiteExtremes) {
+			fmt.Fprintf(os.Stderr, "site %s is complete: path bounds %s, of a late server %s\n", site.Name, site.PathBounds, site.LatePathBounds)
+		}
+	}
+	measurements, err := simulator.Run(description, options)
 	if err != nil {
 		return err
 	}
 	var targetErr error
-	isTarget := strings.HasPrefix(description.Name, scenario.TargetPrefix)
 	for _, measurement := range measurements {
 		if isTarget {
 			targetErr = errors.Join(targetErr, measurement.Worst.CheckTarget())

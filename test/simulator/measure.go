@@ -73,7 +73,9 @@ func (s *simulation) recordMeasurement(servers []*server, awaited *content, dura
 		SingleCopyBounds:   duration.Seconds() / s.Topology.ComputeSingleCopyBound(int64(s.Release.Size)).Seconds(),
 		OriginEgressCopies: s.countCopies(s.getOrigin().port.out),
 		Worst:              s.measureExtremes(servers, awaited, func(*site) bool { return true }),
-		Sites:              s.measureSites(servers, awaited),
+	}
+	for _, measured := range s.sites {
+		m.Sites = append(m.Sites, s.measureSite(measured, servers, awaited))
 	}
 	seconds := max(s.now-s.startedAt, pollInterval).Seconds()
 	for _, machine := range s.servers {

@@ -39,6 +39,8 @@ type Options struct {
 	PieceScale int
 	// IsSequential simulates even a large fleet as one shard.
 	IsSequential bool
+	// OnSiteComplete, unless nil, is called during a wait, once the awaited servers of a site are complete.
+	OnSiteComplete func(SiteExtremes)
 }
 
 type simulation struct {

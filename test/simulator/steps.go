@@ -94,10 +94,20 @@ func (s *simulation) waitUntil(isDone func() bool) error {
 func (s *simulation) waitForRelease(awaited *release, servers []*server) error {
 	c, lastAt := awaited.files, s.startedAt
 	pending := slices.DeleteFunc(slices.Clone(servers), func(machine *server) bool { return !machine.isSubscribed(awaited) })
+	pendingCounts := map[*site]int{}
+	for _, machine := range pending {
+		pendingCounts[machine.rack.site]++
+	}
 	err := s.waitUntil(func() bool {
 		pending = slices.DeleteFunc(pending, func(machine *server) bool {
+			if machine.completedAt[c] == 0 {
+				return false
+			}
 			lastAt = max(lastAt, machine.completedAt[c])
-			return machine.completedAt[c] > 0
+			if pendingCounts[machine.rack.site]--; pendingCounts[machine.rack.site] == 0 && s.options.OnSiteComplete != nil {
+				s.options.OnSiteComplete(s.measureSite(machine.rack.site, servers, c))
+			}
+			return true
 		})
 		return len(pending) == 0
 	})

@@ -148,17 +148,14 @@ func (s *simulation) measureExtremes(servers []*server, awaited *content, isIncl
 	return e
 }
 
-func (s *simulation) measureSites(servers []*server, awaited *content) (results []SiteExtremes) {
-	for _, measured := range s.sites {
-		result := SiteExtremes{Name: measured.name, Extremes: s.measureExtremes(servers, awaited, func(other *site) bool { return other == measured })}
-		racks := map[*rack]bool{}
-		for _, machine := range s.servers[:len(s.servers)-1] {
-			if machine.rack.site == measured && len(s.ratePeriods) > 0 {
-				racks[machine.rack], result.PathBitsPerSecond = true, max(result.PathBitsPerSecond, s.ratePeriods[0].bitsPerSecond[machine])
-			}
+func (s *simulation) measureSite(measured *site, servers []*server, awaited *content) SiteExtremes {
+	result := SiteExtremes{Name: measured.name, Extremes: s.measureExtremes(servers, awaited, func(other *site) bool { return other == measured })}
+	racks := map[*rack]bool{}
+	for _, machine := range s.servers[:len(s.servers)-1] {
+		if machine.rack.site == measured && len(s.ratePeriods) > 0 {
+			racks[machine.rack], result.PathBitsPerSecond = true, max(result.PathBitsPerSecond, s.ratePeriods[0].bitsPerSecond[machine])
 		}
-		result.RackCount = len(racks)
-		results = append(results, result)
 	}
-	return results
+	result.RackCount = len(racks)
+	return result
 }
