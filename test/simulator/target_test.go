@@ -27,3 +27,14 @@ func TestPathBoundsExcludeAnOutageAndTheTimeBeforeALateStart(t *testing.T) {
 	require.InDelta(t, (getSeconds("s2-r1-01")-61)/boundSeconds, actual.LatePathBounds.Value, 1e-6)
 	require.ErrorContains(t, Extremes{PathBounds: Extreme{Name: "s2-r1-02", Value: 1.21}}.CheckTarget(), "path_bounds of s2-r1-02 is 1.210")
 }
+
+func TestSmallGeneratedTargetMeetsItsLimits(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Load("target/small/13", "")
+	require.NoError(t, err)
+	measurements, err := Run(description, Options{Seed: 1, PieceScale: 16})
+	require.NoError(t, err)
+	t.Log(measurements[0].Worst)
+	require.NoError(t, measurements[0].Worst.CheckTarget())
+	require.Positive(t, measurements[0].Worst.LatePathBounds.Value)
+}

@@ -103,3 +103,15 @@ func TestSiteReturnsToItsNearestSiteAfterAnOutage(t *testing.T) {
 	t.Log(f.measurements[0].Worst)
 	require.Less(t, f.measurements[0].SiteIngressCopies, maxLinkCopies)
 }
+
+func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
+	t.Parallel()
+	f := startFastChain(t, "topology.sites = 5", "topology.racks_per_site = 1", `topology.site_links = ["s1:s2", "s2:s3", "s2:s4", "s2:s5"]`,
+		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s2:s4" = 0.04, "s2:s5" = 0.04, "s*:s*" = 0.36 }`)
+	f.publishVersion("v1")
+	f.advance(10 * time.Second)
+	f.serversByName[f.findScheduler("s2")].kill()
+	f.resetClock()
+	f.advance(8 * time.Second)
+	require.Greater(t, f.countBytes(f.links["s2:s3"].in), int64(6.5e9), "of the 8.6 GB that the link can carry")
+}
