@@ -141,8 +141,8 @@ func (c *content) needsPiece(state *rackContent, piece uint) bool {
 // countDistantImports returns the running imports from sites that are not nearest.
 func (c *content) countDistantImports() (transferCount int) {
 	for _, remote := range c.sites {
-		for _, state := range c.racks {
-			if !remote.isNearest {
+		if !remote.isNearest && remote.site.link.transferCount > 0 {
+			for _, state := range c.racks {
 				transferCount += state.getPath(supplier{site: remote.site}).transferCount
 			}
 		}

@@ -86,6 +86,9 @@ func (t *transfer) isNewToSite() bool {
 func (s *Scheduler) hasSlowIngress(c *content, state *rackContent) bool {
 	isSlow := false
 	for _, remote := range c.sites {
+		if remote.site.baseLatency == 0 { // no import from it has completed
+			continue
+		}
 		from := supplier{site: remote.site}
 		own := state.paths[from]
 		if own == nil {
