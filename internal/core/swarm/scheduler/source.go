@@ -69,7 +69,8 @@ func (p *pass) computeCopyCost(state *rackContent) float64 {
 // fill that window and keep it small, so it does not apply to a site whose transfers do not wait.
 func (p *pass) hasEgressRoom(state *rackContent, r *receiver) bool {
 	egress := &state.rack.egress
-	return egress.hasRoom(p.now) || (r.OfferLimit > 0 && r.latency > 0 && r.latency < min(egress.latency, egress.targetLatency) &&
+	isSmall := 2*egress.peakRate < state.rack.ingress.peakRate
+	return egress.hasRoom(p.now) || (isSmall && r.OfferLimit > 0 && r.latency > 0 && r.latency < min(egress.latency, egress.targetLatency) &&
 		egress.latency < tuning.ScaleDuration(egress.targetLatency, p.Tuning.LateFactor) && !state.isBlocked && !egress.isAtCap(p.now))
 }
 
