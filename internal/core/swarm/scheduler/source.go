@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
-
-	"rackswarm/internal/core/swarm/tuning"
 )
 
 // idleRackCost is added to the load of a rack that sends nothing to a receiver, so that few racks supply each.
@@ -24,7 +22,7 @@ const maxExcludedSetCount = 5
 // It prefers a reliable member, then the least loaded rack, then the member with the lowest gatewayCost.
 func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *transfer {
 	racks := slices.DeleteFunc(slices.Clone(p.content.racks), func(state *rackContent) bool {
-		isFull := !p.hasEgressRoom(state, r) || state.rack.computeExportLoad() >= p.getQuotaShare(state, r)
+		isFull := !state.rack.egress.hasRoom(p.now) || state.rack.computeExportLoad() >= p.getQuotaShare(state, r)
 		return &state.receiver == r || !isEligible(state) || (isFull && !p.needsTrial(state, r))
 	})
 	for _, state := range racks {
@@ -63,15 +61,6 @@ func (c *content) computeMeanExportCount() float64 {
 func (p *pass) computeCopyCost(state *rackContent) float64 {
 	excessCount := float64(state.exportCount) - p.meanExportCount - minExcessBytes/p.pieceBytes
 	return 2 * idleRackCost * min(max(excessCount/(maxExcessCopies*float64(p.pieceCount)), 0), 1)
-}
-
-// hasEgressRoom reports whether the egress window of state's rack admits a transfer to r. Sites behind slow links
-// fill that window and keep it small, so it does not apply to a site whose transfers do not wait.
-func (p *pass) hasEgressRoom(state *rackContent, r *receiver) bool {
-	egress := &state.rack.egress
-	isSmall := 2*egress.peakRate < state.rack.ingress.peakRate
-	return egress.hasRoom(p.now) || (isSmall && r.OfferLimit > 0 && r.latency > 0 && r.latency < min(egress.latency, egress.targetLatency) &&
-		egress.latency < tuning.ScaleDuration(egress.targetLatency, p.Tuning.LateFactor) && !state.isBlocked && !egress.isAtCap(p.now))
 }
 
 // needsTrial reports whether r should get one transfer from the origin's rack beyond its quota.
