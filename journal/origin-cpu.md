@@ -55,6 +55,16 @@ With the standard library the saved encryption is 0.2 dearer, but the upload wou
 
 ## Result
 
+These runs also include the concurrent changes to `publish`, the exchange and the scheduler.
+
+| `rackswarm-lab run fast-server` | Before | After |
+|---|---|---|
+| Origin, s/GB | 2.96, 3.13, 3.04 | 2.41, 2.52, 2.50 |
+| `publish`, s/GB | 2.43, 2.57, 2.51 | 1.04, 1.09, 1.08 |
+| Upload, s | 2.36, 2.57, 2.77 | 1.77, 2.09, 2.28 |
+| Floors | 1.20, 1.23, 1.38 | 1.13, 1.14, 1.20 |
+| With `--size 2GB --storage disk`, one run: origin, s/GB; floors | 3.62; 2.87 | 3.03; 2.58 |
+
 | Upload alone | Before | After |
 |---|---|---|
 | 50,000 files of 2 kB: the origin's CPU s | 2.25, 2.29, 2.17 | 1.78, 1.80, 1.79 |
