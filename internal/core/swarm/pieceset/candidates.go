@@ -29,10 +29,12 @@ func (c *Candidates) CollectPieces(offered *bitset.BitSet, start, end uint, word
 	c.words = c.words[:0]
 	words := offered.Words()[:(end+wordBits-1)/wordBits]
 	for index := int(start / wordBits); index < len(words) && len(c.words) < max(wordCount, 1); index++ {
-		mask := words[index]
-		if mask == 0 {
-			continue
+		if len(excluded) > 0 {
+			if index += countSubsetWords(words[index:], excluded[0].Words()[index:]); index == len(words) {
+				break
+			}
 		}
+		mask := words[index]
 		for _, set := range excluded {
 			mask &^= set.Words()[index]
 		}
@@ -47,6 +49,18 @@ func (c *Candidates) CollectPieces(offered *bitset.BitSet, start, end uint, word
 		}
 	}
 	return len(c.words) > 0
+}
+
+// countSubsetWords returns the number of leading words of offered that have no piece outside held.
+// One early missing piece makes every search pass most of a content.
+func countSubsetWords(offered, held []uint64) int {
+	held = held[:len(offered)]
+	for index, word := range offered {
+		if word&^held[index] != 0 {
+			return index
+		}
+	}
+	return len(offered)
 }
 
 // CollectLastPieces is CollectPieces for the last one or two words that have any candidate.

@@ -15,7 +15,7 @@
 //   - When is one repeated? As late as the remaining time allows (transfer.go).
 //   - What may a member fetch without a lease? What the leases leave of the caps (permit.go).
 //
-// A large site is split into groups of racks, each with its own scheduler (group.go). A group treats
+// A large site is split into groups of racks, each with its own scheduler (group.go), linked by trees (stripe.go). A group treats
 // every other group as a site, so "site" means a group except where it concerns site links.
 //
 // All state is soft: a new scheduler rebuilds it from one report per member,
