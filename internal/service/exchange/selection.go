@@ -21,6 +21,8 @@ const (
 	// A node whose imports have recently exceeded effort.FastPathRate starts the next content at
 	// effort.Fast. That peak rate keeps the share importRateDecay after each interval.
 	importRateDecay = 0.99
+	// The rate is a mean over importRatePeriod, so that a backlog of writes does not pass for a fast link.
+	importRatePeriod = time.Second
 
 	// A sender is the limit if its connections to a peer spend stalledTimeShare of their time waiting for a frame while
 	// further requests wait for a coder, and stalledIdleRatio times as long as without any request, which a cap causes.
@@ -36,6 +38,7 @@ type requestSelector struct {
 
 	startCPUTime, decodingTime   time.Duration // of the current interval
 	receivedBytes, importedBytes int           // in the current interval, as transferred
+	importRate                   float64       // bytes per second
 	saturatedUntil               time.Time     // one interval after the last one in which the cores were the limit
 }
 
@@ -101,7 +104,8 @@ func (e *Exchange) recordDecoding(fetch *fetch, response header) {
 		if isSaturated {
 			s.saturatedUntil = time.Now().Add(elapsed)
 		}
-		e.peakImportRate = max(importRateDecay*e.peakImportRate, float64(s.importedBytes)/elapsed.Seconds())
+		s.importRate += min(elapsed.Seconds()/importRatePeriod.Seconds(), 1) * (float64(s.importedBytes)/elapsed.Seconds() - s.importRate)
+		e.peakImportRate = max(importRateDecay*e.peakImportRate, s.importRate)
 		var spareShare float64
 		if e.peakImportRate > effort.FastPathRate { // What rack peers forward has crossed the same uplink.
 			spareShare = max(e.peakImportRate*elapsed.Seconds()/float64(s.receivedBytes)-1, 0)

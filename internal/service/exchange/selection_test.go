@@ -117,10 +117,10 @@ func TestWaitingForAFrameIsNoStallWhileTheSocketHasUnsentData(t *testing.T) {
 	waitUntil(t, func() bool { return u.measureStall(time.Second) == 0 })
 }
 
-// recordDeltas reports 70 deltas of 1 MiB for pieces of 4 MiB, one per interval, and returns their content.
+// recordDeltas reports 700 deltas of 1 MiB for pieces of 4 MiB, one per interval, and returns their content.
 func recordDeltas(e *Exchange, kind frameKind, interval, decodingTime time.Duration) *sharedContent {
 	stored := &fetch{request: header{kind: kind}, content: new(sharedContent), sizeBytes: 4 << 20, decodingTime: decodingTime}
-	for range 70 {
+	for range 700 {
 		time.Sleep(interval)
 		e.recordDecoding(stored, header{payloadBytes: 1 << 20, encoding: firstDeltaEncoding})
 	}

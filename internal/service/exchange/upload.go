@@ -275,7 +275,7 @@ func (u *uploader) writeResponse(upload upload) error {
 	startTime := time.Now()
 	frame, err := e.prepareFrame(piece)
 	times, readyTime := writerTimes{idle: startTime.Sub(u.sentAt)}, time.Now()
-	if upload.hasBacklog {
+	if upload.hasBacklog && piece.sizeBytes > maxInlineBytes { // The writer encodes a smaller piece itself, even on a full link.
 		times.stalled = u.measureStall(readyTime.Sub(startTime))
 	}
 	sentBytes := 0
