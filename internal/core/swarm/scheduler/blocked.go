@@ -24,7 +24,7 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 	for _, state := range c.racks {
 		state.isSlow = state.IsDownloading && s.hasSlowIngress(c, state)
 	}
-	hasOtherCopy := slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed || remote.Pieces.IsSuperSet(c.samples[0]) })
+	hasOtherCopy := slices.ContainsFunc(c.sites, func(remote *groupContent) bool { return remote.HasSeed || remote.Pieces.IsSuperSet(c.samples[0]) })
 	for _, state := range c.racks {
 		if isSampleDue && !state.hasUnreplicatedPieces && c.advertised.IsDownloading {
 			c.samples[1].InPlaceUnion(state.Pieces)

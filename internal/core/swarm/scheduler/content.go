@@ -12,12 +12,12 @@ import (
 
 // A content is the site's state for one sequence of pieces.
 type content struct {
-	id           uint64
-	pieceCount   uint
-	pieceBytes   float64 // mean size
-	racks        []*rackContent
-	sites        []*siteContent // of the connected sites that share it
-	statesBySite map[*remoteSite]*siteContent
+	id            uint64
+	pieceCount    uint
+	pieceBytes    float64 // mean size
+	racks         []*rackContent
+	sites         []*groupContent // of the connected sites that share it
+	statesByGroup map[*remoteGroup]*groupContent
 
 	isActive     bool // a rack or a remote site needs pieces
 	isChanged    bool // since the last pass
@@ -117,11 +117,11 @@ func (s *Scheduler) addContent(reporter *member, entry *swarmpb.Holdings) *conte
 		return nil
 	}
 	c = &content{id: id, pieceCount: count, pieceBytes: max(float64(entry.GetSizeBytes())/float64(count), 1), scratch: bitset.New(count)}
-	c.demand, c.statesBySite = newDemand(s.now, count), map[*remoteSite]*siteContent{}
+	c.demand, c.statesByGroup = newDemand(s.now, count), map[*remoteGroup]*groupContent{}
 	c.stripeSets = map[uint8]*bitset.BitSet{}
 	s.contents, s.contentsByID[id] = append(s.contents, c), c
-	for _, site := range s.remoteSites {
-		s.linkSiteContent(site, c)
+	for _, site := range s.remoteGroups {
+		s.linkGroupContent(site, c)
 	}
 	return c
 }
@@ -130,7 +130,7 @@ func (s *Scheduler) removeContent(c *content) {
 	s.cancelTransfers(func(t *transfer) bool { return t.content == c })
 	s.contents = slices.DeleteFunc(s.contents, func(other *content) bool { return other == c })
 	delete(s.contentsByID, c.id)
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		site.withdrawContent(c)
 	}
 }

@@ -34,9 +34,9 @@ type demand struct {
 
 	stallDetector
 	bypass          bypass
-	entryGroup      *siteContent // nil if it is this one
-	isEntryGroup    bool         // and may import from other sites
-	enteredAt       time.Time    // when a piece last came from another site, or none was expected
+	entryGroup      *groupContent // nil if it is this one
+	isEntryGroup    bool          // and may import from other sites
+	enteredAt       time.Time     // when a piece last came from another site, or none was expected
 	entryStallCount int
 	missingByStripe [stripeCount]int
 	maxStripeLag    int // in pieces
@@ -148,13 +148,13 @@ func (d *demand) canRelay(state *rackContent) bool {
 // acceptsAnySource reports whether the site imports regardless of distance and delta bases.
 func (d *demand) acceptsAnySource() bool { return d.isStalled || d.bypass.isActive }
 
-func (d *demand) isSourceSite(remote *siteContent) bool {
+func (d *demand) isSourceSite(remote *groupContent) bool {
 	return remote.isNearest || (remote.isPermitted && d.acceptsAnySource())
 }
 
 // classifyImport returns whether the lease t needed acceptsAnySource.
 func (c *content) classifyImport(t *transfer) importKind {
-	remote, isNewToSite := c.findSite(t.site), t.isNewToSite()
+	remote, isNewToSite := c.findGroup(t.site), t.isNewToSite()
 	switch {
 	case remote != nil && !remote.isNearest:
 		return importDistant
@@ -176,7 +176,7 @@ func (s *Scheduler) checkDemand(c *content) {
 	}
 	c.checkStall(s.now, missingCount > 0, s.Tuning.StallTimeout)
 	s.checkRelays(c)
-	hasDistantSource := slices.ContainsFunc(c.sites, func(remote *siteContent) bool {
+	hasDistantSource := slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
 		// A seed that supplies its own site no faster is the limit itself.
 		isAhead := remote.Pieces.DifferenceCardinality(c.advertised.Pieces) >= min(missingCount, minLeadPieceCount)
 		return remote.isPermitted && !remote.isNearest && (isAhead || (!remote.IsDownloading && !remote.isSuspended()))

@@ -47,18 +47,18 @@ func ListGroupRacks(fleet *topology.Fleet, location topology.Location, maxRackCo
 }
 
 // canGroupRelay reports whether group has or downloads c, or may be electing a scheduler.
-func (s *Scheduler) canGroupRelay(c *content, group *remoteSite) bool {
+func (s *Scheduler) canGroupRelay(c *content, group *remoteGroup) bool {
 	if !group.inventory.HasSnapshot() {
 		return s.now.Sub(group.connectedAt) < s.Tuning.SessionTimeout+s.timeout
 	}
-	state := c.findSite(group)
+	state := c.findGroup(group)
 	return state != nil && !state.isSuspended()
 }
 
 // chooseSourceGroups decides from which groups this one imports c: from a few of its own
 // site and, if it is the site's entry group, from a few of each nearest site.
 func (s *Scheduler) chooseSourceGroups(c *content) {
-	relaysBySite := map[string][]*siteContent{}
+	relaysBySite := map[string][]*groupContent{}
 	nearest := s.listNearestSites(c)
 	for _, state := range c.sites {
 		state.isNearest, state.otherStripes = false, 0
@@ -69,12 +69,12 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 		}
 	}
 	for _, relays := range relaysBySite {
-		slices.SortFunc(relays, func(a, b *siteContent) int { return cmp.Compare(a.site.name, b.site.name) })
+		slices.SortFunc(relays, func(a, b *groupContent) int { return cmp.Compare(a.site.name, b.site.name) })
 	}
 	siblings := relaysBySite[s.Self.Site]
 	c.entryGroup = s.chooseEntryGroup(c, siblings)
 	// A site with a complete group needs no other site.
-	c.isEntryGroup = c.advertised.HasSeed || (c.entryGroup == nil && !slices.ContainsFunc(siblings, func(state *siteContent) bool { return !state.IsDownloading }))
+	c.isEntryGroup = c.advertised.HasSeed || (c.entryGroup == nil && !slices.ContainsFunc(siblings, func(state *groupContent) bool { return !state.IsDownloading }))
 	for siteName, relays := range relaysBySite {
 		if siteName == s.Self.Site {
 			s.chooseParents(c, relays)
@@ -90,7 +90,7 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 
 // chooseEntryGroup returns the one of siblings that imports c from other sites, or nil for this group.
 // It prefers a seed, then a delta base, then the group whose stall in that role is oldest.
-func (s *Scheduler) chooseEntryGroup(c *content, siblings []*siteContent) (entry *siteContent) {
+func (s *Scheduler) chooseEntryGroup(c *content, siblings []*groupContent) (entry *groupContent) {
 	best, bestName := &c.advertised, s.groupName
 	for _, state := range siblings {
 		if cmp.Or(
@@ -125,7 +125,7 @@ func (s *Scheduler) checkEntryRole(c *content) {
 }
 
 // recordEntry accounts for a completed import of c from group.
-func (s *Scheduler) recordEntry(c *content, group *remoteSite) {
+func (s *Scheduler) recordEntry(c *content, group *remoteGroup) {
 	if c.isEntryGroup && group != nil && !s.isSibling(group) {
 		c.enteredAt, s.entryStallCount = s.now, 0
 	}
@@ -135,18 +135,18 @@ func (s *Scheduler) recordEntry(c *content, group *remoteSite) {
 func hasBase(h *pieceset.Holding) bool { return h.BaseRank > 0 || len(h.SourceSites) > 0 }
 
 // isSibling reports whether group, which may be nil, is another group of this site.
-func (s *Scheduler) isSibling(group *remoteSite) bool {
+func (s *Scheduler) isSibling(group *remoteGroup) bool {
 	return group != nil && group.siteName == s.Self.Site
 }
 
-func (site *remoteSite) isWholeSite() bool { return site.name == site.siteName }
+func (site *remoteGroup) isWholeSite() bool { return site.name == site.siteName }
 
 // needsProgress reports whether group is told of each piece of c. The others learn only when
 // the download starts and ends, so that a scheduler's work per piece does not grow with the fleet.
-func (s *Scheduler) needsProgress(c *content, group *remoteSite) bool {
-	state := c.findSite(group)
+func (s *Scheduler) needsProgress(c *content, group *remoteGroup) bool {
+	state := c.findGroup(group)
 	return (group.isWholeSite() && s.groupName == s.Self.Site) || (state != nil && state.isPartner())
 }
 
 // isPartner reports whether pieces move between the remote group and this one.
-func (state *siteContent) isPartner() bool { return state.isNearest || state.hasRequestedOffers }
+func (state *groupContent) isPartner() bool { return state.isNearest || state.hasRequestedOffers }

@@ -68,12 +68,12 @@ func (s *Scheduler) applyCaps() {
 			r.egress.setCap(s.caps.RackEgressBitsPerSecond)
 		}
 	}
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		if site.siteName != s.Self.Site {
 			site.link.setCap(s.caps.SiteLinkBitsPerSecond)
 		}
 	}
 	s.remoteEgress.setCap(s.caps.RackEgressBitsPerSecond)
-	s.remoteEgress.otherImporterCount = len(s.remoteSites)
+	s.remoteEgress.otherImporterCount = len(s.remoteGroups)
 	s.divideLinkCaps()
 }

@@ -20,7 +20,7 @@ type waitingOffer struct {
 }
 
 // makeOffer offers one piece to a remote site.
-func (p *pass) makeOffer(state *siteContent) bool {
+func (p *pass) makeOffer(state *groupContent) bool {
 	if state.waitingCount >= min(state.OfferLimit, MaxWindow) {
 		return false
 	}
@@ -42,10 +42,10 @@ func (p *pass) makeOffer(state *siteContent) bool {
 }
 
 // queueOffer keeps an offer of site until a rack has room.
-func (s *Scheduler) queueOffer(site *remoteSite, offer *swarmpb.Offer) {
+func (s *Scheduler) queueOffer(site *remoteGroup, offer *swarmpb.Offer) {
 	lease := offer.GetLease()
 	if c := s.contentsByID[lease.GetContent()]; c != nil && uint(lease.GetPiece()) < c.pieceCount {
-		if state := c.findSite(site); state != nil && len(state.offers) < MaxWindow && s.findRemoteSite(lease.GetSource()) == site {
+		if state := c.findGroup(site); state != nil && len(state.offers) < MaxWindow && s.findRemoteGroup(lease.GetSource()) == site {
 			state.offers = append(state.offers, waitingOffer{
 				piece: uint(lease.GetPiece()), sourceName: lease.GetSource(), receivedAt: s.now, hasCloserHolder: offer.GetHasCloserHolder(),
 			})
@@ -65,10 +65,10 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 	if hasBetterImporter {
 		return false
 	}
-	best, bestIndex := p.chooseOffer(state, func(remote *siteContent) bool { return p.canTryIdleSite(state, remote) })
+	best, bestIndex := p.chooseOffer(state, func(remote *groupContent) bool { return p.canTryIdleSite(state, remote) })
 	if best == nil && p.hasIngressRoom(state) {
 		acceptsDistant := p.isStalled || (p.bypass.isActive && p.countDistantImports() < p.bypass.computeTransferLimit())
-		best, bestIndex = p.chooseOffer(state, func(remote *siteContent) bool { return remote.isNearest || acceptsDistant })
+		best, bestIndex = p.chooseOffer(state, func(remote *groupContent) bool { return remote.isNearest || acceptsDistant })
 	}
 	if best == nil {
 		return false
@@ -107,7 +107,7 @@ func (p *pass) acceptConnectedOffer(state *rackContent) bool {
 }
 
 // chooseOffer returns the site and the index of the best offer for state's rack, or nil.
-func (p *pass) chooseOffer(state *rackContent, isEligible func(*siteContent) bool) (best *siteContent, bestIndex int) {
+func (p *pass) chooseOffer(state *rackContent, isEligible func(*groupContent) bool) (best *groupContent, bestIndex int) {
 	// A bypass needs one distant import, since those from a slow nearest site could fill the window.
 	prefersNearest := !p.bypass.isActive || p.countDistantImports() > 0
 	for _, remote := range p.sites {
@@ -160,7 +160,7 @@ func (s *Scheduler) declineOffers(c *content) {
 	}
 }
 
-func (state *siteContent) declineOffers(c *content, shouldDecline func(waitingOffer) bool) {
+func (state *groupContent) declineOffers(c *content, shouldDecline func(waitingOffer) bool) {
 	state.offers = slices.DeleteFunc(state.offers, func(offer waitingOffer) bool {
 		isDeclined := shouldDecline(offer)
 		if isDeclined {
@@ -201,6 +201,6 @@ func (s *Scheduler) requestOffers(c *content) {
 	}
 }
 
-func (s *Scheduler) computeLeadTime(site *remoteSite) time.Duration {
+func (s *Scheduler) computeLeadTime(site *remoteGroup) time.Duration {
 	return s.Tuning.OfferLeadTime + site.baseLatency + 2*(s.computeBatchInterval()-s.Tuning.BatchInterval)
 }

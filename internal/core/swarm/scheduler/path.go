@@ -11,7 +11,7 @@ import (
 // A supplier is where a rack's import comes from: another rack of its site, or another site.
 type supplier struct {
 	rack *rack
-	site *remoteSite
+	site *remoteGroup
 }
 
 // A path is the health of the transfers of one content from one supplier into one rack. A link
@@ -115,7 +115,7 @@ func (p *pass) hasPathRoom(state *rackContent, from supplier) bool {
 	return used.hasRoom(p.now) && (!isLimited || float64(used.transferCount) < p.Tuning.WindowReserve)
 }
 
-func (s *Scheduler) canTryIdleSite(state *rackContent, remote *siteContent) bool {
+func (s *Scheduler) canTryIdleSite(state *rackContent, remote *groupContent) bool {
 	return remote.isNearest && s.canTryIdlePath(state, supplier{site: remote.site}, !remote.IsDownloading)
 }
 
@@ -147,13 +147,13 @@ func (p *path) countRecentFailures(now time.Time) int {
 }
 
 // hasHealthierSite reports whether state's rack should import piece from another site than remote, whose path has just failed.
-func (p *pass) hasHealthierSite(state *rackContent, remote *siteContent, piece uint) bool {
+func (p *pass) hasHealthierSite(state *rackContent, remote *groupContent, piece uint) bool {
 	failed := state.getPath(supplier{site: remote.site})
 	failureCount := failed.countRecentFailures(p.now)
 	if p.isStalled { // a trial of the failed path can wait
 		failureCount = failed.failureCount
 	}
-	return failureCount > 0 && slices.ContainsFunc(p.sites, func(other *siteContent) bool {
+	return failureCount > 0 && slices.ContainsFunc(p.sites, func(other *groupContent) bool {
 		// Only an import from a nearest site ends a stall, so a distant one does not replace its trial.
 		return (other.isNearest || !remote.isNearest) && p.canSupply(other, piece) && state.getPath(supplier{site: other.site}).failureCount < failureCount
 	})
@@ -169,14 +169,14 @@ func (p *pass) hasHealthierSupplier(state, source *rackContent) bool {
 	return slices.ContainsFunc(p.content.racks, func(other *rackContent) bool {
 		return other != state && !other.isBlocked && state.getPath(supplier{rack: other.rack}).failureCount < failureCount &&
 			slices.ContainsFunc(other.sources, func(h holder) bool { return h.isReliableSource() && p.collectCandidates(h, &state.receiver, 0) })
-	}) || slices.ContainsFunc(p.sites, func(remote *siteContent) bool {
+	}) || slices.ContainsFunc(p.sites, func(remote *groupContent) bool {
 		return state.getPath(supplier{site: remote.site}).failureCount == 0 &&
 			slices.ContainsFunc(remote.offers, func(offer waitingOffer) bool { return p.needsPiece(state, offer.piece) })
 	})
 }
 
 // canSupply reports whether the site may import piece from remote.
-func (c *content) canSupply(remote *siteContent, piece uint) bool {
+func (c *content) canSupply(remote *groupContent, piece uint) bool {
 	return c.isSourceSite(remote) && (remote.HasSeed || remote.Pieces.Test(piece))
 }
 
@@ -240,7 +240,7 @@ func (s *Scheduler) hasFasterPath(waiter *rackContent, t *transfer) bool {
 			hasFasterRack = hasFasterRack || (!state.isBlocked && isFaster(supplier{rack: state.rack}))
 		}
 	}
-	return hasFasterRack || (t.isNewToSite() && slices.ContainsFunc(c.sites, func(remote *siteContent) bool {
+	return hasFasterRack || (t.isNewToSite() && slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
 		return c.canSupply(remote, t.piece) && isFaster(supplier{site: remote.site})
 	}))
 }

@@ -43,7 +43,7 @@ func (s *Scheduler) grantPermit(m *member) bool {
 		for _, w := range windows {
 			w.chargeNewTransfer(s.now, c.pieceBytes/s.computeServedShare())
 		}
-		if site := s.findRemoteSite(permit.GetSource()); site != nil && site.inventory.HasSnapshot() {
+		if site := s.findRemoteGroup(permit.GetSource()); site != nil && site.inventory.HasSnapshot() {
 			site.getUpdate().Permits = append(site.getUpdate().Permits, permit)
 		}
 		s.getDirective(m).Permits = append(s.getDirective(m).Permits, permit)
@@ -69,7 +69,7 @@ func (s *Scheduler) computeServedShare() float64 {
 // If a site has several schedulers, that is the one that has the session with the source's site.
 func (s *Scheduler) canChargeRoute(sourceName string) bool {
 	source, _ := s.Fleet.FindMember(sourceName)
-	site := s.findRemoteSite(sourceName)
+	site := s.findRemoteGroup(sourceName)
 	isCapped := s.caps.SiteLinkBitsPerSecond > 0 || (s.caps.RackEgressBitsPerSecond > 0 && !source.IsCore())
 	return site == nil || !isCapped || site.inventory.HasSnapshot()
 }
@@ -79,7 +79,7 @@ func (s *Scheduler) listSourceWindows(sourceName string) (windows []*window) {
 	if source := s.members[sourceName]; source != nil {
 		return []*window{&source.rack.egress}
 	}
-	if site := s.findRemoteSite(sourceName); site != nil {
+	if site := s.findRemoteGroup(sourceName); site != nil {
 		windows = site.listRouteWindows()
 	}
 	if source, _ := s.Fleet.FindMember(sourceName); !source.IsCore() {

@@ -51,7 +51,7 @@ func (s *Scheduler) sampleWindows() {
 			r.ingress.peakRate = max(r.ingress.peakRate, r.egress.getRate(s.now))
 		}
 	}
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		if !site.sharesLink {
 			site.link.decayIfCongested(s.now)
 		}

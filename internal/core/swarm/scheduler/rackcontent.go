@@ -230,7 +230,7 @@ func (s *Scheduler) detectUnreplicatedPieces(c *content, state *rackContent) {
 	// The Pieces of another rack may omit those of its seed, so they cannot show that it has a copy.
 	hasOnlySeed := state.hasSeed && !slices.ContainsFunc(c.racks, func(other *rackContent) bool { return other != state && other.hasSeed })
 	hasUnreplicatedPieces := state.hasOrigin || (hasOnlySeed && state.hasUnreplicatedPieces)
-	if hasOnlySeed && !hasUnreplicatedPieces && !slices.ContainsFunc(c.sites, func(remote *siteContent) bool { return remote.HasSeed }) {
+	if hasOnlySeed && !hasUnreplicatedPieces && !slices.ContainsFunc(c.sites, func(remote *groupContent) bool { return remote.HasSeed }) {
 		unsent := c.scratch.ClearAll()
 		for _, h := range state.sources {
 			unsent.InPlaceUnion(h.Pieces)

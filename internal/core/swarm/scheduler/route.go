@@ -37,7 +37,7 @@ func (d *stallDetector) recordProgress(nextExpectedAt time.Time, isFromNearestSi
 
 // listNearestSites returns the sites that share c and are linked to this one directly, or
 // through sites that cannot relay it. It searches once per CheckInterval, and when c.sites has changed.
-func (s *Scheduler) listNearestSites(c *content) []*siteContent {
+func (s *Scheduler) listNearestSites(c *content) []*groupContent {
 	if len(s.Fleet.ListSiteLinks()) == 0 {
 		return c.sites
 	}
@@ -49,19 +49,19 @@ func (s *Scheduler) listNearestSites(c *content) []*siteContent {
 
 type nearestCache struct {
 	searchedAt          time.Time
-	candidates, nearest []*siteContent
+	candidates, nearest []*groupContent
 }
 
-func (s *Scheduler) searchNearestSites(c *content) []*siteContent {
+func (s *Scheduler) searchNearestSites(c *content) []*groupContent {
 	canRelay := func(name string) bool {
 		return !c.isSiteBypassed(name) &&
-			slices.ContainsFunc(s.remoteSites, func(site *remoteSite) bool { return site.siteName == name && s.canGroupRelay(c, site) })
+			slices.ContainsFunc(s.remoteGroups, func(site *remoteGroup) bool { return site.siteName == name && s.canGroupRelay(c, site) })
 	}
 	isLinked := func(name string) bool { return name == s.Self.Site || s.Fleet.AreLinked(s.Self.Site, name) }
 	throughRelays := s.searchSites(canRelay)
 	throughOthers := s.searchSites(func(name string) bool { return !canRelay(name) })
 	// A route around a cut link crosses the relays, so a site behind them is never nearest.
-	return s.selectBypassingSites(c, slices.DeleteFunc(slices.Clone(c.sites), func(state *siteContent) bool {
+	return s.selectBypassingSites(c, slices.DeleteFunc(slices.Clone(c.sites), func(state *groupContent) bool {
 		name := state.site.siteName
 		return !isLinked(name) && (throughOthers[name] == "" || throughRelays[name] != "")
 	}))

@@ -71,8 +71,8 @@ type Scheduler struct {
 	groupName    string
 	members      map[string]*member
 	racks        []*rack
-	remoteSites  []*remoteSite
-	sitesByRack  map[topology.Location]*remoteSite
+	remoteGroups []*remoteGroup
+	groupsByRack map[topology.Location]*remoteGroup
 	contents     []*content // in order of arrival
 	contentsByID map[uint64]*content
 	transfers    transferList
@@ -108,7 +108,7 @@ func New(now time.Time, config Config) *Scheduler {
 func (s *Scheduler) SetFleet(now time.Time, fleet *topology.Fleet) {
 	s.now, s.checkAt, s.Fleet = now, now, fleet
 	s.rebuildRacks()
-	s.rebuildRemoteSites()
+	s.rebuildRemoteGroups()
 	s.applyCaps()
 }
 
@@ -117,7 +117,7 @@ func (s *Scheduler) HandleDisconnect(now time.Time, peer string) {
 	s.now = now
 	if m := s.members[peer]; m != nil {
 		s.disconnectMember(m)
-	} else if site := s.findRemoteSite(peer); site != nil && site.scheduler == peer {
+	} else if site := s.findRemoteGroup(peer); site != nil && site.scheduler == peer {
 		s.resetSession(site, "")
 	}
 }
@@ -128,7 +128,7 @@ func (s *Scheduler) ExtendDeadlines(stall time.Duration) {
 	for _, m := range s.members {
 		m.silentAt = m.silentAt.Add(stall)
 	}
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		site.silentAt = site.silentAt.Add(stall)
 	}
 	for t := range s.transfers.iterateAll() {
@@ -156,7 +156,7 @@ func (s *Scheduler) Advance(now time.Time, timeout time.Duration) []Envelope {
 	if isCheckDue {
 		s.checkMembers()
 		s.applyCaps()
-		s.checkRemoteSites()
+		s.checkRemoteGroups()
 		s.checkTransfers()
 		s.checkContents()
 		s.appointStandbys()

@@ -77,21 +77,21 @@ func (m *relayMonitor) checkGain(current progressSample) {
 
 // startRelayTrial bypasses relay if this site has exhausted it, and a site beyond it is far ahead.
 // The sites in between may be as slow as relay, so they are bypassed too.
-func (c *content) startRelayTrial(relay *siteContent, start, current progressSample) {
+func (c *content) startRelayTrial(relay *groupContent, start, current progressSample) {
 	m := &relay.relayMonitor
 	// A relay without any progress may be cut off, which the stallDetector handles.
 	relayRate, _ := start.computeRates(current)
 	if !relay.mayBeSlow() || relayRate <= 0 || (retrialFactor*relayRate > m.clearedRate && current.relayCount < retrialFactor*m.clearedCount) {
 		return
 	}
-	countLead := func(state *siteContent) float64 {
+	countLead := func(state *groupContent) float64 {
 		return float64(state.Pieces.DifferenceCardinality(c.advertised.Pieces))
 	}
 	minLeadCount := max(minLeadFactor*max(countLead(relay), current.relayCount-start.relayCount), minLeadPieceCount)
-	beyond := slices.DeleteFunc(slices.Clone(c.sites), func(state *siteContent) bool {
+	beyond := slices.DeleteFunc(slices.Clone(c.sites), func(state *groupContent) bool {
 		return state.isNearest || state.site.siteName == relay.site.siteName || state.site.getFirstHopName() != relay.site.getFirstHopName()
 	})
-	if m.isBypassed = slices.ContainsFunc(beyond, func(state *siteContent) bool { return countLead(state) >= minLeadCount }); m.isBypassed {
+	if m.isBypassed = slices.ContainsFunc(beyond, func(state *groupContent) bool { return countLead(state) >= minLeadCount }); m.isBypassed {
 		c.nearestCache = nearestCache{}
 		for _, state := range beyond {
 			state.relayMonitor.isBypassed = state.site.isWholeSite() && state.mayBeSlow() && countLead(state) < minLeadCount
@@ -99,12 +99,12 @@ func (c *content) startRelayTrial(relay *siteContent, start, current progressSam
 	}
 }
 
-func (state *siteContent) mayBeSlow() bool {
+func (state *groupContent) mayBeSlow() bool {
 	return state.IsDownloading && !state.site.hasSpareCapacity
 }
 
 // getFirstHopName returns the linked site through which a shortest route reaches site, which may be its own.
-func (site *remoteSite) getFirstHopName() string {
+func (site *remoteGroup) getFirstHopName() string {
 	if site.firstHop != nil {
 		return site.firstHop.siteName
 	}
@@ -113,13 +113,13 @@ func (site *remoteSite) getFirstHopName() string {
 
 // isSiteBypassed reports whether the site called name is too slow to relay c.
 func (c *content) isSiteBypassed(name string) bool {
-	return slices.ContainsFunc(c.sites, func(state *siteContent) bool { return state.relayMonitor.isBypassed && state.site.siteName == name })
+	return slices.ContainsFunc(c.sites, func(state *groupContent) bool { return state.relayMonitor.isBypassed && state.site.siteName == name })
 }
 
 // listBypassedContents returns the contents that this site has imported through site.
-func (s *Scheduler) listBypassedContents(site *remoteSite) (ids []uint64) {
+func (s *Scheduler) listBypassedContents(site *remoteGroup) (ids []uint64) {
 	for _, c := range s.contents {
-		if state := c.findSite(site); state != nil && state.IsDownloading && slices.ContainsFunc(c.sites, func(other *siteContent) bool {
+		if state := c.findGroup(site); state != nil && state.IsDownloading && slices.ContainsFunc(c.sites, func(other *groupContent) bool {
 			return other.relayMonitor.isConfirmed && other.site.siteName == site.siteName
 		}) {
 			ids = append(ids, c.id)
@@ -130,7 +130,7 @@ func (s *Scheduler) listBypassedContents(site *remoteSite) (ids []uint64) {
 
 // selectBypassingSites reduces nearest to this site and those that have imported c through it, if any of them is ahead.
 // Their pieces have already crossed the links from the other sites.
-func (s *Scheduler) selectBypassingSites(c *content, nearest []*siteContent) []*siteContent {
+func (s *Scheduler) selectBypassingSites(c *content, nearest []*groupContent) []*groupContent {
 	var names []string
 	for _, state := range nearest {
 		isAhead := func() bool { return !state.isPartner() || !c.advertised.Pieces.IsSuperSet(state.Pieces) }
@@ -138,7 +138,7 @@ func (s *Scheduler) selectBypassingSites(c *content, nearest []*siteContent) []*
 			names = append(names, state.site.siteName)
 		}
 	}
-	return slices.DeleteFunc(nearest, func(state *siteContent) bool {
+	return slices.DeleteFunc(nearest, func(state *groupContent) bool {
 		return len(names) > 0 && !s.isSibling(state.site) && !slices.Contains(names, state.site.siteName)
 	})
 }

@@ -188,7 +188,7 @@ func (p *pass) getPiecesAboveRank(r *receiver, baseRank int) *bitset.BitSet {
 			}
 		}
 	}
-	isRemote := slices.ContainsFunc(p.sites, func(state *siteContent) bool { return &state.receiver == r })
+	isRemote := slices.ContainsFunc(p.sites, func(state *groupContent) bool { return &state.receiver == r })
 	for _, state := range p.sites {
 		if state.BaseRank > baseRank && (slices.Contains(r.SourceSites, state.site.name) || (!isRemote && state.isNearest)) {
 			pieces.InPlaceUnion(state.Pieces)

@@ -36,8 +36,8 @@ func (s *Scheduler) listAvailableContents(m *member) (ids []uint64) {
 }
 
 // isSeedExhausted reports whether this site has a seed, but no piece that site needs. An origin may be incomplete.
-func (c *content) isSeedExhausted(site *remoteSite) bool {
-	remote := c.findSite(site)
+func (c *content) isSeedExhausted(site *remoteGroup) bool {
+	remote := c.findGroup(site)
 	return c.advertised.HasSeed && remote != nil && !remote.Pieces.All() && !slices.ContainsFunc(c.racks, func(state *rackContent) bool {
 		return slices.ContainsFunc(state.sources, func(source holder) bool { return !remote.Pieces.IsSuperSet(source.Pieces) })
 	})
@@ -64,7 +64,7 @@ func (s *Scheduler) hasWorkingSupplier(c *content, h holder) bool {
 		}
 		return !failedAt.After(succeededAt)
 	}
-	return slices.ContainsFunc(c.sites, func(remote *siteContent) bool {
+	return slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
 		// The site does not need a piece that another of its racks is importing.
 		hasUsefulSeed := remote.HasSeed && (!remote.IsSeedExhausted || h.lacksAnyOf(c.advertised.Pieces))
 		return isWorking(supplier{site: remote.site}) && (hasUsefulSeed || h.lacksAnyOf(remote.Pieces))

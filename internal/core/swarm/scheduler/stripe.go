@@ -27,7 +27,7 @@ func findStripeParent(stripe, index, groupCount int) int {
 }
 
 // assignStripes makes state a source, and lets it supply stripes.
-func (state *siteContent) assignStripes(stripes uint8) {
+func (state *groupContent) assignStripes(stripes uint8) {
 	if !state.isNearest {
 		state.isNearest, state.otherStripes = true, allStripes
 	}
@@ -36,21 +36,21 @@ func (state *siteContent) assignStripes(stripes uint8) {
 
 // chooseParents selects the parent of each stripe among siblings, which are in name order.
 // The next group is a source too, so a piece reaches every group from any holder.
-func (s *Scheduler) chooseParents(c *content, siblings []*siteContent) {
+func (s *Scheduler) chooseParents(c *content, siblings []*groupContent) {
 	findOwnIndex := func() int {
-		index, _ := slices.BinarySearchFunc(siblings, s.groupName, func(state *siteContent, name string) int { return cmp.Compare(state.site.name, name) })
+		index, _ := slices.BinarySearchFunc(siblings, s.groupName, func(state *groupContent, name string) int { return cmp.Compare(state.site.name, name) })
 		return index
 	}
 	siblings[findOwnIndex()%len(siblings)].assignStripes(0)
 	if c.entryGroup == nil {
 		// It is the last to download, if another group is complete.
-		if complete := slices.DeleteFunc(siblings, func(state *siteContent) bool { return state.IsDownloading }); len(complete) > 0 {
+		if complete := slices.DeleteFunc(siblings, func(state *groupContent) bool { return state.IsDownloading }); len(complete) > 0 {
 			s.chooseExporters(c, complete)
 		}
 		return
 	}
 	// The groups without a delta base are slower, and form their own trees.
-	siblings = slices.DeleteFunc(siblings, func(state *siteContent) bool {
+	siblings = slices.DeleteFunc(siblings, func(state *groupContent) bool {
 		return state == c.entryGroup || (state.IsDownloading && hasBase(state.Holding) != hasBase(&c.advertised))
 	})
 	ownIndex := findOwnIndex()
@@ -65,12 +65,12 @@ func (s *Scheduler) chooseParents(c *content, siblings []*siteContent) {
 }
 
 // chooseExporters divides the stripes among a few of groups, which are in name order, so that none exports much more than one copy.
-func (s *Scheduler) chooseExporters(c *content, groups []*siteContent) {
+func (s *Scheduler) chooseExporters(c *content, groups []*groupContent) {
 	// A long link starts faster with few connections, so one group is added after each step of the download.
 	const maxExporterCount, stepCount = 4, 12
 	exporterCount := min(1+int(stepCount*c.covered.Count()/c.pieceCount), maxExporterCount)
 	// No other group can relieve the one with the seed.
-	if index := slices.IndexFunc(groups, func(state *siteContent) bool { return state.HasSeed }); index >= 0 && len(groups) > 2 {
+	if index := slices.IndexFunc(groups, func(state *groupContent) bool { return state.HasSeed }); index >= 0 && len(groups) > 2 {
 		groups = slices.Delete(groups, index, index+1)
 	}
 	firstIndex := int(ComputeRank(s.groupName) >> 33)
@@ -81,7 +81,7 @@ func (s *Scheduler) chooseExporters(c *content, groups []*siteContent) {
 
 // isReservedSeed reports whether source has the seed, and needs all its rate for the other racks of this group.
 // The trees start at those racks, and would not return a piece that the seed had sent to sibling.
-func (p *pass) isReservedSeed(source *rackContent, sibling *siteContent) bool {
+func (p *pass) isReservedSeed(source *rackContent, sibling *groupContent) bool {
 	const minSpareRateGain, minRelayCount, maxFreeShare = 1.5, 3, 0.25
 	if !source.hasUnreplicatedPieces || !sibling.isSibling || source.rack.computeExportLoad() < p.Tuning.IdleQuotaShare || p.needsTrial(source, &sibling.receiver) {
 		return false
@@ -128,7 +128,7 @@ func countMissingByStripe(pieces *bitset.BitSet) (counts [stripeCount]int) {
 
 // checkStripes finds the stripes of c that lag the others, so their trees have a slow or failed group.
 func (s *Scheduler) checkStripes(c *content) {
-	if c.lateStripes, c.missingStripes = 0, 0; !slices.ContainsFunc(c.sites, func(state *siteContent) bool { return state.otherStripes != 0 }) {
+	if c.lateStripes, c.missingStripes = 0, 0; !slices.ContainsFunc(c.sites, func(state *groupContent) bool { return state.otherStripes != 0 }) {
 		return
 	}
 	maxLag := 0
@@ -162,7 +162,7 @@ func (s *Scheduler) checkStripes(c *content) {
 }
 
 // compareStripes orders the offers of two groups behind one site link, so that no stripe becomes late.
-func (c *content) compareStripes(a *siteContent, pieceOfA uint, b *siteContent, pieceOfB uint) int {
+func (c *content) compareStripes(a *groupContent, pieceOfA uint, b *groupContent, pieceOfB uint) int {
 	if a == b || a.site.link != b.site.link {
 		return 0
 	}
@@ -170,7 +170,7 @@ func (c *content) compareStripes(a *siteContent, pieceOfA uint, b *siteContent, 
 }
 
 // getDeferredStripes returns the stripes that source should leave to other groups.
-func (c *content) getDeferredStripes(source *siteContent) uint8 {
+func (c *content) getDeferredStripes(source *groupContent) uint8 {
 	if source == c.entryGroup {
 		return source.otherStripes &^ c.missingStripes
 	}

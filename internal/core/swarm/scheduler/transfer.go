@@ -15,10 +15,10 @@ type transfer struct {
 	receiver   *receiver
 	piece      uint
 	sourceName string
-	source     *member     // nil if the source is in another site
-	importer   *member     // nil for an offer
-	site       *remoteSite // the other site, or nil
-	path       *path       // nil for an offer
+	source     *member      // nil if the source is in another site
+	importer   *member      // nil for an offer
+	site       *remoteGroup // the other site, or nil
+	path       *path        // nil for an offer
 	// hasCloserHolder is set if a holder of a closer delta base than the source's has the piece too.
 	hasCloserHolder bool
 	wasNewToSite    bool // when the lease started
@@ -92,7 +92,7 @@ func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
 		if state := c.findRack(m.rack); state != nil && !state.pending.Test(piece) {
 			t := &transfer{
 				content: c, receiver: &state.receiver, piece: piece, importer: m,
-				sourceName: lease.GetSource(), source: s.members[lease.GetSource()], site: s.findRemoteSite(lease.GetSource()),
+				sourceName: lease.GetSource(), source: s.members[lease.GetSource()], site: s.findRemoteGroup(lease.GetSource()),
 			}
 			if s.startTransfer(t); t.hasSuspectedEnd() {
 				s.markLate(t, swarmpb.Status_STATUS_DECLINED)
@@ -102,19 +102,19 @@ func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
 }
 
 // findTransfer returns the transfer of piece into the rack of importer or, if that is nil, into site.
-func (c *content) findTransfer(piece uint, importer *member, site *remoteSite) *transfer {
+func (c *content) findTransfer(piece uint, importer *member, site *remoteGroup) *transfer {
 	if importer != nil {
 		if state := c.findRack(importer.rack); state != nil {
 			return state.transfers[piece]
 		}
-	} else if state := c.findSite(site); state != nil {
+	} else if state := c.findGroup(site); state != nil {
 		return state.transfers[piece]
 	}
 	return nil
 }
 
 // handleResult ends the transfer that result names, if it is a lease of importer or, with a nil importer, an offer to site.
-func (s *Scheduler) handleResult(result *swarmpb.Result, importer *member, site *remoteSite) {
+func (s *Scheduler) handleResult(result *swarmpb.Result, importer *member, site *remoteGroup) {
 	lease := result.GetLease()
 	var t *transfer
 	if c := s.contentsByID[lease.GetContent()]; c != nil {
@@ -178,7 +178,7 @@ func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Du
 	c.bypass.recordImport(s.now, t.startedAt, c.classifyImport(t))
 	c.findRack(r).recordImporter(s.now, t)
 	s.recordEntry(c, t.site)
-	remote := c.findSite(t.site)
+	remote := c.findGroup(t.site)
 	c.recordProgress(s.now.Add(latency), (remote != nil && remote.isNearest) || (t.source != nil && t.source.IsOrigin))
 	baseLatency := &r.baseLatency
 	if t.site != nil {

@@ -18,7 +18,7 @@ func (s *Scheduler) sharesLinkCaps() bool {
 
 // listImportSources returns the sites from which this one is importing, if the others need to know.
 func (s *Scheduler) listImportSources() (names []string) {
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		if s.sharesLinkCaps() && site.siteName != s.Self.Site && (site.link.transferCount > 0 || s.now.Sub(site.link.pacedUntil) < importHoldTime) {
 			names = append(names, site.name)
 		}
@@ -28,7 +28,7 @@ func (s *Scheduler) listImportSources() (names []string) {
 
 // listImporters returns the sites that say that they are importing from this one.
 func (s *Scheduler) listImporters() (names []string) {
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		if slices.Contains(site.importSources, s.Self.Site) {
 			names = append(names, site.name)
 		}
@@ -39,9 +39,9 @@ func (s *Scheduler) listImporters() (names []string) {
 // divideLinkCaps gives this site an equal share of the cap of each link that its imports cross.
 func (s *Scheduler) divideLinkCaps() {
 	importerCounts := map[directedLink]int{}
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		var sources []string
-		for _, exporter := range s.remoteSites {
+		for _, exporter := range s.remoteGroups {
 			if slices.Contains(site.importSources, exporter.name) || slices.Contains(exporter.importers, site.name) {
 				sources = append(sources, exporter.siteName)
 			}
@@ -50,7 +50,7 @@ func (s *Scheduler) divideLinkCaps() {
 			importerCounts[link]++
 		}
 	}
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		site.link.otherImporterCount = 0
 		for link := range s.collectRouteLinks(s.Self.Site, site.siteName) {
 			site.link.otherImporterCount = max(site.link.otherImporterCount, importerCounts[link])

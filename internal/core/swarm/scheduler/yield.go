@@ -33,7 +33,7 @@ func (s *Scheduler) ListYieldingLinks() []YieldingLink {
 	for _, r := range s.racks {
 		addIfYielding(&r.ingress, YieldingLink{Rack: r.Rack})
 	}
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		if !site.sharesLink && !s.isSibling(site) {
 			addIfYielding(site.link, YieldingLink{FromSite: site.siteName})
 		}

@@ -12,8 +12,8 @@ import (
 // queryRackCount is how many racks of a site are asked for its scheduler at a time.
 const queryRackCount = 3
 
-// A remoteSite is another group, of this site or another, represented by its scheduler.
-type remoteSite struct {
+// A remoteGroup is another group, of this site or another, represented by its scheduler.
+type remoteGroup struct {
 	name        string // of the Group
 	siteName    string
 	racks       []topology.Location
@@ -21,7 +21,7 @@ type remoteSite struct {
 	sharesLink  bool          // link belongs to an earlier group
 	baseLatency time.Duration // lowest of a transfer from it
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
-	firstHop                 *remoteSite
+	firstHop                 *remoteGroup
 	importSources, importers []string // according to its latest update
 	bypassedContents         []uint64 // likewise
 	hasSpareCapacity         bool     // likewise
@@ -47,11 +47,11 @@ type advertisement struct {
 	version int
 }
 
-// A siteContent is a remote site's state for one content.
-type siteContent struct {
+// A groupContent is a remote group's state for one content.
+type groupContent struct {
 	receiver
 
-	site               *remoteSite
+	site               *remoteGroup
 	relayMonitor       relayMonitor
 	waitingCount       int            // offers to it that it has not accepted; computed in each pass
 	offers             []waitingOffer // from it
@@ -64,46 +64,46 @@ type siteContent struct {
 }
 
 // isSuspended reports whether the site neither has nor downloads the whole content.
-func (state *siteContent) isSuspended() bool {
+func (state *groupContent) isSuspended() bool {
 	return !state.IsDownloading && !state.HasSeed && !state.Pieces.All()
 }
 
-func (c *content) findSite(site *remoteSite) *siteContent { return c.statesBySite[site] }
+func (c *content) findGroup(site *remoteGroup) *groupContent { return c.statesByGroup[site] }
 
-// linkSiteContent makes c.sites agree with site's inventory.
-func (s *Scheduler) linkSiteContent(site *remoteSite, c *content) {
+// linkGroupContent makes c.sites agree with site's inventory.
+func (s *Scheduler) linkGroupContent(site *remoteGroup, c *content) {
 	c.isChanged, s.needsPass = true, true
-	switch holding, state := site.inventory.FindHolding(c.id, c.pieceCount), c.findSite(site); {
+	switch holding, state := site.inventory.FindHolding(c.id, c.pieceCount), c.findGroup(site); {
 	case holding != nil && state != nil:
 		state.Holding = holding
 	case holding != nil:
-		state = &siteContent{receiver: newReceiver(c, holding), site: site}
+		state = &groupContent{receiver: newReceiver(c, holding), site: site}
 		state.isSibling = s.isSibling(site)
-		c.sites, c.statesBySite[site] = append(c.sites, state), state
+		c.sites, c.statesByGroup[site] = append(c.sites, state), state
 	case state != nil:
 		s.cancelTransfers(func(t *transfer) bool { return t.receiver == &state.receiver })
-		c.sites = slices.DeleteFunc(c.sites, func(other *siteContent) bool { return other == state })
-		delete(c.statesBySite, site)
+		c.sites = slices.DeleteFunc(c.sites, func(other *groupContent) bool { return other == state })
+		delete(c.statesByGroup, site)
 	}
 }
 
-func (s *Scheduler) rebuildRemoteSites() {
-	previous := s.remoteSites
-	s.remoteSites, s.sitesByRack = nil, map[topology.Location]*remoteSite{}
+func (s *Scheduler) rebuildRemoteGroups() {
+	previous := s.remoteGroups
+	s.remoteGroups, s.groupsByRack = nil, map[topology.Location]*remoteGroup{}
 	for _, siteName := range s.Fleet.ListSites() {
 		for _, group := range ListGroups(s.Fleet, siteName, s.Tuning.MaxGroupRackCount) {
 			if group.Name == s.Self.Site || slices.Contains(group.Racks, s.Self.Location) {
 				s.groupName = group.Name
 				continue
 			}
-			site := &remoteSite{name: group.Name, siteName: siteName, connectedAt: s.now, link: new(s.newWindow(initialRackCount, s.Tuning.PathGain))}
-			if index := slices.IndexFunc(previous, func(other *remoteSite) bool { return other.name == group.Name }); index >= 0 {
+			site := &remoteGroup{name: group.Name, siteName: siteName, connectedAt: s.now, link: new(s.newWindow(initialRackCount, s.Tuning.PathGain))}
+			if index := slices.IndexFunc(previous, func(other *remoteGroup) bool { return other.name == group.Name }); index >= 0 {
 				site = previous[index]
 				previous = slices.Delete(previous, index, index+1)
 			}
-			site.racks, s.remoteSites = group.Racks, append(s.remoteSites, site)
+			site.racks, s.remoteGroups = group.Racks, append(s.remoteGroups, site)
 			for _, location := range group.Racks {
-				s.sitesByRack[location] = site
+				s.groupsByRack[location] = site
 			}
 		}
 	}
@@ -111,20 +111,20 @@ func (s *Scheduler) rebuildRemoteSites() {
 		s.resetSession(site, "")
 	}
 	firstHops := s.searchSites(func(string) bool { return true })
-	for _, site := range s.remoteSites {
-		first := s.findSiteByName(site.siteName)
+	for _, site := range s.remoteGroups {
+		first := s.findFirstGroup(site.siteName)
 		if site.sharesLink = site != first && !s.isSibling(site); site.sharesLink {
 			site.link = first.link
 		}
 		site.firstHop = nil
 		if name := firstHops[site.siteName]; name != site.siteName {
-			site.firstHop = s.findSiteByName(name)
+			site.firstHop = s.findFirstGroup(name)
 		}
 	}
 }
 
 // listRouteWindows returns the windows of the route from site.
-func (site *remoteSite) listRouteWindows() []*window {
+func (site *remoteGroup) listRouteWindows() []*window {
 	if site.firstHop != nil {
 		return []*window{site.link, site.firstHop.link}
 	}
@@ -132,39 +132,39 @@ func (site *remoteSite) listRouteWindows() []*window {
 }
 
 // countFreeSlots returns how many more transfers the route from site admits.
-func (site *remoteSite) countFreeSlots(now time.Time) int {
+func (site *remoteGroup) countFreeSlots(now time.Time) int {
 	if site.firstHop != nil {
 		return min(site.link.countFreeSlots(now), site.firstHop.link.countFreeSlots(now))
 	}
 	return site.link.countFreeSlots(now)
 }
 
-// findRemoteSite returns nil unless peer is a member of another site.
-func (s *Scheduler) findRemoteSite(peer string) *remoteSite {
+// findRemoteGroup returns nil unless peer is a member of another site.
+func (s *Scheduler) findRemoteGroup(peer string) *remoteGroup {
 	node, _ := s.Fleet.FindMember(peer)
-	return s.sitesByRack[node.Location]
+	return s.groupsByRack[node.Location]
 }
 
-// findSiteByName returns the first remote group of the site called name, or nil.
-func (s *Scheduler) findSiteByName(name string) *remoteSite {
-	if index := slices.IndexFunc(s.remoteSites, func(site *remoteSite) bool { return site.siteName == name }); index >= 0 {
-		return s.remoteSites[index]
+// findFirstGroup returns the first remote group of the site called name, or nil.
+func (s *Scheduler) findFirstGroup(name string) *remoteGroup {
+	if index := slices.IndexFunc(s.remoteGroups, func(site *remoteGroup) bool { return site.siteName == name }); index >= 0 {
+		return s.remoteGroups[index]
 	}
 	return nil
 }
 
 // resetSession voids the offers in both directions and what site has advertised.
 // Leases that are already running continue.
-func (s *Scheduler) resetSession(site *remoteSite, scheduler string) {
+func (s *Scheduler) resetSession(site *remoteGroup, scheduler string) {
 	site.scheduler, site.inventory, site.update = scheduler, pieceset.Inventory{}, nil
 	site.importSources, site.importers, site.bypassedContents = nil, nil, nil
 	for _, c := range s.contents {
-		s.linkSiteContent(site, c)
+		s.linkGroupContent(site, c)
 	}
 }
 
 // sendSnapshot starts a session with site's scheduler.
-func (s *Scheduler) sendSnapshot(site *remoteSite, needsSnapshot bool) {
+func (s *Scheduler) sendSnapshot(site *remoteGroup, needsSnapshot bool) {
 	site.advertised, s.needsPass = map[uint64]*advertisement{}, true
 	site.update = &swarmpb.SiteUpdate{Have: &swarmpb.Have{IsSnapshot: true}, NeedsSnapshot: needsSnapshot}
 }
@@ -172,8 +172,8 @@ func (s *Scheduler) sendSnapshot(site *remoteSite, needsSnapshot bool) {
 // HandleRedirect contacts the scheduler that peer, in another site, follows.
 func (s *Scheduler) HandleRedirect(now time.Time, peer, scheduler string) {
 	s.now = now
-	site := s.findRemoteSite(peer)
-	if site == nil || s.findRemoteSite(scheduler) != site || scheduler == site.scheduler || (site.inventory.HasSnapshot() && peer != site.scheduler) {
+	site := s.findRemoteGroup(peer)
+	if site == nil || s.findRemoteGroup(scheduler) != site || scheduler == site.scheduler || (site.inventory.HasSnapshot() && peer != site.scheduler) {
 		return
 	}
 	s.resetSession(site, scheduler)
@@ -184,7 +184,7 @@ func (s *Scheduler) HandleRedirect(now time.Time, peer, scheduler string) {
 // HandleSiteUpdate applies a message from another site's scheduler.
 func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb.SiteUpdate) {
 	s.now = now
-	site := s.findRemoteSite(peer)
+	site := s.findRemoteGroup(peer)
 	switch {
 	case site == nil:
 		return
@@ -200,13 +200,13 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 		return
 	}
 	site.silentAt = now.Add(DecodeDuration(update.GetTimeoutMs(), 3*s.Tuning.IdleInterval))
-	site.importSources = update.GetImportSources()[:min(len(update.GetImportSources()), len(s.remoteSites))]
-	site.importers = update.GetImporters()[:min(len(update.GetImporters()), len(s.remoteSites))]
+	site.importSources = update.GetImportSources()[:min(len(update.GetImportSources()), len(s.remoteGroups))]
+	site.importers = update.GetImporters()[:min(len(update.GetImporters()), len(s.remoteGroups))]
 	site.bypassedContents = update.GetBypassedContents()[:min(len(update.GetBypassedContents()), len(s.contents))]
 	site.hasSpareCapacity = update.GetHasSpareCapacity()
 	for _, entry := range site.inventory.ApplyHave(update.GetHave()) {
 		if c := s.contentsByID[entry.GetContent()]; c != nil {
-			s.linkSiteContent(site, c)
+			s.linkGroupContent(site, c)
 		}
 	}
 	for _, result := range update.GetResults() {
@@ -219,11 +219,11 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 	}
 }
 
-func (s *Scheduler) checkRemoteSites() {
-	if !slices.ContainsFunc(s.remoteSites, func(site *remoteSite) bool { return site.inventory.HasSnapshot() }) {
+func (s *Scheduler) checkRemoteGroups() {
+	if !slices.ContainsFunc(s.remoteGroups, func(site *remoteGroup) bool { return site.inventory.HasSnapshot() }) {
 		s.isolatedAt = s.now
 	}
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		if site.inventory.HasSnapshot() {
 			site.connectedAt = s.now
 		}
@@ -238,7 +238,7 @@ func (s *Scheduler) checkRemoteSites() {
 
 // queryScheduler asks one member in each of a few racks of site for its
 // scheduler, and different members each time.
-func (s *Scheduler) queryScheduler(site *remoteSite) {
+func (s *Scheduler) queryScheduler(site *remoteGroup) {
 	racks := site.racks
 	for offset := range min(len(racks), queryRackCount) {
 		members := s.Fleet.ListRackMembers(racks[(site.queryCount+offset)%len(racks)])
@@ -250,14 +250,14 @@ func (s *Scheduler) queryScheduler(site *remoteSite) {
 }
 
 // getUpdate returns the message that site gets as soon as its pacer allows.
-func (site *remoteSite) getUpdate() *swarmpb.SiteUpdate {
+func (site *remoteGroup) getUpdate() *swarmpb.SiteUpdate {
 	if site.update == nil {
 		site.update = &swarmpb.SiteUpdate{}
 	}
 	return site.update
 }
 
-func (site *remoteSite) addHoldings(entry *swarmpb.Holdings) {
+func (site *remoteGroup) addHoldings(entry *swarmpb.Holdings) {
 	update := site.getUpdate()
 	if update.Have == nil {
 		update.Have = &swarmpb.Have{}
@@ -265,7 +265,7 @@ func (site *remoteSite) addHoldings(entry *swarmpb.Holdings) {
 	update.Have.Holdings = append(update.Have.Holdings, entry)
 }
 
-func (site *remoteSite) addResult(result *swarmpb.Result) {
+func (site *remoteGroup) addResult(result *swarmpb.Result) {
 	if site.inventory.HasSnapshot() {
 		update := site.getUpdate()
 		update.Results = append(update.Results, result)
@@ -273,7 +273,7 @@ func (site *remoteSite) addResult(result *swarmpb.Result) {
 }
 
 // withdrawContent tells site that no member shares c any more.
-func (site *remoteSite) withdrawContent(c *content) {
+func (site *remoteGroup) withdrawContent(c *content) {
 	if site.advertised[c.id] != nil && site.scheduler != "" {
 		delete(site.advertised, c.id)
 		site.addHoldings(&swarmpb.Holdings{Content: c.id, IsRemoved: true})
@@ -282,7 +282,7 @@ func (site *remoteSite) withdrawContent(c *content) {
 
 // flushSiteUpdates reports whether an update still waits for its pacer.
 func (s *Scheduler) flushSiteUpdates() (isPending bool) {
-	for _, site := range s.remoteSites {
+	for _, site := range s.remoteGroups {
 		interval := s.Tuning.IdleInterval
 		if s.isActive && (s.sharesLinkCaps() || slices.ContainsFunc(s.contents, func(c *content) bool { return s.needsProgress(c, site) })) {
 			interval = max(s.Tuning.HeartbeatInterval, 3*s.computeBatchInterval())
@@ -311,22 +311,22 @@ func (s *Scheduler) flushSiteUpdates() (isPending bool) {
 }
 
 // getRequestedCount returns the offer limit that site gets for c.
-func (site *remoteSite) getRequestedCount(c *content) int {
-	if state := c.findSite(site); state != nil && c.advertised.IsDownloading {
+func (site *remoteGroup) getRequestedCount(c *content) int {
+	if state := c.findGroup(site); state != nil && c.advertised.IsDownloading {
 		return state.requestedCount
 	}
 	return 0
 }
 
 // needsAdvertisement reports whether a change of c should not wait for the next heartbeat.
-func (site *remoteSite) needsAdvertisement(c *content) bool {
+func (site *remoteGroup) needsAdvertisement(c *content) bool {
 	sent := site.advertised[c.id]
 	return sent == nil || (sent.version != c.version &&
 		(site.getRequestedCount(c) > 2*sent.OfferLimit || sent.KnownCount != c.advertised.KnownCount || sent.IsDownloading != c.advertised.IsDownloading ||
 			sent.EntryStallCount != c.advertised.EntryStallCount))
 }
 
-func (site *remoteSite) advertiseContent(c *content, needsProgress bool) {
+func (site *remoteGroup) advertiseContent(c *content, needsProgress bool) {
 	sent := site.advertised[c.id]
 	if sent != nil && sent.version == c.version {
 		return
@@ -337,7 +337,7 @@ func (site *remoteSite) advertiseContent(c *content, needsProgress bool) {
 	}
 	current.OfferLimit, current.IsSeedExhausted = site.getRequestedCount(c), c.isSeedExhausted(site)
 	if current.OfferLimit > 0 {
-		current.DeferredStripes = c.getDeferredStripes(c.findSite(site))
+		current.DeferredStripes = c.getDeferredStripes(c.findGroup(site))
 	}
 	if sent == nil || sent.IsDownloading != current.IsDownloading || sent.BaseRank != current.BaseRank || sent.HasSeed != current.HasSeed ||
 		!slices.Equal(sent.SourceSites, current.SourceSites) {
