@@ -36,3 +36,44 @@ Control messages therefore wait longer than they really do.
 | Acknowledgements wait in the reverse queue, and that counts as delay | Correct for windows that follow the round trip, and it showed [why those fail](site-scheduler.md#the-data-pendulum) | The product measures one-way delay, so they cost no rate: 1.06 |
 
 The windows are ideal. At 20 Mbit, where a real one is about two packets, the first real windows took 1.43 on a chain for which the simulator gave 1.12 (40 MB).
+
+## Speed
+
+500 racks of 2 servers took five minutes at a scale of 64. A timer cost 1.7 µs, mostly in cache misses, and the product's own code was a third of the time. All times are single runs on a machine with other load.
+
+| Change | Effect |
+|---|---|
+| Reused packets instead of closures, and shards on 6 cores | 125 racks of 4: from 81 to 39 s, at the same CPU time. 500 racks of 2: 92 s, with 312 CPU seconds |
+| Reading each interval's packets ahead, and huge pages | 500 racks of 2: 65 s, with 201 CPU seconds. Huge pages alone save a fifth on one core |
+
+The shards of a site exchange packets every 0.5 ms, and sites once per shortest link delay. With 125 racks, shards gave 1.555 floors and one goroutine 1.512. Small fleets kept their exact results.
+
+The product's code is now 60 to 80% of the time, and a full target still takes 40 CPU minutes, since schedulers run a pass every few milliseconds whatever the scale. The slowest sites finish on one core.
+
+**Wrong guesses.** Shards alone gained nothing for 20 GB to 125 racks: packets that move between cores cost what the cores saved. Larger segments for scaled pieces were meant to halve the timers, and left 185,000 per rack.
+A fluid model of the data was not built: it would leave the product's share, and change the judge together with what it judges.
+
+## The bias of scaled pieces
+
+At a scale of 64, 32 racks of 2 to 40 servers took 1.50 floors, against 1.12 at a scale of 4. The loss was in the steady rate, and not at the start or the end.
+Eight requests of 64 MiB filled the queue of each port, and the imports yielded to it.
+
+| Option, at a scale of 64 | Floors |
+|---|---|
+| Four requests instead of eight | 1.48 |
+| Queue budgets three or nine times as large | 1.32, 1.26 |
+| **8 MiB of each request in flight**, so 64 MiB as in a real node | 1.25 |
+| 4 MiB of each | 1.29 |
+
+The product had the same fault with real pieces of 4 MiB, of which it requested 64. `MaxRequestedBytes` brings 60 GB to 16 racks from 1.184 to 1.092 floors (simulated, unscaled).
+
+## The generated target
+
+[The manual](../docs/simulator.md#results) has the figures. `target/1` ran at commit `68d60877`, before the last changes to late racks and slow servers. The small networks ran at `8fb675a2`.
+
+The judge integrates the rate of each server's widest path over time. "Cut-off sites may add the outage" would be too strict where a cut leaves a slower path, and the integral equals that rule where it leaves none.
+
+Three of six new small networks miss the limits. In `small/611` every server of a transit site is dead or at 1% of its rate, and the site behind it takes 2.86 bounds; at a scale of 32 its bypass needs 15 s to start.
+In `small/407` three of the five servers beside the origin are faulty. In `small/305` two of a transit site's three racks are. These causes were not traced further.
+
+A long link costs 2.5 s at its start, and each further one 0.5 s (120 ms, unscaled). Initial windows 16 times as large, a longer offer lead and a faster rate average saved at most 0.1 s, so handshakes and slow start are the likely cause.

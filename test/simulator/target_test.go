@@ -3,11 +3,13 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -37,4 +39,14 @@ func TestSmallGeneratedTargetMeetsItsLimits(t *testing.T) {
 	t.Log(measurements[0].Worst)
 	require.NoError(t, measurements[0].Worst.CheckTarget())
 	require.Positive(t, measurements[0].Worst.LatePathBounds.Value)
+}
+
+func TestSiteThatLosesMostServersMeetsTheTarget(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Load("target/small/407", "") // 3 of the 5 servers beside the origin are faulty
+	require.NoError(t, err)
+	measurements, err := Run(description, Options{Seed: 1, PieceScale: 32})
+	require.NoError(t, err)
+	actual := measurements[0].Worst.PathBounds
+	knownissue.ExpectFailure(t, fmt.Sprintf("path bounds are %s, expected at most 1.3 at this piece scale", actual), actual.Value > 1.3)
 }
