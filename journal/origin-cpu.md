@@ -25,7 +25,7 @@ The roofline has no second read or encryption, and counts 0.55 for both ends of 
 | Detached payloads in uploads, encrypted straight from the reader's window | 2 GB on loopback. Origin: 2.76, 2.59, 2.53 to 2.35, 2.42, 2.26 s/GB. `publish`: 3.75, 3.44, 3.41 to 2.60, 2.51, 2.48, but that includes one read fewer of the source, a faster scan and the flat index; its sender's profile fell from 0.93 to 0.69. One pair of `fast-server` showed no difference. | Yes |
 | [CTR for raw pieces](payload-cipher.md) | About 0.2 s/GB in the origin, and 0.15 in `publish` | Yes |
 | [Our own AES-GCM](payload-cipher.md) | 0.2 to 0.5 s/GB in the origin | No |
-| XXH3 instead of GMAC as the tag of a stored piece | From the profile only: 0.35 to 0.06 s/GB | Yes |
+| XXH3 instead of GMAC as the tag of a stored piece | From the profile only: 0.35 to 0.06 s/GB | No: it resists no forgery, which P2 requires. Commit `ce7caedb` holds it. |
 | Eight packs at once instead of four | 2 GB to tmpfs with 4 KiB pages, where allocation is slow: 0.85, 0.97, 0.91 to 0.64, 0.65, 0.57 s. On ext4 none: 0.92, 0.99, 0.98 to 0.90, 1.06, 1.06 s. | Yes |
 | The status is compared at most every 5 ms, not after each piece | It had 0.02 to 0.05 s/GB of the profile. Not timed alone. | Yes |
 | Reads share the store's lock, and small ones make no `os.File` | `BenchmarkConcurrentReads` on four cores: 1.7, 1.8, 2.4 to 1.3, 1.4, 1.3 µs | Yes |

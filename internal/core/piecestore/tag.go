@@ -1,19 +1,28 @@
 package piecestore
 
 import (
-	"math/rand/v2"
-
-	"github.com/zeebo/xxh3"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"sync"
 )
 
-// pieceTag is the 128-bit XXH3 of a verified piece, which reveals later damage at a fraction of the cost of its hash.
-// It is no MAC: whoever can write a pack can also read the origin's credentials, and every receiver checks the hash.
+// pieceTag is the GMAC of a piece under a random key. Neither leaves the process, so
+// equal tags show that bytes are unchanged, at a fraction of the cost of SHA-256.
 type pieceTag [16]byte
 
-// tagSeed, like the tags, never leaves the process.
-var tagSeed = rand.Uint64() //nolint:gosec // See pieceTag.
+var getTagCipher = sync.OnceValue(func() cipher.AEAD {
+	var key [16]byte
+	_, _ = rand.Read(key[:])          // never fails
+	block, _ := aes.NewCipher(key[:]) // fails only for another key size
+	tagCipher, _ := cipher.NewGCM(block)
+	return tagCipher
+})
 
-func computeTag(data []byte) pieceTag { return xxh3.Hash128Seed(data, tagSeed).Bytes() }
+func computeTag(data []byte) pieceTag {
+	var nonce [12]byte
+	return pieceTag(getTagCipher().Seal(nil, nonce[:], nil, data))
+}
 
 // isIntact reports whether data is the piece stored. It hashes only a piece that has no tag yet.
 func (s *Store) isIntact(stored entry, data []byte) bool {
