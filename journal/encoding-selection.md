@@ -37,19 +37,21 @@ Floors, and in parentheses the copies into a rack:
 | Uplink, agent threads | Build | New model | Fine-tune |
 |---|---|---|---|
 | 10 Gbit, 8 | `272002a` | 0.85, 0.87 | 1.00, 1.32 |
-| | Selection, with the other changes of that day | 0.81, 0.79, 0.83, 0.79, 0.81 | 0.56, 0.56, 0.57, 0.65, 0.61 (0.31 to 0.33) |
+| | Selection, with the other changes of that day | 0.81, 0.79, 0.83, 0.79, 0.81, 0.82 | 0.56, 0.56, 0.57, 0.65, 0.61, 0.58 (0.31 to 0.33) |
 | 25 Gbit, 8 | Raw | 1.59 | 1.85 |
 | | Selection | 1.58 | 1.40 (0.31) |
 | 25 Gbit, 2 | Raw | 2.30, 2.21, 2.15 | 2.13, 2.06, 2.09 |
 | | Selection that ignores the link's known rate | 2.08, 1.80 | 2.62 (0.32), 2.48 (0.42) |
 | | Selection | 2.04, 1.88 | 2.57 (0.84), 2.11 (0.82) |
 | 10 Gbit, 2 | Selection; raw cannot be below 1.05 | 0.85 | 1.14 (0.86) |
+| 1 Gbit, 2 | `272002a`, 1 GB | 0.75 | 0.36 (0.301); an adapter 0.47 (0.414) |
+| | Selection, 1.5 GB; the adapter 1 GB | 0.72 | 0.33 (0.302); an adapter 0.45 (0.412) |
 | 100 Mbit, 200 MB | Raw | 1.07 | 1.07 |
 | | `272002a` | 0.721 | 0.339 (0.304) |
 | | Selection, 8 and 2 threads | 0.722, 0.730 | 0.332, 0.335 (0.304) |
 
 The goals of 0.75 and 0.45 floors are missed. With two threads, a dense delta at best equals raw pieces, and one run lost 23%.
-On a quiet AMD Zen 3 with 32 threads, `9932aa7b` took 0.76 and 0.68 floors for 6 GB, against 0.90 and 1.11 for `59e263a`. All processes together used about 12 CPU s/GB there, which alone takes 0.47 floors on those threads (computed).
+On a quiet AMD Zen 3 with 32 threads, `9932aa7b` took 0.76 and 0.68 floors for 6 GB, against 0.90 and 1.11 for `59e263a`. The origin used 5.1 CPU s/GB there, each server 2.3, and `publish` about 2 in another scenario. That alone takes about 0.46 floors on those threads (computed).
 
 ## Decoding once per rack
 
