@@ -47,10 +47,10 @@ A fleet in which two of six agents and the origin ran `59e263a` finished with ev
 | No pacing limit of 17 Gbit | Not measured alone: stripes hid the limit. | Yes |
 | A report after 6 ms instead of 50, once half of a node's leases have finished | `fast-server` passed 2 GB/s after 0.42 s, against 0.45 and 0.63 s: within the noise. That run included the next row. | Yes, since a window doubles only once per report |
 | A receive window of at least 2 ms until the first queue | A wrong guess: in a model, the existing rule also reaches 25 Gbit within 0.1 s. | No |
-| A node with a backlog asks for the newest pieces, and requests renew them in the cache | 3.20 to 3.02 s/GB at 10 Gbit, and 2.29 to 2.27 at 25 Gbit with BLAKE3. Floors fell from 1.76 to 1.62, and from 3.87 to 3.38. | No; worth repeating on an idle machine |
+| A node with a backlog asks for the newest pieces, and requests renew them in the cache | 3.20 to 3.02 s/GB at 10 Gbit, and 2.29 to 2.27 at 25 Gbit with BLAKE3. Floors fell from 1.76 to 1.62, and from 3.87 to 3.38. | [Later, in another form](forwarding.md) |
 | 2 MiB of `TCP_NOTSENT_LOWAT`, or 512 KiB of `SO_RCVLOWAT`, on fast connections | 2.75 to 2.64 and 2.65 s/GB. Both at 25 Gbit: 2.15 to 2.27. | No |
 | No pacing | 2.75 to 2.53 s/GB, as the machine's load fell | No |
-| No mutex around the writes to a file | 2.27 to 2.08 s/GB in `fast-racks`, and 1.94 to 1.81 in `fast-server` | No; worth repeating |
+| No mutex around the writes to a file | 2.27 to 2.08 s/GB in `fast-racks`, and 1.94 to 1.81 in `fast-server` | No; [not confirmed](forwarding.md) |
 
 ## Result
 
@@ -78,7 +78,9 @@ Simultaneous runs of `59e263a` and the new version show no change on slower link
 | `service/peak`, one site, 300 MB: added p99 in ms / upload slowdown / floors of the spare capacity | 14.8 / 1.65 / 1.121 | 15.9 / 1.63 / 1.124 |
 | `fast-racks` at 1 Gbit, 1 GB: floors | 1.282 | 1.257 |
 
-## What remains
+## What remained
+
+See [forwarding.md](forwarding.md) and [ramp-up.md](ramp-up.md) for the work on these.
 
 - **We expected forwarding to hit the cache.** But its 48 MiB last 40 ms at 10 Gbit. On a saturated machine the imports outran the rack by 0.3 to 1 s, and about 60% of the
   uploads in a rack were read, hashed and encrypted again. That is why encrypting once gained less than its 0.5 s/GB.
