@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -58,4 +59,16 @@ func TestOriginInARackSendsEachPieceOnce(t *testing.T) {
 	t.Log(measurements[0])
 	require.Less(t, measurements[0].Floors, 1.2)
 	require.Less(t, measurements[0].OriginEgressCopies, 1.15)
+}
+
+func TestServerThatJoinsASlowRackPeerImportsOneCopy(t *testing.T) {
+	t.Parallel()
+	description, err := scenario.Load("many-racks", "", append([]string{"topology.racks_per_site = 3", "topology.servers_per_rack = 2", `fleet.offline = ["s1-r2-02"]`}, fullRates...)...)
+	require.NoError(t, err)
+	f := testFleet{startSimulation(description, Options{Seed: 1, PieceScale: 8}), t}
+	f.publishVersion("v1")
+	f.runStep(scenario.Step{Action: "set-rate", Share: 0.05, Nodes: []string{"s1-r2-01"}, AfterFloors: 0.4})
+	f.runStep(scenario.Step{Action: "start"})
+	f.waitForServers("s1-r2-01")
+	knownissue.ExpectFailure(t, "the rack imports the pieces of its slow server again, for over 1.15 copies", f.measurements[0].RackIngressCopies > 1.15)
 }
