@@ -23,7 +23,8 @@ The first two also occur at 272002a.
 
 - Repeating an active name through a `--base` with other cuts was refused with a message that blamed the origin. 502b4fe corrects the message.
 - A server has one copy of a rollback release's manifest. If that rots while no other holder is reachable, `rollback` is refused and `pull` times out, although the files are intact.
-- The origin's XXH3 tags narrow [P2](../docs/guarantees.md#p2-a-corrupt-or-forged-piece-is-never-served-onward): unlike GMAC, they are not proof against someone who can write its packs. No forgery was tried. GMAC was restored.
+- The origin's XXH3 tags narrowed [P2](../docs/guarantees.md#p2-a-corrupt-or-forged-piece-is-never-served-onward): they were not proof against someone who can write its packs. No forgery was tried, and be909ab restores GMAC.
+- The single read of a tmpfs source cannot see a write through pages that stay pinned, as for DMA, after their file is unmapped and closed. This was read from the code, not tested.
 
 No fault test of the data path was loosened. `TestSplitSiteWithPortsAtTheUplinkRateIsNearItsFloor` changed its piece scale, and still separates the versions:
 1.265 floors at 272002a and 1.123 now, against a limit of 1.2 (simulated).
