@@ -91,3 +91,5 @@ Commit `627a150a` ran on it once at each rate, with an MTU of 8950. Two earlier 
 
 One core for a rack's four agents, its gateway and the tunnel was a wrong guess. In the first run, the five last racks were on machines that were 77 to 87% busy.
 The second run also showed a fault of the swarm: all racks followed the slow ones at a third to a half of their rate for 20 s, while the origin was nearly idle.
+
+**Second question.** Does the rest of the gap come from the saturated machines? The same cluster with two cores for each rack answers that.
