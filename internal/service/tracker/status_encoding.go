@@ -1,6 +1,9 @@
 package tracker
 
 import (
+	"io"
+
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"rackswarm/internal/format/trackerpb"
@@ -14,6 +17,15 @@ type statusEncoder struct {
 type statusParts struct {
 	member  *trackerpb.Member
 	details *trackerpb.Details
+}
+
+// writeSnapshot writes snapshot with a length prefix. It modifies snapshot.Nodes as encodeParts does.
+func (e *statusEncoder) writeSnapshot(writer io.Writer, snapshot *trackerpb.Snapshot) error {
+	if err := e.encodeParts(snapshot.GetNodes()); err != nil {
+		return err
+	}
+	_, err := protodelim.MarshalTo(writer, snapshot)
+	return err
 }
 
 // encodeParts replaces Member and Details of each of nodes by unknown fields with the same encoding.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/encoding/protodelim"
 
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -35,6 +34,7 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 	baseDigest, _ := hex.DecodeString(request.URL.Query().Get(trackerpb.BaseParameter)) // An invalid one matches no record.
 	base, acceptsPatches := t.ledger.FindByDigest(baseDigest), request.URL.Query().Has(trackerpb.BaseParameter)
 	var sent *record.Record
+	var encoder statusEncoder
 	err = t.repeatOnChange(request.Context(), func() error {
 		if err := controller.SetWriteDeadline(time.Now().Add(statusWriteTimeout)); err != nil {
 			return err
@@ -47,8 +47,7 @@ func (t *Tracker) serveStatusStream(response http.ResponseWriter, request *http.
 			snapshot.Envelope = newest.EncodePatch(cmp.Or(sent, base))
 		}
 		sent = newest
-		_, err := protodelim.MarshalTo(compressor, snapshot)
-		return errors.Join(err, compressor.Flush(), controller.Flush())
+		return errors.Join(encoder.writeSnapshot(compressor, snapshot), compressor.Flush(), controller.Flush())
 	})
 	t.logger.Debug("status stream ended", "error", err)
 }
