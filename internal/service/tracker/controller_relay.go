@@ -89,9 +89,11 @@ func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.Relay
 		return request.GetMembershipDigest() == t.replica.GetDigest() || len(request.GetNameDigests()) > 0 && request.GetNameDigests()[bucketIndex] == digests[bucketIndex]
 	}
 	for _, entry := range t.listEntries() {
-		_, isRequested := slices.BinarySearch(request.GetNodeNames(), entry.GetName())
+		if _, isRequested := slices.BinarySearch(request.GetNodeNames(), entry.GetName()); !isRequested && isKnownToLeader(entry.GetName()) {
+			continue
+		}
 		known := t.nodes[entry.GetName()]
-		if entry.GetIsRemoved() || entry.GetIsOrigin() || known == nil || !known.isReachable(now) || !isRequested && isKnownToLeader(entry.GetName()) {
+		if entry.GetIsRemoved() || entry.GetIsOrigin() || known == nil || !known.isReachable(now) {
 			continue
 		}
 		status := &trackerpb.NodeStatus{

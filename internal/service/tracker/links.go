@@ -46,9 +46,13 @@ type linkCounters struct {
 
 // followRecord keeps counters for exactly the releases of newest, which may be nil.
 func (l *linkCounters) followRecord(newest *record.Record) {
-	if newest == nil || newest == l.followed {
-		return
+	if newest != nil && newest != l.followed {
+		l.replaceReleases(newest)
 	}
+}
+
+// replaceReleases is separate from followRecord because its large frame would grow the stack of every session.
+func (l *linkCounters) replaceReleases(newest *record.Record) {
 	previous := l.releases
 	l.followed, l.releases = newest, nil
 	for _, channel := range newest.State.ListChannelNames() {
@@ -101,7 +105,7 @@ func listCrossedLinks(source, destination topology.Location) []fleetstatus.LinkI
 	if source == destination {
 		return nil
 	}
-	var links []fleetstatus.LinkID
+	links := make([]fleetstatus.LinkID, 0, 3)
 	if !source.IsCore() {
 		links = append(links, fleetstatus.LinkID{Kind: fleetstatus.LinkRackEgress, From: source.String(), To: source.Site})
 	}
@@ -154,13 +158,15 @@ func (l *linkCounters) decode(file *trackerpb.TrackerFile) {
 }
 
 func (t linkTable) addBytes(link fleetstatus.LinkID, count fleetstatus.TrafficCount) {
-	if t[link] == nil {
+	counter := t[link]
+	if counter == nil {
 		if len(t) >= maxLinkCount || len(link.From)+len(link.To) > maxLinkNameSize {
 			return
 		}
-		t[link] = &linkCounter{}
+		counter = &linkCounter{}
+		t[link] = counter
 	}
-	t[link].Add(count)
+	counter.Add(count)
 }
 
 func (t linkTable) encode() []*trackerpb.LinkCounter {

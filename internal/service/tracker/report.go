@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -85,12 +86,19 @@ func (t *Tracker) updateReport(current *session, message *trackerpb.NodeMessage,
 
 // setDetails keeps the rates of the releases that remain.
 func (r *report) setDetails(details *trackerpb.Details) {
+	releases := fleetstatus.ListReleaseDetails(details)
+	hasSameDigest := func(rate releaseRate, release *trackerpb.ReleaseDetails) bool {
+		return rate.digest == string(release.GetManifestDigest())
+	}
+	if r.details = details; slices.EqualFunc(r.rates, releases, hasSameDigest) {
+		return
+	}
 	meters := map[string]rateMeter{}
 	for _, rate := range r.rates {
 		meters[rate.digest] = rate.meter
 	}
-	r.details, r.rates = details, nil
-	for _, release := range fleetstatus.ListReleaseDetails(details) {
+	r.rates = nil
+	for _, release := range releases {
 		digest := string(release.GetManifestDigest())
 		r.rates = append(r.rates, releaseRate{digest: digest, meter: meters[digest]})
 	}
