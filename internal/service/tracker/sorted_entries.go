@@ -17,8 +17,11 @@ func (t *Tracker) listEntries() []*trackerpb.Member {
 	if cache.entriesVersion == t.replica.GetVersion() {
 		return cache.entries
 	}
-	kept := slices.DeleteFunc(slices.Clone(cache.entries), func(entry *trackerpb.Member) bool { return t.replica.FindEntry(entry.GetName()) != entry })
 	changed, merged := t.replica.ListChanges(cache.entriesVersion).GetMembers(), make([]*trackerpb.Member, 0, t.replica.CountEntries())
+	kept := cache.entries
+	if len(kept)+len(changed) != t.replica.CountEntries() { // otherwise every change has added a name
+		kept = slices.DeleteFunc(slices.Clone(kept), func(entry *trackerpb.Member) bool { return t.replica.FindEntry(entry.GetName()) != entry })
+	}
 	slices.SortFunc(changed, compareLocations)
 	for _, entry := range changed {
 		index, isKept := slices.BinarySearchFunc(kept, entry, compareLocations)
