@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
-	"sync"
 
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/tracker"
@@ -19,13 +18,8 @@ const (
 	nodesPerTrackerThread = 2000
 )
 
-// A tracker's default GOGC is trackerGCPercent, and largeFleetGCPercent once it has known largeFleetNodeCount
-// nodes. Each collection scans and shrinks the stacks of all sessions (journal/tracker-scale.md).
-const (
-	trackerGCPercent    = 200
-	largeFleetGCPercent = 400
-	largeFleetNodeCount = 5000
-)
+// trackerGCPercent is a tracker's default GOGC. Each collection scans the stacks of all sessions (journal/tracker-scale.md).
+const trackerGCPercent = 200
 
 type trackerCommand struct {
 	dataDirectoryFlags
@@ -60,24 +54,14 @@ func (c *trackerCommand) Run(ctx context.Context, environment *environment) erro
 	if config.Credentials, err = c.loadNodeCredentials(); err != nil {
 		return err
 	}
-	config.OnNodeCount = configureTrackerRuntime()
-	return tracker.RunService(ctx, config)
-}
-
-// configureTrackerRuntime returns a function that adapts GOMAXPROCS and GOGC to nodeCount, unless the environment sets them.
-func configureTrackerRuntime() func(nodeCount int) {
-	hasDefaultThreadCount, maxThreadCount := os.Getenv("GOMAXPROCS") == "", runtime.GOMAXPROCS(0)
-	hasDefaultGCPercent := os.Getenv("GOGC") == ""
-	if hasDefaultGCPercent {
-		debug.SetGCPercent(trackerGCPercent)
-	}
-	raiseGCPercent := sync.OnceFunc(func() { debug.SetGCPercent(largeFleetGCPercent) })
-	return func(nodeCount int) {
-		if hasDefaultThreadCount {
+	if os.Getenv("GOMAXPROCS") == "" {
+		maxThreadCount := runtime.GOMAXPROCS(0)
+		config.OnNodeCount = func(nodeCount int) {
 			runtime.GOMAXPROCS(min(maxThreadCount, minTrackerThreadCount+nodeCount/nodesPerTrackerThread))
 		}
-		if hasDefaultGCPercent && nodeCount >= largeFleetNodeCount {
-			raiseGCPercent()
-		}
 	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(trackerGCPercent)
+	}
+	return tracker.RunService(ctx, config)
 }
