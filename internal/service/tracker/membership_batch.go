@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// batchIntervalPerSession separates two batches: the tracker writes at most 2,500 deltas per second,
+	// batchIntervalPerSession separates two batches: the tracker writes at most 5,000 deltas per second,
 	// and the time per second that a node spends on indexing its peers does not grow with the fleet.
-	batchIntervalPerSession = 400 * time.Microsecond
+	batchIntervalPerSession = 200 * time.Microsecond
 	// minCompressedEntryCount is the size of a delta from which it is compressed.
 	minCompressedEntryCount = 16
 )
