@@ -61,7 +61,6 @@ A second profile, of three trackers, was flat too. These changes have only their
 
 | Change | Share before |
 |---|---|
-| A status stream keeps the encoding of each unchanged report | Up to 5.4% of a rollout |
 | A pass compares an entry only after it or the report has changed | 3.6% |
 | The list of sessions is kept, and a pass reads no hello | 2.8% |
 | The signature of the last certificate is not verified again, which helps only fleets that share one | 6.8% of a restart |
@@ -75,6 +74,33 @@ A second profile, of three trackers, was flat too. These changes have only their
 
 The three trackers together took 104 and 112 CPU seconds for the rollout before, and 92 after. The leader's restart alone is about 11 s, or 0.4 core over a rollout, so it stays above one core.
 
+## A third profile
+
+The cache of encoded reports for status streams was written with the changes above, but only its test called it. A model found that by reading the stream's code.
+Each change here has only its share of the two survivors' profiles, in one run before and one after all of them.
+
+| Change | Function | Before | After |
+|---|---|---|---|
+| A status stream uses that cache | `serveStatusStream` | 8.0% | 6.1% |
+| No search for replaced entries if every change has added a name | `listEntries` | 1.3% | 0.1% |
+| The relay looks up only the nodes that the leader may lack (overlaps with the previous row) | `listRelayedReports` | 1.8% | 0.8% |
+| A report does not enter the large stack frame of `followRecord`. Other calls then grew the stacks. | `runtime.copystack` | 4.4% | 4.2% |
+| One map lookup for each link, not two | `addTraffic` | 2.8% | 2.6% |
+| Rate meters are not rebuilt for the same releases | `setDetails` | 1.1% | 1.0% |
+
+The last three are within the noise. In the runs below, the builds before and after alternated, at load averages of 18 to 42. The first run of each, and that with `GOGC=400`, had the profiler.
+
+| Build | Cores of the busier survivor | Of the killed leader | CPU seconds of three trackers | Of the agents | Peak MiB |
+|---|---|---|---|---|---|
+| Before | 1.00, 1.02, 1.14 | 1.24, 1.27, 1.39 | 92, 91, 104 | 140, 134, 156 | 1,141–1,201 |
+| **After** | 0.90, 0.94, 0.92 | 1.21, 1.21, 1.23 | 82, 89, 84 | 128, 127, 133 | 1,139–1,227 |
+| Also `GOGC=400` (`6fdf3a94`, reverted) | 0.91 | 1.15 | 84 | 137 | 1,807 |
+| Also batches 4 s apart (`2738adff`, reverted) | 0.88 | 1.22 | 79 | 122 | 1,506 |
+
+The agents' code was the same in all runs, and their CPU time fell almost as much as the trackers'. So part of the 11% is the machine's load; the profiles account for about 4%.
+`GOGC=400` cut collections and stack copies from 19% to 10% of the profile, but the total did not fall, and the memory came close to the documented 2 GiB. Slower batches double the wait of a new server, for a gain within the noise.
+The goal of one core is missed by a tracker that restarts in a rollout, and, by extrapolation, by every tracker on cores that are 1.5 times slower.
+
 ## Limits
 
 Removing more than 1,024 servers at once dropped tombstones before any node had them, and the nodes' tables brought the names back (`TestRemovalOfALargeSiteReachesTheNodes`). A table now keeps 16,384.
@@ -84,7 +110,7 @@ A node's call for history left an idle connection for a minute, so 10,000 new no
 
 ## What remains
 
-The profile of a rollout is flat: system calls 14%, the controller 11%, one status stream 9%, garbage collection 9%, the observer 7%. Every pass and every snapshot still visits the whole fleet, and each `--wait` costs a tracker about 0.09 core.
+The profile of a rollout is flat: system calls 14%, the controller 11%, one status stream 9%, garbage collection 9%, the observer 7%. By goroutine, the third profile had 27% in the sessions' readers and 22% in their writers, so a large gain needs fewer messages for each node. Every pass and every snapshot still visits the whole fleet, and each `--wait` costs a tracker about 0.09 core.
 Incremental snapshots were not built, since `status` met its goal. A restart is bound by 10,000 handshakes, or about 12 CPU seconds in all, so a tracker with two cores misses the 5 s.
 
 In the run without shared deltas, the controller suspended racks for 14 granted servers that seemed silent. The agents' own cores were saturated, so they may have been.
