@@ -24,6 +24,22 @@ All figures are measured on 24 cores of a virtual AMD EPYC, at load averages of 
 The relay has no publisher, scheduler, requests or commits, and allocates no pages. The lab's clock and cores also cover `publish` and the origin's receiving side.
 The relay alone needs 22 to 28 cores to serve six servers at 25 Gbit, and its time follows the machine's other load.
 
+## The roofline of the whole job
+
+That relay was not comparable with the lab, so it now starts at a publisher, and its origin verifies and stores each piece. It still allocates no pages and encrypts only once, so it is a lower bound.
+Three runs on an idle Zen 3 with 32 virtual cores, at `3c34ad1d`:
+
+| Operation | CPU s/GB | Floors at 25 Gbit |
+|---|---|---|
+| Read; write; AES-GCM; BLAKE3; TCP, both ends | 0.18; 0.23; 0.24; 0.28; 0.55 (medians) | |
+| The relay to one server | 4.96, 5.19, 5.23 | 1.08, 1.11, 1.11 |
+| The relay to 2 racks of 3 | 15.1, 17.2, 16.6 | 1.90, 2.17, 2.05 |
+| `fast-racks --uplink-rate 25Gbit`, after each of those runs | 26.5, 32.0, 28.3 | 3.01, 3.68, 3.24 |
+
+- The roofline forbids half of HTTP's time, 1.7 floors, on this machine. It allows 1.2 rooflines, 2.46 floors, and the product is at 1.6.
+- Half of the fourth version's CPU time in `fast-server` is 5.4 s/GB, within 4% of the relay. The product takes 7.9, of which the origin has 3.8.
+- The steps of the relay to one server add up to 3.3 s/GB, against 5.2 together. We did not separate shared cores from memory traffic as the cause.
+
 ## Encrypting a piece once
 
 | Option | Result |

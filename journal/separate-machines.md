@@ -93,3 +93,7 @@ One core for a rack's four agents, its gateway and the tunnel was a wrong guess.
 The second run also showed a fault of the swarm: all racks followed the slow ones at a third to a half of their rate for 20 s, while the origin was nearly idle.
 
 **Second question.** Does the rest of the gap come from the saturated machines? The same cluster with two cores for each rack answers that.
+
+It does not. At `be909ab4` the median server matched the simulator, but the last took 1.29 to 1.38 floors ([the figures](../docs/benchmarks.md#many-racks)).
+About a tenth of the racks imported at 0.6 to 0.8 of their rate throughout, most of them on machines that were half idle, while they exported at 0.93. They reached 0.98 once the others had finished.
+The two clusters used 150 core-hours.
