@@ -26,7 +26,7 @@ type sweepCommand struct {
 	Parallel   int      `help:"Simulations at a time. Default: one per core."`
 	Worst      int      `help:"Number of networks to list."                                   default:"10"`
 	MaxBounds  float64  `help:"Fail if a rollout takes more single-copy bounds." default:"1.25"`
-	MaxCopies  float64  `help:"Fail if more copies enter a rack, or cross a site link in one direction." default:"1.1"`
+	MaxCopies  float64  `help:"Fail if more copies enter a rack or a site, transit included, or cross a site link in one direction." default:"1.1"`
 	Set        []string `help:"A scenario setting in TOML. Repeatable."                       sep:"none"`
 }
 
@@ -88,6 +88,7 @@ func (c *sweepCommand) checkLimits(results []*sweepResult) error {
 		}
 		checkMetric("single_copy_bounds", result.SingleCopyBounds, c.MaxBounds)
 		checkMetric("rack_ingress_copies", result.RackIngressCopies, c.MaxCopies)
+		checkMetric("site_ingress_copies", result.SiteIngressCopies, c.MaxCopies)
 		checkMetric("site_link_copies", result.Worst.SiteLinkCopies.Value, c.MaxCopies)
 	}
 	return errors.Join(problems...)

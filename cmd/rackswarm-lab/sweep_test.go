@@ -16,5 +16,7 @@ func TestSweepFailsOnTimeAndOnCopies(t *testing.T) {
 	}
 	require.NoError(t, runSweep(10, 1.1))
 	require.ErrorContains(t, runSweep(1, 1.1), "random/1: single_copy_bounds is")
-	require.ErrorContains(t, runSweep(10, 1), "random/1: site_link_copies is")
+	err := runSweep(10, 1)
+	require.ErrorContains(t, err, "random/1: site_ingress_copies is")
+	require.ErrorContains(t, err, "random/1: site_link_copies is")
 }
