@@ -3,6 +3,7 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,14 @@ func TestServerThatJoinsASlowRackPeerImportsOneCopy(t *testing.T) {
 	f.runStep(scenario.Step{Action: "start"})
 	f.waitForServers("s1-r2-01")
 	knownissue.ExpectFailure(t, "the rack imports the pieces of its slow server again, for over 1.15 copies", f.measurements[0].RackIngressCopies > 1.15)
+}
+
+func TestLargeRackThatServersJoinMeetsTheTarget(t *testing.T) {
+	t.Parallel()
+	f := startFastChain(t, "topology.sites = 1", "topology.racks_per_site = 3", "topology.rack_sizes = [40, 2, 2]", `fleet.offline = ["s1-r1-[123]*"]`)
+	f.publishVersion("v1")
+	f.runStep(scenario.Step{Action: "start", AfterFloors: 0.15})
+	f.waitForServers()
+	actual := max(f.measurements[0].Worst.PathBounds.Value, f.measurements[0].Worst.LatePathBounds.Value)
+	knownissue.ExpectFailure(t, fmt.Sprintf("a server of the rack takes %.2f bounds, expected at most %v", actual, maxPathBounds), actual > maxPathBounds)
 }

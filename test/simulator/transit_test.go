@@ -74,6 +74,16 @@ func TestTwoSlowTransitSitesInARowAreBypassed(t *testing.T) {
 	knownissue.ExpectFailure(t, fmt.Sprintf("the last site takes %.1f bounds, expected at most 1.5", pathBounds), pathBounds > 1.5)
 }
 
+func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
+	t.Parallel()
+	f := startFastChain(t)
+	f.runStep(scenario.Step{Action: "set-rate", Links: []string{"s[23]-r*"}, Share: 0.05})
+	f.publishVersion("v1")
+	f.waitForServers()
+	actual := f.measurements[0].Worst.SiteLinkCopies
+	knownissue.ExpectFailure(t, fmt.Sprintf("%.2f copies cross %s, expected at most %v", actual.Value, actual.Name, maxLinkCopies), actual.Value > maxLinkCopies)
+}
+
 func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {
 	for rackCount, maxCopies := range map[int]float64{1: 1.1, 2: 1.02} { // one rack cannot show spare capacity, and gets a trial
 		t.Run(fmt.Sprint(rackCount, " racks"), func(t *testing.T) {
@@ -115,4 +125,16 @@ func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
 	f.advance(8 * time.Second)
 	gigabytes := float64(f.countBytes(f.links["s2:s3"].in)) / 1e9
 	knownissue.ExpectFailure(t, fmt.Sprintf("the fast site gets %.1f GB, expected 7 of the 8.6 that its link carries", gigabytes), gigabytes < 7)
+}
+
+func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
+	t.Parallel()
+	measureGigabytes := func(rackCount string) float64 {
+		f := startFastChain(t, twoSites, twoServersPerRack, "topology.racks_per_site = "+rackCount, `topology.site_round_trip = "150ms"`)
+		f.publishVersion("v1")
+		f.advance(12 * time.Second)
+		return float64(f.countBytes(f.links["s1:s2"].in)) / 1e9
+	}
+	actual, expected := measureGigabytes("13"), measureGigabytes("2")
+	knownissue.ExpectFailure(t, fmt.Sprintf("the link carries %.1f GB in its first 12 s, expected about %.1f", actual, expected), actual < 0.8*expected)
 }

@@ -43,7 +43,8 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 //  2. Each rack imports its share of the pieces that are new to the site, since it must pass each of them on.
 //  3. Racks and remote sites get what the racks have, in the order of compareNeeds.
 //  4. Racks that still have room import further new pieces.
-//  5. A rack whose window a slow path has filled tries another rack or site.
+//  5. Sites that yield a seed to its racks get what those have left of its quota.
+//  6. A rack whose window a slow path has filled tries another rack or site.
 func (p *pass) assignTransfers() {
 	racks := p.listRacksWithRoom()
 	destinations := p.listDestinations(racks)
@@ -54,8 +55,9 @@ func (p *pass) assignTransfers() {
 	serveByPriority(racks, p.compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
 	serveByPriority(destinations, compareNeeds, func(d destination) bool { return d.startTransfer() })
 	serveByPriority(racks, p.compareBacklogs, p.leaseNewPiece)
+	serveByPriority(p.listYieldingSites(), compareNeeds, func(d destination) bool { return d.startTransfer() })
 	for _, state := range p.content.racks {
-		if state.IsDownloading && !slices.Contains(racks, state) && p.canImport(p.content, state) {
+		if state.IsDownloading && !slices.Contains(racks, state) && p.canImport(p.content, state) && !p.delaysLastPieces(state) {
 			_ = p.leaseBeyondWindow(state) || p.acceptOffer(state)
 		}
 	}
@@ -80,7 +82,8 @@ func (p *pass) listDestinations(racks []*rackContent) (destinations []destinatio
 		if state.OfferLimit > 0 {
 			state.hasOtherSources = state.hasOtherSources || !p.covered.IsSuperSet(state.Pieces)
 			state.waitingCount = int(state.pending.DifferenceCardinality(state.Pieces))
-			destinations = append(destinations, destination{&state.receiver, func() bool { return p.makeOffer(state) }})
+			p.updateSeedYield(state)
+			destinations = append(destinations, destination{&state.receiver, func() bool { return p.makeOffer(state, !state.yieldsSeed || state.isIdle) }})
 		}
 	}
 	return destinations

@@ -45,6 +45,8 @@ type receiver struct {
 	hasStarted     bool
 	// hasOtherSources is set once a remote site has had pieces that this site lacked.
 	hasOtherSources bool
+	// yieldsSeed is set while a remote site gets offers from the seed's rack only after the racks of this site.
+	yieldsSeed bool
 
 	// Computed in each pass.
 	coveredCount uint // of Pieces and pending
@@ -180,6 +182,7 @@ func (s *Scheduler) refreshContent(c *content) {
 			c.isActive, c.missingBytes = true, max(c.missingBytes, float64(c.pieceCount-state.coveredCount)*c.pieceBytes)
 		}
 	}
+	c.detectOutpacedRacks()
 	c.recordLateStarts()
 	s.updateDemand(c)
 }

@@ -19,12 +19,14 @@ type waitingOffer struct {
 	hasCloserHolder bool
 }
 
-// makeOffer offers one piece to a remote site.
-func (p *pass) makeOffer(state *groupContent) bool {
+// makeOffer offers one piece to a remote site. It uses a rack with unreplicated pieces only if canUseSeed is set.
+func (p *pass) makeOffer(state *groupContent, canUseSeed bool) bool {
 	if state.waitingCount >= min(state.OfferLimit, MaxWindow) {
 		return false
 	}
-	t := p.chooseSource(&state.receiver, func(source *rackContent) bool { return !p.isReservedSeed(source, state) })
+	t := p.chooseSource(&state.receiver, func(source *rackContent) bool {
+		return (canUseSeed || !source.hasUnreplicatedPieces) && !p.isReservedSeed(source, state)
+	})
 	if t == nil {
 		return false
 	}

@@ -112,6 +112,9 @@ func (s *Scheduler) hasSlowIngress(c *content, state *rackContent) bool {
 func (p *pass) hasPathRoom(state *rackContent, from supplier) bool {
 	used := state.getPath(from)
 	isLimited := p.bypass.isActive && !state.importerBypass.isActive && used.isSlowerThan(p.now, p.Tuning.OverdueTime)
+	if relay := p.findGroup(from.site); relay != nil && relay.relayMonitor.isBypassed {
+		isLimited = isLimited || used.isSlowerThan(p.now, p.Tuning.ProgressTimeout)
+	}
 	return used.hasRoom(p.now) && (!isLimited || float64(used.transferCount) < p.Tuning.WindowReserve)
 }
 

@@ -37,6 +37,8 @@ type rackContent struct {
 	isBlocked bool
 	// isSlow is set while the rack imports from other sites far more slowly than another rack.
 	isSlow bool
+	// isOutpaced is set while the rack is far behind another, and imports at under outpacedRateShare of its rate.
+	isOutpaced bool
 	// importerBypass lets members import that lack the rack's delta base.
 	importerBypass bypass
 	importCount    int // completed

@@ -88,6 +88,8 @@ type Scheduler struct {
 	isolatedAt      time.Time // last check that found no other site connected
 
 	fastLocalImportAt, slowRelayAt time.Time // for hasSpareCapacity
+	// queuedImportExcess is the number of transfers between this site's racks that had to wait, less the number that did not.
+	queuedImportExcess int
 
 	candidates pieceset.Candidates
 	directed   []*member // with a pending directive

@@ -24,6 +24,8 @@ type relayMonitor struct {
 	isBypassed  bool
 	isConfirmed bool // the relay has fallen behind, and is told to import from this site only
 	isExtended  bool
+	// nearerRelay is the relay whose trial has bypassed this site too, and decides for both. Otherwise it is nil.
+	nearerRelay *remoteGroup
 
 	periodStart progressSample // zero unless the relay is nearest
 	// These describe the relay in the latest trial without gain.
@@ -34,6 +36,7 @@ type relayMonitor struct {
 type progressSample struct {
 	takenAt              time.Time
 	relayCount, ownCount float64
+	queuedImportExcess   int // of the Scheduler
 }
 
 // checkRelays ends the periods of the relayMonitors of c that are due.
@@ -43,16 +46,27 @@ func (s *Scheduler) checkRelays(c *content) {
 		if m.clearedRate > 0 && !m.isBypassed && relay.mayBeSlow() {
 			s.slowRelayAt = s.now
 		}
-		if !c.advertised.IsDownloading || !relay.isNearest || s.isSibling(relay.site) || len(s.Fleet.ListSiteLinks()) == 0 {
-			m.isBypassed, m.periodStart = false, progressSample{}
-		} else if s.now.Sub(m.periodStart.takenAt) >= s.Tuning.ProgressTimeout+slowStartRoundCount*min(relay.site.baseLatency, s.Tuning.MinQueueTime) {
-			current := progressSample{takenAt: s.now, relayCount: float64(relay.Pieces.Count()), ownCount: float64(c.advertised.Pieces.Count())}
+		switch {
+		case !c.advertised.IsDownloading || !relay.isNearest || s.isSibling(relay.site) || len(s.Fleet.ListSiteLinks()) == 0:
+			m.isBypassed, m.periodStart, m.nearerRelay = false, progressSample{}, nil
+		case m.nearerRelay != nil:
+			if nearer := c.findGroup(m.nearerRelay); nearer != nil && nearer.relayMonitor.isBypassed {
+				m.isConfirmed = nearer.relayMonitor.isConfirmed
+			} else {
+				m.isBypassed, m.isConfirmed, m.nearerRelay = false, false, nil
+			}
+		case s.now.Sub(m.periodStart.takenAt) >= s.Tuning.ProgressTimeout+slowStartRoundCount*min(relay.site.baseLatency, s.Tuning.MinQueueTime):
+			current := progressSample{
+				takenAt: s.now, relayCount: float64(relay.Pieces.Count()), ownCount: float64(c.advertised.Pieces.Count()), queuedImportExcess: s.queuedImportExcess,
+			}
 			switch {
 			case m.periodStart.takenAt.IsZero():
+			case s.timeout > s.Tuning.MinTimeout && (!m.isBypassed || !m.isConfirmed): // process stalls make the rates of one period meaningless
+				m.isBypassed, m.isExtended = false, false
 			case m.isBypassed:
 				m.checkGain(current)
-			case s.timeout <= s.Tuning.MinTimeout: // process stalls make the rates of one period meaningless
-				defer c.startRelayTrial(relay, m.periodStart, current) // the loop would unmark the sites that are not nearest yet
+			case !c.hasSaturatedUplinks(m.periodStart, current):
+				defer s.startRelayTrial(c, relay, m.periodStart, current) // the loop would unmark the sites that are not nearest yet
 			}
 			m.periodStart = current
 		}
@@ -77,7 +91,7 @@ func (m *relayMonitor) checkGain(current progressSample) {
 
 // startRelayTrial bypasses relay if this site has exhausted it, and a site beyond it is far ahead.
 // The sites in between may be as slow as relay, so they are bypassed too.
-func (c *content) startRelayTrial(relay *groupContent, start, current progressSample) {
+func (s *Scheduler) startRelayTrial(c *content, relay *groupContent, start, current progressSample) {
 	m := &relay.relayMonitor
 	// A relay without any progress may be cut off, which the stallDetector handles.
 	relayRate, _ := start.computeRates(current)
@@ -93,10 +107,28 @@ func (c *content) startRelayTrial(relay *groupContent, start, current progressSa
 	})
 	if m.isBypassed = slices.ContainsFunc(beyond, func(state *groupContent) bool { return countLead(state) >= minLeadCount }); m.isBypassed {
 		c.nearestCache = nearestCache{}
+		s.cancelRelayImports(c, relay)
 		for _, state := range beyond {
-			state.relayMonitor.isBypassed = state.site.isWholeSite() && state.mayBeSlow() && countLead(state) < minLeadCount
+			if state.relayMonitor.isBypassed = state.site.isWholeSite() && state.mayBeSlow() && countLead(state) < minLeadCount; state.relayMonitor.isBypassed {
+				state.relayMonitor.nearerRelay = relay.site
+			}
 		}
 	}
+}
+
+// cancelRelayImports frees the windows for a trial if relay has just become slow. Its leases would outlast the trial.
+func (s *Scheduler) cancelRelayImports(c *content, relay *groupContent) {
+	if link := relay.site.link; link.latency <= 2*link.targetLatency {
+		return
+	}
+	previousCount := s.transfers.count
+	s.cancelTransfers(func(t *transfer) bool { return t.content == c && t.importer != nil && t.site == relay.site })
+	relay.relayMonitor.periodStart.ownCount -= float64(previousCount - s.transfers.count)
+}
+
+// hasSaturatedUplinks reports whether most transfers between this site's racks had to wait from start to end, and not for one slow rack.
+func (c *content) hasSaturatedUplinks(start, end progressSample) bool {
+	return end.queuedImportExcess > start.queuedImportExcess && !slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.isOutpaced })
 }
 
 func (state *groupContent) mayBeSlow() bool {
@@ -149,9 +181,14 @@ func (s *Scheduler) hasSpareCapacity() bool {
 	return s.now.Sub(s.fastLocalImportAt) < s.Tuning.OverdueTime && s.now.Sub(s.slowRelayAt) >= s.Tuning.OverdueTime
 }
 
-// observeLocalImport records when a transfer between two racks of this site did not have to wait.
+// observeLocalImport records whether a transfer between two racks of this site had to wait.
 func (s *Scheduler) observeLocalImport(t *transfer) {
-	if (t.site == nil || s.isSibling(t.site)) && t.path.latency < s.Tuning.MinQueueTime {
+	switch {
+	case t.site != nil && !s.isSibling(t.site):
+	case t.path.latency < s.Tuning.MinQueueTime:
 		s.fastLocalImportAt = s.now
+		s.queuedImportExcess--
+	default:
+		s.queuedImportExcess++
 	}
 }

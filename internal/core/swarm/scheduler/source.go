@@ -8,6 +8,7 @@ import (
 )
 
 // idleRackCost is added to the load of a rack that sends nothing to a receiver, so that few racks supply each.
+// An outpaced rack always has it, or it could stay the only supplier of a faster receiver.
 const idleRackCost = 0.25
 
 // The cost of a rack rises once it has exported minExcessBytes more than the mean, for a further maxExcessCopies.
@@ -27,7 +28,7 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 	})
 	for _, state := range racks {
 		state.sourceCost = state.rack.computeExportLoad() + p.computeCopyCost(state)
-		if state.countTransfersTo(r) == 0 && !state.isIdleSeed() {
+		if state.isOutpaced || (state.countTransfersTo(r) == 0 && !state.isIdleSeed()) {
 			state.sourceCost += idleRackCost
 		}
 		if p.needsTrial(state, r) {
@@ -45,11 +46,11 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 	return nil
 }
 
-// computeMeanExportCount omits the seed's rack, whose exports are not counted.
+// computeMeanExportCount omits the seed's rack, whose exports are not counted, and the outpaced racks, which cannot send their share.
 func (c *content) computeMeanExportCount() float64 {
 	totalCount, rackCount := 0, 0
 	for _, state := range c.racks {
-		if !state.hasUnreplicatedPieces && len(state.sources) > 0 {
+		if state.isRelay() && !state.isOutpaced {
 			totalCount, rackCount = totalCount+state.exportCount, rackCount+1
 		}
 	}

@@ -149,6 +149,8 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	targetLatency, windows := DecodeDuration(result.GetTargetLatencyMs(), time.Minute), t.windows
 	if t.importer != nil {
 		targetLatency, windows = s.recordImport(t, wireBytes, latency), windows[1:]
+	} else if s.isLimitedByOfferCount(t) {
+		targetLatency = min(max(targetLatency, t.receiver.latency), tuning.ScaleDuration(targetLatency, s.Tuning.LateFactor))
 	}
 	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
 	for _, w := range t.windows {
