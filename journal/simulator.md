@@ -76,6 +76,6 @@ In `target/101`, 1.83 copies crossed the 2.4 Gbit link into a site of 17 racks, 
 The judge integrates the rate of each server's widest path over time. "Cut-off sites may add the outage" would be too strict where a cut leaves a slower path, and the integral equals that rule where it leaves none.
 
 Three of six new small networks miss the limits. In `small/611` every server of a transit site is dead or at 1% of its rate, and the site behind it takes 2.86 bounds; at a scale of 32 its bypass needs 15 s to start.
-In `small/407` three of the five servers beside the origin are faulty. In `small/305` two of a transit site's three racks are. These causes were not traced further.
+In `small/407` three of the five servers beside the origin are faulty. In `small/305` two of a transit site's three racks are. [Their causes](small-sites.md) were traced later.
 
 A long link costs 2.5 s at its start, and each further one 0.5 s (120 ms, unscaled). Initial windows 16 times as large, a longer offer lead and a faster rate average saved at most 0.1 s, so handshakes and slow start are the likely cause.

@@ -24,6 +24,8 @@ All figures are simulated. The fast chain has four sites, 25 Gbit uplinks, 9 to 
 **Cost.** Of the 24 networks from `random/5061` on, four now send more than 1.1 copies into a site (up to 1.87), and three more than 1.1 over one link (up to 1.29). In one of them no site gains.
 A healthy fast chain of single racks pays 1.5% for its trials.
 
+[Later changes](../small-sites.md) took the two open cases to 2.1 and 1.8 bounds, with 1.82 and 1.50 copies.
+
 **What failed.**
 
 | Attempt | Result |
