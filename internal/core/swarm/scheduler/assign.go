@@ -46,9 +46,6 @@ func (s *Scheduler) newPass(c *content, active []*content) *pass {
 //  5. Sites that yield a seed to its racks get what those have left of its quota.
 //  6. A rack whose window a slow path has filled tries another rack or site.
 func (p *pass) assignTransfers() {
-	if p.groupName != p.Self.Site {
-		p.updateLagCosts()
-	}
 	racks := p.listRacksWithRoom()
 	destinations := p.listDestinations(racks)
 	serveByPriority(racks, p.compareBacklogs, p.leaseFromIdleRack)
@@ -103,7 +100,7 @@ func (state *rackContent) computeBacklogShare() float64 {
 }
 
 func (p *pass) compareBacklogs(a, b *rackContent) int {
-	return cmp.Compare(a.computeBacklogShare()+p.computeCopyCost(a)+a.lagCost, b.computeBacklogShare()+p.computeCopyCost(b)+b.lagCost)
+	return cmp.Compare(a.computeBacklogShare()+p.computeCopyCost(a), b.computeBacklogShare()+p.computeCopyCost(b))
 }
 
 // isBelowImportShare is false for a rack that is behind and slow, since the others would wait for its new pieces.
@@ -122,7 +119,7 @@ func (p *pass) isBelowImportShare(state *rackContent) bool {
 		}
 	}
 	return state.computeBacklogShare() < p.Tuning.ImportShare/(rackCount+max(siteCount-1, 0)) && !state.isBlocked &&
-		state.lagCost <= maxImportShareLagCost && (!p.isBehind(state) || p.keepsPace(state))
+		(!p.isBehind(state) || p.keepsPace(state))
 }
 
 // A destination is a receiver, and the function that starts one transfer to it if possible.

@@ -53,7 +53,6 @@ type rackContent struct {
 	// Computed during a pass.
 	backlogPieceCount int     // that it alone has or imports, and must pass on
 	sourceCost        float64 // for the receiver of the latest chooseSource
-	lagCost           float64 // added to its cost as a source, and as an importer of new pieces
 }
 
 // A holder is a member, with what it holds of one content.

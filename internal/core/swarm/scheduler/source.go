@@ -27,7 +27,7 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 		return &state.receiver == r || !isEligible(state) || (isFull && !p.needsTrial(state, r))
 	})
 	for _, state := range racks {
-		state.sourceCost = state.rack.computeExportLoad() + p.computeCopyCost(state) + state.lagCost
+		state.sourceCost = state.rack.computeExportLoad() + p.computeCopyCost(state)
 		if state.isOutpaced || (state.countTransfersTo(r) == 0 && !state.isIdleSeed()) {
 			state.sourceCost += idleRackCost
 		}
