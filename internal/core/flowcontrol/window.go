@@ -34,8 +34,6 @@ const (
 	maxHostStall      = 10 * time.Millisecond
 	// A window that covers saturatedRoundTripCount round trips is not what limits its connection.
 	saturatedRoundTripCount = 1.5
-	// minReverseQueue is by how much the queue of the acknowledgements must exceed that of the data to enlarge a window.
-	minReverseQueue = 2 * maxNoise
 	// initialSegmentCount is TCP's initial congestion window.
 	initialSegmentCount = 10
 	// minBudgetSegmentCount is the window from which TCP acknowledges without waiting for the reader.
@@ -108,7 +106,7 @@ func (w *Window) AddSample(sample Sample) (sizeBytes int) {
 	w.followQueue(sample, budgetBytes)
 
 	lowest, highest := w.computePathBounds(sample)
-	w.pathBytes = min(max(w.pathBytes, lowest, w.computeReverseQueueBound(delay)), highest)
+	w.pathBytes = min(max(w.pathBytes, lowest), highest)
 	windowBytes := max(w.pathBytes, w.updateStartupWindow(sample)) + budgetBytes
 
 	if delay.Queue == 0 && w.rate > 0 && w.pathBytes > saturatedRoundTripCount*w.rate*delay.RoundTrip.Seconds() {
@@ -195,10 +193,4 @@ func (w *Window) computePathBounds(sample Sample) (lowest, highest float64) {
 		}
 	}
 	return lowest, highest
-}
-
-// computeReverseQueueBound returns a lower bound on pathBytes for a path whose acknowledgements queue longer than its data.
-// pathBytes grows only while the data meets no queue, so a rack with a saturated egress would otherwise import slowly from busy sources.
-func (w *Window) computeReverseQueueBound(delay Delay) float64 {
-	return w.rate * (delay.RoundTrip - 2*delay.Queue - minReverseQueue).Seconds()
 }
