@@ -7,6 +7,8 @@ Pieces always travelled in their smallest form. At 10 Gbit/s the coders were slo
 Figures are measured with `rackswarm-lab run delta/fast --size 3900MB` and every byte checked, on 24 cores of a shared machine at load averages of 20 to 50, with the sources generated beforehand.
 Each number is one run, and most comparisons have fewer than three. Differences under 15% are noise.
 
+[delta-pipeline.md](delta-pipeline.md) has the later changes to the importer's rule, and the spool.
+
 ## Where the time went
 
 One profile and several traces of the fine-tune:

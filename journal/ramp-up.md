@@ -31,3 +31,27 @@ With [imports that wait for the rack](forwarding.md), the scenario took 1.20, 1.
 - **Shorter batching after every change of any content.** Three simulator tests missed their limits. Only a draft has the chain of messages that needs it.
 - **A stripe for each 1,000 MB/s**: 1.40 and 1.25 floors in `fast-server`, against 1.16. A single unpaced connection saves a third of the time in socket calls, but stops at 2 GB/s.
 - An [earlier model](fast-path.md) had cleared the receive window of blame. The trace showed requests that run out, and hosts that delay probes.
+
+## The first leases
+
+On the idle Zen 3, the server of `fast-server` opened the draft after 76 ms, but had only 42 MB after 223 ms. It then stayed 250 ms behind the link's rate.
+A trace on a busy Zen 5 showed that its leases ran out until 450 ms: a window starts at six, and doubled once per batch of results. The simulator does not show that loss.
+
+| Traced variant with 3 GB, one run each | The 512th piece arrives after, ms |
+|---|---|
+| Unchanged, with 8 or 12 upload connections | 357, 371 |
+| A first window of 64 leases | 321 |
+| Also four stripes and a larger receive window from the start | 323 |
+| Also no garbage collection in any process | 272 |
+
+A first window of 64 would make transfers late on slow links. So a window follows half of its rate over one latency, and `publish` does not collect while it fills its 256 MiB.
+Together with 12 connections they [gained 0.1 s](upload-rate.md#each-change) on Zen 5. On Zen 3, with 16 connections, the rule for windows [gained nothing](upload-rate.md#on-the-idle-zen-3) by itself.
+
+| Where the window follows that rate | Simulator tests that missed their limits |
+|---|---|
+| Everywhere | Five. Bypassing a slow hub took 2.75 bounds instead of less than 1.5. |
+| Above 150 MB/s, at latencies below 50 ms | One: a long link between split sites carried 7.7 GB in 12 s instead of 8.2 |
+| The same, without changing the peak rate that other rules read | Two |
+| **Above 150 MB/s and below 50 ms, in a fleet of one group** | None |
+
+Larger fleets thus keep the slower start. We did not trace why it suits them.

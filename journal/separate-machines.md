@@ -97,3 +97,11 @@ The second run also showed a fault of the swarm: all racks followed the slow one
 It does not. At `be909ab4` the median server matched the simulator, but the last took 1.29 to 1.38 floors ([the figures](../docs/benchmarks.md#many-racks)).
 About a tenth of the racks imported at 0.6 to 0.8 of their rate throughout, most of them on machines that were half idle, while they exported at 0.93. They reached 0.98 once the others had finished.
 The two clusters used 150 core-hours.
+
+**Third question.** Which queue or window slows the lagging racks, and which candidate removes it? On one busy machine, probes had round trips of 90 ms over link queues of 6 ms, which hides the effect.
+A tenth of the racks lagged, so 64 racks with two cores each should show it.
+
+**Fourth question.** Does the [correction](lagging-groups.md) that 64 racks confirmed also hold for 250, with and without churn? One machine cannot run that many.
+
+It does, without a margin: at `0b6ea475` the last server took 1.196 floors in both runs, against 1.35 and 1.38. The 99th percentiles were 1.17 and 1.18, so the tail is still longer than that of the simulator with ideal windows.
+The uplinks dropped 57,000 and 61,000 packets. These two clusters used 123 core-hours.

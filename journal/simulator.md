@@ -69,9 +69,9 @@ The product had the same fault with real pieces of 4 MiB, of which it requested 
 
 ## The generated target
 
-[The manual](../docs/simulator.md#results) has the figures. `target/1` ran at commit `68d60877`, before the last changes to late racks and slow servers. `target/101` ran at `347ae3ad`, and the reduced networks at `8fb675a2`. No run of 1 TB finished: a second one had no complete site after 24 CPU minutes.
+At scale 64, the origin's site and the worst other took 1.53 and 1.23 bounds in `target/1`, and 1.56 and 1.97 in `target/101`. [Later runs](full-target.md) replaced these. `target/1` ran at commit `68d60877`, before the last changes to late racks and slow servers. `target/101` ran at `347ae3ad`, and the reduced networks at `8fb675a2`. No run of 1 TB finished: a second one had no complete site after 24 CPU minutes.
 
-In `target/101`, 1.83 copies crossed the 2.4 Gbit link into a site of 17 racks, so it and the site behind it took 1.97 bounds. **The cause is unknown.** A star of such sites with paused schedulers gave at most 1.21 copies at a scale of 64, and 1.05 at 16.
+In `target/101`, 1.83 copies crossed the 2.4 Gbit link into a site of 17 racks, so it and the site behind it took 1.97 bounds. [Direct imports](bugs/direct-imports-starved-leases.md) were later found to fill that link. A star of such sites with paused schedulers gave at most 1.21 copies at a scale of 64, and 1.05 at 16.
 
 The judge integrates the rate of each server's widest path over time. "Cut-off sites may add the outage" would be too strict where a cut leaves a slower path, and the integral equals that rule where it leaves none.
 

@@ -45,6 +45,8 @@ None of these was committed.
 
 ## What remains
 
+[Later work](slow-ports.md) traced the new seeds, and took up most of these.
+
 - Leases from a rack that has just become slow fill the receiver's window. That stalls a site of `small/305` for 20 s, which took 1.10 bounds before these changes and now takes 1.46. With two racks it costs about 7 s.
 - In `small/407` a late rack takes both the origin and the only other rack's egress.
 - Late servers beside a slow holder can meet the limit on time or the one on copies, and not both: 1.53 copies in `small/305`.

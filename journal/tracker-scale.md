@@ -101,6 +101,31 @@ The agents' code was the same in all runs, and their CPU time fell almost as muc
 `GOGC=400` cut collections and stack copies from 19% to 10% of the profile, but the total did not fall, and the memory came close to the documented 2 GiB. Slower batches double the wait of a new server, for a gain within the noise.
 The goal of one core is missed by a tracker that restarts in a rollout, and, by extrapolation, by every tracker on cores that are 1.5 times slower.
 
+## A fourth profile
+
+Each change has only its share of the two survivors' profiles, in one run before and one after the first five.
+
+| Change | Quantity | Before | After |
+|---|---|---|---|
+| Reports of rollouts sample the fleet every 3.5 s, not 1.75 s, which halves their resolution | `runObserver` | 10.0% | 5.8% |
+| A new state of the controller reassigns only the servers whose entries differ | `publishAssignments` | 4.3% | 2.2% |
+| A message is encoded into a pooled buffer, and not copied | Allocations of one tracker in 22 s | 2.2 GB | 1.2 GB |
+| The members send membership batches in round-robin order, so each sends a third | `writeMessages` | 18.0%, 13.7 s | 20.4%, 11.3 s |
+| A handshake has its own goroutine (`9ab7711c`, reverted in `0442809f`) | Peak MiB with 2,000 agents, three runs | 274–293 | 276–293 |
+| After its catch-up, a tracker waits a second for a leader before it searches for a majority of the servers | Mutex held by that search | 0.2 s | Not profiled |
+
+I had guessed that the stacks of the key exchange made up the peak memory. The separate goroutine changed neither that nor the CPU time.
+The runs below alternated in the order of their columns, on 24 cores of a machine with load averages of 22 to 169. The first two runs after the changes still had that goroutine.
+
+| Build | CPU seconds of three trackers | Of the agents | Ratio | Cores of the killed leader | Of the busier survivor | Command after a restart | After an empty one |
+|---|---|---|---|---|---|---|---|
+| Before | 103, 97, 78 | 163, 153, 118 | 0.63, 0.63, 0.66 | 0.95, 1.32, 1.02 | 0.82, 1.05, 0.86 | 5.5, 4.9, 3.9 s | 7.1, 5.4, 4.1 s |
+| **After** | 84, 92, 73 | 149, 153, 130 | 0.57, 0.60, 0.56 | 0.91, 1.09, 0.98 | 0.74, 0.87, 0.77 | 8.3, 4.1, 4.1 s | 8.8, 4.6, 4.1 s |
+
+The load stretched the rollouts from 29 s to as much as 41 s, which lowers the cores, so the ratio is the better measure: about 10% less. By extrapolation, the killed leader still needs 1.1 to 1.2 cores of the Zen 3.
+The restart has not measurably changed. Handshakes are 55% of its CPU time, and catch-up ends only 1.25 s after the last dropped connection.
+Resumption was rejected on paper: it keeps the key exchange, and the certificates are under a third of a handshake. One run with `GOGC=300` took 104 CPU seconds against 107, and 376 MiB more.
+
 ## Limits
 
 Removing more than 1,024 servers at once dropped tombstones before any node had them, and the nodes' tables brought the names back (`TestRemovalOfALargeSiteReachesTheNodes`). A table now keeps 16,384.

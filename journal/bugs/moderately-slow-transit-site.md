@@ -24,7 +24,7 @@ All figures are simulated. The fast chain has four sites, 25 Gbit uplinks, 9 to 
 **Cost.** Of the 24 networks from `random/5061` on, four now send more than 1.1 copies into a site (up to 1.87), and three more than 1.1 over one link (up to 1.29). In one of them no site gains.
 A healthy fast chain of single racks pays 1.5% for its trials.
 
-[Later changes](../small-sites.md) took the two open cases to 2.1 and 1.8 bounds, with 1.82 and 1.50 copies.
+[Later changes](../small-sites.md) took the two open cases to 2.1 and 1.8 bounds, with 1.82 and 1.50 copies. [Further ones](../full-target.md) closed them, at 1.34 and 1.30 bounds with 1.02 copies.
 
 **What failed.**
 
@@ -36,4 +36,4 @@ A healthy fast chain of single racks pays 1.5% for its trials.
 | Trials on a scheduler whose process stalls | Up to 1.54 copies with stalled agents. |
 | Limit the transit site to a sixteenth of each window | 2.2 instead of 1.2 bounds with a site at 3.75 Gbit. |
 
-**Tests.** `TestModeratelySlowTransitSiteIsBypassed` failed before. `TestSlowTransitSiteIsBypassedOnFastLongLinks` and `TestSlowHubIsBypassed` cover fast links, `TestTwoSlowTransitSitesInARowAreBypassed` is an expected failure, and `TestTransitSiteBehindASlowLinkIsNotBypassed` bounds the cost.
+**Tests.** `TestModeratelySlowTransitSiteIsBypassed` failed before. `TestSlowTransitSiteIsBypassedOnFastLongLinks` and `TestSlowHubIsBypassed` cover fast links, `TestTwoSlowTransitSitesInARowAreBypassed` covers two sites, and `TestTransitSiteBehindASlowLinkIsNotBypassed` bounds the cost.

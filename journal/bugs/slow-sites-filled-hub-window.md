@@ -1,4 +1,4 @@
-# Sites behind slow links fill the egress window of a hub (open)
+# Sites behind slow links fill the egress window of a hub
 
 **Found by.** A model, with a generated target in the simulator.
 
@@ -9,4 +9,6 @@
 **Attempt.** The commit "Keep slow sites from filling a hub's egress window" exempted a site whose transfers are faster than the window's mean. The fast site then got 7.5 GB in the 8 s after the kill, against 5.5.
 But a healthy chain received 1.09 copies instead of 1.01, and the sites behind a slow hub took 1.55 bounds instead of 1.23. Two narrower conditions changed neither, so it was reverted.
 
-**Test.** `TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub`, an expected failure.
+**Fix.** The offers from a rack to each other site have their own window, which may exceed the egress window while the uplink has spare rate. The fast site gets 7.7 GB. [Other changes](../full-target.md) removed the side effects of the attempt.
+
+**Test.** `TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub`.

@@ -8,6 +8,8 @@
 
 **Fix.** Agents answer `/v1/reload` with their own attempt, and a tracker turns the failed hooks of its stored version 1 reports into attempts. The first version 4 record sorts the names of version 1, which also repairs a table that an earlier upgrade reversed.
 
-**Cost and limits.** That command reads the history once. The repair needs the version 1 records among the trackers' last 512. An upgraded agent does not learn of a hook that fails on an old one after the trackers' upgrade.
+**Cost and limits.** That command reads the history once. The repair needs the version 1 records among the trackers' last 512.
+
+**A later failure.** A hook that failed on an old agent after the trackers' upgrade halted nothing, since its reports are refused. The controller now takes the failure from each refused hello. `TestHookThatFailsOnTheFirstVersionHaltsUpgradedServers` runs the released binary, and times out without that.
 
 **Tests.** `TestFailedHookOfAVersion1ReportBecomesAnAttempt` and `TestUpgradeBindsVersion1NamesInTheOrderOfPublication` fail with the fixes disabled.

@@ -12,7 +12,11 @@ The controller counts the hooks that old agents report, and delays a grant in th
 **Rejected.** A constant "wait" does not exist in that protocol: a peer can occupy only one slot, and a tracker can only send failures, which a rollback or a repeated hook ignores.
 Markers that were never cancelled stopped old agents for good after a hook that the upgrade itself had interrupted.
 
-**Cost and limits.** The 10 s, and one call to each rack peer for each channel with hooks at an agent's start. The old protocol's own limits remain: an old agent that reaches neither a peer nor a tracker does not see their slots or halts,
-and one whose switch takes longer than the rest of the 10 s reports its hook too late.
+**Cost and limits.** The 10 s, and one call to each rack peer for each channel with hooks at an agent's start.
+Two [limits](../../docs/activation.md#during-an-upgrade) belong to the old program, by its source. An agent that reaches neither a peer nor a tracker cannot be told of slots or halts.
+And it does not report its `--max-hook-failures`, so the controller assumes 2; more markers would halt a server whose operator has allowed more failures.
+
+**A slow switch.** An old agent reports its hook only after its switch, which can outlast the 10 s. Its claim also calls the trackers, so it now occupies a slot from that call until it reports a wait, the release or a failure, for up to a minute.
+Only a unit test covers that (`TestClaimOfAnOldAgentOccupiesASlotDuringItsSwitch`). A leader that has not received the call still relies on the 10 s.
 
 **Tests.** `TestRackWithBothVersionsKeepsItsLimit`, `TestOldAgentLearnsAHaltFromUpgradedTrackers` and `TestCrashOfAnUpgradedServerHaltsItsOldRackPeers` run the released binary, and failed before the fix.

@@ -56,3 +56,15 @@ func TestDryRunNamesAFullSecondOrigin(t *testing.T) {
 		return strings.Contains(fleet.MustRun("publish", source, "--name", "v1", "--dry-run").Stdout, "origin-2 lacks space")
 	})
 }
+
+func TestBaseRefusesASingleFileThatLosesItsDirectory(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"config": []byte("top"), "pooling/config": []byte("nested")}), "--name", "v1")
+	fix := WriteFiles(t, map[string][]byte{"pooling/config": []byte("fix"), "max-pooling/config": []byte("new")})
+	fleet.Run("publish", fix+"/pooling/config", "--name", "v2", "--base", "v1").RequireFailure(t, 1, `"DIR/pooling/config"`, `"DIR/config"`)
+	require.Contains(t, fleet.MustRun("publish", fix, "--name", "v2", "--base", "v1").Stderr, "Adds to base v1: max-pooling/config\nReplaces in base v1: pooling/config\n")
+	for _, source := range []string{fix + "/pooling", fix + "/max-pooling/config"} {
+		require.Contains(t, fleet.MustRun("publish", source, "--name", "v3", "--base", "v1", "--dry-run").Stderr, "Replaces in base v1: config\n")
+	}
+}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -95,7 +96,24 @@ func TestUploadLapsesUnlessItsPublisherRuns(t *testing.T) {
 
 func TestInterruptedPublicationDisturbsNoOther(t *testing.T) {
 	t.Parallel()
-	fleet, openGate := startGatedFleet(t)
+	t.Run("two servers", func(t *testing.T) {
+		t.Parallel()
+		interruptSecondPublication(t, "r1", "r2")
+	})
+	// With a peer, the bytes would depend on the machine's load: a late transfer is repeated from the other source.
+	t.Run("one server", func(t *testing.T) {
+		t.Parallel()
+		fleet := interruptSecondPublication(t, "r1")
+		require.LessOrEqual(t, fleet.GetStatus().Servers[0].DownloadedBytes, int64(largeSize*105/100))
+	})
+}
+
+var releaseIDPattern = regexp.MustCompile(`release_id=\w+`)
+
+// interruptSecondPublication requires that a server in each of racks opens the release of the first publication once, opens no other, and activates it.
+func interruptSecondPublication(t *testing.T, racks ...string) *Fleet {
+	t.Helper()
+	fleet, openGate := startGatedRacks(t, uploadQuota, racks...)
 	source := WriteRelease(t, 1, largeSize)
 	running := startGatedPublish(fleet, source, "v2")
 	later := fleet.StartCommand("publish", WriteRelease(t, 2, largeSize), "--name", "later", "--upload-rate", "1kbit")
@@ -107,9 +125,13 @@ func TestInterruptedPublicationDisturbsNoOther(t *testing.T) {
 	openGate()
 	running.Wait().RequireSuccess(t)
 	fleet.RequireActive(source)
-	for _, server := range fleet.GetStatus().Servers {
-		require.LessOrEqual(t, server.DownloadedBytes, int64(largeSize*105/100), server.Name)
+	for _, agent := range fleet.Agents {
+		agentLog := agent.ReadStderr()
+		require.Len(t, slices.Compact(releaseIDPattern.FindAllString(agentLog, -1)), 1)
+		require.Equal(t, 1, strings.Count(agentLog, "release opened")+strings.Count(agentLog, "draft opened"))
+		require.NotContains(t, agentLog, "release deleted")
 	}
+	return fleet
 }
 
 func TestRepeatedPublicationCancelsNoOther(t *testing.T) {

@@ -28,6 +28,12 @@ func startGatedFleet(t *testing.T) (fleet *Fleet, openGate func()) {
 // startFleetWithUploadQuota is startGatedFleet with quotaBytes for uploadQuota.
 func startFleetWithUploadQuota(t *testing.T, quotaBytes int64) (fleet *Fleet, openGate func()) {
 	t.Helper()
+	return startGatedRacks(t, quotaBytes, "r1", "r2")
+}
+
+// startGatedRacks is startFleetWithUploadQuota with one server in each of racks.
+func startGatedRacks(t *testing.T, quotaBytes int64, racks ...string) (fleet *Fleet, openGate func()) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var goroutines sync.WaitGroup
@@ -62,8 +68,9 @@ func startFleetWithUploadQuota(t *testing.T, quotaBytes int64) (fleet *Fleet, op
 			})
 		}
 	})
-	fleet.StartAgent("ams", "r1")
-	fleet.StartAgent("ams", "r2")
+	for _, rack := range racks {
+		fleet.StartAgent("ams", rack)
+	}
 	fleet.WaitUntilRegistered()
 	return fleet, openGate
 }

@@ -231,6 +231,9 @@ func TestBaseAppliesToEachVariant(t *testing.T) {
 
 	engine := WriteFiles(t, map[string][]byte{"model.engine": []byte("for one GPU")})
 	fleet.Run("publish", engine, "--name", "v4", "--base", "v3").RequireFailure(t, 1, `"model.engine" differs`)
+	fleet.Run("publish", fix, "--name", "v4", "--base", "v3").RequireFailure(t, 1, `"a100/model.engine"`, `add --variant "gpu=a100:a100";`)
+	engines := WriteFiles(t, map[string][]byte{"engines/first/model.engine": []byte("1"), "engines/second/model.engine": []byte("2")})
+	fleet.Run("publish", engines, "--name", "v4", "--base", "v3", "--variant", "gpu=a100:engines/first").RequireFailure(t, 1, `add --variant "gpu=h100:engines/second";`)
 	fleet.Run("publish", fix, "--name", "v4", "--base", "v3", "--variant", "gpu=b200:a100").RequireFailure(t, 1, "has no variant gpu=b200")
 	fleet.Run("publish", t.TempDir(), "--name", "v4", "--base", "v3", "--delete", "absent").RequireFailure(t, 1, "no such file")
 	require.Equal(t, "v3", fleet.GetStatus().TargetRelease)

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -19,17 +18,7 @@ func TestRecoveryListsAndKeepsTheRollbackOfAPlan(t *testing.T) {
 	f.startWithFirstRelease()
 	f.publish(0, "bad", "--stage", "--wait").RequireSuccess(t)
 	f.runCommand(0, "deploy", "--name", "bad", "--on-failure", "rollback").RequireFailure(t, 1, `rolled back to release "v1"`)
-	original := slices.Concat(f.origins, f.agents)
-	killNodes(f.listNodes()...)
-	f.addPeer(&f.origins, "origin", 0)
-	f.addPeer(&f.agents, "agent", 0, "--rack", "r1")
-	rebuildNodes(f.trackers...)
-	startNodes(f.origins[1], f.agents[3])
-	f.declareNewFleet()
-	f.waitUntilReachable(f.agents[3])
-	f.publish(0, "other", "--wait").RequireSuccess(t)
-	startNodes(original...)
-	f.waitForStatus("commands fail: the fleet has two histories")
+	f.startUnrelatedHistory()
 
 	e2e.WaitUntil(t, "a history has the active release v1", func() bool {
 		return strings.Contains(f.runCommand(0, "trackers", "recover").Stdout, `Active in channel default: "v1~`)

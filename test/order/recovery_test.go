@@ -98,11 +98,8 @@ func TestRecoverySelectsOneHistoryAfterTrackersAreRebuilt(t *testing.T) {
 	}
 }
 
-func TestRecoveryKeepsTheStagedReleaseOfTheSelectedHistory(t *testing.T) {
-	t.Parallel()
-	f := startFleet(t, oneSite)
-	f.publish(0, "v2", "--wait").RequireSuccess(t)
-	f.publish(0, "v3", "--stage", "--wait").RequireSuccess(t)
+// startUnrelatedHistory publishes the release "other" on emptied trackers and new nodes of a oneSite fleet, and then starts the original nodes.
+func (f *fleet) startUnrelatedHistory() {
 	original := slices.Concat(f.origins, f.agents)
 	killNodes(f.listNodes()...)
 	f.addPeer(&f.origins, "origin", 0)
@@ -111,9 +108,17 @@ func TestRecoveryKeepsTheStagedReleaseOfTheSelectedHistory(t *testing.T) {
 	startNodes(f.origins[1], f.agents[3])
 	f.declareNewFleet()
 	f.waitUntilReachable(f.agents[3])
-	f.publish(0, "other", "--wait").RequireSuccess(t)
+	f.publish(0, "other", "--wait").RequireSuccess(f.tb)
 	startNodes(original...)
 	f.waitForStatus("commands fail: the fleet has two histories")
+}
+
+func TestRecoveryKeepsTheStagedReleaseOfTheSelectedHistory(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	f.publish(0, "v2", "--wait").RequireSuccess(t)
+	f.publish(0, "v3", "--stage", "--wait").RequireSuccess(t)
+	f.startUnrelatedHistory()
 
 	f.runCommand(0, "trackers", "recover", "--release", "v2").RequireSuccess(t)
 	f.waitUntilRegistered()

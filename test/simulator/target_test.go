@@ -3,13 +3,11 @@
 package simulator
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -48,5 +46,5 @@ func TestSiteThatLosesMostServersMeetsTheTarget(t *testing.T) {
 	measurements, err := Run(description, Options{Seed: 1, PieceScale: 32})
 	require.NoError(t, err)
 	actual := measurements[0].Worst.PathBounds
-	knownissue.ExpectFailure(t, fmt.Sprintf("path bounds are %s, expected at most 1.3 at this piece scale", actual), actual.Value > 1.3)
+	require.LessOrEqual(t, actual.Value, 1.3, "path bounds of %s at this piece scale", actual.Name)
 }

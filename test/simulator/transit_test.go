@@ -9,19 +9,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
 // startFastChain returns a chain of four sites with 25 Gbit/s ports and uplinks, about 9 Gbit/s at 120 ms between sites, and a release of 60 GB.
 func startFastChain(t *testing.T, settings ...string) testFleet {
 	t.Helper()
+	return startScaledFastChain(t, 8, settings...)
+}
+
+func startScaledFastChain(t *testing.T, pieceScale int, settings ...string) testFleet {
+	t.Helper()
 	description, err := scenario.Load("many-racks", "", append([]string{
 		"topology.sites = 4", chainGraph, "topology.racks_per_site = 2", "topology.servers_per_rack = 3", `topology.uplink_rate = "25Gbit"`,
 		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s1:s2" = 0.4, "s*:s*" = 0.36 }`, `topology.site_round_trip = "120ms"`, `release.size = "60GB"`,
 	}, settings...)...)
 	require.NoError(t, err)
-	return testFleet{startSimulation(description, Options{Seed: 1, PieceScale: 8}), t}
+	return testFleet{startSimulation(description, Options{Seed: 1, PieceScale: pieceScale}), t}
 }
 
 func TestModeratelySlowTransitSiteIsBypassed(t *testing.T) {
@@ -71,7 +75,7 @@ func TestSlowHubIsBypassed(t *testing.T) {
 func TestTwoSlowTransitSitesInARowAreBypassed(t *testing.T) {
 	t.Parallel()
 	pathBounds, _ := measureSlowTransit(t, "s[23]")
-	knownissue.ExpectFailure(t, fmt.Sprintf("the last site takes %.1f bounds, expected at most 1.5", pathBounds), pathBounds > 1.5)
+	require.Less(t, pathBounds, 1.5)
 }
 
 func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
@@ -81,7 +85,7 @@ func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
 	f.publishVersion("v1")
 	f.waitForServers()
 	actual := f.measurements[0].Worst.SiteLinkCopies
-	knownissue.ExpectFailure(t, fmt.Sprintf("%.2f copies cross %s, expected at most %v", actual.Value, actual.Name, maxLinkCopies), actual.Value > maxLinkCopies)
+	require.LessOrEqual(t, actual.Value, maxLinkCopies, actual.Name)
 }
 
 func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {
@@ -124,7 +128,7 @@ func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
 	f.resetClock()
 	f.advance(8 * time.Second)
 	gigabytes := float64(f.countBytes(f.links["s2:s3"].in)) / 1e9
-	knownissue.ExpectFailure(t, fmt.Sprintf("the fast site gets %.1f GB, expected 7 of the 8.6 that its link carries", gigabytes), gigabytes < 7)
+	require.GreaterOrEqual(t, gigabytes, 7.0, "GB that the fast site gets, of the 8.6 that its link carries")
 }
 
 func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
@@ -136,5 +140,20 @@ func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
 		return float64(f.countBytes(f.links["s1:s2"].in)) / 1e9
 	}
 	actual, expected := measureGigabytes("13"), measureGigabytes("2")
-	knownissue.ExpectFailure(t, fmt.Sprintf("the link carries %.1f GB in its first 12 s, expected about %.1f", actual, expected), actual < 0.8*expected)
+	require.GreaterOrEqual(t, actual, 0.8*expected, "GB that the link carries in its first 12 s")
+}
+
+func TestDirectImportsOfALargeSiteDoNotStarveItsLeasesAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	f := startScaledFastChain(t, 4, twoSites, "topology.rack_counts = [1, 6]", "topology.rack_sizes = [2, 20, 20, 20, 20, 20, 20]", `release.size = "1TB"`,
+		`topology.relative_rates = { origin-1 = 1, "s*-r*-*" = 1, "s1:s2" = 0.04 }`)
+	f.publishVersion("v1")
+	f.advance(10 * time.Second)
+	f.links["s1:s2"].setShare(0)
+	f.advance(10 * time.Second)
+	f.links["s1:s2"].setShare(1)
+	f.advance(40 * time.Second)
+	gigabytes := 1000 * f.serversByName["s2-r1-01"].computeShare(f.newest.files)
+	t.Log(gigabytes)
+	require.Greater(t, gigabytes, 4.0, "the link can carry 6 GB")
 }

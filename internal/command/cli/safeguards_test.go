@@ -56,3 +56,13 @@ func TestVersionFlagDoesNotConfirmACommand(t *testing.T) {
 	require.Equal(t, exitUsage, runCommand(t.Context(), []string{"rollback", "--version", "v1"}, &output, &output))
 	require.Equal(t, exitSuccess, runCommand(t.Context(), []string{"--version"}, &output, &output))
 }
+
+func TestRepeatedPublisherChannelIsRefused(t *testing.T) {
+	_, err := parseWithConfig(t, sampleConfig, "certificate", "issue", "ci", "--publisher", "--channel", "llm", "--channel", "asr", "--output-dir", "keys")
+	require.ErrorContains(t, err, "--channel is repeated")
+}
+
+func TestRepeatedVerifyChannelIsRefused(t *testing.T) {
+	_, err := parseWithConfig(t, sampleConfig, "verify", "--data-dir", "data", "--channel", "llm", "--channel", "asr")
+	require.ErrorContains(t, err, "--channel is repeated")
+}

@@ -16,7 +16,7 @@ type verifyCommand struct {
 	dataDirectoryFlags
 	credentialsFlags
 
-	Channel string `default:"default" help:"Channel whose active release is verified." placeholder:"NAME"`
+	Channel string `default:"default" help:"Channel whose active release is verified." placeholder:"NAME" single:""`
 }
 
 // Validate is called by kong after it has applied the flags.

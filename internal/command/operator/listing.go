@@ -2,11 +2,15 @@ package operator
 
 import (
 	"context"
+	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/service/remotesource"
 )
+
+// maxReportedPathCount limits each list of reportBaseChanges.
+const maxReportedPathCount = 20
 
 // listSource lists a local path or a URL.
 func listSource(ctx context.Context, source string, remote remotesource.Options, options chunking.ListOptions) (*chunking.Listing, error) {
@@ -34,4 +38,27 @@ func (o *Operator) reportListing(listing *chunking.Listing, options chunking.Lis
 	for index, pattern := range options.Excludes {
 		o.progress.printLinef("Excluded %s matching %s", fleetstatus.FormatCount(listing.ExcludedCounts[index], "path"), pattern)
 	}
+}
+
+// reportBaseChanges prints the paths that the source adds to the base release, and those that it replaces. It compares no content.
+func (p *publisher) reportBaseChanges() {
+	isInBase := map[string]bool{}
+	for _, file := range p.getBaseManifest().Files {
+		isInBase[file.Path] = true
+	}
+	var addedPaths, replacedPaths []string
+	for _, file := range p.source.Layout.Files {
+		if !isInBase[file.Path] {
+			addedPaths = append(addedPaths, file.Path)
+		} else if !p.source.IsBasePath[file.Path] {
+			replacedPaths = append(replacedPaths, file.Path)
+		}
+	}
+	printPaths := func(change string, paths []string) {
+		if slices.Sort(paths); len(paths) > 0 {
+			p.operator.progress.printLinef("%s base %s: %s", change, p.request.BaseName, fleetstatus.JoinNames(paths, maxReportedPathCount))
+		}
+	}
+	printPaths("Adds to", addedPaths)
+	printPaths("Replaces in", replacedPaths)
 }

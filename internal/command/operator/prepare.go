@@ -77,6 +77,9 @@ func (p *publisher) prepareSource(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if base != nil {
+		p.reportBaseChanges()
+	}
 	p.startDeltaPlan(ctx)
 	address := p.connector.address
 	p.getBaseFingerprint = sync.OnceValues(func() (uint64, bool) { return p.fingerprintBaseFiles(ctx, address) })
@@ -159,9 +162,6 @@ func (p *publisher) openSource(ctx context.Context, listing *chunking.Listing, h
 	options.History = append(options.History, p.listEarlierManifests()...) // so that the variants share the pieces of common files
 	var base *chunking.Base
 	if baseRelease != nil {
-		if err := p.checkCommonFiles(); err != nil {
-			return err
-		}
 		reader := &baseReader{publisher: p, preparedClient: p.connector.client}
 		base = &chunking.Base{
 			Manifest: p.getBaseManifest(), DeletedPaths: p.selectDeletedPaths(),

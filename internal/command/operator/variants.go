@@ -52,6 +52,9 @@ func (p *publisher) runParts(ctx context.Context, run func(context.Context, *pub
 	if err := p.createVariants(); err != nil {
 		return err
 	}
+	if err := p.checkCommonFiles(ctx); err != nil {
+		return err
+	}
 	for index, variant := range p.variants {
 		p.operator.progress.printLinef("Variant %s (%d of %d):", variant.variantName, index+1, len(p.variants))
 		if err := variant.runWorkers(ctx, func(ctx context.Context, _ context.CancelCauseFunc) error { return runPart(ctx, variant) }); err != nil {

@@ -89,35 +89,6 @@ func (p *publisher) getBaseManifest() *manifest.Manifest {
 	return p.inventory.Manifests[p.baseRelease.ManifestDigest]
 }
 
-// checkCommonFiles refuses a common file that would replace one in which the variants of the base release differ.
-func (p *publisher) checkCommonFiles() error {
-	earlier := p.listEarlierVariants()
-	if len(earlier) == 0 {
-		return nil
-	}
-	indexFiles := func(base *manifest.Manifest) map[string]manifest.Digest {
-		digests := make(map[string]manifest.Digest, len(base.Files))
-		for _, file := range base.Files {
-			digests[file.Path] = base.ComputeFileDigest(file)
-		}
-		return digests
-	}
-	isCommon, own := map[string]bool{}, indexFiles(p.getBaseManifest())
-	for _, filePath := range p.listing.ListCommonPaths() {
-		isCommon[filePath] = true
-	}
-	for _, variant := range earlier {
-		other := indexFiles(variant.getBaseManifest())
-		for _, filePath := range variant.listing.ListCommonPaths() {
-			if isCommon[filePath] && own[filePath] != other[filePath] {
-				return fmt.Errorf("in the base release %q, its %q differs from that of variant %s, so a common file does not replace both; put the file in the directory of a --variant",
-					p.request.BaseName, filePath, variant.variantName)
-			}
-		}
-	}
-	return nil
-}
-
 // selectDeletedPaths returns the PublishRequest.DeletedPaths that concern p. The last variant also takes those that no base has, and so refuses them.
 func (p *publisher) selectDeletedPaths() []string {
 	earlier := p.listEarlierVariants()

@@ -86,7 +86,8 @@ type Store struct {
 	catalogMutex       sync.Mutex
 	manifestCheckCount int
 
-	mutex        sync.RWMutex
+	// With an RWMutex, each write would wait until the readers that the previous one woke had run.
+	mutex        sync.Mutex
 	entries      entryTable // the stored pieces, and those that a view refers to
 	packSlots    arena[*pack]
 	viewSlots    arena[*View]

@@ -80,9 +80,7 @@ func (r *Release) SetManifest(m *manifest.Manifest) error {
 	}
 	defer r.onChange()
 	r.setManifestUnsaved(true)
-	committed := r.store.newManifestLayout(r.id, m)
-	committed.positions = r.positions // They are equal.
-	err := r.bindManifest(committed)
+	err := r.bindManifest(r.store.newManifestLayout(r.id, m))
 	r.setManifestUnsaved(err != nil)
 	return err
 }

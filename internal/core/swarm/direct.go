@@ -171,8 +171,10 @@ func (n *Node) checkTrialGrowth() {
 
 func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 	switch d := &n.direct; {
-	case d.isActive && directRate > minDirectGain*max(regularRate, d.baselineRate):
-		d.trial.isRunning, d.backoff = false, d.backoff/2
+	case d.isActive && directRate > minDirectGain*max(regularRate, d.baselineRate) && n.completesDirectPieces(directRate, d.backoff):
+		if d.trial.isRunning = false; n.completesDirectPieces(directRate, d.backoff/2) {
+			d.backoff /= 2
+		}
 	case d.isActive:
 		d.deactivate(n.now)
 	case !n.isSupplySlow(regularRate, missingBytes):
@@ -185,6 +187,14 @@ func (n *Node) endPeriod(regularRate, directRate, missingBytes float64) {
 			d.trialAt = n.now.Add(max(d.retryAt.Sub(n.now), 0) + n.chooseTrialDelay())
 		}
 	}
+}
+
+// completesDirectPieces reports whether directRate delivers a piece within backoff, which grows with each failed trial. Many servers
+// behind one link would otherwise each count their share as a gain, starve the leases, and complete no piece that they could exchange.
+func (n *Node) completesDirectPieces(directRate float64, backoff time.Duration) bool {
+	maxPieceTime := max(backoff, 2*n.Tuning.ProgressTimeout)
+	return maxPieceTime >= maxTrialBackoff ||
+		slices.ContainsFunc(n.downloads, func(c *content) bool { return directRate*maxPieceTime.Seconds() >= float64(c.getPieceBytes()) })
 }
 
 // isSupplySlow reports whether regularRate justifies a trial: the uplink has been far faster, or the fetches from neighbors

@@ -34,6 +34,9 @@ func (b *Base) mergeListing(listing *Listing) (kept []cutFileEntry, emptyDirecto
 	if err := b.checkNotEmpty(listing); err != nil && !listing.options.AllowsIncomplete {
 		return nil, nil, err
 	}
+	if err := b.CheckStrippedDirectory(listing); err != nil {
+		return nil, nil, err
+	}
 	remaining = listing.skipBaseMetadata(remaining)
 	merged := pathSet{}
 	for _, listed := range listing.files {
@@ -60,6 +63,28 @@ func (b *Base) mergeListing(listing *Listing) (kept []cutFileEntry, emptyDirecto
 	}
 	maps.Copy(merged, remaining)
 	return kept, merged.listEmptyDirectories(), nil
+}
+
+// CheckStrippedDirectory refuses a listed file that Manifest has under a longer suffix of the file's path at the source.
+// It applies to a single file and to a Selection, and not to the directory of a variant.
+func (b *Base) CheckStrippedDirectory(listing *Listing) error {
+	if listing.strippedDirectory == "" {
+		return nil
+	}
+	isListed := map[string]bool{}
+	for _, filePath := range listing.ListCommonPaths() {
+		isListed[filePath] = true
+	}
+	for prefix := listing.strippedDirectory + "/"; prefix != ""; _, prefix, _ = strings.Cut(prefix, "/") {
+		for _, file := range b.Manifest.Files {
+			if filePath, hasPrefix := strings.CutPrefix(file.Path, prefix); hasPrefix && isListed[filePath] {
+				return fmt.Errorf("%s would publish %[2]q, but the base release has that file at %[3]q. "+
+					"Copy it to %[4]q to replace that file, or to %[5]q to publish it without %[6]q, and publish the local directory DIR",
+					listing.tree, filePath, file.Path, "DIR/"+file.Path, "DIR/"+filePath, prefix)
+			}
+		}
+	}
+	return nil
 }
 
 // skipBaseMetadata returns the paths of a base release without those that only an earlier version published.

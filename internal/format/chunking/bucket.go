@@ -33,6 +33,12 @@ type Bucket interface {
 	ReadObject(ctx context.Context, object Object, offset int64, data []byte) error
 }
 
+// Selection is a Bucket that may be one file or one directory of a larger tree.
+type Selection interface {
+	// GetStrippedDirectory returns the directory of that tree to which the keys are relative, or "" for its root.
+	GetStrippedDirectory() string
+}
+
 // Object is one version of an object in a Bucket.
 type Object struct {
 	// Key is relative to the prefix. That of a directory marker ends with a slash.
@@ -60,22 +66,22 @@ func (b bucketTree) String() string { return fmt.Sprintf("source %q", b.bucket) 
 
 func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 	listing.Location = b.bucket.String()
+	if selection, isSelection := b.bucket.(Selection); isSelection {
+		listing.strippedDirectory = selection.GetStrippedDirectory()
+	}
 	listedAt := time.Now()
 	paths, objects, keyCount := pathSet{}, map[string]Object{}, 0
-	err := callBlocking(ctx, func(restartTimeout func()) error {
-		return b.bucket.ListObjects(ctx, func(object Object) error {
-			restartTimeout()
-			if keyCount++; keyCount > MaxListedKeyCount || len(paths) > maxListedPathCount {
-				return fmt.Errorf("it has more than %d keys, or %d paths; a release has up to %d files", MaxListedKeyCount, maxListedPathCount, manifest.MaxFileCount)
-			}
-			if directory, isMarker := strings.CutSuffix(object.Key, "/"); isMarker && object.Size == 0 {
-				paths.addPath(directory, true)
-			} else if object.Key != "" || object.Size > 0 {
-				paths.addPath(object.Key, paths[object.Key])
-				objects[object.Key] = object
-			}
-			return nil
-		})
+	err := b.visitObjects(ctx, func(object Object) error {
+		if keyCount++; keyCount > MaxListedKeyCount || len(paths) > maxListedPathCount {
+			return fmt.Errorf("it has more than %d keys, or %d paths; a release has up to %d files", MaxListedKeyCount, maxListedPathCount, manifest.MaxFileCount)
+		}
+		if directory, isMarker := strings.CutSuffix(object.Key, "/"); isMarker && object.Size == 0 {
+			paths.addPath(directory, true)
+		} else if object.Key != "" || object.Size > 0 {
+			paths.addPath(object.Key, paths[object.Key])
+			objects[object.Key] = object
+		}
+		return nil
 	})
 	// With a base release an empty source is valid, but a mistyped prefix must not be taken for one.
 	if err == nil && len(paths) == 0 {
@@ -88,6 +94,18 @@ func (b bucketTree) listEntries(ctx context.Context, listing *Listing) error {
 		return fmt.Errorf("list %s: %w", b, err)
 	}
 	return nil
+}
+
+// visitObjects is Bucket.ListObjects within callBlocking.
+func (b bucketTree) visitObjects(ctx context.Context, visit func(Object) error) error {
+	return TrackRetries(ctx, func(ctx context.Context) error {
+		return callBlocking(ctx, func(restartTimeout func()) error {
+			return b.bucket.ListObjects(ctx, func(object Object) error {
+				restartTimeout()
+				return visit(object)
+			})
+		})
+	})
 }
 
 // addObjects adds objects, which are keyed by path, to listing. paths also has their directories.

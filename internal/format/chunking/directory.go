@@ -81,6 +81,7 @@ func (d directoryTree) listSingleFile(ctx context.Context, listing *Listing) err
 		return fmt.Errorf("read %s: %w", listing.tree, err)
 	}
 	listing.Location = filepath.Join(listing.Location, name)
+	listing.strippedDirectory, _ = filepath.Abs(directory) // A release has the name of a symbolic link, not that of its target.
 	// The name in the release lacks the directories that identify a file such as .kube/config.
 	if checkLink := listing.options.CheckLink; checkLink != nil {
 		if err := checkLink(name, listing.Location); err != nil {

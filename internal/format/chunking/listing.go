@@ -60,6 +60,8 @@ type Listing struct {
 	files            []sourceFile // Largest first, then by path: the download order.
 	emptyDirectories []string
 	sizeBytes        int64
+	// strippedDirectory is the directory of a single file, or the result of Selection.GetStrippedDirectory. No listed path includes it.
+	strippedDirectory string
 }
 
 type sourceFile struct {

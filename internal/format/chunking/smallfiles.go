@@ -38,21 +38,25 @@ func planBatches[T any](l *Listing, items []T, getFileIndex func(T) int) (batche
 // useFiles is useFile for one batch of planBatches. It passes use the position of each file in fileIndexes.
 func (l *Listing) useFiles(ctx context.Context, fileIndexes []int, use func(position int, file *openFile) error) error {
 	if listed := &l.files[fileIndexes[0]]; listed.version.size > smallFileSize {
-		return listed.explainError(l.useHandle(ctx, listed, func(file *openFile) error { return use(0, file) }))
+		return listed.explainError(TrackRetries(ctx, func(ctx context.Context) error {
+			return l.useHandle(ctx, listed, func(file *openFile) error { return use(0, file) })
+		}))
 	}
 	var buffers [maxBatchFileCount]*[smallFileSize]byte
 	var current atomic.Pointer[sourceFile]
 	current.Store(&l.files[fileIndexes[0]])
-	err := callBlocking(ctx, func(restartTimeout func()) error {
-		for position, fileIndex := range fileIndexes {
-			current.Store(&l.files[fileIndex])
-			buffers[position] = smallFileBuffers.Get().(*[smallFileSize]byte)
-			if err := l.readSmallFile(ctx, &l.files[fileIndex], buffers[position]); err != nil {
-				return err
+	err := TrackRetries(ctx, func(ctx context.Context) error {
+		return callBlocking(ctx, func(restartTimeout func()) error {
+			for position, fileIndex := range fileIndexes {
+				current.Store(&l.files[fileIndex])
+				buffers[position] = smallFileBuffers.Get().(*[smallFileSize]byte)
+				if err := l.readSmallFile(ctx, &l.files[fileIndex], buffers[position]); err != nil {
+					return err
+				}
+				restartTimeout()
 			}
-			restartTimeout()
-		}
-		return nil
+			return nil
+		})
 	})
 	if err != nil {
 		return current.Load().explainError(err)

@@ -21,7 +21,7 @@ type variantTree struct {
 // SelectVariant returns the listing of the variant in directory. directories are those of all variants, and
 // none contains another. Each is a clean path within the source. An empty directory selects only the common files.
 func (l *Listing) SelectVariant(directory string, directories []string) (*Listing, error) {
-	selected, tree := &Listing{Location: l.Location, options: l.options}, variantTree{fileTree: l.tree, directory: directory, directories: directories}
+	selected, tree := &Listing{Location: l.Location, options: l.options, strippedDirectory: l.strippedDirectory}, variantTree{fileTree: l.tree, directory: directory, directories: directories}
 	var err error
 	if tree.sourcePaths, err = tree.copyEntries(l, selected); err != nil {
 		return nil, err

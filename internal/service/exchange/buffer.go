@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/hugepage"
 )
 
 // Buffer capacities rise from minBufferBytes in steps of a quarter of the
@@ -19,14 +20,19 @@ const (
 // bufferPools holds a pool per size class.
 var bufferPools [4 * (32 - minBufferShift)]sync.Pool
 
+// ciphertextPool never holds plaintext, as transport.Conn.SpliceDetached requires.
+var ciphertextPool hugepage.Pool
+
 // frameBuffer is a pooled frame: a header followed by its payload, so that a
 // piece goes out in one write with no copy to join the two.
 type frameBuffer struct {
 	bytes     []byte
 	sizeClass int
 
-	isEncrypted bool // the payload is ciphertext under key
-	key         transport.PayloadKey
+	cipher payloadCipher
+	key    transport.PayloadKey
+	// spliceable, if set, holds the payload, and bytes only the header.
+	spliceable *hugepage.Buffer
 }
 
 // findSizeClass returns the smallest class that holds payloadBytes, and its capacity.
@@ -47,8 +53,20 @@ func allocateFrame(h header) *frameBuffer {
 	if !isPooled {
 		frame = &frameBuffer{bytes: make([]byte, headerBytes+capacity+transport.PayloadOverhead), sizeClass: sizeClass}
 	}
-	frame.isEncrypted = false
+	frame.cipher = cipherNone
 	frame.setHeader(h)
+	return frame
+}
+
+// allocateEncryptedFrame is allocateFrame for a payload in cipher, into which the caller writes only ciphertext.
+func allocateEncryptedFrame(h header, cipher payloadCipher) *frameBuffer {
+	if cipher == cipherCTR {
+		if buffer := ciphertextPool.Allocate(h.payloadBytes); buffer != nil {
+			return &frameBuffer{bytes: h.appendTo(make([]byte, 0, headerBytes)), cipher: cipher, spliceable: buffer}
+		}
+	}
+	frame := allocateFrame(h)
+	frame.cipher = cipher
 	return frame
 }
 
@@ -57,18 +75,27 @@ func (f *frameBuffer) setHeader(h header) {
 	f.bytes = h.appendTo(f.bytes[:0])[:headerBytes+h.payloadBytes]
 }
 
-func (f *frameBuffer) getPayload() []byte { return f.bytes[headerBytes:] }
+func (f *frameBuffer) getPayload() []byte {
+	if f.spliceable != nil {
+		return f.spliceable.Bytes
+	}
+	return f.bytes[headerBytes:]
+}
 
 // setPayload copies payload into the frame, unless it is there already.
 func (f *frameBuffer) setPayload(payload []byte) {
-	if len(payload) > 0 && &payload[0] != &f.bytes[headerBytes] {
+	if len(payload) > 0 && &payload[0] != &f.getPayload()[0] {
 		copy(f.getPayload(), payload)
 	}
 }
 
 // release returns the frame, which may be nil, to its pool.
 func (f *frameBuffer) release() {
-	if f != nil {
+	switch {
+	case f == nil:
+	case f.spliceable != nil:
+		f.spliceable.Release()
+	default:
 		bufferPools[f.sizeClass].Put(f)
 	}
 }

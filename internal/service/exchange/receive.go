@@ -24,10 +24,9 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 		return err
 	}
 	d.hasProgressed.Store(true)
-	isDetached := response.kind&kindDetachedFlag != 0 && response.payloadBytes > 0
-	if isDetached {
-		response.kind -= kindDetachedFlag
-	}
+	needsReceipt := response.kind&kindReceiptFlag != 0
+	response.kind &^= kindReceiptFlag
+	cipher := response.removeCipher(d.acceptsCTR)
 	fetch, err := d.matchResponse(response)
 	if fetch == nil {
 		return err
@@ -44,26 +43,28 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 	if err != nil {
 		return fmt.Errorf("wait for download memory: %w", err)
 	}
-	frame := allocateFrame(response)
-	frame.isEncrypted = isDetached
+	frame := allocateEncryptedFrame(response, cipher)
 	err = d.readFrame(conn, frame, fetch.budgetBytes > 0)
-	if err != nil || !d.beginWrite(fetch, response) {
+	if err != nil || !d.beginWrite(fetch, response, needsReceipt) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)
 		return err
 	}
 
-	if fetch.sizeBytes > maxInlineBytes {
-		e.startJob(func() {
-			e.storePiece(fetch, response, frame)
-			e.downloadMemory.Release(reservedBytes)
-		})
-		return nil
+	store := func() {
+		e.storePiece(fetch, response, frame)
+		e.downloadMemory.Release(reservedBytes)
 	}
-	d.isBlocked.Store(true)
-	e.storePiece(fetch, response, frame)
-	d.isBlocked.Store(false)
-	e.downloadMemory.Release(reservedBytes)
+	switch {
+	case fetch.sizeBytes <= maxInlineBytes:
+		d.isBlocked.Store(true)
+		store()
+		d.isBlocked.Store(false)
+	case fetch.isInline:
+		return d.storeInline(ctx, conn, store)
+	default:
+		e.startJob(store)
+	}
 	return nil
 }
 
@@ -112,17 +113,22 @@ func (d *downloader) readPayload(reader io.Reader, payload []byte, hasBudget boo
 
 // beginWrite accounts for the received piece of fetch, and reports whether the
 // piece is still needed, even if fetch was cancelled. If so, the caller must call storePiece.
-func (d *downloader) beginWrite(fetch *fetch, response header) bool {
+func (d *downloader) beginWrite(fetch *fetch, response header, needsReceipt bool) bool {
 	e := d.exchange
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if needsReceipt {
+		d.queueReceipt(response)
+	}
 	e.countReceivedPiece(d.peer, response.key.content, ReceivedBytes{WireBytes: int64(response.payloadBytes), DecodedBytes: int64(fetch.sizeBytes)})
 	if !d.removeAnswered() || (fetch.isFinished && e.node.HasPiece(fetch.Content, fetch.Piece)) || fetch.content.isRemoved {
 		e.finishFetch(fetch, swarm.OutcomeCancelled, response.payloadBytes)
 		return false
 	}
+	now := time.Now()
+	fetch.isInline = d.canStoreInline(now, response, fetch.isImport())
 	if fetch.isImport() {
-		e.unforwarded.addImport(time.Now(), response.key, response.payloadBytes)
+		e.unforwarded.addImport(now, response.key, response.payloadBytes)
 	}
 	fetch.content.calls.Add(1)
 	fetch.content.writes[fetch] = struct{}{}

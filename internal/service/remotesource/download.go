@@ -30,6 +30,7 @@ func openDownload(ctx context.Context, source, hexDigest string) (*snapshot, err
 	if name == "" {
 		return nil, fmt.Errorf("source %q names no file, expected a URL such as https://HOST/model.gguf", files)
 	}
+	files.strippedDirectory = path.Dir(target.Path)
 	file, err := callDuringOutage(ctx, func() (snapshotFile, error) { return probeDownload(ctx, client, target) })
 	if err == nil {
 		err = files.addFile(chunking.Object{Key: name, Size: file.Size, Digest: digest}, file.readRange)

@@ -92,10 +92,11 @@ func (r hubRepository) listRevision(ctx context.Context, revision, selectedPath 
 		return nil, fmt.Errorf("the hub resolved revision %q to %.64q, expected its commit ID", revision, commit.SHA)
 	}
 	files := newSnapshot("hf://" + path.Join(r.name+"@"+commit.SHA, selectedPath))
+	files.strippedDirectory = selectedPath
 	err := r.visitTree(ctx, commit.SHA, func(entry hubEntry) error {
 		key, isSelected := strings.CutPrefix(entry.Path, strings.TrimPrefix(selectedPath+"/", "/"))
-		if entry.Path == selectedPath {
-			key, isSelected = path.Base(selectedPath), true
+		if entry.Path == selectedPath && entry.Type != "directory" {
+			files.strippedDirectory, key, isSelected = path.Dir(selectedPath), path.Base(selectedPath), true
 		}
 		if !isSelected || entry.Type == "directory" {
 			return nil

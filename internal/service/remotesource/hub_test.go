@@ -233,3 +233,28 @@ func ignoreRange(writer http.ResponseWriter, request *http.Request, next http.Ha
 	request.Header.Del("Range")
 	next.ServeHTTP(writer, request)
 }
+
+func TestBaseRefusesASelectedPathThatLosesItsDirectory(t *testing.T) {
+	hub := startHub(t, writeFiles(t, map[string]string{"config": "top", "q4/config": "q4", "q4/pooling/config": "nested", "q8/config": "q8"}), func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path == "/files/pooling/config" {
+			fmt.Fprint(writer, "nested")
+		} else {
+			next.ServeHTTP(writer, request)
+		}
+	})
+	base, _, err := hashSource(t.Context(), hubSource+"@main/q4", Options{})
+	require.NoError(t, err)
+	checkSource := func(source string) error {
+		bucket, err := OpenBucket(t.Context(), source, Options{SHA256: strings.Repeat("0", 64)})
+		require.NoError(t, err)
+		listing, err := chunking.ListBucket(t.Context(), bucket, chunking.ListOptions{})
+		require.NoError(t, err)
+		return (&chunking.Base{Manifest: base}).CheckStrippedDirectory(listing)
+	}
+	for _, source := range []string{hubSource + "@main/q4/pooling/config", hubSource + "@main/q4/pooling/", hub.Endpoint + "/files/pooling/config"} {
+		require.ErrorContains(t, checkSource(source), `has that file at "pooling/config"`, source)
+	}
+	for _, selectedPath := range []string{"", "config", "q4", "q4/config", "q8/config"} {
+		require.NoError(t, checkSource(hubSource+"@main/"+selectedPath), selectedPath)
+	}
+}

@@ -8,9 +8,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 
+	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -61,10 +63,26 @@ func callDuringOutage[T any](ctx context.Context, call func() (T, error)) (T, er
 		if time.Since(startTime) > outageTimeout {
 			return result, err
 		}
+		recordRetry(ctx, err)
 		if !wakeup.Sleep(ctx, retryDelay) {
 			return result, fmt.Errorf("%w: %w", err, context.Cause(ctx))
 		}
 	}
+}
+
+// recordRetry is chunking.RecordRetry, unless the end of ctx may have caused failure.
+func recordRetry(ctx context.Context, failure error) {
+	if ctx.Err() == nil {
+		chunking.RecordRetry(ctx, failure)
+	}
+}
+
+// recordingRetryer calls recordRetry for the retries within the SDK.
+type recordingRetryer struct{ aws.RetryerV2 }
+
+func (r recordingRetryer) GetRetryToken(ctx context.Context, failure error) (func(error) error, error) {
+	recordRetry(ctx, failure)
+	return r.RetryerV2.GetRetryToken(ctx, failure)
 }
 
 // isTruncatedResponse also covers a response without a length, whose early end only its parser detects.
@@ -87,10 +105,14 @@ func readWithRetries(ctx context.Context, offset int64, data []byte, requestRang
 		timeout.Stop()
 		body.Close()
 		cancel(nil)
-		if data, offset = data[readCount:], offset+int64(readCount); readCount > 0 {
+		if data, offset = data[readCount:], offset+int64(readCount); err != nil {
+			err = fmt.Errorf("receive bytes %s: %w", formatRange(offset, len(data)), err)
+			recordRetry(ctx, err)
+		}
+		if readCount > 0 {
 			progressTime = time.Now()
 		} else if time.Since(progressTime) > outageTimeout || !wakeup.Sleep(ctx, outageRetryDelay) {
-			return fmt.Errorf("receive bytes %s: %w", formatRange(offset, len(data)), err)
+			return err
 		}
 	}
 	return nil

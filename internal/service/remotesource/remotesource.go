@@ -58,7 +58,15 @@ func ValidateOptions(source string, options Options) error {
 }
 
 // OpenBucket returns the files at the URL source. It resolves a branch or a tag once, and the String of the result names that revision.
-func OpenBucket(ctx context.Context, source string, options Options) (chunking.Bucket, error) {
+func OpenBucket(ctx context.Context, source string, options Options) (bucket chunking.Bucket, err error) {
+	err = chunking.TrackRetries(ctx, func(ctx context.Context) (err error) {
+		bucket, err = openByScheme(ctx, source, options)
+		return err
+	})
+	return bucket, err
+}
+
+func openByScheme(ctx context.Context, source string, options Options) (chunking.Bucket, error) {
 	switch scheme, reference := splitScheme(source); scheme {
 	case "s3":
 		return openS3Bucket(ctx, s3Prefix+reference)

@@ -65,8 +65,12 @@ func openS3Bucket(ctx context.Context, source string) (*s3Bucket, error) {
 		return nil, fmt.Errorf("load the AWS configuration for %q: %w", source, err)
 	}
 	loaded.RetryMaxAttempts = cmp.Or(loaded.RetryMaxAttempts, maxAttemptCount)
-	// Few other stores have a DNS name for each bucket.
-	client := s3.NewFromConfig(loaded, func(options *s3.Options) { options.UsePathStyle = options.BaseEndpoint != nil })
+	client := s3.NewFromConfig(loaded, func(options *s3.Options) {
+		options.UsePathStyle = options.BaseEndpoint != nil // Few other stores have a DNS name for each bucket.
+		if retryer, isV2 := options.Retryer.(aws.RetryerV2); isV2 {
+			options.Retryer = recordingRetryer{retryer}
+		}
+	})
 	bucket := &s3Bucket{client: client, name: name, prefix: prefix}
 	if err := bucket.selectRegion(ctx); err != nil {
 		return nil, fmt.Errorf("list source %q: %w", source, err)

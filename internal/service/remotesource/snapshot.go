@@ -22,6 +22,8 @@ func (r rangeReader) addOffset(start int64) rangeReader {
 type snapshot struct {
 	location string
 	files    map[string]snapshotFile // by key
+	// strippedDirectory is the selected directory, or that of the selected file.
+	strippedDirectory string
 }
 
 type snapshotFile struct {
@@ -53,6 +55,9 @@ func checkEntryCount(entryCount int) error {
 }
 
 func (s *snapshot) String() string { return s.location }
+
+// GetStrippedDirectory implements chunking.Selection.
+func (s *snapshot) GetStrippedDirectory() string { return s.strippedDirectory }
 
 func (s *snapshot) ListObjects(_ context.Context, visit func(chunking.Object) error) error {
 	for _, file := range s.files {

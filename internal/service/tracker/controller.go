@@ -37,6 +37,7 @@ type controller struct {
 	servers map[string][]rollout.Server
 	// relayedReports holds, by node name, the reports that the leader has from other members.
 	relayedReports map[string]*relayedReport
+	reportOrder    reportOrder
 }
 
 func (c *controller) notifyChange() {

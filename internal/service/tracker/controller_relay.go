@@ -98,7 +98,7 @@ func (t *Tracker) listRelayedReports(_ context.Context, request *trackerpb.Relay
 		}
 		status := &trackerpb.NodeStatus{
 			Member: entry, Details: &trackerpb.Details{Channels: known.lastReport.details.GetChannels()},
-			SilentMilliseconds: t.measureSilence(known.lastReport, now).Milliseconds(),
+			SilentMilliseconds: t.measureSilence(known.lastReport, now).Milliseconds(), InstanceId: known.lastReport.instanceID,
 		}
 		for _, activation := range known.lastReport.activations {
 			status.HealthyMilliseconds = append(status.HealthyMilliseconds, known.lastReport.measureHealthyTime(activation).Milliseconds())
@@ -118,7 +118,7 @@ func (t *Tracker) storeRelayedReports(statuses []*trackerpb.NodeStatus) {
 			delete(t.controller.relayedReports, name)
 			continue
 		}
-		relayed := &report{details: status.GetDetails(), receivedAt: now.Add(-time.Duration(status.GetSilentMilliseconds()) * time.Millisecond)}
+		relayed := &report{instanceID: status.GetInstanceId(), details: status.GetDetails(), receivedAt: now.Add(-time.Duration(status.GetSilentMilliseconds()) * time.Millisecond)}
 		if previous := t.controller.relayedReports[name]; previous != nil {
 			relayed.activations = previous.report.activations
 		}

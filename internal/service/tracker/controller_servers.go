@@ -89,6 +89,7 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 		if !isReachable && relayed != nil && relayed.report.receivedAt.After(status.receivedAt) {
 			member, status, isReachable = relayed.member, relayed.report, now.Sub(relayed.relayedAt) < relayTimeout
 		}
+		isReachable = t.controller.reportOrder.acceptReport(member.GetName(), status, isReachable, now)
 		server := rollout.Server{
 			Member: member.ToTopologyMember(), HasReport: status.details != nil, IsReachable: isReachable,
 			HasDeparted: member.GetHasDeparted() && !isReachable, IsEphemeral: member.IsEphemeral(),
@@ -96,6 +97,7 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 		}
 		for _, activation := range t.listActivations(member, status) {
 			server.Report, server.HealthyTime, server.RequestTime = activation.Report, status.measureHealthyTime(activation), activation.measureRequestTime(now)
+			server.Report.IsHookRunning = activation.IsHookRunning || activation.PredatesController && t.holdsLegacyClaim(server.Name, activation, now)
 			servers[activation.name] = append(servers[activation.name], t.applyFirstVersionHook(server, status, now))
 		}
 	}
@@ -110,6 +112,7 @@ func (t *Tracker) listControlledServers(leaderSince time.Time) map[string][]roll
 			addServer(t.controller.relayedReports[name].member, &report{}, false)
 		}
 	}
+	t.controller.reportOrder.removeUnlisted(now)
 	return servers
 }
 

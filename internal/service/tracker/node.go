@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"rackswarm/internal/format/record"
 )
 
 // maxSessionsPerName limits the processes that claim one name.
@@ -19,6 +21,9 @@ type node struct {
 	witness    witnessState
 	// firstVersionHelloAt is the time of the last hello under the name, if its report had version 1 and was refused.
 	firstVersionHelloAt time.Time
+	// firstVersionFailedPosition is that of the release whose hook that hello reported as failed, or zero.
+	firstVersionFailedPosition record.Position
+	legacyClaims               map[string]legacyClaim // by channel
 }
 
 // addSession probes the other sessions of the name: after a power loss, the

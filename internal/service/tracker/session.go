@@ -166,9 +166,7 @@ func (t *Tracker) handleHello(message *trackerpb.NodeMessage, cancel context.Can
 		return nil, fmt.Errorf("node %q: %w of %d streams, which follows from the tracker's RLIMIT_NOFILE", opened.member.Name, errLimitReached, limit)
 	}
 	if known := t.nodes[opened.member.Name]; known != nil {
-		if known.firstVersionHelloAt = now; message.GetDetails().GetV1State() == "" {
-			known.firstVersionHelloAt = time.Time{}
-		}
+		known.recordFirstVersionHello(message.GetDetails(), now)
 	}
 	if refusal != nil {
 		return nil, refusal

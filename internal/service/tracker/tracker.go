@@ -86,6 +86,7 @@ type Tracker struct {
 
 	mutex        sync.Mutex
 	startedAt    time.Time
+	caughtUpAt   time.Time
 	replica      replica
 	batch        membershipBatch
 	load         load
@@ -121,7 +122,7 @@ func New(config Config) (*Tracker, error) {
 		topology:             trackerpb.NewTopology(config.SiteLinks),
 		refusalLog:           rate.Sometimes{Interval: refusalLogInterval},
 		reports:              openReportStore(config.StateDirectory, config.Logger),
-		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}},
+		controller:           controller{filePath: filepath.Join(config.StateDirectory, controllerFileName), passRequests: wakeup.NewSignal(), saveRequests: wakeup.NewSignal(), relayedReports: map[string]*relayedReport{}, reportOrder: reportOrder{}},
 		counters:             newCounters(),
 		handshakes:           transport.NewHandshakeQueue(trackerpb.StreamProtocol),
 		helloBudget:          transport.NewMessageBudget(messageBudgetSize),

@@ -9,16 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFirstCollectionRestoresTheGCPercent(t *testing.T) {
+func TestDelayedCollectionRestoresTheGCPercent(t *testing.T) {
 	t.Setenv("GOGC", "")
-	readGCPercent := func() int {
-		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	const growthBytes = 1 << 30
+	readMetric := func(name string) int {
+		samples := []metrics.Sample{{Name: name}}
 		metrics.Read(samples)
 		return int(samples[0].Value.Uint64())
 	}
 	runtime.GC()
-	defer DelayFirstCollection()()
-	require.Equal(t, startupGCPercent, readGCPercent())
+	defer DelayCollection(growthBytes)()
+	require.InEpsilon(t, growthBytes, readMetric("/gc/heap/goal:bytes"), 0.2)
 	runtime.GC()
-	require.Eventually(t, func() bool { return readGCPercent() == defaultGCPercent }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return readMetric("/gc/gogc:percent") == defaultGCPercent }, time.Minute, time.Millisecond)
 }

@@ -1,0 +1,41 @@
+package chunking
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+)
+
+// lastFailureKey is the context key of an *atomic.Pointer[error].
+type lastFailureKey struct{}
+
+// RecordRetry passes TrackRetries the failure after which a Bucket repeats a request under ctx.
+func RecordRetry(ctx context.Context, failure error) {
+	if lastFailure, isTracked := ctx.Value(lastFailureKey{}).(*atomic.Pointer[error]); isTracked {
+		lastFailure.Store(&failure)
+	}
+}
+
+// TrackRetries returns the error of call. If call has stalled or ctx has ended, that error names the last failure of RecordRetry.
+func TrackRetries(ctx context.Context, call func(context.Context) error) error {
+	var lastFailure atomic.Pointer[error]
+	err := call(context.WithValue(ctx, lastFailureKey{}, &lastFailure))
+	switch failure := lastFailure.Load(); {
+	case err == nil || failure == nil:
+	case ctx.Err() != nil:
+		return &retryError{context.Cause(ctx), *failure}
+	case errors.Is(err, ErrStalled):
+		return &retryError{err, *failure}
+	}
+	return err
+}
+
+// retryError is the ErrStalled of a source whose requests were retried until cause.
+type retryError struct{ cause, lastFailure error }
+
+func (e *retryError) Error() string {
+	return fmt.Sprintf("%v; the last retried request failed with: %v", e.cause, e.lastFailure)
+}
+
+func (e *retryError) Unwrap() []error { return []error{ErrStalled, e.cause} }
