@@ -1,5 +1,7 @@
 # What an agent does beyond the relay
 
+The code that this entry describes was [taken out](reverted-speed-work.md).
+
 ## Problem
 
 On the idle Zen 3, `fast-racks` took 28 CPU s/GB over all nodes, and [the relay](fast-path.md#the-roofline-of-the-whole-job) 16.6.

@@ -1,5 +1,7 @@
 # Audit after the zero-copy sends
 
+The code that this entry describes was [taken out](reverted-speed-work.md).
+
 A model that wrote none of the product code did this audit, on one machine with other load. It found no violation of the [guarantees](../docs/guarantees.md), and one test that depends on a change of the simulator.
 
 ## Promises

@@ -1,5 +1,7 @@
 # The path of a delta at 10 Gbit
 
+The code that this entry describes was [taken out](reverted-speed-work.md).
+
 ## Problem
 
 `delta/fast` asks for 0.75 floors for a new bf16 model and 0.45 for its light fine-tune. At `57610f47` an idle Zen 3 with 32 threads took 0.77 and 0.73. **Both goals are still missed.**

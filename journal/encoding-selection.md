@@ -1,5 +1,7 @@
 # Selecting an encoding for each path
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 ## Problem
 
 Pieces always travelled in their smallest form. At 10 Gbit/s the coders were slower than the link, so a light fine-tune took longer than a whole new model.

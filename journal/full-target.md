@@ -1,5 +1,7 @@
 # Links between sites in the full target
 
+The code that this entry describes was [taken out](reverted-speed-work.md).
+
 **Problem.** `target/101` took up to 1.97 path bounds outside the origin's site, 1.83 copies crossed one link, and no run of 1 TB had finished.
 A model traced each site's progress, each link's use and each window every second or two. All figures are simulated single runs. *Scale* is `--piece-scale`.
 [The manual](../docs/simulator.md#results) has the final results.

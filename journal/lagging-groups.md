@@ -1,5 +1,7 @@
 # Lagging racks in a split site
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 A model analyzed this in two rounds. The first guessed the cause; the second [traced it](#the-traced-cause). All figures are measured unless marked.
 
 ## Problem

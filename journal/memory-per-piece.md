@@ -1,5 +1,7 @@
 # Memory per piece
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 ## Problem
 
 A release of a million pieces cost an origin 1.9 GiB and an agent 460 MiB, and a successor doubled both. The goals are 512 and 256 MiB.

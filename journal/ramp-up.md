@@ -1,5 +1,7 @@
 # The fixed time of a rollout on a fast link
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 ## Problem
 
 At 10 and 25 Gbit a floor is 1.3 to 3.2 s, and the links idled for about 0.5 s of it. A trace of every event and window sample showed where.

@@ -1,5 +1,7 @@
 # Hubs, registries and web servers as sources
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 ## Problem
 
 Models live in Hugging Face hubs and OCI registries. A job had to download one, which needs its size in disk space, before `publish` could start.

@@ -1,5 +1,7 @@
 # Running the lab on separate machines
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 ## Problem
 
 One machine shares its cores, disk and clock among all agents, so it can hide or invent bottlenecks. A run on hundreds of machines

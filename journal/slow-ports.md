@@ -1,5 +1,7 @@
 # Slow ports, and racks and servers that join
 
+The code that this entry describes was [taken out](reverted-speed-work.md).
+
 **Problem.** Seven seeds of `target/small` missed the target. A model traced them with a dump of every window, port and neighbor list once a second.
 All figures are simulated path bounds, at a scale of 8 unless stated. A range covers several seeds of the simulator; any other figure is one run.
 The faults hit the busiest relays, so each change of the code also changes which servers fail. Single runs of a target differ by 0.1 or more for that reason alone.

@@ -1,5 +1,7 @@
 # Slow racks and slower neighbors in small sites
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 **Problem.** Four generated targets took 1.3 to 3.4 path bounds. A model traced each with a dump of every window once a second. The product was at fault in each, so the bound is unchanged.
 All figures are simulated. Each is one deterministic run, at a scale of 8 unless it names another.
 

@@ -1,5 +1,7 @@
 # Trackers for 10,000 servers
 
+The latest changes in this entry were [taken out](reverted-speed-work.md).
+
 ## Problem
 
 A burst of 10,000 connections made trackers unavailable. A model measured 45 s from a restart to the first command, with agents on the tracker's cores.

@@ -1,5 +1,7 @@
 # The rate of an upload, and the CPU time of `fast-server`
 
+The code that this entry describes was [taken out](reverted-speed-work.md).
+
 ## Problem
 
 We believed that the upload ran at 5 GB/s, far ahead of the swarm. On the idle Zen 3, `57610f47` took 2.80, 2.86 and 2.86 s for 8 GB, with 11 cores idle.

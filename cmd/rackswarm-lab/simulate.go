@@ -26,8 +26,6 @@ type simulateCommand struct {
 	PairQueues      bool          `help:"Queue at topology.host_pair_share instead of dropping."`
 	DecodeRate      float64       `help:"Piece bytes per second that one server can import."`
 	PieceScale      int           `help:"Simulate this many pieces as one, and charge CPU and control bytes for all."`
-	MTU             int           `help:"Simulate the receive windows between racks with packets of this size, instead of ideal windows."`
-	HostRoundTrip   time.Duration `help:"Round trip between two servers of a site. Default: 400us."`
 	Sequential      bool          `help:"Simulate even a large fleet on one goroutine, without the delays between shards."`
 	BySite          bool          `help:"Print the worst server and links of each site, as for a generated target."`
 	JSON            bool          `help:"Print the measurements as one line of JSON."`
@@ -45,13 +43,12 @@ func (c *simulateCommand) Run() error {
 	prepareSimulationHeap(len(description.Topology.BuildLayout().Racks))
 	options := simulator.Options{
 		Seed: c.Seed, Tuning: parameters, HashingDuration: c.HashingDuration, HasPairQueues: c.PairQueues, DecodeBytesPerSecond: c.DecodeRate,
-		PieceScale: c.PieceScale, IsSequential: c.Sequential, MTU: c.MTU, HostRoundTrip: c.HostRoundTrip,
+		PieceScale: c.PieceScale, IsSequential: c.Sequential,
 	}
 	isTarget := strings.HasPrefix(description.Name, scenario.TargetPrefix)
 	if isTarget {
 		options.OnSiteComplete = func(site simulator.SiteExtremes) {
-			fmt.Fprintf(os.Stderr, "site %s is complete: path bounds %s, of a late server %s; copies on a site link %s, into a rack %s\n",
-				site.Name, site.PathBounds, site.LatePathBounds, site.SiteLinkCopies, site.UplinkInCopies)
+			fmt.Fprintf(os.Stderr, "site %s is complete: path bounds %s, of a late server %s\n", site.Name, site.PathBounds, site.LatePathBounds)
 		}
 	}
 	measurements, err := simulator.Run(description, options)

@@ -37,3 +37,5 @@ A healthy fast chain of single racks pays 1.5% for its trials.
 | Limit the transit site to a sixteenth of each window | 2.2 instead of 1.2 bounds with a site at 3.75 Gbit. |
 
 **Tests.** `TestModeratelySlowTransitSiteIsBypassed` failed before. `TestSlowTransitSiteIsBypassedOnFastLongLinks` and `TestSlowHubIsBypassed` cover fast links, `TestTwoSlowTransitSitesInARowAreBypassed` covers two sites, and `TestTransitSiteBehindASlowLinkIsNotBypassed` bounds the cost.
+
+The changes that closed the cases of two slow sites were [taken out](../reverted-speed-work.md), so both are expected failures again.

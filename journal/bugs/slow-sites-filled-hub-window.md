@@ -1,4 +1,4 @@
-# Sites behind slow links fill the egress window of a hub
+# Sites behind slow links fill the egress window of a hub (open)
 
 **Found by.** A model, with a generated target in the simulator.
 
@@ -12,3 +12,5 @@ But a healthy chain received 1.09 copies instead of 1.01, and the sites behind a
 **Fix.** The offers from a rack to each other site have their own window, which may exceed the egress window while the uplink has spare rate. The fast site gets 7.7 GB. [Other changes](../full-target.md) removed the side effects of the attempt.
 
 **Test.** `TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub`.
+
+That fix was [taken out](../reverted-speed-work.md) with the speed work around it, so the test is an expected failure again.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"flag"
 	"fmt"
 	"io"
 	"io/fs"
@@ -23,11 +22,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"rackswarm/internal/service/remotesource/hubtest"
-)
-
-var (
-	sourceSize      = flag.Int("source-size", 1.5e9, "bytes of the release of BenchmarkSource and BenchmarkUnlimitedSource")
-	sourceFileCount = flag.Int("source-files", 4, "files of that release, unless the source is a single file")
 )
 
 // throttledBody is a response that shares a link with others.
@@ -88,9 +82,7 @@ func serveSource(b *testing.B, kind, directory string, readBytes *atomic.Int64) 
 	case "file":
 		return []string{filepath.Join(models, names[0])}, nil
 	case "hf":
-		hub := hubtest.StartHub(b, models, addLink)
-		hub.PageSize = 1000
-		return []string{"hf://" + hubtest.Repository}, listHubVariables(hub)
+		return []string{"hf://" + hubtest.Repository}, listHubVariables(hubtest.StartHub(b, models, addLink))
 	case "oci":
 		address := startRegistry(b)
 		runClient(b, models, logInToRegistry(b, address), "oras", append([]string{"push", "--plain-http", address + "/models:v1"}, names...)...)
@@ -132,20 +124,15 @@ func mountStore(b *testing.B, environment []string, endpoint string) string {
 	return mountPoint
 }
 
-// writeSourceFiles writes -source-size bytes to models, which is in directory.
+// writeSourceFiles writes 1.5 GB to models, which is in directory.
 func writeSourceFiles(b *testing.B, kind string) (directory, models string) {
 	b.Helper()
-	directory, fileCount := b.TempDir(), *sourceFileCount
+	directory, fileCount := b.TempDir(), 4
 	if kind == "file" || kind == "https" {
 		fileCount = 1
 	}
 	models = filepath.Join(directory, "models")
-	require.NoError(b, os.Mkdir(models, 0o755))
-	paths, err := filepath.Glob(filepath.Join(writeSyncedFiles(b, fileCount, *sourceSize/fileCount, true), "*", "*"))
-	require.NoError(b, err)
-	for _, path := range paths {
-		require.NoError(b, os.Rename(path, filepath.Join(models, filepath.Base(path))))
-	}
+	require.NoError(b, os.Rename(filepath.Join(writeSyncedFiles(b, fileCount, 1.5e9/fileCount, true), "0"), models))
 	return directory, models
 }
 
@@ -156,19 +143,8 @@ func BenchmarkUnlimitedSource(b *testing.B) {
 			directory, models := writeSourceFiles(b, kind)
 			args, environment := serveSource(b, kind, directory, nil)
 			measurePublication(b, StartFleet(b, 1), models, args, environment)
-			if kind == "oci" {
-				measureOrasPull(b, strings.TrimPrefix(args[0], "oci://"), environment)
-			}
 		})
 	}
-}
-
-// measureOrasPull times a plain download of reference, which shows the limit of the registry.
-func measureOrasPull(b *testing.B, reference string, environment []string) {
-	b.Helper()
-	startTime := time.Now()
-	runClient(b, b.TempDir(), environment, "oras", "pull", "--plain-http", "--concurrency", "48", reference)
-	b.ReportMetric(time.Since(startTime).Seconds(), "oras-pull-s")
 }
 
 func measurePublication(b *testing.B, fleet *Fleet, models string, args, environment []string) {
@@ -180,7 +156,7 @@ func measurePublication(b *testing.B, fleet *Fleet, models string, args, environ
 	fleet.RequireActive(models)
 }
 
-// BenchmarkSource times the rollout of -source-size bytes to one server behind a cap of 1 Gbit/s. Run it with -benchtime 1x.
+// BenchmarkSource times the rollout of 1.5 GB to one server behind a cap of 1 Gbit/s. Run it with -benchtime 1x.
 func BenchmarkSource(b *testing.B) {
 	for _, kind := range []string{"directory", "s3", "hf", "oci", "mount", "file", "https"} {
 		b.Run(kind, func(b *testing.B) {

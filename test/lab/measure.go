@@ -35,8 +35,6 @@ var metricNames = []string{
 	"stream_p99_ms", "stream_added_p99_ms", "upload_p50_ms", "upload_p90_ms", "upload_slowdown",
 	// Mean CPU use. That of a node includes the packet forwarding that the kernel does on its behalf.
 	"machine_cores", "fleet_cores", "agent_mean_cores", "agent_max_cores", "origin_cores", "tracker_cores", "lab_cores",
-	// CPU seconds per GB of the release: of the nodes and the finished commands, of those commands alone, and of everything else on the machine.
-	"product_cpu_per_gb", "command_cpu_per_gb", "other_cpu_per_gb",
 	"agent_peak_mib", "origin_peak_mib", "tracker_peak_mib", "tracker_bytes_per_server",
 	"agent_written_copies", "origin_written_copies",
 }
@@ -49,7 +47,6 @@ type snapshot struct {
 	coreCount      int
 	idleCPUSeconds float64
 	labCPUSeconds  float64
-	commandCPU     time.Duration
 }
 
 func (r *run) takeSnapshot() (*snapshot, error) {
@@ -67,7 +64,6 @@ func (r *run) takeUsageSnapshot() (*snapshot, error) {
 	taken := &snapshot{usage: map[*testbed.Node]testbed.Usage{}}
 	for _, node := range r.bed.Nodes {
 		taken.usage[node] = node.ReadUsage()
-		taken.commandCPU += node.GetCommandCPU()
 	}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -124,7 +120,6 @@ func (r *run) measureBetween(start, end *snapshot, nodes []*testbed.Node) *Measu
 	r.subtractServiceTraffic(traffic)
 	r.addLinkMetrics(measurement, traffic, nodes)
 	r.addProcessMetrics(measurement, start, end, nodes)
-	measurement.addCPUPerGB(end.commandCPU - start.commandCPU)
 
 	measurement.Metrics["origin_egress_copies"] = r.countCopies(traffic[scenario.OriginName].Reverse)
 	var progress []float64
@@ -193,14 +188,6 @@ func (r *run) addProcessMetrics(measurement *Measurement, start, end *snapshot, 
 			measurement.raiseMetric("agent_written_copies", writtenCopies)
 		}
 	}
-}
-
-// addCPUPerGB follows addProcessMetrics.
-func (m *Measurement) addCPUPerGB(commandCPU time.Duration) {
-	metrics, gigabytes := m.Metrics, float64(m.ReleaseBytes)/1e9
-	productSeconds := metrics["fleet_cores"]*metrics["seconds"] + commandCPU.Seconds()
-	metrics["product_cpu_per_gb"], metrics["command_cpu_per_gb"] = productSeconds/gigabytes, commandCPU.Seconds()/gigabytes
-	metrics["other_cpu_per_gb"] = max(metrics["machine_cores"]*metrics["seconds"]-productSeconds, 0) / gigabytes
 }
 
 // addActivationMetrics replaces the length of the interval with the time of the last activation.

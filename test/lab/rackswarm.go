@@ -154,7 +154,10 @@ func (r *rackswarm) runOnOperator(ctx context.Context, environment, args []strin
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, r.binary, args...)
 	command.Env, command.Stdout, command.Stderr = append(r.buildEnvironment(r.bed.Operator), environment...), &stdout, io.MultiWriter(&stderr, log)
-	if err := r.bed.Operator.RunCommand(command); err != nil {
+	if err := r.bed.Operator.StartCommand(command); err != nil {
+		return nil, err
+	}
+	if err := command.Wait(); err != nil {
 		output := strings.TrimSpace(stderr.String())
 		return nil, fmt.Errorf("rackswarm %s: %w: %s", args[0], err, output[strings.LastIndex(output, "\n")+1:])
 	}

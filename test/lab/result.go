@@ -142,8 +142,6 @@ func (m *Measurement) writeReport(report *strings.Builder) {
 	fmt.Fprintf(report, "  cores    machine %.1f, fleet %.2f, agent mean %.4f max %.4f, origin %.3f, tracker %.3f, lab %.3f\n",
 		metrics["machine_cores"], metrics["fleet_cores"], metrics["agent_mean_cores"], metrics["agent_max_cores"],
 		metrics["origin_cores"], metrics["tracker_cores"], metrics["lab_cores"])
-	fmt.Fprintf(report, "  CPU s/GB product %.2f, of which finished commands %.2f; the rest of the machine %.2f\n",
-		metrics["product_cpu_per_gb"], metrics["command_cpu_per_gb"], metrics["other_cpu_per_gb"])
 	fmt.Fprintf(report, "  memory   peak agent %.0f MiB, origin %.0f MiB, tracker %.0f MiB\n",
 		metrics["agent_peak_mib"], metrics["origin_peak_mib"], metrics["tracker_peak_mib"])
 	if metrics["origin_written_copies"] > 0 {

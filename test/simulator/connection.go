@@ -109,7 +109,7 @@ func (c *connection) receiveMessage(arrived *packet) {
 	arrived.releasePacket()
 	switch incoming := &c.streams[end]; {
 	case c.isClosed:
-	case kind == packetHandshake || kind == packetProbe:
+	case kind == packetHandshake:
 		received.deliver()
 	case received.sequence > incoming.deliveredCount:
 		index, _ := slices.BinarySearchFunc(incoming.reordered, received.sequence, func(other envelope, sequence int) int { return other.sequence - sequence })

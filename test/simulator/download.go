@@ -53,8 +53,7 @@ type download struct {
 	budgetBytes        int // sum of the queue budgets of requests
 	requestWindowBytes int // what one request within a rack may have in flight, or zero without a limit
 	inFlightBytes      int
-	transitBytes       int            // the part of the receive window that covers the round trip without queues
-	receiveWindow      *receiveWindow // replaces that ideal window, or is nil
+	transitBytes       int // the part of the receive window that covers the round trip without queues
 }
 
 // A segment is a part of one response.
@@ -63,7 +62,6 @@ type segment struct {
 	request       *request
 	sentAt        time.Duration
 	inFlightBytes int // of the connection when the segment was sent, itself included
-	windowBytes   int // that its acknowledgement advertises, with a receiveWindow
 }
 
 type request struct {
@@ -107,19 +105,12 @@ func (s *server) openDownload(source *server) *download {
 	if s.options.PieceScale > 1 { // MinRequestCount scaled pieces may be far more than a real node requests
 		d.requestWindowBytes = int(s.options.Tuning.MaxRequestedBytes) / s.options.Tuning.MinRequestCount
 	}
-	if s.options.MTU > 0 && !d.isInRack {
-		d.receiveWindow = &receiveWindow{clampBytes: initialWindowBytes, advertisedBytes: initialWindowBytes}
-		d.sendProbe()
-	}
 	s.downloads = append(s.downloads, d)
 	return d
 }
 
 func (d *download) requestPiece(action swarm.FetchPiece) {
 	r := &request{FetchPiece: action}
-	if d.receiveWindow != nil && len(d.requests) == 0 {
-		d.receiveWindow.window.MarkIdle()
-	}
 	d.requests = append(d.requests, r)
 	d.addBudget(r.QueueBudgetBytes)
 	c := d.ends[0].findShared(r.Content)
@@ -128,9 +119,6 @@ func (d *download) requestPiece(action swarm.FetchPiece) {
 		r.outcome, r.payloadBytes = d.ends[1].readPiece(r.Transfer, hasBase)
 		if d.simulation.options.PieceScale > 1 {
 			r.burstBytes = frameHeaderBytes + r.payloadBytes/scaledBurstCount
-		}
-		if d.receiveWindow != nil {
-			r.burstBytes = d.computeSegmentBytes()
 		}
 		d.countCrossSiteBytes(1, r)
 		d.unsent = append(d.unsent, r)
@@ -179,16 +167,10 @@ func (d *download) computeReceiveWindow() int {
 	if d.isInRack {
 		return cmp.Or(len(d.requests)*d.requestWindowBytes, math.MaxInt)
 	}
-	if d.receiveWindow != nil {
-		return d.receiveWindow.advertisedBytes
-	}
 	return d.transitBytes + queueScale*max(d.budgetBytes, minQueueBudgetBytes)
 }
 
 func (d *download) computeSegmentBytes() int {
-	if d.receiveWindow != nil {
-		return d.simulation.options.MTU - packetHeaderBytes
-	}
 	if d.rateVersion != d.simulation.rateVersion {
 		d.rateVersion, d.bitsPerSecond = d.simulation.rateVersion, d.paths[1][0].bitsPerSecond
 		for _, l := range d.paths[1] {
@@ -220,40 +202,27 @@ func (d *download) receiveSegment(arrived *packet) {
 	if d.isClosed {
 		return
 	}
-	byteCount, segmentRequest, queueDelay := arrived.byteCount, arrived.request, arrived.queueDelay/queueScale
-	if d.sendAcknowledgement(arrived); d.receiveWindow != nil {
-		queueDelay = d.receiveWindow.estimator.GetDelay().Queue
-	}
-	d.receivedBytes += byteCount
-	segmentRequest.receivedBytes += byteCount
-	for len(d.requests) > 0 && d.requests[0].isAnswered() {
-		answered := d.requests[0]
-		d.requests = slices.Delete(d.requests, 0, 1)
-		d.countCrossSiteBytes(0, answered)
-		d.addBudget(-answered.QueueBudgetBytes)
-		if !answered.isCancelled {
-			d.ends[0].decodePiece(answered, queueDelay)
-		}
-	}
-}
-
-// sendAcknowledgement reuses the packet of a segment that has arrived.
-func (d *download) sendAcknowledgement(arrived *packet) {
-	arrived.kind, arrived.senderEnd = packetAcknowledgement, 0
-	if d.receiveWindow != nil {
-		arrived.windowBytes = d.updateWindow(arrived.byteCount)
-		arrived.path = d.paths[0]
-		arrived.enterLink()
-		return
-	}
-	// The ideal receive window covers the queues of the reverse path, so between racks they cost no rate.
+	// A receive window covers the queues of the reverse path, so between racks they cost no rate.
 	now, delay := arrived.shard.now, d.baseRoundTrip/2
 	if !arrived.request.IsCrossRack {
 		for _, l := range d.paths[0] {
 			delay += l.getQueueDelay(now)
 		}
 	}
+	arrived.kind, arrived.senderEnd = packetAcknowledgement, 0
 	arrived.moveToShard(d.shards[1], now+delay)
+
+	d.receivedBytes += arrived.byteCount
+	arrived.request.receivedBytes += arrived.byteCount
+	for len(d.requests) > 0 && d.requests[0].isAnswered() {
+		answered := d.requests[0]
+		d.requests = slices.Delete(d.requests, 0, 1)
+		d.countCrossSiteBytes(0, answered)
+		d.addBudget(-answered.QueueBudgetBytes)
+		if !answered.isCancelled {
+			d.ends[0].decodePiece(answered, arrived.queueDelay/queueScale)
+		}
+	}
 }
 
 // decodePiece finishes the fetch of r, once an import has had its turn in the decoder.
@@ -290,9 +259,6 @@ func (d *download) acknowledgeSegment(acknowledged *packet) {
 	}
 	d.transitBytes = int(float64(acknowledged.inFlightBytes) * transitTime / float64(roundTrip))
 	d.inFlight, d.inFlightBytes = d.inFlight-1, d.inFlightBytes-acknowledged.byteCount
-	if d.receiveWindow != nil {
-		d.receiveWindow.advertisedBytes = acknowledged.windowBytes
-	}
 	acknowledged.releasePacket()
 	d.sendSegments()
 }

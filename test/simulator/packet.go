@@ -29,7 +29,6 @@ const (
 	packetMessage
 	packetSegment
 	packetAcknowledgement
-	packetProbe
 )
 
 // newPacket returns a packet from end. Its path is a cut link if the packet filter drops it.
@@ -92,15 +91,10 @@ func (p *packet) enterLink() {
 		}
 		return
 	}
-	wireBytes, delay, isMessage := float64(p.byteCount)*wireOverhead, l.delay, p.kind <= packetMessage
-	switch {
-	case isMessage:
+	wireBytes, delay, isMessage := float64(p.byteCount)*wireOverhead, l.delay, p.kind != packetSegment
+	if isMessage {
 		wireBytes, delay = wireBytes+messageOverhead, delay+l.competingDelay
-	case p.kind == packetAcknowledgement: // TCP acknowledges every second segment
-		wireBytes, delay = (packetHeaderBytes+ethernetHeaderBytes)/2, delay+l.competingDelay
-	case p.kind == packetProbe || p.download.receiveWindow != nil:
-		wireBytes, delay = float64(p.byteCount+packetHeaderBytes+ethernetHeaderBytes), delay+l.competingDelay
-	case !l.isPolicer:
+	} else if !l.isPolicer {
 		delay += queueScale * l.competingDelay
 		p.queueDelay += l.getQueueDelay(now) + queueScale*l.competingDelay
 	}
@@ -111,9 +105,7 @@ func (p *packet) enterLink() {
 		}
 	}
 	l.busyUntil = max(l.busyUntil, now) + time.Duration(8*wireBytes/l.getSpareRate()*float64(time.Second))
-	if p.kind != packetAcknowledgement {
-		l.payloadBytes += int64(p.byteCount)
-	}
+	l.payloadBytes += int64(p.byteCount)
 	next := p.shard // the last link is a port, which shares the shard of its server
 	if p.path = p.path[1:]; len(p.path) > 0 {
 		next = p.path[0].shard

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/core/swarm"
 	"rackswarm/internal/core/swarm/swarmpb"
 	"rackswarm/internal/format/topology"
@@ -48,7 +47,6 @@ type server struct {
 	connections []*connection
 	sessions    map[string]*connection // by peer
 	downloads   []*download
-	siteDelays  map[*site]*flowcontrol.Site
 	fetches     map[swarm.Transfer]bool
 
 	lastMessage      *swarmpb.Message // often sent to several peers
@@ -64,7 +62,6 @@ func (s *server) start() {
 		Self: s.Member, Tuning: s.options.Tuning, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	s.sessions, s.fetches, s.timerAt, s.shared = map[string]*connection{}, map[swarm.Transfer]bool{}, 0, nil
-	s.siteDelays = map[*site]*flowcontrol.Site{}
 	s.knownCounts, s.leasedRacks = map[swarm.ContentID]int{}, map[*rack]bool{}
 	s.handleEvent(swarm.FleetChanged{Fleet: s.fleet})
 	s.applyRecord()

@@ -25,7 +25,7 @@ const (
 	// The shards of a site exchange their timers once per shardInterval, which delays a packet between them by up to that time.
 	shardInterval = 500 * time.Microsecond
 	// defaultMinParallelTimerCount is how many timers of one interval justify goroutines for the next.
-	defaultMinParallelTimerCount = 100
+	defaultMinParallelTimerCount = 1000
 )
 
 // A shard simulates whole racks on one goroutine at a time. The shards depend on

@@ -37,11 +37,6 @@ type Options struct {
 	// PieceScale is how many real pieces one simulated piece stands for; 1 if zero.
 	// It multiplies the size and the CPU time of a piece, and the size of each control message.
 	PieceScale int
-	// MTU, unless zero, replaces the ideal receive windows between racks by the product's, with packets
-	// of this size. Their acknowledgements and probes wait in the queues of the reverse path.
-	MTU int
-	// HostRoundTrip is the round trip between two servers of a site; four times hopDelay if zero.
-	HostRoundTrip time.Duration
 	// IsSequential simulates even a large fleet as one shard.
 	IsSequential bool
 	// OnSiteComplete, unless nil, is called during a wait, once the awaited servers of a site are complete.
@@ -91,8 +86,8 @@ func Run(description *scenario.Scenario, options Options) ([]Measurement, error)
 }
 
 func startSimulation(description *scenario.Scenario, options Options) *simulation {
+	options.Tuning = cmp.Or(options.Tuning, tuning.GetDefaults())
 	options.PieceScale = max(options.PieceScale, 1)
-	options.Tuning = scaleTuning(*cmp.Or(options.Tuning, tuning.GetDefaults()), description, options.PieceScale)
 	s := &simulation{
 		Scenario: description, options: options,
 		serversByName: map[string]*server{}, links: map[string]duplex{},
@@ -171,7 +166,7 @@ func (s *simulation) addServer(name string, parent *rack) *server {
 	_, rackName, _ := strings.Cut(parent.name, "-")
 	portRate, _ := s.Topology.GetPortRate(name)
 	machine := &server{
-		simulation: s, shard: parent.shard, rack: parent, port: newDuplex(parent.shard, float64(portRate), cmp.Or(s.options.HostRoundTrip/4, hopDelay)),
+		simulation: s, shard: parent.shard, rack: parent, port: newDuplex(parent.shard, float64(portRate), hopDelay),
 		Member: topology.Member{Name: name, Location: topology.Location{Site: parent.site.name, Rack: rackName}},
 	}
 	machine.eraseDisk()

@@ -3,11 +3,13 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -50,7 +52,7 @@ func TestSlowerSitesLeaveTheOriginToItsOwnRacks(t *testing.T) {
 func TestSiteRecoversAtOnceWhenOneOfItsTwoRacksBecomesSlow(t *testing.T) {
 	t.Parallel()
 	actual := measureOriginSiteWithOneFastRack(t, 7*time.Second).PathBounds
-	require.LessOrEqual(t, actual.Value, maxPathBounds)
+	knownissue.ExpectFailure(t, fmt.Sprintf("path bounds are %s, expected at most %v", actual, maxPathBounds), actual.Value > maxPathBounds)
 }
 
 func TestTransitSiteThatBecomesSlowIsBypassed(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rackswarm/test/knownissue"
 	"rackswarm/test/lab/scenario"
 )
 
@@ -75,7 +76,7 @@ func TestSlowHubIsBypassed(t *testing.T) {
 func TestTwoSlowTransitSitesInARowAreBypassed(t *testing.T) {
 	t.Parallel()
 	pathBounds, _ := measureSlowTransit(t, "s[23]")
-	require.Less(t, pathBounds, 1.5)
+	knownissue.ExpectFailure(t, fmt.Sprintf("the last site takes %.1f bounds, expected at most 1.5", pathBounds), pathBounds > 1.5)
 }
 
 func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
@@ -85,7 +86,7 @@ func TestBypassOfTwoSitesCrossesEachLinkOnce(t *testing.T) {
 	f.publishVersion("v1")
 	f.waitForServers()
 	actual := f.measurements[0].Worst.SiteLinkCopies
-	require.LessOrEqual(t, actual.Value, maxLinkCopies, actual.Name)
+	knownissue.ExpectFailure(t, fmt.Sprintf("%.2f copies cross %s, expected at most %v", actual.Value, actual.Name, maxLinkCopies), actual.Value > maxLinkCopies)
 }
 
 func TestTransitSiteBehindASlowLinkIsNotBypassed(t *testing.T) {
@@ -128,7 +129,7 @@ func TestSitesBehindSlowLinksDoNotFillTheEgressWindowOfAHub(t *testing.T) {
 	f.resetClock()
 	f.advance(8 * time.Second)
 	gigabytes := float64(f.countBytes(f.links["s2:s3"].in)) / 1e9
-	require.GreaterOrEqual(t, gigabytes, 7.0, "GB that the fast site gets, of the 8.6 that its link carries")
+	knownissue.ExpectFailure(t, fmt.Sprintf("the fast site gets %.1f GB, expected 7 of the 8.6 that its link carries", gigabytes), gigabytes < 7)
 }
 
 func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
@@ -140,7 +141,7 @@ func TestLongLinkBetweenSplitSitesStartsAsFastAsAnyOther(t *testing.T) {
 		return float64(f.countBytes(f.links["s1:s2"].in)) / 1e9
 	}
 	actual, expected := measureGigabytes("13"), measureGigabytes("2")
-	require.GreaterOrEqual(t, actual, 0.8*expected, "GB that the link carries in its first 12 s")
+	knownissue.ExpectFailure(t, fmt.Sprintf("the link carries %.1f GB in its first 12 s, expected about %.1f", actual, expected), actual < 0.8*expected)
 }
 
 func TestDirectImportsOfALargeSiteDoNotStarveItsLeasesAfterAnOutage(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/swarm/tuning"
-	"rackswarm/internal/format/chunking"
-	"rackswarm/test/lab/scenario"
 )
 
 // ParseTuning returns the default parameters with settings applied, each of
@@ -28,14 +26,4 @@ func ParseTuning(settings ...string) (*tuning.Parameters, error) {
 		}
 	}
 	return parameters, nil
-}
-
-// scaleTuning keeps the rate below which a port counts as congested. MinRequestCount scaled pieces can exceed MaxRequestedBytes,
-// and take longer by that factor. Every port would then count as congested, which disables the rule that helps a lagging server.
-func scaleTuning(parameters tuning.Parameters, description *scenario.Scenario, pieceScale int) *tuning.Parameters {
-	pieceBytes, _ := chunking.SelectPieceSize(int64(description.Release.Size), int(description.Release.PieceSize)) // publishRelease reports the error
-	realBytes := float64(parameters.MinRequestCount * pieceBytes)
-	factor := realBytes * float64(pieceScale) / max(realBytes, float64(parameters.MaxRequestedBytes))
-	parameters.CongestedLatency = tuning.ScaleDuration(parameters.CongestedLatency, max(factor, 1))
-	return &parameters
 }

@@ -74,7 +74,7 @@ func Main() int {
 // runCommand runs one command and returns its exit code. A command that runs a
 // node returns nil when ctx is cancelled, so that a clean shutdown exits with 0.
 func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) int {
-	restoreCollector := memorylimit.DelayCollection(memorylimit.StartupBytes)
+	restoreCollector := memorylimit.DelayFirstCollection()
 	var root rootCommand
 	isAnswered := false // by --help, --version or shell completion
 	parser := newParser(&root, stdout, stderr, func() { isAnswered = true })

@@ -15,7 +15,6 @@ import (
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/remotesource"
-	"rackswarm/internal/support/memorylimit"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	maxPrintedHolderCount = 5
 	// maxPrintedPathCount limits each list of paths in the text of a dry run.
 	maxPrintedPathCount = 200
-	// publishHeapBudgetBytes holds both windows of a chunking.Reader, and the buffers of the upload.
-	publishHeapBudgetBytes = 3 * chunking.WindowSize
 )
 
 type publishCommand struct {
@@ -118,7 +115,6 @@ func (c *publishCommand) Run(ctx context.Context, environment *environment, root
 	if err := delegateToWorker(ctx, c.Source, root); err != nil {
 		return err
 	}
-	go memorylimit.Run(ctx, publishHeapBudgetBytes)
 	return c.runOperator(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) error {
 		request, err := c.buildRequest(c.Source, c.Credentials)
 		if request.IsStaged = c.Stage; err != nil {

@@ -14,7 +14,6 @@ import (
 	"rackswarm/internal/format/chunking"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/upload"
-	"rackswarm/internal/support/memorylimit"
 	"rackswarm/internal/support/wakeup"
 )
 
@@ -92,8 +91,6 @@ func (p *publisher) uploadRelease(ctx context.Context) error {
 
 // readSource returns once every piece is hashed.
 func (p *publisher) readSource(ctx context.Context, announced <-chan struct{}, needsHashesFirst bool) error {
-	// Each doubling of the reader's buffers would start a collection, whose pauses wait for their page faults.
-	memorylimit.DelayCollection(memorylimit.StartupBytes + min(p.source.ListedBytes, chunking.WindowSize)*5/4)
 	if needsHashesFirst {
 		return p.transfer.Reader.HashAll(ctx)
 	}

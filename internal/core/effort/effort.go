@@ -28,7 +28,7 @@ const FastPathRate = 250e6
 
 const (
 	// Above FastPathRate, Fast is used if it adds less than the share maxNegligibleGrowth of
-	// the bytes, except for the share probeShare of FastPathRate, which keeps Smallest measured.
+	// the bytes, except for the share probeShare of the pieces, which keeps Smallest measured.
 	maxNegligibleGrowth = 0.08
 	probeShare          = 0.02
 
@@ -60,11 +60,6 @@ const (
 	// One step towards Fast adds at most the share maxFastGrowth of the bytes, and one towards Raw changes at most maxRawStep of the pieces.
 	maxFastGrowth = 0.04
 	maxRawStep    = 0.1
-	// maxSpareRawStep replaces maxRawStep as far as the link is known to have spare capacity.
-	maxSpareRawStep = 0.34
-	// No raw pieces are added while the pieces arrive at more than maxMixedSpeedup times LinkRate.
-	// The best mix would gain a few percent there, and the oscillation around it loses more.
-	maxMixedSpeedup = 1.25
 	// A step back is returnGain times the share of the bytes that a whole level saves, per minIntervalDuration and within these bounds.
 	returnGain                   = 0.25
 	minReturnStep, maxReturnStep = 0.005, 0.1
@@ -100,16 +95,13 @@ func (m *costMeter) getCost() cost {
 
 // Controller selects the levels of one content on one path. The zero value selects Smallest.
 type Controller struct {
-	// LinkRate is the rate, in bytes per second as transferred, at which the link has recently been the limit, or 0.
-	LinkRate float64
-
 	// meanLevel is between Smallest and Raw. Its fraction is the share of the pieces with the higher of two levels.
 	meanLevel float64
 	meters    [Raw]costMeter
 
 	intervalStart                    time.Time
 	intervalBytes, intervalWireBytes int
-	pieceRate, wireRate              float64       // bytes per second in the last complete interval
+	wireRate                         float64       // bytes per second in the last complete interval
 	lastDuration                     time.Duration // of the last complete interval
 }
 
@@ -145,7 +137,6 @@ func (c *Controller) AddPiece(now time.Time, piece Piece) (elapsed time.Duration
 		return 0, false
 	}
 	c.lastDuration, c.wireRate = elapsed, float64(c.intervalWireBytes)/elapsed.Seconds()
-	c.pieceRate = float64(c.intervalBytes) / elapsed.Seconds()
 	c.intervalStart, c.intervalBytes, c.intervalWireBytes = now, 0, 0
 	return elapsed, true
 }
@@ -163,22 +154,17 @@ func (c *Controller) AdjustLevel(isHostLimited bool, spareShare float64) {
 	switch {
 	case isHostLimited && lower == Smallest:
 		share += maxFastGrowth / max(addedBytes, maxFastGrowth)
-	case isHostLimited && !c.isFasterThanRaw() && savedTime > c.getMinRawSaving(addedBytes, spareShare):
+	case isHostLimited && savedTime > c.getMinRawSaving(addedBytes, spareShare):
 		// The bytes take a part of the known spare capacity. Beyond that they grow in
 		// proportion to savedTime/addedBytes, so an overshoot is small where little can be gained.
-		share += max(min(spareShare/3/addedBytes, maxSpareRawStep), min(2*savedTime/addedBytes/addedBytes, maxRawStep))
+		share += min(max(spareShare/3, 2*savedTime/addedBytes)/addedBytes, maxRawStep)
 	default:
 		share -= min(max(returnGain*addedBytes*c.lastDuration.Seconds()/minIntervalDuration.Seconds(), minReturnStep), maxReturnStep) / (1 + 2*spareShare)
 	}
 	if c.wireRate > FastPathRate && lower == Smallest && addedBytes < maxNegligibleGrowth {
-		share = max(share, 1-probeShare*FastPathRate/c.wireRate)
+		share = max(share, 1-probeShare)
 	}
 	c.meanLevel = float64(lower) + min(max(share, 0), 1)
-}
-
-// isFasterThanRaw reports whether the last interval has outrun the link. It is false if the wire rate shows that LinkRate is too low.
-func (c *Controller) isFasterThanRaw() bool {
-	return c.pieceRate > maxMixedSpeedup*c.LinkRate && c.wireRate < maxMixedSpeedup*c.LinkRate
 }
 
 // getMinRawSaving returns the share of the host's time that Raw must save to justify the share addedBytes.

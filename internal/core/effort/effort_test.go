@@ -117,25 +117,3 @@ func TestControllerReturnsToSmallestWhenLinkSlowsDown(t *testing.T) {
 	modelPath{portableCosts, 0.1 * gigabit, 2}.runTransfer(&controller)
 	require.Zero(t, controller.meanLevel)
 }
-
-func TestLargeSpareCapacityIsUsedWithinThreeIntervals(t *testing.T) {
-	controller := NewController(Fast)
-	controller.AddPiece(time.Unix(1, 0), Piece{Fast, pieceBytes, pieceBytes / 3, pieceBytes})
-	for range 3 {
-		controller.AdjustLevel(true, 3)
-	}
-	require.Equal(t, Raw, controller.SelectLevel(0))
-}
-
-func TestRawPiecesAreAddedUnlessEncodingOutrunsTheLink(t *testing.T) {
-	// The pieces arrive at about 2.1 GB/s, in 0.7 GB/s as transferred.
-	for linkRate, expected := range map[float64]bool{0: true, 0.4e9: true, 1.2e9: false, 3e9: true} {
-		controller, isComplete := NewController(Fast), false
-		for now := time.Unix(1, 0); !isComplete; now = now.Add(time.Millisecond / 2) {
-			_, isComplete = controller.AddPiece(now, Piece{Fast, pieceBytes, pieceBytes / 3, pieceBytes})
-		}
-		controller.LinkRate = linkRate
-		controller.AdjustLevel(true, 0)
-		require.Equal(t, expected, controller.meanLevel > float64(Fast), linkRate)
-	}
-}

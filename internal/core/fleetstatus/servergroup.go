@@ -130,6 +130,16 @@ func (g *Group) ListActiveReleases() (releases []ActiveRelease) {
 	return releases
 }
 
+// ListNames returns the names of nodes in ascending order. It is never nil.
+func ListNames(nodes []*Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	slices.Sort(names)
+	return names
+}
+
 func computeFraction(part, total int64) float64 {
 	if total <= 0 {
 		return 0

@@ -172,9 +172,7 @@ func (w *Window) followQueue(sample Sample, budgetBytes float64) {
 	step := min(delay.MeasuredAt.Sub(w.measuredAt).Seconds()/doublingSeconds, 1)
 	if delay.Queue > 0 {
 		// The measurement lags, so removing the whole excess in one period would empty the link.
-		// An unused budget is a negative excess, as far as the acknowledgements queue longer than the data.
-		uncoveredBytes := max(w.rate*(delay.RoundTrip-2*(delay.Queue+maxNoise)).Seconds()-w.pathBytes, 0)
-		excessBytes := max(w.rate*delay.Queue.Seconds()-budgetBytes, -uncoveredBytes)
+		excessBytes := max(w.rate*delay.Queue.Seconds()-budgetBytes, 0)
 		w.pathBytes, w.queuedAt = w.pathBytes-step*excessBytes/2, sample.Time
 	} else {
 		pace := min(sample.Time.Sub(w.queuedAt).Seconds()/doublingSeconds/rampPeriodCount, 1)

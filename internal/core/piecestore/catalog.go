@@ -197,8 +197,8 @@ func (s *Store) hasUnreadableManifestLocked() bool {
 // FindRelease returns the stored release with the given manifest digest, or nil. Pieces of it
 // may be missing. The caller does not close the view, whose reads fail after a deletion.
 func (s *Store) FindRelease(digest manifest.Digest) *View {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	return s.releases[digest]
 }
 

@@ -32,8 +32,8 @@ func (v *View) ReadRange(fileIndex int, offset int64, data []byte) error {
 
 // GetHeldPieces returns the pieces that are readable.
 func (v *View) GetHeldPieces() *bitset.BitSet {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	held := bitset.New(uint(v.pieceCount))
 	held.InPlaceUnion(&v.held)
 	return held

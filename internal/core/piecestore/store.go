@@ -86,8 +86,7 @@ type Store struct {
 	catalogMutex       sync.Mutex
 	manifestCheckCount int
 
-	// With an RWMutex, each write would wait until the readers that the previous one woke had run.
-	mutex        sync.Mutex
+	mutex        sync.RWMutex
 	entries      entryTable // the stored pieces, and those that a view refers to
 	packSlots    arena[*pack]
 	viewSlots    arena[*View]

@@ -286,22 +286,22 @@ func (v *View) ListMissingPieces(start int) []int {
 
 // GetChangeCount increases whenever the result of GetHeldPieces changes. Unlike TakeChanges, it serves several callers.
 func (v *View) GetChangeCount() int64 {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	return v.changeCount
 }
 
 // GetProgress never waits for the disk.
 func (v *View) GetProgress() Progress {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	return v.progress
 }
 
 // findPiece returns a copy of the entry at index, and its location.
 func (v *View) findPiece(index int) (entry, location, error) {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
 	if index < 0 || index >= len(v.entryIDs) {
 		return entry{}, location{}, fmt.Errorf("piece index %d is out of range for %d known hashes", index, len(v.entryIDs))
 	}

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"rackswarm/internal/format/record"
@@ -116,20 +115,6 @@ func (s State) Assign(fleet record.State, channelName string, member topology.Me
 		assignment.ConfirmedPosition = report.RunningPosition
 	}
 	return assignment
-}
-
-// ListReassignedNames returns the servers for which Assign, with the same record and report, may differ between previous and s.
-// A name may occur more than once. If isComplete is false, Assign may differ for any server.
-func (s State) ListReassignedNames(previous State) (names []string, isComplete bool) {
-	if s.RecordPosition != previous.RecordPosition || !maps.EqualFunc(s.Channels, previous.Channels, Channel.isEqualExceptForEntries) {
-		return nil, false
-	}
-	for channelName, channel := range s.Channels {
-		for index, rollout := range channel.Rollouts {
-			names = append(names, listChangedNames(previous.Channels[channelName].Rollouts[index], rollout)...)
-		}
-	}
-	return names, true
 }
 
 func (c Channel) listBlockedPositions(channel record.Channel, member topology.Member, report Report) (positions []record.Position) {

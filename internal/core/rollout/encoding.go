@@ -35,14 +35,10 @@ func encodeChange(previous, next State) *trackerpb.ControllerChange {
 
 // isEqualTo is cheaper than a comparison of encodings. It may be false for two channels whose encodings are equal.
 func (c Channel) isEqualTo(other Channel) bool {
-	return c.isEqualExceptForEntries(other) && slices.EqualFunc(c.Rollouts, other.Rollouts, func(a, b *Rollout) bool { return a == b || maps.Equal(a.Entries, b.Entries) })
-}
-
-func (c Channel) isEqualExceptForEntries(other Channel) bool {
 	hasEqualRollouts := slices.EqualFunc(c.Rollouts, other.Rollouts, func(a, b *Rollout) bool {
 		own, others := *a, *b
 		own.Entries, own.RackHalts, others.Entries, others.RackHalts = nil, nil, nil, nil
-		return reflect.DeepEqual(&own, &others) && maps.Equal(a.RackHalts, b.RackHalts)
+		return reflect.DeepEqual(&own, &others) && maps.Equal(a.RackHalts, b.RackHalts) && maps.Equal(a.Entries, b.Entries)
 	})
 	c.Rollouts, other.Rollouts = nil, nil
 	return hasEqualRollouts && reflect.DeepEqual(&c, &other)

@@ -87,13 +87,6 @@ func FuzzAdvanceDecodedState(f *testing.F) {
 		require.Equal(t, next, DecodeState(EncodeState(next)))
 		require.Equal(t, next, applyChange(state, encodeChange(state, next)))
 
-		reassignedNames, isComplete := next.ListReassignedNames(state)
-		for _, server := range servers {
-			if isComplete && !slices.Contains(reassignedNames, server.Name) {
-				require.Equal(t, state.Assign(state.ApplyRollbacks(fleet), "llm", server.Member, server.Report), next.Assign(next.ApplyRollbacks(fleet), "llm", server.Member, server.Report))
-			}
-		}
-
 		signed := fleet.GetChannel("llm")
 		for _, controller := range []State{state, next} {
 			applied := controller.ApplyRollbacks(fleet)

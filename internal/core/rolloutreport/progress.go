@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxStepInterval is the time between two snapshots of a small fleet above which the tracker was not running.
+	// maxStepInterval is the time between two snapshots above which the tracker was not running.
 	maxStepInterval = 3 * time.Second
 	// lateServerTimeout is how long a completed rollout waits for its absent servers to return.
 	lateServerTimeout = 10 * time.Minute
@@ -59,7 +59,7 @@ type progress struct {
 func (r *rollout) update(current *step) (isChanged bool) {
 	state, report := r.Progress, &r.Report
 	current.elapsed = max(current.now.Sub(state.UpdatedAt), 0)
-	current.isAfterGap, state.isRestored = current.elapsed > computeMaxStepInterval(current.snapshot) || state.isRestored, false
+	current.isAfterGap, state.isRestored = current.elapsed > maxStepInterval || state.isRestored, false
 	view := current.snapshot.DescribeRollout(current.channel, current.release)
 	traffic := current.snapshot.FindTraffic(current.channel, current.release)
 	wasBusy, previousState, previousDoneCount, previousEnd := state.IsBusy, report.State, report.DoneCount, report.EndedAt
@@ -91,7 +91,7 @@ func (r *rollout) update(current *step) (isChanged bool) {
 	isChanged = wasBusy || state.IsBusy || report.State != previousState || report.DoneCount != previousDoneCount
 	if isChanged {
 		var unobservedTime time.Duration
-		if !wasBusy && current.elapsed > computeMaxStepInterval(current.snapshot) {
+		if !wasBusy && current.elapsed > maxStepInterval {
 			unobservedTime = current.elapsed
 		}
 		report.UnobservedSeconds += roundSeconds(unobservedTime)

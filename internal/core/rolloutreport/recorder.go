@@ -20,20 +20,7 @@ const (
 	// minMeasuredCopies is the share of a release that a rack must have received
 	// for its rate to be that of its uplink, and not of its disks.
 	minMeasuredCopies = 0.2
-	// The least time between two updates is a second for each nodesPerUpdateSecond nodes, up to maxUpdateSeconds.
-	nodesPerUpdateSecond = 3000
-	maxUpdateSeconds     = 3
 )
-
-// ComputeMinUpdateInterval returns the time for which a caller may omit Update, which visits every node, after that with snapshot.
-// It must not omit the Update for a new record.
-func ComputeMinUpdateInterval(snapshot *fleetstatus.Snapshot) time.Duration {
-	return time.Duration(min(len(snapshot.Nodes)/nodesPerUpdateSecond, maxUpdateSeconds)) * time.Second
-}
-
-func computeMaxStepInterval(snapshot *fleetstatus.Snapshot) time.Duration {
-	return maxStepInterval + ComputeMinUpdateInterval(snapshot)
-}
 
 // rolloutKey identifies a rollout among those of one record.
 type rolloutKey struct {
@@ -103,7 +90,7 @@ func (r *Recorder) NoteInherited(snapshot *fleetstatus.Snapshot) {
 // Update advances every report to snapshot, which was taken at now.
 func (r *Recorder) Update(snapshot *fleetstatus.Snapshot, now time.Time) {
 	now = now.UTC().Truncate(time.Millisecond)
-	if !r.updatedAt.IsZero() && now.Sub(r.updatedAt) > computeMaxStepInterval(snapshot) {
+	if !r.updatedAt.IsZero() && now.Sub(r.updatedAt) > maxStepInterval {
 		r.resumedAt = now
 	}
 	r.updatedAt = now
@@ -115,7 +102,7 @@ func (r *Recorder) Update(snapshot *fleetstatus.Snapshot, now time.Time) {
 	maps.DeleteFunc(r.inherited, func(key rolloutKey, _ bool) bool { return !isInRecord[key] })
 	for _, known := range r.rollouts {
 		if known.IsInRecord && !isInRecord[known.Key] {
-			known.leaveRecord(snapshot, now)
+			known.leaveRecord(snapshot.State.GetChannel(known.Key.Channel), now)
 		} else if known.IsInRecord {
 			byKey[known.Key] = cmp.Or(byKey[known.Key], known)
 		}
@@ -206,14 +193,14 @@ func (r *Recorder) startRollout(current *step) {
 	r.rollouts = append(r.rollouts, started)
 }
 
-// leaveRecord ends a rollout whose release is no longer in the record of snapshot.
-func (r *rollout) leaveRecord(snapshot *fleetstatus.Snapshot, now time.Time) {
+// leaveRecord ends a rollout whose release is no longer one of those of channel.
+func (r *rollout) leaveRecord(channel record.Channel, now time.Time) {
 	r.IsInRecord, r.isDirty = false, true
 	if r.Progress == nil {
 		return
 	}
-	channel, gap := snapshot.State.GetChannel(r.Key.Channel), now.Sub(r.Progress.UpdatedAt)
-	r.Report.IsEndUnobserved = r.Report.IsEndUnobserved || gap > computeMaxStepInterval(snapshot)
+	gap := now.Sub(r.Progress.UpdatedAt)
+	r.Report.IsEndUnobserved = r.Report.IsEndUnobserved || gap > maxStepInterval
 	commitIndex := slices.IndexFunc(channel.Recent, func(release record.Release) bool {
 		return release.Name == r.Report.Release && release.Position.Compare(r.Report.Position) > 0
 	})

@@ -45,7 +45,7 @@ type timedReason struct {
 
 // update attributes the time since the previous step to the reason of that step, and then applies node.
 func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused bool) {
-	if p.Reason != "" && !p.IsDone && current.elapsed <= computeMaxStepInterval(current.snapshot) {
+	if p.Reason != "" && !p.IsDone && current.elapsed <= maxStepInterval {
 		p.addReason(p.Reason, current.elapsed)
 	}
 	markEvent := func(at *time.Time, hasHappened bool) {
@@ -58,7 +58,7 @@ func (p *serverProgress) update(current *step, node *fleetstatus.Node, isPaused 
 	markEvent(&p.SwitchedAt, node.IsSwitched)
 	markEvent(&p.ActivatedAt, node.Phase == fleetstatus.PhaseActive)
 	if !p.getFinishTime().Equal(previousFinishTime) {
-		p.IsFinishLate = p.IsUnreachable || current.isResuming || current.elapsed > computeMaxStepInterval(current.snapshot)
+		p.IsFinishLate = p.IsUnreachable || current.isResuming || current.elapsed > maxStepInterval
 	}
 	p.IsUnreachable = !node.Source.IsReachable
 	p.Location, p.VerifiedBytes, p.HasFailed = node.Source.String(), node.VerifiedBytes, node.HasFailed

@@ -80,7 +80,9 @@ func (r *Release) SetManifest(m *manifest.Manifest) error {
 	}
 	defer r.onChange()
 	r.setManifestUnsaved(true)
-	err := r.bindManifest(r.store.newManifestLayout(r.id, m))
+	committed := r.store.newManifestLayout(r.id, m)
+	committed.positions = r.positions // They are equal.
+	err := r.bindManifest(committed)
 	r.setManifestUnsaved(err != nil)
 	return err
 }

@@ -21,6 +21,9 @@ import (
 // release in file order; a repeated piece has several.
 const noExtent = -1
 
+// offsetBitCount bits hold any offset below manifest.MaxPieceCount times manifest.MaxPieceSize.
+const offsetBitCount = 44
+
 // layout maps a manifest onto a directory. It is immutable, except for what an open
 // draft learns with each hash, which Release.mutex guards: an extent that repeats an earlier one
 // becomes an occurrence of that one's piece.
@@ -30,7 +33,7 @@ type layout struct {
 	manifest          *manifest.Manifest
 	draft             *manifest.Draft // nil unless manifest is that draft's Layout
 	directory         string
-	offsets           *manifest.OffsetTable
+	positions         []int64              // by extent: its file, followed by offsetBitCount bits of its offset
 	fileStarts        []int32              // the first extent of each file, then the number of extents
 	firstExtentShifts *sparse.Array[int32] // by piece: its first extent minus its index
 	nextExtents       *sparse.Array[int32] // by extent: the next of the same piece, or 0 after the last
@@ -52,7 +55,7 @@ func newLayout(directory string, id, manifestDigest manifest.Digest, m *manifest
 		manifest:          m,
 		directory:         directory,
 		fileStarts:        make([]int32, len(m.Files)+1),
-		offsets:           manifest.NewOffsetTable(m.Files, m.GetPieceSize),
+		positions:         make([]int64, m.CountExtents()),
 		firstExtentShifts: sparse.NewArray[int32](len(m.Pieces)),
 		nextExtents:       sparse.NewArray[int32](m.CountExtents()),
 	}
@@ -61,8 +64,11 @@ func newLayout(directory string, id, manifestDigest manifest.Digest, m *manifest
 	}
 	listedPieces := bitset.New(uint(len(m.Pieces)))
 	for fileIndex, file := range slices.Backward(m.Files) {
+		offset := file.Size
 		for position, piece := range slices.Backward(file.Pieces) {
 			index := l.fileStarts[fileIndex] + int32(position)
+			offset -= int64(m.Pieces[piece].Size)
+			l.positions[index] = int64(fileIndex)<<offsetBitCount | offset
 			if listedPieces.Test(uint(piece)) {
 				l.nextExtents.Set(int(index), int32(l.getFirstExtent(int(piece))))
 			}
@@ -103,16 +109,12 @@ func (l *layout) getFinalMode(file int) fs.FileMode {
 	return finalFileMode
 }
 
-func (l *layout) getExtentCount() int { return int(l.fileStarts[len(l.fileStarts)-1]) }
+func (l *layout) getExtentCount() int { return len(l.positions) }
 
-func (l *layout) getExtentFile(index int) int {
-	nextFile, _ := slices.BinarySearch(l.fileStarts, int32(index+1))
-	return nextFile - 1
-}
+func (l *layout) getExtentFile(index int) int { return int(l.positions[index] >> offsetBitCount) }
 
 func (l *layout) getExtentOffset(index int) int64 {
-	file := l.getExtentFile(index)
-	return l.offsets.GetOffset(file, index-int(l.fileStarts[file]))
+	return l.positions[index] & (1<<offsetBitCount - 1)
 }
 
 func (l *layout) getFirstExtent(piece int) int { return piece + int(l.firstExtentShifts.Get(piece)) }

@@ -212,9 +212,6 @@ func (s *Store) probeClones() bool {
 // GetStateDirectory returns the private directory for the files of other packages.
 func (s *Store) GetStateDirectory() string { return GetStateDirectory(s.directory) }
 
-// GetVolume returns the file system of the releases.
-func (s *Store) GetVolume() *volume.Volume { return &s.volume }
-
 // GetStateDirectory is Store.GetStateDirectory for a reader that does not lock dataDirectory.
 func GetStateDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, stateName) }
 

@@ -31,8 +31,6 @@ type content struct {
 	unneeded *bitset.BitSet
 	// firstMissing is a lower bound on the first piece that is not held.
 	firstMissing uint
-	// initialLags holds, by name, how many pieces each neighbor that started at another time was ahead at first.
-	initialLags map[string]int
 
 	startedAt     time.Time // of the download
 	progressAt    time.Time
@@ -59,8 +57,7 @@ func (n *Node) addContent(event ContentAdded) {
 			Pieces: held, SizeBytes: uint64(event.SizeBytes), KnownCount: uint(max(event.PieceCount-event.UnknownPieceCount, 0)),
 			IsDownloading: event.IsDownloading, BaseRank: event.BaseRank,
 		},
-		initialLags: map[string]int{},
-		id:          event.Content, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
+		id: event.Content, unneeded: held.Clone(), missingCount: event.PieceCount - int(held.Count()),
 	}
 	n.contents, n.contentsByID[c.id] = append(n.contents, c), c
 	if event.UnknownPieceCount > 0 {

@@ -40,34 +40,11 @@ func (n *Node) isInGroup(member topology.Member) bool {
 	return member.Site == n.Self.Site && (len(n.groupRacks) == 0 || slices.Contains(n.groupRacks, member.Location))
 }
 
+// updateGroup leaves a scheduler that a split has put into another group.
 func (n *Node) updateGroup() {
-	racks, siteRackCount := scheduler.ListGroupRacks(n.fleet, n.Self.Location, n.Tuning.MaxGroupRackCount), len(n.fleet.ListRacks(n.Self.Site))
-	if siteRackCount > n.siteRackCount && len(n.groupRacks) > 0 && !slices.Equal(racks, n.groupRacks) {
-		n.rackJoinedAt = n.now
-		n.requestReport()
-	}
-	n.groupRacks, n.siteRackCount = racks, siteRackCount
-}
-
-// reportJoinedRack lets the scheduler compare its membership with that of a standby, once an update has had
-// the time to reach both. It stops after splitTimeout, when this node's membership may be the older one.
-func (n *Node) reportJoinedRack(report *swarmpb.Report) {
-	switch dueAt := n.rackJoinedAt.Add(time.Duration(n.standbyOrder) * n.computeTimeout()); {
-	case n.standbyOrder == 0 || n.now.Sub(n.rackJoinedAt) > splitTimeout:
-	case !n.now.Before(dueAt):
-		report.SiteRackCount = uint32(n.siteRackCount)
-	case dueAt.Before(n.reportAt):
-		n.reportAt = dueAt
-	}
-}
-
-// handleRelease starts an election, once the scheduler has left this node's group in a split. Until then the node
-// follows it, since a scheduler with an older membership would supply no second group. A node
-// whose own membership lacks the split waits for the claim of the successor.
-func (n *Node) handleRelease(sender, successor string) {
-	if leader, _ := n.fleet.FindMember(cmp.Or(successor, sender)); sender == n.schedulerName && leader.Site == n.Self.Site && !n.isInGroup(leader) {
+	n.groupRacks = scheduler.ListGroupRacks(n.fleet, n.Self.Location, n.Tuning.MaxGroupRackCount)
+	if leader, isListed := n.fleet.FindMember(n.schedulerName); isListed && n.scheduler == nil && !n.isInGroup(leader) {
 		n.followScheduler("")
-		n.releasedBy, n.unansweredSince = sender, n.now
 	}
 }
 
@@ -100,17 +77,14 @@ func (n *Node) computeCandidacyDelay() time.Duration {
 // The first node to take over tells the rest, so the delays are staggered.
 func (n *Node) computeTakeoverTime() time.Time {
 	timeout, delay := n.computeTimeout(), n.computeCandidacyDelay()
-	claimDelay := min(max(minClaimDelay, claimRoundTripCount*n.peakDelay), timeout)
 	switch {
-	case n.releasedBy != "": // every candidate was released at the same time
-		delay = tuning.ScaleDuration(claimDelay, math.Log2(float64(1+n.candidacyRank)))
 	case n.schedulerName == "":
 	case n.standbyOrder == 0:
 		delay += n.Tuning.ElectionTimeout
 	case n.isDisconnected:
 		// Every standby has seen the same reset, so the claim of an earlier one needs only a connection setup.
 		// The running leases last longer than that, even if an earlier standby has failed too.
-		delay = time.Duration(n.standbyOrder-1) * claimDelay
+		delay = time.Duration(n.standbyOrder-1) * min(max(minClaimDelay, claimRoundTripCount*n.peakDelay), timeout)
 	default:
 		delay = time.Duration(n.standbyOrder) * timeout
 	}
@@ -127,7 +101,7 @@ func (n *Node) checkElection() {
 	case n.unansweredSince.IsZero() || n.now.Before(n.computeTakeoverTime()):
 	case n.scheduler == nil:
 		// Any member but a standby may have timed out because it is slow itself.
-		n.becomeLeader(n.standbyOrder > 0 || n.releasedBy != "")
+		n.becomeLeader(n.standbyOrder > 0)
 	default:
 		// A scheduler that is missing from its own membership does not answer itself.
 		n.unansweredSince = time.Time{}
@@ -138,7 +112,7 @@ func (n *Node) checkElection() {
 func (n *Node) becomeLeader(isSuccessor bool) {
 	config := scheduler.Config{Self: n.Self, Fleet: n.fleet, Limits: n.limits, LimitsPosition: n.limitsPosition, Tuning: n.Tuning}
 	if isSuccessor {
-		config.Predecessor = cmp.Or(n.schedulerName, n.releasedBy)
+		config.Predecessor = n.schedulerName
 	}
 	n.followScheduler(n.Self.Name)
 	n.scheduler = scheduler.New(n.now, config)
@@ -146,7 +120,7 @@ func (n *Node) becomeLeader(isSuccessor bool) {
 
 // followScheduler reports to name from now on, and stops this node's own scheduler.
 func (n *Node) followScheduler(name string) {
-	n.scheduler, n.schedulerName, n.releasedBy, n.capsIgnoredSince = nil, name, "", time.Time{}
+	n.scheduler, n.schedulerName, n.capsIgnoredSince = nil, name, time.Time{}
 	n.heardAt, n.unansweredSince, n.isDisconnected = time.Time{}, time.Time{}, false
 	n.standbyOrder, n.results, n.needsSnapshot, n.splitSince = 0, nil, true, n.now
 	n.reportInterval, n.reportAt = n.Tuning.IdleInterval, n.now
@@ -154,7 +128,7 @@ func (n *Node) followScheduler(name string) {
 
 func (n *Node) handleDirective(sender string, directive *swarmpb.Directive) {
 	claimant, _ := n.fleet.FindMember(sender)
-	if !n.isInGroup(claimant) && (sender != n.schedulerName || claimant.Site != n.Self.Site) {
+	if !n.isInGroup(claimant) {
 		return
 	}
 	if sender != n.schedulerName {
@@ -230,10 +204,10 @@ func (n *Node) sendRedirect(receiver string) {
 func (n *Node) handleRedirect(sender, name string) {
 	named, _ := n.fleet.FindMember(name)
 	switch {
-	case !n.isInGroup(named) && n.scheduler != nil:
-		n.scheduler.HandleRedirect(n.now, sender, name)
 	case !n.isInGroup(named):
-		n.handleRelease(sender, name)
+		if n.scheduler != nil {
+			n.scheduler.HandleRedirect(n.now, sender, name)
+		}
 	case name != n.Self.Name && (n.schedulerName == "" || n.schedulerName == sender):
 		n.followScheduler(name)
 	}

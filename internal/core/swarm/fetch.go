@@ -191,17 +191,11 @@ func (n *Node) checkFetches() {
 	silenceTimeout <<= min(n.silenceCount, maxSilenceDoublings)
 	silenceCount := n.silenceCount
 	n.cancelFetches(func(f *fetch) bool {
-		isSilent := f.needsResult && n.now.Sub(f.progressAt) > silenceTimeout && !n.mayAwaitHandshake(f)
+		isSilent := f.needsResult && n.now.Sub(f.progressAt) > silenceTimeout
 		if isSilent {
 			n.silenceCount = silenceCount + 1
 			n.reportResult(f, &swarmpb.Result{Status: swarmpb.Status_STATUS_INTERRUPTED})
 		}
 		return isSilent
 	})
-}
-
-// mayAwaitHandshake reports whether f crosses several site links, whose three round trips before the first byte can pass for silence.
-func (n *Node) mayAwaitHandshake(f *fetch) bool {
-	source, _ := n.fleet.FindMember(f.Peer)
-	return source.Site != n.Self.Site && !n.fleet.AreLinked(source.Site, n.Self.Site) && n.now.Sub(f.startedAt) < n.Tuning.InitialLatency
 }

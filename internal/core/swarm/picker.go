@@ -12,7 +12,7 @@ import (
 const (
 	// fullBiasLag is the lag behind the neighbors at which a node has Tuning.MaxRequestBias.
 	fullBiasLag = 500 * time.Millisecond
-	// maxComparableLag excludes the neighbors that are far slower or faster.
+	// maxComparableLag excludes the neighbors that started at another time.
 	maxComparableLag = 3 * time.Second
 )
 
@@ -73,26 +73,12 @@ func (n *Node) updateRequestBias() {
 	secondsPerPiece := n.typicalLatency.Seconds() / float64(n.getRequestLimit())
 	var totalSeconds, neighborCount float64
 	for _, r := range n.listSuppliers(c) {
-		seconds := secondsPerPiece * float64(c.computeLag(r))
-		if c.initialLags[r.name] != 0 && seconds < 0 { // the two may have recorded different lags, and both seem to lead
-			continue
-		}
+		seconds := secondsPerPiece * (float64(r.findHolding(c).Pieces.Count()) - float64(c.Pieces.Count()))
 		if r.failureCount == 0 && math.Abs(seconds) < maxComparableLag.Seconds() {
 			totalSeconds, neighborCount = totalSeconds+seconds, neighborCount+1
 		}
 	}
 	n.requestBias = n.Tuning.MaxRequestBias * min(max(totalSeconds/max(neighborCount, 1)/fullBiasLag.Seconds(), -1), 1)
-}
-
-// computeLag returns by how many pieces this node is behind r, less the difference with which one of them joined.
-// Servers that join would otherwise catch up at the expense of the others, and make those as late as themselves.
-func (c *content) computeLag(r *neighbor) int {
-	ownCount, otherCount := int(c.Pieces.Count()), int(r.findHolding(c).Pieces.Count())
-	lowerCount, higherCount := min(ownCount, otherCount), max(ownCount, otherCount)
-	if c.initialLags[r.name] == 0 && higherCount > 2*lowerCount && int64(higherCount-lowerCount)*c.getPieceBytes() > minJoinerLagBytes {
-		c.initialLags[r.name] = otherCount - ownCount
-	}
-	return otherCount - ownCount - c.initialLags[r.name]
 }
 
 // getPipelineDepth returns how many requests may be in flight to one neighbor.
@@ -164,7 +150,7 @@ func (n *Node) choosePiece(c *content, from *supplier, suppliers []supplier) (pi
 		return 0, false
 	}
 	// A node that is far behind can upload nothing unless it fetches what its rack is importing now.
-	if n.candidates.CountWords() == n.Tuning.LookaheadWordCount && from.IsDownloading && from.LacksPieces {
+	if n.candidates.CountWords() == n.Tuning.LookaheadWordCount && from.IsIncomplete() {
 		n.candidates.CollectLastPieces(from.Pieces, min(c.KnownCount, from.EndPiece), c.unneeded)
 	}
 	isSoleHolder := true

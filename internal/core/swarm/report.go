@@ -12,7 +12,6 @@ import (
 // executes its leases.
 type follower struct {
 	schedulerName   string // "" if unknown; the node's own name while it is the leader
-	releasedBy      string // the previous scheduler, during the election after a split
 	heardAt         time.Time
 	unansweredSince time.Time // first report without a reply, or zero
 	isDisconnected  bool
@@ -24,9 +23,6 @@ type follower struct {
 	// The claims of a second scheduler have arrived from splitSince to splitSeenAt.
 	splitSince, splitSeenAt time.Time
 	splitTakeoverAt         time.Time // when this node last took over for that reason
-
-	siteRackCount int
-	rackJoinedAt  time.Time // when a rack joined this node's group; zero once the scheduler knows it
 
 	permitRequests    []*swarmpb.Permit
 	starvedContents   []uint64
@@ -153,7 +149,6 @@ func (n *Node) flushReport() {
 	n.pacer.AddMessage(n.now, n.batchInterval)
 	// The jitter keeps the members of a site from reporting in step.
 	n.reportAt = n.now.Add(n.reportInterval - time.Duration(n.Random.Int64N(int64(n.reportInterval/8))))
-	n.reportJoinedRack(report)
 	n.sendMessage(n.schedulerName, &swarmpb.Message{Kind: &swarmpb.Message_Report{Report: report}})
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// WindowSize is the amount of a source that a Reader keeps in memory, and its lookahead as much again. At a round trip of
+	// WindowSize is the amount of a source that a Reader keeps in memory. At a round trip of
 	// 80 ms, over which the origin says which pieces it lacks, it allows about 2 GB/s.
 	WindowSize = 256 << 20
 
@@ -38,29 +38,15 @@ type block struct {
 
 // segment is a range of pieces that consists of whole blocks, and of pieces that are not read.
 type segment struct {
-	index      int
 	start, end int
 	size       int // of blocks
 	blocks     []*block
 	// predecessor must be released before the segment fits in the window. It may be nil.
 	predecessor *segment
 
-	claim               atomic.Int32
 	remainingBlockCount atomic.Int64
 	hashed, released    chan struct{}
 	mutex               sync.RWMutex // guards the memory of blocks
-}
-
-// The values of segment.claim tell which dispatcher reads its blocks.
-const (
-	unclaimed int32 = iota
-	claimedInOrder
-	claimedByLookahead
-)
-
-// claimSegment reports whether the segment's claim is now the given one. The first call decides that.
-func (s *segment) claimSegment(claim int32) bool {
-	return s.claim.CompareAndSwap(unclaimed, claim) || s.claim.Load() == claim
 }
 
 // planSegments divides the pieces into segments, and the pieces that isRead selects into blocks.
@@ -72,9 +58,8 @@ func (s *Source) planSegments(isRead func(index int) bool, windowSize int) (segm
 	for index, location := range s.locations {
 		size, isInBlock := s.Layout.Pieces[index].Size, location.fileIndex != baseFileIndex && isRead(index)
 		extendsBlock := isInBlock && last != nil && last.end == index && location.offset > 0 && last.size+size <= s.getBlockSize(location.fileIndex)
-		startsDigest := isInBlock && location.offset == 0 && s.hasLargeDigest(location.fileIndex) // The lookahead may start here.
-		if current == nil || startsDigest || index-current.start == manifest.MaxSegmentPieceCount || current.size >= sizeLimit && !extendsBlock {
-			current = &segment{index: len(segments), start: index, hashed: make(chan struct{}), released: make(chan struct{})}
+		if current == nil || index-current.start == manifest.MaxSegmentPieceCount || current.size >= sizeLimit && !extendsBlock {
+			current = &segment{start: index, hashed: make(chan struct{}), released: make(chan struct{})}
 			segments, sizeLimit, extendsBlock = append(segments, current), min(2*sizeLimit, fullSize), false
 		}
 		if current.end = index + 1; !isInBlock {

@@ -3,7 +3,6 @@ package chunking
 import (
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,12 +35,6 @@ type Reader struct {
 	writerWatch  atomic.Pointer[writerWatch] // from Run to CheckUnchanged
 	isDiscarding atomic.Bool
 	readBytes    atomic.Int64
-
-	// The other fields are those of the lookahead, which a rereader lacks.
-	largeFileDigests                []*fileDigest
-	digestAdvanced, lookaheadHashed wakeup.Signal
-	lookaheadMutex                  sync.Mutex
-	lookaheadIndexes                []int
 }
 
 // NewReader returns a Reader that is idle until Run.
@@ -51,10 +44,8 @@ func (s *Source) NewReader() *Reader {
 		hashes[index] = piece.Hash
 	}
 	segments := s.planSegments(func(int) bool { return true }, s.windowSize)
-	return &Reader{
-		source: s, segments: segments, hashes: hashes, contentHashers: make([]contentHasher, len(s.listing.files)),
-		largeFileDigests: s.planDigestSteps(segments), digestAdvanced: wakeup.NewSignal(), lookaheadHashed: wakeup.NewSignal(),
-	}
+	s.planDigestSteps(segments)
+	return &Reader{source: s, segments: segments, hashes: hashes, contentHashers: make([]contentHasher, len(s.listing.files))}
 }
 
 // NewRereader returns a Reader of only the pieces at indexes, which are ascending and hashed.
@@ -79,6 +70,10 @@ func (r *Reader) newRereader(isRead func(index int) bool) *Reader {
 
 // Run returns nil once every segment is hashed. The last segment of a file that differs from its ObjectDigest never is.
 func (r *Reader) Run(ctx context.Context) error {
+	type readSample struct {
+		size     int
+		duration time.Duration
+	}
 	if !r.isRereading {
 		r.writerWatch.Store(r.source.listing.startWriterWatch(ctx))
 	}
@@ -93,44 +88,19 @@ func (r *Reader) Run(ctx context.Context) error {
 			err := hashed.digestStep.hashData(groupCtx, hashed.data)
 			if err == nil {
 				r.finishBlock(hashed)
-				r.digestAdvanced.Notify()
 			}
 			return err
 		})
 	}
-	group.Go(func() error {
-		r.dispatchReads(groupCtx, group, r.iterateLookahead(groupCtx), claimedByLookahead, verifyBlock)
-		return nil
-	})
-	batches := planBatches(r.source.listing, r.source.planRuns(r.segments), r.source.getRunFileIndex)
-	r.dispatchReads(groupCtx, group, slices.Values(batches), claimedInOrder, verifyBlock)
-	r.digestAdvanced.Notify() // The lookahead returns once it finds every segment claimed.
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return context.Cause(ctx)
-}
-
-// dispatchReads starts the read of each of batches in group, unless its segment has another claim.
-func (r *Reader) dispatchReads(ctx context.Context, group *errgroup.Group, batches iter.Seq[[][]*block], claim int32, onHashed func(*block)) {
-	type readSample struct {
-		size     int
-		duration time.Duration
-	}
 	limit, samples, runningCount := readLimit{count: minReadCount, maxCount: r.source.listing.getWorkerCount()}, make(chan readSample, maxReadCount), 0
-	for batch := range batches {
+	for _, batch := range planBatches(r.source.listing, r.source.planRuns(r.segments), r.source.getRunFileIndex) {
 		run := batch[0]
 		for ; runningCount >= limit.count; runningCount-- {
 			sample := <-samples
 			limit.addSample(sample.size, sample.duration)
 		}
-		if run[0].segment.waitForWindow(ctx) != nil {
-			return
-		}
-		if !run[0].segment.claimSegment(claim) {
-			// The window of a later segment counts on the release of this one's predecessor.
-			_ = run[0].segment.waitForPredecessor(ctx) // The next iteration sees the end of ctx.
-			continue
+		if run[0].segment.waitForWindow(groupCtx) != nil {
+			break
 		}
 		runningCount++
 		nearlyRead := make(chan struct{})
@@ -138,23 +108,19 @@ func (r *Reader) dispatchReads(ctx context.Context, group *errgroup.Group, batch
 			startNextRun, startTime := sync.OnceFunc(func() { close(nearlyRead) }), time.Now()
 			defer startNextRun()
 			defer func() { samples <- readSample{run[0].size, time.Since(startTime) / time.Duration(len(batch)*len(run))} }()
-			return r.readBatch(ctx, batch, startNextRun, onHashed)
+			return r.readBatch(groupCtx, batch, startNextRun, verifyBlock)
 		})
 		if len(run) > runOverlapBlockCount {
 			<-nearlyRead
 		}
 	}
-}
-
-// waitForWindow returns at once for a segment of the lookahead, which has its own window.
-func (s *segment) waitForWindow(ctx context.Context) error {
-	if s.claim.Load() == claimedByLookahead {
-		return context.Cause(ctx)
+	if err := group.Wait(); err != nil {
+		return err
 	}
-	return s.waitForPredecessor(ctx)
+	return context.Cause(ctx)
 }
 
-func (s *segment) waitForPredecessor(ctx context.Context) error {
+func (s *segment) waitForWindow(ctx context.Context) error {
 	if s.predecessor != nil && !wakeup.IsClosed(s.predecessor.released) {
 		select {
 		case <-s.predecessor.released:
@@ -234,9 +200,6 @@ func (r *Reader) finishBlock(hashed *block) {
 	}
 	if hashed.segment.remainingBlockCount.Add(-1) == 0 {
 		close(hashed.segment.hashed)
-		if hashed.segment.claim.Load() == claimedByLookahead {
-			r.addLookaheadSegment(hashed.segment.index)
-		}
 		if r.isDiscarding.Load() {
 			r.releaseSegment(hashed.segment)
 		}

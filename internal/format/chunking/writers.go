@@ -92,7 +92,7 @@ func (f localFile) listHoles() (holes []byteRange) {
 			_ = unix.Fadvise(descriptor, int64(extent.Logical), int64(extent.Length), unix.FADV_DONTNEED)
 		}
 	}
-	for offset := f.skipWrittenPrefix(); offset < size; {
+	for offset := int64(0); offset < size; {
 		start, err := unix.Seek(descriptor, offset, unix.SEEK_HOLE)
 		if err != nil || start >= size {
 			break
@@ -108,18 +108,6 @@ func (f localFile) listHoles() (holes []byteRange) {
 		}
 	}
 	return holes
-}
-
-// skipWrittenPrefix returns an offset before which no hole of minHoleSize starts. On tmpfs, SEEK_HOLE visits
-// every page, at 35 ms per GB. Each such hole contains a multiple of minHoleSize, so SEEK_DATA probes only those.
-func (f localFile) skipWrittenPrefix() (lastDataOffset int64) {
-	for offset := int64(0); f.listed.storage == storageUntracked && offset < f.listed.version.size; offset += minHoleSize {
-		if dataOffset, err := unix.Seek(int(f.file.Fd()), offset, unix.SEEK_DATA); err != nil || dataOffset != offset {
-			break
-		}
-		lastDataOffset = offset
-	}
-	return lastDataOffset
 }
 
 // findUnwrittenRange returns the defect of a model file with a hole, or "". A sparse copy

@@ -89,21 +89,3 @@ func TestPreallocatedRangeIsRefusedWhileItIsCached(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, scanAndCheck(t, directory), ErrIncomplete)
 }
-
-func TestProbingFindsTheSameHolesAsAFullScan(t *testing.T) {
-	const size, pageSize = 4 * minHoleSize, 64 << 10
-	for _, start := range []int64{0, pageSize, minHoleSize, minHoleSize + pageSize, 3*minHoleSize - pageSize, 3 * minHoleSize} {
-		file, err := os.Create(writeTree(t, map[string]string{"model": ""}) + "/model")
-		require.NoError(t, err)
-		require.NoError(t, file.Truncate(size))
-		for _, written := range []byteRange{{0, start}, {start + minHoleSize, size}} {
-			_, err := file.WriteAt(bytes.Repeat([]byte{1}, int(written.end-written.start)), written.start)
-			require.NoError(t, err)
-		}
-		for _, storage := range []storageKind{storageDisk, storageUntracked} {
-			local := localFile{file, &sourceFile{version: fileVersion{size: size}, storage: storage}}
-			require.Equal(t, []byteRange{{start, start + minHoleSize}}, local.listHoles())
-		}
-		require.NoError(t, file.Close())
-	}
-}

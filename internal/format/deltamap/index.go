@@ -29,8 +29,6 @@ const (
 
 	// ReadWorkerCount is the number of small reads in flight, which hides the latency of an object store.
 	ReadWorkerCount = 32
-	// indexWorkerCount is the same for an origin's own disk. More threads contend for the process's table of descriptors.
-	indexWorkerCount = 8
 )
 
 // ReadFunc fills data from a file of a release. It is called concurrently.
@@ -74,8 +72,8 @@ func BuildIndex(ctx context.Context, tables []layout.Table, read ReadFunc) (*Ind
 		}
 	}
 	slices.SortFunc(anchors, compareAnchors)
-	var windows [indexWorkerCount][windowSize]byte
-	err := parallel.RunJobs(ctx, indexWorkerCount, len(anchors), func(workerIndex, index int) error {
+	var windows [ReadWorkerCount][windowSize]byte
+	err := parallel.RunJobs(ctx, ReadWorkerCount, len(anchors), func(workerIndex, index int) error {
 		current, window := &anchors[index], windows[workerIndex][:]
 		if err := read(ctx, current.fileIndex, current.offset, window); err != nil {
 			return fmt.Errorf("read offset %d of %q: %w", current.offset, tables[current.fileIndex].Path, err)
@@ -142,7 +140,7 @@ func decodeIndex(encoded []byte) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	index := &Index{Tables: tables, anchors: slices.Grow([]anchor(nil), len(message.AnchorOffsets))}
+	index := &Index{Tables: tables}
 	for position, offset := range message.AnchorOffsets {
 		current := anchor{fileIndex: int(message.AnchorFileIndexes[position]), offset: int64(min(offset, maxFileSize))}
 		if current.fileIndex >= len(tables) || current.offset+fingerprintSpan > tables[current.fileIndex].Size ||

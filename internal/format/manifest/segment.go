@@ -70,18 +70,6 @@ func (d *Draft) AddSegment(index int, segment []byte) error {
 	return nil
 }
 
-// VerifyAddedPiece is VerifyPiece for a piece of any added segment.
-func (d *Draft) VerifyAddedPiece(index int, data []byte) (VerifiedPiece, error) {
-	nextSegmentIndex, _ := slices.BinarySearch(d.segmentStarts, index+1)
-	d.mutex.Lock()
-	isAdded := index >= 0 && index < len(d.Layout.Pieces) && d.signatures[nextSegmentIndex-1] != nil
-	d.mutex.Unlock()
-	if !isAdded {
-		return VerifiedPiece{}, fmt.Errorf("piece index %d is out of range of the added segments", index)
-	}
-	return d.Layout.Pieces[index].VerifyData(index, data)
-}
-
 // AppendSegment appends the segment at index to buffer. It fails if the segment is not added.
 func (d *Draft) AppendSegment(buffer []byte, index int) ([]byte, error) {
 	d.mutex.Lock()

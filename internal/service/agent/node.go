@@ -152,7 +152,6 @@ func (n *node) createComponents() (err error) {
 	n.server.HandleHTTP(n.routes)
 	n.exchange = exchange.New(exchange.Config{
 		Self: config.Self, Dialer: n.dialer, Logger: config.Logger, IsCompressionDisabled: config.IsCompressionDisabled,
-		SpoolVolume: n.store.GetVolume(),
 	})
 	n.exchange.Register(n.server)
 	replica.AllowDownloaders(n.server, n.routes)

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"rackswarm/internal/service/transport"
-	"rackswarm/internal/support/hugepage"
 )
 
 // Buffer capacities rise from minBufferBytes in steps of a quarter of the
@@ -20,19 +19,14 @@ const (
 // bufferPools holds a pool per size class.
 var bufferPools [4 * (32 - minBufferShift)]sync.Pool
 
-// ciphertextPool never holds plaintext, as transport.Conn.SpliceDetached requires.
-var ciphertextPool hugepage.Pool
-
 // frameBuffer is a pooled frame: a header followed by its payload, so that a
 // piece goes out in one write with no copy to join the two.
 type frameBuffer struct {
 	bytes     []byte
 	sizeClass int
 
-	cipher payloadCipher
-	key    transport.PayloadKey
-	// spliceable, if set, holds the payload, and bytes only the header.
-	spliceable *hugepage.Buffer
+	isEncrypted bool // the payload is ciphertext under key
+	key         transport.PayloadKey
 }
 
 // findSizeClass returns the smallest class that holds payloadBytes, and its capacity.
@@ -53,20 +47,8 @@ func allocateFrame(h header) *frameBuffer {
 	if !isPooled {
 		frame = &frameBuffer{bytes: make([]byte, headerBytes+capacity+transport.PayloadOverhead), sizeClass: sizeClass}
 	}
-	frame.cipher = cipherNone
+	frame.isEncrypted = false
 	frame.setHeader(h)
-	return frame
-}
-
-// allocateEncryptedFrame is allocateFrame for a payload in cipher, into which the caller writes only ciphertext.
-func allocateEncryptedFrame(h header, cipher payloadCipher) *frameBuffer {
-	if cipher == cipherCTR {
-		if buffer := ciphertextPool.Allocate(h.payloadBytes); buffer != nil {
-			return &frameBuffer{bytes: h.appendTo(make([]byte, 0, headerBytes)), cipher: cipher, spliceable: buffer}
-		}
-	}
-	frame := allocateFrame(h)
-	frame.cipher = cipher
 	return frame
 }
 
@@ -75,27 +57,18 @@ func (f *frameBuffer) setHeader(h header) {
 	f.bytes = h.appendTo(f.bytes[:0])[:headerBytes+h.payloadBytes]
 }
 
-func (f *frameBuffer) getPayload() []byte {
-	if f.spliceable != nil {
-		return f.spliceable.Bytes
-	}
-	return f.bytes[headerBytes:]
-}
+func (f *frameBuffer) getPayload() []byte { return f.bytes[headerBytes:] }
 
 // setPayload copies payload into the frame, unless it is there already.
 func (f *frameBuffer) setPayload(payload []byte) {
-	if len(payload) > 0 && &payload[0] != &f.getPayload()[0] {
+	if len(payload) > 0 && &payload[0] != &f.bytes[headerBytes] {
 		copy(f.getPayload(), payload)
 	}
 }
 
 // release returns the frame, which may be nil, to its pool.
 func (f *frameBuffer) release() {
-	switch {
-	case f == nil:
-	case f.spliceable != nil:
-		f.spliceable.Release()
-	default:
+	if f != nil {
 		bufferPools[f.sizeClass].Put(f)
 	}
 }

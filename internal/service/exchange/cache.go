@@ -31,9 +31,6 @@ type cachedPiece struct {
 	sizeBytes int        // decoded
 	isImport  bool       // it was received from another rack
 
-	// preloaded is the raw frame that EncodeAhead has supplied, together with one of Exchange.loadSlots. loadFrame owns both.
-	preloaded *frameBuffer
-
 	loadOnce sync.Once
 	frame    *frameBuffer
 	loadErr  error
@@ -46,7 +43,6 @@ type cachedPiece struct {
 	element        *list.Element // nil once evicted
 	renewedAt      time.Time     // of its insertion or latest queued request
 	isLoaded       bool          // loadOnce has finished
-	isUnrequested  bool          // it was encoded ahead
 }
 
 // release drops one reference. The caller holds Exchange.mutex.
@@ -63,10 +59,6 @@ func (p *cachedPiece) release() {
 type pieceCache struct {
 	// scale multiplies maxCachedPieces and maxCachedBytes.
 	scale int
-	// onOverflow, unless it is nil, is called before a piece is evicted to make room.
-	onOverflow func(*cachedPiece)
-	// queuedLoads is empty while Exchange.mutex is free.
-	queuedLoads []*cachedPiece
 
 	pieces          map[cacheKey]*cachedPiece
 	imports, others list.List // of *cachedPiece, in order of renewedAt
@@ -112,14 +104,7 @@ func (c *pieceCache) chargePiece(piece *cachedPiece, byteCount int) {
 	}
 	c.setCharge(piece, byteCount)
 	for len(c.pieces) > 1 && (c.pieceShares > c.scale*maxCachedPieces*sharesPerPiece || c.sizeBytes > c.scale*maxCachedBytes) {
-		victim := c.chooseVictim(time.Now())
-		if victim.isUnrequested {
-			victim.shared.trend.unusedFrameCount++
-		}
-		if c.onOverflow != nil {
-			c.onOverflow(victim)
-		}
-		c.evictPiece(victim)
+		c.evictPiece(c.chooseVictim(time.Now()))
 	}
 }
 
@@ -133,7 +118,7 @@ func (c *pieceCache) getList(piece *cachedPiece) *list.List {
 // renewPiece postpones the eviction of the piece at key, if there is one.
 func (c *pieceCache) renewPiece(now time.Time, key cacheKey) {
 	if piece := c.findPiece(key); piece != nil {
-		piece.renewedAt, piece.isUnrequested = now, false
+		piece.renewedAt = now
 		c.getList(piece).MoveToBack(piece.element)
 	}
 }
@@ -208,31 +193,6 @@ func (e *Exchange) ensurePiece(content *sharedContent, key cacheKey, base *delta
 	return piece
 }
 
-// queueLoad has a worker call prepareFrame. The caller holds e.mutex, and releases it with unlockAndStartLoads.
-func (e *Exchange) queueLoad(piece *cachedPiece) {
-	piece.referenceCount++
-	e.cache.queuedLoads = append(e.cache.queuedLoads, piece)
-}
-
-// unlockAndStartLoads releases e.mutex before it wakes the workers. Each wakeup may be
-// a system call, behind which all connections and encoders of an origin would queue.
-func (e *Exchange) unlockAndStartLoads() {
-	pieces := e.cache.queuedLoads
-	if e.cache.queuedLoads = nil; len(pieces) > 0 {
-		e.goroutines.Add(1) // Run must await the workers too.
-		defer e.goroutines.Done()
-	}
-	e.mutex.Unlock()
-	for _, piece := range pieces {
-		e.startJob(func() {
-			_, _ = e.prepareFrame(piece) // Each upload gets the same error.
-			e.mutex.Lock()
-			defer e.mutex.Unlock()
-			piece.release()
-		})
-	}
-}
-
 // prepareFrame returns the frame of piece, which the caller references. It reads and
 // encodes the piece unless that has been done. The caller does not hold e.mutex.
 func (e *Exchange) prepareFrame(piece *cachedPiece) (*frameBuffer, error) {
@@ -250,16 +210,9 @@ func (e *Exchange) prepareFrame(piece *cachedPiece) (*frameBuffer, error) {
 }
 
 func (e *Exchange) loadFrame(piece *cachedPiece) (*frameBuffer, error) {
-	defer func() { <-e.loadSlots }()
-	if raw := piece.preloaded; raw != nil {
-		piece.preloaded = nil
-		return e.encodeFrame(piece, raw).encryptPayload(), nil
-	}
 	e.loadSlots <- struct{}{}
+	defer func() { <-e.loadSlots }()
 
-	if frame := e.readSpooledFrame(piece); frame != nil {
-		return frame, nil
-	}
 	content := piece.shared
 	e.mutex.Lock()
 	if content.isRemoved {

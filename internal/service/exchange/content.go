@@ -36,7 +36,6 @@ type sharedContent struct {
 	writes    map[*fetch]struct{} // fetches whose piece is being written
 	isRemoved bool
 	requests  requestSelector
-	trend     requestTrend
 	responses map[string]*responseSelector // by peer
 }
 

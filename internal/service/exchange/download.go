@@ -37,7 +37,6 @@ type fetch struct {
 	// but stays listed until the peer answers it.
 	isFinished  bool
 	isResumed   bool // it was cancelled and started again, so the peer may still confirm the cancellation
-	isInline    bool // the result of canStoreInline
 	isWithdrawn bool // WithdrawPieces named the piece during its write
 }
 
@@ -53,14 +52,11 @@ type downloader struct {
 	cancel   context.CancelFunc
 	outbox   outbox
 
-	waiting              []*fetch // not sent, since the pipeline is full
-	sent                 []*fetch // unanswered, oldest first
-	budgetBytes          int      // sum over waiting and sent
-	window               flowcontrol.Window
-	updater              windowUpdater
-	inlineNanoseconds    rateMeter // spent in storeInline; only the connection's reader uses it
-	deferredReceiptBytes int       // of the pieces whose receipts are in outbox
-	acceptsCTR           bool      // set with the hello, by the connection's reader
+	waiting     []*fetch // not sent, since the pipeline is full
+	sent        []*fetch // unanswered, oldest first
+	budgetBytes int      // sum over waiting and sent
+	window      flowcontrol.Window
+	updater     windowUpdater
 
 	unreportedBytes atomic.Int64 // piece bytes since the last BytesReceived
 	hasProgressed   atomic.Bool  // bytes arrived since the last maintenance run
@@ -70,7 +66,7 @@ type downloader struct {
 	wasOnlyCancelled bool // at the previous maintenance run
 }
 
-// The functions of this file are called under Exchange.mutex, except those from runConnection on.
+// The functions of this file are called under Exchange.mutex, except runConnection.
 
 func (e *Exchange) startFetch(now time.Time, action swarm.FetchPiece) {
 	if e.resumeFetch(action.Transfer) {
@@ -236,9 +232,14 @@ func (d *downloader) closeConnection(cause error) {
 // runConnection dials the peer and receives its responses until the connection fails.
 func (d *downloader) runConnection(ctx context.Context) {
 	e := d.exchange
+	failConnection := func(cause error) {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		d.closeConnection(cause)
+	}
 	conn, err := e.dialPeer(ctx, d.peer, dataProtocol)
 	if err != nil {
-		d.failConnection(err)
+		failConnection(err)
 		return
 	}
 	d.hasProgressed.Store(true)
@@ -249,31 +250,11 @@ func (d *downloader) runConnection(ctx context.Context) {
 	e.hostRoundTrip = cmp.Or(min(e.hostRoundTrip, state.MinRoundTrip), e.hostRoundTrip, state.MinRoundTrip)
 	hello := e.buildHello(d.peer)
 	hello.Stripe, hello.AcceptsDetachedPayloads, hello.AcceptsFastEncodings = uint32(d.index), true, true
-	d.acceptsCTR = time.Now().After(e.ctrResumeTimes[d.peer])
-	hello.AcceptsCtrPayloads, hello.SendsReceipts = d.acceptsCTR, true
 	err = d.outbox.prependMessage(hello)
 	e.mutex.Unlock()
-	if err != nil {
-		d.failConnection(err)
-		return
-	}
-	e.goroutines.Go(func() { d.failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })
-	d.receiveResponses(ctx, conn)
-}
-
-// receiveResponses reads conn until it fails, or until another goroutine reads it.
-func (d *downloader) receiveResponses(ctx context.Context, conn *connection) {
-	var err error
+	e.goroutines.Go(func() { failConnection(d.outbox.drainTo(ctx, conn, &e.mutex)) })
 	for err == nil {
 		err = d.receiveResponse(ctx, conn)
 	}
-	if !errors.Is(err, errReaderReplaced) {
-		d.failConnection(fmt.Errorf("receive response: %w", err))
-	}
-}
-
-func (d *downloader) failConnection(cause error) {
-	d.exchange.mutex.Lock()
-	defer d.exchange.mutex.Unlock()
-	d.closeConnection(cause)
+	failConnection(fmt.Errorf("receive response: %w", err))
 }

@@ -12,27 +12,21 @@ import (
 	"rackswarm/internal/service/transport"
 )
 
-var ciphersByName = map[string]payloadCipher{"GCM": cipherGCM, "CTR": cipherCTR}
-
 // buildDetachedFrame returns the arguments of WriteDetached for piece 0.
-func buildDetachedFrame(piece []byte, cipher payloadCipher) (message, ciphertext []byte) {
+func buildDetachedFrame(piece []byte) (message, ciphertext []byte) {
 	key, ciphertext := transport.EncryptPayload(bytes.Clone(piece))
-	if cipher == cipherCTR {
-		ciphertext = ciphertext[:len(piece)]
-		key.XORKeyStream(ciphertext, piece)
-	}
-	response := header{kind: kindRawPiece + frameKind(cipher), key: pieceKey{testContent, 0}, payloadBytes: len(piece)}
+	response := header{kind: kindRawPiece + kindDetachedFlag, key: pieceKey{testContent, 0}, payloadBytes: len(piece)}
 	return append(response.appendTo(nil), key[:]...), ciphertext
 }
 
 // fetchDetachedFrame requests piece 0 from node, and returns what arrives inside and outside TLS.
-func (f *testFleet) fetchDetachedFrame(node *testNode, cipher payloadCipher) (message, ciphertext []byte) {
+func (f *testFleet) fetchDetachedFrame(node *testNode) (message, ciphertext []byte) {
 	conn := f.dialWithHello(node, dataProtocol, &exchangepb.Hello{
-		Version: protocolVersion, Sender: "downstream", Recipient: node.config.Self.Name, AcceptsDetachedPayloads: true, AcceptsCtrPayloads: true,
+		Version: protocolVersion, Sender: "downstream", Recipient: node.config.Self.Name, AcceptsDetachedPayloads: true,
 	})
 	detachedReader := conn.OpenDetachedReader()
 	conn.sendFrame(kindRequestInRack, 0, 0, nil)
-	message, ciphertext = buildDetachedFrame(make([]byte, smallPieceBytes), cipher)
+	message, ciphertext = make([]byte, headerBytes+transport.PayloadKeySize), make([]byte, smallPieceBytes+transport.PayloadOverhead)
 	_, err := io.ReadFull(conn.reader, message)
 	require.NoError(f.tb, err)
 	_, err = io.ReadFull(detachedReader, ciphertext)
@@ -46,10 +40,10 @@ func TestStoredPieceIsEncryptedUnderANewKey(t *testing.T) {
 	for _, name := range []string{"first", "second"} {
 		node := fleet.startNode(name)
 		node.shareContent(pieces, true)
-		message, ciphertext := fleet.fetchDetachedFrame(node, cipherCTR)
+		message, ciphertext := fleet.fetchDetachedFrame(node)
 		require.False(t, bytes.Contains(ciphertext, pieces[0][:16]))
 		key, actual := transport.PayloadKey(message[headerBytes:]), make([]byte, smallPieceBytes)
-		key.XORKeyStream(actual, ciphertext)
+		require.NoError(t, key.DecryptPayload(actual, ciphertext))
 		require.Equal(t, pieces[0], actual)
 		keys[key] = true
 	}
@@ -57,16 +51,9 @@ func TestStoredPieceIsEncryptedUnderANewKey(t *testing.T) {
 }
 
 func TestDetachedPieceIsForwardedToPeersOfBothVersions(t *testing.T) {
-	for name, cipher := range ciphersByName {
-		t.Run(name, func(t *testing.T) { checkForwarding(t, cipher) })
-	}
-}
-
-func checkForwarding(t *testing.T, cipher payloadCipher) {
-	t.Helper()
 	fleet := newTestFleet(t)
 	node, content, upstream := startMockDownload(fleet, false)
-	expectedMessage, expectedCiphertext := buildDetachedFrame(content.pieces[0], cipher)
+	expectedMessage, expectedCiphertext := buildDetachedFrame(content.pieces[0])
 	require.NoError(t, upstream.WriteDetached(expectedMessage, expectedCiphertext))
 	require.Equal(t, swarm.OutcomeStored, receiveValue(t, node.fetches).Outcome)
 
@@ -80,7 +67,7 @@ func checkForwarding(t *testing.T, cipher payloadCipher) {
 	require.NoError(t, err)
 	require.Equal(t, content.pieces[0], payload)
 
-	message, ciphertext := fleet.fetchDetachedFrame(node, cipher)
+	message, ciphertext := fleet.fetchDetachedFrame(node)
 	require.Equal(t, expectedMessage, message)
 	require.Equal(t, expectedCiphertext, ciphertext)
 	require.Zero(t, content.readCount.Load())
@@ -90,48 +77,14 @@ func TestOnlyAnAuthenticCiphertextBlamesThePeer(t *testing.T) {
 	for name, expected := range map[string]swarm.Outcome{"wrong piece": swarm.OutcomeCorrupt, "changed in transit": swarm.OutcomeUnreachable} {
 		t.Run(name, func(t *testing.T) {
 			node, content, conn := startMockDownload(newTestFleet(t), false)
-			message, ciphertext := buildDetachedFrame(make([]byte, smallPieceBytes), cipherGCM)
+			message, ciphertext := buildDetachedFrame(make([]byte, smallPieceBytes))
 			if expected == swarm.OutcomeUnreachable {
-				message, ciphertext = buildDetachedFrame(content.pieces[0], cipherGCM)
+				message, ciphertext = buildDetachedFrame(content.pieces[0])
 				ciphertext[7] ^= 1
 			}
 			require.NoError(t, conn.WriteDetached(message, ciphertext))
 			require.Equal(t, expected, receiveValue(t, node.fetches).Outcome)
 			require.Zero(t, content.writeCount.Load())
 		})
-	}
-}
-
-func TestWrongCTRPayloadMakesThePeerAuthenticateTheNext(t *testing.T) {
-	fleet, wrongPiece := newTestFleet(t), make([]byte, smallPieceBytes)
-	node := fleet.startNode("node")
-	content, accepted := node.shareContent(generatePieces(1, smallPieceBytes, 0xff), false), fleet.startMockPeer(dataProtocol)
-	acceptFetch := func() *mockConn {
-		node.injectActions(buildFetch("mock", 0, false))
-		conn := receiveValue(t, accepted)
-		conn.receiveFrame()
-		return conn
-	}
-	for _, piece := range [][]byte{wrongPiece, content.pieces[0]} { // The second connection refuses even the right piece in CTR.
-		conn := acceptFetch()
-		_ = conn.WriteDetached(buildDetachedFrame(piece, cipherCTR)) // The refusal may interrupt the write.
-		require.Equal(t, swarm.OutcomeUnreachable, receiveValue(t, node.fetches).Outcome)
-		conn.requireClosed()
-	}
-	acceptFetch().sendFrame(kindRawPiece, 0, len(wrongPiece), wrongPiece)
-	require.Equal(t, swarm.OutcomeCorrupt, receiveValue(t, node.fetches).Outcome)
-	require.EqualValues(t, 2, node.GetStatistics().CorruptPieces)
-	require.Zero(t, content.writeCount.Load())
-}
-
-func TestEncodedPieceNeedsAnAuthenticationTag(t *testing.T) {
-	request := header{kind: kindRequestCrossRack, encoding: encodingPlain}
-	response := header{kind: kindEncodedPiece, payloadBytes: 10, encoding: encodingPlain}
-	require.Equal(t, cipherGCM, allocateFrame(response).encryptPayload().cipher)
-	for name, cipher := range ciphersByName {
-		received := response
-		received.kind += frameKind(cipher)
-		received.removeCipher(true)
-		require.Equal(t, cipher == cipherGCM, received.validateResponse(request, smallPieceBytes) == nil, name)
 	}
 }

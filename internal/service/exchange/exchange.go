@@ -35,7 +35,6 @@ import (
 
 	"rackswarm/internal/core/flowcontrol"
 	"rackswarm/internal/core/swarm"
-	"rackswarm/internal/core/volume"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/transport"
@@ -54,8 +53,6 @@ type Config struct {
 	IsCompressionDisabled bool
 	// IsDownloader is swarm.Config.IsDownloader.
 	IsDownloader bool
-	// SpoolVolume, unless it is nil, holds the deltas that have left the cache.
-	SpoolVolume *volume.Volume
 }
 
 // stateMachine is the part of swarm.Node that an Exchange drives.
@@ -99,21 +96,15 @@ type Exchange struct {
 	deltaBases             map[swarm.ContentID]*deltaBase
 	sessions               map[string]*controlSession
 	redialTimes            map[string]time.Time
-	ctrResumeTimes         map[string]time.Time // by peer
 	downloaders            map[stripeKey]*downloader
 	paths                  map[string]*peerPath // by peer
 	sites                  map[string]*flowcontrol.Site
 	hostRoundTrip          time.Duration // the lowest to any peer; zero if unknown
 	peakImportRate         float64       // see importRateDecay
-	linkRate               linkRateMeter
 	uploaders              map[stripeKey]*uploader
 	inRackUploads          uploadQuota
 	crossRackUploads       uploadQuota
-	downloadRate           rateMeter
-	uploadRate             rateMeter
-	splicedBytes           int // of the pieces that await a receipt
 	cache                  pieceCache
-	spool                  frameSpool
 	unforwarded            forwardingBacklog
 	statistics             Statistics
 }
@@ -130,7 +121,7 @@ func newExchange(config Config, node stateMachine) *Exchange {
 	if config.Self.IsOrigin {
 		cacheScale, loadCount = originCacheScale, maxConcurrentOriginLoads
 	}
-	e := &Exchange{
+	return &Exchange{
 		config:           config,
 		limits:           defaultLimits,
 		lifetime:         lifetime,
@@ -149,7 +140,6 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		deltaBases:       map[swarm.ContentID]*deltaBase{},
 		sessions:         map[string]*controlSession{},
 		redialTimes:      map[string]time.Time{},
-		ctrResumeTimes:   map[string]time.Time{},
 		downloaders:      map[stripeKey]*downloader{},
 		paths:            map[string]*peerPath{},
 		sites:            map[string]*flowcontrol.Site{},
@@ -160,8 +150,6 @@ func newExchange(config Config, node stateMachine) *Exchange {
 		unforwarded:      forwardingBacklog{wakeups: wakeup.NewSignal()},
 		statistics:       Statistics{Traffic: map[topology.Location]Traffic{}},
 	}
-	e.cache.onOverflow, e.spool.queue = e.spoolPiece, make(chan *cachedPiece, maxSpoolQueueLength)
-	return e
 }
 
 func newStoppedTimer() *time.Timer {
@@ -181,7 +169,6 @@ func (e *Exchange) Register(server *transport.Server) {
 // Run fires the timers until ctx ends. It then closes every connection and
 // returns nil once no Content is in use.
 func (e *Exchange) Run(ctx context.Context) error {
-	e.goroutines.Go(e.runSpoolWriter)
 	for {
 		select {
 		case <-e.nodeTimer.C:
@@ -193,17 +180,9 @@ func (e *Exchange) Run(ctx context.Context) error {
 			e.stop()
 			e.mutex.Unlock()
 			e.goroutines.Wait()
-			e.releaseCache()
 			return nil
 		}
 	}
-}
-
-// releaseCache returns the cached frames to ciphertextPool, which the garbage collector cannot do.
-func (e *Exchange) releaseCache() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.cache.evictMatching(func(pieceKey) bool { return true })
 }
 
 // SetFleet replaces the membership.
@@ -290,7 +269,6 @@ func (e *Exchange) fireNodeTimer() {
 		if byteCount := downloader.unreportedBytes.Swap(0); byteCount > 0 {
 			e.dispatchEvent(swarm.BytesReceived{Peer: key.peer, ByteCount: int(byteCount)})
 		}
-		downloader.flushReceipts()
 		if downloader.isBlocked.Load() {
 			e.dispatchEvent(swarm.ReceiveBlocked{Peer: key.peer})
 		}
@@ -313,18 +291,16 @@ func (e *Exchange) scheduleMaintenance() {
 }
 
 func (e *Exchange) runMaintenance() {
-	hasCiphertextMemory := ciphertextPool.ReleaseIdleMemory() > 0
 	e.mutex.Lock()
 	now := time.Now()
 	for _, downloader := range e.downloaders {
-		downloader.flushReceipts()
 		downloader.closeIfStalledOrIdle(now)
 	}
 	isCacheReleased := e.cache.evictAllIfIdle()
 	// While the cache is large, the runtime would let garbage grow to the size of the buffers.
 	isCollectionDue := e.cache.sizeBytes > maxCachedBytes/2
 	e.isMaintenanceScheduled = false
-	if len(e.downloaders) > 0 || e.cache.checksUntilIdle > 0 || hasCiphertextMemory {
+	if len(e.downloaders) > 0 || e.cache.checksUntilIdle > 0 {
 		e.scheduleMaintenance()
 	}
 	e.mutex.Unlock()

@@ -19,7 +19,6 @@ const (
 	kindRequestInRack frameKind = iota + 1
 	kindRequestCrossRack
 	kindCancel
-	kindReceipt
 )
 
 // The frames that an uploader sends, one per request and in request order.
@@ -63,13 +62,7 @@ func readHeader(reader *bufio.Reader) (header, error) {
 	if err != nil {
 		return header{}, fmt.Errorf("read frame header: %w", err)
 	}
-	decoded := decodeHeader(encoded)
-	_, err = reader.Discard(headerBytes)
-	return decoded, err
-}
-
-func decodeHeader(encoded []byte) header {
-	return header{
+	decoded := header{
 		kind: frameKind(binary.BigEndian.Uint32(encoded)),
 		key: pieceKey{
 			content: swarm.ContentID(binary.BigEndian.Uint64(encoded[4:])),
@@ -78,6 +71,8 @@ func decodeHeader(encoded []byte) header {
 		payloadBytes: int(binary.BigEndian.Uint32(encoded[16:])),
 		encoding:     encoding(binary.BigEndian.Uint32(encoded[20:])),
 	}
+	_, err = reader.Discard(headerBytes)
+	return decoded, err
 }
 
 // getFallbackEncoding returns the second delta that a request accepts, or encodingRaw.
@@ -93,7 +88,7 @@ func (h header) acceptsEncoding(answered encoding) bool {
 
 // validateRequest checks a header that a downloader sent.
 func (h header) validateRequest() error {
-	if h.kind < kindRequestInRack || h.kind > kindReceipt || h.payloadBytes != 0 && h.encoding < firstDeltaEncoding {
+	if h.kind < kindRequestInRack || h.kind > kindCancel || h.payloadBytes != 0 && h.encoding < firstDeltaEncoding {
 		return fmt.Errorf("frame of kind %d with %d payload bytes is not a request", h.kind, h.payloadBytes)
 	}
 	return nil

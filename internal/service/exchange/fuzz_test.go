@@ -29,11 +29,10 @@ func FuzzReceiveResponses(f *testing.F) {
 	f.Add(slices.Concat(header{kindRawPiece, pieceKey{testContent, 0}, 64, encodingPlain}.appendTo(nil), pieces[0],
 		header{kindBusy, pieceKey{testContent, 1}, 0, encodingPlain}.appendTo(nil)))
 	f.Add(append(header{kindEncodedPiece, pieceKey{testContent, 0}, 3, encodingPlain}.appendTo(nil), 1, 2, 3))
-	f.Add(slices.Concat(buildDetachedFrame(pieces[0], cipherGCM)))
-	f.Add(slices.Concat(buildDetachedFrame(pieces[0], cipherCTR)))
+	f.Add(slices.Concat(buildDetachedFrame(pieces[0])))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		node, content := newOfflineNode(t, pieces)
-		d := &downloader{exchange: node.Exchange, path: new(peerPath), stripeKey: stripeKey{peer: "mock"}, cancel: func() {}, outbox: newOutbox(), acceptsCTR: true}
+		d := &downloader{exchange: node.Exchange, path: new(peerPath), stripeKey: stripeKey{peer: "mock"}, cancel: func() {}, outbox: newOutbox()}
 		node.downloaders[d.stripeKey] = d
 		node.injectActions(buildFetch(d.peer, 0, true), buildFetch(d.peer, 1, false))
 

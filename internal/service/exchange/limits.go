@@ -93,9 +93,6 @@ type connectionLimits struct {
 	maintenanceInterval time.Duration
 	// baseSuspension is how long a node does without a delta base that is slow to read.
 	baseSuspension time.Duration
-
-	// minFastRate is a node's least total rate, in bytes per second, for uploads without a copy and for inline writes of downloads.
-	minFastRate float64
 }
 
 // A stall timeout of 4 s fits the three round trips of a connection setup at
@@ -109,5 +106,4 @@ var defaultLimits = connectionLimits{
 	idleTimeout:          time.Minute,
 	maintenanceInterval:  time.Second,
 	baseSuspension:       10 * time.Second,
-	minFastRate:          200e6,
 }

@@ -24,9 +24,10 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 		return err
 	}
 	d.hasProgressed.Store(true)
-	needsReceipt := response.kind&kindReceiptFlag != 0
-	response.kind &^= kindReceiptFlag
-	cipher := response.removeCipher(d.acceptsCTR)
+	isDetached := response.kind&kindDetachedFlag != 0 && response.payloadBytes > 0
+	if isDetached {
+		response.kind -= kindDetachedFlag
+	}
 	fetch, err := d.matchResponse(response)
 	if fetch == nil {
 		return err
@@ -43,28 +44,26 @@ func (d *downloader) receiveResponse(ctx context.Context, conn *connection) erro
 	if err != nil {
 		return fmt.Errorf("wait for download memory: %w", err)
 	}
-	frame := allocateEncryptedFrame(response, cipher)
+	frame := allocateFrame(response)
+	frame.isEncrypted = isDetached
 	err = d.readFrame(conn, frame, fetch.budgetBytes > 0)
-	if err != nil || !d.beginWrite(fetch, response, needsReceipt) {
+	if err != nil || !d.beginWrite(fetch, response) {
 		frame.release()
 		e.downloadMemory.Release(reservedBytes)
 		return err
 	}
 
-	store := func() {
-		e.storePiece(fetch, response, frame)
-		e.downloadMemory.Release(reservedBytes)
+	if fetch.sizeBytes > maxInlineBytes {
+		e.startJob(func() {
+			e.storePiece(fetch, response, frame)
+			e.downloadMemory.Release(reservedBytes)
+		})
+		return nil
 	}
-	switch {
-	case fetch.sizeBytes <= maxInlineBytes:
-		d.isBlocked.Store(true)
-		store()
-		d.isBlocked.Store(false)
-	case fetch.isInline:
-		return d.storeInline(ctx, conn, store)
-	default:
-		e.startJob(store)
-	}
+	d.isBlocked.Store(true)
+	e.storePiece(fetch, response, frame)
+	d.isBlocked.Store(false)
+	e.downloadMemory.Release(reservedBytes)
 	return nil
 }
 
@@ -113,22 +112,17 @@ func (d *downloader) readPayload(reader io.Reader, payload []byte, hasBudget boo
 
 // beginWrite accounts for the received piece of fetch, and reports whether the
 // piece is still needed, even if fetch was cancelled. If so, the caller must call storePiece.
-func (d *downloader) beginWrite(fetch *fetch, response header, needsReceipt bool) bool {
+func (d *downloader) beginWrite(fetch *fetch, response header) bool {
 	e := d.exchange
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if needsReceipt {
-		d.queueReceipt(response)
-	}
 	e.countReceivedPiece(d.peer, response.key.content, ReceivedBytes{WireBytes: int64(response.payloadBytes), DecodedBytes: int64(fetch.sizeBytes)})
 	if !d.removeAnswered() || (fetch.isFinished && e.node.HasPiece(fetch.Content, fetch.Piece)) || fetch.content.isRemoved {
 		e.finishFetch(fetch, swarm.OutcomeCancelled, response.payloadBytes)
 		return false
 	}
-	now := time.Now()
-	fetch.isInline = d.canStoreInline(now, response, fetch.isImport())
 	if fetch.isImport() {
-		e.unforwarded.addImport(now, response.key, response.payloadBytes)
+		e.unforwarded.addImport(time.Now(), response.key, response.payloadBytes)
 	}
 	fetch.content.calls.Add(1)
 	fetch.content.writes[fetch] = struct{}{}

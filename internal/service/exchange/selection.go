@@ -1,22 +1,22 @@
 package exchange
 
 import (
+	"runtime"
+	"syscall"
 	"time"
 
 	"rackswarm/internal/core/effort"
 	"rackswarm/internal/format/codec/wavelet"
-	"rackswarm/internal/format/manifest"
 )
 
 // This file selects the encoding of each request and response. Either end of a path simplifies
 // it while that end limits the transfer. Its functions are called under Exchange.mutex.
 
 const (
-	// A receiver is the limit if its process lacks CPU time, or if it decodes saturatedDecoderCount
+	// A receiver is the limit if its process uses saturatedCoreShare of its cores, or if it decodes saturatedDecoderCount
 	// pieces at a time on average, because its disk is slow or other processes use its cores.
+	saturatedCoreShare    = 0.85
 	saturatedDecoderCount = 8
-	// authenticationByteTime, in nanoseconds, is what cipherGCM adds for each byte of an encoded piece.
-	authenticationByteTime = 0.15
 
 	// A node whose imports have recently exceeded effort.FastPathRate starts the next content at
 	// effort.Fast. That peak rate keeps the share importRateDecay after each interval.
@@ -36,23 +36,10 @@ const (
 type requestSelector struct {
 	effort.Controller
 
-	saturation                   saturationMeter
-	decodingTime                 time.Duration // of the current interval
+	startCPUTime, decodingTime   time.Duration // of the current interval
 	receivedBytes, importedBytes int           // in the current interval, as transferred
 	importRate                   float64       // bytes per second
 	saturatedUntil               time.Time     // one interval after the last one in which the cores were the limit
-}
-
-// linkRateMeter estimates effort.Controller.LinkRate from the intervals in which this node was not the limit.
-type linkRateMeter struct{ peakRate, previousRate float64 }
-
-// addInterval returns the new estimate. A rate must last for two intervals, since one may hold a backlog of writes.
-func (m *linkRateMeter) addInterval(rate float64, isHostBusy bool) float64 {
-	if isHostBusy {
-		rate = 0
-	}
-	m.peakRate, m.previousRate = max(importRateDecay*m.peakRate, min(rate, m.previousRate)), rate
-	return m.peakRate
 }
 
 // responseSelector selects the effort.Level of a content's pieces for one peer.
@@ -106,27 +93,32 @@ func (e *Exchange) recordDecoding(fetch *fetch, response header) {
 	if s.decodingTime += fetch.decodingTime; fetch.request.kind == kindRequestCrossRack {
 		s.importedBytes += response.payloadBytes
 	}
-	s.saturation.sampleRunQueue(time.Now())
-	piece := effort.Piece{Level: response.encoding.getLevel(), SizeBytes: fetch.sizeBytes, WireBytes: response.payloadBytes, CodingTime: fetch.decodingTime}
-	if response.kind == kindEncodedPiece {
-		piece.CodingTime += time.Duration(authenticationByteTime * float64(response.payloadBytes))
+	if s.startCPUTime == 0 {
+		s.startCPUTime = readProcessCPUTime()
 	}
+	piece := effort.Piece{Level: response.encoding.getLevel(), SizeBytes: fetch.sizeBytes, WireBytes: response.payloadBytes, CodingTime: fetch.decodingTime}
 	if elapsed, isComplete := s.AddPiece(time.Now(), piece); isComplete {
+		cpuTime := readProcessCPUTime()
+		usedCoreCount := (cpuTime - s.startCPUTime).Seconds() / elapsed.Seconds()
+		isSaturated := usedCoreCount > saturatedCoreShare*float64(runtime.GOMAXPROCS(0))
+		if isSaturated {
+			s.saturatedUntil = time.Now().Add(elapsed)
+		}
 		s.importRate += min(elapsed.Seconds()/importRatePeriod.Seconds(), 1) * (float64(s.importedBytes)/elapsed.Seconds() - s.importRate)
 		e.peakImportRate = max(importRateDecay*e.peakImportRate, s.importRate)
 		var spareShare float64
 		if e.peakImportRate > effort.FastPathRate { // What rack peers forward has crossed the same uplink.
 			spareShare = max(e.peakImportRate*elapsed.Seconds()/float64(s.receivedBytes)-1, 0)
 		}
-		load, areDecodersSaturated := s.saturation.finishInterval(elapsed), s.decodingTime > saturatedDecoderCount*elapsed
-		s.LinkRate = e.linkRate.addInterval(float64(s.receivedBytes)/elapsed.Seconds(), load.isBusy() || areDecodersSaturated)
-		isSaturated := load.isSaturated(spareShare)
-		if isSaturated {
-			s.saturatedUntil = time.Now().Add(elapsed)
-		}
-		s.AdjustLevel(isSaturated || areDecodersSaturated, spareShare)
-		s.decodingTime, s.receivedBytes, s.importedBytes = 0, 0, 0
+		s.AdjustLevel(isSaturated || s.decodingTime > saturatedDecoderCount*elapsed, spareShare)
+		s.startCPUTime, s.decodingTime, s.receivedBytes, s.importedBytes = cpuTime, 0, 0, 0
 	}
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // selectResponseEncoding returns the encoding that answers request, and its base if that is a delta. It prefers a cached
@@ -136,8 +128,6 @@ func (u *uploader) selectResponseEncoding(content *sharedContent, request header
 	switch {
 	case request.encoding == encodingRaw || e.config.IsCompressionDisabled:
 		return encodingRaw, nil
-	case content.GetPieceSize(request.key.index) > manifest.MaxPieceSize:
-		return encodingRaw, nil // Such a document is mostly hashes, and encoding it would take three buffers of its size.
 	case request.encoding == encodingPlain || !u.conn.hello.GetAcceptsFastEncodings():
 		return encodingPlain, nil
 	}

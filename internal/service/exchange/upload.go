@@ -63,9 +63,7 @@ type uploader struct {
 	sentAt   time.Time     // of the last piece; used by the writer only
 	unsent   unsentLimiter // used by the writer only
 
-	// Guarded by Exchange.mutex.
-	queue   []upload
-	spliced []*cachedPiece // referenced until their receipts, oldest first
+	queue []upload // guarded by Exchange.mutex
 }
 
 // serveData serves an accepted data connection until it fails.
@@ -106,7 +104,6 @@ func (e *Exchange) removeUploader(u *uploader) {
 		u.releaseUpload(&u.queue[index])
 	}
 	u.queue = nil
-	u.abandonSpliced()
 }
 
 // registerUploader makes u the only uploader for its stripe, unless the limit is reached.
@@ -138,13 +135,9 @@ func (u *uploader) readRequests() error {
 }
 
 func (u *uploader) handleRequest(request header) error {
-	defer u.wakeups.Notify()
 	e := u.exchange
 	e.mutex.Lock()
-	defer e.unlockAndStartLoads()
-	if request.kind == kindReceipt {
-		return u.handleReceipt(request.key)
-	}
+	defer e.mutex.Unlock()
 	if request.kind == kindCancel {
 		u.cancelUpload(request.key)
 		return nil
@@ -162,25 +155,32 @@ func (u *uploader) handleRequest(request header) error {
 	}
 	u.queue = append(u.queue, upload{request: request})
 	u.readAhead()
+	u.wakeups.Notify()
 	return nil
 }
 
-// readAhead reads and encodes the next large pieces while an earlier one is on the wire. See queueLoad.
+// readAhead reads and encodes the next large pieces while an earlier one is on the wire.
 func (u *uploader) readAhead() {
 	e := u.exchange
 	for index := range min(len(u.queue), cap(e.loadSlots)) {
 		next := &u.queue[index]
-		if next.isAdmitted() {
-			continue
-		}
 		content := e.findHolder(next.request.key)
-		if content == nil || content.GetPieceSize(next.request.key.index) <= maxInlineBytes ||
+		if next.isAdmitted() || content == nil || content.GetPieceSize(next.request.key.index) <= maxInlineBytes ||
 			!u.getClassQuota(next.request.kind).canReadAhead() {
 			continue
 		}
-		if *next = u.admitRequest(next.request); !next.piece.isLoaded {
-			e.queueLoad(next.piece)
+		*next = u.admitRequest(next.request)
+		piece := next.piece
+		if piece.isLoaded {
+			continue
 		}
+		piece.referenceCount++
+		e.startJob(func() {
+			_, _ = e.prepareFrame(piece) // The writer gets the same error.
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			piece.release()
+		})
 	}
 }
 
@@ -252,7 +252,7 @@ func (u *uploader) writeResponses(ctx context.Context) error {
 // takeUpload removes the head of the queue and returns it admitted.
 func (u *uploader) takeUpload() (_ upload, isQueued bool) {
 	u.exchange.mutex.Lock()
-	defer u.exchange.unlockAndStartLoads()
+	defer u.exchange.mutex.Unlock()
 	if len(u.queue) == 0 {
 		return upload{}, false
 	}
@@ -282,7 +282,7 @@ func (u *uploader) writeResponse(upload upload) error {
 	if err != nil {
 		e.config.Logger.Debug("piece unavailable", "peer", u.peer, "error", err)
 		err = u.writeRefusal(upload.request, kindMissing)
-	} else if err = u.writeFrame(frame, upload.request.kind, u.reserveSplice(readyTime, piece)); err == nil {
+	} else if err = u.writeFrame(frame, upload.request.kind); err == nil {
 		sentBytes = len(frame.getPayload())
 	}
 	times.writing, times.total, u.sentAt = time.Since(readyTime), time.Since(u.sentAt), time.Now()
@@ -291,7 +291,6 @@ func (u *uploader) writeResponse(upload upload) error {
 	defer e.mutex.Unlock()
 	if sentBytes > 0 {
 		u.recordResponse(piece, sentBytes, times)
-		piece.shared.trend.recordResponse(piece, sentBytes)
 		e.statistics.UploadedBytes += int64(piece.sizeBytes)
 		e.addTraffic(u.peer, Traffic{SentBytes: int64(sentBytes)})
 	}
@@ -301,12 +300,12 @@ func (u *uploader) writeResponse(upload upload) error {
 }
 
 func (u *uploader) writeRefusal(request header, refusal frameKind) error {
-	return u.writeFrame(&frameBuffer{bytes: header{kind: refusal, key: request.key}.appendTo(nil)}, request.kind, false)
+	return u.writeFrame(&frameBuffer{bytes: header{kind: refusal, key: request.key}.appendTo(nil)}, request.kind)
 }
 
 // writeFrame fails if the peer reads frame, and the socket's backlog before it,
 // slower than the minimum rate for requestKind.
-func (u *uploader) writeFrame(frame *frameBuffer, requestKind frameKind, isSpliced bool) error {
+func (u *uploader) writeFrame(frame *frameBuffer, requestKind frameKind) error {
 	minRate := minCrossRackUploadRate
 	if requestKind == kindRequestInRack {
 		minRate = minInRackUploadRate
@@ -316,14 +315,14 @@ func (u *uploader) writeFrame(frame *frameBuffer, requestKind frameKind, isSplic
 			return fmt.Errorf("enable pacing: %w", err)
 		}
 	}
-	if u.unsent.addFrame(time.Now(), len(frame.getPayload())) {
+	if u.unsent.addFrame(time.Now(), len(frame.bytes)) {
 		if err := u.conn.SetUnsentLimit(u.unsent.limitBytes); err != nil {
 			return fmt.Errorf("set the limit of unsent bytes: %w", err)
 		}
 	}
-	transferTime := time.Duration(len(frame.getPayload())+u.unsent.limitBytes) * time.Second / time.Duration(minRate)
+	transferTime := time.Duration(len(frame.bytes)+u.unsent.limitBytes) * time.Second / time.Duration(minRate)
 	if err := u.conn.SetWriteDeadline(time.Now().Add(u.exchange.limits.stallTimeout + transferTime)); err != nil {
 		return err
 	}
-	return u.conn.sendFrame(frame, isSpliced)
+	return u.conn.sendFrame(frame)
 }

@@ -19,7 +19,6 @@ import (
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
 	"rackswarm/internal/service/delta"
-	"rackswarm/internal/service/exchange"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/upload"
 )
@@ -39,8 +38,7 @@ func startOrigin(t *testing.T, directory string, hangError error) (o *Origin, st
 		DataDirectory: directory, Store: store, CheckDiskHang: func() error { return hangError }, ListPeers: func() []topology.Member { return nil },
 		Config: replica.Config{
 			StateDirectory: store.GetStateDirectory(), Ledger: ledger, CaughtUp: caughtUp, OnChange: func() {}, Logger: logger, RetainedReleaseCount: 2,
-			Deltas:   delta.New(delta.Config{StateDirectory: store.GetStateDirectory(), Logger: logger}),
-			Exchange: exchange.New(exchange.Config{Logger: logger}),
+			Deltas: delta.New(delta.Config{StateDirectory: store.GetStateDirectory(), Logger: logger}),
 		},
 	})
 	ctx, cancel := context.WithCancel(t.Context())

@@ -35,7 +35,6 @@ type draftUpload struct {
 	origin *Origin
 	view   *piecestore.View
 	rehash *uploadRehash
-	pacer  uploadPacer
 	// completed is zero until every hash is known.
 	completed  atomic.Pointer[completedManifest]
 	isFinished atomic.Bool
@@ -121,13 +120,12 @@ func (o *Origin) OpenUpload(request upload.OpenRequest) (upload.Upload, error) {
 		opened.view.AllowLastCopyEviction()
 	}
 	opened.rehash = o.newUploadRehash(opened.view, request)
-	opened.pacer.getSentBytes = func() int64 { return o.config.Exchange.GetStatistics().UploadedBytes }
 	opened.completed.Store(&completedManifest{})
 	o.engine.updatePolicy(func() {
 		o.engine.uploads = slices.Insert(o.engine.uploads, 0, opened)
 		slices.SortStableFunc(o.engine.uploads, func(a, b *draftUpload) int { return b.Publication.Compare(a.Publication) })
 	})
-	if err := opened.LearnHashes(0); err != nil { // A release of empty files has no segment.
+	if _, err := opened.LearnHashes(0); err != nil { // A release of empty files has no segment.
 		opened.Close()
 		return nil, err
 	}
@@ -144,41 +142,32 @@ func (u *draftUpload) listPolicyEntries() []retention.Entry {
 	return entries
 }
 
-func (u *draftUpload) HasSpaceForAllPieces() bool { return u.view.HasSpaceForAllPieces() }
-
-func (u *draftUpload) ListAbsentPieces(start, end int) []int {
-	return u.view.ListAbsentPieces(start, end)
-}
-
-func (u *draftUpload) LearnHashes(start int) error {
+func (u *draftUpload) LearnHashes(start int) ([]int, error) {
 	knownCount := len(u.Draft.GetKnownPieces())
 	u.view.LearnHashes(knownCount)
+	missing := u.view.ListMissingPieces(start)
 	if !u.SkipsRehash {
-		u.rehash.addSegment(start, u.view.ListMissingPieces(start))
+		u.rehash.addSegment(start, missing)
 	}
 	defer u.origin.replicas.NotifyUploadChanged()
 	if knownCount == len(u.Draft.Layout.Pieces) {
 		release, err := u.Draft.GetManifest()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		completed := &completedManifest{digest: release.ComputeDigest(), release: release}
 		u.origin.engine.MarkUnfinished(completed.digest)
 		u.origin.engine.updatePolicy(func() { u.completed.Store(completed) })
 	}
-	return u.origin.explainShortage(u.view.Reserve())
+	return missing, u.origin.explainShortage(u.view.Reserve())
 }
 
 func (u *draftUpload) WritePiece(piece manifest.VerifiedPiece, payload upload.Payload) error {
-	defer func() { time.Sleep(u.pacer.reserveBytes(time.Now(), len(piece.GetBytes()))) }()
-	// The write offers the piece, so its frame must be cached by then.
-	if id, index := content.GetFilesID(u.Draft.GetDigest()), piece.GetIndex(); payload.Encoded != nil {
-		u.origin.config.Exchange.CacheEncodedPiece(id, index, exchange.EncodedPiece(payload))
-	} else if index < len(u.Draft.GetKnownPieces()) {
-		u.origin.config.Exchange.EncodeAhead(id, index, piece.GetBytes())
+	if payload.Encoded != nil { // The write offers the piece, so its frame must be cached by then.
+		u.origin.config.Exchange.CacheEncodedPiece(content.GetFilesID(u.Draft.GetDigest()), piece.GetIndex(), exchange.EncodedPiece(payload))
 	}
 	for {
-		err := u.view.WriteOrCachePiece(piece)
+		err := u.view.WritePiece(piece)
 		if !errors.Is(err, retention.ErrUndecided) || wakeup.IsClosed(u.Ended) {
 			return u.origin.explainShortage(err)
 		}

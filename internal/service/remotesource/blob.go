@@ -21,11 +21,10 @@ type blob struct {
 	size   int64
 	// redirectTarget is where url last led, or nil. It saves a round trip for each range, and a hub limits the rate of requests to url.
 	redirectTarget atomic.Pointer[url.URL]
-	cache          blobCache
 }
 
-// fetchRange is readRange without the cache.
-func (b *blob) fetchRange(ctx context.Context, offset int64, data []byte) error {
+// readRange is a rangeReader.
+func (b *blob) readRange(ctx context.Context, offset int64, data []byte) error {
 	return readWithRetries(ctx, offset, data, func(ctx context.Context, offset int64, size int) (io.ReadCloser, error) {
 		if target := b.redirectTarget.Load(); target != nil {
 			if body, err := b.requestRange(ctx, target, offset, size); err == nil {
@@ -75,7 +74,7 @@ func (b *offsetBody) Read(data []byte) (int, error) {
 	return b.ReadCloser.Read(data)
 }
 
-// newReader returns the content, with at most one request for each read.
+// newReader returns the content, at one request for each read.
 func (b *blob) newReader(ctx context.Context) *io.SectionReader {
 	return io.NewSectionReader(chunking.FullReader(func(data []byte, offset int64) error { return b.readRange(ctx, offset, data) }), 0, b.size)
 }

@@ -30,8 +30,6 @@ type httpClient struct {
 	sendAuthorized func(*http.Request) (*http.Response, error)
 	// credentialsHint is appended to the statuses 401 and 403.
 	credentialsHint string
-	// smallBlobBytes is the total size of the small blobs that were read. Those within maxCacheSize are cached.
-	smallBlobBytes atomic.Int64
 }
 
 func newHTTPClient(origin *url.URL) *httpClient {

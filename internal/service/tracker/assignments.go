@@ -8,11 +8,10 @@ import (
 
 // sessionAssignments are the assignments that follow from controller.saved and the last report of a session.
 type sessionAssignments struct {
-	groupID       uint64
-	channels      []channelAssignment
-	isOwner       bool // when they were derived
-	hasController bool // when they were derived
-	isUnsent      bool
+	version, groupID uint64
+	channels         []channelAssignment
+	isOwner          bool // when they were derived
+	isUnsent         bool
 }
 
 type channelAssignment struct {
@@ -25,38 +24,22 @@ type channelAssignment struct {
 func (t *Tracker) publishAssignments(view consensus.ControllerView) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.controller.saved
-	t.logRolloutChanges(previous.Log.State, view.Log.State)
+	t.logRolloutChanges(t.controller.saved.Log.State, view.Log.State)
 	t.controller.saved, t.controller.fleet = view, view.Log.State.ApplyRollbacks(view.Newest.GetState())
-	for _, open := range t.listReassignedSessions(previous, view) {
+	for _, open := range t.listSessions() {
 		t.updateAssignments(open)
 	}
-}
-
-// listReassignedSessions returns the sessions whose assignments may differ between two views. It requires t.mutex.
-func (t *Tracker) listReassignedSessions(previous, next consensus.ControllerView) (sessions []*session) {
-	names, isComplete := next.Log.State.ListReassignedNames(previous.Log.State)
-	if !isComplete || next.Newest != previous.Newest || next.IsCurrent != previous.IsCurrent {
-		return t.listSessions()
-	}
-	for _, name := range names {
-		if known := t.nodes[name]; known != nil {
-			sessions = append(sessions, known.sessions...)
-		}
-	}
-	return sessions
 }
 
 // updateAssignments derives the assignments of a session, and wakes it if they have changed. It requires t.mutex.
 func (t *Tracker) updateAssignments(current *session) {
 	own, state := &current.assignments, &t.controller.saved.Log.State
 	var activations []activationReport
-	var groupID uint64
-	own.isOwner = current.isOwner()
-	if own.hasController = own.isOwner && t.controller.saved.IsCurrent && !current.member.IsOrigin; own.hasController {
-		activations, groupID = current.report.activations, t.controller.fleet.Trackers.ID
+	var version, groupID uint64
+	if own.isOwner = current.isOwner(); own.isOwner && t.controller.saved.IsCurrent && !current.member.IsOrigin {
+		activations, version, groupID = current.report.activations, state.Version, t.controller.fleet.Trackers.ID
 	}
-	if groupID != own.groupID || len(activations) != len(own.channels) {
+	if own.version = version; groupID != own.groupID || len(activations) != len(own.channels) {
 		own.groupID, own.channels, own.isUnsent = groupID, make([]channelAssignment, len(activations)), true
 	}
 	for index := range activations {
@@ -80,10 +63,7 @@ func (t *Tracker) takeAssignments(current *session) *trackerpb.Assignments {
 		return nil
 	}
 	own.isUnsent = false
-	encoded := &trackerpb.Assignments{GroupId: own.groupID}
-	if own.hasController {
-		encoded.Version = t.controller.saved.Log.State.Version
-	}
+	encoded := &trackerpb.Assignments{Version: own.version, GroupId: own.groupID}
 	for _, channel := range own.channels {
 		encoded.Assignments = append(encoded.Assignments, rollout.EncodeAssignment(channel.channelName, channel.Assignment))
 	}

@@ -9,9 +9,6 @@ import (
 	"rackswarm/internal/core/witness"
 )
 
-// electionWaitPerSession is how long after its catch-up a tracker waits for a leader, before it takes its evidence from the servers.
-const electionWaitPerSession = 100 * time.Microsecond
-
 // confirmation is the tracker's last evidence that its ledger holds every successful command. A node may activate
 // only on evidence from after its session opened: a tracker that was once current may since have been cut off.
 type confirmation struct {
@@ -32,9 +29,6 @@ func (t *Tracker) confirmSessions() (isComplete bool) {
 	view, waiting := t.group.GetView(), slices.DeleteFunc(t.listSessions(), t.isConfirmed)
 	if t.hasMembership = t.hasMembership || view.WriteError == nil; view.WriteError == nil && len(waiting) > 0 {
 		t.confirmationRequests.Notify()
-	}
-	if view.WriteError != nil && time.Since(t.caughtUpAt) < (time.Duration(t.sessionCount)*electionWaitPerSession).Truncate(reconcileInterval) {
-		return false // The search would hold t.mutex during the group's first election.
 	}
 	slices.SortFunc(waiting, func(a, b *session) int { return a.openedAt.Compare(b.openedAt) })
 	if view.WriteError == nil && len(waiting) > 0 && time.Since(waiting[0].openedAt) < groupWaitTimeout {

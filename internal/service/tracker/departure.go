@@ -33,12 +33,8 @@ func (t *Tracker) expireNodes(now time.Time) (hasPendingExpiry bool) {
 		return false
 	}
 	uptime := t.measureListeningTime(now)
-	for _, entry := range t.listEntries() {
-		if !entry.IsEphemeral() || entry.GetIsRemoved() {
-			continue
-		}
-		known := t.getOrCreateNode(entry.GetName())
-		if known.isConnected(now) {
+	for entry, known := range t.iterateMembers() {
+		if !entry.IsEphemeral() || known.isConnected(now) {
 			continue
 		}
 		silence := min(t.measureSilence(known.lastReport, now), now.Sub(known.createdAt), uptime)

@@ -202,15 +202,3 @@ func TestStreamAboveTheLimitIsRefusedWithTheCause(t *testing.T) {
 		require.ErrorContains(t, err, "limit of 2 streams, which follows from the tracker's RLIMIT_NOFILE")
 	})
 }
-
-func TestLargeFleetIsConfirmedByItsServersOnceTheElectionIsLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.replaceQueue(false)
-		f.sessionCount = 10_000
-		server := f.startFleet(1)[0]
-		require.False(t, f.isConfirmed(server.session))
-		f.advance(time.Second)
-		require.True(t, f.isConfirmed(server.session))
-	})
-}

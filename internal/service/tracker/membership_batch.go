@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"rackswarm/internal/core/consensus"
 	"rackswarm/internal/core/membership"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
@@ -34,7 +33,8 @@ type membershipBatch struct {
 // every holder of a record knows the nodes that preceded it, and if the batch lacks half of the table. It requires t.mutex.
 func (t *Tracker) updateBatch(now time.Time, newest *record.Record) {
 	if t.batch.Version != t.replica.GetVersion() {
-		if !t.isBatchDue(now) && newest == t.batch.newest && 2*len(t.batch.ListChanges(0)) > t.replica.CountEntries() {
+		isDue := now.Sub(t.batch.createdAt) >= time.Duration(t.sessionCount)*batchIntervalPerSession
+		if !isDue && newest == t.batch.newest && 2*len(t.batch.ListChanges(0)) > t.replica.CountEntries() {
 			return
 		}
 		t.batch = membershipBatch{ChangeLog: t.replica.NewChangeLog(), createdAt: now, compressed: map[uint64][]byte{}}
@@ -42,25 +42,6 @@ func (t *Tracker) updateBatch(now time.Time, newest *record.Record) {
 		t.reconcileRequests.Notify()
 	}
 	t.batch.newest, t.batch.confirmation = newest, t.confirmation
-}
-
-// isBatchDue requires t.mutex.
-func (t *Tracker) isBatchDue(now time.Time) bool {
-	interval := time.Duration(t.sessionCount) * batchIntervalPerSession
-	return now.Sub(t.batch.createdAt) >= computeBatchDelay(now, interval, t.group.GetView().Members)
-}
-
-// computeBatchDelay returns the age at which a batch is replaced at now. From an interval of a second, the members send their batches in
-// round-robin slots of the wall clock, so that a node receives one per interval from the whole group. Skewed clocks only make the gaps uneven.
-func computeBatchDelay(now time.Time, interval time.Duration, members []consensus.Member) time.Duration {
-	slotSeconds := int64(interval / time.Second)
-	if slotSeconds == 0 || len(members) == 0 {
-		return interval
-	}
-	if sender := members[uint64(now.Unix()/slotSeconds)%uint64(len(members))]; sender.IsSelf || sender.Role == consensus.RoleUnreachable {
-		return interval
-	}
-	return interval * time.Duration(len(members))
 }
 
 // needsMembership is false for a duplicate, which must not contact peers under another node's name.

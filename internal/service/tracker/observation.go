@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/core/rolloutreport"
-	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/trackerpb"
 	"rackswarm/internal/support/wakeup"
 )
@@ -114,19 +112,12 @@ func (t *Tracker) repeatOnChange(ctx context.Context, step func() error) error {
 // runObserver follows the fleet until ctx is cancelled.
 func (t *Tracker) runObserver(ctx context.Context) {
 	absences := absenceLog{logger: t.logger, since: map[string]time.Time{}}
-	var observedAt time.Time
-	var observed *record.Record
-	var minInterval time.Duration
 	_ = t.repeatOnChange(ctx, func() error { // only ctx ends it
-		now, newest := time.Now(), t.ledger.GetNewest()
+		now := time.Now()
 		t.mutex.Lock()
 		t.observation.links.sampleRates(now)
 		t.mutex.Unlock()
-		if newest != observed || now.Sub(observedAt) >= minInterval {
-			snapshot := t.recordRollouts()
-			absences.update(snapshot, now)
-			observedAt, observed, minInterval = now, newest, rolloutreport.ComputeMinUpdateInterval(snapshot)
-		}
+		absences.update(t.recordRollouts(), now)
 		t.reports.save(false)
 		return nil
 	})

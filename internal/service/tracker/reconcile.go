@@ -82,7 +82,6 @@ func (t *Tracker) reconcile(now time.Time) (minDelay, maxDelay time.Duration) {
 
 	if !t.isCaughtUp() && t.hasCaughtUp(sources, now) {
 		close(t.caughtUp)
-		t.caughtUpAt = now
 		t.logger.Info("caught up", "connected_count", t.sessionCount, "known_count", len(t.replica.ListMembers()))
 	}
 	if t.isCaughtUp() {

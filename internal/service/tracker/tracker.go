@@ -86,7 +86,6 @@ type Tracker struct {
 
 	mutex        sync.Mutex
 	startedAt    time.Time
-	caughtUpAt   time.Time
 	replica      replica
 	batch        membershipBatch
 	load         load

@@ -19,8 +19,6 @@ type batchingConn struct {
 	tcp    net.Conn  // the socket below Conn
 	reader io.Reader // Conn, or a recordReader of it
 
-	splicesSuffix bool // set during Conn.SpliceDetached, under Conn.writeMutex
-
 	// mutex is needed because TLS also writes while it reads: alerts and key updates.
 	mutex    sync.Mutex
 	batch    *[]byte // nil outside batchWrites
@@ -73,11 +71,7 @@ func (c *batchingConn) flush(suffix []byte) {
 // send keeps the first error, since a partly written record corrupts the TLS stream.
 func (c *batchingConn) send(data, suffix []byte) {
 	if direct, isDirect := c.Conn.(*directConn); isDirect && c.writeErr == nil {
-		if len(suffix) > 0 && c.splicesSuffix {
-			c.writeErr = direct.splicePair(data, suffix)
-		} else {
-			_, c.writeErr = direct.writePair(data, suffix)
-		}
+		_, c.writeErr = direct.writePair(data, suffix)
 		return
 	}
 	for _, buffer := range [][]byte{data, suffix} {

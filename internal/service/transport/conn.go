@@ -7,6 +7,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -27,11 +28,6 @@ import (
 // HandshakeTimeout bounds connection setup. A handshake may queue behind piece
 // traffic on a saturated uplink.
 const HandshakeTimeout = 15 * time.Second
-
-// maxPooledMessageSize limits a buffer of messagePool, in bytes. It covers the compressed membership of 10,000 nodes.
-const maxPooledMessageSize = 256 << 10
-
-var messagePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Conn is an authenticated connection. One goroutine may read while any number
 // write: each Write, WriteBuffers or WriteMessage call is atomic. After a failed
@@ -146,26 +142,20 @@ func (c *Conn) writeRecords(suffix []byte, buffers ...[]byte) error {
 
 // WriteMessage sends message with its length as a varint prefix.
 func (c *Conn) WriteMessage(message proto.Message) error {
-	buffer, _ := messagePool.Get().(*[]byte)
-	defer messagePool.Put(buffer)
-	encoded, err := AppendMessage((*buffer)[:0], message)
+	encoded, err := AppendMessage(nil, message)
 	if err != nil {
 		return err
-	}
-	if cap(encoded) <= maxPooledMessageSize {
-		*buffer = encoded
 	}
 	return c.WriteBuffers(encoded)
 }
 
 // AppendMessage appends what WriteMessage would send, for callers that batch messages.
 func AppendMessage(destination []byte, message proto.Message) ([]byte, error) {
-	prefixed := binary.AppendUvarint(destination, uint64(proto.Size(message)))
-	encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(prefixed, message)
-	if err != nil {
+	buffer := bytes.NewBuffer(destination)
+	if _, err := protodelim.MarshalTo(buffer, message); err != nil {
 		return destination, fmt.Errorf("encode %T: %w", message, err)
 	}
-	return encoded, nil
+	return buffer.Bytes(), nil
 }
 
 // ReadMessage reads one message of at most maxSize bytes, which must be

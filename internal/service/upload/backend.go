@@ -79,17 +79,12 @@ type Payload struct {
 
 // Upload is a draft whose stored pieces are not removed until Close. Its methods are called concurrently.
 type Upload interface {
-	// HasSpaceForAllPieces reports whether the whole draft fits without a deletion.
-	HasSpaceForAllPieces() bool
+	// LearnHashes takes up the draft's known hashes, and returns the ascending indexes of
+	// the pieces from start on that the origin lacks. It fails if they cannot fit.
+	LearnHashes(start int) (missing []int, err error)
 
-	// LearnHashes takes up the draft's known hashes from index start on. It fails if their pieces cannot fit.
-	LearnHashes(start int) error
-
-	// ListAbsentPieces returns the ascending indexes of the pieces that the origin lacks, in the range of an added segment.
-	ListAbsentPieces(start, end int) []int
-
-	// WritePiece stores piece, and offers it to the swarm once LearnHashes has reached it. Until then it may be lost, which
-	// makes Finish fail. A piece that is already held is ignored. The bytes of piece and payload are reused after the call.
+	// WritePiece stores piece and offers it to the swarm at once. A piece that is
+	// already held is ignored. The bytes of piece and payload are reused after the call.
 	WritePiece(piece manifest.VerifiedPiece, payload Payload) error
 
 	// Finish returns nil once the manifest and every piece are durable. It fails if a piece is missing.

@@ -73,22 +73,17 @@ func (b *memoryBackend) OpenUpload(request OpenRequest) (Upload, error) {
 	return memoryUpload{b, request.Draft}, nil
 }
 
-func (memoryUpload) HasSpaceForAllPieces() bool { return true }
-
-func (u memoryUpload) LearnHashes(start int) error {
+func (u memoryUpload) LearnHashes(start int) (missing []int, err error) {
 	if u.hasAllHashes != nil && start > 0 && u.draft.GetKnownSegmentCount() == u.draft.GetSegmentCount() {
 		close(u.hasAllHashes)
 	}
-	return nil
-}
-
-func (u memoryUpload) ListAbsentPieces(start, end int) (missing []int) {
-	for index := start; index < end; index++ {
-		if _, isHeld := u.hashes.Load(u.draft.Layout.Pieces[index].Hash); !isHeld {
-			missing = append(missing, index)
+	for index, piece := range u.draft.GetKnownPieces()[start:] {
+		hash := piece.Hash
+		if _, isHeld := u.hashes.Load(hash); !isHeld {
+			missing = append(missing, start+index)
 		}
 	}
-	return missing
+	return missing, nil
 }
 
 func (u memoryUpload) WritePiece(piece manifest.VerifiedPiece, _ Payload) error {
@@ -102,7 +97,7 @@ func (u memoryUpload) WritePiece(piece manifest.VerifiedPiece, _ Payload) error 
 }
 
 func (u memoryUpload) Finish() error {
-	if len(u.ListAbsentPieces(0, len(u.draft.GetKnownPieces()))) > 0 {
+	if missing, _ := u.LearnHashes(0); len(missing) > 0 {
 		return errors.New("pieces are missing")
 	}
 	_, err := u.draft.GetManifest()

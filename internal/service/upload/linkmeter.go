@@ -46,24 +46,13 @@ func (m *linkMeter) isSlowerThan(bytesPerSecond float64) bool {
 }
 
 // readNetworkTime returns how long the connection has had data in flight, other than with
-// the receiver's window full, since the last call. It returns 0 if TCP does not say, or if no data waits for the link.
+// the receiver's window full, since the last call. It returns 0 if TCP does not say.
 func (c *connection) readNetworkTime() (elapsed time.Duration) {
-	info := c.readTCPInfo()
-	if info.Busy_time > 0 {
+	if info := c.readTCPInfo(); info.Busy_time > 0 {
 		total := time.Duration(info.Busy_time-info.Rwnd_limited) * time.Microsecond
 		elapsed, c.networkTime = total-c.networkTime, total
 	}
-	if !hasLinkBacklog(info) {
-		return 0
-	}
 	return elapsed
-}
-
-// hasLinkBacklog reports whether a socket has unsent data although the receive window is open.
-// Data in flight does not show that, since a busy receiver delays its acknowledgements.
-func hasLinkBacklog(info unix.TCPInfo) bool {
-	isWindowFull := info.Snd_wnd > 0 && info.Unacked*info.Snd_mss >= info.Snd_wnd-info.Snd_wnd/8 // Snd_wnd needs Linux 5.4.
-	return info.Notsent_bytes > 0 && !isWindowFull
 }
 
 // readTCPInfo returns the zero value if the socket is closed.

@@ -91,7 +91,7 @@ func (s *session) decodePiece(index int, payload *Payload) (verified manifest.Ve
 		err = codec.Decode(s.pieceBuffer, encoded)
 	}
 	if err == nil {
-		verified, err = s.upload.draft.VerifyAddedPiece(index, s.pieceBuffer)
+		verified, err = s.upload.draft.VerifyPiece(index, s.pieceBuffer)
 	}
 	if err != nil && isDelta {
 		// The base may be damaged or evicted here, and the next attempt sends no delta.

@@ -106,30 +106,13 @@ func (s *Server) leaveUpload(shared *sharedUpload) {
 	}
 }
 
-// addSegments adds the segments at indexes, or the draft's next ones if indexes is empty. It returns their pieces that the origin lacks.
-func (u *sharedUpload) addSegments(segments [][]byte, indexes []uint32) (missing []int, err error) {
-	if len(indexes) == 0 {
-		for offset := range segments {
-			indexes = append(indexes, uint32(u.draft.GetKnownSegmentCount()+offset))
-		}
-	}
-	if len(indexes) != len(segments) {
-		return nil, fmt.Errorf("request has %d segment indexes, expected %d", len(indexes), len(segments))
-	}
+// addSegments adds the draft's next segments, and returns their pieces that the origin lacks.
+func (u *sharedUpload) addSegments(segments [][]byte) (missing []int, err error) {
 	start := len(u.draft.GetKnownPieces())
-	for position, index := range indexes {
-		if position > 0 && index <= indexes[position-1] {
-			return nil, fmt.Errorf("segment index %d follows %d, expected ascending indexes", index, indexes[position-1])
-		}
-		if err := u.draft.AddSegment(int(index), segments[position]); err != nil {
+	for _, segment := range segments {
+		if err := u.draft.AddSegment(u.draft.GetKnownSegmentCount(), segment); err != nil {
 			return nil, err
 		}
 	}
-	if err := u.LearnHashes(start); err != nil {
-		return nil, err
-	}
-	for _, index := range indexes {
-		missing = append(missing, u.ListAbsentPieces(u.draft.GetSegmentRange(int(index)))...)
-	}
-	return missing, nil
+	return u.LearnHashes(start)
 }

@@ -154,7 +154,7 @@ func (s *session) handleRequest(ctx context.Context, request *uploadpb.Request) 
 	case *uploadpb.Request_Open:
 		return s.openUpload(ctx, kind.Open)
 	case *uploadpb.Request_AddHashes:
-		return s.addHashes(kind.AddHashes)
+		return s.addHashes(kind.AddHashes.GetSegments())
 	case *uploadpb.Request_SetDeltaBase:
 		return s.setDeltaBase(kind.SetDeltaBase)
 	case *uploadpb.Request_Join:
@@ -242,16 +242,14 @@ func (s *session) openUpload(ctx context.Context, request *uploadpb.Open) (err e
 	if err := s.attachUpload(s.server.openUpload(opened)); err != nil {
 		return err
 	}
-	return s.sendResponse(&uploadpb.Response{
-		UploadId: s.upload.id, AcceptsDetachedPieces: true, AcceptsUnorderedSegments: s.upload.HasSpaceForAllPieces(), DeltaRevision: deltacoder.EncodingRevision,
-	})
+	return s.sendResponse(&uploadpb.Response{UploadId: s.upload.id, AcceptsDetachedPieces: true, DeltaRevision: deltacoder.EncodingRevision})
 }
 
-func (s *session) addHashes(request *uploadpb.AddHashes) error {
+func (s *session) addHashes(segments [][]byte) error {
 	if s.upload == nil {
 		return errNoUpload
 	}
-	missing, err := s.upload.addSegments(request.GetSegments(), request.GetSegmentIndexes())
+	missing, err := s.upload.addSegments(segments)
 	if err != nil {
 		return err
 	}

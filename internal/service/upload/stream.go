@@ -78,7 +78,7 @@ func NewTransfer(source *chunking.Source) (*Transfer, error) {
 	return transfer, err
 }
 
-// SendRelease sends the pieces that the origin lacks, as they are hashed,
+// SendRelease sends the pieces that the origin lacks, in order and as they are hashed,
 // and returns once the origin has written them. A failure of the source is a *SourceError,
 // and an origin that lacks part of the base release causes chunking.ErrBasePiece.
 func (c *Client) SendRelease(ctx context.Context, transfer *Transfer) (err error) {
@@ -224,12 +224,6 @@ type hashOfferPass struct {
 	client   *Client
 	join     *uploadpb.Join
 	isQueued map[manifest.Digest]bool
-	// isOffered is by segment index. Its first offeredCount elements are true.
-	isOffered    []bool
-	offeredCount int
-	// lookaheadHashed is Reader.WatchLookahead, or nil if the origin accepts segments only in order.
-	lookaheadHashed <-chan struct{}
-	lookaheadCount  int // the leading elements of Reader.ListLookaheadSegments that are offered
 }
 
 func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOfferPass, error) {
@@ -246,40 +240,31 @@ func (c *Client) openUpload(ctx context.Context, transfer *Transfer) (*hashOffer
 	}
 	transfer.originRevision = response.GetDeltaRevision()
 	join := &uploadpb.Join{UploadId: response.GetUploadId(), DetachesPieces: response.GetAcceptsDetachedPieces()}
-	pass := &hashOfferPass{
-		readerPass: transfer.newPass(transfer.Reader), client: c, join: join,
-		isQueued: map[manifest.Digest]bool{}, isOffered: make([]bool, transfer.Draft.GetSegmentCount()),
-	}
-	if response.GetAcceptsUnorderedSegments() {
-		pass.lookaheadHashed = transfer.Reader.WatchLookahead()
-	}
-	return pass, nil
+	return &hashOfferPass{readerPass: transfer.newPass(transfer.Reader), client: c, join: join, isQueued: map[manifest.Digest]bool{}}, nil
 }
 
 // offerSegments sends each segment once it is hashed, and queues its missing pieces.
 func (s *hashOfferPass) offerSegments(ctx context.Context) error {
-	for s.offeredCount < len(s.isOffered) {
-		request := s.signHashedSegments()
-		if len(request.GetSegments()) == 0 {
-			select {
-			case <-s.Reader.WatchSegment(s.offeredCount):
-			case <-s.lookaheadHashed:
-			case <-s.client.needsHashes:
-				s.Reader.DiscardPieces()
-			case <-s.client.control.closed:
-				return s.client.control.explainFailure(ctx)
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
+	for next := 0; next < len(s.pendingCounts); {
+		select {
+		case <-s.Reader.WatchSegment(next):
+		case <-s.client.needsHashes:
+			s.Reader.DiscardPieces()
 			continue
+		case <-s.client.control.closed:
+			return s.client.control.explainFailure(ctx)
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
+		request := &uploadpb.AddHashes{Segments: s.signHashedSegments(next)}
 		response, err := s.client.control.callOrigin(ctx, &uploadpb.Request{Kind: &uploadpb.Request_AddHashes{AddHashes: request}}, nil)
 		if err != nil {
 			return err
 		}
 		missing := response.GetMissingPieces()
-		for _, index := range request.GetSegmentIndexes() {
-			missing = s.queuePieces(int(index), missing)
+		for range request.GetSegments() {
+			missing = s.queuePieces(next, missing)
+			next++
 		}
 		if len(missing) > 0 {
 			return fmt.Errorf("the origin asks for piece %d, which is out of order or was not offered", missing[0])
@@ -288,28 +273,13 @@ func (s *hashOfferPass) offerSegments(ctx context.Context) error {
 	return nil
 }
 
-// signHashedSegments marks one batch as offered, and returns it: the next segments that are hashed, and then those of the lookahead.
-func (s *hashOfferPass) signHashedSegments() *uploadpb.AddHashes {
-	request, size := &uploadpb.AddHashes{}, 0
-	addSegment := func(index int) {
-		if !s.isOffered[index] {
-			s.isOffered[index], request.SegmentIndexes = true, append(request.SegmentIndexes, uint32(index))
-			size += s.Draft.GetSegmentSize(index)
-		}
+// signHashedSegments returns one batch of the consecutive segments from first on that are hashed.
+func (s *hashOfferPass) signHashedSegments(first int) (segments [][]byte) {
+	for index, size := first, 0; index < len(s.pendingCounts) && size < maxBatchSize && wakeup.IsClosed(s.Reader.WatchSegment(index)); index++ {
+		segments = append(segments, s.Draft.SignSegment(s.privateKey, index, s.Reader.GetHashes(index)))
+		size += s.Draft.GetSegmentSize(index)
 	}
-	for ; s.offeredCount < len(s.isOffered) && size < maxBatchSize && wakeup.IsClosed(s.Reader.WatchSegment(s.offeredCount)); s.offeredCount++ {
-		addSegment(s.offeredCount)
-	}
-	if s.lookaheadHashed != nil {
-		for indexes := s.Reader.ListLookaheadSegments(); s.lookaheadCount < len(indexes) && size < maxBatchSize; s.lookaheadCount++ {
-			addSegment(indexes[s.lookaheadCount])
-		}
-	}
-	slices.Sort(request.GetSegmentIndexes())
-	for _, index := range request.GetSegmentIndexes() {
-		request.Segments = append(request.Segments, s.Draft.SignSegment(s.privateKey, int(index), s.Reader.GetHashes(int(index))))
-	}
-	return request
+	return segments
 }
 
 // queuePieces queues the leading pieces of missing that are in the segment, and returns the others.

@@ -8,7 +8,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
-	"sync/atomic"
 )
 
 const (
@@ -20,11 +19,6 @@ const (
 	scannedHeadroomShare = 0.25
 )
 
-var externalBytes atomic.Int64
-
-// AddExternalBytes changes by deltaBytes the part of the budget that memory outside the Go runtime takes.
-func AddExternalBytes(deltaBytes int) { externalBytes.Add(int64(deltaBytes)) }
-
 // Run sets the runtime's soft memory limit to budgetBytes until ctx ends, and raises it while
 // the process needs more. It does nothing if GOMEMLIMIT is set.
 func Run(ctx context.Context, budgetBytes int64) {
@@ -35,7 +29,7 @@ func Run(ctx context.Context, budgetBytes int64) {
 	var neededBytes [sampleCount]int64
 	for index := 0; waitForCollection(ctx); index++ {
 		neededBytes[index%sampleCount] = readNeededBytes()
-		debug.SetMemoryLimit(max(budgetBytes-externalBytes.Load(), slices.Min(neededBytes[:])))
+		debug.SetMemoryLimit(max(budgetBytes, slices.Min(neededBytes[:])))
 	}
 }
 

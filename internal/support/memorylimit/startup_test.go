@@ -9,17 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDelayedCollectionRestoresTheGCPercent(t *testing.T) {
+func TestFirstCollectionRestoresTheGCPercent(t *testing.T) {
 	t.Setenv("GOGC", "")
-	const growthBytes = 1 << 30
-	readMetric := func(name string) int {
-		samples := []metrics.Sample{{Name: name}}
+	readGCPercent := func() int {
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
 		metrics.Read(samples)
 		return int(samples[0].Value.Uint64())
 	}
 	runtime.GC()
-	defer DelayCollection(growthBytes)()
-	require.InEpsilon(t, growthBytes, readMetric("/gc/heap/goal:bytes"), 0.2)
+	defer DelayFirstCollection()()
+	require.Equal(t, startupGCPercent, readGCPercent())
 	runtime.GC()
-	require.Eventually(t, func() bool { return readMetric("/gc/gogc:percent") == defaultGCPercent }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return readGCPercent() == defaultGCPercent }, time.Minute, time.Millisecond)
 }

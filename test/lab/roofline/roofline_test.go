@@ -160,55 +160,24 @@ func BenchmarkConnection(b *testing.B) {
 // BenchmarkRelay distributes pieces along fixed trees, with no scheduler, requests or commits. The publisher reads, hashes and
 // encrypts each piece once. The origin and one server of each rack forward it, and every node decrypts, hashes and writes it.
 func BenchmarkRelay(b *testing.B) {
-	b.Run("fast-server", func(b *testing.B) { measureRelay(b, 1, 1, newOverwritingStore) })
-	b.Run("fast-racks", func(b *testing.B) { measureRelay(b, 2, 3, newOverwritingStore) })
-	b.Run("fast-racks-new-pages", func(b *testing.B) { measureRelay(b, 2, 3, newAllocatingStore) })
+	b.Run("fast-server", func(b *testing.B) { measureRelay(b, 1, 1) })
+	b.Run("fast-racks", func(b *testing.B) { measureRelay(b, 2, 3) })
 }
 
-// pieceStore writes the piece at index of a tree. Calls for different trees are concurrent.
-type pieceStore func(tree, index int, piece []byte) error
-
-// newOverwritingStore allocates no pages, and its trees share the same ones.
-func newOverwritingStore(b *testing.B) pieceStore {
-	b.Helper()
-	file := createMemoryFile(b)
-	return func(_, index int, piece []byte) error { return accessPiece(file.WriteAt, piece, index) }
-}
-
-// newAllocatingStore writes each piece to new pages of a tmpfs like the lab's. It frees older
-// ones, so that it never pays for the first touch of a virtual machine's memory.
-func newAllocatingStore(b *testing.B) pieceStore {
-	b.Helper()
-	const piecesPerHugePage, retainedPieceCount, treeBytes = 2, 42, 1 << 40
-	directory := b.TempDir()
-	require.NoError(b, unix.Mount("roofline", directory, "tmpfs", 0, "huge=always"))
-	file, err := os.CreateTemp(directory, "pieces")
-	require.NoError(b, errors.Join(err, unix.Unmount(directory, unix.MNT_DETACH)))
-	b.Cleanup(func() { file.Close() })
-	return func(tree, index int, piece []byte) error {
-		offset := int64(tree)*treeBytes + int64(index)*pieceBytes
-		_, err := file.WriteAt(piece, offset)
-		if err != nil || index < retainedPieceCount || index%piecesPerHugePage != 0 {
-			return err
-		}
-		return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset-retainedPieceCount*pieceBytes, piecesPerHugePage*pieceBytes)
-	}
-}
-
-func measureRelay(b *testing.B, rackCount, hostsPerRack int, newStore func(*testing.B) pieceStore) {
+func measureRelay(b *testing.B, rackCount, hostsPerRack int) {
 	b.Helper()
 	const treeCount = 6
 	publisher, origin, racks := buildSite(b, rackCount, hostsPerRack)
-	source, stores := createMemoryFile(b), map[*network.Host]pieceStore{}
-	for _, host := range append(slices.Concat(racks...), origin) {
-		stores[host] = newStore(b)
+	files := map[*network.Host]*os.File{}
+	for _, host := range append(slices.Concat(racks...), publisher, origin) {
+		files[host] = createMemoryFile(b)
 	}
 	var tasks []func() error
 	for tree := range treeCount {
 		pieceCount := (b.N + tree) / treeCount
 		addReceiver := func(from, to *network.Host, next ...io.Writer) io.Writer {
 			sender, receiver := connectHosts(b, from, to)
-			tasks = append(tasks, repeatStep(pieceCount, newReceiveStep(receiver, io.MultiWriter(next...), stores[to], tree)))
+			tasks = append(tasks, repeatStep(pieceCount, newReceiveStep(receiver, io.MultiWriter(next...), files[to])))
 			return sender
 		}
 		var importers []io.Writer
@@ -220,7 +189,7 @@ func measureRelay(b *testing.B, rackCount, hostsPerRack int, newStore func(*test
 			importers = append(importers, addReceiver(origin, rack[tree%hostsPerRack], peers...))
 		}
 		upload := addReceiver(publisher, origin, importers...)
-		tasks = append(tasks, repeatStep(pieceCount, newSendStep(source, upload)))
+		tasks = append(tasks, repeatStep(pieceCount, newSendStep(files[publisher], upload)))
 	}
 	reportCPUTime(b, func() error {
 		var group errgroup.Group
@@ -246,13 +215,13 @@ func newSendStep(file *os.File, next io.Writer) func(index int) error {
 	}
 }
 
-func newReceiveStep(previous io.Reader, next io.Writer, store pieceStore, tree int) func(index int) error {
+func newReceiveStep(previous io.Reader, next io.Writer, file *os.File) func(index int) error {
 	frame, piece := make([]byte, transport.PayloadKeySize+ciphertextBytes), make([]byte, pieceBytes)
 	return func(index int) error {
 		_, readErr := io.ReadFull(previous, frame)
 		_, forwardErr := next.Write(frame)
 		decryptErr := (*transport.PayloadKey)(frame).DecryptPayload(piece, frame[transport.PayloadKeySize:])
 		hashPiece(piece)
-		return errors.Join(readErr, forwardErr, decryptErr, store(tree, index, piece))
+		return errors.Join(readErr, forwardErr, decryptErr, accessPiece(file.WriteAt, piece, index))
 	}
 }

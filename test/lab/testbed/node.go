@@ -30,8 +30,6 @@ type Node struct {
 
 	process       *process // the latest; nil before the first start
 	previousUsage Usage    // of all earlier processes
-
-	commandNanoseconds atomic.Int64
 }
 
 type process struct {
@@ -68,21 +66,6 @@ func (n *Node) StartCommand(command *exec.Cmd) error {
 	}
 	return nil
 }
-
-// RunCommand is StartCommand, but waits for the exit of command. It is safe for concurrent use.
-func (n *Node) RunCommand(command *exec.Cmd) error {
-	if err := n.StartCommand(command); err != nil {
-		return err
-	}
-	err := command.Wait()
-	if state := command.ProcessState; state != nil {
-		n.commandNanoseconds.Add(int64(state.UserTime() + state.SystemTime()))
-	}
-	return err
-}
-
-// GetCommandCPU returns the CPU time of the finished calls of RunCommand.
-func (n *Node) GetCommandCPU() time.Duration { return time.Duration(n.commandNanoseconds.Load()) }
 
 // OpenLog opens the node's log for appending.
 func (n *Node) OpenLog() (*os.File, error) {

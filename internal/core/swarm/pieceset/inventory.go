@@ -21,7 +21,6 @@ const (
 type Holding struct {
 	Pieces        *bitset.BitSet
 	EndPiece      uint // above the highest of Pieces; set by an Inventory only
-	LacksPieces   bool // !Pieces.All(), which visits every word; set by an Inventory only
 	SizeBytes     uint64
 	KnownCount    uint // length of the prefix whose hashes are known
 	OfferLimit    int
@@ -42,9 +41,6 @@ func (h *Holding) IsIncomplete() bool { return h.IsDownloading && !h.Pieces.All(
 type Inventory struct {
 	holdings   map[uint64]*Holding
 	pieceCount uint
-	// newest caches the holding that changed last, since most lookups are for a running download.
-	newest   *Holding
-	newestID uint64
 }
 
 // HasSnapshot reports whether a snapshot has arrived.
@@ -52,17 +48,10 @@ func (i *Inventory) HasSnapshot() bool { return i.holdings != nil }
 
 // FindHolding returns nil unless the peer shares content with pieceCount pieces.
 func (i *Inventory) FindHolding(content uint64, pieceCount uint) *Holding {
-	if holding := i.getHolding(content); holding != nil && holding.Pieces.Len() == pieceCount {
+	if holding := i.holdings[content]; holding != nil && holding.Pieces.Len() == pieceCount {
 		return holding
 	}
 	return nil
-}
-
-func (i *Inventory) getHolding(id uint64) *Holding {
-	if i.newest != nil && id == i.newestID {
-		return i.newest
-	}
-	return i.holdings[id]
 }
 
 // ApplyHave ignores deltas before the first snapshot, and drops a content that is
@@ -100,11 +89,10 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 			SourceSites: entry.GetSourceSites(),
 		}
 	}
-	holding := i.getHolding(id)
+	holding := i.holdings[id]
 	if holding == nil {
 		return nil
 	}
-	i.newest, i.newestID = holding, id
 	holding.KnownCount = holding.Pieces.Len() - min(uint(entry.GetUnknownPieceCount()), holding.Pieces.Len())
 	holding.OfferLimit, holding.IsSeedExhausted = int(entry.GetOfferLimit()), entry.GetIsSeedExhausted()
 	holding.DeferredStripes, holding.EntryStallCount = uint8(entry.GetDeferredStripes()), entry.GetEntryStallCount()
@@ -112,14 +100,12 @@ func (i *Inventory) applyEntry(entry *swarmpb.Holdings) *Holding {
 		i.removeHolding(id)
 	}
 	holding.EndPiece = max(holding.EndPiece, uint(sumRuns(entry.GetRuns())))
-	holding.LacksPieces = holding.EndPiece < holding.Pieces.Len() || !holding.Pieces.All()
 	return holding
 }
 
 func (i *Inventory) removeHolding(id uint64) {
 	if holding := i.holdings[id]; holding != nil {
 		i.pieceCount -= holding.Pieces.Len()
-		i.newest = nil
 		delete(i.holdings, id)
 	}
 }

@@ -15,7 +15,7 @@ func applyEntries(inventory *Inventory, isSnapshot bool, entries ...*swarmpb.Hol
 
 func TestInventoryFollowsSnapshotsAndDeltas(t *testing.T) {
 	var inventory Inventory
-	expected := &Holding{Pieces: bitset.New(10).Set(1), EndPiece: 2, LacksPieces: true, SizeBytes: 100, HasSeed: true, KnownCount: 4, OfferLimit: 3, IsDownloading: true, BaseRank: 2}
+	expected := &Holding{Pieces: bitset.New(10).Set(1), EndPiece: 2, SizeBytes: 100, HasSeed: true, KnownCount: 4, OfferLimit: 3, IsDownloading: true, BaseRank: 2}
 	applyEntries(&inventory, false, EncodeHolding(7, expected))
 	require.Nil(t, inventory.FindHolding(7, 10), "a delta before the first snapshot")
 
@@ -55,15 +55,5 @@ func TestInventoryBoundsItsContents(t *testing.T) {
 			applyEntries(&inventory, id == 0, &swarmpb.Holdings{Content: id, PieceCount: pieceCount})
 		}
 		require.Len(t, inventory.holdings, expectedCount)
-	}
-}
-
-func TestLacksPiecesFollowsAdditionsAndRemovals(t *testing.T) {
-	var inventory Inventory
-	for index, entry := range []*swarmpb.Holdings{
-		{PieceCount: 3, Runs: []uint32{0, 1}}, {Runs: []uint32{2, 1}}, {Runs: []uint32{1, 1}}, {RemovedRuns: []uint32{0, 1}},
-	} {
-		inventory.ApplyHave(&swarmpb.Have{IsSnapshot: index == 0, Holdings: []*swarmpb.Holdings{entry}})
-		require.Equal(t, index != 2, inventory.FindHolding(0, 3).LacksPieces, index)
 	}
 }

@@ -49,7 +49,7 @@ func (p *pass) assignTransfers() {
 	racks := p.listRacksWithRoom()
 	destinations := p.listDestinations(racks)
 	serveByPriority(racks, p.compareBacklogs, p.leaseFromIdleRack)
-	if p.isEntryGroup && (p.groupName != p.Self.Site || p.maxStripeLag > 0 || p.hasLongLinkOffer()) {
+	if p.isEntryGroup && (p.groupName != p.Self.Site || p.maxStripeLag > 0) {
 		serveByPriority(racks, p.compareBacklogs, p.acceptConnectedOffer)
 	}
 	serveByPriority(racks, p.compareBacklogs, func(state *rackContent) bool { return p.isBelowImportShare(state) && p.leaseNewPiece(state) })
@@ -83,7 +83,7 @@ func (p *pass) listDestinations(racks []*rackContent) (destinations []destinatio
 			state.hasOtherSources = state.hasOtherSources || !p.covered.IsSuperSet(state.Pieces)
 			state.waitingCount = int(state.pending.DifferenceCardinality(state.Pieces))
 			p.updateSeedYield(state)
-			destinations = append(destinations, destination{&state.receiver, func() bool { return p.makeOffer(state, !state.yieldsSeed || state.isIdle || p.hasUnderusedSeed()) }})
+			destinations = append(destinations, destination{&state.receiver, func() bool { return p.makeOffer(state, !state.yieldsSeed || state.isIdle) }})
 		}
 	}
 	return destinations
@@ -184,7 +184,7 @@ func (p *pass) leaseFromEligibleRack(state *rackContent, isEligible func(*rackCo
 		return false
 	}
 	t := p.chooseSource(&state.receiver, func(other *rackContent) bool {
-		return isEligible(other) && state.hasImporterFor(other.location) && p.hasPathRoom(state, supplier{rack: other.rack}) && (!other.isBlocked || p.canUseBlockedRack(state, other)) &&
+		return isEligible(other) && p.hasPathRoom(state, supplier{rack: other.rack}) && (!other.isBlocked || p.canUseBlockedRack(state, other)) &&
 			!p.hasHealthierSupplier(state, other)
 	})
 	if t == nil || !p.leasePiece(state, t) {
@@ -206,7 +206,7 @@ func (p *pass) issueLease(state *rackContent, t *transfer) {
 	p.startTransfer(t)
 	directive := p.getDirective(t.importer)
 	lease := t.encodeLease()
-	weight := p.computeLongLinkGain(t.site)
+	weight := 1.0
 	if p.isSibling(t.site) && !slices.ContainsFunc(p.Fleet.ListOrigins(), func(origin topology.Member) bool { return origin.Name == t.sourceName }) {
 		weight = p.Tuning.GroupBudgetGain
 	}

@@ -24,11 +24,11 @@ func (p *pass) canExtendBatch(first *transfer, piece uint) bool {
 			return false
 		}
 	}
-	if first.source != nil && (first.source.uploads.isAtLimitFor(first.receiver.location) || !first.source.isReliableSource() || p.findRack(first.source.rack).isBlocked) {
+	if first.source != nil && (!first.source.isReliableSource() || p.findRack(first.source.rack).isBlocked) {
 		return false
 	}
 	if m := first.importer; m != nil {
-		if h := m.findHolding(p.content); m.imports.failureCount > 0 || m.imports.isAtLimitFor(first.getSupplier()) || first.path.failureCount > 0 || piece >= h.KnownCount || h.Pieces.Test(piece) {
+		if h := m.findHolding(p.content); m.imports.failureCount > 0 || first.path.failureCount > 0 || piece >= h.KnownCount || h.Pieces.Test(piece) {
 			return false
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 )
 
 const (
@@ -22,10 +21,8 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 		c.sampledAt = s.now
 		c.samples[1].ClearAll()
 	}
-	isProbing := slices.ContainsFunc(c.racks, func(state *rackContent) bool { return state.isBlocked })
 	for _, state := range c.racks {
 		state.isSlow = state.IsDownloading && s.hasSlowIngress(c, state)
-		state.hasFailedProbe = state.isOutpaced && (state.hasFailedProbe || (isProbing && state.isSaturatedByOtherSites()))
 	}
 	hasOtherCopy := slices.ContainsFunc(c.sites, func(remote *groupContent) bool { return remote.HasSeed || remote.Pieces.IsSuperSet(c.samples[0]) })
 	for _, state := range c.racks {
@@ -33,7 +30,7 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 			c.samples[1].InPlaceUnion(state.Pieces)
 		}
 		wasBlocked := state.isBlocked
-		state.isBlocked = (wasBlocked || (isSampleDue && !state.isUnusedSource() && !state.sendsPromptly(s.now))) && hasOtherCopy && !state.hasUnreplicatedPieces &&
+		state.isBlocked = (wasBlocked || (isSampleDue && !state.isUnusedSource())) && hasOtherCopy && !state.hasUnreplicatedPieces &&
 			slices.ContainsFunc(c.racks, func(waiter *rackContent) bool { return s.blocksRack(c, state, waiter) })
 		if state.isBlocked && !wasBlocked { // its transfers fill the windows of the waiters
 			s.cancelSlowImports(0, func(t *transfer) bool {
@@ -41,23 +38,6 @@ func (s *Scheduler) checkBlockedRacks(c *content) {
 			})
 		}
 	}
-}
-
-// isSaturatedByOtherSites reports whether imports from other sites fill most of the rack's window, and exceed its target latency.
-func (state *rackContent) isSaturatedByOtherSites() bool {
-	ingress, queuedCount := &state.rack.ingress, 0
-	for from, used := range state.paths {
-		if from.site != nil && used.latency > ingress.targetLatency {
-			queuedCount += used.transferCount
-		}
-	}
-	return float64(queuedCount) > ingress.computeSize()/2
-}
-
-// sendsPromptly reports whether the rack's exports do not queue, so that only their number limits its rate.
-func (state *rackContent) sendsPromptly(now time.Time) bool {
-	egress := &state.rack.egress
-	return egress.latency < egress.targetLatency/2 && egress.getRate(now) > egress.peakRate/2
 }
 
 // isUnusedSource reports whether the rack could send, but has not been asked to.
@@ -70,7 +50,7 @@ func (state *rackContent) isUnusedSource() bool {
 // nothing. A waiter that never had a fast source is assumed to be as fast as supplier was, until a probe has shown otherwise.
 func (s *Scheduler) blocksRack(c *content, supplier, waiter *rackContent) bool {
 	expectedRate := waiter.rack.ingress.peakRate
-	if !waiter.hasFailedProbe && float64(c.probePieceCount) < maxProbeShare*float64(c.pieceCount) {
+	if float64(c.probePieceCount) < maxProbeShare*float64(c.pieceCount) {
 		expectedRate = max(expectedRate, cmp.Or(supplier.rack.ingress.capacity, math.Inf(1)))
 	}
 	// The waiter will import in place of supplier, which needs the best base, and gains nothing if its own ingress is the limit.

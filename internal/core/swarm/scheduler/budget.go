@@ -35,8 +35,6 @@ type queueBudget struct {
 	// estimatedBytes does so too for a new rack, until estimatedUntil.
 	estimatedBytes float64
 	estimatedUntil time.Time
-	// lagBytes does so in the leases of a lagging rack. The probes ignore it.
-	lagBytes float64
 
 	roundStartedAt  time.Time
 	roundStartBytes float64
@@ -102,5 +100,5 @@ func (r *rack) computeLeaseBudget(weight float64) uint32 {
 	if r.groupImportCount > 0 {
 		shareCount = max(shareCount, float64(r.ingress.transferCount)+(r.ingress.tuning.GroupBudgetGain-1)*float64(r.groupImportCount))
 	}
-	return uint32(min(max(weight*max(r.budget.getBytes(&r.ingress), r.budget.lagBytes)/shareCount, 1), math.MaxInt32))
+	return uint32(min(max(weight*r.budget.getBytes(&r.ingress)/shareCount, 1), math.MaxInt32))
 }

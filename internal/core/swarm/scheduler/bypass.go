@@ -70,8 +70,7 @@ func (b *bypass) checkRate(now time.Time, period time.Duration, missingCount uin
 	}
 	// The added import keeps the first piece of a very slow supplier from counting as a gain.
 	rate := float64(b.periodImportCount+1) / elapsed.Seconds()
-	isRising := rate > minPlainGain*b.highestRate // the windows of a long link need several seconds to grow
-	isSlow := b.periodImportCount == 0 || rate < blockedRateShare*b.highestRate || (!isRising && float64(missingCount) > rate*minBypassRemainingTime.Seconds())
+	isSlow := b.periodImportCount == 0 || rate < blockedRateShare*b.highestRate || float64(missingCount) > rate*minBypassRemainingTime.Seconds()
 	b.periodStartedAt, b.periodImportCount, b.highestRate = now, 0, max(b.highestRate, rate)
 	switch {
 	case b.isActive && rate > b.minGain*b.baselineRate:

@@ -32,18 +32,14 @@ type content struct {
 type receiver struct {
 	*pieceset.Holding
 
-	pending       *bitset.BitSet     // leased or offered
-	transfers     map[uint]*transfer // of the pending pieces
-	sourceCounts  flowCounts
-	paths         map[supplier]*path // into a rack
-	expectedSize  float64            // moving average of the wire bytes of a piece
-	latency       time.Duration      // moving average
-	targetLatency time.Duration      // likewise
+	pending      *bitset.BitSet     // leased or offered
+	transfers    map[uint]*transfer // of the pending pieces
+	sourceCounts flowCounts
+	paths        map[supplier]*path // into a rack
+	expectedSize float64            // moving average of the wire bytes of a piece
+	latency      time.Duration      // moving average
 
-	exports map[*rack]*export // nil unless it is in another site
-
-	location  supplier // the rack or the site
-	isSibling bool     // it is another group of this site
+	isSibling bool // it is another group of this site
 	// lateStartCount is how far the racks were ahead when it began to download.
 	lateStartCount uint
 	hasStarted     bool
@@ -53,15 +49,14 @@ type receiver struct {
 	yieldsSeed bool
 
 	// Computed in each pass.
-	defersFirstCopies bool // it is a rack that leaves the seed to those that pass pieces on faster
-	coveredCount      uint // of Pieces and pending
-	firstMissing      uint
-	isIdle            bool // pending is empty
+	coveredCount uint // of Pieces and pending
+	firstMissing uint
+	isIdle       bool // pending is empty
 }
 
-func newReceiver(c *content, holding *pieceset.Holding, location supplier) receiver {
+func newReceiver(c *content, holding *pieceset.Holding) receiver {
 	return receiver{
-		location: location, Holding: holding, sourceCounts: flowCounts{}, paths: map[supplier]*path{},
+		Holding: holding, sourceCounts: flowCounts{}, paths: map[supplier]*path{},
 		pending: bitset.New(c.pieceCount), transfers: map[uint]*transfer{}, expectedSize: c.pieceBytes,
 	}
 }
@@ -91,11 +86,8 @@ func (s *Scheduler) applyHoldings(m *member, entry *swarmpb.Holdings) {
 	}
 	if holding == nil || entry.GetPieceCount() > 0 {
 		state.isStale = true
-	} else {
-		_ = pieceset.ApplyRuns(state.reported, entry.GetRuns(), true) // the inventory has validated the runs
-		if m.isHealthy() && m != state.seed {
-			_ = pieceset.ApplyRuns(state.Pieces, entry.GetRuns(), true)
-		}
+	} else if m.isHealthy() && m != state.seed {
+		_ = pieceset.ApplyRuns(state.Pieces, entry.GetRuns(), true) // the inventory has validated the runs
 	}
 	if holding != nil && (holding.KnownCount > state.KnownCount) {
 		state.observeKnownCount(s.now, holding.KnownCount)
@@ -191,8 +183,7 @@ func (s *Scheduler) refreshContent(c *content) {
 		}
 	}
 	c.detectOutpacedRacks()
-	c.detectDeferringRacks()
-	s.recordLateStarts(c)
+	c.recordLateStarts()
 	s.updateDemand(c)
 }
 

@@ -17,8 +17,6 @@ type demand struct {
 	// advertised has the pieces that the site does not need. Its OfferLimit is unused.
 	advertised pieceset.Holding
 	version    int // increases whenever advertised may have changed
-	// flushedSummary describes advertised at the latest flushSiteUpdates.
-	flushedSummary downloadSummary
 
 	covered *bitset.BitSet // held or being imported by a rack that counts as the site's copy
 	unique  *bitset.BitSet // covered by exactly one such rack, and lacked by a downloading rack or site
@@ -169,16 +167,6 @@ func (c *content) classifyImport(t *transfer) importKind {
 	}
 }
 
-// mayBeFasterSource is false if the route from remote limits the imports from a nearest site too.
-func (s *Scheduler) mayBeFasterSource(c *content, remote *groupContent) bool {
-	if hop := remote.site.firstHop; s.isBehindLongLink(hop) && hop.hasSpareCapacity {
-		return false
-	}
-	return !slices.ContainsFunc(c.sites, func(other *groupContent) bool {
-		return other.isNearest && other.site.link == remote.site.link && s.isBehindLongLink(other.site)
-	})
-}
-
 // checkDemand widens the search for sources and importers if the regular ones are silent or slow.
 func (s *Scheduler) checkDemand(c *content) {
 	var missingCount uint
@@ -191,7 +179,7 @@ func (s *Scheduler) checkDemand(c *content) {
 	hasDistantSource := slices.ContainsFunc(c.sites, func(remote *groupContent) bool {
 		// A seed that supplies its own site no faster is the limit itself.
 		isAhead := remote.Pieces.DifferenceCardinality(c.advertised.Pieces) >= min(missingCount, minLeadPieceCount)
-		return remote.isPermitted && !remote.isNearest && (isAhead || (!remote.IsDownloading && !remote.isSuspended())) && s.mayBeFasterSource(c, remote)
+		return remote.isPermitted && !remote.isNearest && (isAhead || (!remote.IsDownloading && !remote.isSuspended()))
 	})
 	if c.downloadingRank == 0 && !hasDistantSource {
 		missingCount = 0

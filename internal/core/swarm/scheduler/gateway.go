@@ -35,7 +35,7 @@ func (s *Scheduler) updateFlowCount(r *rack) {
 // addFlows changes the flow count of r by step, within its bounds.
 func (s *Scheduler) addFlows(r *rack, step float64) {
 	previousCount := r.getGatewayCount()
-	budgetBytes := s.Tuning.QueueDelayTarget.Seconds() * r.getCapacity()
+	budgetBytes := s.Tuning.QueueDelayTarget.Seconds() * max(r.ingress.capacity, r.egress.capacity)
 	r.flowCount = min(max(r.flowCount+step, budgetBytes/s.Tuning.FlowBudgetBytes, s.Tuning.MinFlowCount), s.Tuning.MaxFlowCount)
 	if r.getGatewayCount() != previousCount {
 		s.invalidateRack(r)
@@ -79,10 +79,7 @@ func (c gatewayCost) compare(other gatewayCost) int {
 // chooseImporter returns the importer with the lowest cost for t, or nil if none has room.
 func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	windowSize := state.rack.ingress.computeSize()
-	gatewayShare, flowShare := gatewayShareGain*windowSize/float64(len(state.importers)), windowSize/state.rack.flowCount
-	if p.needsConnection {
-		gatewayShare, flowShare = MaxWindow, connectedFlowGain*flowShare
-	}
+	flowShare := windowSize / state.rack.flowCount
 	if p.isUrgent { // a connection delivers in order
 		flowShare = 1
 	}
@@ -90,11 +87,11 @@ func (p *pass) chooseImporter(state *rackContent, t *transfer) *member {
 	var best *member
 	var lowestCost gatewayCost
 	for _, h := range state.importers {
-		cost := computeGatewayCost(&h.imports, h.importCounts, t.sourceName, gatewayShare, flowShare)
+		cost := computeGatewayCost(&h.imports, h.importCounts, t.sourceName, gatewayShareGain*windowSize/float64(len(state.importers)), flowShare)
 		if maxPortLoad < math.MaxInt {
 			cost.excessCount = max(p.computePortLoad(h.member)-maxPortLoad, 0)
 		}
-		if h.imports.hasRoom(p.now) && !h.imports.isAtLimitFor(t.getSupplier()) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
+		if h.imports.hasRoom(p.now) && t.piece < h.KnownCount && !h.Pieces.Test(t.piece) && (best == nil || cost.compare(lowestCost) < 0) {
 			best, lowestCost = h.member, cost
 		}
 	}

@@ -68,8 +68,10 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 			relaysBySite[state.site.siteName] = append(relaysBySite[state.site.siteName], state)
 		}
 	}
+	for _, relays := range relaysBySite {
+		slices.SortFunc(relays, func(a, b *groupContent) int { return cmp.Compare(a.site.name, b.site.name) })
+	}
 	siblings := relaysBySite[s.Self.Site]
-	slices.SortFunc(siblings, func(a, b *groupContent) int { return cmp.Compare(a.site.name, b.site.name) })
 	c.entryGroup = s.chooseEntryGroup(c, siblings)
 	// A site with a complete group needs no other site.
 	c.isEntryGroup = c.advertised.HasSeed || (c.entryGroup == nil && !slices.ContainsFunc(siblings, func(state *groupContent) bool { return !state.IsDownloading }))
@@ -77,7 +79,7 @@ func (s *Scheduler) chooseSourceGroups(c *content) {
 		if siteName == s.Self.Site {
 			s.chooseParents(c, relays)
 		} else {
-			s.chooseExporters(relays)
+			s.chooseExporters(c, relays)
 		}
 	}
 	for _, state := range c.sites {
@@ -109,11 +111,7 @@ func (s *Scheduler) checkEntryRole(c *content) {
 		if s.isSibling(state.site) {
 			highestCount = max(highestCount, state.EntryStallCount)
 		} else {
-			latency := state.site.link.latency
-			if state.site.link.transferCount > 0 {
-				latency = cmp.Or(latency, s.Tuning.InitialLatency)
-			}
-			timeout = max(timeout, tuning.ScaleDuration(latency, s.Tuning.LateFactor), state.site.link.pacedUntil.Sub(c.enteredAt)+s.Tuning.StallTimeout)
+			timeout = max(timeout, tuning.ScaleDuration(state.site.link.latency, s.Tuning.LateFactor), state.site.link.pacedUntil.Sub(c.enteredAt)+s.Tuning.StallTimeout)
 		}
 	}
 	hasOtherSite := s.groupName != s.Self.Site && len(s.Fleet.ListSites()) > 1
@@ -147,12 +145,7 @@ func (site *remoteGroup) isWholeSite() bool { return site.name == site.siteName 
 // the download starts and ends, so that a scheduler's work per piece does not grow with the fleet.
 func (s *Scheduler) needsProgress(c *content, group *remoteGroup) bool {
 	state := c.findGroup(group)
-	return s.areBothUnsplit(group) || (state != nil && state.isPartner())
-}
-
-// areBothUnsplit reports whether group and this one are whole sites.
-func (s *Scheduler) areBothUnsplit(group *remoteGroup) bool {
-	return s.groupName == s.Self.Site && group.isWholeSite()
+	return (group.isWholeSite() && s.groupName == s.Self.Site) || (state != nil && state.isPartner())
 }
 
 // isPartner reports whether pieces move between the remote group and this one.

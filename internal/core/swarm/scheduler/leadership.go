@@ -1,10 +1,6 @@
 package scheduler
 
-import (
-	"slices"
-
-	"rackswarm/internal/core/swarm/swarmpb"
-)
+import "slices"
 
 // CountFollowers returns the number of members that report to this scheduler.
 func (s *Scheduler) CountFollowers() int {
@@ -41,25 +37,6 @@ func (s *Scheduler) AnnounceLeadership(peer string) {
 	}
 }
 
-// releaseMember discards m, which has left the group. After a split its leases continue, and its next scheduler adopts them.
-func (s *Scheduler) releaseMember(m *member) {
-	if listed, isListed := s.Fleet.FindMember(m.Name); isListed && listed.Location == m.Location {
-		s.releasedNames = append(s.releasedNames, m.Name)
-		s.cancelTransfers(func(t *transfer) bool { return t.importer == m }) // m gets no further directive
-		m.isResponsive = false
-		s.invalidateRack(m.rack)
-	} else {
-		s.disconnectMember(m)
-	}
-}
-
-func (s *Scheduler) flushReleases() {
-	for _, name := range s.releasedNames {
-		s.sendMessage(name, &swarmpb.Message{Kind: &swarmpb.Message_Redirect{Redirect: &swarmpb.Redirect{}}}, false)
-	}
-	s.releasedNames = nil
-}
-
 // appointStandbys takes the most preferred agent of the first racks, which reports
 // often anyway. The one in this node's own rack is first: no uplink delays its
 // heartbeats, so it can use the shortest timeout.
@@ -81,13 +58,6 @@ func (s *Scheduler) appointStandbys() {
 		}
 	}
 	s.standbys = standbys
-}
-
-// checkOwnMembership hands over to a standby that knows more racks of the site. A rack that this scheduler does not know gets no lease.
-func (s *Scheduler) checkOwnMembership(standby *member, siteRackCount int) {
-	if standby.standbyOrder > 0 && siteRackCount > len(s.Fleet.ListRacks(s.Self.Site)) {
-		s.getDirective(standby).ShouldTakeOver = true
-	}
 }
 
 // checkOwnUplink hands over to a standby whose rack imports far faster than this node's. The

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -104,10 +103,9 @@ func (s *Scheduler) HandleReport(now time.Time, peer string, report *swarmpb.Rep
 		s.handleResult(result, m, nil)
 	}
 	if have.GetIsSnapshot() {
-		m.rack.adoptCapacity(float64(report.GetCapacityBytesPerSecond()))
+		m.rack.ingress.adoptCapacity(float64(report.GetCapacityBytesPerSecond()))
 		s.adoptLeases(m, report.GetLeases())
 	}
-	s.checkOwnMembership(m, int(report.GetSiteRackCount()))
 	if report.GetNeedsReply() {
 		s.getDirective(m)
 	}
@@ -158,9 +156,6 @@ func (s *Scheduler) updateSuspects(r *rack) {
 		if m.suspectedAt.IsZero() {
 			m.suspectedAt = s.now
 			for t := range s.transfers.iterateAll() {
-				if t.source == m && t.importer == nil && m.isResponsive {
-					t.site.addOverloadedSource(m)
-				}
 				if t.importer == m || t.source == m {
 					s.markLate(t, swarmpb.Status_STATUS_DECLINED)
 				}
@@ -181,7 +176,7 @@ func (s *Scheduler) acceptsSoleReport(m *member) bool {
 			continue
 		}
 		peers := slices.DeleteFunc(slices.Clone(m.rack.members), func(other *member) bool { return other == m || !other.isResponsive || other.findHolding(c) == nil })
-		if own.IsIncomplete() && (len(peers) != 1 || m.importDelay <= cmp.Or(peers[0].importDelay, m.rack.ingress.targetLatency)*3/2) {
+		if own.IsIncomplete() && (len(peers) != 1 || m.importDelay <= peers[0].importDelay*3/2) {
 			return false
 		}
 		hasSolePeer = hasSolePeer || (len(peers) == 1 && peers[0].findHolding(c).IsIncomplete())
@@ -197,8 +192,6 @@ func (s *Scheduler) checkMembers() {
 		}
 		for _, m := range slices.Clone(r.members) {
 			s.expireSlowMember(m)
-			m.imports.expireLimit(s.now)
-			m.uploads.expireLimit(s.now)
 			m.imports.checkTrial(s.now, s.Tuning)
 			m.uploads.checkTrial(s.now, s.Tuning)
 			if m.isResponsive && s.now.After(m.silentAt) {

@@ -59,22 +59,16 @@ func (s *Scheduler) listUntriedImporters(r *rack) (untried []*member) {
 
 // recordLateStarts sets the lateStartCount of the racks and groups that have just begun to download c.
 // They would otherwise go first until they have caught up, at the expense of all others.
-func (s *Scheduler) recordLateStarts(c *content) {
-	var leadCount, inheritedCount uint
+func (c *content) recordLateStarts() {
+	leadCount := uint(0)
 	for _, state := range c.racks {
 		if state.IsDownloading {
 			leadCount = max(leadCount, uint(state.importCount))
-		}
-		if state.IsDownloading && s.now.Sub(s.startedAt) < s.Tuning.ElectionTimeout { // a new scheduler has not counted the earlier imports
-			inheritedCount = max(inheritedCount, state.Pieces.Count())
 		}
 	}
 	recordStart := func(r *receiver) {
 		if r.IsDownloading && !r.hasStarted {
 			r.hasStarted, r.lateStartCount = true, leadCount-min(leadCount, r.Pieces.Count())
-		}
-		if inheritedCount > 0 && r.IsDownloading && r.lateStartCount == 0 && 2*r.Pieces.Count()+minLeadPieceCount < inheritedCount {
-			r.lateStartCount = inheritedCount - r.Pieces.Count()
 		}
 	}
 	for _, state := range c.racks {

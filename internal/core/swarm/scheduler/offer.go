@@ -97,10 +97,7 @@ func (p *pass) acceptOffer(state *rackContent) bool {
 // acceptConnectedOffer is acceptOffer for the sources in other sites that the rack has used. Two large sites have
 // so many pairs of servers that each transfer would otherwise wait for a handshake and a slow start.
 func (p *pass) acceptConnectedOffer(state *rackContent) bool {
-	if state.computeBacklogShare() >= 1 || p.computeCopyCost(state) > idleRackCost {
-		return false
-	}
-	if p.isBehind(state) || state.isBlocked || state.isSlow || !p.canImport(p.content, state) {
+	if p.computeCopyCost(state) > idleRackCost || p.isBehind(state) || state.isBlocked || state.isSlow || !p.canImport(p.content, state) {
 		return false
 	}
 	previousCount := state.coveredCount
@@ -116,7 +113,7 @@ func (p *pass) chooseOffer(state *rackContent, isEligible func(*groupContent) bo
 	// A bypass needs one distant import, since those from a slow nearest site could fill the window.
 	prefersNearest := !p.bypass.isActive || p.countDistantImports() > 0
 	for _, remote := range p.sites {
-		if len(remote.offers) == 0 || remote.site.countFreeSlots(p.now) == 0 || !isEligible(remote) || !state.hasImporterFor(remote.location) || !p.hasPathRoom(state, supplier{site: remote.site}) {
+		if len(remote.offers) == 0 || remote.site.countFreeSlots(p.now) == 0 || !isEligible(remote) || !p.hasPathRoom(state, supplier{site: remote.site}) {
 			continue
 		}
 		for index, offer := range remote.offers {
@@ -145,13 +142,10 @@ func (c *content) needsPiece(state *rackContent, piece uint) bool {
 
 // countDistantImports returns the running imports from sites that are not nearest.
 func (c *content) countDistantImports() (transferCount int) {
-	for _, state := range c.racks {
-		for from, used := range state.paths {
-			if used.transferCount == 0 || from.site == nil {
-				continue
-			}
-			if remote := c.findGroup(from.site); remote != nil && !remote.isNearest {
-				transferCount += used.transferCount
+	for _, remote := range c.sites {
+		if !remote.isNearest && remote.site.link.transferCount > 0 {
+			for _, state := range c.racks {
+				transferCount += state.getPath(supplier{site: remote.site}).transferCount
 			}
 		}
 	}
@@ -203,7 +197,7 @@ func (s *Scheduler) requestOffers(c *content) {
 			}
 		}
 		if state.requestedCount > 0 || state.OfferLimit > 0 {
-			state.offersRequestedAt, site.needsFlush = s.now, true
+			state.offersRequestedAt = s.now
 		}
 		state.hasRequestedOffers = s.now.Sub(state.offersRequestedAt) < s.Tuning.SessionTimeout
 	}

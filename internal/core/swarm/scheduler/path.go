@@ -111,7 +111,7 @@ func (s *Scheduler) hasSlowIngress(c *content, state *rackContent) bool {
 // During a bypass, a slow path leaves the rack's window to the others.
 func (p *pass) hasPathRoom(state *rackContent, from supplier) bool {
 	used := state.getPath(from)
-	isLimited := p.bypass.isActive && !state.importerBypass.isActive && used.isSlowerThan(p.now, p.Tuning.OverdueTime) && !p.isBehindLongLink(from.site)
+	isLimited := p.bypass.isActive && !state.importerBypass.isActive && used.isSlowerThan(p.now, p.Tuning.OverdueTime)
 	if relay := p.findGroup(from.site); relay != nil && relay.relayMonitor.isBypassed {
 		isLimited = isLimited || used.isSlowerThan(p.now, p.Tuning.ProgressTimeout)
 	}

@@ -25,6 +25,13 @@ func (m *queueMeter) addQueueSample(now time.Time, wireBytes float64, queueDelay
 	m.capacity, m.queueDelay = max(m.capacity, m.sustainedRate), addLatencySample(m.queueDelay, queueDelay)
 }
 
+// adoptCapacity takes on a previous scheduler's measurement, unless m has its own.
+func (m *queueMeter) adoptCapacity(bytesPerSecond float64) {
+	if m.totalBytes == 0 {
+		m.capacity = max(m.capacity, bytesPerSecond)
+	}
+}
+
 // isUnderused reports whether transfers wait although the queue of w's link is empty.
 func (w *window) isUnderused() bool {
 	return w.transferCount > 0 && w.latency > w.tuning.MinQueueTime && w.queueDelay < w.tuning.QueueDelayTarget/2

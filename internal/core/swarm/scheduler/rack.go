@@ -24,11 +24,8 @@ type rack struct {
 	checkedBytes      float64 // ingress.totalBytes at the latest checkOwnUplink
 	suspectsUpdatedAt time.Time
 	budget            queueBudget
-	withheldShare     float64       // of the export quota, while the rack lags
 	baseLatency       time.Duration // lowest of a transfer from another rack of the site
 }
-
-func (r *rack) getCapacity() float64 { return max(r.ingress.capacity, r.egress.capacity) }
 
 // computeExportLoad returns the share of r's export quota that is in use. The quota is what the uplink
 // carries in the latency that its receivers allow for, so the scheduler and not TCP decides who gets a busy uplink.
@@ -41,21 +38,13 @@ func (r *rack) computeExportQuota() float64 {
 	return r.egress.computeSizeAtRate(max(r.ingress.peakRate, r.egress.peakRate))
 }
 
-// adoptCapacity sizes the windows of r by a previous scheduler's measurement, unless r has completed an import under this one.
-func (r *rack) adoptCapacity(bytesPerSecond float64) {
-	if r.ingress.totalBytes == 0 && bytesPerSecond > r.ingress.capacity {
-		r.ingress.capacity, r.ingress.peakRate, r.egress.peakRate = bytesPerSecond, bytesPerSecond, max(r.egress.peakRate, bytesPerSecond)
-	}
-}
-
 // sampleWindows is called after the pass of each check, when no window that could be filled has room.
 func (s *Scheduler) sampleWindows() {
 	for _, r := range s.racks {
 		s.estimateNewRack(r)
 		r.budget.checkRound(s.now, &r.ingress)
 		s.updateFlowCount(r)
-		s.updateLagBudget(r)
-		r.ingress.decayIngress(s.now, r.isLimitedByPorts())
+		r.ingress.decayIngress(s.now)
 		r.egress.decayIfCongested(s.now)
 		// An uplink can receive what it sends, even while slow sources keep it from showing that.
 		if !r.IsCore() {
@@ -106,7 +95,7 @@ func (s *Scheduler) rebuildRacks() {
 	}
 	for _, m := range previousOrder {
 		if s.members[m.Name] != m {
-			s.releaseMember(m)
+			s.disconnectMember(m)
 		}
 	}
 }

@@ -18,8 +18,6 @@ type rackContent struct {
 
 	rack    *rack
 	isStale bool // refreshRack must run
-	// reported includes every piece of every one of sources.
-	reported *bitset.BitSet
 
 	// Computed by refreshRack.
 	memberCount          int      // that share the content
@@ -41,8 +39,6 @@ type rackContent struct {
 	isSlow bool
 	// isOutpaced is set while the rack is far behind another, and imports at under outpacedRateShare of its rate.
 	isOutpaced bool
-	// hasFailedProbe is set while the rack stays outpaced after it has imported in place of a blocked rack.
-	hasFailedProbe bool
 	// importerBypass lets members import that lack the rack's delta base.
 	importerBypass bypass
 	importCount    int // completed
@@ -67,8 +63,8 @@ type holder struct {
 
 func newRackContent(c *content, r *rack) *rackContent {
 	return &rackContent{
-		receiver: newReceiver(c, &pieceset.Holding{Pieces: bitset.New(c.pieceCount)}, supplier{rack: r}), rack: r, isStale: true,
-		importerBypass: bypass{pieceCount: c.pieceCount}, reported: bitset.New(c.pieceCount),
+		receiver: newReceiver(c, &pieceset.Holding{Pieces: bitset.New(c.pieceCount)}), rack: r, isStale: true,
+		importerBypass: bypass{pieceCount: c.pieceCount},
 	}
 }
 
@@ -131,7 +127,7 @@ func (s *Scheduler) refreshRack(c *content, state *rackContent) {
 		state.seed = seeds[0].member
 	}
 	s.chooseImporters(state, holders)
-	s.chooseSources(state, holders)
+	s.chooseSources(c, state, holders)
 	s.collectPieces(c, state, holders)
 }
 
@@ -189,9 +185,9 @@ func (state *rackContent) recordImporter(now time.Time, t *transfer) {
 }
 
 // chooseSources takes the most preferred members, and any other that holds further pieces or will import them.
-func (s *Scheduler) chooseSources(state *rackContent, holders []holder) {
+func (s *Scheduler) chooseSources(c *content, state *rackContent, holders []holder) {
 	state.sources = state.sources[:0]
-	supplied := state.reported.ClearAll()
+	supplied := c.scratch.ClearAll()
 	for _, h := range holders {
 		isPreferred := h.isHealthy() && h.BaseRank == holders[0].BaseRank && (len(state.sources) < state.rack.getGatewayCount())
 		// The preferred members may never get the imports, for example if their disks are full.

@@ -14,13 +14,12 @@ const queryRackCount = 3
 
 // A remoteGroup is another group, of this site or another, represented by its scheduler.
 type remoteGroup struct {
-	name         string // of the Group
-	siteName     string
-	racks        []topology.Location
-	link         *window       // from it; the groups of another site share one
-	sharesLink   bool          // link belongs to an earlier group
-	baseLatency  time.Duration // lowest of a transfer from it
-	exporterRank uint64        // the order in which this group prefers it as an exporter
+	name        string // of the Group
+	siteName    string
+	racks       []topology.Location
+	link        *window       // from it; the groups of another site share one
+	sharesLink  bool          // link belongs to an earlier group
+	baseLatency time.Duration // lowest of a transfer from it
 	// firstHop is the linked site through which a shortest route reaches this one, or nil.
 	firstHop                 *remoteGroup
 	importSources, importers []string // according to its latest update
@@ -39,7 +38,6 @@ type remoteGroup struct {
 	updatedAt  time.Time
 	interval   time.Duration // promised in the last update
 	pacer      Pacer
-	needsFlush bool // an update may be due
 }
 
 // An advertisement is what a remote site has been told about one content.
@@ -79,10 +77,8 @@ func (s *Scheduler) linkGroupContent(site *remoteGroup, c *content) {
 	case holding != nil && state != nil:
 		state.Holding = holding
 	case holding != nil:
-		state = &groupContent{receiver: newReceiver(c, holding, supplier{site: site}), site: site}
-		if state.isSibling = s.isSibling(site); !state.isSibling {
-			state.exports = map[*rack]*export{}
-		}
+		state = &groupContent{receiver: newReceiver(c, holding), site: site}
+		state.isSibling = s.isSibling(site)
 		c.sites, c.statesByGroup[site] = append(c.sites, state), state
 	case state != nil:
 		s.cancelTransfers(func(t *transfer) bool { return t.receiver == &state.receiver })
@@ -101,9 +97,6 @@ func (s *Scheduler) rebuildRemoteGroups() {
 				continue
 			}
 			site := &remoteGroup{name: group.Name, siteName: siteName, connectedAt: s.now, link: new(s.newWindow(initialRackCount, s.Tuning.PathGain))}
-			if index := slices.IndexFunc(previous, func(other *remoteGroup) bool { return other.siteName == siteName }); index >= 0 && !s.isSibling(site) {
-				site.link, site.baseLatency = previous[index].link, previous[index].baseLatency // a split changes no site link
-			}
 			if index := slices.IndexFunc(previous, func(other *remoteGroup) bool { return other.name == group.Name }); index >= 0 {
 				site = previous[index]
 				previous = slices.Delete(previous, index, index+1)
@@ -123,7 +116,7 @@ func (s *Scheduler) rebuildRemoteGroups() {
 		if site.sharesLink = site != first && !s.isSibling(site); site.sharesLink {
 			site.link = first.link
 		}
-		site.firstHop, site.exporterRank = nil, ComputeRank(s.groupName+" "+site.name)
+		site.firstHop = nil
 		if name := firstHops[site.siteName]; name != site.siteName {
 			site.firstHop = s.findFirstGroup(name)
 		}
@@ -224,7 +217,6 @@ func (s *Scheduler) HandleSiteUpdate(now time.Time, peer string, update *swarmpb
 		s.queueOffer(site, offer)
 		s.needsPass = true
 	}
-	s.handleOverloadedSources(site, update.GetOverloadedSources())
 }
 
 func (s *Scheduler) checkRemoteGroups() {
@@ -288,26 +280,15 @@ func (site *remoteGroup) withdrawContent(c *content) {
 	}
 }
 
-// flushSiteUpdates reports whether an update still waits for its pacer. Most groups of a large fleet exchange
-// no pieces with this one, so they are visited only if isCheckDue is set or a downloadSummary has changed.
-func (s *Scheduler) flushSiteUpdates(isCheckDue bool) (isPending bool) {
-	visitsAll := isCheckDue || s.sharesLinkCaps()
-	for _, c := range s.contents {
-		summary := summarizeDownload(&c.advertised)
-		visitsAll, c.flushedSummary = visitsAll || summary != c.flushedSummary, summary
-	}
+// flushSiteUpdates reports whether an update still waits for its pacer.
+func (s *Scheduler) flushSiteUpdates() (isPending bool) {
 	for _, site := range s.remoteGroups {
-		isIdle := site.update == nil && site.interval == s.Tuning.IdleInterval && s.now.Sub(site.updatedAt) < site.interval && !s.areBothUnsplit(site)
-		if site.needsFlush = site.needsFlush || visitsAll || !isIdle; !site.needsFlush {
-			continue
-		}
 		interval := s.Tuning.IdleInterval
 		if s.isActive && (s.sharesLinkCaps() || slices.ContainsFunc(s.contents, func(c *content) bool { return s.needsProgress(c, site) })) {
 			interval = max(s.Tuning.HeartbeatInterval, 3*s.computeBatchInterval())
 		}
 		isDue := site.update != nil || s.now.Sub(site.updatedAt) >= min(interval, site.interval) || interval < site.interval
 		if site.scheduler == "" || (!isDue && !slices.ContainsFunc(s.contents, site.needsAdvertisement)) {
-			site.needsFlush = false
 			continue
 		}
 		if s.now.Before(site.pacer.GetReadyTime()) {
@@ -341,20 +322,8 @@ func (site *remoteGroup) getRequestedCount(c *content) int {
 func (site *remoteGroup) needsAdvertisement(c *content) bool {
 	sent := site.advertised[c.id]
 	return sent == nil || (sent.version != c.version &&
-		(site.getRequestedCount(c) > 2*sent.OfferLimit || summarizeDownload(&sent.Holding) != summarizeDownload(&c.advertised)))
-}
-
-// A downloadSummary is the part of an advertisement whose changes every group gets at once.
-type downloadSummary struct {
-	pieceCount, knownCount uint
-	isDownloading, hasSeed bool
-	entryStallCount        uint32
-}
-
-func summarizeDownload(h *pieceset.Holding) downloadSummary {
-	return downloadSummary{
-		pieceCount: h.Pieces.Len(), knownCount: h.KnownCount, isDownloading: h.IsDownloading, hasSeed: h.HasSeed, entryStallCount: h.EntryStallCount,
-	}
+		(site.getRequestedCount(c) > 2*sent.OfferLimit || sent.KnownCount != c.advertised.KnownCount || sent.IsDownloading != c.advertised.IsDownloading ||
+			sent.HasSeed != c.advertised.HasSeed || sent.EntryStallCount != c.advertised.EntryStallCount))
 }
 
 func (site *remoteGroup) advertiseContent(c *content, needsProgress bool) {

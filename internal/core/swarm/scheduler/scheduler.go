@@ -11,7 +11,6 @@
 //   - From where, and which piece? From the least loaded rack, its rarest (source.go).
 //   - Between which servers? Few, and more while the uplink's queue is empty (gateway.go).
 //   - How many transfers at once? What each link carries in about half a second (window.go).
-//   - And through a slow server? What its port carries in that time (portlimit.go); the rest are reassigned (overload.go).
 //   - How much may they queue? What the uplink carries in a few milliseconds (budget.go).
 //   - When is one repeated? As late as the remaining time allows (transfer.go).
 //   - What may a member fetch without a lease? What the leases leave of the caps (permit.go).
@@ -88,14 +87,13 @@ type Scheduler struct {
 	uplinkCheckAt   time.Time
 	isolatedAt      time.Time // last check that found no other site connected
 
-	spareCapacityAt, slowRelayAt time.Time // for hasSpareCapacity
+	fastLocalImportAt, slowRelayAt time.Time // for hasSpareCapacity
 	// queuedImportExcess is the number of transfers between this site's racks that had to wait, less the number that did not.
 	queuedImportExcess int
 
-	candidates    pieceset.Candidates
-	directed      []*member // with a pending directive
-	releasedNames []string  // of the members that a split has put into another group, until they are told
-	outbox        []Envelope
+	candidates pieceset.Candidates
+	directed   []*member // with a pending directive
+	outbox     []Envelope
 }
 
 // New returns a scheduler that announces itself in its first Advance.
@@ -173,8 +171,7 @@ func (s *Scheduler) Advance(now time.Time, timeout time.Duration) []Envelope {
 		s.sampleWindows()
 	}
 	s.flushDirectives()
-	s.flushReleases()
-	isUpdatePending := s.flushSiteUpdates(isCheckDue)
+	isUpdatePending := s.flushSiteUpdates()
 
 	if activeCheckAt := now.Add(s.Tuning.CheckInterval); s.isActive && activeCheckAt.Before(s.checkAt) {
 		s.checkAt = activeCheckAt

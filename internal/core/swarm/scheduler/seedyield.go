@@ -20,13 +20,6 @@ func (c *content) needsWholeSeed(state *rackContent) bool {
 	return state.IsDownloading && !state.isOutpaced && (matchesSeedRate || !ingress.exceedsShare(starvedWindowShare)) && c.covered.Count() < state.KnownCount
 }
 
-// hasUnderusedSeed reports whether the racks have become too slow to use the rate of the seed.
-func (p *pass) hasUnderusedSeed() bool {
-	return slices.ContainsFunc(p.content.racks, func(seed *rackContent) bool {
-		return seed.hasUnreplicatedPieces && seed.rack.isFast() && seed.rack.hasSpareRate(p.now)
-	})
-}
-
 func (p *pass) listYieldingSites() (destinations []destination) {
 	for _, state := range p.sites {
 		if state.yieldsSeed && state.waitingCount < state.OfferLimit {

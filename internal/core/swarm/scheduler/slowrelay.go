@@ -11,7 +11,7 @@ const (
 	// A period of a relayMonitor includes slowStartRoundCount round trips, in which new connections reach their rate.
 	slowStartRoundCount = 12
 	// A bypass lasts while this site is minRelayGain times as fast as the relay.
-	// At minExtensionGain it gets one more period, since its windows may still be growing. So it does whenever its own rate rises by minRelayGain.
+	// At minExtensionGain it gets one more period, since its windows may still be growing.
 	minRelayGain, minExtensionGain = 1.3, 1.05
 	// After a trial without gain, the next needs a relay whose rate has fallen, or whose pieces have grown, by retrialFactor.
 	retrialFactor = 3
@@ -21,10 +21,9 @@ const (
 // link that supplies it, and only a trial tells which: this site imports through it, from the sites beyond. If the link is the
 // limit, the relay fetches those pieces from here and keeps up. Otherwise it falls behind, and the bypass lasts.
 type relayMonitor struct {
-	isBypassed     bool
-	isConfirmed    bool // the relay has fallen behind, and is told to import from this site only
-	isExtended     bool
-	highestOwnRate float64 // of the periods since the one before the trial
+	isBypassed  bool
+	isConfirmed bool // the relay has fallen behind, and is told to import from this site only
+	isExtended  bool
 	// nearerRelay is the relay whose trial has bypassed this site too, and decides for both. Otherwise it is nil.
 	nearerRelay *remoteGroup
 
@@ -42,9 +41,6 @@ type progressSample struct {
 
 // checkRelays ends the periods of the relayMonitors of c that are due.
 func (s *Scheduler) checkRelays(c *content) {
-	if s.countUnderusedRacks(c) > 1 {
-		s.spareCapacityAt = s.now
-	}
 	for _, relay := range c.sites {
 		m := &relay.relayMonitor
 		if m.clearedRate > 0 && !m.isBypassed && relay.mayBeSlow() {
@@ -68,7 +64,7 @@ func (s *Scheduler) checkRelays(c *content) {
 			case s.timeout > s.Tuning.MinTimeout && (!m.isBypassed || !m.isConfirmed): // process stalls make the rates of one period meaningless
 				m.isBypassed, m.isExtended = false, false
 			case m.isBypassed:
-				m.checkGain(current, s.remainsSlow(c, relay, current))
+				m.checkGain(current)
 			case !c.hasSaturatedUplinks(m.periodStart, current):
 				defer s.startRelayTrial(c, relay, m.periodStart, current) // the loop would unmark the sites that are not nearest yet
 			}
@@ -83,18 +79,11 @@ func (start progressSample) computeRates(end progressSample) (relayRate, ownRate
 	return (end.relayCount - start.relayCount) / seconds, (end.ownCount - start.ownCount) / seconds
 }
 
-// remainsSlow reports whether relay is far behind this site, and the transfers between its racks wait.
-// Each of those racks may then import other pieces, so the rate of the whole relay overstates theirs.
-func (s *Scheduler) remainsSlow(c *content, relay *groupContent, current progressSample) bool {
-	return len(relay.site.racks) > 1 && relay.mayBeSlow() && current.ownCount-current.relayCount > s.estimatePiecesInTransit(c)
-}
-
 // checkGain confirms or ends the bypass.
-func (m *relayMonitor) checkGain(current progressSample, remainsSlow bool) {
+func (m *relayMonitor) checkGain(current progressSample) {
 	relayRate, ownRate := m.periodStart.computeRates(current)
-	m.isConfirmed = ownRate > minRelayGain*relayRate || remainsSlow
-	m.isExtended = !m.isConfirmed && (ownRate > minRelayGain*m.highestOwnRate || (!m.isExtended && ownRate > minExtensionGain*relayRate))
-	m.highestOwnRate = max(m.highestOwnRate, ownRate)
+	m.isConfirmed = ownRate > minRelayGain*relayRate
+	m.isExtended = !m.isConfirmed && !m.isExtended && ownRate > minExtensionGain*relayRate
 	if m.isBypassed = m.isConfirmed || m.isExtended; !m.isBypassed {
 		m.clearedRate, m.clearedCount = relayRate, current.relayCount
 	}
@@ -104,9 +93,9 @@ func (m *relayMonitor) checkGain(current progressSample, remainsSlow bool) {
 // The sites in between may be as slow as relay, so they are bypassed too.
 func (s *Scheduler) startRelayTrial(c *content, relay *groupContent, start, current progressSample) {
 	m := &relay.relayMonitor
-	// A relay without any progress may be cut off, which the stallDetector handles. One that has just become slow cancels leases, so its rate is negative.
-	relayRate, ownRate := start.computeRates(current)
-	if !relay.mayBeSlow() || relayRate == 0 || (retrialFactor*relayRate > m.clearedRate && current.relayCount < retrialFactor*m.clearedCount) {
+	// A relay without any progress may be cut off, which the stallDetector handles.
+	relayRate, _ := start.computeRates(current)
+	if !relay.mayBeSlow() || relayRate <= 0 || (retrialFactor*relayRate > m.clearedRate && current.relayCount < retrialFactor*m.clearedCount) {
 		return
 	}
 	countLead := func(state *groupContent) float64 {
@@ -117,7 +106,7 @@ func (s *Scheduler) startRelayTrial(c *content, relay *groupContent, start, curr
 		return state.isNearest || state.site.siteName == relay.site.siteName || state.site.getFirstHopName() != relay.site.getFirstHopName()
 	})
 	if m.isBypassed = slices.ContainsFunc(beyond, func(state *groupContent) bool { return countLead(state) >= minLeadCount }); m.isBypassed {
-		c.nearestCache, m.highestOwnRate = nearestCache{}, ownRate
+		c.nearestCache = nearestCache{}
 		s.cancelRelayImports(c, relay)
 		for _, state := range beyond {
 			if state.relayMonitor.isBypassed = state.site.isWholeSite() && state.mayBeSlow() && countLead(state) < minLeadCount; state.relayMonitor.isBypassed {
@@ -171,16 +160,14 @@ func (s *Scheduler) listBypassedContents(site *remoteGroup) (ids []uint64) {
 	return ids
 }
 
-// selectBypassingSites reduces nearest to this site and the first hops toward those that have imported c through it, if any of them is far ahead.
+// selectBypassingSites reduces nearest to this site and those that have imported c through it, if any of them is ahead.
 // Their pieces have already crossed the links from the other sites.
 func (s *Scheduler) selectBypassingSites(c *content, nearest []*groupContent) []*groupContent {
 	var names []string
-	for _, state := range c.sites {
-		isAhead := func() bool {
-			return !s.needsProgress(c, state.site) || float64(state.Pieces.DifferenceCardinality(c.advertised.Pieces)) > s.estimatePiecesInTransit(c)
-		}
+	for _, state := range nearest {
+		isAhead := func() bool { return !state.isPartner() || !c.advertised.Pieces.IsSuperSet(state.Pieces) }
 		if slices.Contains(state.site.bypassedContents, c.id) && isAhead() {
-			names = append(names, state.site.siteName, state.site.getFirstHopName())
+			names = append(names, state.site.siteName)
 		}
 	}
 	return slices.DeleteFunc(nearest, func(state *groupContent) bool {
@@ -188,38 +175,10 @@ func (s *Scheduler) selectBypassingSites(c *content, nearest []*groupContent) []
 	})
 }
 
-// estimatePiecesInTransit returns the lead that another site has while this one keeps up with it.
-func (s *Scheduler) estimatePiecesInTransit(c *content) (pieceCount float64) {
-	for _, state := range c.racks {
-		if state.IsDownloading {
-			pieceCount = max(pieceCount, s.Tuning.ProgressTimeout.Seconds()*state.rack.ingress.peakRate/state.expectedSize)
-		}
-	}
-	return pieceCount
-}
-
 // hasSpareCapacity reports whether the sites behind this one gain nothing by importing through it.
 // After a trial without gain, this site may be just as slow as its relay.
 func (s *Scheduler) hasSpareCapacity() bool {
-	return s.now.Sub(s.spareCapacityAt) < s.Tuning.OverdueTime && s.now.Sub(s.slowRelayAt) >= s.Tuning.OverdueTime
-}
-
-// countUnderusedRacks returns how many fast racks wait for c with half-empty windows, and not for another rack of this site.
-func (s *Scheduler) countUnderusedRacks(c *content) (rackCount int) {
-	for _, state := range c.racks {
-		if state.isBlocked {
-			return 0
-		}
-		isUnderused := state.IsDownloading && state.rack.isFast() && !state.rack.ingress.exceedsShare(starvedWindowShare)
-		for from, used := range state.paths {
-			isLocal := from.rack != nil || s.isSibling(from.site)
-			isUnderused = isUnderused && (!isLocal || used.transferCount == 0 || !used.isSlowerThan(s.now, s.Tuning.MaxQueueTime))
-		}
-		if isUnderused {
-			rackCount++
-		}
-	}
-	return rackCount
+	return s.now.Sub(s.fastLocalImportAt) < s.Tuning.OverdueTime && s.now.Sub(s.slowRelayAt) >= s.Tuning.OverdueTime
 }
 
 // observeLocalImport records whether a transfer between two racks of this site had to wait.
@@ -227,7 +186,7 @@ func (s *Scheduler) observeLocalImport(t *transfer) {
 	switch {
 	case t.site != nil && !s.isSibling(t.site):
 	case t.path.latency < s.Tuning.MinQueueTime:
-		s.spareCapacityAt = s.now
+		s.fastLocalImportAt = s.now
 		s.queuedImportExcess--
 	default:
 		s.queuedImportExcess++

@@ -17,28 +17,19 @@ const (
 	maxExcessCopies = 0.05
 )
 
-// latePeerCost is added to the load of a complete rack while it supplies one of its own members, so that any other rack with room goes first.
-const latePeerCost = 1
-
 const maxExcludedSetCount = 5
 
 // chooseSource returns a transfer to r from a rack that isEligible accepts, or nil if none has room and a piece.
 // It prefers a reliable member, then the least loaded rack, then the member with the lowest gatewayCost.
 func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *transfer {
 	racks := slices.DeleteFunc(slices.Clone(p.content.racks), func(state *rackContent) bool {
-		if &state.receiver == r || !p.mayHavePieceFor(state, r) {
-			return true
-		}
-		isFull := !state.rack.egress.hasRoom(p.now) || state.rack.computeExportLoad() >= p.getQuotaShare(state, r)*(1-state.rack.withheldShare)
-		return !isEligible(state) || (isFull && !p.needsTrial(state, r) && !p.canExceedQuota(state, r))
+		isFull := !state.rack.egress.hasRoom(p.now) || state.rack.computeExportLoad() >= p.getQuotaShare(state, r)
+		return &state.receiver == r || !isEligible(state) || (isFull && !p.needsTrial(state, r))
 	})
 	for _, state := range racks {
-		state.sourceCost = p.computeSourceLoad(state, r) + p.computeCopyCost(state)
+		state.sourceCost = state.rack.computeExportLoad() + p.computeCopyCost(state)
 		if state.isOutpaced || (state.countTransfersTo(r) == 0 && !state.isIdleSeed()) {
 			state.sourceCost += idleRackCost
-		}
-		if !state.IsDownloading && len(state.importers) > 0 && state.hasSeed && !state.hasUnreplicatedPieces {
-			state.sourceCost += latePeerCost
 		}
 		if p.needsTrial(state, r) {
 			state.sourceCost = 0
@@ -53,12 +44,6 @@ func (p *pass) chooseSource(r *receiver, isEligible func(*rackContent) bool) *tr
 		}
 	}
 	return nil
-}
-
-// mayHavePieceFor is false if no source in state's rack has a piece for r. Most searches end here, without visiting each source.
-func (p *pass) mayHavePieceFor(state *rackContent, r *receiver) bool {
-	excluded := p.appendUnneededSets(make([]*bitset.BitSet, 0, maxExcludedSetCount), state, r)
-	return p.candidates.CollectPieces(state.reported, r.firstMissing, r.KnownCount, 0, excluded...)
 }
 
 // computeMeanExportCount omits the seed's rack, whose exports are not counted, and the outpaced racks, which cannot send their share.
@@ -102,8 +87,6 @@ func (p *pass) getQuotaShare(state *rackContent, r *receiver) float64 {
 		return p.Tuning.YieldShare
 	case r.isIdle: // it would count as stalled
 		return 1
-	case r.defersFirstCopies && state.hasUnreplicatedPieces:
-		return deferredQuotaShare
 	case r.HasSeed, r.hasOtherSources && r.coveredCount >= state.coveredCount, !p.hasBestBase(r), state.hasUnreplicatedPieces:
 		return p.Tuning.SharedQuotaShare
 	default:
@@ -115,17 +98,11 @@ func (p *pass) chooseSourceInRack(state *rackContent, r *receiver, isReliable bo
 	var best *holder
 	var lowestCost gatewayCost
 	share := gatewayShareGain * state.rack.computeExportQuota() / state.rack.flowCount
-	gatewayShare := share
-	if p.getExport(state.rack, r) != nil { // a new source would need a new connection
-		gatewayShare = MaxWindow
-	}
 	for index, h := range state.sources {
-		// Another site may have room for few imports, and cannot tell which offers are slow.
-		isSlow := r.location.site != nil && state.isOutpaced
-		if (h.isReliableSource() && !isSlow) != isReliable || !h.hasUploadRoom(p.now) || h.uploads.isAtLimitFor(r.location) {
+		if h.isReliableSource() != isReliable || !h.hasUploadRoom(p.now) {
 			continue
 		}
-		cost := computeGatewayCost(&h.uploads, r.sourceCounts, h.Name, gatewayShare, share)
+		cost := computeGatewayCost(&h.uploads, r.sourceCounts, h.Name, share, share)
 		if (best == nil || cost.compare(lowestCost) < 0) && p.collectCandidates(h, r, 0) {
 			best, lowestCost = &state.sources[index], cost
 		}
@@ -165,17 +142,11 @@ func (p *pass) collectDistantCandidates(state *rackContent, source holder, r *re
 	}
 }
 
-// appendUnneededSets appends the pieces that r does not need from state's rack.
-func (p *pass) appendUnneededSets(excluded []*bitset.BitSet, state *rackContent, r *receiver) []*bitset.BitSet {
+func (p *pass) appendExcludedSets(excluded []*bitset.BitSet, source holder, r *receiver) []*bitset.BitSet {
 	excluded = append(excluded, r.Pieces, r.pending)
-	if r.DeferredStripes != 0 && (!r.isSibling || !state.hasSpareEgress()) {
+	if r.DeferredStripes != 0 && (!r.isSibling || !p.findRack(source.rack).hasSpareEgress()) {
 		excluded = append(excluded, p.getStripePieces(r.DeferredStripes))
 	}
-	return excluded
-}
-
-func (p *pass) appendExcludedSets(excluded []*bitset.BitSet, source holder, r *receiver) []*bitset.BitSet {
-	excluded = p.appendUnneededSets(excluded, p.findRack(source.rack), r)
 	if r.BaseRank > source.BaseRank && !p.acceptsAnySource() {
 		excluded = append(excluded, p.getPiecesAboveRank(r, source.BaseRank))
 	}

@@ -45,7 +45,7 @@ func (s *Scheduler) chooseParents(c *content, siblings []*groupContent) {
 	if c.entryGroup == nil {
 		// It is the last to download, if another group is complete.
 		if complete := slices.DeleteFunc(siblings, func(state *groupContent) bool { return state.IsDownloading }); len(complete) > 0 {
-			s.chooseExporters(complete)
+			s.chooseExporters(c, complete)
 		}
 		return
 	}
@@ -64,17 +64,18 @@ func (s *Scheduler) chooseParents(c *content, siblings []*groupContent) {
 	}
 }
 
-// chooseExporters divides the stripes among a few of groups, so that none exports much more than one copy.
-// Each importer has its own fixed order of groups, so the loss of one replaces no other, and their connections stay in use.
-func (s *Scheduler) chooseExporters(groups []*groupContent) {
-	const maxExporterCount = 4
+// chooseExporters divides the stripes among a few of groups, which are in name order, so that none exports much more than one copy.
+func (s *Scheduler) chooseExporters(c *content, groups []*groupContent) {
+	// A long link starts faster with few connections, so one group is added after each step of the download.
+	const maxExporterCount, stepCount = 4, 12
+	exporterCount := min(1+int(stepCount*c.covered.Count()/c.pieceCount), maxExporterCount)
 	// No other group can relieve the one with the seed.
 	if index := slices.IndexFunc(groups, func(state *groupContent) bool { return state.HasSeed }); index >= 0 && len(groups) > 2 {
 		groups = slices.Delete(groups, index, index+1)
 	}
-	slices.SortFunc(groups, func(a, b *groupContent) int { return cmp.Compare(a.site.exporterRank, b.site.exporterRank) })
+	firstIndex := int(ComputeRank(s.groupName) >> 33)
 	for stripe := range stripeCount {
-		groups[stripe%min(maxExporterCount, len(groups))].assignStripes(1 << stripe)
+		groups[(firstIndex+stripe%exporterCount)%len(groups)].assignStripes(1 << stripe)
 	}
 }
 

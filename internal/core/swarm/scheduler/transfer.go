@@ -23,12 +23,11 @@ type transfer struct {
 	hasCloserHolder bool
 	wasNewToSite    bool // when the lease started
 
-	windows       []*window // for a lease, the ingress of its rack is first
-	expectedSize  float64   // charged to each of windows
-	startedAt     time.Time
-	targetLatency time.Duration // that the windows allow for; zero if unknown
-	slotIndex     int           // in the transferList
-	windowArray   [3]*window    // backs windows
+	windows      []*window // for a lease, the ingress of its rack is first
+	expectedSize float64   // charged to each of windows
+	startedAt    time.Time
+	slotIndex    int        // in the transferList
+	windowArray  [3]*window // backs windows
 	// lateAt is zero until the transfer is late. It then occupies no window, but may still complete.
 	lateAt time.Time
 }
@@ -68,7 +67,6 @@ func (s *Scheduler) startTransfer(t *transfer) {
 		t.windows = append(t.windows, &t.source.rack.egress)
 		t.source.uploads.transferCount++
 	}
-	t.targetLatency = min(max(t.receiver.latency, t.receiver.targetLatency), 2*t.receiver.targetLatency)
 	t.startedAt, t.expectedSize = s.now, t.receiver.expectedSize
 	for _, w := range t.windows {
 		w.addTransfer(s.now, t.expectedSize, t.content.pieceBytes)
@@ -92,9 +90,6 @@ func (s *Scheduler) adoptLeases(m *member, running []*swarmpb.Lease) {
 			continue
 		}
 		if state := c.findRack(m.rack); state != nil && !state.pending.Test(piece) {
-			if capacity := m.rack.ingress.capacity; state.targetLatency == 0 && capacity > 0 {
-				state.targetLatency = s.Tuning.MaxQueueTime + tuning.ScaleDuration(time.Second, s.Tuning.WindowReserve*c.pieceBytes/capacity)
-			}
 			t := &transfer{
 				content: c, receiver: &state.receiver, piece: piece, importer: m,
 				sourceName: lease.GetSource(), source: s.members[lease.GetSource()], site: s.findRemoteGroup(lease.GetSource()),
@@ -152,13 +147,11 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	t.receiver.expectedSize += sampleWeight * (wireBytes - t.receiver.expectedSize)
 
 	targetLatency, windows := DecodeDuration(result.GetTargetLatencyMs(), time.Minute), t.windows
-	s.recordExport(t, wireBytes, targetLatency)
 	if t.importer != nil {
 		targetLatency, windows = s.recordImport(t, wireBytes, latency), windows[1:]
 	} else if s.isLimitedByOfferCount(t) {
 		targetLatency = min(max(targetLatency, t.receiver.latency), tuning.ScaleDuration(targetLatency, s.Tuning.LateFactor))
 	}
-	t.receiver.targetLatency = addLatencySample(t.receiver.targetLatency, targetLatency)
 	queueDelay := time.Duration(result.GetQueueDelayUs()) * time.Microsecond
 	for _, w := range t.windows {
 		w.addQueueSample(s.now, wireBytes, queueDelay)
@@ -167,10 +160,8 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 	for _, w := range windows {
 		w.addCompletion(s.now, wireBytes, latency, targetLatency)
 	}
-	s.followRecentRate(t, wireBytes)
 	if t.source != nil {
 		t.source.uploads.recordSuccess(t.startedAt)
-		t.source.uploads.adjustLimit(s.now, t, t.source.rack)
 		if state := t.content.findRack(t.source.rack); state != nil && !state.hasUnreplicatedPieces {
 			state.exportCount++
 		}
@@ -184,7 +175,6 @@ func (s *Scheduler) recordCompletion(t *transfer, result *swarmpb.Result) time.D
 func (s *Scheduler) recordImport(t *transfer, wireBytes float64, latency time.Duration) time.Duration {
 	c, r := t.content, t.importer.rack
 	t.importer.imports.recordSuccess(t.startedAt)
-	t.importer.imports.adjustLimit(s.now, t, r)
 	t.path.addCompletion(s.now, t.startedAt)
 	s.observeLocalImport(t)
 	c.bypass.recordImport(s.now, t.startedAt, c.classifyImport(t))
@@ -313,7 +303,6 @@ func (s *Scheduler) checkTransfers() {
 			s.markLate(t, status)
 		}
 	}
-	s.checkOverloadedPorts()
 	s.cancelOverdueImports()
 	s.cancelExcessImports()
 	var slowReceivers []*receiver

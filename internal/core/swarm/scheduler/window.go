@@ -40,7 +40,6 @@ type window struct {
 	rate          float64 // bytes per second, as of rateAt
 	rateAt        time.Time
 	peakRate      float64
-	recent        recentRateMeter
 	latency       time.Duration // moving average
 	targetLatency time.Duration // moving average
 
@@ -171,8 +170,8 @@ func (w *window) decayIfCongested(now time.Time) {
 }
 
 // decayIngress ignores all but an extreme latency, since a slow source raises it too.
-func (w *window) decayIngress(now time.Time, isLimitedByPorts bool) {
-	if isLimitedByPorts || w.isFull() || (w.transferCount > 0 && w.latency > tuning.ScaleDuration(w.targetLatency, w.tuning.LateFactor)) {
+func (w *window) decayIngress(now time.Time) {
+	if w.isFull() || (w.transferCount > 0 && w.latency > tuning.ScaleDuration(w.targetLatency, w.tuning.LateFactor)) {
 		w.decayPeak(now)
 	}
 }
@@ -187,8 +186,6 @@ func addLatencySample(average, sample time.Duration) time.Duration {
 
 // A port is one direction of a member's network port, with the member's health in that role.
 type port struct {
-	portLimiter
-
 	transferCount int
 	succeededAt   time.Time // latest start of a transfer that completed
 	failedAt      time.Time

@@ -625,10 +625,8 @@ type Report struct {
 	Caps *Caps `protobuf:"bytes,10,opt,name=caps,proto3" json:"caps,omitempty"`
 	// Under a cap: the direct fetches that the member waits to start. It replaces the previous list.
 	PermitRequests []*Permit `protobuf:"bytes,11,rep,name=permit_requests,json=permitRequests,proto3" json:"permit_requests,omitempty"`
-	// From a standby, for some time after a rack has joined its group: the racks of the site in its membership.
-	SiteRackCount uint32 `protobuf:"varint,15,opt,name=site_rack_count,json=siteRackCount,proto3" json:"site_rack_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -736,13 +734,6 @@ func (x *Report) GetPermitRequests() []*Permit {
 		return x.PermitRequests
 	}
 	return nil
-}
-
-func (x *Report) GetSiteRackCount() uint32 {
-	if x != nil {
-		return x.SiteRackCount
-	}
-	return 0
 }
 
 // Caps are those of a member's newest record, and that record's position.
@@ -1054,7 +1045,7 @@ type Directive struct {
 	AvailableContents []uint64 `protobuf:"fixed64,10,rep,packed,name=available_contents,json=availableContents,proto3" json:"available_contents,omitempty"`
 	// The sender has the Caps of the member. An earlier version never sets it.
 	HasMemberCaps bool `protobuf:"varint,11,opt,name=has_member_caps,json=hasMemberCaps,proto3" json:"has_member_caps,omitempty"`
-	// The sender is behind a slow uplink or lacks a rack in its membership, and asks this standby to succeed it.
+	// The sender is behind a slow uplink, and asks this standby to succeed it.
 	ShouldTakeOver bool      `protobuf:"varint,12,opt,name=should_take_over,json=shouldTakeOver,proto3" json:"should_take_over,omitempty"`
 	Permits        []*Permit `protobuf:"bytes,13,rep,name=permits,proto3" json:"permits,omitempty"`
 	// The rate of the leases into the member's rack, while some carry a content that the member does not download.
@@ -1230,9 +1221,8 @@ func (*Query) Descriptor() ([]byte, []int) {
 
 // Redirect names the scheduler of the sender's site.
 type Redirect struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty from a scheduler to a member that a split has put into another group.
-	Scheduler     string `protobuf:"bytes,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scheduler     string                 `protobuf:"bytes,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,10 +1286,8 @@ type SiteUpdate struct {
 	HasSpareCapacity bool `protobuf:"varint,12,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
 	// The sender has imported these through the receiver's site, which should import them from the sender.
 	BypassedContents []uint64 `protobuf:"fixed64,13,rep,packed,name=bypassed_contents,json=bypassedContents,proto3" json:"bypassed_contents,omitempty"`
-	// Members of the sender whose ports have just become far too slow. The receiver reassigns their leases and offers.
-	OverloadedSources []string `protobuf:"bytes,20,rep,name=overloaded_sources,json=overloadedSources,proto3" json:"overloaded_sources,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
@@ -1398,13 +1386,6 @@ func (x *SiteUpdate) GetHasSpareCapacity() bool {
 func (x *SiteUpdate) GetBypassedContents() []uint64 {
 	if x != nil {
 		return x.BypassedContents
-	}
-	return nil
-}
-
-func (x *SiteUpdate) GetOverloadedSources() []string {
-	if x != nil {
-		return x.OverloadedSources
 	}
 	return nil
 }
@@ -1510,7 +1491,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\fsource_sites\x18\r \x03(\tR\vsourceSites\x12*\n" +
 	"\x11is_seed_exhausted\x18\x0e \x01(\bR\x0fisSeedExhausted\x12)\n" +
 	"\x10deferred_stripes\x18\x0f \x01(\rR\x0fdeferredStripes\x12*\n" +
-	"\x11entry_stall_count\x18\x10 \x01(\rR\x0fentryStallCountJ\x04\b\v\x10\f\"\xaa\x04\n" +
+	"\x11entry_stall_count\x18\x10 \x01(\rR\x0fentryStallCountJ\x04\b\v\x10\f\"\x82\x04\n" +
 	"\x06Report\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x124\n" +
 	"\aresults\x18\x02 \x03(\v2\x1a.rackswarm.swarm.v1.ResultR\aresults\x121\n" +
@@ -1525,8 +1506,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x10starved_contents\x18\t \x03(\x06R\x0fstarvedContents\x12,\n" +
 	"\x04caps\x18\n" +
 	" \x01(\v2\x18.rackswarm.swarm.v1.CapsR\x04caps\x12C\n" +
-	"\x0fpermit_requests\x18\v \x03(\v2\x1a.rackswarm.swarm.v1.PermitR\x0epermitRequests\x12&\n" +
-	"\x0fsite_rack_count\x18\x0f \x01(\rR\rsiteRackCount\"\x90\x02\n" +
+	"\x0fpermit_requests\x18\v \x03(\v2\x1a.rackswarm.swarm.v1.PermitR\x0epermitRequests\"\x90\x02\n" +
 	"\x04Caps\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1569,7 +1549,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\x1acompeting_bytes_per_second\x18\x0e \x01(\x04R\x17competingBytesPerSecond\"\a\n" +
 	"\x05Query\"(\n" +
 	"\bRedirect\x12\x1c\n" +
-	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xee\x03\n" +
+	"\tscheduler\x18\x01 \x01(\tR\tscheduler\"\xbf\x03\n" +
 	"\n" +
 	"SiteUpdate\x12,\n" +
 	"\x04have\x18\x01 \x01(\v2\x18.rackswarm.swarm.v1.HaveR\x04have\x12%\n" +
@@ -1582,8 +1562,7 @@ const file_internal_core_swarm_swarmpb_swarm_proto_rawDesc = "" +
 	"\timporters\x18\a \x03(\tR\timporters\x124\n" +
 	"\apermits\x18\b \x03(\v2\x1a.rackswarm.swarm.v1.PermitR\apermits\x12,\n" +
 	"\x12has_spare_capacity\x18\f \x01(\bR\x10hasSpareCapacity\x12+\n" +
-	"\x11bypassed_contents\x18\r \x03(\x06R\x10bypassedContents\x12-\n" +
-	"\x12overloaded_sources\x18\x14 \x03(\tR\x11overloadedSources\"j\n" +
+	"\x11bypassed_contents\x18\r \x03(\x06R\x10bypassedContents\"j\n" +
 	"\x05Offer\x12/\n" +
 	"\x05lease\x18\x01 \x01(\v2\x19.rackswarm.swarm.v1.LeaseR\x05lease\x12*\n" +
 	"\x11has_closer_holder\x18\x03 \x01(\bR\x0fhasCloserHolderJ\x04\b\x02\x10\x03*s\n" +

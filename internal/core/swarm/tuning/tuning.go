@@ -23,10 +23,6 @@ type Parameters struct {
 	PathGain float64
 	// CatchUpGain multiplies the ingress window of a rack that is behind the others of its site.
 	CatchUpGain float64
-	// MaxLagBudgetBytes bounds the queue budget that a rack gets for lagging. It equals the minimum windows of about 20 connections with jumbo frames.
-	MaxLagBudgetBytes float64
-	// MaxLagQuotaReduction is the largest share of its export quota that a lagging rack withholds.
-	MaxLagQuotaReduction float64
 	// SharedQuotaShare is the share of a rack's export quota that receivers with other sources may fill.
 	SharedQuotaShare float64
 	// GroupBudgetGain is the weight in the queue budget of an import from another group of the site, for which many racks wait.
@@ -78,8 +74,6 @@ type Parameters struct {
 	ProgressTimeout time.Duration
 	// LateFactor times the typical latency is the age at which a transfer is late.
 	LateFactor float64
-	// OverdueFactor times its target latency is the age at which a transfer makes the scheduler check its ports for overload.
-	OverdueFactor float64
 	// InitialLatency stands in for the typical latency until a transfer completes.
 	InitialLatency time.Duration
 	// DuplicateDelayShare is the share of a rack's remaining download time for which it
@@ -160,9 +154,6 @@ func GetDefaults() *Parameters {
 		RateTimeConstant: 300 * time.Millisecond,
 		PeakTimeConstant: 2 * time.Second,
 
-		MaxLagBudgetBytes:    384 << 10,
-		MaxLagQuotaReduction: 0.7,
-
 		LookaheadWordCount:        32,
 		MinUnreplicatedPieceCount: 4,
 		ImportShare:               1,
@@ -182,7 +173,6 @@ func GetDefaults() *Parameters {
 
 		ProgressTimeout:     2 * time.Second,
 		LateFactor:          4,
-		OverdueFactor:       1.5,
 		InitialLatency:      2 * time.Second,
 		DuplicateDelayShare: 0.25,
 		MaxDuplicateDelay:   10 * time.Second,

@@ -39,12 +39,8 @@ type Hello struct {
 	AcceptsDetachedPayloads bool `protobuf:"varint,6,opt,name=accepts_detached_payloads,json=acceptsDetachedPayloads,proto3" json:"accepts_detached_payloads,omitempty"`
 	// True if the dialler decodes the fast variants of the encodings, and marks them with the highest bit.
 	AcceptsFastEncodings bool `protobuf:"varint,7,opt,name=accepts_fast_encodings,json=acceptsFastEncodings,proto3" json:"accepts_fast_encodings,omitempty"`
-	// True if the dialler reads raw pieces outside TLS without an authentication tag.
-	AcceptsCtrPayloads bool `protobuf:"varint,8,opt,name=accepts_ctr_payloads,json=acceptsCtrPayloads,proto3" json:"accepts_ctr_payloads,omitempty"`
-	// True if the dialler confirms, on request, that it has read a payload.
-	SendsReceipts bool `protobuf:"varint,9,opt,name=sends_receipts,json=sendsReceipts,proto3" json:"sends_receipts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -126,20 +122,6 @@ func (x *Hello) GetAcceptsFastEncodings() bool {
 	return false
 }
 
-func (x *Hello) GetAcceptsCtrPayloads() bool {
-	if x != nil {
-		return x.AcceptsCtrPayloads
-	}
-	return false
-}
-
-func (x *Hello) GetSendsReceipts() bool {
-	if x != nil {
-		return x.SendsReceipts
-	}
-	return false
-}
-
 // HelloReply is the first message that the acceptor sends on a control connection.
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +173,7 @@ var File_internal_service_exchange_exchangepb_hello_proto protoreflect.FileDescr
 
 const file_internal_service_exchange_exchangepb_hello_proto_rawDesc = "" +
 	"\n" +
-	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"\xe1\x02\n" +
+	"0internal/service/exchange/exchangepb/hello.proto\x12\x15rackswarm.exchange.v1\"\x88\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x1c\n" +
@@ -199,9 +181,7 @@ const file_internal_service_exchange_exchangepb_hello_proto_rawDesc = "" +
 	"\x06stripe\x18\x04 \x01(\rR\x06stripe\x12%\n" +
 	"\x0esender_address\x18\x05 \x01(\tR\rsenderAddress\x12:\n" +
 	"\x19accepts_detached_payloads\x18\x06 \x01(\bR\x17acceptsDetachedPayloads\x124\n" +
-	"\x16accepts_fast_encodings\x18\a \x01(\bR\x14acceptsFastEncodings\x120\n" +
-	"\x14accepts_ctr_payloads\x18\b \x01(\bR\x12acceptsCtrPayloads\x12%\n" +
-	"\x0esends_receipts\x18\t \x01(\bR\rsendsReceipts\"7\n" +
+	"\x16accepts_fast_encodings\x18\a \x01(\bR\x14acceptsFastEncodings\"7\n" +
 	"\n" +
 	"HelloReply\x12)\n" +
 	"\x10is_bidirectional\x18\x01 \x01(\bR\x0fisBidirectionalB0Z.rackswarm/internal/service/exchange/exchangepbb\x06proto3"

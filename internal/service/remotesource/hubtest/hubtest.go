@@ -27,6 +27,7 @@ const (
 	Token      = "hub-secret"
 
 	minLFSSize = 1000
+	pageSize   = 2
 )
 
 // Hub is an API server, which redirects the requests for LFS files to a content server.
@@ -35,8 +36,6 @@ type Hub struct {
 	Endpoint string
 	// SignatureVersion is in the query of each redirect. A change expires the earlier ones.
 	SignatureVersion atomic.Int64
-	// PageSize is the number of entries in a page of the listing. It may be changed before the first request.
-	PageSize int
 
 	directory, contentEndpoint string
 	entries                    []entry
@@ -53,7 +52,7 @@ type entry struct {
 // StartHub computes the digests of directory, so a later write corrupts a file. wrapHandler, if set, wraps both servers.
 func StartHub(tb testing.TB, directory string, wrapHandler func(http.Handler) http.Handler) *Hub {
 	tb.Helper()
-	hub, api := &Hub{PageSize: 2, directory: directory, entries: listEntries(tb, os.DirFS(directory))}, http.NewServeMux()
+	hub, api := &Hub{directory: directory, entries: listEntries(tb, os.DirFS(directory))}, http.NewServeMux()
 	api.Handle("GET /api/models/{owner}/{name}/revision/{revision}", checkAccess(hub.serveRevision))
 	api.Handle("GET /api/models/{owner}/{name}/tree/{revision}", checkAccess(hub.serveTree))
 	api.Handle("GET /acme/{name}/resolve/{revision}/{path...}", checkAccess(hub.resolveFile))
@@ -124,7 +123,7 @@ func (h *Hub) serveRevision(writer http.ResponseWriter, _ *http.Request) {
 
 func (h *Hub) serveTree(writer http.ResponseWriter, request *http.Request) {
 	start, _ := strconv.Atoi(request.FormValue("cursor")) // The first page has none.
-	end := min(start+h.PageSize, len(h.entries))
+	end := min(start+pageSize, len(h.entries))
 	if end < len(h.entries) {
 		writer.Header().Set("Link", fmt.Sprintf(`<http://%s%s?recursive=true&cursor=%d>; rel="next"`, request.Host, request.URL.EscapedPath(), end))
 	}

@@ -615,14 +615,12 @@ func (x *Open) GetAllowsEviction() bool {
 	return false
 }
 
-// AddHashes supplies hash segments of the draft.
+// AddHashes supplies the draft's next hash segments.
 type AddHashes struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Segments [][]byte               `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	// The ascending index of each segment. If it is empty, and without accepts_unordered_segments, they are the draft's next ones.
-	SegmentIndexes []uint32 `protobuf:"varint,2,rep,packed,name=segment_indexes,json=segmentIndexes,proto3" json:"segment_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Segments      [][]byte               `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddHashes) Reset() {
@@ -658,13 +656,6 @@ func (*AddHashes) Descriptor() ([]byte, []int) {
 func (x *AddHashes) GetSegments() [][]byte {
 	if x != nil {
 		return x.Segments
-	}
-	return nil
-}
-
-func (x *AddHashes) GetSegmentIndexes() []uint32 {
-	if x != nil {
-		return x.SegmentIndexes
 	}
 	return nil
 }
@@ -995,8 +986,6 @@ type Response struct {
 	UploadId uint64 `protobuf:"varint,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// For Open: the origin knows Join.detaches_pieces.
 	AcceptsDetachedPieces bool `protobuf:"varint,13,opt,name=accepts_detached_pieces,json=acceptsDetachedPieces,proto3" json:"accepts_detached_pieces,omitempty"`
-	// For Open: a segment and its pieces may precede earlier segments.
-	AcceptsUnorderedSegments bool `protobuf:"varint,31,opt,name=accepts_unordered_segments,json=acceptsUnorderedSegments,proto3" json:"accepts_unordered_segments,omitempty"`
 	// For AddHashes: the pieces of the segments that the origin lacks.
 	MissingPieces []uint32 `protobuf:"varint,8,rep,packed,name=missing_pieces,json=missingPieces,proto3" json:"missing_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1113,13 +1102,6 @@ func (x *Response) GetUploadId() uint64 {
 func (x *Response) GetAcceptsDetachedPieces() bool {
 	if x != nil {
 		return x.AcceptsDetachedPieces
-	}
-	return false
-}
-
-func (x *Response) GetAcceptsUnorderedSegments() bool {
-	if x != nil {
-		return x.AcceptsUnorderedSegments
 	}
 	return false
 }
@@ -1287,10 +1269,9 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"baseDigest\x12!\n" +
 	"\fskips_rehash\x18\x04 \x01(\bR\vskipsRehash\x12-\n" +
 	"\x12replicated_digests\x18\x05 \x03(\fR\x11replicatedDigests\x12'\n" +
-	"\x0fallows_eviction\x18\x06 \x01(\bR\x0eallowsEviction\"P\n" +
+	"\x0fallows_eviction\x18\x06 \x01(\bR\x0eallowsEviction\"'\n" +
 	"\tAddHashes\x12\x1a\n" +
-	"\bsegments\x18\x01 \x03(\fR\bsegments\x12'\n" +
-	"\x0fsegment_indexes\x18\x02 \x03(\rR\x0esegmentIndexes\"R\n" +
+	"\bsegments\x18\x01 \x03(\fR\bsegments\"R\n" +
 	"\fSetDeltaBase\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x19\n" +
 	"\bmap_size\x18\x02 \x01(\rR\amapSize\"L\n" +
@@ -1306,7 +1287,7 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x05Flush\"\b\n" +
 	"\x06Finish\"'\n" +
 	"\tAddRecord\x12\x1a\n" +
-	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xec\x04\n" +
+	"\benvelope\x18\x01 \x01(\fR\benvelope\"\xae\x04\n" +
 	"\bResponse\x12!\n" +
 	"\fis_heartbeat\x18\x01 \x01(\bR\visHeartbeat\x12!\n" +
 	"\fneeds_hashes\x18\n" +
@@ -1320,8 +1301,7 @@ const file_internal_service_upload_uploadpb_upload_proto_rawDesc = "" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12&\n" +
 	"\fcontent_hash\x18\f \x01(\x06H\x00R\vcontentHash\x88\x01\x01\x12\x1b\n" +
 	"\tupload_id\x18\a \x01(\x04R\buploadId\x126\n" +
-	"\x17accepts_detached_pieces\x18\r \x01(\bR\x15acceptsDetachedPieces\x12<\n" +
-	"\x1aaccepts_unordered_segments\x18\x1f \x01(\bR\x18acceptsUnorderedSegments\x12%\n" +
+	"\x17accepts_detached_pieces\x18\r \x01(\bR\x15acceptsDetachedPieces\x12%\n" +
 	"\x0emissing_pieces\x18\b \x03(\rR\rmissingPiecesB\x0f\n" +
 	"\r_content_hashJ\x04\b\v\x10\f\"F\n" +
 	"\aFailure\x12\x18\n" +
