@@ -155,6 +155,9 @@ class Peer:
             (self.data_directory / f"loaded-{self.release_name}").touch()
             self.next_reconnect_time = 0.0
         elif isinstance(alert, libtorrent.torrent_finished_alert) and not self.seed_directory:
+            # A piece can pass its hash check from memory, before its write has finished.
+            self.handle.flush_cache()
+        elif isinstance(alert, libtorrent.cache_flushed_alert):
             self.activate_release()
 
     def connect_neighbors(self) -> None:
