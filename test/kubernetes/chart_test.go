@@ -147,3 +147,16 @@ func TestChartRendersOnlyAgentsForExternalTrackers(t *testing.T) {
 	require.Contains(t, manifests, `"--tracker=a.example:7070,b.example:7070"`)
 	require.NotRegexp(t, "kind: (StatefulSet|Service)\n", manifests)
 }
+
+func TestOutputOfAContainerDoesNotDependOnBuildah(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	requirePrograms(t, "buildah", "busybox", "ip", "nft", "nsenter", "unshare")
+	r := newPodRunner(newCluster(t))
+	process := r.startInSandbox(*r.operator, []string{"--user=0"}, []string{"sh", "-c", "echo $(readlink /proc/$$/fd/2) >&2; exec sleep 1000"})
+	process.WaitForStderr("]\n")
+	expected, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/2", process.GetPID()))
+	require.NoError(t, err)
+	require.Equal(t, expected+"\n", process.ReadStderr(), "the container writes to the test's own pipe")
+}

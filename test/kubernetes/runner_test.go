@@ -98,11 +98,13 @@ func (r *podRunner) runIPCommands(target *sandbox, commands ...string) {
 }
 
 // startInSandbox adds a PID namespace, so that killing the returned process ends all its descendants.
+// buildah can exit before it has relayed the last output of command, so command writes to inherited descriptors instead.
 func (r *podRunner) startInSandbox(target sandbox, options, command []string) *e2e.Process {
 	return r.startProgram(slices.Concat(
+		[]string{"sh", "-c", `exec "$@" 8>&1 9>&2`, "sh"},
 		[]string{"nsenter", "--net", "--target", target.namespacePID, "unshare", "--pid", "--kill-child", "--mount-proc"},
 		r.formatBuildahCommand("run", "--isolation=chroot", "--no-hosts", "--volume", r.getPath("hosts")+":/etc/hosts:ro"),
-		options, []string{"--", target.name}, command)...)
+		options, []string{"--", target.name, "sh", "-c", `exec "$@" >&8 2>&9 8>&- 9>&-`, "sh"}, command)...)
 }
 
 // runOperator runs rackswarm in the directory operator, which no pod mounts.
