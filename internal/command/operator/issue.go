@@ -84,8 +84,12 @@ func (o *Operator) extendHistory(ctx context.Context, options trackerclient.Head
 			return nil, err
 		}
 		if !head.HasGroup() {
-			if err := o.formGroup(ctx, deadline); err != nil {
+			isFormed, err := o.runFormation(ctx, deadline, formation{})
+			if err != nil {
 				return nil, fmt.Errorf("%w: cannot form the tracker group: %w", ErrUnchanged, err)
+			}
+			if isFormed { // A majority has just answered.
+				deadline = time.Now().Add(commandTimeout)
 			}
 			options.NeedsGroup = true
 			continue

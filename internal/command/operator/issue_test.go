@@ -50,6 +50,48 @@ func TestLateConflictDoesNotExtendTheCommandTimeout(t *testing.T) {
 		}
 		return &trackerpb.SubmitResponse{NewestEnvelope: competitor.Envelope}, nil
 	}))
+	_, err := connectToMockTracker(t, fleet, routes).reserveOrder(t.Context(), "v1")
+	require.ErrorIs(t, err, ErrUnchanged)
+	require.Less(t, time.Since(startedAt), maxFailureTime)
+}
+
+// Slow disks can take most of commandTimeout to store a new group, and then need more to elect its leader.
+func TestFormationDoesNotConsumeTheCommandTimeout(t *testing.T) {
+	t.Parallel()
+	const formationDelay, electionDelay = commandTimeout / 2, commandTimeout / 2
+	fleet := credentialstest.NewFleet(t)
+	position, err := record.ComputeNextPosition(fleet.Operator, record.Position{})
+	require.NoError(t, err)
+	parent, err := record.Sign(fleet.Operator, record.State{Position: position, Action: record.ActionLimit})
+	require.NoError(t, err)
+
+	var formed atomic.Pointer[trackerpb.Head]
+	startedAt, routes := time.Now(), http.NewServeMux()
+	noMajority := transport.NewStatusError(http.StatusServiceUnavailable, "no majority")
+	routes.Handle("POST "+trackerpb.PathDiscovery, transport.NewHandler(1<<20, func(context.Context, *trackerpb.Empty) (*trackerpb.Discovery, error) {
+		return &trackerpb.Discovery{ProcessId: 1, Head: &trackerpb.Head{Envelope: parent.Envelope}}, nil
+	}))
+	routes.Handle("POST "+trackerpb.PathHead, transport.NewHandler(1<<20, func(context.Context, *trackerpb.HeadRequest) (*trackerpb.Head, error) {
+		if formed.Load() == nil {
+			return &trackerpb.Head{Envelope: parent.Envelope}, nil
+		} else if time.Since(startedAt) < formationDelay+electionDelay+time.Second {
+			return nil, noMajority
+		}
+		return formed.Load(), nil
+	}))
+	routes.Handle("POST "+trackerpb.PathSubmit, transport.NewHandler(1<<20, func(_ context.Context, request *trackerpb.SubmitRequest) (*trackerpb.SubmitResponse, error) {
+		if time.Since(startedAt) < formationDelay {
+			return nil, noMajority
+		}
+		formed.CompareAndSwap(nil, &trackerpb.Head{Envelope: request.GetEnvelope()})
+		return &trackerpb.SubmitResponse{IsCommitted: true}, nil
+	}))
+	_, err = connectToMockTracker(t, fleet, routes).issueRecord(t.Context(), keepState)
+	require.NoError(t, err)
+}
+
+func connectToMockTracker(t *testing.T, fleet *credentialstest.Fleet, routes *http.ServeMux) *Operator {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := transport.NewServer(fleet.Node, slog.New(slog.DiscardHandler))
@@ -60,8 +102,6 @@ func TestLateConflictDoesNotExtendTheCommandTimeout(t *testing.T) {
 
 	operator, err := New(Config{Credentials: fleet.Operator, Trackers: []string{listener.Addr().String()}, Progress: io.Discard})
 	require.NoError(t, err)
-	defer operator.Close()
-	_, err = operator.reserveOrder(t.Context(), "v1")
-	require.ErrorIs(t, err, ErrUnchanged)
-	require.Less(t, time.Since(startedAt), maxFailureTime)
+	t.Cleanup(func() { operator.Close() })
+	return operator
 }
