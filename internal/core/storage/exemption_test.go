@@ -29,13 +29,7 @@ func TestExemptionOfACloneEndsWhenTheActiveFileIsReplaced(t *testing.T) {
 			}
 			_, err := fix.store.Activate(record.DefaultChannel, fix.Release)
 			require.ErrorIs(t, err, ErrNotSealed)
-			// A suspect read of the active release, during the repair, ends the exemption of the other file too.
-			fix.complete()
-			if _, err = fix.store.Activate(record.DefaultChannel, fix.Release); err != nil {
-				require.ErrorIs(t, err, ErrNotSealed)
-				fix.activate()
-			}
-			requireCurrent(t, fix.store.directory, fix.fixture)
+			fix.activate()
 			result, err := VerifyActive(t.Context(), fix.store.directory, record.DefaultChannel)
 			require.NoError(t, err)
 			require.Empty(t, result.Problems)
@@ -73,4 +67,20 @@ func TestBadSectorInASharedFileRequiresAReloadOfTheActiveRelease(t *testing.T) {
 		reporter.reportDamagedExtent(0, &os.PathError{Op: "read", Path: reporter.getPath("a.bin"), Err: syscall.EIO})
 		require.Positive(t, active.GetOldDamageCount())
 	}
+}
+
+// The rechecker of the active release may still be running when another release has repaired the piece.
+func TestPendingRecheckEndsOnlyTheExemptionOfItsFile(t *testing.T) {
+	active, fix := stageLinkedFix(t)
+	active.mutex.Lock()
+	active.suspectPieces[0]++ // Without a notification, the recheck of this piece of a.bin stays pending.
+	active.mutex.Unlock()
+	_, err := fix.store.Activate(record.DefaultChannel, fix.Release)
+	require.ErrorIs(t, err, ErrNotSealed)
+	fix.complete()
+	fix.mutex.Lock()
+	areExempted := []bool{fix.files[0].exemption.isGranted(), fix.files[1].exemption.isGranted()}
+	fix.mutex.Unlock()
+	require.Equal(t, []bool{false, true}, areExempted)
+	fix.activate()
 }

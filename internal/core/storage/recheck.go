@@ -97,6 +97,20 @@ func (r *Release) queueRecheck(piece int) {
 	}
 }
 
+// hasSuspectPiece reports whether a piece of file awaits a recheck.
+func (r *Release) hasSuspectPiece(file int) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for piece := range r.suspectPieces {
+		for index := range r.listPieceExtents(piece) {
+			if r.getExtentFile(index) == file {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (r *Release) runRechecker() {
 	for r.recheckSignal.Wait(r.ctx) {
 		if r.recheckSuspectPieces() != nil && wakeup.Sleep(r.ctx, minRetryDelay) {

@@ -31,7 +31,8 @@ func (r *Release) RequireRehash(since time.Time) {
 		return
 	}
 	if r.rehashTime, r.minVerifiedAt = since, 0; !since.IsZero() {
-		r.minVerifiedAt = max(1, r.store.seals.getReading()-int64(max(0, time.Since(since))))
+		elapsed := max(0, time.Since(since)) // It precedes the reading, so that a delay between both cannot admit an earlier verification.
+		r.minVerifiedAt = max(1, r.store.seals.getReading()-int64(elapsed))
 	}
 	if r.cancelSealPass != nil {
 		r.cancelSealPass()

@@ -87,7 +87,7 @@ func (r *Release) listActiveIndexes(minVerifiedAt int64) (indexes []*activeIndex
 	return indexes
 }
 
-// getUnsuspectedRelease returns nil unless the release is open and none of its reads awaits a retry. Such a read voids no seal yet.
+// getUnsuspectedRelease returns nil unless the release is open and none of its failed reads awaits a retry. Such a read voids no seal yet.
 func (s *Store) getUnsuspectedRelease(id manifest.Digest) *Release {
 	r := s.getOpenRelease(id)
 	if r == nil {
@@ -95,7 +95,7 @@ func (s *Store) getUnsuspectedRelease(id manifest.Digest) *Release {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.suspectPieces) > 0 || r.readFault != nil {
+	if r.readFault != nil {
 		return nil
 	}
 	return r
@@ -103,7 +103,7 @@ func (s *Store) getUnsuspectedRelease(id manifest.Digest) *Release {
 
 // findTrustedSeal returns the seal of a file for which there is no evidence of a change or of damage.
 func (r *Release) findTrustedSeal(file int) (s seal, isTrusted bool) {
-	if probeWriters(r.getFilePath(file)) != nil {
+	if r.hasSuspectPiece(file) || probeWriters(r.getFilePath(file)) != nil {
 		return s, false
 	}
 	s, _, isIntact := r.findSeal(file)
