@@ -36,7 +36,7 @@ type Base struct {
 	Manifest *manifest.Manifest
 	// HeldPieces has the pieces that the node held when it opened the base. Nil means all.
 	HeldPieces *bitset.BitSet
-	// ReadPiece returns a verified piece, in buffer if its capacity suffices.
+	// ReadPiece returns the verified piece that Manifest has at index, in buffer if its capacity suffices.
 	ReadPiece func(index int, buffer []byte) ([]byte, error)
 	// ReadRange fills data with unverified bytes of a file.
 	ReadRange func(fileIndex int, offset int64, data []byte) error
@@ -278,6 +278,9 @@ func (c *RangeCoder) readVerifiedRange(w *workspace, matched deltamap.Range, dat
 			}
 			if err != nil {
 				return 0, err
+			}
+			if expectedSize := c.base.Manifest.Pieces[index].Size; len(piece) != expectedSize {
+				return 0, fmt.Errorf("base piece %d has %d bytes, expected %d", index, len(piece), expectedSize)
 			}
 		}
 		size += copy(data[size:], piece[pieceOffset:])

@@ -176,3 +176,11 @@ func TestListFirstExtentsOfRepeatedPiece(t *testing.T) {
 	}
 	require.Equal(t, []Extent{{0, 0}, {0, 10}, {1, 3}}, ListFirstExtents(release))
 }
+
+func TestBasePieceOfAnotherSizeIsAnError(t *testing.T) {
+	release := newTestRelease(t, map[string][]byte{"model.safetensors": synthetic.GenerateWeights(synthetic.KindFP16, 64<<10, 1)}, 4<<10)
+	coder := release.buildCoder(t, release)
+	coder.base.ReadPiece = func(int, []byte) ([]byte, error) { return []byte{1}, nil }
+	_, _, err := coder.EncodePiece(len(release.pieces)-1, effort.Smallest, nil, release.pieces[len(release.pieces)-1])
+	require.ErrorContains(t, err, "has 1 bytes")
+}

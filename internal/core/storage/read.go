@@ -44,6 +44,22 @@ func (r *Release) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, e
 	return manifest.VerifiedPiece{}, ErrClosed
 }
 
+// readExtent is ReadPiece for a caller with another layout of the release, since a draft and its manifest
+// number the extents alike, but not the pieces. It fails unless the piece has expectedHash.
+func (r *Release) readExtent(index int, expectedHash manifest.Digest, buffer []byte) (manifest.VerifiedPiece, error) {
+	if index >= r.getExtentCount() {
+		return manifest.VerifiedPiece{}, fmt.Errorf("read extent %d: the release has %d extents", index, r.getExtentCount())
+	}
+	r.mutex.Lock()
+	pieceIndex := r.getExtentPiece(index)
+	r.mutex.Unlock()
+	piece, err := r.ReadPiece(pieceIndex, buffer)
+	if err == nil && piece.GetHash() != expectedHash {
+		return manifest.VerifiedPiece{}, fmt.Errorf("read extent %d: its hash is %s, expected %s", index, piece.GetHash(), expectedHash)
+	}
+	return piece, err
+}
+
 // extentCheck is the result of hashing an extent as it is on the disk.
 type extentCheck struct {
 	index int

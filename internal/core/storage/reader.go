@@ -82,16 +82,13 @@ func (reader *Reader) ReadRange(file int, offset int64, data []byte) error {
 	return reader.store.handles.readFile(reader.layout.getFilePath(file), data, offset)
 }
 
-// ReadPiece is Release.ReadPiece. If the release is open, it learns of any damage.
+// ReadPiece is Release.ReadPiece, except that the result may have the index of another numbering.
+// If the release is open, it learns of any damage.
 func (reader *Reader) ReadPiece(index int, buffer []byte) (manifest.VerifiedPiece, error) {
 	index = reader.getLayoutPiece(index)
 	first := reader.layout.getFirstExtent(index)
 	if r := reader.store.getOpenRelease(reader.layout.id); r != nil {
-		openIndex := index
-		if r.draft != nil {
-			openIndex = first
-		}
-		if piece, err := r.ReadPiece(openIndex, buffer); !errors.Is(err, ErrClosed) {
+		if piece, err := r.readExtent(first, reader.layout.getExtentHash(first), buffer); !errors.Is(err, ErrClosed) {
 			return piece, err
 		}
 	}
