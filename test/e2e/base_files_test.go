@@ -37,7 +37,7 @@ func TestDryRunCountsAReleaseWithALargeManifest(t *testing.T) {
 
 func TestDryRunCountsTheCopiesOfUnchangedFiles(t *testing.T) {
 	t.Parallel()
-	fleet := StartFleet(t, 1)
+	fleet := StartFleet(t, 1, "--sharing-threshold", "512MiB")
 	restartOnSmallDisk(t, fleet.Agents[0], 2*largeSize)
 	fleet.MustRun("publish", WriteRelease(t, 1, largeSize), "--name", "v1", "--wait")
 	args := []string{"publish", WriteFiles(t, map[string][]byte{"fix": []byte("fix")}), "--name", "v2", "--base", "v1", "--dry-run"}

@@ -167,7 +167,7 @@ func (m *lifecycleModel) checkCurrent(agent *Node, channel *modelChannel) {
 	for name := range channel.active.files {
 		var status unix.Stat_t
 		require.NoError(m.t, unix.Stat(filepath.Join(current, name), &status))
-		require.True(m.t, status.Nlink == 1 || m.mayHaveLinks, "%s of %s has %d links", name, agent.Name, status.Nlink)
+		require.EqualValues(m.t, 1, status.Nlink, "links to %s of %s", name, agent.Name)
 	}
 }
 

@@ -53,7 +53,6 @@ type lifecycleModel struct {
 	random       *rand.Rand
 	channels     []*modelChannel
 	releaseCount int
-	mayHaveLinks bool
 	// reportedBytes and receivedBytes are sums over all servers and the steps with stepLimits.isReported.
 	reportedBytes, receivedBytes int64
 	// allowedBytes and totalReceivedBytes also cover the disturbed publications, except for a server that they restart.
@@ -159,7 +158,7 @@ func (m *lifecycleModel) publishRelease(channel *modelChannel) stepLimits {
 		args = append(args, "--stage")
 	}
 	if m.random.IntN(8) == 0 {
-		args, m.mayHaveLinks = append(args, "--skip-rehash"), true
+		args = append(args, "--skip-rehash")
 	}
 	m.t.Logf("publish %v with %d changed shards; disturbance: %s", args, changedCount, disturbance)
 	args = append([]string{"publish", WriteFiles(m.t, files), "--wait", "--json"}, args...)

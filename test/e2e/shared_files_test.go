@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
@@ -75,4 +78,33 @@ func TestRottedSharedDataCountsAsACopyOnlyAfterItsRepair(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAgentWithoutASharingThresholdSeparatesLinkedReleases(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1, "--sharing-threshold", "1MiB")
+	agent, model := fleet.Agents[0], GenerateBytes(1, largeSize)
+	first := WriteFiles(t, map[string][]byte{"model.bin": model})
+	fleet.MustRun("publish", first, "--name", "v1", "--wait")
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"config.json": {1}}), "--name", "v2", "--base", "v1", "--wait")
+	path := filepath.Join(agent.DataDirectory, "current", "model.bin")
+	hasOneLink := func() bool {
+		var status unix.Stat_t
+		require.NoError(t, unix.Stat(path, &status))
+		return status.Nlink == 1
+	}
+	if hasOneLink() {
+		t.Skip("the file system has clones instead of hard links")
+	}
+	agent.Stop()
+	flagIndex := slices.Index(agent.Args, "--sharing-threshold")
+	agent.Args = slices.Delete(agent.Args, flagIndex, flagIndex+2)
+	agent.Start()
+	WaitUntil(t, "the active file has one link", hasOneLink)
+
+	fleet.Origins[0].Stop()
+	require.NoError(t, os.Chmod(path, 0o644))
+	require.NoError(t, os.Truncate(path, 0))
+	fleet.MustRun("rollback", "v1", "--wait")
+	agent.RequireActive(first)
 }

@@ -133,7 +133,7 @@ func TestReleasesDirectoryMayLinkToALargerDisk(t *testing.T) {
 func TestRestartedAgentReadsNoUnchangedFileIfRehashIsSkipped(t *testing.T) {
 	t.Parallel()
 	const modelBytes = 4 * largeSize
-	fleet := StartFleet(t, 1)
+	fleet := StartFleet(t, 1, "--sharing-threshold", "512MiB")
 	agent, files := fleet.Agents[0], map[string][]byte{"model.bin": GenerateBytes(1, modelBytes), "config.json": []byte("1")}
 	fleet.MustRun("publish", WriteFiles(t, files), "--name", "v1", "--wait")
 	agent.Kill()

@@ -32,7 +32,7 @@ type agentCommand struct {
 	MaxReloadPercent int       `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
 	MaxHookFailures  int       `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one, at least two, that halt it everywhere; 0 never halts."`
 
-	SharingThreshold byteSize `default:"512MiB" help:"Amount of unchanged data from which a release shares it with the active one, and only the rest is reread before a switch; 0 copies and rereads every release." placeholder:"SIZE"`
+	SharingThreshold byteSize `default:"0" help:"Amount of unchanged data from which a release shares it with the active one, and only the rest is reread before a switch. Damage to shared data reaches the rollback release. 0 shares no file, and rereads every release." placeholder:"SIZE"`
 
 	RevertOnHookFailure bool `help:"If a hook fails, switch back to the fallback release, normally the last whose hook succeeded, and run the hook for it. The server still counts as failed."`
 

@@ -53,7 +53,7 @@ type Entry struct {
 	IgnoresDeadline bool
 	// HeadroomBytes must remain obtainable after the release's own request, for an earlier release that cannot reserve them yet.
 	HeadroomBytes int64
-	// AllowsHardLinks lets the release share inodes with others instead of taking space for copies.
+	// AllowsHardLinks lets the release share inodes with others below an enabled SharingThreshold.
 	AllowsHardLinks bool
 }
 

@@ -16,8 +16,13 @@ const MaxVerificationAge = 24 * time.Hour
 // instead of copying and rereading them. Zero disables sharing. See journal/shared-files.md.
 type SharingThreshold int64
 
+// IsEnabled reports whether any release may share data.
+func (t SharingThreshold) IsEnabled() bool { return t > 0 }
+
 // AllowsSharing reports whether sizeBytes has reached t.
-func (t SharingThreshold) AllowsSharing(sizeBytes int64) bool { return t > 0 && sizeBytes >= int64(t) }
+func (t SharingThreshold) AllowsSharing(sizeBytes int64) bool {
+	return t.IsEnabled() && sizeBytes >= int64(t)
+}
 
 // FindLinkableFiles returns, by file index, whether the file may have several hard links. The ONNX loader
 // refuses such a file as external data, which can be any file in or below the directory of a graph.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// unreachedThreshold enables sharing, but only for the releases whose policy entries allow hard links.
+const unreachedThreshold = math.MaxInt64
+
 func allowHardLinks(store *Store, id manifest.Digest) {
 	store.SetPolicy(retention.Policy{Entries: []retention.Entry{{ID: id, Class: retention.ClassPinned, AllowsHardLinks: true}}})
 }
@@ -20,7 +24,7 @@ func allowHardLinks(store *Store, id manifest.Digest) {
 func TestAllowedHardLinksSpareONNXModels(t *testing.T) {
 	weights := generateBytes(1, 20*testPieceSize)
 	for graphNames, expectedLinkCount := range map[[2]string]uint64{{"a.pt", "b.pt"}: 2, {"a.onnx", "b.pt"}: 1, {"a.pt", "b.ONNX"}: 1} {
-		store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
+		store := openStore(t, t.TempDir(), Options{SharingThreshold: unreachedThreshold, intercept: refuseClones})
 		active := installRelease(t, store, newFixture(content{graphNames[0]: {1}, "weights": weights}))
 		fix := newFixture(content{graphNames[1]: {2}, "weights": weights})
 		allowHardLinks(store, fix.digest)
@@ -32,7 +36,7 @@ func TestAllowedHardLinksSpareONNXModels(t *testing.T) {
 
 func TestDraftLinksOnlyTheFilesThatTurnOutUnchanged(t *testing.T) {
 	unchanged, changed := generateBytes(1, 5*testPieceSize), generateBytes(2, 5*testPieceSize)
-	store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
+	store := openStore(t, t.TempDir(), Options{SharingThreshold: unreachedThreshold, intercept: refuseClones})
 	active := installRelease(t, store, newFixture(content{"a.bin": unchanged, "b.bin": changed}))
 	fix := newFixture(content{"a.bin": unchanged, "b.bin": replacePiece(changed, 4)})
 	draft := openDraftDownload(t, store, fix, 1)
@@ -49,7 +53,7 @@ func TestDraftLinksOnlyTheFilesThatTurnOutUnchanged(t *testing.T) {
 
 func TestFileIsCopiedWhereLinksFail(t *testing.T) {
 	var attemptCount atomic.Int32
-	store := openStore(t, t.TempDir(), Options{intercept: func(op operation, path string, execute func() error) error {
+	store := openStore(t, t.TempDir(), Options{SharingThreshold: unreachedThreshold, intercept: func(op operation, path string, execute func() error) error {
 		if op == operationLink && filepath.Base(path) == "b.bin" {
 			attemptCount.Add(1)
 			return syscall.EMLINK
@@ -66,7 +70,7 @@ func TestFileIsCopiedWhereLinksFail(t *testing.T) {
 
 func TestLinkedFilesShareAModeAndASeal(t *testing.T) {
 	weights, script := generateBytes(1, 20*testPieceSize), generateBytes(2, 50)
-	store := openStore(t, t.TempDir(), Options{intercept: refuseClones})
+	store := openStore(t, t.TempDir(), Options{SharingThreshold: unreachedThreshold, intercept: refuseClones})
 	first := installRelease(t, store, newFixture(content{"a.bin": weights, "tool": script}))
 	original, isSealed := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
 	require.True(t, isSealed)

@@ -21,47 +21,71 @@ func (l *layout) getReplacementPath(file int) string {
 // With mayUseReserve, the copy can take half of the free space despite the reserve. The caller holds the file's openMutex.
 func (r *Release) replaceWithCopy(file int, mayUseReserve bool) error {
 	s, path, temporaryPath := r.store, r.getFinalPath(file), r.getReplacementPath(file)
-	status := s.volume.ReadStatus()
+	if err := r.checkSpaceForCopy(file, mayUseReserve); err != nil {
+		return err
+	}
+	err := s.copyFile(r.layout, file, r.listWrittenExtents(file), temporaryPath, r.readRun)
+	if err == nil {
+		err = s.disk.rename(temporaryPath, path)
+	}
+	s.handles.evict(path)
+	return errors.Join(err, s.disk.removeAll(temporaryPath), s.disk.syncPath(filepath.Dir(path)))
+}
+
+func (r *Release) checkSpaceForCopy(file int, mayUseReserve bool) error {
+	status := r.store.volume.ReadStatus()
 	availableBytes := status.GetAvailable().Bytes
-	if s.isActivated(r.id) {
+	if r.store.isActivated(r.id) {
 		availableBytes = status.Free.Bytes
 	} else if mayUseReserve {
 		availableBytes = max(availableBytes, status.Free.Bytes/2)
 	}
 	if r.getFileSize(file) > availableBytes {
-		return fmt.Errorf("a copy of %s needs %d bytes, %d available: %w", path, r.getFileSize(file), availableBytes, unix.ENOSPC)
+		return fmt.Errorf("a copy of %s needs %d bytes, %d available: %w", r.getFinalPath(file), r.getFileSize(file), availableBytes, unix.ENOSPC)
 	}
-	var extents []int32
+	return nil
+}
+
+func (r *Release) listWrittenExtents(file int) (extents []int32) {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for index := range r.listFileExtents(file) {
 		if r.written.Test(uint(index)) {
 			extents = append(extents, int32(index))
 		}
 	}
-	r.mutex.Unlock()
-	if err := s.disk.removeAll(temporaryPath); err != nil {
+	return extents
+}
+
+// readRun fills data with the unverified bytes of extents.
+func (r *Release) readRun(extents run, data []byte) error {
+	return errors.Join(r.ctx.Err(), r.store.handles.readFile(r.getFinalPath(r.getExtentFile(extents.first)), data, r.getRunOffset(extents)))
+}
+
+// copyFile writes extents of file, as readRun supplies them, to a durable file at targetPath, which gets the final mode.
+// The caller removes that file after an error.
+func (s *Store) copyFile(l *layout, file int, extents []int32, targetPath string, readRun func(copied run, data []byte) error) error {
+	if err := s.disk.removeAll(targetPath); err != nil {
 		return err
 	}
-	target, err := s.disk.openWritable(temporaryPath)
+	target, err := s.disk.openWritable(targetPath)
 	if err != nil {
 		return err
 	}
 	var buffer []byte
-	for position, copied := range r.groupRuns(extents, maxRunBytes, nil) {
-		data, offset := resizeBuffer(&buffer, r.getRunSize(copied)), r.getRunOffset(copied)
-		err = errors.Join(r.ctx.Err(), s.handles.readFile(path, data, offset), s.disk.writeAt(target, data, offset))
+	for position, copied := range l.groupRuns(extents, maxRunBytes, nil) {
+		data := resizeBuffer(&buffer, l.getRunSize(copied))
+		if err = readRun(copied, data); err == nil {
+			err = s.disk.writeAt(target, data, l.getRunOffset(copied))
+		}
 		if position%(maxCommitBytes/maxRunBytes) == 0 { // The copy must not fill the page cache.
 			err = errors.Join(err, s.disk.sync(target), unix.Fadvise(int(target.Fd()), 0, 0, unix.FADV_DONTNEED))
 		}
 		if err != nil {
-			break
+			return errors.Join(err, target.Close())
 		}
 	}
-	if err = errors.Join(err, target.Truncate(min(getStoredSize(path), r.getFileSize(file))), target.Chmod(r.getFinalMode(file)), s.disk.sync(target), target.Close()); err == nil {
-		err = s.disk.rename(temporaryPath, path)
-	}
-	s.handles.evict(path)
-	return errors.Join(err, s.disk.removeAll(temporaryPath), s.disk.syncPath(filepath.Dir(path)))
+	return errors.Join(target.Truncate(min(getStoredSize(l.getFinalPath(file)), l.getFileSize(file))), target.Chmod(l.getFinalMode(file)), s.disk.sync(target), target.Close())
 }
 
 // isUnreadable reports whether file has bytes that the process may not read.

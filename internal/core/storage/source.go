@@ -101,7 +101,7 @@ func (r *Release) loadSources(ctx context.Context, evictedID manifest.Digest) (*
 		}
 	}
 	index := newSourceIndex(releases)
-	index.ignoresThreshold = r.store.getPolicy().AllowsHardLinks(r.id)
+	index.ignoresThreshold = r.store.options.SharingThreshold.IsEnabled() && r.store.getPolicy().AllowsHardLinks(r.id)
 	index.linkableFiles, index.isLinkable = r.listLinkableFiles(index), retention.FindLinkableFiles(r.manifest)
 	return index, nil
 }

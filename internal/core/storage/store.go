@@ -8,7 +8,7 @@
 // # Invariants
 //
 //   - Only bytes that match the manifest are returned from a release's files.
-//   - Every file has its own inode, unless Options.SharingThreshold or the policy allows hard links.
+//   - Every file has its own inode, unless Options.SharingThreshold is set, or was until UnshareFiles.
 //     A file with several links is complete, and receives only bytes that are right for all of them.
 //   - A piece counts as durable only after its file and every directory above it were
 //     synced. The index and the seal log are caches: losing them costs hashing, never a download.
