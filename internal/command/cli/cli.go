@@ -138,7 +138,7 @@ func newParser(root *rootCommand, stdout, stderr io.Writer, onAnswered func()) *
 		kong.KindMapper(reflect.Int, kong.MapperFunc(decodeInteger)),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		kong.TypeMapper(reflect.TypeFor[releaseName](), kong.MapperFunc(decodeString)),
-		kong.Resolvers(newEmptySelectorResolver(emptyVariables)),
+		kong.Resolvers(newEmptySelectorResolver(emptyVariables), kong.ResolverFunc(resolveVariable)),
 		kong.ValueFormatter(formatFlagHelp),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Writers(stdout, stderr),

@@ -33,6 +33,25 @@ func normalizeEnvironment() (emptyVariables []string) {
 	return emptyVariables
 }
 
+// resolveVariable returns the value of flag's environment variable. kong reads that itself,
+// but validates only the values from the command line and from resolvers.
+func resolveVariable(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	for _, name := range flag.Envs {
+		if text := os.Getenv(name); text != "" {
+			value := reflect.New(flag.Target.Type())
+			err := flag.Parse(kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: text}), value.Elem())
+			if validator, hasValidator := reflect.TypeAssert[interface{ Validate() error }](value); hasValidator && err == nil {
+				err = validator.Validate() // kong would not name the variable.
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s: %s", name, strings.TrimPrefix(err.Error(), flag.ShortSummary()+": "))
+			}
+			return text, nil
+		}
+	}
+	return nil, nil //nolint:nilnil // kong's contract for a flag without a value
+}
+
 // decodeString keeps bytes that are not UTF-8, as a path may have. kong would replace them.
 func decodeString(ctx *kong.DecodeContext, target reflect.Value) error {
 	token, err := ctx.Scan.PopValue("string")

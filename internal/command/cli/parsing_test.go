@@ -84,3 +84,32 @@ func TestHelpShowsEveryDefault(t *testing.T) {
 		}
 	}
 }
+
+func TestVariablesAreValidatedLikeFlags(t *testing.T) {
+	for _, test := range []struct {
+		name, value string
+		args        []string
+	}{
+		{"RACKSWARM_ACTIVATE_LABEL", "gpu=", []string{"activate", "v2"}},
+		{"RACKSWARM_CORDON_LABEL", "junk", []string{"cordon"}},
+		{"RACKSWARM_RETRY_HOOK_LABEL", ",", []string{"retry-hook"}},
+		{"RACKSWARM_LABEL", "gpu=h100,driver=550.54+cuda12", []string{"agent"}},
+		{"RACKSWARM_FLEET", "Prod Fleet", []string{"agent"}},
+		{"RACKSWARM_LIFETIME_DAYS", "0", []string{"rotate-key"}},
+		{"RACKSWARM_TRACKER", "a:1,b", []string{"status"}},
+		{"RACKSWARM_TIMEOUT", "soon", publishArgs},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Setenv(test.name, test.value)
+			_, err := parseWithConfig(t, agentConfig, test.args...)
+			require.ErrorContains(t, err, test.name)
+		})
+	}
+}
+
+func TestTrackerVariableMayHaveSpaces(t *testing.T) {
+	t.Setenv("RACKSWARM_TRACKER", "a:1, b:2 ,c:3")
+	root, err := parseWithConfig(t, agentConfig, "status")
+	require.NoError(t, err)
+	require.Equal(t, addressList{"a:1", "b:2", "c:3"}, root.Status.Tracker)
+}
