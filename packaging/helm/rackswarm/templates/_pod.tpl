@@ -40,6 +40,10 @@ securityContext: {{ mergeOverwrite $restricted (.SecurityContext | default dict)
 - --data-dir=/var/lib/rackswarm/{{ .Role }}
 {{- end }}
 {{- range (get .Values .Role).extraArgs }}
+{{- /* The labels of labelsFromNode are in the file of --config, and either flag would replace them. */}}
+{{- if and (eq $.Role "agent") $.Values.agent.labelsFromNode (regexMatch "^--(label|config)(=|$)" (toString .)) }}
+{{- fail (printf "agent.extraArgs has %q, which would discard agent.labelsFromNode; label the Nodes, and copy each label with agent.labelsFromNode" .) }}
+{{- end }}
 - {{ quote . }}
 {{- end }}
 {{- end }}

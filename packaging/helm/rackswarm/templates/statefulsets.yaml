@@ -28,6 +28,8 @@ spec:
         {{- with $values.storage.className }}
         storageClassName: {{ quote . }}
         {{- end }}
+{{- /* A budget for one replica would permit every eviction, except that of an unready pod. */}}
+{{- if gt (int $values.replicas) 1 }}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -38,6 +40,7 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {{- $labels | nindent 6 }}
+{{- end }}
 {{- end }}
 {{- range $index := until (int $values.replicas) }}
 ---

@@ -1,0 +1,27 @@
+package kubernetes
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestChartRefusesAFlagThatDiscardsTheLabelsOfTheNode(t *testing.T) {
+	requirePrograms(t, "helm")
+	c := newCluster(t)
+	for _, args := range []string{`["--label=pool=blue"]`, `["--label", "pool=blue"]`, `["--config=/tmp/other.toml"]`} {
+		c.runHelm("template", "--set-json=agent.extraArgs="+args).RequireSuccess(t)
+		c.runHelm("template", "--set-json=agent.extraArgs="+args, "--set=agent.labelsFromNode.gpu=nvidia.com/gpu.product").
+			RequireFailure(t, 1, "would discard agent.labelsFromNode")
+	}
+}
+
+func TestChartHasNoDisruptionBudgetForOneReplica(t *testing.T) {
+	requirePrograms(t, "helm")
+	c := newCluster(t)
+	for values, expectedCount := range map[string]int{"tracker.replicas=1": 0, "tracker.replicas=3": 1, "origin.replicas=2": 2} {
+		manifests := c.runHelm("template", "--set", values).RequireSuccess(t).Stdout
+		require.Equal(t, expectedCount, strings.Count(manifests, "kind: PodDisruptionBudget"), values)
+	}
+}
