@@ -70,6 +70,9 @@ func (p *publisher) planPublication(ctx context.Context) (*Plan, error) {
 		plans = append(plans, plan)
 		return err
 	})
+	if err == nil {
+		err = p.checkVariantSources(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -89,8 +92,10 @@ func (p *publisher) planPart(ctx context.Context) (*Plan, error) {
 	if err := p.completeRelease(hashTime); err != nil {
 		return nil, err
 	}
-	if err := p.transfer.Reader.CheckUnchanged(ctx); err != nil {
-		return nil, err
+	if p.parent == nil { // Otherwise checkVariantSources follows the last variant.
+		if err := p.transfer.Reader.CheckUnchanged(ctx); err != nil {
+			return nil, err
+		}
 	}
 	snapshot, err := p.omitOtherServers(o.trackers.GetSnapshot(ctx))
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -146,8 +145,12 @@ func (p *publisher) mayBePromotion() bool {
 // sendRelease returns once the release is durable at an origin, unless the source has changed.
 func (p *publisher) sendRelease(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	// Once everything is sent, the last check of the source overlaps the origin's syncs.
-	startCheck := sync.OnceFunc(func() { group.Go(func() error { return p.transfer.Reader.CheckUnchanged(ctx) }) })
+	// Once everything is sent, the last check of the source overlaps the origin's syncs. A repeated upload repeats it.
+	startCheck := func() {
+		if p.parent == nil { // Otherwise checkVariantSources follows the last variant.
+			group.Go(func() error { return p.transfer.Reader.CheckUnchanged(ctx) })
+		}
+	}
 	group.Go(func() error { return p.sendWithRetries(ctx, startCheck) })
 	return group.Wait()
 }

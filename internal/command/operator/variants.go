@@ -155,9 +155,22 @@ func (p *publisher) confirmVariants(ctx context.Context) error {
 			return addVariantName(variant.variantName, err)
 		}
 	}
+	if err := p.checkVariantSources(ctx); err != nil {
+		return err
+	}
 	for _, variant := range p.variants {
 		if err := variant.connector.client.FinishUpload(ctx); err != nil {
 			return addVariantName(variant.variantName, fmt.Errorf("the origin at %s does not hold it beside the other variants: %w", variant.connector.address, err))
+		}
+	}
+	return nil
+}
+
+// checkVariantSources returns nil only if the files of all variants, which are hashed, were at the source at one time, when the call began.
+func (p *publisher) checkVariantSources(ctx context.Context) error {
+	for _, variant := range p.variants {
+		if err := variant.transfer.Reader.CheckUnchanged(ctx); err != nil {
+			return addVariantName(variant.variantName, err)
 		}
 	}
 	return nil

@@ -47,13 +47,15 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 	for index := range fileIndexes {
 		fileIndexes[index] = index
 	}
-	batches := planBatches(l, fileIndexes, func(index int) int { return index })
+	batches, holes := planBatches(l, fileIndexes, func(index int) int { return index }), make([][]byteRange, len(l.files))
 	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(batches), func(_, batchIndex int) error {
 		ctx, cancel := context.WithCancel(ctx) // The contexts of its files then contend for no shared parent.
 		defer cancel()
-		holes, err := l.probeFile(ctx, &l.files[batches[batchIndex][0]], false) // It skips small files.
-		if err != nil {
-			return err
+		for _, index := range batches[batchIndex] {
+			var err error
+			if holes[index], err = l.probeFile(ctx, &l.files[index], false); err != nil {
+				return err
+			}
 		}
 		return l.readFiles(ctx, batches[batchIndex], func(index int, reader *bufferedReader) (err error) {
 			source := &l.files[index]
@@ -71,7 +73,7 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 				return checkError
 			}
 			tables[index], inspections[index], err = inspectFile(ctx, layout.File{Path: source.path, Size: source.version.size, Reader: reader})
-			inspections[index].holes, inspections[index].truncationError = holes, checkError
+			inspections[index].holes, inspections[index].truncationError = holes[index], checkError
 			return err
 		})
 	})

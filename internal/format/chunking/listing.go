@@ -153,8 +153,8 @@ func (l *Listing) addFile(file sourceFile) error {
 }
 
 // listUncertainFiles lists the source again. If it differs, the error names a differing path and wraps
-// ErrSourceChanged. The result marks, by index, the files whose metadata cannot prove them unchanged. isUnwritten is the result of endWriterWatch.
-func (l *Listing) listUncertainFiles(ctx context.Context, isUnwritten []bool) (isUncertain []bool, err error) {
+// ErrSourceChanged. The result marks, by index, the files whose metadata cannot prove them unchanged.
+func (l *Listing) listUncertainFiles(ctx context.Context) (isUncertain []bool, err error) {
 	current, err := listTree(ctx, l.tree, ListOptions{Excludes: l.options.Excludes, AllowsIncomplete: l.options.AllowsIncomplete})
 	if err != nil {
 		return nil, fmt.Errorf("check that the source is unchanged: %w", err)
@@ -165,8 +165,7 @@ func (l *Listing) listUncertainFiles(ctx context.Context, isUnwritten []bool) (i
 	}
 	isUncertain = make([]bool, len(l.files))
 	for index, file := range l.files {
-		mayBeMapped := file.storage == storageUntracked && (index >= len(isUnwritten) || !isUnwritten[index])
-		isUncertain[index] = mayBeMapped || file.isTimeAmbiguous || file.hasWriter || current.files[index].inode != file.inode
+		isUncertain[index] = file.storage == storageUntracked || file.isTimeAmbiguous || file.hasWriter || current.files[index].inode != file.inode
 	}
 	return isUncertain, nil
 }

@@ -42,7 +42,7 @@ func TestListDirectorySkipsVersionControl(t *testing.T) {
 	require.Equal(t, []string{"data"}, listing.emptyDirectories)
 
 	writeFile(t, directory+"/.git/index", "")
-	_, err := listing.listUncertainFiles(t.Context(), nil)
+	_, err := listing.listUncertainFiles(t.Context())
 	require.NoError(t, err, "a skipped path may change")
 }
 

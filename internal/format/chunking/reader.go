@@ -32,7 +32,6 @@ type Reader struct {
 	// isRereading is set if hashes are those of an earlier Reader, and each piece must match them.
 	isRereading bool
 
-	writerWatch  atomic.Pointer[writerWatch] // from Run to CheckUnchanged
 	isDiscarding atomic.Bool
 	readBytes    atomic.Int64
 }
@@ -73,9 +72,6 @@ func (r *Reader) Run(ctx context.Context) error {
 	type readSample struct {
 		size     int
 		duration time.Duration
-	}
-	if !r.isRereading {
-		r.writerWatch.Store(r.source.listing.startWriterWatch(ctx))
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	verifyBlock := func(hashed *block) {
@@ -285,7 +281,7 @@ func (r *Reader) CheckUnchanged(ctx context.Context) error {
 	if err := r.source.waitForWriters(ctx); err != nil {
 		return err
 	}
-	isUncertain, err := r.source.listing.listUncertainFiles(ctx, r.source.listing.endWriterWatch(ctx, r.writerWatch.Swap(nil)))
+	isUncertain, err := r.source.listing.listUncertainFiles(ctx)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,11 @@ const (
 // Two sources with equal results list the same, unmodified files.
 func (s *Source) HashFileVersions() uint64 {
 	return s.hashPaths() + sumTerms(s.listing.files, func(file sourceFile) uint64 {
-		return hashTerm(fmt.Appendf(nil, "version %q %d %d %s", file.version.tag, file.inode.number, file.inode.changeTimeNanoseconds, file.path))
+		term := fmt.Appendf(nil, "version %q %d %d %s", file.version.tag, file.inode.number, file.inode.changeTimeNanoseconds, file.path)
+		if file.digest != nil { // A hub, a registry or a web server gives no other version.
+			term = fmt.Appendf(term, "\x00%x", file.digest.Sum)
+		}
+		return hashTerm(term)
 	})
 }
 

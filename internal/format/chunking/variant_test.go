@@ -34,10 +34,10 @@ func TestVariantOverlaysTheCommonFiles(t *testing.T) {
 	}
 	require.Equal(t, map[string]string{"config": "gpu/a/config", "lib/plugin": "gpu/a/lib/plugin", "gpu/ab": "gpu/ab", "lib/common": "lib/common"}, actual)
 
-	_, err = selected.listUncertainFiles(t.Context(), nil)
+	_, err = selected.listUncertainFiles(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "lib/common"), nil, 0o600))
-	_, err = selected.listUncertainFiles(t.Context(), nil)
+	_, err = selected.listUncertainFiles(t.Context())
 	require.ErrorIs(t, err, ErrSourceChanged)
 }
 

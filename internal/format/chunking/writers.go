@@ -29,7 +29,7 @@ type byteRange struct{ start, end int64 }
 // probeFile returns the holes of listed, once the buffered write(2) in progress, if any, has ended.
 // Unless waitsForWriter is set, it only sets hasWriter for a file that a process has open for writing.
 func (l *Listing) probeFile(ctx context.Context, listed *sourceFile, waitsForWriter bool) ([]byteRange, error) {
-	if listed.version.size <= smallFileSize && !waitsForWriter {
+	if listed.version.size == 0 || listed.storage == storageBucket {
 		return nil, nil
 	}
 	var holes []byteRange

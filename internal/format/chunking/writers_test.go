@@ -14,16 +14,18 @@ import (
 )
 
 func TestFileWithAnEarlierWriterIsReadAgain(t *testing.T) {
-	directory := writeTree(t, map[string]string{"model": strings.Repeat("x", 2*smallFileSize)})
-	writer, err := os.OpenFile(directory+"/model", os.O_WRONLY, 0)
-	require.NoError(t, err)
-	source := scanDirectory(t, directory, Options{})
-	require.NoError(t, writer.Close())
-	source.Listing.files[0].storage = storageDisk // Without a watch, files on tmpfs are always read again.
-	isUncertain, err := source.Listing.listUncertainFiles(t.Context(), nil)
-	require.NoError(t, err)
-	require.Equal(t, []bool{true}, isUncertain)
-	require.NoError(t, source.CheckUnchanged(t.Context()), "an idle writer is no change")
+	for _, size := range []int{1, smallFileSize, 2 * smallFileSize} {
+		directory := writeTree(t, map[string]string{"model": strings.Repeat("x", size)})
+		writer, err := os.OpenFile(directory+"/model", os.O_WRONLY, 0)
+		require.NoError(t, err)
+		source := scanDirectory(t, directory, Options{})
+		require.NoError(t, writer.Close())
+		source.Listing.files[0].storage = storageDisk // Files on tmpfs are always read again.
+		isUncertain, err := source.Listing.listUncertainFiles(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []bool{true}, isUncertain, "a file of %d bytes", size)
+		require.NoError(t, source.CheckUnchanged(t.Context()), "an idle writer is no change")
+	}
 }
 
 func TestModelWithAnUnwrittenRangeIsRefused(t *testing.T) {

@@ -258,3 +258,19 @@ func TestBaseRefusesASelectedPathThatLosesItsDirectory(t *testing.T) {
 		require.NoError(t, checkSource(hubSource+"@main/"+selectedPath), selectedPath)
 	}
 }
+
+func TestFileVersionsOfAHubDependOnTheContent(t *testing.T) {
+	hashVersions := func(content string) uint64 {
+		startHub(t, writeFiles(t, map[string]string{"config": content}), nil)
+		bucket, err := OpenBucket(t.Context(), hubSource, Options{})
+		require.NoError(t, err)
+		listing, err := chunking.ListBucket(t.Context(), bucket, chunking.ListOptions{})
+		require.NoError(t, err)
+		source, err := listing.OpenSource(t.Context(), chunking.CutOptions{}, nil)
+		require.NoError(t, err)
+		return source.HashFileVersions()
+	}
+	expected := hashVersions("old")
+	require.Equal(t, expected, hashVersions("old"))
+	require.NotEqual(t, expected, hashVersions("new"))
+}

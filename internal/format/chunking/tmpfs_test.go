@@ -29,14 +29,16 @@ func openTmpfsSource(t *testing.T) (_ *Reader, filePath string) {
 	return source.NewReader(), directory + "/model"
 }
 
-func TestFileOnTmpfsWithoutAWriterIsReadOnce(t *testing.T) {
+// Pinned pages, such as the registered buffers of io_uring, can be written without a descriptor or a mapping.
+func TestFileOnTmpfsWithoutAWriterIsReadTwice(t *testing.T) {
 	reader, _ := openTmpfsSource(t)
 	require.NoError(t, reader.Run(t.Context()))
-	if reader.writerWatch.Load() == nil {
-		t.Skip("no inotify instance is available, or /dev/shm is not a tmpfs")
+	if reader.source.listing.files[0].storage != storageUntracked {
+		t.Skip("/dev/shm is not a tmpfs")
 	}
-	reader.hashes[0][0]++ // A second read would differ from it.
 	require.NoError(t, reader.CheckUnchanged(t.Context()))
+	reader.hashes[0][0]++ // The second read then differs from the first.
+	require.ErrorIs(t, reader.CheckUnchanged(t.Context()), ErrSourceChanged)
 }
 
 func TestWriteThroughAMappingOnTmpfsIsDetected(t *testing.T) {
