@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"rackswarm/internal/format/chunking"
@@ -79,8 +80,10 @@ func (f sourceFlags) buildListOptions(credentialsDirectory string) (chunking.Lis
 // redactURLArguments removes the credentials from each URL in args that the usage error err quotes.
 func redactURLArguments(err error, args []string) error {
 	for _, argument := range args {
-		if remotesource.IsURL(argument) && strings.Contains(err.Error(), argument) {
-			err = errors.New(strings.ReplaceAll(err.Error(), argument, remotesource.RedactURLs(argument)))
+		for _, text := range []string{argument, argument[strings.Index(argument, "=")+1:]} { // The second is the value of --flag=VALUE.
+			if redacted := remotesource.RedactArgument(text); redacted != text {
+				err = errors.New(strings.NewReplacer(strconv.Quote(text), strconv.Quote(redacted), text, redacted).Replace(err.Error()))
+			}
 		}
 	}
 	return err

@@ -132,13 +132,10 @@ func (c *httpClient) sendGet(ctx context.Context, target *url.URL, byteRange str
 	return c.Do(request.WithContext(ctx))
 }
 
-// RedactURLs returns text without the user information and the query of its URLs.
-func RedactURLs(text string) string { return urlSecret.ReplaceAllString(text, "$1") }
-
 // redactedError hides the parts of URLs that may be credentials, such as the signature of a redirect's target.
 type redactedError struct{ cause error }
 
-func (e redactedError) Error() string { return RedactURLs(e.cause.Error()) }
+func (e redactedError) Error() string { return urlSecret.ReplaceAllString(e.cause.Error(), "$1") }
 func (e redactedError) Unwrap() error { return e.cause }
 
 // parseHTTPURL never quotes text in its error.

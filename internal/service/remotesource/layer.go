@@ -13,6 +13,8 @@ import (
 	"io"
 	"path"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -37,7 +39,13 @@ const (
 var (
 	// modelPackMediaType has the encoding of the layer as its group. The specification was first named CNAI.
 	modelPackMediaType = regexp.MustCompile(`^application/vnd\.(?:cncf|cnai)\.model\..*\.v1\.(raw|tar|tar\+gzip|tar\+zstd)$`)
-	layerAlgorithms    = map[string]crypto.Hash{"sha256": crypto.SHA256, "sha384": crypto.SHA384, "sha512": crypto.SHA512}
+	// modelKitMediaType matches the other layers of formats whose clients do not write a layer as the file that its annotation names.
+	modelKitMediaType = regexp.MustCompile(`^application/vnd\.(kitops|(cncf|cnai)\.model)\.`)
+	// packedMediaType matches a layer that is an archive, or is compressed or encrypted, and archiveName the title of one that is meant to stay so.
+	packedMediaType = regexp.MustCompile(`[./+-](tar|gzip|zstd|zip|encrypted)$`)
+	archiveName     = regexp.MustCompile(`(?i)\.(tar|t?gz|t?zstd?|zip|nemo)$`)
+
+	layerAlgorithms = map[string]crypto.Hash{"sha256": crypto.SHA256, "sha384": crypto.SHA384, "sha512": crypto.SHA512}
 )
 
 func isExecutableMode(mode int64) bool { return mode&0o111 != 0 }
@@ -54,15 +62,15 @@ func addLayer(ctx context.Context, files *snapshot, layer ocispec.Descriptor, co
 	getModelAnnotation := func(name string) string {
 		return cmp.Or(layer.Annotations["org.cncf.model."+name], layer.Annotations["org.cnai.model."+name])
 	}
-	filePath, encoding := cmp.Or(getModelAnnotation("filepath"), layer.Annotations[ocispec.AnnotationTitle]), "raw"
-	if match := modelPackMediaType.FindStringSubmatch(layer.MediaType); layer.Annotations[file.AnnotationUnpack] == "true" {
-		encoding = "tar+gzip"
-	} else if match != nil {
-		encoding = match[1]
-	}
+	filePath := cmp.Or(getModelAnnotation("filepath"), layer.Annotations[ocispec.AnnotationTitle])
+	encoding := findLayerEncoding(layer)
 	switch {
 	case layer.Size < 0:
 		return fmt.Errorf("its size is %d", layer.Size)
+	case layer.MediaType == ocispec.MediaTypeEmptyJSON && filePath == "":
+		return nil
+	case encoding == "":
+		return fmt.Errorf("it has the media type %q and the name %q, expected an ORAS or ModelPack artifact; unpack it with its own client, and publish the directory", layer.MediaType, filePath)
 	case encoding == "tar":
 		if isAdded, err := addSoleMember(ctx, files, content, *digest); isAdded || err != nil {
 			return err
@@ -70,14 +78,29 @@ func addLayer(ctx context.Context, files *snapshot, layer ocispec.Descriptor, co
 		return unpackLayer(ctx, files, content, digest, encoding)
 	case encoding != "raw":
 		return unpackLayer(ctx, files, content, digest, encoding)
-	case filePath == "" && layer.MediaType == ocispec.MediaTypeEmptyJSON:
-		return nil
-	case filePath == "":
-		return fmt.Errorf("it has the media type %q and no file name, expected an ORAS or ModelPack artifact", layer.MediaType)
+	case filePath == "" || strings.HasSuffix(filePath, "/") || slices.Contains(strings.Split(filePath, "/"), ".."):
+		return fmt.Errorf("it has the name %q, expected the path of a file", filePath)
 	}
 	var metadata struct{ Mode int64 }
 	_ = json.Unmarshal([]byte(getModelAnnotation("file.metadata+json")), &metadata) // The annotation is optional.
 	return files.addFile(chunking.Object{Key: path.Clean(filePath), Size: layer.Size, Digest: digest, IsExecutable: isExecutableMode(metadata.Mode)}, content.readRange)
+}
+
+// findLayerEncoding returns raw, tar, tar+gzip or tar+zstd, or "" if neither ORAS nor ModelPack defines the files of layer.
+// "oras push" accepts any media type for a file, and uses that of a tar layer by default.
+func findLayerEncoding(layer ocispec.Descriptor) string {
+	title := layer.Annotations[ocispec.AnnotationTitle]
+	switch match := modelPackMediaType.FindStringSubmatch(layer.MediaType); {
+	case layer.Annotations[file.AnnotationUnpack] == "true":
+		return "tar+gzip"
+	case match != nil:
+		return match[1]
+	case title == "", modelKitMediaType.MatchString(layer.MediaType):
+		return ""
+	case layer.MediaType != ocispec.MediaTypeImageLayer && packedMediaType.MatchString(layer.MediaType) && !archiveName.MatchString(title):
+		return ""
+	}
+	return "raw"
 }
 
 // addSoleMember adds the file of a tar archive that has no other member, without reading that file.

@@ -28,6 +28,7 @@ type registryRepository struct {
 
 // artifactManifest has the fields of an image manifest and of an index.
 type artifactManifest struct {
+	Config            ocispec.Descriptor
 	Layers, Manifests []ocispec.Descriptor
 }
 
@@ -101,6 +102,9 @@ func (r *registryRepository) listArtifact(ctx context.Context) (*snapshot, error
 		default:
 			pinned.Reference = digest
 			files := newSnapshot("oci://" + pinned.String())
+			if manifest.Config.Annotations[ocispec.AnnotationTitle] != "" { // "oras pull" then writes it as a file.
+				manifest.Layers = append(manifest.Layers, manifest.Config)
+			}
 			return files, r.addLayers(ctx, files, manifest.Layers)
 		}
 	}

@@ -161,6 +161,42 @@ func TestInvalidLayerIsRefused(t *testing.T) {
 	require.ErrorContains(t, addMembers(newSnapshot(""), strings.NewReader(encodeTar(t, "a", testWeights)), 1<<20, nil), "expands to more than")
 }
 
+func TestLayerWithAnUnknownEncodingIsRefused(t *testing.T) {
+	const filePathAnnotation = "org.cncf.model.filepath"
+	for _, test := range []struct {
+		mediaType, annotation, name string
+		isAccepted                  bool
+	}{
+		{"application/vnd.kitops.modelkit.model.v1.tar", filePathAnnotation, "weights", false},
+		{"application/vnd.kitops.modelkit.model.v1.raw+gzip", ocispec.AnnotationTitle, "weights", false},
+		{weightMediaType + "raw+zstd", filePathAnnotation, "weights", false},
+		{"application/vnd.acme.weights", filePathAnnotation, "weights", false},
+		{"application/vnd.acme.weights.v1.tar", ocispec.AnnotationTitle, "weights", false},
+		{"application/vnd.acme.weights.v1.tar", ocispec.AnnotationTitle, "code.tar", true},
+		{"application/vnd.acme.weights", ocispec.AnnotationTitle, "weights", true},
+		{ocispec.MediaTypeImageLayer, ocispec.AnnotationTitle, "weights", true},
+	} {
+		registry, archive := mockRegistry{}, encodeTar(t, "weights", "x")
+		registry.addManifest("layers", registry.addBlob(test.mediaType, archive, map[string]string{test.annotation: test.name}))
+		if source := startRegistry(t, registry, "", nil) + ":v1"; test.isAccepted {
+			requireFiles(t, source, Options{}, map[string]string{test.name: archive})
+		} else {
+			requireFailure(t, source, Options{}, test.mediaType)
+		}
+	}
+}
+
+func TestConfigBlobWithATitleIsAFile(t *testing.T) {
+	registry := mockRegistry{}
+	encoded, err := json.Marshal(ocispec.Manifest{
+		Config: registry.addBlob("application/vnd.acme.config.v1+json", "{}", map[string]string{ocispec.AnnotationTitle: "config.json"}),
+		Layers: []ocispec.Descriptor{registry.addBlob(ocispec.MediaTypeImageLayer, "x", map[string]string{ocispec.AnnotationTitle: "weights"})},
+	})
+	require.NoError(t, err)
+	registry["v1"] = string(encoded)
+	requireFiles(t, startRegistry(t, registry, "", nil)+":v1", Options{}, map[string]string{"config.json": "{}", "weights": "x"})
+}
+
 func TestInvalidArtifactOrLoginIsRefused(t *testing.T) {
 	registry := mockRegistry{}
 	empty, replaced := registry.addManifest("layers"), registry.addManifest("other")

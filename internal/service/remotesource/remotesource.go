@@ -23,7 +23,15 @@ type Options struct {
 	UsesPlainHTTP bool
 }
 
-var schemePrefix = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+var (
+	schemePrefix = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+	// supportedScheme also matches a URL with one slash, or with a space or a quote before it.
+	supportedScheme = regexp.MustCompile(`(?i)^[\s"']*(s3|hf|oci|https?):/`)
+	// userInformation has the scheme as its group. A password may contain slashes.
+	userInformation = regexp.MustCompile(`(?s)^([^/]*/+)(?:[^/@]*:.*|[^/]*)@`)
+	// hostWithPort starts a URL without user information, although an @ may follow.
+	hostWithPort = regexp.MustCompile(`^[^/]*/+[^/@]*:\d+/`)
+)
 
 // splitScheme returns the scheme of source in lower case, or "" for a local path, and the text after it.
 func splitScheme(source string) (scheme, reference string) {
@@ -33,6 +41,17 @@ func splitScheme(source string) (scheme, reference string) {
 
 // IsURL reports whether source is no local path.
 func IsURL(source string) bool { return schemePrefix.MatchString(source) }
+
+// RedactArgument returns argument, which may be a malformed URL, without its user information, query and fragment. It changes no other argument.
+func RedactArgument(argument string) string {
+	if !IsURL(argument) && !supportedScheme.MatchString(argument) {
+		return argument
+	}
+	if !hostWithPort.MatchString(argument) {
+		argument = userInformation.ReplaceAllString(argument, "$1")
+	}
+	return argument[:strings.IndexAny(argument+"?", "?#")]
+}
 
 // IsSameStorage reports whether both sources are local paths, or both are in the object store.
 func IsSameStorage(first, second string) bool {
@@ -45,6 +64,8 @@ func IsSameStorage(first, second string) bool {
 func ValidateOptions(source string, options Options) error {
 	scheme, _ := splitScheme(source)
 	switch isDownload := scheme == "http" || scheme == "https"; {
+	case scheme == "" && supportedScheme.MatchString(source): // As a missing path, it would be quoted with its credentials.
+		return errors.New("the source is a malformed URL, expected SCHEME:// at its start; write ./ before a local path of that name")
 	case options.SHA256 != "" && !isDownload:
 		return errors.New("--sha256 requires an https:// or http:// source")
 	case options.SHA256 == "" && isDownload:

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -37,6 +38,9 @@ const maxListAttemptCount = 3
 var (
 	listTimeout = 35 * time.Second
 
+	// s3Query matches a query, unlike a prefix that only has a question mark.
+	s3Query = regexp.MustCompile(`(?s)^s3://[^/]*[?#]|\?.*=`)
+
 	errNoListing = errors.New("the store answered with a document that is no listing")
 )
 
@@ -50,6 +54,9 @@ type s3Bucket struct {
 // openS3Bucket returns the bucket at source, which is s3://BUCKET/PREFIX. PREFIX is literal text,
 // and names a directory: s3://b/v1 includes v1/model, but not v10/model.
 func openS3Bucket(ctx context.Context, source string) (*s3Bucket, error) {
+	if userInformation.MatchString(source) || s3Query.MatchString(source) { // Any other error would quote it.
+		return nil, errors.New("the source has user information or a query, expected s3://BUCKET/PREFIX; pass credentials and settings in the AWS_* variables")
+	}
 	name, prefix, _ := strings.Cut(strings.TrimPrefix(source, s3Prefix), "/")
 	if name == "" {
 		return nil, fmt.Errorf("source %q names no bucket, expected s3://BUCKET/PREFIX", source)

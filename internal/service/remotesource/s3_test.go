@@ -246,3 +246,14 @@ func (w headerOnlyWriter) Write([]byte) (int, error) {
 	_ = http.NewResponseController(w.ResponseWriter).Flush()
 	panic(http.ErrAbortHandler)
 }
+
+func TestS3URLWithCredentialsIsRefusedUnprinted(t *testing.T) {
+	t.Setenv("AWS_ENDPOINT_URL", "http://"+startServer(t, http.NotFound, nil))
+	t.Setenv("AWS_ACCESS_KEY_ID", "dummy")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "dummy")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	for _, source := range []string{"s3://key:secret@models/v1", "s3://key:a/secret@models/v1", "s3://secret@models", "s3://models/v1?key=secret", "s3://models?secret"} {
+		requireFailure(t, source, Options{}, "expected s3://BUCKET/PREFIX")
+	}
+	requireFailure(t, "s3://models/a@b/lr=1?", Options{}, "404")
+}
