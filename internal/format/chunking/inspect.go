@@ -51,11 +51,8 @@ func (l *Listing) inspectFiles(ctx context.Context, options CutOptions) ([]layou
 	err := parallel.RunJobs(ctx, l.getWorkerCount(), len(batches), func(_, batchIndex int) error {
 		ctx, cancel := context.WithCancel(ctx) // The contexts of its files then contend for no shared parent.
 		defer cancel()
-		for _, index := range batches[batchIndex] {
-			var err error
-			if holes[index], err = l.probeFile(ctx, &l.files[index], false); err != nil {
-				return err
-			}
+		if err := l.probeFiles(ctx, batches[batchIndex], holes); err != nil {
+			return err
 		}
 		return l.readFiles(ctx, batches[batchIndex], func(index int, reader *bufferedReader) (err error) {
 			source := &l.files[index]

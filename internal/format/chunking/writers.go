@@ -26,6 +26,16 @@ const (
 
 type byteRange struct{ start, end int64 }
 
+// probeFiles is probeFile before the first read of the files at fileIndexes. It sets their elements of holes.
+func (l *Listing) probeFiles(ctx context.Context, fileIndexes []int, holes [][]byteRange) (err error) {
+	for _, index := range fileIndexes {
+		if holes[index], err = l.probeFile(ctx, &l.files[index], false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // probeFile returns the holes of listed, once the buffered write(2) in progress, if any, has ended.
 // Unless waitsForWriter is set, it only sets hasWriter for a file that a process has open for writing.
 func (l *Listing) probeFile(ctx context.Context, listed *sourceFile, waitsForWriter bool) ([]byteRange, error) {
