@@ -98,8 +98,13 @@ func (w *holderWait) isVerifying(node *fleetstatus.NodeStatus) bool {
 // getRetentionPosition returns the position of the last record that can have displaced a release of channel.
 func getRetentionPosition(channel record.Channel) (position record.Position) {
 	for _, release := range []*record.Release{channel.Active, channel.Staged} {
-		if release != nil {
-			position = slices.MaxFunc([]record.Position{position, release.Position, release.SelectedPosition}, record.Position.Compare)
+		if release == nil {
+			continue
+		}
+		position = slices.MaxFunc([]record.Position{position, release.SelectedPosition}, record.Position.Compare)
+		// No record has the position of a plan's rollback, so no node reports it.
+		if release.Position != release.SelectedPosition.GetPlanRollbackPosition() {
+			position = slices.MaxFunc([]record.Position{position, release.Position}, record.Position.Compare)
 		}
 	}
 	return position

@@ -29,3 +29,9 @@ func TestRollbackNeedsAnOriginThatHasAppliedEveryChannel(t *testing.T) {
 		require.Equal(t, test.isConfirmed, wait.isConfirmed, "%+v", test)
 	}
 }
+
+func TestRetentionPositionAfterAPlanRollbackIsThatOfARecord(t *testing.T) {
+	channel := record.Channel{Active: fleetstatustest.NewRelease("v3", 5)}
+	channel.Plan = &record.Plan{ReleasePosition: channel.Active.Position, Fallback: fleetstatustest.NewRelease("v2", 3), RollsBack: true}
+	require.Equal(t, channel.Active.Position, getRetentionPosition(channel.ApplyPlanRollback()))
+}
