@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -9,13 +11,15 @@ import (
 
 // Ephemeral names are removed too often for a bounded list of tombstones to outlast a stale replica. So they are
 // divided into shards, and each entry has the epoch of its shard. An entry of a higher epoch supersedes all entries of
-// lower ones. A compaction copies the members of one shard to the next epoch, and so drops its tombstones.
+// lower ones. A compaction copies the members of one shard to the next epoch, and so drops its older tombstones.
 // A member that was added concurrently is dropped too, and its tracker adds it again.
 
 const (
 	// shardCount keeps a compaction at 40 entries in a fleet of 10,000.
 	shardCount             = 256
 	maxShardTombstoneCount = 16
+	// retainedTombstoneCount of the newest outlast a compaction, so that the trackers' leader can still read their causes.
+	retainedTombstoneCount = maxShardTombstoneCount / 2
 )
 
 // shard indexes the ephemeral entries whose names hash to it.
@@ -56,16 +60,23 @@ func (t *Table) updateShard(member *trackerpb.Member) {
 }
 
 // compactShard starts the next epoch of the shard of removedName if it has too many tombstones.
-// The tombstone of removedName stays, so that even a shard without members has an entry with that epoch.
+// The newest tombstones stay, so even a shard without members has an entry with that epoch.
 func (t *Table) compactShard(removedName string) error {
 	found, retained := t.findShard(removedName), &trackerpb.Membership{}
+	var tombstones []entry
 	for name := range found.names {
-		if member := t.entries[name].member; !member.GetIsRemoved() || name == removedName {
-			retained.Members = append(retained.Members, member)
+		if stored := t.entries[name]; stored.member.GetIsRemoved() {
+			tombstones = append(tombstones, stored)
+		} else {
+			retained.Members = append(retained.Members, stored.member)
 		}
 	}
-	if len(found.names)-len(retained.GetMembers()) < maxShardTombstoneCount {
+	if len(tombstones) <= maxShardTombstoneCount {
 		return nil
+	}
+	slices.SortFunc(tombstones, compareVersions)
+	for _, stored := range tombstones[len(tombstones)-retainedTombstoneCount:] {
+		retained.Members = append(retained.Members, stored.member)
 	}
 	for index, member := range retained.GetMembers() {
 		copied := proto.CloneOf(member)

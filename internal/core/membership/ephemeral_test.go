@@ -61,3 +61,12 @@ func TestConcurrentCompactionsConverge(t *testing.T) {
 		require.True(t, tables[0].IsRegistered(newEphemeral(index)), "neither table has removed index %d", index)
 	}
 }
+
+func TestCauseOfARemovalOutlastsTheNextRemovals(t *testing.T) {
+	var table Table
+	for index := range 2 * shardCount * maxShardTombstoneCount {
+		require.NoError(t, table.Register(newEphemeral(index)))
+		require.NoError(t, table.RemoveWithCause(newEphemeral(index).Name, RemovalDeparted))
+		require.EqualValues(t, RemovalDeparted, table.FindEntry(newEphemeral(max(index-shardCount, 0)).Name).GetRemovalCause(), "index %d", index)
+	}
+}

@@ -157,11 +157,29 @@ func (t *Table) MarkDeparted(name string, position record.Position) error {
 	return t.mergeEntry(departed)
 }
 
-// Remove replaces the entry of name with a tombstone.
-func (t *Table) Remove(name string) error {
+// RemovalCause is why a name has a tombstone. The values are stored.
+type RemovalCause uint32
+
+// The values of RemovalCause.
+const (
+	// RemovalUnknown is that of a tombstone of an earlier version.
+	RemovalUnknown RemovalCause = iota
+	// RemovalRequested follows remove-node, or the expulsion of another fleet's node.
+	RemovalRequested
+	// RemovalDeparted follows the clean exit of an ephemeral node.
+	RemovalDeparted
+	// RemovalExpired follows the silence of an ephemeral node, which may still run.
+	RemovalExpired
+)
+
+// Remove is RemoveWithCause with RemovalRequested.
+func (t *Table) Remove(name string) error { return t.RemoveWithCause(name, RemovalRequested) }
+
+// RemoveWithCause replaces the entry of name with a tombstone.
+func (t *Table) RemoveWithCause(name string, cause RemovalCause) error {
 	current := t.FindEntry(name)
 	tombstone := &trackerpb.Member{
-		Name: name, IsRemoved: true, Generation: current.GetGeneration() + 1,
+		Name: name, IsRemoved: true, Generation: current.GetGeneration() + 1, RemovalCause: uint32(cause),
 		ExpireAfterMilliseconds: current.GetExpireAfterMilliseconds(), ShardEpoch: current.GetShardEpoch(),
 	}
 	if current.IsEphemeral() {

@@ -181,6 +181,10 @@ type RolloutEntry struct {
 	IsRetry        bool               `protobuf:"varint,11,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	IsEphemeral    bool               `protobuf:"varint,12,opt,name=is_ephemeral,json=isEphemeral,proto3" json:"is_ephemeral,omitempty"`
 	IsSelfGranted  bool               `protobuf:"varint,13,opt,name=is_self_granted,json=isSelfGranted,proto3" json:"is_self_granted,omitempty"`
+	HadRelease     bool               `protobuf:"varint,14,opt,name=had_release,json=hadRelease,proto3" json:"had_release,omitempty"`
+	HasSwitched    bool               `protobuf:"varint,15,opt,name=has_switched,json=hasSwitched,proto3" json:"has_switched,omitempty"`
+	HasLostDisk    bool               `protobuf:"varint,16,opt,name=has_lost_disk,json=hasLostDisk,proto3" json:"has_lost_disk,omitempty"`
+	Labels         string             `protobuf:"bytes,17,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -306,6 +310,34 @@ func (x *RolloutEntry) GetIsSelfGranted() bool {
 	return false
 }
 
+func (x *RolloutEntry) GetHadRelease() bool {
+	if x != nil {
+		return x.HadRelease
+	}
+	return false
+}
+
+func (x *RolloutEntry) GetHasSwitched() bool {
+	if x != nil {
+		return x.HasSwitched
+	}
+	return false
+}
+
+func (x *RolloutEntry) GetHasLostDisk() bool {
+	if x != nil {
+		return x.HasLostDisk
+	}
+	return false
+}
+
+func (x *RolloutEntry) GetLabels() string {
+	if x != nil {
+		return x.Labels
+	}
+	return ""
+}
+
 type RackHalt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -380,6 +412,8 @@ type RolloutChange struct {
 	Entries             []*RolloutEntry        `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	PredatesCluster     bool                   `protobuf:"varint,10,opt,name=predates_cluster,json=predatesCluster,proto3" json:"predates_cluster,omitempty"`
 	HaltClearedPosition *recordpb.Position     `protobuf:"bytes,11,opt,name=halt_cleared_position,json=haltClearedPosition,proto3" json:"halt_cleared_position,omitempty"`
+	LacksHistory        bool                   `protobuf:"varint,12,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	MissingCount        uint32                 `protobuf:"varint,13,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -489,6 +523,20 @@ func (x *RolloutChange) GetHaltClearedPosition() *recordpb.Position {
 		return x.HaltClearedPosition
 	}
 	return nil
+}
+
+func (x *RolloutChange) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
+	}
+	return false
+}
+
+func (x *RolloutChange) GetMissingCount() uint32 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
 }
 
 // ChannelChange lists every rollout of a channel. Without any, it deletes the channel.
@@ -806,9 +854,11 @@ type RelayRequest struct {
 	// If the member's table has another digest, it also returns the servers of each bucket whose digest differs.
 	MembershipDigest uint64 `protobuf:"fixed64,2,opt,name=membership_digest,json=membershipDigest,proto3" json:"membership_digest,omitempty"`
 	// The XOR of the XXH64 hashes of the names that are not removed, by hash modulo the number of buckets. Without any, all differ.
-	NameDigests   []uint64 `protobuf:"fixed64,70,rep,packed,name=name_digests,json=nameDigests,proto3" json:"name_digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NameDigests []uint64 `protobuf:"fixed64,70,rep,packed,name=name_digests,json=nameDigests,proto3" json:"name_digests,omitempty"`
+	// The member also returns, without details, the entries of the servers that it does not reach, and their tombstones.
+	AcceptsUnreachable bool `protobuf:"varint,71,opt,name=accepts_unreachable,json=acceptsUnreachable,proto3" json:"accepts_unreachable,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RelayRequest) Reset() {
@@ -862,6 +912,13 @@ func (x *RelayRequest) GetNameDigests() []uint64 {
 	return nil
 }
 
+func (x *RelayRequest) GetAcceptsUnreachable() bool {
+	if x != nil {
+		return x.AcceptsUnreachable
+	}
+	return false
+}
+
 var File_internal_format_trackerpb_rollout_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
@@ -877,7 +934,7 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\vAssignments\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12B\n" +
 	"\vassignments\x18\x02 \x03(\v2 .rackswarm.tracker.v1.AssignmentR\vassignments\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\x9c\x03\n" +
+	"\bgroup_id\x18\x03 \x01(\x06R\agroupId\"\x9c\x04\n" +
 	"\fRolloutEntry\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x1a\n" +
@@ -892,11 +949,16 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	" \x01(\bR\bisExempt\x12\x19\n" +
 	"\bis_retry\x18\v \x01(\bR\aisRetry\x12!\n" +
 	"\fis_ephemeral\x18\f \x01(\bR\visEphemeral\x12&\n" +
-	"\x0fis_self_granted\x18\r \x01(\bR\risSelfGranted\"F\n" +
+	"\x0fis_self_granted\x18\r \x01(\bR\risSelfGranted\x12\x1f\n" +
+	"\vhad_release\x18\x0e \x01(\bR\n" +
+	"hadRelease\x12!\n" +
+	"\fhas_switched\x18\x0f \x01(\bR\vhasSwitched\x12\"\n" +
+	"\rhas_lost_disk\x18\x10 \x01(\bR\vhasLostDisk\x12\x16\n" +
+	"\x06labels\x18\x11 \x01(\tR\x06labels\"F\n" +
 	"\bRackHalt\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
-	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xfd\x03\n" +
+	"\x04halt\x18\x03 \x01(\rR\x04halt\"\xc7\x04\n" +
 	"\rRolloutChange\x129\n" +
 	"\bposition\x18\x01 \x01(\v2\x1d.rackswarm.record.v1.PositionR\bposition\x12!\n" +
 	"\frelease_name\x18\x02 \x01(\tR\vreleaseName\x12\x16\n" +
@@ -911,7 +973,9 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"\aentries\x18\t \x03(\v2\".rackswarm.tracker.v1.RolloutEntryR\aentries\x12)\n" +
 	"\x10predates_cluster\x18\n" +
 	" \x01(\bR\x0fpredatesCluster\x12Q\n" +
-	"\x15halt_cleared_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\"\x83\x02\n" +
+	"\x15halt_cleared_position\x18\v \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12#\n" +
+	"\rlacks_history\x18\f \x01(\bR\flacksHistory\x12#\n" +
+	"\rmissing_count\x18\r \x01(\rR\fmissingCount\"\x83\x02\n" +
 	"\rChannelChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12Q\n" +
 	"\x15halt_cleared_position\x18\x02 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x13haltClearedPosition\x12J\n" +
@@ -932,12 +996,13 @@ const file_internal_format_trackerpb_rollout_proto_rawDesc = "" +
 	"is_started\x18\x03 \x01(\bR\tisStarted\"u\n" +
 	"\x0eControllerFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12<\n" +
-	"\x05state\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\"}\n" +
+	"\x05state\x18\x02 \x01(\v2&.rackswarm.tracker.v1.ControllerChangeR\x05state\"\xae\x01\n" +
 	"\fRelayRequest\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x01 \x03(\tR\tnodeNames\x12+\n" +
 	"\x11membership_digest\x18\x02 \x01(\x06R\x10membershipDigest\x12!\n" +
-	"\fname_digests\x18F \x03(\x06R\vnameDigestsB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
+	"\fname_digests\x18F \x03(\x06R\vnameDigests\x12/\n" +
+	"\x13accepts_unreachable\x18G \x01(\bR\x12acceptsUnreachableB%Z#rackswarm/internal/format/trackerpbb\x06proto3"
 
 var (
 	file_internal_format_trackerpb_rollout_proto_rawDescOnce sync.Once

@@ -86,7 +86,7 @@ type Member struct {
 	Address    string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	IsOrigin   bool                   `protobuf:"varint,5,opt,name=is_origin,json=isOrigin,proto3" json:"is_origin,omitempty"`
 	Generation uint64                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
-	// A removed member is a tombstone: only name, generation and the last two fields are set.
+	// A removed member is a tombstone: only name, generation, expire_after_milliseconds, shard_epoch and removal_cause are set.
 	IsRemoved bool `protobuf:"varint,7,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	// The channels to which a server subscribes; empty if they are not known.
 	Channels []string `protobuf:"bytes,8,rep,name=channels,proto3" json:"channels,omitempty"`
@@ -98,7 +98,9 @@ type Member struct {
 	// An ephemeral entry supersedes all ephemeral entries of its shard that have a lower epoch.
 	ShardEpoch uint64 `protobuf:"varint,33,opt,name=shard_epoch,json=shardEpoch,proto3" json:"shard_epoch,omitempty"`
 	// KEY=VALUE pairs, sorted and joined by commas.
-	Labels        string `protobuf:"bytes,34,opt,name=labels,proto3" json:"labels,omitempty"`
+	Labels string `protobuf:"bytes,34,opt,name=labels,proto3" json:"labels,omitempty"`
+	// Only in a tombstone: a membership.RemovalCause.
+	RemovalCause  uint32 `protobuf:"varint,40,opt,name=removal_cause,json=removalCause,proto3" json:"removal_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Member) GetLabels() string {
 		return x.Labels
 	}
 	return ""
+}
+
+func (x *Member) GetRemovalCause() uint32 {
+	if x != nil {
+		return x.RemovalCause
+	}
+	return 0
 }
 
 type SiteLink struct {
@@ -1419,7 +1428,7 @@ var File_internal_format_trackerpb_tracker_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\n" +
-	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\"\xbc\x03\n" +
+	"'internal/format/trackerpb/tracker.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\x1a&internal/format/trackerpb/report.proto\x1a'internal/format/trackerpb/rollout.proto\"\xe1\x03\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
@@ -1437,7 +1446,8 @@ const file_internal_format_trackerpb_tracker_proto_rawDesc = "" +
 	"\x19expire_after_milliseconds\x18  \x01(\x04R\x17expireAfterMilliseconds\x12\x1f\n" +
 	"\vshard_epoch\x18! \x01(\x04R\n" +
 	"shardEpoch\x12\x16\n" +
-	"\x06labels\x18\" \x01(\tR\x06labels\"&\n" +
+	"\x06labels\x18\" \x01(\tR\x06labels\x12#\n" +
+	"\rremoval_cause\x18( \x01(\rR\fremovalCause\"&\n" +
 	"\bSiteLink\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\"D\n" +

@@ -112,6 +112,6 @@ func (t *Tracker) addTombstone(name string, isDryRun bool) trackerpb.RemoveNodeR
 	case !isMember || isDryRun:
 		return trackerpb.RemoveNodeResponse_OUTCOME_REMOVED
 	}
-	t.removeName(name)
+	t.removeName(name, membership.RemovalRequested)
 	return trackerpb.RemoveNodeResponse_OUTCOME_REMOVED
 }

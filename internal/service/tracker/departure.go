@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rackswarm/internal/core/consensus"
+	"rackswarm/internal/core/membership"
 )
 
 // errDeparted ends the session of a node that has announced its departure.
@@ -20,7 +21,7 @@ func (t *Tracker) recordDeparture(current *session) {
 	}
 	t.logger.Info("node shut down", "node_name", name, "location", current.member.String())
 	if t.replica.FindEntry(name).IsEphemeral() {
-		t.finishTableChange(name, t.replica.Remove(name))
+		t.finishTableChange(name, t.replica.RemoveWithCause(name, membership.RemovalDeparted))
 	} else {
 		t.finishTableChange(name, t.replica.MarkDeparted(name, current.storedPosition))
 	}
@@ -43,7 +44,7 @@ func (t *Tracker) expireNodes(now time.Time) (hasPendingExpiry bool) {
 			continue
 		}
 		t.logger.Info("ephemeral node expired", "node_name", entry.GetName(), "silence", silence.Round(time.Second))
-		t.removeName(entry.GetName())
+		t.removeName(entry.GetName(), membership.RemovalExpired)
 		known.createdAt = now // another tracker may add it again
 	}
 	return hasPendingExpiry
@@ -59,11 +60,11 @@ func (t *Tracker) isInMinority() bool {
 }
 
 // removeName closes the sessions of a member, and replaces its entry with a tombstone. It requires t.mutex.
-func (t *Tracker) removeName(name string) {
+func (t *Tracker) removeName(name string, cause membership.RemovalCause) {
 	for _, silent := range t.getOrCreateNode(name).sessions {
 		silent.close()
 	}
-	t.finishTableChange(name, t.replica.Remove(name))
+	t.finishTableChange(name, t.replica.RemoveWithCause(name, cause))
 }
 
 // finishTableChange must follow each change that the tracker makes to the entry of name. err is its result. It requires t.mutex.
