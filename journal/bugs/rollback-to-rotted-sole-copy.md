@@ -14,4 +14,4 @@
 
 **Cost and limits.** A rollback to a sole copy starts one read of the release later. Several servers' copies are reread only after the commit: a loss needs the same piece to rot in all, and a second read would double the time of an ordinary rollback. `--skip-rehash` omits both checks.
 
-**Tests.** `TestRollbackToARottedSoleCopyIsRefused` failed before. `TestRollbackToRottedCopiesOfServersFails`, `TestRollbackAwaitsTheRereadOfAHolderThatRetriesAReadError`, `TestLaggingServerWithoutTheReleaseIsNoPossibleHolder`.
+**Tests.** `TestRollbackToARottedSoleCopyIsRefused` failed before. `TestRollbackToRottedCopiesOfServersIsRefused` ([since](rollback-committed-an-unheld-release.md) stricter), `TestRollbackAwaitsTheRereadOfAHolderThatRetriesAReadError`, `TestLaggingServerWithoutTheReleaseIsNoPossibleHolder`.

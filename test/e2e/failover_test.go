@@ -197,5 +197,5 @@ func TestRepairOfAnOriginOutlastsAFailureOfTheSource(t *testing.T) {
 	publish.WaitForStderr("the source cannot be read")
 	require.NoError(t, os.Rename(source+"/moved", source+"/weights"))
 	fleet.MustRun("resume")
-	require.Contains(t, publish.Wait().RequireSuccess(t).Stdout, "durable on 2 machines")
+	require.Contains(t, publish.Wait().RequireSuccess(t).Stdout, "durable on 2 nodes")
 }

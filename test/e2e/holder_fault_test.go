@@ -56,12 +56,9 @@ func TestRollbackToARottedSoleCopyIsRefused(t *testing.T) {
 	}
 }
 
-func TestRollbackToRottedCopiesOfServersFails(t *testing.T) {
+func TestRollbackToRottedCopiesOfServersIsRefused(t *testing.T) {
 	t.Parallel()
-	for serverCount, expected := range map[int]struct{ errorText, targetRelease string }{
-		1: {`cannot roll back to release "v1"`, "v2"},
-		2: {"its last holder was lost", "v1"}, // The repetition finds v1 active.
-	} {
+	for _, serverCount := range []int{1, 2} {
 		t.Run(strconv.Itoa(serverCount), func(t *testing.T) {
 			t.Parallel()
 			fleet, model := StartFleet(t, serverCount), GenerateBytes(1, 16*largeSize)
@@ -79,8 +76,8 @@ func TestRollbackToRottedCopiesOfServersFails(t *testing.T) {
 				disk.evictFiles("releases/*/model.bin")
 			}
 			for range 2 {
-				fleet.Run("rollback", "v1").RequireFailure(t, 1, expected.errorText)
-				require.Equal(t, expected.targetRelease, fleet.GetStatus().TargetRelease)
+				fleet.Run("rollback", "v1").RequireFailure(t, 1, `cannot roll back to release "v1"`)
+				require.Equal(t, "v2", fleet.GetStatus().TargetRelease)
 			}
 		})
 	}

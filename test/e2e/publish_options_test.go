@@ -55,7 +55,7 @@ func TestPublishUploadsAgainWhileItWaitsForCopies(t *testing.T) {
 	fleet.Origins[0].EraseDataDirectory()
 	fleet.Origins[0].Start()
 	fleet.Agents[0].Start()
-	require.Contains(t, publish.Wait().RequireSuccess(t).Stdout, "durable on 2 machines")
+	require.Contains(t, publish.Wait().RequireSuccess(t).Stdout, "durable on 2 nodes")
 }
 
 func TestCopiesCountsOnlyLiveHolders(t *testing.T) {

@@ -152,15 +152,24 @@ func (c *publicationFlags) runPublication(ctx context.Context, environment *envi
 	if err != nil {
 		return err
 	}
-	holders, err := publication.WaitForCopies(ctx)
+	copies, err := publication.WaitForCopies(ctx)
 	var text string
-	if err == nil && len(publication.Variants) > 0 {
-		text = fmt.Sprintf("Each variant of release %s is durable on at least %s; its source may be deleted.\n", c.Name, fleetstatus.FormatCount(len(holders), "machine"))
-	} else if err == nil {
-		text = fmt.Sprintf("Release %s is durable on %s (%s); its source may be deleted.\n",
-			c.Name, fleetstatus.FormatCount(len(holders), "machine"), fleetstatus.EscapeText(fleetstatus.JoinNames(holders, maxPrintedHolderCount)))
+	if err == nil {
+		text = describeCopies(string(c.Name), copies, len(publication.Variants) > 0)
 	}
-	return errors.Join(err, environment.printResult(text, map[string]int{"copy_count": len(holders)}))
+	return errors.Join(err, environment.printResult(text, map[string]int{"copy_count": len(copies.HolderNames)}))
+}
+
+func describeCopies(releaseName string, copies operator.Copies, hasVariants bool) string {
+	count, advice := fleetstatus.FormatCount(len(copies.HolderNames), "machine"), "its source may be deleted"
+	if copies.IsOnOneMachine {
+		count, advice = fleetstatus.FormatCount(len(copies.HolderNames), "node"), "keep its source, since the loss of one machine could lose the release"
+	}
+	if hasVariants {
+		return fmt.Sprintf("Each variant of release %s is durable on at least %s; %s.\n", releaseName, count, advice)
+	}
+	return fmt.Sprintf("Release %s is durable on %s (%s); %s.\n",
+		releaseName, count, fleetstatus.EscapeText(fleetstatus.JoinNames(copies.HolderNames, maxPrintedHolderCount)), advice)
 }
 
 func printPublication(environment *environment, publication *operator.Publication) error {

@@ -15,28 +15,36 @@ import (
 // defaultCopyCount lets a confirmed release survive the loss of any one disk.
 const defaultCopyCount = 2
 
-// WaitForCopies returns one holder of the release for each machine, once there are
-// PublishRequest.CopyCount. It fails if the release is superseded first. If ctx has a deadline, that bounds an
-// outage of the trackers.
-// With variants, it waits for the copies of each, and returns the shortest list.
-func (p *Publication) WaitForCopies(ctx context.Context) (holders []string, err error) {
-	for index, part := range p.parts {
-		partHolders, err := part.waitForCopies(ctx)
-		if err != nil {
-			return partHolders, addVariantName(part.publisher.variantName, err)
-		}
-		if index == 0 || len(partHolders) < len(holders) {
-			holders = partHolders
-		}
-	}
-	return holders, nil
+// Copies are the holders of a published release.
+type Copies struct {
+	// HolderNames has one holder for each machine, or for each node on a loopback address.
+	HolderNames []string
+	// IsOnOneMachine is set if the holders share one machine, although the command has not asked for only one copy.
+	IsOnOneMachine bool
 }
 
-func (p *publishedPart) waitForCopies(ctx context.Context) (holders []string, err error) {
+// WaitForCopies returns the holders of the release, once there are PublishRequest.CopyCount. It fails if the
+// release is superseded first. If ctx has a deadline, that bounds an outage of the trackers.
+// With variants, it waits for the copies of each, and returns the shortest list.
+func (p *Publication) WaitForCopies(ctx context.Context) (copies Copies, err error) {
+	for index, part := range p.parts {
+		partCopies, err := part.waitForCopies(ctx)
+		if err != nil {
+			return partCopies, addVariantName(part.publisher.variantName, err)
+		}
+		if index == 0 || len(partCopies.HolderNames) < len(copies.HolderNames) {
+			copies.HolderNames = partCopies.HolderNames
+		}
+		copies.IsOnOneMachine = copies.IsOnOneMachine || partCopies.IsOnOneMachine
+	}
+	return copies, nil
+}
+
+func (p *publishedPart) waitForCopies(ctx context.Context) (Copies, error) {
 	// The confirmation does not cover the pieces of ReplicatedDigests, which the origin rereads after the commit.
 	if p.publisher.request.CopyCount == 1 && (len(p.publisher.transfer.ReplicatedDigests) == 0 || p.publisher.request.SkipsRehash) {
 		if originName, isConfirmed := <-p.confirmation; isConfirmed {
-			return []string{originName}, nil
+			return Copies{HolderNames: []string{originName}}, nil
 		}
 		// A server may have received the release before the origin failed.
 		var cancel context.CancelFunc
@@ -53,7 +61,8 @@ func (p *publishedPart) waitForCopies(ctx context.Context) (holders []string, er
 		defer wait.rereads.requests.Wait()
 		defer cancel()
 	}
-	return wait.run(ctx, p.publisher.operator.trackers)
+	holderNames, err := wait.run(ctx, p.publisher.operator.trackers)
+	return Copies{holderNames, wait.isOnOneMachine && wait.requestedCount != 1}, err
 }
 
 // copiesWait is the state of one call of WaitForCopies.
@@ -70,7 +79,7 @@ type copiesWait struct {
 	knownCount, knownHostCount, missingCount int
 	holders                                  []string
 	pending                                  atomic.Pointer[string] // describes what the wait is for
-	hasPrintedPending                        bool
+	hasPrintedPending, isOnOneMachine        bool
 }
 
 func (w *copiesWait) run(ctx context.Context, trackers snapshotWatcher) ([]string, error) {
@@ -131,6 +140,7 @@ func (w *copiesWait) handleSnapshot(snapshot *fleetstatus.Snapshot) (isDone bool
 	w.requiredHostCount = cmp.Or(w.requestedCount, max(w.requiredHostCount, min(w.knownHostCount, defaultCopyCount)))
 	w.missingCount = max(w.requiredCount-len(holders), w.requiredHostCount-len(w.holders))
 	if w.missingCount <= 0 {
+		w.isOnOneMachine = len(w.holders) == 1 || !slices.ContainsFunc(holders, func(node *fleetstatus.NodeStatus) bool { return !isOnLoopback(node) })
 		if len(w.holders) < w.requiredCount {
 			w.printer.warnf("all nodes of channel %q are on one machine, so release %q would not survive its loss", w.rollout.Channel, w.rollout.Release.Name)
 		} else if w.knownCount == 1 && w.rollout.Release.HasVariants() {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,7 +26,7 @@ func newHostResolver() *hostResolver {
 	return &hostResolver{lookupIP: net.DefaultResolver.LookupNetIP, aliases: map[string][]string{}}
 }
 
-// selectDistinct returns up to maxCount of nodes, no two of which have a host name or an IP address in common.
+// selectDistinct returns up to maxCount of nodes, no two of which have a machine ID, a host name or an IP address in common.
 func (r *hostResolver) selectDistinct(nodes []*fleetstatus.NodeStatus, maxCount int) (selected []*fleetstatus.NodeStatus) {
 	isUsed := map[string]bool{}
 	for _, node := range nodes {
@@ -43,19 +44,29 @@ func (r *hostResolver) selectDistinct(nodes []*fleetstatus.NodeStatus, maxCount 
 	return selected
 }
 
-// listAliases returns the host of the node's address, and the IP addresses of that name. A fleet
+// listAliases returns the node's machine ID, the host of its address, and the IP addresses of that name. A fleet
 // on loopback addresses is a trial, in which each node stands for a machine.
-func (r *hostResolver) listAliases(node *fleetstatus.NodeStatus) []string {
-	host, _, _ := net.SplitHostPort(node.Address)
-	if address, err := netip.ParseAddr(host); host == "" || address.IsLoopback() {
+func (r *hostResolver) listAliases(node *fleetstatus.NodeStatus) (aliases []string) {
+	if isOnLoopback(node) {
 		return []string{"node " + node.Name}
-	} else if err == nil {
-		return []string{address.Unmap().String()}
+	}
+	if node.Report.MachineID != 0 {
+		aliases = append(aliases, fmt.Sprint("machine ", node.Report.MachineID))
+	}
+	host, _, _ := net.SplitHostPort(node.Address)
+	if address, err := netip.ParseAddr(host); err == nil {
+		return append(aliases, address.Unmap().String())
 	}
 	if r.aliases[host] == nil {
 		r.aliases[host] = append(r.lookupAddresses(host), strings.ToLower(strings.TrimSuffix(host, ".")))
 	}
-	return r.aliases[host]
+	return append(aliases, r.aliases[host]...)
+}
+
+func isOnLoopback(node *fleetstatus.NodeStatus) bool {
+	host, _, _ := net.SplitHostPort(node.Address)
+	address, _ := netip.ParseAddr(host)
+	return host == "" || address.IsLoopback()
 }
 
 // lookupAddresses returns none for a name that does not resolve in time.

@@ -10,6 +10,7 @@ import (
 
 	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
+	"rackswarm/internal/service/replica"
 )
 
 const (
@@ -26,7 +27,7 @@ func estimateRereadDuration(sizeBytes int64) time.Duration {
 	return rereadGraceTime + time.Duration(sizeBytes/minRereadBytesPerSecond)*time.Second
 }
 
-// copyRereads asks holders to reread a release, if the commit makes no node do so, or they have omitted shared data.
+// copyRereads asks holders to reread a release, if the commit makes no node do so, or they report unread pieces.
 type copyRereads struct {
 	// requestReread returns once holder has read its copy. origin, which may be nil, can forward the request.
 	requestReread    func(holder, origin *fleetstatus.NodeStatus) (isIntact bool, err error)
@@ -73,7 +74,7 @@ func (p *publishedPart) newCopyRereads(ctx context.Context) *copyRereads {
 			if holder.IsOrigin && p.publisher.isNameKnown() && holder.Name == getUploadOriginName() {
 				return true, nil // The upload has made it read every piece.
 			}
-			return requestReread(ctx, dialer, holder, origin, release.ManifestDigest)
+			return requestReread(ctx, dialer, holder, origin, replica.Reread{ManifestDigest: release.ManifestDigest})
 		},
 	}
 }

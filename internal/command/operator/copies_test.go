@@ -16,6 +16,8 @@ func withHost(host string) fleetstatustest.Option {
 	return func(node *fleetstatus.NodeStatus) { node.Address = host + ":7071" }
 }
 
+func withMachineID(node *fleetstatus.NodeStatus) { node.Report.MachineID = 1 }
+
 func withoutRecord(node *fleetstatus.NodeStatus) { node.Report.RecordPosition = record.Position{} }
 
 func newCopiesWait(release *record.Release, requestedCount int) *copiesWait {
@@ -39,16 +41,19 @@ func TestCopiesWaitCountsConfirmedHoldersOnDistinctHosts(t *testing.T) {
 		requestedCount  int
 		expectedPending string // empty if the wait is done
 	}{
-		"no second node":             {},
-		"no subscriber":              {servers: newServers(options{otherHost, fleetstatustest.WithChannel("other")})},
-		"second holder":              {servers: newServers(options{otherHost, sealed})},
-		"incomplete":                 {servers: newServers(options{otherHost, downloading}), expectedPending: "nearest from a (downloading, 50%)"},
-		"unconfirmed":                {servers: newServers(options{otherHost, sealed, fleetstatustest.WithConfirmation(false)}), expectedPending: "1 of 2 copies"},
-		"silent":                     {servers: newServers(options{otherHost, sealed, fleetstatustest.WithSilence(time.Minute)}), expectedPending: "a (unreachable"},
-		"only one host":              {servers: newServers(options{originHost, sealed})},
-		"on the origin's host":       {servers: newServers(options{originHost, sealed}, options{otherHost, downloading}), expectedPending: "nearest from b"},
-		"too few nodes":              {servers: newServers(options{otherHost, sealed}), requestedCount: 3, expectedPending: "knows only 2 nodes"},
-		"explicit on one host":       {servers: newServers(options{originHost, sealed}), requestedCount: 2, expectedPending: "knows only 1 machine"},
+		"no second node":       {},
+		"no subscriber":        {servers: newServers(options{otherHost, fleetstatustest.WithChannel("other")})},
+		"second holder":        {servers: newServers(options{otherHost, sealed})},
+		"incomplete":           {servers: newServers(options{otherHost, downloading}), expectedPending: "nearest from a (downloading, 50%)"},
+		"unconfirmed":          {servers: newServers(options{otherHost, sealed, fleetstatustest.WithConfirmation(false)}), expectedPending: "1 of 2 copies"},
+		"silent":               {servers: newServers(options{otherHost, sealed, fleetstatustest.WithSilence(time.Minute)}), expectedPending: "a (unreachable"},
+		"only one host":        {servers: newServers(options{originHost, sealed})},
+		"on the origin's host": {servers: newServers(options{originHost, sealed}, options{otherHost, downloading}), expectedPending: "nearest from b"},
+		"too few nodes":        {servers: newServers(options{otherHost, sealed}), requestedCount: 3, expectedPending: "knows only 2 nodes"},
+		"explicit on one host": {servers: newServers(options{originHost, sealed}), requestedCount: 2, expectedPending: "knows only 1 machine"},
+		"explicit on one machine with two addresses": {
+			servers: newServers(options{otherHost, withMachineID, sealed}), requestedCount: 2, expectedPending: "knows only 1 machine",
+		},
 		"report precedes the commit": {servers: newServers(options{otherHost, sealed, withoutRecord}), expectedPending: "1 of 2 copies"},
 		"other channel": {
 			servers:         newServers(options{otherHost, fleetstatustest.WithChannel("other"), sealed}, options{withHost("10.0.0.3"), downloading}),
@@ -56,7 +61,7 @@ func TestCopiesWaitCountsConfirmedHoldersOnDistinctHosts(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			nodes := append([]fleetstatus.NodeStatus{fleetstatustest.NewOrigin("origin", originHost, sealed)}, test.servers...)
+			nodes := append([]fleetstatus.NodeStatus{fleetstatustest.NewOrigin("origin", originHost, withMachineID, sealed)}, test.servers...)
 			wait := newCopiesWait(release, test.requestedCount)
 			isDone, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: release}, nodes...))
 			require.NoError(t, err)
@@ -85,5 +90,18 @@ func TestCopiesWaitOfAPromotionIgnoresReportsFromBeforeItsRecord(t *testing.T) {
 		isDone, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: release}, fleetstatustest.NewOrigin("origin", sealed), server))
 		require.NoError(t, err)
 		require.Equal(t, expectedIsDone, isDone, reportPosition)
+	}
+}
+
+func TestCopiesOnOneMachineAreReportedAsSuch(t *testing.T) {
+	release := fleetstatustest.NewRelease("v1", 1)
+	sealed := fleetstatustest.WithSealed(release)
+	for hosts, expected := range map[[2]string]bool{{"10.0.0.1", "10.0.0.1"}: true, {"127.0.0.1", "127.0.0.2"}: true, {"10.0.0.1", "10.0.0.2"}: false} {
+		wait := newCopiesWait(release, 0)
+		isDone, err := wait.handleSnapshot(fleetstatustest.NewSnapshot(record.Channel{Active: release},
+			fleetstatustest.NewOrigin("origin", withHost(hosts[0]), sealed), fleetstatustest.NewServer("a", withHost(hosts[1]), sealed)))
+		require.NoError(t, err)
+		require.True(t, isDone)
+		require.Equal(t, expected, wait.isOnOneMachine, hosts)
 	}
 }

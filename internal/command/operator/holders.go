@@ -5,15 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
-	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
-	"rackswarm/internal/service/transport"
 )
 
 const (
@@ -121,61 +117,8 @@ func listRetentionPositions(state *record.State) map[string]record.Position {
 	return positions
 }
 
-// holderLease keeps the holders of a release from displacing it by a later one.
-type holderLease struct {
-	dialer       *transport.Dialer
-	requesterID  uint64
-	addresses    []string
-	requestCount int                       // of the calls of requestLease
-	holders      []*fleetstatus.NodeStatus // on which the last checkHeld has relied
-}
-
-// isOutdated reports whether a channel of one of the holders has another position than at the last checkHeld, if any.
-// A check can take seconds, so without maxLeasedCheckCount frequent publications would starve the rollback.
-func (l *holderLease) isOutdated(checkedPositions, positions map[string]record.Position) bool {
-	for _, listed := range []map[string]record.Position{checkedPositions, positions} {
-		for channel := range listed {
-			if positions[channel] == checkedPositions[channel] || l.requestCount >= maxLeasedCheckCount {
-				continue
-			}
-			if slices.ContainsFunc(l.holders, func(node *fleetstatus.NodeStatus) bool { return node.ServesChannel(channel) }) {
-				return true
-			}
-		}
-	}
-	return len(l.holders) == 0
-}
-
-// setHolders reports whether the caller must request the lease. An origin needs none unless a conflict has repeated the check.
-func (l *holderLease) setHolders(holders []*fleetstatus.NodeStatus) (needsLease bool) {
-	isRepeated := len(l.holders) > 0
-	l.holders = holders
-	leased := slices.DeleteFunc(slices.Clone(holders), func(node *fleetstatus.NodeStatus) bool { return !node.IsOrigin })
-	if len(leased) == 0 {
-		leased = holders[:min(len(holders), maxAskedServerCount)]
-	} else if !isRepeated {
-		return false
-	}
-	for _, node := range leased {
-		l.addresses = append(l.addresses, node.Address)
-	}
-	return true
-}
-
-// requestLease replaces the lease. A server that does not answer is still a holder, and one that misses the end lets it expire.
-func (l *holderLease) requestLease(ctx context.Context, manifestDigests ...manifest.Digest) {
-	ctx, cancel := context.WithTimeout(ctx, holderTimeout)
-	defer cancel()
-	l.requestCount++
-	var requests sync.WaitGroup
-	for _, address := range l.addresses {
-		requests.Go(func() { _ = replica.RequestLease(ctx, l.dialer, address, l.requesterID, manifestDigests) })
-	}
-	requests.Wait()
-}
-
 // checkHeld returns an error unless a holder of release confirms that it keeps it under the records
-// at positions. If only servers do, or the check is repeated, they confirm again after they have been asked for lease.
+// at positions. They confirm again after they have been asked for lease.
 // Nodes that together retain every piece count as a holder.
 func (o *Operator) checkHeld(ctx context.Context, release *record.Release, positions map[string]record.Position, lease *holderLease) error {
 	wait := &holderWait{channel: o.channel, release: release, position: positions[o.channel], positions: positions}
@@ -184,16 +127,16 @@ func (o *Operator) checkHeld(ctx context.Context, release *record.Release, posit
 		holders := slices.DeleteFunc(wait.snapshot.ListChannelHolders(o.channel, release.ManifestDigest), func(node *fleetstatus.NodeStatus) bool {
 			return !node.IsReachable || node.IsOrigin && !wait.hasAppliedRecords(node)
 		})
-		if lease.setHolders(holders) {
-			lease.requestLease(ctx, release.ManifestDigest)
-			err = wait.run(ctx, o.trackers)
-		}
+		lease.setHolders(holders)
+		lease.requestLease(ctx, release.ManifestDigest)
+		err = wait.run(ctx, o.trackers)
 	}
 	if err != nil || wait.isConfirmed {
 		return err
 	}
 	if addresses := wait.findPartialHolders(ctx, o.dialer); addresses != nil {
-		lease.addresses, lease.holders = append(lease.addresses, addresses...), nil
+		lease.addAddresses(addresses...)
+		lease.holders = nil
 		for index := range wait.snapshot.Nodes {
 			if node := &wait.snapshot.Nodes[index]; slices.Contains(addresses, node.Address) {
 				lease.holders = append(lease.holders, node)

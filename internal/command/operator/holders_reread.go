@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rackswarm/internal/core/fleetstatus"
-	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
+	"rackswarm/internal/support/parallel"
 )
 
 // awaitsReread reports whether the rollback depends on copies that are still being reread. One fault
@@ -44,9 +45,9 @@ func (w *holderWait) waitForReread(ctx context.Context, trackers snapshotWatcher
 	})
 }
 
-// checkSoleCopy makes the only holder of the release called name reread it, and fails if pieces are lost. The checks
-// around the commit report every other problem, so it succeeds if it cannot find the release or ask the holder.
-func (o *Operator) checkSoleCopy(ctx context.Context, name string) error {
+// verifyRollbackCopies makes one holder of each needed variant of the release called name reread and pin it. It fails if every
+// holder finds damage. The checks around the commit report every other problem, so it succeeds if it cannot find the release or ask a holder.
+func (o *Operator) verifyRollbackCopies(ctx context.Context, name string, leases holderLeases) error {
 	snapshot, err := o.fetchOptionalSnapshot(ctx)
 	if err != nil {
 		return nil //nolint:nilerr // as documented
@@ -56,34 +57,15 @@ func (o *Operator) checkSoleCopy(ctx context.Context, name string) error {
 	if release == nil || isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) {
 		return nil
 	}
+	defer o.progress.showStatus(func() string {
+		return fmt.Sprintf("Waiting for a holder to reread release %q (--skip-rehash omits this)", name)
+	})()
+	startTime, position := time.Now(), getRetentionPosition(channel)
 	for _, content := range snapshot.ListNeededContents(o.channel, release) {
-		holders := slices.DeleteFunc(snapshot.ListChannelHolders(o.channel, content.ManifestDigest), func(node *fleetstatus.NodeStatus) bool { return !node.IsReachable })
-		if len(holders) != 1 {
-			continue
-		}
-		wait := &holderWait{channel: o.channel, release: content, position: getRetentionPosition(channel), snapshot: snapshot}
-		if err := o.rereadSoleCopy(ctx, wait, holders[0]); err != nil {
+		wait := &holderWait{channel: o.channel, release: content, position: position, snapshot: snapshot}
+		if err := o.findIntactCopy(ctx, wait, leases.getLease(o.dialer, content.Variant)); err != nil {
 			return addVariantName(content.Variant, err)
 		}
-	}
-	return nil
-}
-
-func (o *Operator) rereadSoleCopy(ctx context.Context, wait *holderWait, holder *fleetstatus.NodeStatus) error {
-	name := wait.release.Name
-	var origin *fleetstatus.NodeStatus
-	if index := slices.IndexFunc(wait.snapshot.Nodes, func(node fleetstatus.NodeStatus) bool { return node.IsOrigin && node.IsReachable }); index >= 0 {
-		origin = &wait.snapshot.Nodes[index]
-	}
-	defer o.progress.showStatus(func() string {
-		return fmt.Sprintf("Waiting for %s to reread the only copy of release %q", holder.Name, name)
-	})()
-	rereadCtx, cancel := context.WithTimeout(ctx, estimateRereadDuration(wait.release.SizeBytes))
-	defer cancel()
-	startTime := time.Now()
-	isIntact, err := requestReread(rereadCtx, o.dialer, holder, origin, wait.release.ManifestDigest)
-	if err == nil && !isIntact && wait.findPartialHolders(ctx, o.dialer) == nil {
-		return fmt.Errorf("cannot roll back to release %q: its only copy, on node %q, is damaged; roll back to another release, or publish this one again", name, holder.Name)
 	}
 	// A long reread must not let the rollback replace a fix that was published after it.
 	if time.Since(startTime) > commandTimeout {
@@ -91,19 +73,75 @@ func (o *Operator) rereadSoleCopy(ctx context.Context, wait *holderWait, holder 
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnchanged, err)
 		}
-		if getRetentionPosition(head.Newest.GetState().GetChannel(o.channel)).Compare(wait.position) > 0 {
+		if getRetentionPosition(head.Newest.GetState().GetChannel(o.channel)).Compare(position) > 0 {
 			return fmt.Errorf("%w: another command changed channel %q during the reread of release %q; repeat the rollback if it is still needed", ErrUnchanged, o.channel, name)
 		}
 	}
 	return nil
 }
 
+// findIntactCopy asks the reachable holders to reread, origins first, until one is intact. It adds those that it asks to lease.
+func (o *Operator) findIntactCopy(ctx context.Context, wait *holderWait, lease *holderLease) error {
+	if !slices.ContainsFunc(wait.snapshot.ListChannelHolders(o.channel, wait.release.ManifestDigest), wait.hasCurrentReport) {
+		if err := wait.run(ctx, o.trackers); err != nil {
+			return err
+		}
+	}
+	var origins, servers []*fleetstatus.NodeStatus
+	for _, holder := range wait.snapshot.ListChannelHolders(o.channel, wait.release.ManifestDigest) {
+		if holder.IsReachable && holder.IsOrigin {
+			origins = append(origins, holder)
+		} else if holder.IsReachable {
+			servers = append(servers, holder)
+		}
+	}
+	var forwarder *fleetstatus.NodeStatus
+	if index := slices.IndexFunc(wait.snapshot.Nodes, func(node fleetstatus.NodeStatus) bool { return node.IsOrigin && node.IsReachable }); index >= 0 {
+		forwarder = &wait.snapshot.Nodes[index]
+	}
+	holders := slices.Concat(origins, servers)
+	reread := replica.Reread{ManifestDigest: wait.release.ManifestDigest, PinRequesterID: lease.requesterID}
+	damagedCount := countDamagedCopies(ctx, holders, func(ctx context.Context, holder *fleetstatus.NodeStatus) (bool, error) {
+		lease.addAddresses(holder.Address)
+		ctx, cancel := context.WithTimeout(ctx, estimateRereadDuration(wait.release.SizeBytes))
+		defer cancel()
+		return requestReread(ctx, o.dialer, holder, forwarder, reread)
+	})
+	if damagedCount > 0 && damagedCount == len(holders) && wait.findPartialHolders(ctx, o.dialer) == nil {
+		var names []string
+		for _, holder := range holders {
+			names = append(names, holder.Name)
+		}
+		return fmt.Errorf("cannot roll back to release %q: every copy is damaged (%s); roll back to another release, or publish this one again",
+			wait.release.Name, fleetstatus.EscapeText(fleetstatus.JoinNames(names, statusNameCount)))
+	}
+	return nil
+}
+
+// countDamagedCopies calls reread for maxAskedServerCount of holders at a time. It stops
+// at the first intact copy, and once as many calls have failed.
+func countDamagedCopies(ctx context.Context, holders []*fleetstatus.NodeStatus, reread func(context.Context, *fleetstatus.NodeStatus) (isIntact bool, err error)) int {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var damagedCount, failedCount atomic.Int64
+	_ = parallel.RunJobs(ctx, maxAskedServerCount, len(holders), func(_, index int) error { // It fails only once ctx has ended.
+		switch isIntact, err := reread(ctx, holders[index]); {
+		case err == nil && !isIntact:
+			damagedCount.Add(1)
+		case err == nil || failedCount.Add(1) == maxAskedServerCount:
+			cancel()
+		}
+		return nil
+	})
+	return int(damagedCount.Load())
+}
+
 // requestReread returns once holder has read its copy. origin, which may be nil, can forward the request.
-func requestReread(ctx context.Context, dialer *transport.Dialer, holder, origin *fleetstatus.NodeStatus, digest manifest.Digest) (isIntact bool, err error) {
-	isIntact, err = replica.RequestReread(ctx, dialer, holder.Address, "", digest)
+func requestReread(ctx context.Context, dialer *transport.Dialer, holder, origin *fleetstatus.NodeStatus, reread replica.Reread) (isIntact bool, err error) {
+	isIntact, err = replica.RequestReread(ctx, dialer, holder.Address, "", reread)
 	if err == nil || origin == nil || origin == holder {
 		return isIntact, err
 	}
 	// A firewall may admit the operator only to trackers and origins.
-	return replica.RequestReread(ctx, dialer, origin.Address, holder.Name, digest)
+	return replica.RequestReread(ctx, dialer, origin.Address, holder.Name, reread)
 }

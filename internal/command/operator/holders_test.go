@@ -34,21 +34,21 @@ func TestRollbackChecksAgainOnlyForAChannelOfItsHolders(t *testing.T) {
 func TestRollbackIsNotStarvedByAnotherChannelOfItsHolders(t *testing.T) {
 	const conflictCount = 100
 	for _, channel := range []string{"other", record.DefaultChannel} {
-		for isOrigin, expectedCheckCount := range map[bool]int{false: maxLeasedCheckCount, true: 1 + maxLeasedCheckCount} {
+		for _, isOrigin := range []bool{false, true} {
 			holder := fleetstatustest.NewServer("a")
 			holder.IsOrigin, holder.Report.Channels = isOrigin, []fleetstatus.ChannelReport{{Name: record.DefaultChannel}, {Name: "other"}}
 			var checkedPositions map[string]record.Position
 			lease, checkCount := &holderLease{}, 0
 			for index := range uint64(conflictCount) {
 				if positions := (map[string]record.Position{channel: {Sequence: 1 + index}}); lease.isOutdated(checkedPositions, positions) {
-					if checkedPositions, checkCount = positions, checkCount+1; lease.setHolders([]*fleetstatus.NodeStatus{&holder}) {
-						require.Equal(t, []string{holder.Address}, lease.addresses)
-						lease.addresses = nil // The test dials no node.
-						lease.requestLease(t.Context(), fleetstatustest.NewRelease("v1", 1).ManifestDigest)
-					}
+					checkedPositions, checkCount = positions, checkCount+1
+					lease.setHolders([]*fleetstatus.NodeStatus{&holder})
+					require.Equal(t, []string{holder.Address}, lease.addresses)
+					lease.addresses = nil // The test dials no node.
+					lease.requestLease(t.Context(), fleetstatustest.NewRelease("v1", 1).ManifestDigest)
 				}
 			}
-			require.Equal(t, expectedCheckCount, checkCount, "channel %q, isOrigin %t", channel, isOrigin)
+			require.Equal(t, maxLeasedCheckCount, checkCount, "channel %q, isOrigin %t", channel, isOrigin)
 		}
 	}
 }

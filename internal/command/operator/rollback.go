@@ -1,10 +1,9 @@
 package operator
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -24,14 +23,19 @@ func (o *Operator) RollBack(ctx context.Context, name string, skipsRehash bool) 
 }
 
 // rollBackIfNeeded is RollBack, but only confirms a state of the channel for which checkNeeded returns false.
-func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehash bool, checkNeeded func(record.Channel) (bool, error)) (*Rollout, error) {
+func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehash bool, checkNeeded func(record.Channel) (bool, error)) (_ *Rollout, err error) {
+	leases := holderLeases{}
+	defer func() {
+		if !errors.Is(err, ErrOutcomeUnknown) { // Otherwise the record may still take effect.
+			leases.endLeases(ctx)
+		}
+	}()
 	if !skipsRehash {
-		if err := o.checkSoleCopy(ctx, name); err != nil {
+		if err := o.verifyRollbackCopies(ctx, name, leases); err != nil {
 			return nil, err
 		}
 	}
-	// These are by variant. heldPositions has no entry until a holder has confirmed.
-	leases, heldPositions := map[string]*holderLease{}, map[string]map[string]record.Position{}
+	heldPositions := map[string]map[string]record.Position{} // by variant, once a holder has confirmed
 	isLapsed := o.newLapseCheck(ctx)
 	committed, err := o.changeRollout(ctx, func(channel *channelEdit) error {
 		if isNeeded, err := checkNeeded(channel.Channel); !isNeeded {
@@ -45,8 +49,7 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		// After a conflict, the other command may have displaced the release, or its content in another channel.
 		positions := listRetentionPositions(channel.next)
 		for _, content := range o.listNeededContents(ctx, release) {
-			lease := cmp.Or(leases[content.Variant], &holderLease{dialer: o.dialer, requesterID: rand.Uint64()})
-			leases[content.Variant] = lease
+			lease := leases.getLease(o.dialer, content.Variant)
 			if isSameRelease(release, channel.Active) || isSameRelease(release, channel.Staged) || !lease.isOutdated(heldPositions[content.Variant], positions) {
 				continue
 			}
@@ -67,9 +70,6 @@ func (o *Operator) rollBackIfNeeded(ctx context.Context, name string, skipsRehas
 		if err := o.confirmHeld(ctx, content); err != nil {
 			return nil, addVariantName(content.Variant, err)
 		}
-	}
-	for _, lease := range leases {
-		lease.requestLease(ctx) // After a failure it stays, since the record may still take effect.
 	}
 	o.warnOfUnmatchedServers(ctx, &rollout.Release)
 	return rollout, nil

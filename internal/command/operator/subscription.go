@@ -49,7 +49,7 @@ func (o *Operator) listSubscribers(ctx context.Context) (names []string, err err
 		return nil, err
 	}
 	for _, server := range snapshot.ListServers(o.channel) {
-		if server.Report.FindChannel(o.channel) != nil && !record.MatchesChannel(server.Report.ChannelPatterns, o.channel) {
+		if channel := server.Report.FindChannel(o.channel); channel != nil && !channel.IsSubscribedByPattern {
 			names = append(names, server.Name)
 		}
 	}

@@ -34,7 +34,7 @@ type HistoryEntry struct {
 	Variants       []string `json:"variants,omitempty"`
 	// Outcome is that of the release's rollout; empty if the record concerns no release.
 	Outcome Outcome `json:"outcome"`
-	// HolderCount counts the results of Snapshot.ListChannelHolders. A rollback needs one, unless the release is active.
+	// HolderCount counts the results of Snapshot.ListChannelHolders. An origin counts once it has every variant that any node holds.
 	HolderCount int       `json:"holder_count"`
 	CanRollBack bool      `json:"can_roll_back"`
 	Detail      string    `json:"detail"`     // the canaries, caps, cordons or trackers, as text
@@ -63,10 +63,10 @@ func (s *Snapshot) DescribeHistory(records []*record.Record, channelName string,
 		}
 		if release != nil && entry.Action != record.ActionUpload {
 			if _, isCounted := holderCounts[release.ManifestDigest]; !isCounted {
-				holderCounts[release.ManifestDigest] = s.countHolders(channelName, release)
+				holderCounts[release.ManifestDigest] = s.countFullHolders(channelName, release)
 			}
 			entry.HolderCount = holderCounts[release.ManifestDigest]
-			entry.CanRollBack = canRollBack(channel, release.Name, entry.HolderCount)
+			entry.CanRollBack = canRollBack(channel, release.Name, entry.HolderCount) || release.HasVariants() && canRollBack(channel, release.Name, s.countHolders(channelName, release))
 		}
 		history.Entries = append(history.Entries, entry)
 	}

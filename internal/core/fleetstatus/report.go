@@ -37,6 +37,8 @@ type Report struct {
 	CanClone bool
 	// SharingThreshold is that of a server's --sharing-threshold.
 	SharingThreshold retention.SharingThreshold
+	// MachineID is equal for the nodes in one network namespace of one running kernel. It is zero if unknown.
+	MachineID uint64
 
 	DownloadedBytes int64 // decoded piece bytes received since the process started
 	// Traffic holds cumulative counters, of which the session sends the increments.
@@ -70,6 +72,8 @@ func (h HookState) IsUnfinished() bool { return h == HookPending || h == HookRun
 // ChannelReport describes one subscribed channel.
 type ChannelReport struct {
 	Name string
+	// IsSubscribedByPattern is set if none of the server's --channel flags has Name itself.
+	IsSubscribedByPattern bool
 	// The last activation. ActivePosition is the record.Release.Position that it had.
 	ActiveRelease  string
 	ActiveDigest   manifest.Digest
@@ -113,7 +117,8 @@ type ReleaseReport struct {
 	State         State
 	Reason        string // why the download is not making progress
 	VerifiedBytes int64  // verified and durable
-	// HasUnreadPieces is set if the server may have sealed the copy without rereading the data that it shares with another release.
+	// HasUnreadPieces is set if the node has not read every piece since the last command selected the release:
+	// it already ran that content, or shares data with another release.
 	HasUnreadPieces bool
 	// StateSince is when State last changed, as in ChannelReport.
 	StateSince time.Time

@@ -37,9 +37,9 @@ const (
 func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 	details := &trackerpb.Details{
 		Reason: truncateReason(report.Reason, MaxReasonSize), IsReady: report.IsReady, IsScheduler: report.IsScheduler, CanClone: report.CanClone,
-		SharingThresholdBytes: int64(report.SharingThreshold),
-		RecordPosition:        record.EncodePosition(report.RecordPosition),
-		Warnings:              EncodeWarnings(report.Warnings), ChannelPatterns: report.ChannelPatterns,
+		SharingThresholdBytes: int64(report.SharingThreshold), MachineId: report.MachineID,
+		RecordPosition: record.EncodePosition(report.RecordPosition),
+		Warnings:       EncodeWarnings(report.Warnings), ChannelPatterns: report.ChannelPatterns,
 		CertificateSerial: report.CertificateSerial, CertificateExpiryUnixSeconds: report.CertificateExpiresAt.Unix(), IsCertificateShared: report.IsCertificateShared,
 	}
 	progress := &trackerpb.Progress{DownloadedBytes: report.DownloadedBytes, FreeBytes: report.FreeBytes}
@@ -54,8 +54,8 @@ func EncodeReport(report *Report) (*trackerpb.Details, *trackerpb.Progress) {
 		reasonSize := max(MaxReasonSize/len(report.Channels), minReasonSize)
 		encoded := &trackerpb.ChannelDetails{
 			Name: channel.Name, ActiveRelease: channel.ActiveRelease, ActiveDigest: channel.ActiveDigest[:],
-			ActivePosition: record.EncodePosition(channel.ActivePosition),
-			HookState:      string(channel.HookState), Reason: truncateReason(channel.Reason, reasonSize),
+			ActivePosition: record.EncodePosition(channel.ActivePosition), IsSubscribedByPattern: channel.IsSubscribedByPattern,
+			HookState: string(channel.HookState), Reason: truncateReason(channel.Reason, reasonSize),
 			HookMilliseconds: uint32(channel.HookDuration.Milliseconds()), MaxReloadPercent: uint32(channel.MaxReloadPercent),
 			Health: string(channel.Health), IsConfirmed: channel.IsConfirmed, MaxHookFailures: new(uint32(channel.MaxHookFailures)),
 			IsActivating: channel.IsActivating, FailedRelease: channel.FailedRelease, AssignedRelease: channel.AssignedRelease, FallbackRelease: channel.FallbackRelease,
@@ -132,9 +132,9 @@ func decodeReport(status *trackerpb.NodeStatus, state *record.State) Report {
 	details, progress := status.GetDetails(), status.GetProgress()
 	report := Report{
 		Reason: details.GetReason(), IsReady: details.GetIsReady(), IsScheduler: details.GetIsScheduler(), CanClone: details.GetCanClone(),
-		SharingThreshold: retention.SharingThreshold(details.GetSharingThresholdBytes()),
-		RecordPosition:   record.DecodePosition(details.GetRecordPosition()),
-		FreeBytes:        progress.GetFreeBytes(), DownloadedBytes: progress.GetDownloadedBytes(),
+		SharingThreshold: retention.SharingThreshold(details.GetSharingThresholdBytes()), MachineID: details.GetMachineId(),
+		RecordPosition: record.DecodePosition(details.GetRecordPosition()),
+		FreeBytes:      progress.GetFreeBytes(), DownloadedBytes: progress.GetDownloadedBytes(),
 		Warnings:          decodeWarnings(details.GetWarnings()),
 		CertificateSerial: details.GetCertificateSerial(), CertificateExpiresAt: decodeExpiry(details.GetCertificateExpiryUnixSeconds()),
 		IsCertificateShared: details.GetIsCertificateShared(),
@@ -184,8 +184,8 @@ const (
 func DecodeActivation(channel *trackerpb.ChannelDetails) ChannelReport {
 	decoded := ChannelReport{
 		Name: channel.GetName(), ActiveRelease: channel.GetActiveRelease(), ActiveDigest: decodeDigest(channel.GetActiveDigest()),
-		ActivePosition: record.DecodePosition(channel.GetActivePosition()),
-		HookState:      HookState(channel.GetHookState()), Reason: channel.GetReason(),
+		ActivePosition: record.DecodePosition(channel.GetActivePosition()), IsSubscribedByPattern: channel.GetIsSubscribedByPattern(),
+		HookState: HookState(channel.GetHookState()), Reason: channel.GetReason(),
 		FailedPosition: record.DecodePosition(channel.GetFailedPosition()), FailureRecordPosition: record.DecodePosition(channel.GetFailureRecordPosition()),
 		HookDuration: time.Duration(channel.GetHookMilliseconds()) * time.Millisecond, MaxReloadPercent: int(min(channel.GetMaxReloadPercent(), 100)),
 		Health: rollout.Health(channel.GetHealth()), IsConfirmed: channel.GetIsConfirmed(), MaxHookFailures: int(channel.GetMaxHookFailures()),

@@ -51,6 +51,25 @@ func (s *Snapshot) countHolders(channel string, release *record.Release) int {
 	return slices.Min(counts)
 }
 
+// countFullHolders is countHolders without the origins that lack a variant of which another node has reported a copy.
+// Such an origin cannot replace that node.
+func (s *Snapshot) countFullHolders(channel string, release *record.Release) int {
+	contents, nodes := record.ListContents(release), listPointers(s.Nodes)
+	if len(contents) == 1 {
+		return s.countHolders(channel, release)
+	}
+	contents = slices.DeleteFunc(contents, func(content *record.Release) bool {
+		return !slices.ContainsFunc(nodes, func(node *NodeStatus) bool { return node.IsHolder(channel, content.ManifestDigest) })
+	})
+	var counts []int
+	for _, needed := range s.ListNeededContents(channel, release) {
+		counts = append(counts, len(slices.DeleteFunc(s.ListChannelHolders(channel, needed.ManifestDigest), func(node *NodeStatus) bool {
+			return node.IsOrigin && slices.ContainsFunc(contents, func(content *record.Release) bool { return !node.IsHolder(channel, content.ManifestDigest) })
+		})))
+	}
+	return slices.Min(counts)
+}
+
 // holdsContents is HoldsRelease for a release that may be unresolved, which needs all of its variants.
 func (r *Report) holdsContents(release *record.Release) bool {
 	if !release.IsUnresolved() {

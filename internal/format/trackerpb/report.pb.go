@@ -47,6 +47,8 @@ type Details struct {
 	IsCertificateShared bool `protobuf:"varint,25,opt,name=is_certificate_shared,json=isCertificateShared,proto3" json:"is_certificate_shared,omitempty"`
 	// The server also subscribes to every channel that one of these matches, whether or not channels has it yet.
 	ChannelPatterns []string `protobuf:"bytes,60,rep,name=channel_patterns,json=channelPatterns,proto3" json:"channel_patterns,omitempty"`
+	// Equal for the nodes in one network namespace of one running kernel. Zero if it is unknown.
+	MachineId uint64 `protobuf:"fixed64,120,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	// Only a report from a version 1 tracker.pb has these instead of channels. v1_state is never empty in one.
 	V1State          string             `protobuf:"bytes,1,opt,name=v1_state,json=v1State,proto3" json:"v1_state,omitempty"`
 	V1TargetRelease  string             `protobuf:"bytes,6,opt,name=v1_target_release,json=v1TargetRelease,proto3" json:"v1_target_release,omitempty"`
@@ -185,6 +187,13 @@ func (x *Details) GetChannelPatterns() []string {
 	return nil
 }
 
+func (x *Details) GetMachineId() uint64 {
+	if x != nil {
+		return x.MachineId
+	}
+	return 0
+}
+
 func (x *Details) GetV1State() string {
 	if x != nil {
 		return x.V1State
@@ -316,8 +325,10 @@ type ChannelDetails struct {
 	HookOutput string `protobuf:"bytes,71,opt,name=hook_output,json=hookOutput,proto3" json:"hook_output,omitempty"`
 	// The newest past rollout of unknown outcome whose activation has succeeded in this process.
 	SurvivedPosition *recordpb.Position `protobuf:"bytes,24,opt,name=survived_position,json=survivedPosition,proto3" json:"survived_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The server subscribes to the channel by a pattern, and not by its name.
+	IsSubscribedByPattern bool `protobuf:"varint,120,opt,name=is_subscribed_by_pattern,json=isSubscribedByPattern,proto3" json:"is_subscribed_by_pattern,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ChannelDetails) Reset() {
@@ -525,6 +536,13 @@ func (x *ChannelDetails) GetSurvivedPosition() *recordpb.Position {
 	return nil
 }
 
+func (x *ChannelDetails) GetIsSubscribedByPattern() bool {
+	if x != nil {
+		return x.IsSubscribedByPattern
+	}
+	return false
+}
+
 // ReleaseDetails describes the local copy of one release of a channel.
 type ReleaseDetails struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +551,7 @@ type ReleaseDetails struct {
 	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// When state last changed, by the node's clock.
 	StateSinceUnixMilliseconds int64 `protobuf:"varint,10,opt,name=state_since_unix_milliseconds,json=stateSinceUnixMilliseconds,proto3" json:"state_since_unix_milliseconds,omitempty"`
-	// The copy may have shared data that was not reread, so publish counts it only after a RereadRequest.
+	// The copy may have pieces that were not read since the last command selected it, so publish counts it only after a RereadRequest.
 	HasUnreadPieces bool `protobuf:"varint,30,opt,name=has_unread_pieces,json=hasUnreadPieces,proto3" json:"has_unread_pieces,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -938,7 +956,7 @@ var File_internal_format_trackerpb_report_proto protoreflect.FileDescriptor
 
 const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\x9f\a\n" +
+	"&internal/format/trackerpb/report.proto\x12\x14rackswarm.tracker.v1\x1a.internal/format/record/recordpb/position.proto\"\xbe\a\n" +
 	"\aDetails\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bis_ready\x18\x03 \x01(\bR\aisReady\x12!\n" +
@@ -954,7 +972,9 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\tcan_clone\x18\x14 \x01(\bR\bcanClone\x126\n" +
 	"\x17sharing_threshold_bytes\x18F \x01(\x03R\x15sharingThresholdBytes\x122\n" +
 	"\x15is_certificate_shared\x18\x19 \x01(\bR\x13isCertificateShared\x12)\n" +
-	"\x10channel_patterns\x18< \x03(\tR\x0fchannelPatterns\x12\x19\n" +
+	"\x10channel_patterns\x18< \x03(\tR\x0fchannelPatterns\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18x \x01(\x06R\tmachineId\x12\x19\n" +
 	"\bv1_state\x18\x01 \x01(\tR\av1State\x12*\n" +
 	"\x11v1_target_release\x18\x06 \x01(\tR\x0fv1TargetRelease\x12*\n" +
 	"\x11v1_active_release\x18\a \x01(\tR\x0fv1ActiveRelease\x12K\n" +
@@ -962,7 +982,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\rv1_hook_state\x18\t \x01(\tR\vv1HookState\"1\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xf1\t\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xaa\n" +
+	"\n" +
 	"\x0eChannelDetails\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eactive_release\x18\x02 \x01(\tR\ractiveRelease\x12#\n" +
@@ -991,7 +1012,8 @@ const file_internal_format_trackerpb_report_proto_rawDesc = "" +
 	"\x1dstate_since_unix_milliseconds\x18F \x01(\x03R\x1astateSinceUnixMilliseconds\x12\x1f\n" +
 	"\vhook_output\x18G \x01(\tR\n" +
 	"hookOutput\x12J\n" +
-	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPositionB\x14\n" +
+	"\x11survived_position\x18\x18 \x01(\v2\x1d.rackswarm.record.v1.PositionR\x10survivedPosition\x127\n" +
+	"\x18is_subscribed_by_pattern\x18x \x01(\bR\x15isSubscribedByPatternB\x14\n" +
 	"\x12_max_hook_failuresJ\x04\b\x14\x10\x18J\x04\b\x19\x10\x1a\"\xdc\x01\n" +
 	"\x0eReleaseDetails\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x14\n" +

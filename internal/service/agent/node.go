@@ -248,7 +248,7 @@ func (n *node) checkReadiness() error {
 		return errors.New(n.gossip.explainCatchUp())
 	}
 	if role, isOrigin := n.role.(originRole); isOrigin {
-		return errors.Join(role.origin.CheckHealth(), n.disk.GetWriteError())
+		return cmp.Or(errors.Join(role.origin.CheckHealth(), n.disk.GetWriteError()), role.origin.CheckBacklog())
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ func (n *node) getReport() fleetstatus.Report {
 	report := fleetstatus.Report{
 		IsReady:         n.gossip.isCaughtUp(),
 		IsScheduler:     statistics.IsScheduler,
+		MachineID:       getMachineID(),
 		DownloadedBytes: statistics.DownloadedBytes,
 		Traffic:         make(map[fleetstatus.TrafficKey]fleetstatus.TrafficCount, len(statistics.Received)),
 	}
@@ -76,6 +77,7 @@ func (r *reconciler) fillReport(report *fleetstatus.Report) {
 			described.Reason = fleetstatus.SwitchFailurePrefix + err.Error()
 		}
 		described.Releases, described.HookOutput = current.replicas.DescribeChannel(needs).Releases, activator.GetHookOutput()
+		described.IsSubscribedByPattern = !slices.Contains(r.subscriptions.names, needs.Name)
 		report.Channels = append(report.Channels, described)
 	}
 }

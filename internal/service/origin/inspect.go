@@ -29,10 +29,10 @@ func (e *pieceEngine) listStoredPieces(manifestDigest manifest.Digest) []bool {
 }
 
 // forwardReread implements replica.Config.ForwardReread.
-func (c Config) forwardReread(ctx context.Context, nodeName string, manifestDigest manifest.Digest) (isIntact bool, err error) {
+func (c Config) forwardReread(ctx context.Context, nodeName string, reread replica.Reread) (isIntact bool, err error) {
 	for _, peer := range c.ListPeers() {
 		if peer.Name == nodeName {
-			return replica.RequestReread(ctx, c.Dialer, peer.Address, "", manifestDigest)
+			return replica.RequestReread(ctx, c.Dialer, peer.Address, "", reread)
 		}
 	}
 	return false, fmt.Errorf("unknown node %q", nodeName)

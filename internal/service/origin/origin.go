@@ -66,6 +66,7 @@ type Origin struct {
 	// deletions is notified after each deletion from the store.
 	deletions wakeup.Signal
 	shortages shortageTable
+	backlog   atomic.Pointer[error] // the result of CheckBacklog
 
 	opened     chan struct{}          // closed once the engine has its store
 	openReason atomic.Pointer[string] // why opened is not closed
@@ -78,6 +79,7 @@ func New(config Config) *Origin {
 	config.VerifyStored, config.ForwardReread, config.ListStoredPieces = engine.verifyStored, config.forwardReread, engine.listStoredPieces
 	o := &Origin{config: config, engine: engine, replicas: replica.NewSet(config.Config), opened: make(chan struct{}), deletions: wakeup.NewSignal()}
 	o.plan.Store(&replica.Plan{})
+	o.backlog.Store(&errBacklogUnknown)
 	o.openReason.Store(new("loading the piece store"))
 	return o
 }
@@ -110,6 +112,7 @@ func (o *Origin) Run(ctx context.Context) (err error) {
 		maintenance.Go(func() { o.engine.Run(ctx, o.config.ScrubBytesPerSecond) })
 		maintenance.Go(func() { o.runRefills(ctx) })
 		maintenance.Go(func() { o.runLeases(ctx) })
+		maintenance.Go(func() { o.waitForBacklog(ctx) })
 		o.replicas.Run(ctx, o.reconcile)
 		maintenance.Wait()
 	}

@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -47,17 +48,26 @@ func (o *Origin) callPeers(ctx context.Context, asksOrigins bool, call func(cont
 }
 
 // surveyPeers returns the holdings of the other origins, or of the servers, that answer in time.
-func (o *Origin) surveyPeers(ctx context.Context, asksOrigins bool) (answers []peerHolding) {
+func (o *Origin) surveyPeers(ctx context.Context, asksOrigins bool) []peerHolding {
+	answers, _ := o.surveyPeersWithErrors(ctx, asksOrigins)
+	return answers
+}
+
+// surveyPeersWithErrors is surveyPeers with an error for each peer that was asked and has not answered.
+func (o *Origin) surveyPeersWithErrors(ctx context.Context, asksOrigins bool) (answers []peerHolding, failures []error) {
 	var mutex sync.Mutex
 	o.callPeers(ctx, asksOrigins, func(ctx context.Context, peer topology.Member) {
-		holdings, _ := replica.FetchHoldings(ctx, o.config.Dialer, peer.Address, "") // A peer that does not answer holds nothing.
+		holdings, err := replica.FetchHoldings(ctx, o.config.Dialer, peer.Address, "")
 		mutex.Lock()
 		defer mutex.Unlock()
+		if err != nil {
+			failures = append(failures, fmt.Errorf("node %q does not answer: %w", peer.Name, err))
+		}
 		for _, holding := range holdings {
 			answers = append(answers, peerHolding{holding, peer})
 		}
 	})
-	return answers
+	return answers, failures
 }
 
 // listReplicated implements piecestore.Options.ListReplicated. Another origin does not count,

@@ -24,6 +24,8 @@ const (
 	manifestTimeout    = time.Minute
 )
 
+var errNoSpace = errors.New("it does not fit without an eviction")
+
 // refill is the download of one rollback release.
 type refill struct {
 	replica.Holding
@@ -88,13 +90,7 @@ func (o *Origin) isComplete(manifestDigest manifest.Digest) bool {
 // refillReleases learns of older releases from the other origins, and downloads those of missing that a peer holds.
 func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding) {
 	holdings := o.surveyPeers(ctx, true)
-	if len(holdings) > 0 {
-		offered := make([]replica.Holding, len(holdings))
-		for index := range holdings {
-			offered[index] = holdings[index].Holding
-		}
-		o.replicas.AdoptHoldings(offered)
-	}
+	o.adoptHoldings(holdings)
 	if len(missing) == 0 {
 		return
 	}
@@ -117,26 +113,45 @@ func (o *Origin) refillReleases(ctx context.Context, missing []replica.Holding) 
 	}
 }
 
+func (o *Origin) adoptHoldings(holdings []peerHolding) {
+	if len(holdings) == 0 {
+		return
+	}
+	offered := make([]replica.Holding, len(holdings))
+	for index := range holdings {
+		offered[index] = holdings[index].Holding
+	}
+	o.replicas.AdoptHoldings(offered)
+}
+
 func (o *Origin) setRefill(started *refill) {
 	if o.engine.refill.Swap(started) != started {
 		o.replicas.Wake()
 	}
 }
 
-// refillRelease takes the manifest from the holder at address, and returns once the download has ended or stalled.
-func (o *Origin) refillRelease(ctx context.Context, started *refill, address string) (err error) {
-	manifestCtx, cancel := context.WithTimeout(ctx, manifestTimeout)
+// fetchManifest takes the manifest with manifestDigest from the holder at address. It fails with errNoSpace unless the release fits.
+func (o *Origin) fetchManifest(ctx context.Context, address string, manifestDigest manifest.Digest) (encoded []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
-	if started.encodedManifest, err = replica.FetchManifest(manifestCtx, o.config.Dialer, address, started.ManifestDigest); err != nil {
-		return err
+	if encoded, err = replica.FetchManifest(ctx, o.config.Dialer, address, manifestDigest); err != nil {
+		return nil, err
 	}
-	parsed, err := manifest.Parse(started.encodedManifest)
+	parsed, err := manifest.Parse(encoded)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !o.engine.HasSpaceFor(parsed) {
-		o.shortages.recordShortage(started.ManifestDigest, time.Now())
-		return errors.New("it does not fit without an eviction")
+		o.shortages.recordShortage(manifestDigest, time.Now())
+		return nil, errNoSpace
+	}
+	return encoded, nil
+}
+
+// refillRelease takes the manifest from the holder at address, and returns once the download has ended or stalled.
+func (o *Origin) refillRelease(ctx context.Context, started *refill, address string) (err error) {
+	if started.encodedManifest, err = o.fetchManifest(ctx, address, started.ManifestDigest); err != nil {
+		return err
 	}
 	o.shortages.forgetShortages(func(digest manifest.Digest) bool { return digest == started.ManifestDigest })
 	o.setRefill(started)

@@ -25,6 +25,9 @@ type Channel struct {
 	RetainedIDs []manifest.Digest
 	// Refill is the retained release that the node downloads, or nil.
 	Refill *record.Release
+
+	// pinnedIDs are those of RetainedIDs that a rollback is about to commit.
+	pinnedIDs []manifest.Digest
 }
 
 // decisionInputs are the inputs of one call of Set.Apply. Its methods are pure functions.

@@ -130,6 +130,18 @@ func TestLeaseKeepsADisplacedReleaseUntilItEnds(t *testing.T) {
 	require.False(t, isRetained(0))
 }
 
+func TestOnlyTheLeaseOfARollbackPinsItsRelease(t *testing.T) {
+	for pins, expected := range map[bool]retention.Class{true: retention.ClassPinned, false: retention.ClassRollback} {
+		f, leases := newDecisionFixture("a"), &leaseTable{}
+		f.rollOutReleases("a", "v1", "v2")
+		plan := &Plan{State: f.state, config: &Config{}, channels: f.channels, list: f.list}
+		require.True(t, leases.grantLease(newLeaseRequest(1, pins, computeID("manifest of v1")), plan.ListRetained(), f.now))
+		f.channels = leases.addLeasedReleases(f.channels, f.now)
+		policy := f.buildPolicy()
+		require.Equal(t, expected, policy.GetPriority(computeID("v1")).Class)
+	}
+}
+
 func TestReleaseThatAnOriginRefillsIsServedBeyondTheLimit(t *testing.T) {
 	f := newDecisionFixture("a")
 	f.rollOutReleases("a", "v1", "v2")

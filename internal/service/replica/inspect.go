@@ -22,10 +22,18 @@ const (
 	maxStoredPiecesResponseSize = pieceset.MaxPieceCount + maxHoldingsRequestSize
 )
 
-// RequestReread returns once the node at address has read its copy of the release with manifestDigest. It then repairs
-// a damaged one that a channel names. Unless forwardedNodeName is empty, the origin at address asks that node instead.
-func RequestReread(ctx context.Context, dialer *transport.Dialer, address, forwardedNodeName string, manifestDigest manifest.Digest) (isIntact bool, err error) {
-	request, response := &replicapb.RereadRequest{ManifestDigest: manifestDigest[:], ForwardedNodeName: forwardedNodeName}, &replicapb.RereadResponse{}
+// Reread selects the release that a node is to read.
+type Reread struct {
+	ManifestDigest manifest.Digest
+	// PinRequesterID, unless it is zero, adds the effect of RequestPin during and after the read.
+	PinRequesterID uint64
+}
+
+// RequestReread returns once the node at address has read its copy of a release. It then repairs a damaged one
+// that a channel names. Unless forwardedNodeName is empty, the origin at address asks that node instead.
+func RequestReread(ctx context.Context, dialer *transport.Dialer, address, forwardedNodeName string, reread Reread) (isIntact bool, err error) {
+	request := &replicapb.RereadRequest{ManifestDigest: reread.ManifestDigest[:], ForwardedNodeName: forwardedNodeName, LeaseRequesterId: reread.PinRequesterID}
+	response := &replicapb.RereadResponse{}
 	err = dialer.Call(ctx, address, rereadPath, request, response, maxHoldingsRequestSize)
 	return response.GetIsIntact(), err
 }
@@ -38,13 +46,26 @@ func (s *Set) handleRereadRequest(ctx context.Context, request *replicapb.Reread
 	case s.plan.Load() == nil:
 		err = errors.New("the node is starting")
 	case nodeName == "":
-		response.IsIntact = s.config.VerifyStored(ctx, manifest.Digest(digest))
+		response.IsIntact = s.rereadCopy(ctx, Reread{manifest.Digest(digest), request.GetLeaseRequesterId()})
 	case s.config.ForwardReread == nil:
 		err = errors.New("only an origin forwards a reread")
 	default:
-		response.IsIntact, err = s.config.ForwardReread(ctx, nodeName, manifest.Digest(digest))
+		response.IsIntact, err = s.config.ForwardReread(ctx, nodeName, Reread{manifest.Digest(digest), request.GetLeaseRequesterId()})
 	}
 	return &response, err
+}
+
+func (s *Set) rereadCopy(ctx context.Context, reread Reread) (isIntact bool) {
+	if reread.PinRequesterID == 0 {
+		return s.config.VerifyStored(ctx, reread.ManifestDigest)
+	}
+	pin := newLeaseRequest(reread.PinRequesterID, true, reread.ManifestDigest)
+	s.applyLease(ctx, pin) // It is not granted for a copy that the node keeps for another reason, such as a delta base.
+	// The lease starts again after the read, which may take minutes.
+	if isIntact = s.config.VerifyStored(ctx, reread.ManifestDigest); isIntact {
+		s.applyLease(ctx, pin)
+	}
+	return isIntact
 }
 
 // FetchStoredPieces returns, by piece index, what the node at address has of the release with manifestDigest.

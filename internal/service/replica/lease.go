@@ -14,7 +14,7 @@ import (
 
 // An origin that has evicted a release for an upload relies on the servers' copies until it has
 // refilled it, and so may a rollback until its commit. A retention lease keeps an activation
-// from displacing those meanwhile.
+// from displacing those meanwhile. That of a rollback also pins them against an eviction for space.
 
 const (
 	leasePath = "/v1/retention-lease"
@@ -28,11 +28,20 @@ const (
 
 // RequestLease asks the server at address to go on retaining those of manifestDigests that it retains now.
 func RequestLease(ctx context.Context, dialer *transport.Dialer, address string, requesterID uint64, manifestDigests []manifest.Digest) error {
-	request, response := &replicapb.RetentionLease{RequesterId: requesterID}, &replicapb.RetentionLeaseResponse{}
+	return dialer.Call(ctx, address, leasePath, newLeaseRequest(requesterID, false, manifestDigests...), &replicapb.RetentionLeaseResponse{}, maxLeaseRequestSize)
+}
+
+// RequestPin is RequestLease for a lease under which the node evicts none of manifestDigests.
+func RequestPin(ctx context.Context, dialer *transport.Dialer, address string, requesterID uint64, manifestDigests []manifest.Digest) error {
+	return dialer.Call(ctx, address, leasePath, newLeaseRequest(requesterID, true, manifestDigests...), &replicapb.RetentionLeaseResponse{}, maxLeaseRequestSize)
+}
+
+func newLeaseRequest(requesterID uint64, pins bool, manifestDigests ...manifest.Digest) *replicapb.RetentionLease {
+	request := &replicapb.RetentionLease{RequesterId: requesterID, Pins: pins}
 	for _, digest := range manifestDigests[:min(len(manifestDigests), maxLeasedCount)] {
 		request.ManifestDigests = append(request.ManifestDigests, digest[:])
 	}
-	return dialer.Call(ctx, address, leasePath, request, response, maxLeaseRequestSize)
+	return request
 }
 
 // RequestVerifiedLease is RequestLease for one release, which the server rereads before it answers.
@@ -45,6 +54,7 @@ func RequestVerifiedLease(ctx context.Context, dialer *transport.Dialer, address
 type retentionLease struct {
 	holdings []Holding
 	deadline time.Time
+	pins     bool
 }
 
 // leaseTable is safe for concurrent use. The zero value is empty.
@@ -66,11 +76,11 @@ func (t *leaseTable) grantLease(request *replicapb.RetentionLease, retained []Ho
 	if t.leases == nil {
 		t.leases = map[uint64]retentionLease{}
 	}
-	t.leases[request.GetRequesterId()] = retentionLease{retained, now.Add(LeaseDuration)}
+	t.leases[request.GetRequesterId()] = retentionLease{retained, now.Add(LeaseDuration), request.GetPins()}
 	return true
 }
 
-// addLeasedReleases returns channels with the releases of the live leases after their RetainedIDs.
+// addLeasedReleases returns channels with the releases of the live leases after their RetainedIDs, and with pinnedIDs.
 func (t *leaseTable) addLeasedReleases(channels []Channel, now time.Time) []Channel {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -79,6 +89,9 @@ func (t *leaseTable) addLeasedReleases(channels []Channel, now time.Time) []Chan
 	for _, requesterID := range slices.Sorted(maps.Keys(t.leases)) {
 		for _, holding := range t.leases[requesterID].holdings {
 			index := slices.IndexFunc(channels, func(channel Channel) bool { return channel.Name == holding.Channel })
+			if index >= 0 && t.leases[requesterID].pins {
+				channels[index].pinnedIDs = append(slices.Clip(channels[index].pinnedIDs), holding.GetID())
+			}
 			if index >= 0 && !slices.Contains(channels[index].RetainedIDs, holding.GetID()) {
 				channels[index].RetainedIDs = append(slices.Clip(channels[index].RetainedIDs), holding.GetID())
 			}
@@ -88,12 +101,17 @@ func (t *leaseTable) addLeasedReleases(channels []Channel, now time.Time) []Chan
 }
 
 func (s *Set) handleLeaseRequest(ctx context.Context, request *replicapb.RetentionLease) (*replicapb.RetentionLeaseResponse, error) {
-	isGranted := s.grantLease(request)
+	isGranted := s.applyLease(ctx, request)
 	if digests := request.GetManifestDigests(); isGranted && request.GetVerifies() {
 		// The lease starts again after the reread, which may take minutes.
 		isGranted = len(digests) == 1 && s.config.VerifyStored(ctx, manifest.Digest(digests[0])) && s.grantLease(request)
 	}
 	return &replicapb.RetentionLeaseResponse{IsGranted: isGranted}, nil
+}
+
+// applyLease is grantLease, but returns only once the engine has the policy of a lease that pins.
+func (s *Set) applyLease(ctx context.Context, request *replicapb.RetentionLease) (isGranted bool) {
+	return s.grantLease(request) && (!request.GetPins() || s.WaitForApply(ctx))
 }
 
 func (s *Set) grantLease(request *replicapb.RetentionLease) (isGranted bool) {

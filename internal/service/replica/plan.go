@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/core/fleetstatus"
@@ -28,6 +29,7 @@ type Plan struct {
 	config   *Config
 	channels []Channel
 	list     releaseList
+	index    *listIndex // of list, or nil
 	// isUnretained has the manifest digests that the policy lists only as cache or expired.
 	isUnretained map[manifest.Digest]bool
 }
@@ -93,6 +95,7 @@ func (p *Plan) describeRelease(release *record.Release, deferralReason string) f
 	switch diskError := cmp.Or(status.diskError, progress.Fault, progress.Warning); {
 	case progress.IsComplete:
 		report.State = fleetstatus.StateStaged
+		report.HasUnreadPieces = report.HasUnreadPieces || !status.isReadSince(p.getSelectionTime(release))
 	case status.documentError != nil:
 		report.State, report.Reason = fleetstatus.StateFailed, status.documentError.Error()
 	case status.Mode.isDeferred():
@@ -108,6 +111,14 @@ func (p *Plan) describeRelease(release *record.Release, deferralReason string) f
 		report.Reason = p.explainStall(release, status)
 	}
 	return report
+}
+
+// getSelectionTime returns when the node learned of the last command that has selected release; zero if that is unknown.
+func (p *Plan) getSelectionTime(release *record.Release) time.Time {
+	if p.index == nil || p.index.bySelectedPosition[getSelectedPosition(release)] == nil {
+		return time.Time{}
+	}
+	return p.index.bySelectedPosition[getSelectedPosition(release)].selectedAt
 }
 
 func (p *Plan) explainStall(release *record.Release, status Status) string {

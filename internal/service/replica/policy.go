@@ -15,7 +15,7 @@ const cacheLifetime = 24 * time.Hour
 
 // buildPolicy assigns a class to every release that the node knows.
 func (d *decisionInputs) buildPolicy() retention.Policy {
-	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listRollbacks(), d.listBases()), CacheDeadline: d.selectCacheDeadline()}
+	policy := retention.Policy{Entries: slices.Concat(d.listNamed(), d.listPinned(), d.listRollbacks(), d.listBases()), CacheDeadline: d.selectCacheDeadline()}
 	policy.Entries = slices.Grow(policy.Entries, len(d.list))
 	isOpening, lacksManifest := map[string]bool{}, map[string]bool{}
 	for _, channel := range d.channels {
@@ -81,6 +81,18 @@ func (d *decisionInputs) listNamed() (entries []retention.Entry) {
 		entry := newPolicyEntry(*release, retention.ClassUpload)
 		entry.IsProvisional = true
 		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// listPinned returns the releases that a lease pins. They evict nothing themselves.
+func (d *decisionInputs) listPinned() (entries []retention.Entry) {
+	for _, channel := range d.channels {
+		for _, id := range channel.pinnedIDs {
+			entry := newPolicyEntry(d.findRelease(id), retention.ClassPinned)
+			entry.IsProvisional = true
+			entries = append(entries, entry)
+		}
 	}
 	return entries
 }

@@ -70,6 +70,7 @@ type Status struct {
 	diskError     error     // of the last attempt to open or persist, which is repeated
 	isStalled     bool      // ModeDownload has stored no piece within stallTimeout
 	completedAt   time.Time // of the first completion; damage does not reset it
+	rehashedSince time.Time // the last earlier RehashSince under which the copy was complete
 }
 
 // GetProgress returns the present state of the copy, which is zero unless it is open.
@@ -86,6 +87,11 @@ func (s Status) IsStalled() bool { return s.isStalled }
 // isUnopened reports whether the copy has yet to request its space.
 func (s Status) isUnopened() bool {
 	return !s.hasManifest && s.diskError == nil && s.documentError == nil
+}
+
+// isReadSince reports whether every piece of a complete copy was received or read after since.
+func (s Status) isReadSince(since time.Time) bool {
+	return !s.RehashSince.Before(since) || !s.rehashedSince.Before(since)
 }
 
 func (s Status) wasComplete() bool { return !s.completedAt.IsZero() }
@@ -232,6 +238,9 @@ func (r *replica) setGoal(goal Goal) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.status.Pieces != nil && !goal.RehashSince.Equal(r.status.RehashSince) {
+		if r.status.RehashSince.After(r.status.rehashedSince) && r.status.GetProgress().IsComplete {
+			r.status.rehashedSince = r.status.RehashSince
+		}
 		r.status.Pieces.RequireRehash(goal.RehashSince)
 	}
 	if goal != r.status.Goal {

@@ -67,7 +67,7 @@ type Config struct {
 	// VerifyStored rereads the stored release with manifestDigest, and reports whether it is intact.
 	VerifyStored func(ctx context.Context, manifestDigest manifest.Digest) bool
 	// ForwardReread, which may be nil, is RequestReread for the node called nodeName.
-	ForwardReread func(ctx context.Context, nodeName string, manifestDigest manifest.Digest) (isIntact bool, err error)
+	ForwardReread func(ctx context.Context, nodeName string, reread Reread) (isIntact bool, err error)
 	// ListStoredPieces returns, by piece index, what the node has of the release with manifestDigest; nil without its manifest.
 	ListStoredPieces func(manifestDigest manifest.Digest) []bool
 }
@@ -83,9 +83,10 @@ type Set struct {
 	// offeredHoldings is the argument of AdoptHoldings, until Run has taken it.
 	offeredHoldings atomic.Pointer[[]Holding]
 	leases          leaseTable
-	// applyMutex keeps a lease from being granted for a release that Apply is displacing, and guards requestedIDs.
+	// applyMutex keeps a lease from being granted for a release that Apply is displacing, and guards the next two fields.
 	applyMutex   sync.Mutex
 	requestedIDs []manifest.Digest // see decisionInputs
+	applied      chan struct{}     // closed by the next Apply; nil while nobody waits
 
 	wake, listChanged, collection wakeup.Signal
 	hasUploadChanged              atomic.Bool
@@ -338,9 +339,29 @@ func (s *Set) Apply(ctx context.Context, channels []Channel) *Plan {
 		}
 	}
 	s.replicas = replicas
-	plan := &Plan{State: s.state, IsCaughtUp: s.isCaughtUp, replicas: replicas, config: &s.config, channels: channels, list: inputs.list, isUnretained: s.isUnretained}
-	s.plan.Store(plan)
+	plan := &Plan{State: s.state, IsCaughtUp: s.isCaughtUp, replicas: replicas, config: &s.config, channels: channels, list: inputs.list, index: inputs.index, isUnretained: s.isUnretained}
+	if s.plan.Store(plan); s.applied != nil {
+		close(s.applied)
+		s.applied = nil
+	}
 	return plan
+}
+
+// WaitForApply returns true once a call of Apply that starts after this one has ended, and false if ctx ends first.
+func (s *Set) WaitForApply(ctx context.Context) bool {
+	s.applyMutex.Lock()
+	if s.applied == nil {
+		s.applied = make(chan struct{})
+	}
+	applied := s.applied
+	s.applyMutex.Unlock()
+	s.Wake()
+	select {
+	case <-applied:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // setPolicy lets the releases that did not fit try again if the policy has changed.

@@ -373,7 +373,9 @@ type RetentionLease struct {
 	RequesterId     uint64   `protobuf:"fixed64,1,opt,name=requester_id,json=requesterId,proto3" json:"requester_id,omitempty"`
 	ManifestDigests [][]byte `protobuf:"bytes,2,rep,name=manifest_digests,json=manifestDigests,proto3" json:"manifest_digests,omitempty"`
 	// The server rereads the first release, and grants the lease only if that is intact.
-	Verifies      bool `protobuf:"varint,3,opt,name=verifies,proto3" json:"verifies,omitempty"`
+	Verifies bool `protobuf:"varint,3,opt,name=verifies,proto3" json:"verifies,omitempty"`
+	// The node also evicts none of the releases for space. It answers once that is in effect.
+	Pins          bool `protobuf:"varint,10,opt,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *RetentionLease) GetVerifies() bool {
 	return false
 }
 
+func (x *RetentionLease) GetPins() bool {
+	if x != nil {
+		return x.Pins
+	}
+	return false
+}
+
 type RetentionLeaseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The server retains at least one of the releases.
@@ -480,8 +489,10 @@ type RereadRequest struct {
 	ManifestDigest []byte                 `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// If set, an origin forwards the request to the node with this name.
 	ForwardedNodeName string `protobuf:"bytes,2,opt,name=forwarded_node_name,json=forwardedNodeName,proto3" json:"forwarded_node_name,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, the node grants this requester a RetentionLease that pins the release, during and after the read.
+	LeaseRequesterId uint64 `protobuf:"fixed64,10,opt,name=lease_requester_id,json=leaseRequesterId,proto3" json:"lease_requester_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RereadRequest) Reset() {
@@ -526,6 +537,13 @@ func (x *RereadRequest) GetForwardedNodeName() string {
 		return x.ForwardedNodeName
 	}
 	return ""
+}
+
+func (x *RereadRequest) GetLeaseRequesterId() uint64 {
+	if x != nil {
+		return x.LeaseRequesterId
+	}
+	return 0
 }
 
 type RereadResponse struct {
@@ -709,17 +727,21 @@ const file_internal_service_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
-	"is_lasting\x18\x05 \x01(\bR\tisLasting\"z\n" +
+	"is_lasting\x18\x05 \x01(\bR\tisLasting\"\x8e\x01\n" +
 	"\x0eRetentionLease\x12!\n" +
 	"\frequester_id\x18\x01 \x01(\x06R\vrequesterId\x12)\n" +
 	"\x10manifest_digests\x18\x02 \x03(\fR\x0fmanifestDigests\x12\x1a\n" +
-	"\bverifies\x18\x03 \x01(\bR\bverifies\"7\n" +
+	"\bverifies\x18\x03 \x01(\bR\bverifies\x12\x12\n" +
+	"\x04pins\x18\n" +
+	" \x01(\bR\x04pins\"7\n" +
 	"\x16RetentionLeaseResponse\x12\x1d\n" +
 	"\n" +
-	"is_granted\x18\x01 \x01(\bR\tisGranted\"h\n" +
+	"is_granted\x18\x01 \x01(\bR\tisGranted\"\x96\x01\n" +
 	"\rRereadRequest\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12.\n" +
-	"\x13forwarded_node_name\x18\x02 \x01(\tR\x11forwardedNodeName\"-\n" +
+	"\x13forwarded_node_name\x18\x02 \x01(\tR\x11forwardedNodeName\x12,\n" +
+	"\x12lease_requester_id\x18\n" +
+	" \x01(\x06R\x10leaseRequesterId\"-\n" +
 	"\x0eRereadResponse\x12\x1b\n" +
 	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"X\n" +
 	"\x13StoredPiecesRequest\x12\x18\n" +

@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/test/knownissue"
+)
+
+func TestRemoveChannelIsRefusedForANameThatAPatternMatchesToo(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1, "--channel", "adapter-core,adapter-*")
+	for _, channel := range []string{"adapter-core", "adapter-other"} {
+		fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--channel", channel, "--wait")
+	}
+	fleet.Run("remove-channel", "adapter-core").RequireFailure(t, 1, "servers subscribe to it")
+	fleet.MustRun("remove-channel", "adapter-other")
+}
+
+func TestSourceIsKeptWhileOneMachineHasEveryCopy(t *testing.T) {
+	t.Parallel()
+	output := StartFleet(t, 1).MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1").Stdout
+	require.Contains(t, output, "keep its source")
+	require.NotContains(t, output, "may be deleted")
+}
+
+func TestCopyThatAServerAlreadyRunsCountsOnlyAfterItsReread(t *testing.T) {
+	t.Parallel()
+	fleet, model := StartFleet(t, 1, "--scrub-rate", "0"), GenerateBytes(1, largeSize)
+	canary := fleet.Agents[0]
+	disk, source := restartOnVolume(t, canary, "ext4"), WriteFiles(t, map[string][]byte{"model.bin": model})
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", source, "--name", "v1", "--stage", "--wait")
+	fleet.MustRun("activate", "v1", "--server", canary.Name, "--wait")
+	intactBytes := model[len(model)/2:][:64]
+	for disk.flipBit(intactBytes); disk.containsBytes(intactBytes); { // A node may have written a piece twice.
+		disk.flipBit(intactBytes)
+	}
+	fleet.MustRun("publish", source, "--name", "v1")
+	canary.Kill() // A copy that has counted is already durable.
+	require.True(t, disk.containsBytes(intactBytes))
+}
+
+func TestNewOriginIsReadyOnlyWithTheRollbackReleases(t *testing.T) {
+	t.Parallel()
+	fleet, metricsAddress := StartFleet(t, 0), ReserveAddress(t)
+	names := publishSequence(t, fleet, 1, 3, smallSize)
+	fleet.MustRun("pause")
+	added := fleet.StartOrigin("fra", "--metrics-listen", metricsAddress)
+	added.WaitForStderr("node started")
+	waitForReadiness := func(expectedStatus int, expectedText string) {
+		WaitUntil(t, "/readyz says "+expectedText, func() bool {
+			status, body := fetchPage(t, metricsAddress, "/readyz")
+			require.True(t, status == expectedStatus || status == http.StatusServiceUnavailable, "status %d", status)
+			return status == expectedStatus && strings.Contains(body, expectedText)
+		})
+	}
+	waitForReadiness(http.StatusServiceUnavailable, "a pause")
+	fleet.Origins[0].Kill()
+	waitForReadiness(http.StatusServiceUnavailable, "another origin may hold it")
+	fleet.Origins[0].Start()
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("resume")
+	waitForReadiness(http.StatusOK, "ready")
+	fleet.Origins[0].Kill()
+	require.Len(t, listOriginManifests(t, added), len(names))
+
+	fleet.MustRun("pause")
+	added.Stop()
+	added.Start()
+	added.WaitForStderr("node started")
+	fleet.Origins[0].Start()
+	waitForReadiness(http.StatusOK, "ready")
+}
+
+func TestRollbackToARottedCopyThatCannotBeDialledIsRefused(t *testing.T) {
+	t.Parallel()
+	fleet, model := StartFleet(t, 1, "--scrub-rate", "0", "--advertise", ReserveAddress(t)), GenerateBytes(1, largeSize)
+	disk := restartOnVolume(t, fleet.Agents[0], "ext4")
+	fleet.WaitUntilRegistered()
+	fleet.MustRun("publish", WriteFiles(t, map[string][]byte{"model.bin": model}), "--name", "v1", "--wait")
+	publishSequence(t, fleet, 2, 2, smallSize, "--wait")
+	fleet.Origins[0].Stop()
+	waitForLossOfFirstRelease(t, fleet, 2)
+	disk.flipBit(model[len(model)-32:])
+	disk.evictFiles("releases/*/model.bin")
+	require.NotZero(t, fleet.Run("rollback", "v1").ExitCode)
+	knownissue.ExpectFailure(t, "the rollback commits a release without an intact copy", fleet.GetStatus().TargetRelease == "v1")
+}
