@@ -136,6 +136,7 @@ func TestAgentRefusesInvalidChannelFlags(t *testing.T) {
 		`channel name "../x" is invalid`: {"--channel", "../x"},
 		`CHANNEL is one of ["default"]`:  {"--channel-hook", "asr=true"},
 		"expected CHANNEL=COMMAND":       {"--channel-hook", "default"},
+		"which ends the drain":           {"--pre-activation-hook", "true"},
 		"set twice":                      {"--channel-hook", "default=a", "--channel-hook", "default=b"},
 		"--retain-releases":              {"--retain-releases", "0"},
 	} {

@@ -66,7 +66,19 @@ func TestFailedDrainPreventsTheSwitch(t *testing.T) {
 	fleet.Run("publish", WriteRelease(t, 2, smallSize), "--name", "v2", "--wait").RequireFailure(t, 1, "agent-1")
 	fleet.waitForServer(fleet.Agents[0], "failed", `pre-activation hook failed for release "v2": exit status 3`)
 	fleet.RequireActive(WriteRelease(t, 1, smallSize))
-	require.Equal(t, []string{"drain v1>v2 unlinked"}, log.readLines())
+	log.waitForLineCount(t, 2)
+	require.Equal(t, []string{"drain v1>v2 unlinked", "load >v1 linked"}, log.readLines())
+}
+
+func TestHookOfAnotherChannelEndsTheDrainOfAFirstRelease(t *testing.T) {
+	t.Parallel()
+	log := newHookLog(t)
+	fleet := StartFleet(t, 1, "--channel", "default,adapter-*", "--activation-hook", log.buildCommand("load $1"),
+		"--pre-activation-hook", log.buildCommand("drain $1")+`; test "$1" = v1`)
+	fleet.MustRun("publish", WriteRelease(t, 1, smallSize), "--name", "v1", "--wait")
+	fleet.Run("publish", WriteRelease(t, 2, smallSize), "--name", "a1", "--channel", "adapter-1", "--wait").RequireFailure(t, 1, "agent-1")
+	log.waitForLineCount(t, 4)
+	require.Equal(t, []string{"drain v1", "load v1", "drain a1", "load v1"}, log.readLines())
 }
 
 func TestActivationHookEndsACancelledDrain(t *testing.T) {

@@ -134,3 +134,13 @@ func (f *fleet) requireNoFailedRequest() {
 	require.Empty(f.tb, failureCounts, "errors of %d requests", len(completions))
 	f.tb.Logf("%d servers have answered %d requests without a failure", len(f.servers), len(completions))
 }
+
+func TestExampleEnablesAServerWithoutACheck(t *testing.T) {
+	f := &fleet{tb: t, directory: e2e.CreateDirectory(t), proxyAddress: e2e.ReserveAddress(t), adminAddress: e2e.ReserveAddress(t)}
+	requirePrograms(t, "haproxy", "socat")
+	f.servers = []server{{name: "agent-1", address: e2e.ReserveAddress(t)}}
+	f.startProxy("")
+	for _, state := range []string{"ready", "drain", "ready"} {
+		e2e.StartWith(t, e2e.StartOptions{BinaryPath: "../../packaging/examples/set-haproxy-state"}, "TCP:"+f.adminAddress, "llama/agent-1", state).Wait().RequireSuccess(t)
+	}
+}

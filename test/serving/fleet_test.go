@@ -60,14 +60,19 @@ type fleet struct {
 	clients                    *clients
 }
 
-// startFleet returns a fleet whose servers all answer clients with the release v1.
-func startFleet(tb testing.TB) *fleet {
+func requirePrograms(tb testing.TB, programs ...string) {
 	tb.Helper()
-	for _, program := range []string{"llama-server", "haproxy", "socat", "curl", "jq", "flock", "setsid"} {
+	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
 			tb.Skip(err)
 		}
 	}
+}
+
+// startFleet returns a fleet whose servers all answer clients with the release v1.
+func startFleet(tb testing.TB) *fleet {
+	tb.Helper()
+	requirePrograms(tb, "llama-server", "haproxy", "socat", "curl", "jq", "flock", "setsid")
 	f := &fleet{Fleet: e2e.NewFleet(tb), tb: tb, directory: e2e.CreateDirectory(tb), proxyAddress: e2e.ReserveAddress(tb), adminAddress: e2e.ReserveAddress(tb)}
 	f.setProbePrompt(ordinaryPrompt)
 	for range 3 {
@@ -78,7 +83,7 @@ func startFleet(tb testing.TB) *fleet {
 		rackIndex := index / *serversPerRack
 		f.startServer([]string{"ams", "fra"}[rackIndex/2], fmt.Sprint("r", rackIndex%2+1), min(index+1, rackIndex+2, len(stepSelectors)))
 	}
-	f.startProxy()
+	f.startProxy("check inter 30s")
 	f.WaitUntilRegistered()
 	f.MustRun("publish", f.writeRelease(generateModel(tb, "v1", false)), "--name", "v1", "--wait")
 	f.clients = startClients(tb, f.proxyAddress, len(f.servers)/2)
@@ -108,10 +113,10 @@ func (f *fleet) killLlama(pidPath string) {
 	require.NoError(f.tb, err, "%s", output)
 }
 
-func (f *fleet) startProxy() {
+func (f *fleet) startProxy(checkOptions string) {
 	configuration := fmt.Appendf(nil, proxyConfiguration, f.adminAddress, f.proxyAddress, serverHeader)
 	for _, backend := range f.servers {
-		configuration = fmt.Appendf(configuration, "\tserver %s %s check inter 30s disabled\n", backend.name, backend.address)
+		configuration = fmt.Appendf(configuration, "\tserver %s %s %s disabled\n", backend.name, backend.address, checkOptions)
 	}
 	path := filepath.Join(f.directory, "haproxy.cfg")
 	require.NoError(f.tb, os.WriteFile(path, configuration, 0o600))

@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -27,7 +29,7 @@ type agentCommand struct {
 	Label            labelList `help:"Label of the server, such as gpu=h100, for selectors and variants; repeatable." placeholder:"KEY=VALUE"`
 	RetainReleases   int       `default:"2" help:"Number of activated releases to keep in each channel, the active one included. The last one whose hook succeeded is always kept."`
 	ActivationHook   string    `help:"Shell command to run after each switch, with RACKSWARM_RELEASE_NAME, RACKSWARM_RELEASE_PATH, RACKSWARM_PREVIOUS_RELEASE_NAME and RACKSWARM_CHANNEL in its environment." placeholder:"COMMAND"`
-	ChannelHook      []string  `help:"Replaces --activation-hook for one channel or pattern; repeatable. An empty COMMAND means no hook." placeholder:"CHANNEL=COMMAND" sep:"none"`
+	ChannelHook      []string  `help:"Replaces --activation-hook for one channel or pattern; repeatable. An empty COMMAND means no hook and no drain." placeholder:"CHANNEL=COMMAND" sep:"none"`
 	HookTimeout      duration  `default:"10m" help:"Time after which a hook is killed and counts as failed. That of the activation hook includes the first successful health check."`
 	MaxReloadPercent int       `default:"25" help:"Share of a channel's subscribers in the rack that may run its hook at once; at least one server."`
 	MaxHookFailures  int       `default:"2" help:"Failed activations in a rack that halt a rollout there, and racks with one, at least two, that halt it everywhere; 0 never halts."`
@@ -60,7 +62,7 @@ func (c *agentCommand) Validate() error {
 	); err != nil {
 		return err
 	}
-	if _, err := c.buildChannelHooks(); err != nil {
+	if _, _, err := c.buildChannelHooks(); err != nil {
 		return err
 	}
 	if err := checkRange("--retain-releases", c.RetainReleases, 1, record.MaxHistoryCount); err != nil {
@@ -72,51 +74,51 @@ func (c *agentCommand) Validate() error {
 	return checkRange("--max-hook-failures", c.MaxHookFailures, 0, membership.MaxEntryCount)
 }
 
-// buildChannelHooks returns the hook of each subscribed channel.
-func (c *agentCommand) buildChannelHooks() (map[string]activation.Hook, error) {
-	hooks := map[string]activation.Hook{}
+// buildChannelHooks returns agent.Config.ChannelHooks and HookCommands.
+func (c *agentCommand) buildChannelHooks() (hooks map[string]activation.Hook, commands map[string]string, err error) {
+	hooks, commands = map[string]activation.Hook{}, map[string]string{}
 	for _, channel := range c.Channel {
 		channel = strings.TrimSpace(channel)
 		if err := record.ValidateSubscription(channel); err != nil {
-			return nil, fmt.Errorf("--channel: %w", err)
+			return nil, nil, fmt.Errorf("--channel: %w", err)
 		}
 		hooks[channel] = activation.Hook{
-			Command: c.ActivationHook, PreActivationCommand: strings.TrimSpace(c.PreActivationHook), Timeout: time.Duration(c.HookTimeout), RevertsOnFailure: c.RevertOnHookFailure,
+			Command: strings.TrimSpace(c.ActivationHook), PreActivationCommand: strings.TrimSpace(c.PreActivationHook), Timeout: time.Duration(c.HookTimeout), RevertsOnFailure: c.RevertOnHookFailure,
 			HealthCheck: activation.HealthCheck{
 				Command: strings.TrimSpace(c.HealthCheck), Interval: time.Duration(c.HealthInterval), Timeout: time.Duration(c.HealthTimeout), FailureThreshold: c.HealthFailureThreshold,
 			},
 		}
 	}
 	if err := checkRange("number of --channel values", len(hooks), 1, record.MaxChannelCount); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	isReplaced := map[string]bool{}
+	subscribed, hasCommand := slices.Sorted(maps.Keys(hooks)), strings.TrimSpace(c.ActivationHook) != ""
 	for _, value := range c.ChannelHook {
 		channel, command, hasSeparator := strings.Cut(value, "=")
 		channel = strings.TrimSpace(channel)
-		hook, isSubscribed := hooks[channel]
-		for subscription, other := range hooks {
-			if !isSubscribed && record.ValidateSubscription(channel) == nil && record.MatchesChannel([]string{subscription}, channel) {
-				hook, isSubscribed = other, true
-			}
+		if !hasSeparator || record.ValidateSubscription(channel) != nil || !record.MatchesChannel(subscribed, channel) {
+			return nil, nil, fmt.Errorf("--channel-hook %q: expected CHANNEL=COMMAND, where CHANNEL is one of %q, or matches one", value, subscribed)
 		}
-		switch {
-		case !hasSeparator || !isSubscribed:
-			return nil, fmt.Errorf("--channel-hook %q: expected CHANNEL=COMMAND, where CHANNEL is one of %q, or matches one", value, slices.Sorted(maps.Keys(hooks)))
-		case isReplaced[channel]:
-			return nil, fmt.Errorf("--channel-hook is set twice for channel %q", channel)
+		if _, isReplaced := commands[channel]; isReplaced {
+			return nil, nil, fmt.Errorf("--channel-hook is set twice for channel %q", channel)
 		}
-		hook.Command = strings.TrimSpace(command)
-		hooks[channel], isReplaced[channel] = hook, true
+		commands[channel] = strings.TrimSpace(command)
+		hasCommand = hasCommand || commands[channel] != ""
 	}
-	return hooks, nil
+	if strings.TrimSpace(c.PreActivationHook) != "" && !hasCommand {
+		return nil, nil, errors.New("--pre-activation-hook requires --activation-hook or --channel-hook, which ends the drain")
+	}
+	return hooks, commands, nil
 }
 
 // agentHeapBudgetBytes leaves room for the program's code and the runtime's overshoot in an agent's 256 MiB.
 const agentHeapBudgetBytes = 184 << 20
 
 func (c *agentCommand) Run(ctx context.Context, environment *environment) error {
-	hooks, err := c.buildChannelHooks()
+	if os.Getpid() == 1 {
+		return runAsInit()
+	}
+	hooks, commands, err := c.buildChannelHooks()
 	if err != nil {
 		return err
 	}
@@ -124,6 +126,7 @@ func (c *agentCommand) Run(ctx context.Context, environment *environment) error 
 	return c.runNode(ctx, environment, agent.Config{
 		Self:                 topology.Member{Location: topology.Location{Rack: c.Rack}, Labels: c.Label.getLabels()},
 		ChannelHooks:         hooks,
+		HookCommands:         commands,
 		ExpireAfter:          c.getExpireAfter(),
 		RetainedReleaseCount: c.RetainReleases,
 		MaxReloadPercent:     c.MaxReloadPercent,

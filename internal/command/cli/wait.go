@@ -35,12 +35,14 @@ type waitCommand struct {
 	dataDirectoryFlags
 	channelFlags
 	timeoutFlags
+
+	Label labelList `help:"Label of the server, as its agent has it; repeatable. A release of another variant then does not count, even before the agent has started." placeholder:"KEY=VALUE"`
 }
 
 func (c *waitCommand) Run(ctx context.Context, environment *environment) error {
 	return c.runWithTimeout(ctx, func(ctx context.Context) error {
 		for isFirstCheck := true; ; isFirstCheck = false {
-			path, err := storage.ResolveActive(c.DataDir, string(c.Channel))
+			path, err := storage.ResolveActive(c.DataDir, string(c.Channel), c.Label.getLabels())
 			if err == nil {
 				_, err = fmt.Fprintln(environment.stdout, path)
 				return err

@@ -73,8 +73,7 @@ func (v *View) findDueAttempt() Attempt {
 	activation := v.newActivation()
 	isIntact := v.isVerified(v.Current) && !v.IsSymlinkLost()
 	canReload := isIntact && !v.isReloadWithheld()
-	// After a failed drain, PurposeUndrain is the revert.
-	canUndrain := v.IsDrained && v.Current == v.LastGood && (canReload || isIntact && v.hasSucceeded()) && (v.Failure.Action != ActionDrain || v.config.RevertsOnFailure)
+	isUndrainDue := v.IsDrained && (activation == Attempt{} || !v.inputs.HasController)
 	switch {
 	case v.isPermitted(activation):
 		return activation
@@ -82,13 +81,21 @@ func (v *View) findDueAttempt() Attempt {
 		return Attempt{Purpose: PurposeRevert, Release: v.Fallback, Action: ActionSwitch}
 	case v.IsSymlinkLost() && v.isVerified(v.Current) && v.canRelink():
 		return Attempt{Purpose: PurposeRelink, Release: v.Current, Action: ActionSwitch}
-	case canUndrain && (activation == Attempt{} || !v.inputs.HasController):
+	case isUndrainDue && (isIntact && v.hasSucceeded() || canReload && v.canUndrainPendingHook()):
 		return Attempt{Purpose: PurposeUndrain, Release: v.Current, Action: ActionLoad}
+	case isUndrainDue && v.Current == Release{}:
+		return Attempt{Purpose: PurposeUndrain, Action: ActionDelegateDrain}
 	case activation == Attempt{} && canReload && v.HookState == fleetstatus.HookPending:
 		return v.prependDrain(Attempt{Purpose: PurposeRepeat, Release: v.Current, Action: ActionLoad, NeedsGrant: true})
 	default:
 		return activation
 	}
+}
+
+// canUndrainPendingHook reports whether the hook of Current may run without a grant although it has not succeeded.
+// Its repetition would need another drain, which is no option after a failed one.
+func (v *View) canUndrainPendingHook() bool {
+	return v.Current != Release{} && v.Current == v.LastGood || v.HookState == fleetstatus.HookPending && v.Failure.Action == ActionDrain
 }
 
 // newActivation returns the attempt for Assigned if that is verified, or zero.

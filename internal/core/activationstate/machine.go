@@ -127,6 +127,8 @@ func (m *Machine) FinishAction(result Result) {
 		m.Attempt.Action = ActionSwitch
 	case m.Attempt.Action == ActionSwitch:
 		m.finishSwitch()
+	case m.Attempt.Action == ActionDelegateDrain:
+		m.Attempt, m.IsDrained = Attempt{}, false
 	case m.Attempt.Action == ActionLoad:
 		m.Attempt, m.HookState, m.HookDuration = Attempt{}, fleetstatus.HookSucceeded, result.Duration
 		copy(m.survivedPositions[1:], m.survivedPositions[:])
@@ -179,10 +181,19 @@ func (m *Machine) failAttempt(cause string) {
 	} else {
 		m.Failure = failure
 	}
-	if m.Attempt = (Attempt{}); attempt.Release == m.Current {
+	// After a failed drain, the hook of Current or that of the revert still has to end it.
+	if m.Attempt = (Attempt{}); attempt.Release == m.Current && (attempt.Action != ActionDrain || m.canRevert()) {
 		m.HookState, m.HasHookCrashed, m.IsDrained = fleetstatus.HookFailed, false, false
 	}
 }
+
+// CanAdoptDrain reports whether the hook of Current can end a drain of another channel, once Attempt has ended.
+func (m *Machine) CanAdoptDrain() bool {
+	return m.config.HasPreActivationHook && m.Current != Release{} && m.HookState != fleetstatus.HookFailed
+}
+
+// AdoptDrain completes the ActionDelegateDrain of another channel. Attempt must be zero.
+func (m *Machine) AdoptDrain() { m.IsDrained = true }
 
 // canRevert reports whether a failure of Current leads to PurposeRevert.
 func (m *Machine) canRevert() bool {

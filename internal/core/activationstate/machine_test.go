@@ -113,7 +113,7 @@ func TestDrainWithoutASwitchIsUndoneWithoutAGrant(t *testing.T) {
 	for name, interruptActivation := range map[string]func(*testServer){
 		"pause":         func(s *testServer) { s.inputs.Fleet.Limits.IsPaused = true; s.FinishAction(Result{}) },
 		"crash":         func(s *testServer) { s.inputs.HasController = false; s.restartProcess() },
-		"failed drain":  func(s *testServer) { s.config.RevertsOnFailure = true; s.FinishAction(Result{FailureCause: "error"}) },
+		"failed drain":  func(s *testServer) { s.FinishAction(Result{FailureCause: "error"}) },
 		"failed switch": func(s *testServer) { s.FinishAction(Result{}); s.AbortAttempt("error") },
 	} {
 		s := newTestServer(Config{HasPreActivationHook: true})
@@ -130,8 +130,8 @@ func TestDrainWithoutASwitchIsUndoneWithoutAGrant(t *testing.T) {
 func TestRollbackAfterAFailedDrainRunsTheHook(t *testing.T) {
 	s := newTestServer(Config{HasPreActivationHook: true})
 	s.publishRelease("v2")
-	s.failingActions = []string{"drain v2"}
-	s.runActions()
+	require.Equal(t, "drain v2", s.startGrantedAction())
+	s.FinishAction(Result{FailureCause: "error"})
 	s.publishRollback("v1")
 	require.Equal(t, []string{"drain v1", "switch v1", "load v1"}, s.runActions())
 }
@@ -142,7 +142,7 @@ func TestFailureEndsOnlyWithARetry(t *testing.T) {
 		position := s.publishRelease("v2").Position
 		s.failingActions = []string{failingAction}
 		actions := s.runActions()
-		require.Equal(t, failingAction, actions[len(actions)-1])
+		require.Equal(t, map[string][]string{"drain v2": {"drain v2", "load v1"}, "load v2": {"drain v2", "switch v2", "load v2"}}[failingAction], actions)
 		s.failingActions, s.channel.HaltClearedPosition = nil, s.advancePosition()
 		s.restartProcess()
 		require.Empty(t, s.runActions())

@@ -2,6 +2,7 @@ package activationstate
 
 import (
 	"fmt"
+	"slices"
 
 	"rackswarm/internal/format/record"
 )
@@ -12,6 +13,18 @@ import (
 
 // HasWrongVariant reports whether the server's labels do not select the variant of Current.
 func (v *View) HasWrongVariant() bool { return v.isWrongVariant(v.Current) }
+
+// ListVariantNames returns the variant of Current, and then the others of its release that the record has. It is empty without variants.
+func (v *View) ListVariantNames() []string {
+	if v.Current.Variant == "" {
+		return nil
+	}
+	names := []string{v.Current.Variant}
+	if known := v.Channel.FindCommittedRelease(v.Current.Name); known != nil {
+		names = append(names, slices.DeleteFunc(known.ListVariantNames(), func(name string) bool { return name == v.Current.Variant })...)
+	}
+	return names
+}
 
 func (v *View) isWrongVariant(release Release) bool {
 	if release.Variant == "" {

@@ -12,9 +12,13 @@ import (
 	"rackswarm/internal/support/durable"
 )
 
+// ErrSymlinkNotSynced reports that the symlink names the release, but a power loss may undo that. The scrub repeats the sync.
+var ErrSymlinkNotSynced = errors.New("the symlink is switched, but not durable")
+
 // Activate points the symlink of channel at r, durably and by one atomic rename, and
 // returns the release's directory. The error matches ErrNotSealed if the release is
 // incomplete or a file changed after sealing; the caller then repeats WaitSealed.
+// Unless it matches ErrSymlinkNotSynced, the symlink is unchanged after an error.
 // Activating a retained release is a rollback. The caller decides the order.
 func (s *Store) Activate(channel string, r *Release) (string, error) {
 	s.activationMutex.Lock()
@@ -54,7 +58,8 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 	if durable.IsOutOfSpace(err) && s.releaseMetadataReserve() {
 		err = s.replaceSymlink(channel, r.id)
 	}
-	if err != nil {
+	// A rename may take effect although it reports an error.
+	if linkedID, _ := readActiveDigest(s.directory, channel); err != nil && (!isSwitch || linkedID != r.id) {
 		return newDiskError(err)
 	}
 	s.mutex.Lock()
@@ -62,8 +67,9 @@ func (s *Store) activateRelease(channel string, r *Release) error {
 	delete(s.lostReleases, channel)
 	s.changeCount++
 	s.mutex.Unlock()
-	if err := s.syncSymlinks(); err != nil {
-		return newDiskError(err)
+	err = s.syncSymlinks()
+	if s.hasUnsyncedSymlinks = err != nil; err != nil {
+		return fmt.Errorf("%w: %w", ErrSymlinkNotSynced, newDiskError(err))
 	}
 	s.createSpareSymlinks(r.id)
 	return nil
@@ -167,9 +173,11 @@ func (r *Release) prepareActivation() {
 
 // restoreSymlinks activates the last activated release of each channel again if another program
 // has removed or redirected its symlink. It does nothing until that release is open and sealed.
+// It also repeats a failed sync of the symlinks.
 func (s *Store) restoreSymlinks() {
 	s.activationMutex.Lock()
 	defer s.activationMutex.Unlock()
+	s.hasUnsyncedSymlinks = s.hasUnsyncedSymlinks && s.syncSymlinks() != nil
 	for channel, expected := range s.listActivated() {
 		r := s.getOpenRelease(expected)
 		if actual, _ := s.GetActive(channel); r != nil && actual != expected && s.activateRelease(channel, r) == nil {

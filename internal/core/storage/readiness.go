@@ -6,13 +6,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+
+	"rackswarm/internal/format/topology"
+	"rackswarm/internal/support/durable"
 )
+
+// A channel is ready if its symlink names a release without a missing piece, in the variant that the server's
+// labels select. The agent stores each exception as a file beside the symlink, where a reader of the release can see it.
+
+// incompleteSuffix names a file that exists while the agent knows that the release of a symlink lacks pieces.
+const incompleteSuffix = ".incomplete"
 
 // ErrIncomplete reports that the active release lacks pieces, for example during a repair.
 var ErrIncomplete = errors.New("the active release is incomplete")
 
+// incompleteMarks has, by channel, whether the file with incompleteSuffix exists. mutex is held during a change of that.
+type incompleteMarks struct {
+	mutex    sync.Mutex
+	isMarked map[string]bool
+}
+
 // CheckActiveComplete returns nil if channel has an active release of which every piece is verified and durable.
 func (s *Store) CheckActiveComplete(channel string) error {
+	s.UpdateIncompleteMark(channel)
 	id, isActive := s.GetActive(channel)
 	if !isActive {
 		return ErrNoActiveRelease
@@ -23,26 +40,75 @@ func (s *Store) CheckActiveComplete(channel string) error {
 	return checkVariant(getSymlinkPath(s.directory, channel))
 }
 
-// ResolveActive returns the symlink of channel, if it names a release whose files are all sealed. It needs only the
-// permissions of a reader of that release. An error matches ErrNoActiveRelease or ErrIncomplete if an agent may end it.
-func ResolveActive(dataDirectory, channel string) (symlinkPath string, err error) {
-	symlinkPath = getSymlinkPath(dataDirectory, channel)
-	fileCount := 0
-	if _, err = os.Readlink(symlinkPath); err == nil {
-		err = filepath.WalkDir(symlinkPath+"/", func(_ string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			fileCount++
-			info, err := entry.Info()
-			if err == nil && info.Mode().Perm() == 0o600 { // the mode during a download
-				return ErrIncomplete
-			}
+// UpdateIncompleteMark tells ResolveActive whether the active release of channel lacks pieces. It changes
+// nothing while that release is closed, and uses the disk only after a change. The next call repeats a failed write.
+func (s *Store) UpdateIncompleteMark(channel string) {
+	marks := &s.incompleteMarks
+	marks.mutex.Lock()
+	defer marks.mutex.Unlock()
+	s.mutex.Lock()
+	id := s.activated[channel]
+	_, isIncomplete := s.lostReleases[channel]
+	s.mutex.Unlock()
+	if !isIncomplete {
+		r := s.getOpenRelease(id)
+		if r == nil {
+			return
+		}
+		isIncomplete = !r.isComplete()
+	}
+	if isMarked, isKnown := marks.isMarked[channel]; isKnown && isMarked == isIncomplete {
+		return
+	}
+	if marks.isMarked == nil {
+		marks.isMarked = map[string]bool{}
+	}
+	if delete(marks.isMarked, channel); s.storeMark(getSymlinkPath(s.directory, channel)+incompleteSuffix, isIncomplete) == nil {
+		marks.isMarked[channel] = isIncomplete
+	}
+}
+
+// storeMark creates or removes the file at path, whose content has no meaning.
+func (s *Store) storeMark(path string, isSet bool) error {
+	if !isSet {
+		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		return nil
+	}
+	err := durable.WriteFile(path, nil, 0o644)
+	if durable.IsOutOfSpace(err) && os.Link(filepath.Join(s.directory, formatName), path) == nil { // A link needs no inode.
+		return nil
+	}
+	return err
+}
+
+// ResolveActive returns the symlink of channel, if that is ready. It needs only the permissions of a reader of the
+// release. labels may be empty. An error matches ErrNoActiveRelease or ErrIncomplete if an agent may end it.
+func ResolveActive(dataDirectory, channel string, labels topology.Labels) (symlinkPath string, err error) {
+	symlinkPath = getSymlinkPath(dataDirectory, channel)
+	hasFile := false
+	if _, err = os.Readlink(symlinkPath); err == nil {
+		err = filepath.WalkDir(symlinkPath+"/", func(path string, entry fs.DirEntry, err error) error {
+			switch {
+			case errors.Is(err, fs.ErrPermission) && path != symlinkPath+"/":
+				return fs.SkipDir // Every directory of a release is public.
+			case err != nil || entry.IsDir():
+				return err
+			default:
+				hasFile = true
+				return fs.SkipAll
+			}
 		})
 	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && fileCount == 0 {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !hasFile {
 		err = ErrNoActiveRelease
+	}
+	if _, markErr := os.Lstat(symlinkPath + incompleteSuffix); err == nil && markErr == nil {
+		err = ErrIncomplete
+	}
+	if err == nil && labels != "" && hasOtherVariant(symlinkPath, labels) {
+		err = errWrongVariant
 	}
 	return symlinkPath, cmp.Or(err, checkVariant(symlinkPath))
 }

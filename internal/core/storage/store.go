@@ -119,8 +119,10 @@ type Store struct {
 	releasesDevice uint64
 
 	activationMutex sync.Mutex
-	// activationMutex guards metadataReserveRetry.
+	// activationMutex guards metadataReserveRetry and hasUnsyncedSymlinks.
 	metadataReserveRetry reserveRetry
+	hasUnsyncedSymlinks  bool
+	incompleteMarks      incompleteMarks
 	// allocationMutex hides from the planner the moment in which a file is both preallocated and reserved.
 	allocationMutex sync.RWMutex
 	// deletionSlot admits one goroutine to deleting, and guards reportedTrash.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"rackswarm/internal/core/activationstate"
@@ -17,6 +18,8 @@ const (
 	switchRetryDelay = time.Second
 	// grantedSwitchTimeout ends those attempts if they occupy a slot of the rack.
 	grantedSwitchTimeout = time.Minute
+	// delegationRetryDelay is the time after which delegateDrain selects again, since a channel may have been removed.
+	delegationRetryDelay = time.Second
 )
 
 // prepareAction returns the function that performs action, and sends one result.
@@ -25,9 +28,12 @@ func (a *Activator) prepareAction(action activationstate.Action) func(context.Co
 	return func(ctx context.Context, results chan<- activationstate.Result) {
 		startedAt := time.Now()
 		var err error
-		if action.Kind == activationstate.ActionSwitch {
+		switch action.Kind {
+		case activationstate.ActionSwitch:
 			err = a.retrySwitch(ctx, machine)
-		} else {
+		case activationstate.ActionDelegateDrain:
+			err = a.delegateDrain(ctx)
+		default:
 			err = a.runHook(ctx, action.Kind, input)
 		}
 		result := activationstate.Result{Duration: time.Since(startedAt)}
@@ -84,6 +90,27 @@ func (a *Activator) logSwitch(attempt activationstate.Attempt) {
 	default:
 		logger.Info("release activated")
 	}
+}
+
+// delegateDrain returns once another channel has stored the drain. Without such a channel, the server has nothing to serve.
+func (a *Activator) delegateDrain(ctx context.Context) error {
+	for ctx.Err() == nil {
+		activators := a.config.Server.ListActivators()
+		index := slices.IndexFunc(activators, func(other *Activator) bool { return other.GetMachine().CanAdoptDrain() })
+		if index < 0 {
+			return nil
+		}
+		stored := make(chan struct{})
+		select {
+		case activators[index].drainRequests <- stored:
+			<-stored
+			a.config.Logger.Info("the channel has no release, so the hook of another ends the drain", "other_channel", activators[index].config.Channel)
+			return nil
+		case <-time.After(delegationRetryDelay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }
 
 // runHook performs ActionDrain or ActionLoad.

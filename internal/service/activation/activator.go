@@ -30,6 +30,8 @@ type Server interface {
 	// SwitchSymlink points the symlink at the release of machine.Attempt, or returns ErrSuperseded.
 	SwitchSymlink(machine *activationstate.Machine) error
 	GetReleasePath(id manifest.Digest) string
+	// ListActivators returns those of all subscribed channels, in the order in which they are asked to adopt a drain.
+	ListActivators() []*Activator
 }
 
 // ErrSuperseded reports that the newest record no longer assigns the release, or that the release is no longer verified.
@@ -63,12 +65,14 @@ type Activator struct {
 	config      Config
 	historyPath string
 	wake        wakeup.Signal
-	published   atomic.Pointer[activationstate.Machine]
-	gapPosition *record.Position // see history.GapPosition
-	watchdog    switchWatchdog
-	hookOutput  atomic.Pointer[outputRecorder]
-	switchError atomic.Pointer[error]
-	saveError   atomic.Pointer[error] // points to the result of the last write
+	// drainRequests has the channels that Run closes once it has stored Machine.AdoptDrain.
+	drainRequests chan chan struct{}
+	published     atomic.Pointer[activationstate.Machine]
+	gapPosition   *record.Position // see history.GapPosition
+	watchdog      switchWatchdog
+	hookOutput    atomic.Pointer[outputRecorder]
+	switchError   atomic.Pointer[error]
+	saveError     atomic.Pointer[error] // points to the result of the last write
 
 	// Only Run's goroutine uses the remaining fields.
 	machine   activationstate.Machine
@@ -81,7 +85,7 @@ type Activator struct {
 // running. A damaged history is discarded, which is safe because a server catches
 // up with the fleet before it activates.
 func Open(config Config) (*Activator, error) {
-	a := &Activator{config: config, historyPath: getHistoryPath(config.StateDirectory, config.Channel), wake: wakeup.NewSignal()}
+	a := &Activator{config: config, historyPath: getHistoryPath(config.StateDirectory, config.Channel), wake: wakeup.NewSignal(), drainRequests: make(chan chan struct{})}
 	var err error
 	if a.stored, err = readHistory(a.historyPath, config.LinkedID); errors.Is(err, errDamagedHistory) {
 		config.Logger.Warn("activation history discarded", "error", err)
@@ -156,7 +160,15 @@ func (a *Activator) Run(ctx context.Context) {
 		} else if next.Kind != activationstate.ActionNone {
 			action.start(ctx, a.prepareAction(next))
 		}
+		drainRequests := a.drainRequests
+		if action.results != nil {
+			drainRequests = nil // The running hook may have enabled the service before that drain.
+		}
 		select {
+		case stored := <-drainRequests:
+			a.machine.AdoptDrain()
+			a.commitChanges()
+			close(stored)
 		case result := <-action.results:
 			action.stop()
 			if a.machine.FinishAction(result); a.watchdog.stop() {

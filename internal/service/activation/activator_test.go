@@ -44,6 +44,8 @@ func (s *testServer) PrepareDecision(*activationstate.Machine) activationstate.I
 	return s.inputs
 }
 
+func (s *testServer) ListActivators() []*Activator { return nil }
+
 func (s *testServer) GetReleasePath(manifest.Digest) string { return s.directory }
 
 func (s *testServer) SwitchSymlink(machine *activationstate.Machine) error {

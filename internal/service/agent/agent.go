@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"rackswarm/internal/core/activationstate"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/activation"
 	"rackswarm/internal/service/replica"
@@ -71,7 +70,7 @@ func (a *agentRole) addSwitchers(state record.State) (firstErr error) {
 func (a *agentRole) reconcileChannels(ctx context.Context, state record.State) {
 	for channel, s := range a.switchers {
 		_, isListed := state.Channels[channel]
-		if _, isNamed := a.subscriptions.hooks[channel]; !isListed && !isNamed && s.stop != nil && s.activator.GetMachine().Attempt == (activationstate.Attempt{}) {
+		if _, isNamed := a.subscriptions.hooks[channel]; !isListed && !isNamed && s.stop != nil && s.isIdle() {
 			s.stop()
 			delete(a.switchers, channel)
 			a.wasSubscribed[channel] = true
@@ -105,14 +104,13 @@ func (a *agentRole) newSwitcher(channel string) (s *switcher, err error) {
 	if channel != record.DefaultChannel {
 		logger = logger.With("channel", channel)
 	}
-	s = &switcher{channel: channel, node: n, repairs: repairObserver{logger: logger}}
-	hook, _ := a.subscriptions.findHook(channel)
+	s = &switcher{channel: channel, node: n, reconciler: a.reconciler, repairs: repairObserver{logger: logger}}
 	linkedID, _ := n.store.GetActive(channel)
 	isRestored := (n.gossip.continuity.HasStartedStale || n.gossip.continuity.HasStartedEmpty) && !a.wasSubscribed[channel]
 	s.activator, err = activation.Open(activation.Config{
 		StateDirectory: n.store.GetStateDirectory(), Self: config.Self, Channel: channel, LinkedID: linkedID,
 		IsRestored: isRestored, RetainedCount: config.RetainedReleaseCount,
-		Hook: hook, MaxReloadPercent: config.MaxReloadPercent, MaxFailureCount: config.MaxHookFailures,
+		Hook: a.subscriptions.getHook(channel), MaxReloadPercent: config.MaxReloadPercent, MaxFailureCount: config.MaxHookFailures,
 		Server: s, OnChange: a.onChange, FlushReport: n.session.FlushStatus, Logger: logger,
 		OnHookEnd: n.gossip.continuity.RenewRestoreToken, // so that a backup from during the hook does not look like a crash
 	})

@@ -38,6 +38,7 @@ type Config struct {
 
 	// The fields that only an agent uses; see activation.Config.
 	ChannelHooks     map[string]activation.Hook // by subscription: the name of a channel, or a pattern
+	HookCommands     map[string]string          // replace Hook.Command; by the name of a channel, or a pattern
 	MaxReloadPercent int
 	MaxHookFailures  int
 }

@@ -31,7 +31,7 @@ type reconciler struct {
 
 // newReconciler returns a reconciler without switchers.
 func newReconciler(n *node) *reconciler {
-	subscribed := newSubscriptions(n.config.ChannelHooks)
+	subscribed := newSubscriptions(n.config.ChannelHooks, n.config.HookCommands)
 	config, engine := n.buildReplicaConfig(), &fallbackEngine{treeEngine: treeEngine{n.store}}
 	config.Engine, config.FollowsChannel, config.BasePinDuration = engine, subscribed.hasChannel, basePinDuration
 	config.Labels = &n.config.Self.Labels
@@ -76,7 +76,7 @@ func (s *switcher) planChannel(state record.State, heldDigests []manifest.Digest
 	inputs := s.readInputs(state)
 	view := s.activator.GetMachine().Evaluate(inputs)
 	channel := &channelPlan{switcher: s, inputs: inputs, needs: describeNeeds(s.channel, view, heldDigests), linkedID: view.GetLinkedID(), currentID: view.Current.GetID()}
-	s.markWrongVariant(view.HasWrongVariant(), state)
+	s.storeVariantMarks(view, state)
 	channel.needs.RehashTimes = s.gate.updateRehashTimes(view, state.GetChannel(s.channel), time.Now())
 	return channel
 }
@@ -93,6 +93,7 @@ func (r *reconciler) publishPlan(next *plan) {
 	}
 	r.plan.Store(next)
 	for _, channel := range next.channels {
+		r.store.UpdateIncompleteMark(channel.needs.Name)
 		channel.switcher.plan.Store(channel)
 		channel.switcher.activator.Wake()
 	}

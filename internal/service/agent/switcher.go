@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"rackswarm/internal/core/activationstate"
@@ -15,9 +16,10 @@ import (
 
 // switcher connects the activator of one channel to the node. It implements activation.Server.
 type switcher struct {
-	channel   string
-	node      *node
-	activator *activation.Activator
+	channel    string
+	node       *node
+	reconciler *reconciler
+	activator  *activation.Activator
 	// plan is the channel's part of the reconciler's last plan.
 	plan atomic.Pointer[channelPlan]
 	// lostPosition is activationstate.Inputs.LostPosition, or nil.
@@ -26,6 +28,7 @@ type switcher struct {
 	stop          func()         // awaits the activator; nil until that runs; owned by the reconciler's goroutine
 	gate          switchGate     // owned by the reconciler's goroutine
 	isMarkedWrong *bool          // the last value that markWrongVariant has stored; owned by the reconciler's goroutine
+	variantNames  *[]string      // the last value that storeVariantMarks has stored; owned by the reconciler's goroutine
 	repairs       repairObserver // owned by the activator's goroutine
 }
 
@@ -37,6 +40,18 @@ func (s *switcher) readInputs(state record.State) activationstate.Inputs {
 		inputs.LostPosition = *position
 	}
 	return inputs
+}
+
+// storeVariantMarks stores the variant of the symlink for the readiness checks. Without a history, it is known only from those files.
+func (s *switcher) storeVariantMarks(view *activationstate.View, state record.State) {
+	if view.Current == (activationstate.Release{}) {
+		s.markWrongVariant(view.GetLinkedID() != manifest.Digest{} && s.node.store.HasOtherVariant(s.channel, s.node.config.Self.Labels), state)
+		return
+	}
+	s.markWrongVariant(view.HasWrongVariant(), state)
+	if names := view.ListVariantNames(); (s.variantNames == nil || !slices.Equal(*s.variantNames, names)) && s.node.store.StoreVariants(s.channel, names) == nil {
+		s.variantNames = &names
+	}
 }
 
 // markWrongVariant stores isWrong for the readiness checks. Without a record in state, it removes no mark. The next pass repeats a failed call.
@@ -73,16 +88,41 @@ func (s *switcher) SwitchSymlink(machine *activationstate.Machine) error {
 	if release == nil || attempt.Purpose == activationstate.PurposeActivate && (assigned == nil || assigned.Position != attempt.Release.Position) {
 		return activation.ErrSuperseded
 	}
-	_, err := s.node.store.Activate(s.channel, release)
-	if errors.Is(err, storage.ErrNotSealed) || errors.Is(err, storage.ErrClosed) {
+	switch _, err := s.node.store.Activate(s.channel, release); {
+	case errors.Is(err, storage.ErrNotSealed), errors.Is(err, storage.ErrClosed):
 		return activation.ErrSuperseded
-	} else if err != nil {
+	case errors.Is(err, storage.ErrSymlinkNotSynced):
+		// The history is durable, so a restart after a power loss restores the symlink.
+		s.node.config.Logger.Warn("symlink not synced; retrying", "channel", s.channel, "error", err)
+	case err != nil:
 		return fmt.Errorf("switch to release %q: %w", attempt.Release.Name, err)
 	}
 	return nil
 }
 
 func (s *switcher) GetReleasePath(id manifest.Digest) string { return s.node.store.GetReleasePath(id) }
+
+// ListActivators returns those of the default channel, of the other named ones, and then of the rest.
+func (s *switcher) ListActivators() []*activation.Activator {
+	var primary, named, matched []*activation.Activator
+	for _, channel := range s.reconciler.plan.Load().channels {
+		switch _, isNamed := s.reconciler.subscriptions.hooks[channel.needs.Name]; {
+		case channel.needs.Name == record.DefaultChannel:
+			primary = append(primary, channel.switcher.activator)
+		case isNamed:
+			named = append(named, channel.switcher.activator)
+		default:
+			matched = append(matched, channel.switcher.activator)
+		}
+	}
+	return slices.Concat(primary, named, matched)
+}
+
+// isIdle reports whether the activator has no attempt, and no drain to end.
+func (s *switcher) isIdle() bool {
+	machine := s.activator.GetMachine()
+	return machine.Attempt == activationstate.Attempt{} && !machine.IsDrained
+}
 
 // repairedRelease is the part of storage.Release that a repairObserver needs.
 type repairedRelease interface {

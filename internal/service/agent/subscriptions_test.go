@@ -1,0 +1,23 @@
+package agent
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/service/activation"
+)
+
+func TestChannelTakesTheCommandOfItsNameOrLongestPattern(t *testing.T) {
+	common, hooks := activation.Hook{PreActivationCommand: "drain", Command: "common"}, map[string]activation.Hook{}
+	for _, subscription := range []string{"default", "vocabulary", "adapter-*", "adapter-legal", "adapter-medical-*"} {
+		hooks[subscription] = common
+	}
+	subscribed := newSubscriptions(hooks, map[string]string{"vocabulary": "", "adapter-*": "adapter", "adapter-x*": "special", "adapter-x1": "own"})
+	for channel, expected := range map[string]string{
+		"default": "common", "adapter-1": "adapter", "adapter-legal": "adapter", "adapter-medical-1": "adapter", "adapter-x2": "special", "adapter-x1": "own",
+	} {
+		require.Equal(t, activation.Hook{PreActivationCommand: "drain", Command: expected}, subscribed.getHook(channel), channel)
+	}
+	require.Zero(t, subscribed.getHook("vocabulary"), "no command would end the drain")
+}
