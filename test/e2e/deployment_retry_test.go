@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -20,7 +22,7 @@ func runDeploymentScript(t *testing.T, mockCommand string) string {
 	require.NoError(t, err)
 	script := regexp.MustCompile("(?s)```bash\n(.*?)```").FindStringSubmatch(string(page))[1]
 	command := exec.CommandContext(t.Context(), "bash", "-c", mockCommand+"\n"+script, "deploy.sh", "source", "v2", "--server", "a")
-	command.Dir = t.TempDir()
+	command.Dir, command.Env = t.TempDir(), append(buildEnvironment(t), "PATH="+os.Getenv("PATH"))
 	output, _ := command.CombinedOutput() // the exit code has the error
 	require.Equal(t, 1, command.ProcessState.ExitCode())
 	return string(output)
@@ -56,27 +58,40 @@ func TestDeploymentScriptRepeatsNoRollbackOverALaterUpload(t *testing.T) {
 	}
 }
 
-func TestRerunOfTheDeploymentScriptWithdrawsNoFix(t *testing.T) {
+func TestDeploymentScriptPrintsNoSource(t *testing.T) {
 	t.Parallel()
-	for fields, expected := range map[string]string{
-		`"active_release": "v2", "staged_release": "v3", "releases": []`:                                   "v2 is not rolled back",
-		`"active_release": "v1", "staged_release": "v2", "releases": [{"action": "upload", "name": "v3"}]`: "v2 is not rolled back",
-		`"active_release": "v1", "staged_release": "v2", "releases": []`:                                   "rollback v1",
-		`"active_release": "v1", "staged_release": "checkpoint", "releases": []`:                           "rollback v1",
-	} {
-		require.Contains(t, runDeploymentScript(t, `rackswarm() {
-			[ "$1" = releases ] && echo '{`+fields+`, "deployment": {"is_replaced": false, "rollback_target": "v1"}}' || echo '{"outcome": "activation_failed"}'
-		}`), expected, fields)
-	}
+	output := runDeploymentScript(t, `set -- https://ci:secret@localhost/model v2
+	rackswarm() { [ "$1" = releases ] && echo '{"deployment": {"is_replaced": false}}' || echo '{"outcome": "failed"}'; }`)
+	require.Contains(t, output, "--stage: failed")
+	require.NotContains(t, output, "secret")
 }
 
-func TestDeploymentScriptRollsBackOnceALaterUploadHasEnded(t *testing.T) {
+// The mock runs another job's publication of v3 between a check of the script and its next command.
+func TestDeploymentScriptUndoesNoLaterRelease(t *testing.T) {
 	t.Parallel()
-	require.Contains(t, runDeploymentScript(t, `rackswarm() {
-		[ "$1" = releases ] || { touch ended; echo '{"outcome": "activation_failed"}'; return; }
-		[ -e ended ] && action=stage || action=upload
-		echo '{"staged_release": "v2", "releases": [{"action": "'$action'", "name": "v3"}], "deployment": {"is_replaced": false, "rollback_target": "v1"}}'
-	}`), "rollback v1")
+	for name, test := range map[string]struct{ earlierCommand, delayedCommand, fixFlags, expectedField string }{
+		"fix before the rollback":         {"true", "rollback", "", "active_release"},
+		"fix staged during the last step": {"true", "activate v2 --wait", "--stage", "staged_release"},
+		"fix before the stage of a rerun": {"rackswarm publish source --name v2 --stage", "publish", "", "active_release"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet := startHookedFleet(t, 2)
+			publishEverywhere(t, fleet.Fleet, "v1", 1)
+			fleet.breakHooks("v2", 2)
+			output := runDeploymentScript(t, fmt.Sprintf(`PATH=%q:$PATH
+			export RACKSWARM_TIMEOUT=60s RACKSWARM_CREDENTIALS=%q RACKSWARM_TRACKER=%q
+			ln -s %q source; set -- source v2 --server agent-1
+			publish_fix() { [[ $* != %q* ]] || command rackswarm publish %q --name v3 %s >&2; }
+			%s
+			rackswarm() {
+				if [ "$1" = activate ]; then command rackswarm "$@"; publish_fix "$@"; else publish_fix "$@"; command rackswarm "$@"; fi
+			}`, filepath.Dir(GetBinaryPath(t)), fleet.OperatorCredentials, fleet.Trackers[0].Address, WriteRelease(t, 2, smallSize),
+				test.delayedCommand, WriteRelease(t, 3, smallSize), test.fixFlags, test.earlierCommand))
+			require.Regexp(t, `"`+test.expectedField+`": ?"v3"`, fleet.MustRun("releases", "--json").Stdout, output)
+			require.Contains(t, output, ": superseded")
+		})
+	}
 }
 
 func TestRerunOfTheDeploymentScriptRollsBackBesideACrashedCanary(t *testing.T) {

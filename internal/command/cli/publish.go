@@ -28,6 +28,8 @@ type publishCommand struct {
 	Source string `arg:"" help:"Directory with the files of the release, a single file, s3://BUCKET/PREFIX, hf://ORG/MODEL@REVISION, oci://REGISTRY/REPOSITORY:TAG or an https:// URL." name:"source-dir"`
 	Stage  bool   `help:"Distribute the release without activating it."`
 
+	UnlessReplaced bool `env:"-" help:"With --stage, end as superseded if the release was committed and has since been replaced, instead of distributing it again." scoped:""`
+
 	publicationFlags
 	rolloutFlags
 }
@@ -117,7 +119,7 @@ func (c *publishCommand) Run(ctx context.Context, environment *environment, root
 	}
 	return c.runOperator(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) error {
 		request, err := c.buildRequest(c.Source, c.Credentials)
-		if request.IsStaged = c.Stage; err != nil {
+		if request.IsStaged, request.RefusesReplaced = c.Stage, c.UnlessReplaced; err != nil {
 			return err
 		}
 		return c.runPublication(ctx, environment, operatorClient, request, c.followRollout)

@@ -11,6 +11,7 @@ import (
 type rollbackCommand struct {
 	Name     releaseName `arg:"" help:"Name of an earlier release." optional:""`
 	Previous bool        `env:"-" help:"Instead of a name, select the newest good release before the canaries' or the active one. After a rollback, change nothing." scoped:""`
+	From     releaseName `env:"-" help:"Change nothing, and end as superseded, if a release after this one is active, staged or uploading." placeholder:"NAME" scoped:"" single:""`
 
 	rehashFlags
 	rolloutFlags
@@ -21,15 +22,21 @@ func (c *rollbackCommand) Validate() error {
 	if c.Previous == (c.Name != "") {
 		return errors.New("expected either a release name or --previous")
 	}
+	if c.Previous && c.From != "" {
+		return errors.New("--from requires a release name instead of --previous")
+	}
 	return nil
 }
 
 func (c *rollbackCommand) Run(ctx context.Context, environment *environment) error {
 	return c.runRollout(ctx, environment, func(ctx context.Context, operatorClient *operator.Operator) (rollout *operator.Rollout, err error) {
 		isChanged := true
-		if c.Previous {
+		switch {
+		case c.Previous:
 			rollout, isChanged, err = operatorClient.RollBackToPrevious(ctx, c.SkipRehash)
-		} else {
+		case c.From != "":
+			rollout, isChanged, err = operatorClient.RollBackFrom(ctx, string(c.From), string(c.Name), c.SkipRehash)
+		default:
 			rollout, err = operatorClient.RollBack(ctx, string(c.Name), c.SkipRehash)
 		}
 		if err != nil {

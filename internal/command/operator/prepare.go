@@ -55,6 +55,9 @@ func (p *publisher) findInputs(ctx context.Context, getStart func(context.Contex
 		return err
 	}
 	p.latest, p.start, p.baseRelease, p.listing = start, start.GetState(), base, listing
+	if channel := p.operator.readChannel(p.start); p.request.RefusesReplaced && channel.isNameUsed(p.request.Name) && !channel.isTargetName(p.request.Name) {
+		return fmt.Errorf("release %q was %w by %s, and --unless-replaced is set", p.request.Name, ErrSuperseded, describeTarget(channel.Channel))
+	}
 	return nil
 }
 

@@ -27,6 +27,8 @@ type PublishRequest struct {
 	PieceSize    int  // in bytes; 0 selects one
 	IsStaged     bool // distribute the release without activating it
 	SkipsRehash  bool // see record.Release.SkipsRehash
+	// RefusesReplaced ends the publication as superseded if Name was committed, and is neither active nor staged at the reservation.
+	RefusesReplaced bool
 	// VariantDirectories has the subdirectory of Source for each variant, by name. None contains another.
 	VariantDirectories map[string]string
 	// AllowsUnmatched accepts variants of which a reachable server selects none.

@@ -1,0 +1,36 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"rackswarm/internal/core/fleetstatus"
+	"rackswarm/internal/format/record"
+)
+
+// RollBackFrom is RollBack to targetName, unless a release has followed the one called fromName.
+// isChanged is false if the channel was already rolled back to targetName.
+func (o *Operator) RollBackFrom(ctx context.Context, fromName, targetName string, skipsRehash bool) (rollout *Rollout, isChanged bool, err error) {
+	isLapsed := o.newLapseCheck(ctx)
+	rollout, err = o.rollBackIfNeeded(ctx, targetName, skipsRehash, func(current record.Channel) (isNeeded bool, err error) {
+		isChanged, err = (&channelEdit{Channel: current, isLapsed: isLapsed}).checkNewestRelease(fromName, targetName)
+		return isChanged, err
+	})
+	return rollout, isChanged, err
+}
+
+// checkNewestRelease reports whether the channel still needs the rollback from fromName to targetName.
+func (c *channelEdit) checkNewestRelease(fromName, targetName string) (isNeeded bool, err error) {
+	if !isNamed(getTarget(c.Channel), fromName) {
+		if fleetstatus.IsRolledBack(c.Channel) && c.Active.Name == targetName {
+			return false, nil
+		}
+		return false, fmt.Errorf("release %q is not rolled back: it was %w by %s", fromName, ErrSuperseded, describeTarget(c.Channel))
+	}
+	for _, publication := range c.Publications {
+		if publication.ReleaseName != fromName && c.isLive(publication) {
+			return false, fmt.Errorf("release %q is not rolled back: it is being %w by the publication of %q", fromName, ErrSuperseded, publication.ReleaseName)
+		}
+	}
+	return true, nil
+}

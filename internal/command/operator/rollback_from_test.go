@@ -1,0 +1,34 @@
+package operator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/format/record"
+)
+
+func TestRollbackFromAReleaseWithdrawsNoLaterOne(t *testing.T) {
+	t.Parallel()
+	v1, v2, v3 := &record.Release{Name: "v1", IsRollback: true}, &record.Release{Name: "v2"}, &record.Release{Name: "v3"}
+	for name, test := range map[string]struct {
+		current       record.Channel
+		isNeeded      bool
+		expectedError error
+	}{
+		"active":                    {current: record.Channel{Active: v2}, isNeeded: true},
+		"staged":                    {current: record.Channel{Active: v1, Staged: v2}, isNeeded: true},
+		"own upload":                {current: record.Channel{Active: v2, Publications: []record.Publication{{ReleaseName: "v2"}}}, isNeeded: true},
+		"interrupted upload":        {current: record.Channel{Active: v2, Publications: []record.Publication{{ReleaseName: "v3", IsInterrupted: true}}}, isNeeded: true},
+		"lapsed upload":             {current: record.Channel{Active: v2, Publications: []record.Publication{{ReleaseName: "lapsed"}}}, isNeeded: true},
+		"earlier attempt committed": {current: record.Channel{Active: v1}},
+		"fix published":             {current: record.Channel{Active: v3}, expectedError: ErrSuperseded},
+		"fix staged":                {current: record.Channel{Active: v2, Staged: v3}, expectedError: ErrSuperseded},
+		"fix uploading":             {current: record.Channel{Active: v1, Staged: v2, Publications: []record.Publication{{ReleaseName: "v3"}}}, expectedError: ErrSuperseded},
+	} {
+		channel := &channelEdit{Channel: test.current, isLapsed: func(publication record.Publication) bool { return publication.ReleaseName == "lapsed" }}
+		isNeeded, err := channel.checkNewestRelease("v2", "v1")
+		require.ErrorIs(t, err, test.expectedError, name)
+		require.Equal(t, test.isNeeded, isNeeded, name)
+	}
+}
