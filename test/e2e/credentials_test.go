@@ -178,8 +178,9 @@ func TestRevokedServerReceivesNoRelease(t *testing.T) {
 	revoked.WaitForStderr("peer refused this certificate")
 	revoked.RequireActive(first)
 
-	// A new certificate readmits the server without a restart.
-	Run(t, "certificate", "renew", hostCredentials, "--credentials", fleet.OperatorCredentials).RequireSuccess(t)
+	// A new certificate readmits the server without a restart, but not by a routine renewal.
+	Run(t, "certificate", "renew", hostCredentials, "--credentials", fleet.OperatorCredentials).RequireFailure(t, 1, "is revoked", "--readmit")
+	Run(t, "certificate", "renew", hostCredentials, "--credentials", fleet.OperatorCredentials, "--readmit").RequireSuccess(t)
 	fleet.Agents = append(fleet.Agents, revoked)
 	fleet.WaitUntilServers("runs v2", func(server ServerStatus) bool { return server.ActiveRelease == "v2" })
 	fleet.RequireActive(second)

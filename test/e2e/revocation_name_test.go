@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +25,32 @@ func TestRevocationByNameCoversEveryCertificateOfTheHolder(t *testing.T) {
 	}
 	revoked.WaitForStderr("peer refused this certificate")
 	runWithCredentials(t, fleet, viewerCredentials, "status").RequireFailure(t, 1)
+}
+
+func TestRevocationByNameCoversTheCertificatesOfAnotherOperatorDirectory(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	secondOperator, viewerCredentials := filepath.Join(t.TempDir(), "operator"), issueCredentials(t, fleet, "grafana", "--viewer")
+	require.NoError(t, os.CopyFS(secondOperator, os.DirFS(fleet.OperatorCredentials)))
+	renewCertificate := func(args ...string) Result {
+		return Run(t, append([]string{"certificate", "renew", viewerCredentials, "--credentials", secondOperator}, args...)...)
+	}
+	requireRevoked := func() {
+		t.Helper()
+		runWithCredentials(t, fleet, viewerCredentials, "status").RequireFailure(t, 1)
+	}
+	for range 2 {
+		renewCertificate().RequireSuccess(t)
+		runWithCredentials(t, fleet, viewerCredentials, "status").RequireSuccess(t)
+		fleet.MustRun("certificate", "revoke", "grafana")
+		requireRevoked()
+
+		renewCertificate().RequireSuccess(t) // Its directory lacks the revocation.
+		requireRevoked()
+		renewCertificate("--tracker", fleet.Trackers[0].Address).RequireFailure(t, 1, "is revoked")
+		renewCertificate("--tracker", fleet.Trackers[0].Address, "--readmit").RequireSuccess(t)
+	}
+	fleet.MustRun("certificate", "revoke", "grafana")
+	runWithCredentials(t, fleet, issueCredentials(t, fleet, "grafana", "--viewer"), "status").RequireSuccess(t)
+	requireRevoked()
 }

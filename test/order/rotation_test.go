@@ -20,6 +20,26 @@ func TestRotationJustAfterMostServersHaveFrozenKeepsTheKey(t *testing.T) {
 	killNodes(f.agents[1:]...)
 }
 
+// The copy has the key that the operator is left with if a rotation takes effect, and its command fails or is killed.
+func TestRepeatedRotationWithoutAQuorumLeavesAValidKey(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, oneSite)
+	earlier := f.copyCredentials()
+	f.runCommand(0, "rotate-key").RequireSuccess(t)
+	killNodes(f.origins...)
+	for _, agent := range f.agents[1:] {
+		agent.SendSignal(syscall.SIGSTOP)
+	}
+	f.runCommand(0, append([]string{"rotate-key"}, earlier...)...).RequireFailure(t, 1, "already require key generation 2")
+	f.runCommand(0, append([]string{"status"}, earlier...)...).RequireSuccess(t)
+	for _, agent := range f.agents[1:] {
+		agent.SendSignal(syscall.SIGCONT)
+	}
+	startNodes(f.origins...)
+	f.waitUntilRegistered()
+	f.runCommand(0, append([]string{"resume"}, earlier...)...).RequireSuccess(t)
+}
+
 func TestReplacedKeyCannotChangeASiteThatMissedTheRotation(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, threeTrackers)

@@ -104,10 +104,14 @@ func (c *certificateIssueCommand) Run(ctx context.Context, environment *environm
 			return err
 		}
 	}
+	revokedSerials, err := c.listRevokedSerials(ctx, environment, authority)
+	if err != nil {
+		return err
+	}
 	var written certificateList
 	for _, subject.Name = range c.Names {
 		directory := filepath.Join(c.OutputDir, subject.Name)
-		issued, err := authority.WriteDirectory(directory, subject, c.LifetimeDays.toDuration())
+		issued, err := authority.WriteDirectory(directory, subject.WithUnrevokedName(revokedSerials), c.LifetimeDays.toDuration())
 		if err == nil {
 			err = written.addCertificate(environment, authority, directory, issued)
 		}
@@ -126,10 +130,15 @@ type certificateRenewCommand struct {
 	jsonFlags
 
 	Directories []string `arg:"" help:"Credentials directories to renew in place." name:"dir"`
+	Readmit     bool     `env:"-" help:"Also renew a revoked certificate, which gives its holder access again." scoped:""`
 }
 
 func (c *certificateRenewCommand) Run(ctx context.Context, environment *environment) error {
 	authority, err := credentials.LoadAuthority(c.Credentials, c.AuthorityKey)
+	if err != nil {
+		return err
+	}
+	revokedSerials, err := c.listRevokedSerials(ctx, environment, authority)
 	if err != nil {
 		return err
 	}
@@ -139,13 +148,20 @@ func (c *certificateRenewCommand) Run(ctx context.Context, environment *environm
 		if err != nil {
 			return err
 		}
-		if err := c.checkSigningKey(ctx, environment, authority, c.Credentials, expiring.GetIdentity()); err != nil {
+		subject := expiring.GetIdentity()
+		if subject.IsListed(revokedSerials) {
+			if !c.Readmit {
+				return fmt.Errorf("renew %s: %w; pass --readmit to give its holder access again", directory, credentials.ErrRevoked)
+			}
+			subject = subject.WithUnrevokedName(revokedSerials)
+		}
+		if err := c.checkSigningKey(ctx, environment, authority, c.Credentials, subject); err != nil {
 			return fmt.Errorf("renew %s: %w", directory, err)
 		}
 		// The replaced certificate stays valid, and the log lacks it if another directory or an earlier version issued it.
 		// addCertificate reports a log that cannot be written.
 		_ = authority.LogCertificate(directory)
-		renewed, err := authority.ReplaceIdentity(directory, expiring.GetIdentity(), c.LifetimeDays.toDuration())
+		renewed, err := authority.ReplaceIdentity(directory, subject, c.LifetimeDays.toDuration())
 		if err != nil {
 			return err
 		}

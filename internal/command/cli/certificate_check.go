@@ -11,8 +11,26 @@ import (
 
 // keyCheckFlags are embedded by the commands that certify an operator's key generation again.
 type keyCheckFlags struct {
-	Tracker addressList `help:"Tracker at which to check that a key rotation has not replaced an operator's key. Repeatable." placeholder:"HOST:PORT"`
+	Tracker addressList `help:"Tracker at which to check for revocations, and that a key rotation has not replaced an operator's key. Repeatable." placeholder:"HOST:PORT"`
 	Offline bool        `help:"Certify an operator's key without that check, as before the first tracker runs."`
+}
+
+// listRevokedSerials returns those of the authority's directory and, if it can, of the fleet, to which another copy of that directory may have added.
+func (f keyCheckFlags) listRevokedSerials(ctx context.Context, environment *environment, authority *credentials.Authority) ([]string, error) {
+	serials, err := authority.ListRevokedSerials()
+	if err != nil || f.Offline || len(f.Tracker) == 0 {
+		return serials, err
+	}
+	operatorClient, err := operator.NewAuthorityOperator(operator.Config{Trackers: f.Tracker, Progress: environment.stderr}, authority)
+	if err != nil {
+		return nil, err
+	}
+	defer operatorClient.Close()
+	fleetSerials, err := operatorClient.ListRevokedSerials(ctx)
+	if err != nil { // Trackers whose certificates have expired need this command.
+		environment.warnf("only the revocations in %s are checked: %v", credentials.RevocationListFile, err)
+	}
+	return append(serials, fleetSerials...), nil
 }
 
 // checkSigningKey returns an error if the fleet may refuse a new certificate for subject. That needs

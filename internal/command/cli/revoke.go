@@ -29,6 +29,7 @@ func (c *certificateRevokeCommand) Run(ctx context.Context, environment *environ
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Revoked in record %s. Revoked certificates in total: %d.\n", issued.State.Position, len(issued.RevokedSerials))
-	return environment.printResult(text, map[string]any{"revoked_serials": issued.RevokedSerials})
+	serials := credentials.OmitNameSerials(issued.RevokedSerials)
+	text := fmt.Sprintf("Revoked in record %s. Revoked certificates in total: %d.\n", issued.State.Position, len(serials))
+	return environment.printResult(text, map[string]any{"revoked_serials": serials})
 }

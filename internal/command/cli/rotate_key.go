@@ -17,7 +17,7 @@ type rotationFlags struct {
 }
 
 // runRotation calls rotate, and then prints the new certificate.
-func (f rotationFlags) runRotation(environment *environment, rotate func(*operator.Operator, *operator.KeyRotation) error) error {
+func (f rotationFlags) runRotation(ctx context.Context, environment *environment, rotate func(*operator.Operator, *operator.KeyRotation) error) error {
 	authority, err := credentials.LoadAuthority(f.Credentials, f.AuthorityKey)
 	if err != nil {
 		return err
@@ -41,6 +41,7 @@ func (f rotationFlags) runRotation(environment *environment, rotate func(*operat
 	environment.operators = append(environment.operators, operatorClient)
 	rotation := &operator.KeyRotation{Authority: authority, Subject: key.Identity, Directory: f.Credentials, Lifetime: f.LifetimeDays.toDuration()}
 	if err := rotate(operatorClient, rotation); err != nil {
+		operatorClient.RestoreKey(ctx, rotation)
 		return err
 	}
 	certificate := newCertificateResult(f.Credentials, loaded.GetIdentity())
@@ -51,7 +52,7 @@ type rotateKeyCommand struct{ rotationFlags }
 
 func (c *rotateKeyCommand) Run(ctx context.Context, environment *environment) error {
 	var issued *record.Record
-	if err := c.runRotation(environment, func(operatorClient *operator.Operator, rotation *operator.KeyRotation) (err error) {
+	if err := c.runRotation(ctx, environment, func(operatorClient *operator.Operator, rotation *operator.KeyRotation) (err error) {
 		issued, err = operatorClient.RotateKey(ctx, rotation)
 		return err
 	}); err != nil {

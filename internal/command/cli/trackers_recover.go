@@ -52,7 +52,7 @@ func (c *trackersRecoverCommand) Run(ctx context.Context, environment *environme
 		return printRecovery(environment, recovery)
 	}
 	if c.RotateKey {
-		return c.runRotation(environment, recoverGroup)
+		return c.runRotation(ctx, environment, recoverGroup)
 	}
 	operatorClient, err := c.newOperator(environment)
 	if err != nil {

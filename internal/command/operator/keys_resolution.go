@@ -17,6 +17,8 @@ type serialResolver struct {
 	nodes  []fleetstatus.Node
 	issued []credentials.Identity // the authority's issuance log
 	warnf  func(format string, args ...any)
+	// namedHolders has the role and the name of each target of resolveTargets that is no serial.
+	namedHolders []credentials.Identity
 }
 
 // resolveTargets returns the distinct serials of targets, each of which is a serial or the name of a holder.
@@ -67,14 +69,16 @@ func (r *serialResolver) resolveName(name string) (serials []string, _ error) {
 	if slices.Sort(roles); len(slices.Compact(roles)) > 1 {
 		return nil, fmt.Errorf("%q is ambiguous: it has the roles %s and %s; pass serials", name, roles[0], roles[1])
 	}
+	if len(roles) > 0 {
+		r.namedHolders = append(r.namedHolders, credentials.Identity{Role: roles[0], Name: name})
+	}
 	if reportedSerial == "" || slices.Contains(serials, reportedSerial) {
 		return serials, nil
 	}
 	if holder, isIssued := r.findIssued(reportedSerial); isIssued {
 		return nil, fmt.Errorf("node %q reports certificate %s, which was issued to %s %q; pass serials", name, reportedSerial, holder.Role, holder.Name)
 	}
-	r.warnf("%s does not list certificate %s, which node %q reports; if the node is compromised or was renewed, also revoke the serials in your own copies",
-		credentials.IssuanceLogFile, reportedSerial, name)
+	r.warnf("%s does not list certificate %s, which node %q reports, and a compromised node can report another's", credentials.IssuanceLogFile, reportedSerial, name)
 	return append(serials, reportedSerial), nil
 }
 

@@ -60,7 +60,7 @@ func (o *Operator) RevokeCertificates(ctx context.Context, authority *credential
 	}
 	issued, err := o.issueRecord(ctx, func(next *record.State) error {
 		next.Action = record.ActionRevoke
-		return o.addRevocations(next, authority, serials)
+		return o.addRevocations(next, authority, serials, resolver.namedHolders...)
 	})
 	if err != nil {
 		return nil, err
@@ -107,9 +107,20 @@ func listCertificateHolders(fleet *fleetstatus.Fleet, serial string) (names []st
 	return names, hasTracker
 }
 
-// addRevocations gives next the union of serials, its own list and the authority's.
+// ListRevokedSerials returns those of the newest record, if a tracker answers within optionalCallTimeout.
+func (o *Operator) ListRevokedSerials(ctx context.Context) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
+	defer cancel()
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil || head.Newest == nil {
+		return nil, err
+	}
+	return head.Newest.RevokedSerials, nil
+}
+
+// addRevocations gives next the union of serials, the name serials of namedHolders, its own list and the authority's.
 // The last restores entries that a stolen signing key has dropped.
-func (o *Operator) addRevocations(next *record.State, authority *credentials.Authority, serials []string) error {
+func (o *Operator) addRevocations(next *record.State, authority *credentials.Authority, serials []string, namedHolders ...credentials.Identity) error {
 	published, err := o.credentials.VerifyRevocationList(next.RevocationList)
 	if err != nil {
 		return err
@@ -117,6 +128,11 @@ func (o *Operator) addRevocations(next *record.State, authority *credentials.Aut
 	stored, err := authority.ListRevokedSerials()
 	if err != nil {
 		return err
+	}
+	for _, holder := range namedHolders {
+		if nameSerial := holder.WithUnrevokedName(slices.Concat(published, stored)).GetNameSerial(); nameSerial != "" {
+			serials = append(slices.Clip(serials), nameSerial)
+		}
 	}
 	requested := record.MergeNames(published, serials)
 	restored := slices.DeleteFunc(stored, func(serial string) bool {

@@ -13,11 +13,14 @@ import (
 	"rackswarm/internal/service/trackerclient"
 )
 
+// restoreKeyTimeout bounds the time that RestoreKey adds to a failed or interrupted command, which must end within 15 s.
+const restoreKeyTimeout = 2500 * time.Millisecond
+
 // rotatingRecovery is the command that rotates the key with a copy on any one node.
 const rotatingRecovery = "`rackswarm trackers recover --rotate-key`"
 
 // KeyRotation replaces every signing key of a fleet with one for Subject, in Directory. That key is issued
-// only after the record is final, and the one that signs the record exists only in memory, so a failure leaves none.
+// only once the trackers have the record, and the one that signs the record exists only in memory, so a failure before that leaves none.
 type KeyRotation struct {
 	Authority *credentials.Authority
 	Subject   credentials.Identity
@@ -101,6 +104,24 @@ func (o *Operator) runWithTemporaryKey(authority *credentials.Authority, subject
 	return run(signer)
 }
 
+// RestoreKey follows a failed rotation, which may have taken effect. If the fleet has a later key generation
+// than rotation.Subject, it stores a key of that generation, so that the operator can still run commands.
+func (o *Operator) RestoreKey(ctx context.Context, rotation *KeyRotation) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), restoreKeyTimeout)
+	defer cancel()
+	head, err := o.trackers.GetHead(ctx)
+	if err != nil || head.Newest == nil || len(head.Forks) > 0 || head.Newest.Signer.Generation <= rotation.Subject.Generation {
+		return
+	}
+	subject := rotation.Subject
+	subject.Generation, subject.KeyID = head.Newest.Signer.Generation, head.Newest.Signer.KeyID
+	if _, err := rotation.Authority.ReplaceIdentity(rotation.Directory, subject, rotation.Lifetime); err != nil {
+		o.progress.warnf("cannot store a key of generation %d, which the trackers require: %v", subject.Generation, err)
+		return
+	}
+	o.progress.warnf("the trackers already require key generation %d, so %s now has such a key", subject.Generation, rotation.Directory)
+}
+
 // storeKey completes the rotation whose submission has returned issued and err.
 func (r *KeyRotation) storeKey(issued *record.Record, err error) error {
 	if err == nil {
@@ -110,7 +131,7 @@ func (r *KeyRotation) storeKey(issued *record.Record, err error) error {
 		return err
 	}
 	if err != nil {
-		return fmt.Errorf("the key in %s may be revoked, and is not replaced; repeat the command, or if most servers are gone run %s: %w", r.Directory, rotatingRecovery, err)
+		return fmt.Errorf("the key in %s may be revoked; repeat the command, or if most servers are gone run %s: %w", r.Directory, rotatingRecovery, err)
 	}
 	return nil
 }

@@ -26,8 +26,8 @@ const (
 const (
 	// DefaultLifetime is the validity period of the certificates that Init issues.
 	DefaultLifetime = 5 * 365 * 24 * time.Hour
-	// MaxRevokedCount bounds the revocation list, which every record carries, to 400 kB.
-	MaxRevokedCount = 10_000
+	// MaxRevokedCount bounds the revocation list, which every record carries, to 800 kB. A revocation by name also adds a name serial.
+	MaxRevokedCount = 20_000
 
 	authorityLifetime = 100 * 365 * 24 * time.Hour
 	// clockSkewTolerance is how far a host's clock may lag behind the issuer's.
@@ -273,7 +273,7 @@ func (a *Authority) ExtendRevocationList(serials []string) ([]byte, error) {
 		return nil, nil
 	}
 	if len(isListed) > MaxRevokedCount {
-		return nil, fmt.Errorf("revocation list of %d certificates exceeds the limit of %d", len(isListed), MaxRevokedCount)
+		return nil, fmt.Errorf("revocation list of %d entries exceeds the limit of %d", len(isListed), MaxRevokedCount)
 	}
 	encoded, err := x509.CreateRevocationList(rand.Reader, template, a.certificate, a.privateKey)
 	if err != nil {

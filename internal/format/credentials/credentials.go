@@ -139,7 +139,10 @@ func (c *Credentials) readIdentity() error {
 	if err != nil {
 		return fmt.Errorf("%s does not match %s: %w", IdentityFile, AuthorityCertificateFile, err)
 	}
-	if c.nodeName != "" && (identity.CheckNodeRole() != nil || identity.CheckNodeName(c.nodeName) != nil) {
+	if previous := c.keyPair; previous != nil && previous.identity.Role != identity.Role {
+		return fmt.Errorf("%s has the role %s, expected %s", IdentityFile, identity.Role, previous.identity.Role)
+	}
+	if c.nodeName != "" && identity.CheckNodeName(c.nodeName) != nil {
 		return fmt.Errorf("%s is not valid for node %q", IdentityFile, c.nodeName)
 	}
 	c.keyPair = &keyPair{certificate: loaded.Leaf, privateKey: privateKey, identity: identity}

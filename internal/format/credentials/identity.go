@@ -34,6 +34,8 @@ type Identity struct {
 	Role Role
 	// Name is the node, the operator or the viewer. It is empty in a certificate that nodes share.
 	Name string
+	// NameVersion counts the revocations of Name before the certificate was issued. A renewal keeps it.
+	NameVersion uint64
 	// Generation counts signing key rotations, starting at 1. It is 0 unless CanSign.
 	Generation uint64
 	// KeyID identifies the rotation that introduced Generation. It is empty if that is not known.
@@ -81,7 +83,7 @@ func IsNearExpiry(expiresAt, now time.Time) bool {
 	return expiresAt.Sub(now) < ExpiryWarningPeriod
 }
 
-// buildSubject encodes the role, name, generation, key ID and channel as an X.509 subject.
+// buildSubject encodes the role, name, name version, generation, key ID and channel as an X.509 subject.
 func (i Identity) buildSubject() pkix.Name {
 	subject := pkix.Name{OrganizationalUnit: []string{string(i.Role)}, CommonName: i.Name}
 	if i.IsPublisher() {
@@ -89,6 +91,9 @@ func (i Identity) buildSubject() pkix.Name {
 	}
 	if i.CanSign() {
 		subject.SerialNumber = strconv.FormatUint(i.Generation, 10)
+	}
+	if i.NameVersion > 0 {
+		subject.PostalCode = []string{strconv.FormatUint(i.NameVersion, 10)}
 	}
 	if i.KeyID != "" {
 		subject.Organization = []string{i.KeyID}
@@ -104,6 +109,12 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		Name:      subject.CommonName,
 		Serial:    formatSerial(certificate.SerialNumber),
 		ExpiresAt: certificate.NotAfter,
+	}
+	if len(subject.PostalCode) > 0 {
+		var err error
+		if identity.NameVersion, err = strconv.ParseUint(subject.PostalCode[0], 10, 64); err != nil {
+			return Identity{}, fmt.Errorf("parse name version of certificate %s: %w", identity.Serial, err)
+		}
 	}
 	switch {
 	case slices.Equal(subject.OrganizationalUnit, []string{string(RoleNode)}):

@@ -33,9 +33,14 @@ type revocationWatcher struct {
 	onRevoked   func()
 }
 
+// hasIdentity is Identity.IsListed, and requires the mutex.
+func (s *revocationSet) hasIdentity(identity Identity) bool {
+	return len(s.serials) > 0 && (s.serials[identity.Serial] || s.serials[identity.GetNameSerial()])
+}
+
 // check requires the mutex.
 func (s *revocationSet) check(identity Identity) error {
-	if s.serials[identity.Serial] {
+	if s.hasIdentity(identity) {
 		return fmt.Errorf("%w: serial %s", ErrRevoked, identity.Serial)
 	}
 	if identity.CanSign() && identity.Generation < s.minGeneration {
@@ -74,7 +79,7 @@ func (c *Credentials) Revoke(minGeneration uint64, serials []string) {
 	var revoked []*revocationWatcher
 	for watcher := range set.watchers {
 		// The peer of a connection from before a renewal cannot tell that the new certificate is this process's.
-		isRenewalRevoked := watcher.localSerial != local.Serial && set.serials[local.Serial]
+		isRenewalRevoked := watcher.localSerial != local.Serial && set.hasIdentity(local)
 		// The timer of WatchRevocation misses a step of the clock.
 		if set.check(watcher.identity) != nil || isRenewalRevoked || time.Now().After(watcher.identity.ExpiresAt) {
 			revoked = append(revoked, watcher)

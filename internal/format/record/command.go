@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"rackswarm/internal/format/credentials"
 )
 
 // MaxRemovedCount limits State.RemovedNames.
@@ -22,14 +24,14 @@ func (r *Record) GetPreviousCommandPrefix() (prefix uint32, isNamed bool) {
 	return 0, false
 }
 
-// ListNewRevocations returns the serials that r revokes and its ancestor previous does not. If previous
+// ListNewRevocations returns the serials of the certificates that r revokes and its ancestor previous does not. If previous
 // is nil, the record of a revocation returns all of its serials, and any other none.
 func (r *Record) ListNewRevocations(previous *Record) []string {
 	switch {
 	case previous != nil:
-		return SubtractNames(r.RevokedSerials, previous.RevokedSerials)
+		return credentials.OmitNameSerials(SubtractNames(r.RevokedSerials, previous.RevokedSerials))
 	case r.State.Action == ActionRevoke:
-		return r.RevokedSerials
+		return credentials.OmitNameSerials(r.RevokedSerials)
 	default:
 		return nil
 	}

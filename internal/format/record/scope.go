@@ -128,7 +128,7 @@ func (r *Record) checkAttestation(attestation *signedAttestation) error {
 	switch signer, position := attestation.signer, DecodePosition(attestation.GetPosition()); {
 	case attestation.err != nil:
 		return attestation.err
-	case signer.Generation != r.Signer.Generation || signer.KeyID != r.Signer.KeyID || signer.IsPublisher() && slices.Contains(r.RevokedSerials, signer.Serial):
+	case signer.Generation != r.Signer.Generation || signer.KeyID != r.Signer.KeyID || signer.IsPublisher() && signer.IsListed(r.RevokedSerials):
 		return fmt.Errorf("attestation %q of certificate %s: %w", signer.Channel, signer.Serial, credentials.ErrRevoked)
 	case !position.hasEpochOf(r.State.Position) || position.Compare(r.State.Position) > 0:
 		return fmt.Errorf("attestation %q at %s does not precede record %s in its epoch", signer.Channel, position, r.State.Position)
