@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -88,4 +89,45 @@ func TestStateFileOnAFailingDeviceDoesNotCountAsDamaged(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStateFileWithABadSectorCountsAsDamagedOnAReadOnlyDisk(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	directory := mountImage(t, createImage(t, "ext4"))
+	path := filepath.Join(directory, "peers")
+	for _, name := range []string{"peers", "records"} {
+		require.NoError(t, durable.WriteFile(filepath.Join(directory, name), []byte(name), privateFileMode))
+	}
+	failFileReads(t, path)
+	runCommand(t, "mount", "-o", "remount,ro", directory)
+	synctest.Test(t, func(t *testing.T) {
+		content, err := durable.ReadReplaceableFile(path)
+		require.NoError(t, err)
+		require.Nil(t, content)
+	})
+}
+
+func TestPieceThatStaysDamagedAfterItsRepairMovesToAnotherInode(t *testing.T) {
+	var ignoredPath atomic.Pointer[string] // Its blocks accept writes, and keep their bytes.
+	d := installRelease(t, openStore(t, t.TempDir(), Options{intercept: func(op operation, path string, execute func() error) error {
+		if ignored := ignoredPath.Load(); op == operationWrite && ignored != nil && path == *ignored {
+			return nil
+		}
+		return execute()
+	}}), newModelFixture(1))
+	path := d.getPath("a.bin")
+	damagedInode := rotByte(t, d.store, path, 0).status.inode
+	ignoredPath.Store(&path)
+	d.RequireRehash(time.Now())
+	d.activate()
+	require.NotEqual(t, damagedInode, mustStatFile(t, path).inode)
+
+	// A repair that succeeds needs no copy, however often the piece was damaged before.
+	ignoredPath.Store(nil)
+	repairedInode := rotByte(t, d.store, path, 0).status.inode
+	d.RequireRehash(time.Now())
+	d.activate()
+	require.Equal(t, repairedInode, mustStatFile(t, path).inode)
 }

@@ -104,20 +104,32 @@ func isOnDisk(path string, expected iter.Seq[[]byte]) bool {
 // LoadManifest returns the encoded manifest of the release with the given ID or, until it has
 // one, its draft. The error matches fs.ErrNotExist if both are absent or damaged.
 func (d directories) LoadManifest(id manifest.Digest) ([]byte, error) {
-	encoded, err := os.ReadFile(d.getBindingPath(id))
-	if len(encoded) >= hashSize && manifest.ComputeDigest(encoded[hashSize:]) == manifest.Digest(encoded) {
-		return encoded[hashSize:], nil
+	encoded, err := loadBinding(d.getBindingPath(id))
+	if encoded != nil {
+		return encoded, nil
 	}
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		encoded, err = os.ReadFile(d.getManifestPath(id))
 	}
+	if err == nil && manifest.ComputeDigest(encoded) == id {
+		return encoded, nil
+	}
+	if copied, _ := loadBinding(d.getManifestCopyPath(id)); copied != nil { // The first copy's error says more.
+		return copied, nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load manifest: %w", err)
 	}
-	if manifest.ComputeDigest(encoded) != id {
-		return nil, fmt.Errorf("load manifest %s: stored bytes do not match the digest, so an intact %w", id, fs.ErrNotExist)
+	return nil, fmt.Errorf("load manifest %s: stored bytes do not match the digest, so an intact %w", id, fs.ErrNotExist)
+}
+
+// loadBinding returns the manifest that follows its digest in the file at path, or nil if they do not match.
+func loadBinding(path string) ([]byte, error) {
+	encoded, err := os.ReadFile(path)
+	if len(encoded) >= hashSize && manifest.ComputeDigest(encoded[hashSize:]) == manifest.Digest(encoded) {
+		return encoded[hashSize:], nil
 	}
-	return encoded, nil
+	return nil, err
 }
 
 // ListReleases returns the ID of every release on disk, complete or not.

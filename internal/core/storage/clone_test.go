@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"rackswarm/internal/core/retention"
 )
 
 // cutUnaligned cuts files into pieces whose bounds are not those of any block.
@@ -91,6 +93,46 @@ func TestClonedPiecesKeepNoOtherBlocksOfADeletedRelease(t *testing.T) {
 					return availableBytes-getAvailableBytes(t, store.directory) < sizeBytes/10
 				})
 			}
+		})
+	}
+}
+
+func TestBlocksThatOnlyRollbackReleasesShareAreEvictableOnXFS(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	store, weights := openStore(t, mountImage(t, createImage(t, "xfs")), Options{}), generateBytes(1, 100*largePieceSize)
+	first := installClosed(t, store, newLargeFixture(content{"model.bin": weights}))
+	fix := installClosed(t, store, newLargeFixture(content{"model.bin": weights, "config": {1}}))
+	installRelease(t, store, newLargeFixture(content{"model.bin": slices.Concat(weights[:largePieceSize], generateBytes(2, 99*largePieceSize))}))
+	store.SetPolicy(newPolicy(retention.ClassRollback, fix.id, first.id))
+	usage, err := store.measureUsage(t.Context())
+	require.NoError(t, err)
+	require.InDelta(t, 99*largePieceSize, usage.ComputeReclaimable(retention.ClassPinned).Bytes, largePieceSize/2)
+}
+
+func TestDraftClonesAPieceThatIsRepeatedAfterItsFirstClone(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	embedding := generateBytes(1, 40*largePieceSize)
+	buildModel := func(seed byte) *fixture {
+		return newLargeFixture(content{"model.bin": slices.Concat(embedding, generateBytes(seed, largePieceSize), embedding)})
+	}
+	for _, fileSystemName := range []string{"xfs", "btrfs"} {
+		t.Run(fileSystemName, func(t *testing.T) {
+			store, fix := openStore(t, mountImage(t, createImage(t, fileSystemName)), Options{}), buildModel(3)
+			installRelease(t, store, buildModel(2))
+			draft := openDraftDownload(t, store, fix, 1)
+			_, writtenBytes := measureIO(t, func() {
+				draft.streamPieces(41)
+				waitUntilTrue(t, func() bool { return len(draft.listWrittenExtents(0)) == 41 })
+				draft.streamPieces(81)
+				require.NoError(t, draft.SetManifest(fix.manifest))
+				draft.complete()
+			})
+			require.Less(t, writtenBytes, 4*largePieceSize)
+			draft.activate()
 		})
 	}
 }

@@ -70,7 +70,14 @@ func (s *Store) checkClosedReleases(ctx context.Context) (hasChanged bool, durat
 func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, state closedState) (isComplete bool, hashDuration time.Duration) {
 	l, err := s.loadLayout(id)
 	hasAllPieces := func() bool { return !slices.Contains(s.findStoredPieces(l, l.newExtentSet().SetAll()), false) }
-	if err != nil || l.draft != nil || l.manifestDigest != state.manifestDigest || !hasAllPieces() {
+	if err != nil || l.draft != nil || l.manifestDigest != state.manifestDigest {
+		return false, 0
+	}
+	isRetained := s.getPolicy().IsRetained(l.manifestDigest)
+	if isRetained {
+		s.repairManifests(l, state.openCount)
+	}
+	if !hasAllPieces() {
 		return false, 0
 	}
 	isIndexed, isIndexLost := state.isComplete, false
@@ -78,7 +85,7 @@ func (s *Store) checkClosedRelease(ctx context.Context, id manifest.Digest, stat
 		indexed, err := s.loadIndex(l)
 		isIndexed, isIndexLost = indexed.All(), err != nil
 	}
-	if !isIndexed && !isIndexLost || !s.getPolicy().IsRetained(l.manifestDigest) {
+	if !isIndexed && !isIndexLost || !isRetained {
 		return isIndexed, 0
 	}
 	hasUnreadExtents, hashDuration := s.hashUnsealedFiles(ctx, l)

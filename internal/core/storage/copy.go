@@ -47,8 +47,12 @@ func (r *Release) isCopyNeededLocked(index int) bool {
 // canCloneLocked reports whether a missing extent can share the blocks of its piece's location.
 // A repair copies instead, which hashes the source first.
 func (r *Release) canCloneLocked(index int) bool {
-	source := r.getLocationLocked(r.getExtentPiece(index))
-	return !r.written.Test(uint(index)) && !r.damagedPieces.Test(uint(r.getExtentPiece(index))) && r.canClone(index, source)
+	piece := r.getExtentPiece(index)
+	source := r.getLocationLocked(piece)
+	if r.written.Test(uint(index)) || r.damagedPieces.Test(uint(piece)) || source.release == r.self && !r.clonableRepeats.Test(uint(piece)) {
+		return false
+	}
+	return r.canClone(index, source)
 }
 
 func (r *Release) canClone(index int, source location) bool {
@@ -252,7 +256,10 @@ func (r *Release) cloneRun(job copyJob) error {
 	}
 	defer source.release()
 	r.markActiveClones(job)
-	sourceContent := job.source.release.contentKeys[job.source.getFile()]
+	var sourceContent contentKey // No seal has the zero key, so a clone within the release inherits none.
+	if job.source.release != r.self {
+		sourceContent = job.source.release.contentKeys[job.source.getFile()]
+	}
 	return r.executeWrite(runWrite{extents: job.extents, store: func(h *handle) (int64, error) {
 		verifiedAt := r.store.seals.findInheritable(source, sourceContent)
 		if h.isOnBtrfs && mayHaveLargeExtents(job.source.getPath()) {

@@ -46,6 +46,8 @@ func (r *Release) reportDamagedExtent(index int, cause error) {
 	if wasWritten {
 		r.damagedCount++
 		r.damagedPieces.Set(uint(r.getExtentPiece(index)))
+		r.files[file].needsRelocation = r.files[file].needsRelocation || r.unverifiedRepairs.Test(uint(index)) && isDataError(cause)
+		r.unverifiedRepairs.Set(uint(index))
 		r.unreadableExtents.SetTo(uint(index), !errors.Is(cause, manifest.ErrHashMismatch))
 	}
 	r.mutex.Unlock()

@@ -55,8 +55,9 @@ func (r *Release) AddHashes(ctx context.Context, maxKnownCount int) (held []int,
 	r.mutex.Lock()
 	unplanned := slices.DeleteFunc(slices.Clone(files), func(file int) bool { return r.files[file].isPlanned })
 	r.mutex.Unlock()
-	r.planFiles(ctx, learned.first, unplanned)
-	r.extendReservation(ctx, files)
+	files = append(r.planFiles(ctx, learned.first, unplanned), files...)
+	slices.Sort(files)
+	r.extendReservation(ctx, slices.Compact(files))
 	if r.knownCount == len(r.manifest.Pieces) {
 		r.retrySignal.Notify() // The release may evict now.
 	}

@@ -1,9 +1,7 @@
 package storage
 
 import (
-	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"sync"
 	"weak"
@@ -54,11 +52,9 @@ func (l *layout) withFinalPaths() *layout {
 // reloadLayout builds the layout of a release from its stored manifest or draft. It reuses
 // previous, which may be nil, if that has the stored manifest. Its errors are those of LoadManifest.
 func (d directories) reloadLayout(id manifest.Digest, previous *layout) (*layout, error) {
-	for _, path := range []string{d.getBindingPath(id), d.getManifestPath(id)} {
-		switch l, err := d.readManifestLayout(path, id, previous); {
-		case errors.Is(err, fs.ErrNotExist), errors.Is(err, io.EOF), errors.Is(err, manifest.ErrHashMismatch), errors.Is(err, manifest.ErrInvalid):
-		default:
-			return l, err
+	for _, path := range []string{d.getBindingPath(id), d.getManifestPath(id), d.getManifestCopyPath(id)} {
+		if l, err := d.readManifestLayout(path, id, previous); err == nil {
+			return l, nil
 		}
 	}
 	encoded, err := d.LoadManifest(id)
@@ -84,7 +80,7 @@ func (d directories) readManifestLayout(path string, id manifest.Digest, previou
 	defer file.Close()
 	status, err := statOpenFile(file)
 	digest, digestSize := id, 0
-	if err == nil && path == d.getBindingPath(id) {
+	if err == nil && path != d.getManifestPath(id) {
 		digestSize, err = file.ReadAt(digest[:], 0)
 	}
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"rackswarm/internal/core/retention"
 )
 
@@ -49,12 +51,35 @@ func (r *Release) planLinkLocked(file, firstPiece int) bool {
 		return !r.files[file].isPlanned && !slices.ContainsFunc(listRange(max(r.getFileRun(file).first, firstPiece), r.knownCount), isMissing)
 	}
 	source, isFound := r.sources.linkableFiles[linkKey{r.computeContentKey(file, nil), r.getFinalMode(file)}]
-	if isFound = isFound && (r.sources.ignoresThreshold || r.allowsSharingLocked()); isFound {
+	switch {
+	case !isFound:
+		return false
+	case r.sources.ignoresThreshold || r.allowsSharingLocked():
 		r.links[file], r.files[file].isPlanned = source, false
 		r.setReservationLocked(file, retention.Space{})
 		r.queueCreationLocked(file)
+	case r.knownCount < len(r.manifest.Pieces) && !r.files[file].isPlanned:
+		r.deferredLinks.Set(uint(file))
+	default:
+		return false
 	}
-	return isFound
+	return true
+}
+
+// addDeferredLinksLocked returns files with deferredLinks, once the known hashes decide whether the release reaches the threshold.
+func (r *Release) addDeferredLinksLocked(files []int) []int {
+	if r.deferredLinks.None() || r.knownCount < len(r.manifest.Pieces) && !r.allowsSharingLocked() {
+		return files
+	}
+	for _, file := range files {
+		r.deferredLinks.Set(uint(file))
+	}
+	files = nil
+	for file := range r.deferredLinks.EachSet() {
+		files = append(files, int(file))
+	}
+	r.deferredLinks = bitset.BitSet{}
+	return files
 }
 
 // linkFile carries out the planned link of file, if any. It reports whether the file has to be copied instead.

@@ -94,3 +94,20 @@ func TestLinkedFilesShareAModeAndASeal(t *testing.T) {
 	actual, _ := store.seals.findByStatus(mustStatFile(t, first.getPath("a.bin")))
 	require.Equal(t, original.verifiedAt, actual.verifiedAt)
 }
+
+func TestDraftLinksTheFilesBeforeItsThresholdOnlyIfItReachesThat(t *testing.T) {
+	base, _ := newSharingFixtures()
+	fix := newLargeFixture(content{"a.bin": base.content["a.bin"], "b.bin": base.content["b.bin"], "c.bin": generateBytes(3, largePieceSize)})
+	for thresholdPieceCount, expectedLinkCount := range map[int]uint64{2 * sharedPieceCount: 2, 2*sharedPieceCount + 1: 1} {
+		store := openStore(t, t.TempDir(), Options{SharingThreshold: retention.SharingThreshold(thresholdPieceCount * largePieceSize), intercept: refuseClones})
+		installRelease(t, store, base)
+		draft := openDraftDownload(t, store, fix, 1)
+		draft.streamPieces(len(draft.fixture.pieces))
+		require.NoError(t, draft.SetManifest(fix.manifest))
+		draft.activate()
+		require.Equal(t, 1, draft.writtenCount)
+		for _, name := range []string{"a.bin", "b.bin"} {
+			require.Equal(t, expectedLinkCount, mustStatFile(t, draft.getPath(name)).linkCount, name)
+		}
+	}
+}

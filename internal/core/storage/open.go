@@ -18,6 +18,9 @@ import (
 func (r *Release) acquireWritable(file int, isAboutToWrite bool) (*handle, error) {
 	r.files[file].openMutex.Lock()
 	defer r.files[file].openMutex.Unlock()
+	if err := r.relocateFile(file); err != nil {
+		r.logger.Warn("file is repaired in place, although an earlier repair has failed", "path", r.manifest.Files[file].Path, "error", err)
+	}
 	h := r.store.handles.getCached(r.getFilePath(file))
 	if h == nil || !h.isWritable {
 		h.release()

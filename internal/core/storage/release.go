@@ -37,8 +37,10 @@ type fileState struct {
 	isPlanned      bool            // as a file of its own; false while it may become a link, or has no known hash
 	isSparse       bool            // not preallocated, since it shares blocks with another file
 	isLinkRepaired bool            // it was opened for writing while it had several links
-	isSealed       bool
-	isQueued       bool // in Release.sealQueue
+	// needsRelocation is set if an extent was found damaged again before its repair was verified.
+	needsRelocation bool
+	isSealed        bool
+	isQueued        bool // in Release.sealQueue
 	// content and verifiedAt are those of the seal while isSealed.
 	content    contentKey
 	verifiedAt int64
@@ -105,10 +107,15 @@ type Release struct {
 	// unreadableExtents were withdrawn after a read error, which may be temporary.
 	unreadableExtents *bitset.BitSet
 
+	// unverifiedRepairs are the extents that were found damaged since their file was last sealed.
+	unverifiedRepairs bitset.BitSet
 	// damagedPieces were once found damaged. Their other local copies may share that damage.
 	damagedPieces bitset.BitSet
 	// activeClones are the extents that were to be cloned from an active release, and so may need no reread.
 	activeClones bitset.BitSet
+	// clonableRepeats are the pieces with several extents that another release can supply as clones. Once one
+	// extent is written, the others are cloned from it. Any other repetition is copied.
+	clonableRepeats bitset.BitSet
 	// suspectPieces await a recheck. The value counts the requests.
 	suspectPieces map[int]int
 
@@ -129,6 +136,7 @@ type Release struct {
 	changed             bitset.BitSet        // pieces for TakeChanges
 
 	links           map[int]sourceFile // the files that are about to become hard links
+	deferredLinks   bitset.BitSet      // the unchanged files of a draft that has yet to reach the sharing threshold
 	cachedSourceIDs []manifest.Digest  // the releases that planning may still take over
 	// damagedSources holds, by the ID of another release, the extents that planning must not choose again.
 	damagedSources map[manifest.Digest][]int

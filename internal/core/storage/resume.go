@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"rackswarm/internal/format/manifest"
@@ -99,6 +100,18 @@ func (s *Store) scanRelease(ctx context.Context, l *layout) (stored, indexed *bi
 		readErrs = append(readErrs, check.err)
 	})
 	return stored, indexed, errors.Join(err, ctx.Err(), s.finishScan(l.id, readErrs...))
+}
+
+// saveScannedIndex stores the result of scanRelease, which has synced the files that it hashed. After a failure, the next scan hashes them again.
+func (s *Store) saveScannedIndex(l *layout, stored *bitset.BitSet, openCount uint64) {
+	directories := make(pathSet)
+	for file := range l.manifest.Files {
+		directories.addWithParents(filepath.Dir(l.getFilePath(file)), s.releasesDirectory)
+	}
+	if s.syncPaths(directories) == nil && s.claimUnchangedRelease(l.id, openCount) {
+		defer s.endUnchangedClaim(l.id)
+		_ = s.disk.overwriteFile(s.getIndexPath(l.id), encodeIndex(l.id, stored))
+	}
 }
 
 // loadIndex returns the indexed extents that the files are long enough to contain. With an

@@ -92,3 +92,14 @@ func TestPermanentReadErrorDelaysAnOpenOnlyUntilTheTimeout(t *testing.T) {
 		installRelease(t, store, newModelFixture(3))
 	})
 }
+
+func TestLostIndexOfAClosedReleaseIsHashedOnce(t *testing.T) {
+	store := openTemporaryStore(t)
+	previous := installClosed(t, store, newModelFixture(1))
+	require.NoError(t, os.Remove(store.getIndexPath(previous.id)))
+	store = reopenStore(t, store)
+	installRelease(t, store, newFixture(content{"small": {1}}))
+	store = reopenStore(t, store)
+	readBytes, _ := measureIO(t, func() { installRelease(t, store, newFixture(content{"small": {2}})) })
+	require.Less(t, readBytes, modelSize/2)
+}

@@ -149,8 +149,26 @@ func (s *Store) claimRelease(id manifest.Digest, maxClass retention.Class) (stat
 
 func (s *Store) endClaim(id manifest.Digest) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.changeCount++
+	s.mutex.Unlock()
+	s.endUnchangedClaim(id)
+}
+
+// claimUnchangedRelease grants the right to write the metadata of a closed release, unless it has been opened
+// or deleted since it had openCount. The release cannot be opened until endUnchangedClaim.
+func (s *Store) claimUnchangedRelease(id manifest.Digest, openCount uint64) (isGranted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state, isStored := s.closed[id]; !isStored || state.openCount != openCount || s.claims[id] != nil || s.releases[id] != nil {
+		return false
+	}
+	s.claims[id] = make(chan struct{})
+	return true
+}
+
+func (s *Store) endUnchangedClaim(id manifest.Digest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	close(s.claims[id])
 	delete(s.claims, id)
 }

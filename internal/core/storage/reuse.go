@@ -55,10 +55,11 @@ func (r *Release) planAllFiles(ctx context.Context, evictedID manifest.Digest) e
 }
 
 // planFiles finds local copies of the known pieces from firstPiece on, and decides how to
-// fill files, which contain them. The caller holds planMutex.
-func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
+// fill files, which contain them. It returns the files that need space. The caller holds planMutex.
+func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) (planned []int) {
 	r.mutex.Lock()
 	for piece := firstPiece; piece < r.knownCount; piece++ {
+		r.markClonableRepeatLocked(r.resolvePieceLocked(piece))
 		if r.getLocationLocked(piece).isValid() || r.resolvePieceLocked(piece) != piece {
 			continue
 		}
@@ -68,7 +69,7 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 		}
 	}
 	r.updateReusedBytesLocked(firstPiece)
-	files = slices.DeleteFunc(slices.Clone(files), func(file int) bool {
+	files = slices.DeleteFunc(r.addDeferredLinksLocked(slices.Clone(files)), func(file int) bool {
 		return r.hasUnknownPiecesLocked(file) && r.getFileRun(file).first >= r.knownCount || r.planLinkLocked(file, firstPiece)
 	})
 	takeovers := r.planTakeoversLocked(files)
@@ -84,6 +85,19 @@ func (r *Release) planFiles(ctx context.Context, firstPiece int, files []int) {
 	}
 	if r.knownCount == len(r.manifest.Pieces) {
 		r.sources, r.cachedSourceIDs = nil, nil
+	}
+	return files
+}
+
+// markClonableRepeatLocked adds piece to clonableRepeats if it belongs there.
+func (r *Release) markClonableRepeatLocked(piece int) {
+	if r.getNextExtent(r.getFirstExtent(piece)) == noExtent || r.clonableRepeats.Test(uint(piece)) {
+		return
+	}
+	if source, isFound := r.sources.findPiece(r.manifest.Pieces[piece].Hash); isFound && source.release.cloneBlockSize > 0 {
+		if r.clonableRepeats.Set(uint(piece)); r.self.cloneBlockSize == 0 {
+			r.self.cloneBlockSize = source.release.cloneBlockSize
+		}
 	}
 }
 

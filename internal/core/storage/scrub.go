@@ -112,6 +112,7 @@ func (r *Release) scrubManifest(progress *scrubProgress) {
 	isDue := status != progress.manifestStatus || time.Since(progress.manifestCheckTime) >= minScrubAge
 	if isDue && r.store.saveManifest(l) == nil { // The next step tries again.
 		progress.manifestStatus, progress.manifestCheckTime = status, time.Now()
+		_ = r.store.saveManifestCopy(l) // The next check tries again, and so does that of the closed release.
 	}
 }
 

@@ -326,6 +326,7 @@ func (r *Release) markSealed(attempt *sealAttempt) {
 		}
 		state.isSealed, state.content, state.verifiedAt = true, attempt.seal.content, attempt.seal.verifiedAt
 		r.sealedCount++
+		r.confirmRepairsLocked(attempt.file)
 		r.setReservationLocked(attempt.file, retention.Space{})
 	}
 }

@@ -46,7 +46,8 @@ func (r *Release) markActiveClones(job copyJob) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index := range job.extents.listExtents() {
-		r.activeClones.SetTo(uint(index), job.source.release.isActive && r.allowsSharingLocked())
+		isOfActive := job.source.release.isActive || job.source.release == r.self && r.activeClones.Test(uint(job.source.index))
+		r.activeClones.SetTo(uint(index), isOfActive && r.allowsSharingLocked())
 	}
 }
 

@@ -152,8 +152,12 @@ func (s *Store) loadSource(ctx context.Context, id manifest.Digest) (*sourceRele
 		s.mutex.Lock()
 		delete(s.manifestErrorTimes, id)
 		s.mutex.Unlock()
-		if source.stored, _, err = s.scanRelease(ctx, source.layout); err != nil {
+		var indexed *bitset.BitSet
+		if source.stored, indexed, err = s.scanRelease(ctx, source.layout); err != nil {
 			return nil, err
+		}
+		if source.draft == nil && !source.stored.Equal(indexed) {
+			s.saveScannedIndex(source.layout, source.stored, source.openCount)
 		}
 		durable = source.stored
 	}

@@ -116,7 +116,7 @@ func loadActiveLayout(dataDirectory, channel string) (*layout, error) {
 	if !isActive {
 		return nil, ErrNoActiveRelease
 	}
-	l, err := directories{manifestsDirectory: filepath.Join(directory, manifestsName)}.reloadLayout(digest, nil)
+	l, err := directories{manifestsDirectory: filepath.Join(directory, manifestsName), indexesDirectory: filepath.Join(directory, indexesName)}.reloadLayout(digest, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -16,7 +17,9 @@ import (
 // clones, belongs to the owners of all of them. Space that a file outside the meter shares, such
 // as that of a snapshot, belongs to nobody, since no deletion frees it.
 type Meter struct {
-	hasClones   bool
+	hasClones bool
+	// freesBlocks is set if the file system frees each block of an extent with the last reference to that block.
+	freesBlocks bool
 	allocations retention.AllocationSet
 	links       map[uint64]*linkedFile // by inode
 	ranges      []sharedRange
@@ -38,13 +41,14 @@ type linkedFile struct {
 type sharedRange struct {
 	start, end uint64
 	owners     []int
-	clones     []PendingClone
+	// clones have offsets from start.
+	clones []PendingClone
 }
 
 // NewMeter returns a Meter for files on v.
 func (v *Volume) NewMeter() *Meter {
 	kind := v.ReadStatus().Type
-	return &Meter{hasClones: kind == unix.XFS_SUPER_MAGIC || kind == unix.BTRFS_SUPER_MAGIC, links: make(map[uint64]*linkedFile)}
+	return &Meter{hasClones: kind == unix.XFS_SUPER_MAGIC || kind == unix.BTRFS_SUPER_MAGIC, freesBlocks: kind == unix.XFS_SUPER_MAGIC, links: make(map[uint64]*linkedFile)}
 }
 
 // AddFile ignores a file whose status cannot be read, since it cannot be deleted either.
@@ -75,8 +79,8 @@ func (m *Meter) AddFile(path string, owners []int, clones []PendingClone) {
 	m.addAllocation(owners, retention.Space{Bytes: max(0, exclusiveBytes), Inodes: 1}, clones)
 }
 
-// splitClones returns the parts of clones within each of extents, which are sorted by logical
-// offset, and the parts outside all of them.
+// splitClones returns the parts of clones within each of extents, with offsets from its start,
+// and the parts outside all of them. extents are sorted by logical offset.
 func splitClones(clones []PendingClone, extents []directio.Extent) (byExtent [][]PendingClone, outside []PendingClone) {
 	var bounds []int64 // Extent i starts at bounds[2*i] and ends at bounds[2*i+1].
 	for _, extent := range extents {
@@ -88,6 +92,7 @@ func splitClones(clones []PendingClone, extents []directio.Extent) (byExtent [][
 			nextBoundIndex, _ := slices.BinarySearch(bounds, offset+1)
 			part := PendingClone{offset, min(endOffset, bounds[nextBoundIndex]) - offset, clone.Owner}
 			if offset += part.Size; nextBoundIndex%2 == 1 {
+				part.Offset -= bounds[nextBoundIndex-1]
 				byExtent[nextBoundIndex/2] = append(byExtent[nextBoundIndex/2], part)
 			} else {
 				outside = append(outside, part)
@@ -107,9 +112,50 @@ func (m *Meter) addAllocation(owners []int, stored retention.Space, clones []Pen
 	m.allocations.Add(retention.Allocation{Owners: owners, Stored: stored})
 }
 
-// ListAllocations ends the measurement. Ranges that overlap count as one, since Btrfs frees an
-// extent only with the last reference to any part of it.
+// ListAllocations ends the measurement.
 func (m *Meter) ListAllocations() []retention.Allocation {
+	if m.freesBlocks {
+		m.addSharedBlocks()
+	} else {
+		m.addSharedExtents()
+	}
+	return m.allocations.List()
+}
+
+// addSharedBlocks attributes each shared block to the owners of exactly the ranges that contain it.
+func (m *Meter) addSharedBlocks() {
+	type bound struct {
+		address uint64
+		owners  []int
+		// ownerChange is 1 at the start of a range and -1 at its end. referenceChange is the same, or 0 for a pending clone.
+		ownerChange, referenceChange int
+	}
+	var bounds []bound
+	for _, shared := range m.ranges {
+		bounds = append(bounds, bound{shared.start, shared.owners, 1, 1}, bound{shared.end, shared.owners, -1, -1})
+		for _, clone := range shared.clones {
+			start, owners := shared.start+uint64(clone.Offset), []int{clone.Owner}
+			bounds = append(bounds, bound{start, owners, 1, 0}, bound{start + uint64(clone.Size), owners, -1, 0})
+		}
+	}
+	slices.SortFunc(bounds, func(a, b bound) int { return cmp.Compare(a.address, b.address) })
+	rangeCounts, referenceCount := map[int]int{}, 0 // The former is by owner.
+	for index, current := range bounds {
+		// With one reference, the other is outside the meter.
+		if index > 0 && current.address > bounds[index-1].address && referenceCount > 1 {
+			m.addAllocation(slices.Collect(maps.Keys(rangeCounts)), retention.Space{Bytes: int64(current.address - bounds[index-1].address)}, nil)
+		}
+		referenceCount += current.referenceChange
+		for _, owner := range current.owners {
+			if rangeCounts[owner] += current.ownerChange; rangeCounts[owner] == 0 {
+				delete(rangeCounts, owner)
+			}
+		}
+	}
+}
+
+// addSharedExtents counts ranges that overlap as one, since Btrfs frees an extent only with the last reference to any part of it.
+func (m *Meter) addSharedExtents() {
 	slices.SortFunc(m.ranges, func(a, b sharedRange) int { return cmp.Compare(a.start, b.start) })
 	for ranges := m.ranges; len(ranges) > 0; {
 		merged, count := sharedRange{start: ranges[0].start, end: ranges[0].end}, 0
@@ -122,7 +168,6 @@ func (m *Meter) ListAllocations() []retention.Allocation {
 			m.addAllocation(slices.Compact(merged.owners), retention.Space{Bytes: int64(merged.end - merged.start)}, merged.clones)
 		}
 	}
-	return m.allocations.List()
 }
 
 // ListSharedExtents returns the extents of the file at path that another file shares. After an error, it omits some.

@@ -17,6 +17,8 @@ const (
 	// readRetryTimeout is how long an EIO of a state file counts as temporary.
 	readRetryTimeout  = 3 * time.Second
 	readRetryInterval = 250 * time.Millisecond
+	// maxProbedFileCount bounds the reads from a device that may be failing.
+	maxProbedFileCount = 8
 )
 
 // ReadReplaceableFile is os.ReadFile for a state file that the caller can rebuild. It repeats a read that
@@ -28,7 +30,8 @@ func ReadReplaceableFile(path string) ([]byte, error) {
 			return content, err
 		}
 	}
-	if isDeviceFailure(probeDevice(filepath.Dir(path))) {
+	err := probeDevice(filepath.Dir(path))
+	if isDeviceFailure(err) && (!errors.Is(err, syscall.EROFS) || !hasReadableFile(filepath.Dir(path))) {
 		return nil, &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
 	}
 	return nil, nil
@@ -51,4 +54,23 @@ func probeDevice(directory string) error {
 		return err
 	}
 	return directio.ReadAt(file, page, 0)
+}
+
+// hasReadableFile is the probe of a read-only file system. It reports whether one of the first
+// maxProbedFileCount files below directory that are not empty can be read from the device.
+func hasReadableFile(directory string) (isReadable bool) {
+	probedCount := 0
+	_ = filepath.WalkDir(directory+"/", func(path string, entry fs.DirEntry, _ error) error { // An unreadable directory has no such file.
+		if entry == nil || !entry.Type().IsRegular() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil && info.Size() > 0 {
+			isReadable, probedCount = directio.ReadFileAt(path, make([]byte, 1), 0) == nil, probedCount+1
+		}
+		if isReadable || probedCount == maxProbedFileCount {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return isReadable
 }
