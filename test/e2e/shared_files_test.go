@@ -25,22 +25,29 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 	}
 	writeFix := func(config string) string { return WriteFiles(t, map[string][]byte{"config.json": []byte(config)}) }
 	fleet.MustRun("publish", writeRelease("1"), "--name", "v1", "--wait")
-	countBytes := func(process *Process) int { return readIOCounter(process, "rchar") + readIOCounter(process, "wchar") }
+	originReadBytes, originAllowedBytes := readIOCounter(origin.Process, "rchar"), 0 // These are cumulative, since a reread may outlast its command.
+	// The read counts are in whole releases. A node counts for --copies only after its reread.
 	for _, step := range []struct {
-		command        []string
-		expectedConfig string
+		command                         []string
+		expectedConfig                  string
+		agentReadCount, originReadCount int
 	}{
-		{[]string{"publish", writeFix("2"), "--name", "v2", "--base", "v1", "--copies", "1"}, "2"},
-		{[]string{"rollback", "v1"}, "1"},
-		{[]string{"publish", writeFix("3"), "--name", "v3", "--base", "v1", "--stage", "--copies", "1"}, "1"},
-		{[]string{"activate", "v3"}, "3"},
-		{[]string{"deploy", writeFix("4"), "--name", "v4", "--base", "v3", "--bake", "0s", "--copies", "1"}, "4"},
+		{[]string{"publish", writeFix("5"), "--name", "v5", "--base", "v1", "--skip-rehash"}, "5", 0, 0},
+		{[]string{"publish", writeFix("6"), "--name", "v6", "--base", "v5"}, "6", 1, 1},
+		{[]string{"publish", writeFix("2"), "--name", "v2", "--base", "v6", "--copies", "1"}, "2", 0, 1},
+		{[]string{"rollback", "v6"}, "6", 0, 1},
+		{[]string{"publish", writeFix("3"), "--name", "v3", "--base", "v6", "--stage", "--copies", "1"}, "6", 0, 1},
+		{[]string{"activate", "v3"}, "3", 0, 1},
+		{[]string{"deploy", writeFix("4"), "--name", "v4", "--base", "v3", "--bake", "0s", "--copies", "1"}, "4", 0, 1},
 	} {
-		agentBytes, originBytes := countBytes(agent.Process), readIOCounter(origin.Process, "wchar")
+		agentReadBytes, agentWrittenBytes, originWrittenBytes := readIOCounter(agent.Process, "rchar"), readIOCounter(agent.Process, "wchar"), readIOCounter(origin.Process, "wchar")
 		fleet.MustRun(append(step.command, "--wait")...)
 		agent.RequireActive(writeRelease(step.expectedConfig))
-		require.Less(t, countBytes(agent.Process)-agentBytes, modelBytes/8, step.command)
-		require.Less(t, readIOCounter(origin.Process, "wchar")-originBytes, modelBytes/2, step.command)
+		excessBytes := max(0, readIOCounter(agent.Process, "rchar")-agentReadBytes-step.agentReadCount*modelBytes)
+		require.Less(t, excessBytes+readIOCounter(agent.Process, "wchar")-agentWrittenBytes, modelBytes/8, step.command)
+		originAllowedBytes += step.originReadCount * modelBytes
+		excessBytes = max(0, readIOCounter(origin.Process, "rchar")-originReadBytes-originAllowedBytes)
+		require.Less(t, excessBytes+readIOCounter(origin.Process, "wchar")-originWrittenBytes, modelBytes/2, step.command)
 	}
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"rackswarm/internal/support/durable"
+	"rackswarm/test/knownissue"
 )
 
 // Btrfs reports a block with a wrong checksum as a bad sector.
@@ -130,4 +132,24 @@ func TestPieceThatStaysDamagedAfterItsRepairMovesToAnotherInode(t *testing.T) {
 	d.RequireRehash(time.Now())
 	d.activate()
 	require.Equal(t, repairedInode, mustStatFile(t, path).inode)
+}
+
+func TestReadErrorThatOutlastsItsTimeoutCausesNoDownload(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	imagePath, weights := createImage(t, "btrfs"), generateBytes(1, 3*largePieceSize)
+	d := installRelease(t, openStore(t, mountImage(t, imagePath), Options{scanRetryTimeout: minRetryDelay}), newLargeFixture(content{"model.bin": weights}))
+	offset := bytes.Index(mapFile(t, imagePath), weights[:64])
+	corruptImage(t, imagePath, weights)
+	waitUntilUnreadable(t, d.getPath("model.bin"))
+	d.RequireRehash(time.Now())
+	isRequested := false
+	for deadline := time.Now().Add(testTimeout); !isRequested && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		_, lost := d.TakeChanges()
+		isRequested = len(lost) > 0
+	}
+	require.NoError(t, overwriteBytes(imagePath, int64(offset), weights[:1]))
+	requireTree(t, d.directory, d.fixture)
+	knownissue.ExpectFailure(t, "an intact piece is downloaded again if its reads fail for longer than the retry timeout", isRequested)
 }

@@ -1,17 +1,32 @@
 package storage
 
 import (
+	"bytes"
 	"math"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
+
+func TestRecentBitRotIsNotReadableUnderCurrent(t *testing.T) {
+	var isBugPresent bool
+	synctest.Test(t, func(t *testing.T) {
+		d := installRelease(t, openTemporaryStore(t), newModelFixture(1))
+		rotByte(t, d.store, d.getPath("b.bin"), 0)
+		runScrubStep(t, d.store, 1)
+		actual, err := os.ReadFile(d.getPath("b.bin"))
+		isBugPresent = err == nil && !bytes.Equal(d.fixture.content["b.bin"], actual) && d.IsSealed()
+	})
+	knownissue.ExpectFailure(t, "bit rot stays readable and unreported until the throttled scrub reaches it", isBugPresent)
+}
 
 func TestBitRotInTheActiveReleaseRequiresAReload(t *testing.T) {
 	d := installRelease(t, openTemporaryStore(t), newModelFixture(1))

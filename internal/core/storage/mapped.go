@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"debug/elf"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/directio"
 )
@@ -127,6 +129,35 @@ func (r *Release) writeIntactExtents(ctx context.Context, target *os.File, exten
 		}
 	}
 	return nil
+}
+
+// replaceRunningExecutables gives a complete release that is no longer active new inodes for the executables that the page cache
+// hides. A rollback then rereads those from the device, and needs no space for the copy of rewriteExtents.
+func (r *Release) replaceRunningExecutables() {
+	if !r.isLoaded.Load() || !r.isComplete() || r.store.isActivated(r.id) || r.store.getPriority(r.id).Class < retention.ClassRollback {
+		return
+	}
+	for file, description := range r.manifest.Files {
+		if description.IsExecutable && isHiddenProgram(r.getFinalPath(file)) {
+			r.files[file].openMutex.Lock()
+			_ = r.replaceWithCopy(file, false) // The rollback tries again.
+			r.files[file].openMutex.Unlock()
+		}
+	}
+}
+
+// isHiddenProgram reports whether the file at path is an ELF file of which a read would return mapped pages.
+func isHiddenProgram(path string) bool {
+	h, err := openHandle(path)
+	if err != nil {
+		return false
+	}
+	defer h.release()
+	magic, isFromCache, err := h.readIntoBuffer(new(directio.Buffer), 0, len(elf.ELFMAG))
+	if err != nil || string(magic) != elf.ELFMAG {
+		return false
+	}
+	return isFromCache || directio.IsHiddenByCache(h.file, h.direct.Load(), 0, int(h.opened.size))
 }
 
 // checkExtentOnDevice repeats a check with isFromCache, for a caller that may change nothing.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"rackswarm/internal/format/record"
+	"rackswarm/test/knownissue"
 )
 
 // denyDeviceAccess makes an open of the block device of directory fail with EACCES. It requires enterMountNamespace.
@@ -28,35 +30,71 @@ func denyDeviceAccess(t *testing.T, directory string) {
 	require.NoError(t, unix.MountSetattr(unix.AT_FDCWD, path, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NODEV}))
 }
 
-func TestUnprivilegedRollbackToARunningExecutableOnAFullJournaledDisk(t *testing.T) {
-	if !enterMountNamespace(t) {
-		return
-	}
+// replaceRunningRelease returns an open release that is no longer active, and whose executable is running on ext4 with data=journal.
+func replaceRunningRelease(t *testing.T) (previous *download) {
+	t.Helper()
 	program, err := os.ReadFile("/bin/cat")
 	require.NoError(t, err)
 	store := openStore(t, mountFileSystem(t, "-o", "loop,data=journal", createImage(t, "ext4")), Options{ReserveBytes: testReserveBytes})
 	denyDeviceAccess(t, store.directory)
-	previous := installRelease(t, store, newFixture(content{"cat.sh": program}))
+	previous = installRelease(t, store, newFixture(content{"cat.sh": program}))
 	installRelease(t, store, newModelFixture(2))
-	command := exec.CommandContext(t.Context(), previous.getPath("cat.sh"))
+	command := exec.CommandContext(context.Background(), previous.getPath("cat.sh"))
 	command.Args = []string{"cat"}
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
-	defer func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) }()
+	t.Cleanup(func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) })
 	// One page stays mapped, regardless of the progress of command and of memory pressure.
 	require.NoError(t, unix.Mlock(mapFile(t, previous.getPath("cat.sh"))[:1]))
-	fillFileSystem(t, store, testReserveBytes/2)
+	return previous
+}
 
-	mappedInode := mustStatFile(t, previous.getPath("cat.sh")).inode
-	previous.RequireRehash(time.Now().Add(time.Hour)) // A future time voids every existing seal.
-	var fault error
-	waitUntilTrue(t, func() bool {
-		fault = previous.GetFault()
-		return fault != nil || previous.IsSealed()
+// rereadUntilFault returns nil once d is sealed again.
+func (d *download) rereadUntilFault() (fault error) {
+	d.t.Helper()
+	d.RequireRehash(time.Now().Add(time.Hour)) // A future time voids every existing seal.
+	waitUntilTrue(d.t, func() bool {
+		fault = d.GetFault()
+		return fault != nil || d.IsSealed()
 	})
-	require.NoError(t, fault)
-	_, err = store.Activate(record.DefaultChannel, previous.Release)
+	return fault
+}
+
+func TestUnprivilegedRollbackToARunningExecutableOnAFullJournaledDisk(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	previous := replaceRunningRelease(t)
+	fillFileSystem(t, previous.store, testReserveBytes/2)
+	mappedInode := mustStatFile(t, previous.getPath("cat.sh")).inode
+	require.NoError(t, previous.rereadUntilFault())
+	_, err := previous.store.Activate(record.DefaultChannel, previous.Release)
 	require.NoError(t, err)
 	require.NotEqual(t, mappedInode, mustStatFile(t, previous.getPath("cat.sh")).inode, "the blocks of the mapped file were never reread")
+}
+
+func TestRollbackToARunningExecutableNeedsNoBlockOfAJournaledDisk(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	previous := replaceRunningRelease(t)
+	require.NoError(t, previous.Close())
+	exhaustFileSystem(t, previous.store.directory)
+	previous = openDownload(t, previous.store, previous.fixture)
+	require.NoError(t, previous.rereadUntilFault())
+	previous.activate()
+}
+
+func TestRunningExecutableIsRereadIfTheJournaledDiskFillsBeforeItsReleaseIsClosed(t *testing.T) {
+	if !enterMountNamespace(t) {
+		return
+	}
+	previous := replaceRunningRelease(t)
+	exhaustFileSystem(t, previous.store.directory)
+	fault := previous.rereadUntilFault()
+	if fault != nil {
+		require.ErrorIs(t, fault, ErrDiskFull)
+	}
+	knownissue.ExpectFailure(t, "without root, a switch to a running executable needs space for its copy on ext4 with data=journal", fault != nil)
 }

@@ -267,6 +267,7 @@ func (r *Release) prepareDownload(ctx context.Context) error {
 // stay on disk with their verification, until they are deleted or taken over.
 func (r *Release) Close() (err error) {
 	r.closeOnce.Do(func() {
+		r.replaceRunningExecutables()
 		r.mutex.Lock()
 		r.cancel()
 		r.mutex.Unlock()
