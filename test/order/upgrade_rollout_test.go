@@ -69,7 +69,7 @@ func getOldBinary(t *testing.T, versionFlag string) string {
 // runForEachVersion runs check in parallel with the flag of each released version that has a tracker group.
 func runForEachVersion(t *testing.T, check func(t *testing.T, versionFlag string)) {
 	t.Helper()
-	for _, versionFlag := range []string{"second-version", "third-version", "fourth-version"} {
+	for _, versionFlag := range []string{"second-version", "third-version", "fourth-version", "fifth-version"} {
 		t.Run(versionFlag, func(t *testing.T) {
 			t.Parallel()
 			check(t, versionFlag)
@@ -372,6 +372,12 @@ func checkPartialUpgrade(t *testing.T, versionFlag string) {
 	u.upgradeControlPlane()
 	old := []*node{u.agents[0], u.agents[len(u.agents)-1]}
 	u.upgradeNodes(u.agents[1 : len(u.agents)-1]...)
+	if versionFlag == "fifth-version" { // It reads today's records.
+		u.runCommand(0, "activate", "voice-2", "--channel", "tts", "--wait").RequireSuccess(t)
+		u.upgradeNodes(old...)
+		u.requireCompletion()
+		return
+	}
 
 	// The old canary already runs voice-2, so only the other old server is unfinished.
 	u.runCommand(0, "activate", "voice-2", "--channel", "tts", "--wait", "--max-unavailable", "2", "--timeout", "10s").RequireFailure(t, 3, old[1].name, refusalOfNewRecord)
