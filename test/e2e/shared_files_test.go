@@ -25,7 +25,7 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 	}
 	writeFix := func(config string) string { return WriteFiles(t, map[string][]byte{"config.json": []byte(config)}) }
 	fleet.MustRun("publish", writeRelease("1"), "--name", "v1", "--wait")
-	originReadBytes, originAllowedBytes := readIOCounter(origin.Process, "rchar"), 0 // These are cumulative, since a reread may outlast its command.
+	countBytes := func(process *Process) int { return readIOCounter(process, "rchar") + readIOCounter(process, "wchar") }
 	// The read counts are in whole releases. A node counts for --copies only after its reread.
 	for _, step := range []struct {
 		command                         []string
@@ -35,19 +35,19 @@ func TestFixOfALargeReleaseCostsNoServerItsSize(t *testing.T) {
 		{[]string{"publish", writeFix("5"), "--name", "v5", "--base", "v1", "--skip-rehash"}, "5", 0, 0},
 		{[]string{"publish", writeFix("6"), "--name", "v6", "--base", "v5"}, "6", 1, 1},
 		{[]string{"publish", writeFix("2"), "--name", "v2", "--base", "v6", "--copies", "1"}, "2", 0, 1},
-		{[]string{"rollback", "v6"}, "6", 0, 1},
-		{[]string{"publish", writeFix("3"), "--name", "v3", "--base", "v6", "--stage", "--copies", "1"}, "6", 0, 1},
+		{[]string{"publish", writeFix("3"), "--name", "v3", "--base", "v2", "--stage", "--copies", "1"}, "2", 0, 1},
 		{[]string{"activate", "v3"}, "3", 0, 1},
 		{[]string{"deploy", writeFix("4"), "--name", "v4", "--base", "v3", "--bake", "0s", "--copies", "1"}, "4", 0, 1},
+		{[]string{"rollback", "v3"}, "3", 1, 2}, // Holders also reread it before the commit.
 	} {
-		agentReadBytes, agentWrittenBytes, originWrittenBytes := readIOCounter(agent.Process, "rchar"), readIOCounter(agent.Process, "wchar"), readIOCounter(origin.Process, "wchar")
+		agentBytes, originBytes, originReadBytes := countBytes(agent.Process), countBytes(origin.Process), readIOCounter(origin.Process, "rchar")
 		fleet.MustRun(append(step.command, "--wait")...)
 		agent.RequireActive(writeRelease(step.expectedConfig))
-		excessBytes := max(0, readIOCounter(agent.Process, "rchar")-agentReadBytes-step.agentReadCount*modelBytes)
-		require.Less(t, excessBytes+readIOCounter(agent.Process, "wchar")-agentWrittenBytes, modelBytes/8, step.command)
-		originAllowedBytes += step.originReadCount * modelBytes
-		excessBytes = max(0, readIOCounter(origin.Process, "rchar")-originReadBytes-originAllowedBytes)
-		require.Less(t, excessBytes+readIOCounter(origin.Process, "wchar")-originWrittenBytes, modelBytes/2, step.command)
+		WaitUntil(t, "the origin has reread the release", func() bool {
+			return readIOCounter(origin.Process, "rchar")-originReadBytes >= min(1, step.originReadCount)*modelBytes
+		})
+		require.Less(t, countBytes(agent.Process)-agentBytes, step.agentReadCount*modelBytes+modelBytes/8, step.command)
+		require.Less(t, countBytes(origin.Process)-originBytes, step.originReadCount*modelBytes+modelBytes/2, step.command)
 	}
 }
 
