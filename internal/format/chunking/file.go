@@ -18,8 +18,8 @@ const (
 	// ReadMargin is the context, in bytes, that is read on either side of a range for ListOptions.CheckRead.
 	ReadMargin = 4 << 10
 
-	// stallTimeout fails a source whose file system or store has stopped answering.
-	stallTimeout = 2 * time.Minute
+	// StallTimeout fails a source whose file system or store has stopped answering.
+	StallTimeout = 2 * time.Minute
 	// minReportedStall is how long a call must have blocked to be named as a cause when its context ends.
 	minReportedStall = time.Second
 
@@ -33,17 +33,18 @@ const (
 	rangeReadTimeout = 5 * time.Second
 )
 
-// callBlocking returns the result of call, unless ctx ends first, or has no deadline and stallTimeout expires. A system
+// callBlocking returns the result of call, unless ctx ends first, or has no deadline and StallTimeout expires. A system
 // call on a hung file system cannot be interrupted, so call then keeps running, and the caller must abandon what it uses.
 func callBlocking(ctx context.Context, call func(restartTimeout func()) error) error {
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
 	result := make(chan error, 1)
 	go func() { result <- call(func() { progressTime.Store(new(time.Now())) }) }()
+	getBlockedTime := func() time.Duration { return min(time.Since(*progressTime.Load()), time.Since(getRetryTime(ctx))) }
 	for {
 		var timeout <-chan time.Time
 		if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-			timeout = time.After(stallTimeout - time.Since(*progressTime.Load()))
+			timeout = time.After(StallTimeout - getBlockedTime())
 		}
 		select {
 		case err := <-result:
@@ -51,13 +52,13 @@ func callBlocking(ctx context.Context, call func(restartTimeout func()) error) e
 		case <-timeout:
 		case <-ctx.Done():
 		}
-		switch blockedTime := time.Since(*progressTime.Load()); {
+		switch blockedTime := getBlockedTime(); {
 		case ctx.Err() != nil && blockedTime >= minReportedStall:
 			return fmt.Errorf("%w for %s: %w", ErrStalled, blockedTime.Round(time.Second), context.Cause(ctx))
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case blockedTime >= stallTimeout:
-			return fmt.Errorf("%w for %s", ErrStalled, stallTimeout)
+		case blockedTime >= StallTimeout:
+			return fmt.Errorf("%w for %s", ErrStalled, StallTimeout)
 		}
 	}
 }

@@ -2,61 +2,185 @@ package remotesource
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"regexp"
+	"strconv"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"rackswarm/internal/format/chunking"
 )
 
-// maxIgnoredRangeOffset bounds the bytes that are discarded if a server ignores Range, as a hub's mirror may for files outside LFS.
-const maxIgnoredRangeOffset = 32 << 20
+const (
+	// maxIgnoredRangeOffset bounds the bytes that are discarded if a server ignores Range, as a hub's mirror may for files outside LFS.
+	maxIgnoredRangeOffset = 32 << 20
+	// maxHeaderTimeout bounds the doubling of headerTimeout.
+	maxHeaderTimeout = 30 * time.Minute
+)
+
+var (
+	errRangeIgnored = errors.New("the server ignores the Range header")
+
+	// contentRange has the groups first byte, last byte and size.
+	contentRange = regexp.MustCompile(`^bytes (\d{1,18})-(\d{1,18})/(\d{1,18}|\*)$`)
+)
 
 // blob is immutable content at a URL.
 type blob struct {
 	client *httpClient
 	url    *url.URL
 	size   int64
+
 	// redirectTarget is where url last led, or nil. It saves a round trip for each range, and a hub limits the rate of requests to url.
 	redirectTarget atomic.Pointer[url.URL]
+	// expectsRedirect is set if url is likely to lead to a server that accepts Range.
+	expectsRedirect atomic.Bool
+	resolveMutex    sync.Mutex
+	// headerWait is added to headerTimeout, in nanoseconds. A proxy may answer only once it has the whole blob, and may start again with each request.
+	headerWait atomic.Int64
+
+	copyMutex sync.Mutex
+	// readCopy is set once the content is in a temporary file.
+	readCopy atomic.Pointer[rangeReader]
 }
 
 // readRange is a rangeReader.
 func (b *blob) readRange(ctx context.Context, offset int64, data []byte) error {
-	return readWithRetries(ctx, offset, data, func(ctx context.Context, offset int64, size int) (io.ReadCloser, error) {
-		if target := b.redirectTarget.Load(); target != nil {
-			if body, err := b.requestRange(ctx, target, offset, size); err == nil {
-				return body, nil
-			}
-			b.redirectTarget.CompareAndSwap(target, nil) // Its signature may have expired.
+	if b.readCopy.Load() == nil {
+		if err := b.client.readWithRetries(ctx, offset, data, b.requestRange); !errors.Is(err, errRangeIgnored) {
+			return err
 		}
-		return b.requestRange(ctx, b.url, offset, size)
-	})
+		if err := b.waitForCopy(ctx); err != nil {
+			return err
+		}
+	}
+	return (*b.readCopy.Load())(ctx, offset, data)
 }
 
-func (b *blob) requestRange(ctx context.Context, target *url.URL, offset int64, size int) (io.ReadCloser, error) {
-	byteRange := formatRange(offset, size)
-	response, err := b.client.sendGet(ctx, target, "bytes="+byteRange)
+// requestRange is a rangeRequester. It tries redirectTarget, then a new one, and then url itself.
+func (b *blob) requestRange(ctx context.Context, offset int64, size int) (io.ReadCloser, error) {
+	target := b.redirectTarget.Load()
+	if target != nil {
+		if body, err := b.requestFromTarget(ctx, target, offset, size); body != nil || err != nil {
+			return body, err
+		}
+	}
+	target, err := b.resolveTarget(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if response.Request.Response != nil {
-		b.redirectTarget.Store(response.Request.URL)
+	if target != nil {
+		if body, err := b.requestFromTarget(ctx, target, offset, size); body != nil || err != nil {
+			return body, err
+		}
 	}
-	switch actual, expected := response.Header.Get("Content-Range"), fmt.Sprintf("bytes %s/%d", byteRange, b.size); {
-	case actual == expected:
-		return response.Body, nil
+	response, err := b.sendGet(ctx, b.url, "bytes="+formatRange(offset, size))
+	if err != nil {
+		return nil, err
+	}
+	isReusable := response.Request.Response != nil && response.StatusCode == http.StatusPartialContent
+	if b.expectsRedirect.Store(isReusable); isReusable {
+		b.redirectTarget.CompareAndSwap(nil, response.Request.URL)
+	}
+	return b.selectRange(response, offset, size)
+}
+
+// requestFromTarget returns neither a body nor an error if it has discarded target, whose signature may have expired.
+func (b *blob) requestFromTarget(ctx context.Context, target *url.URL, offset int64, size int) (body io.ReadCloser, err error) {
+	response, err := b.sendGet(ctx, target, "bytes="+formatRange(offset, size))
+	if err == nil && response.StatusCode != http.StatusPartialContent { // It may be a page about the expiry.
+		response.Body.Close()
+	} else if err == nil {
+		body, err = b.selectRange(response, offset, size)
+	}
+	temporary := findTemporaryError(err)
+	if body != nil || ctx.Err() != nil || temporary != nil && (temporary.retryDelay > 0 || time.Since(b.client.getProgressTime()) < bodyTimeout) {
+		return body, err
+	}
+	b.redirectTarget.CompareAndSwap(target, nil)
+	return nil, nil //nolint:nilnil // see above
+}
+
+// resolveTarget sets redirectTarget, if that is nil and expectsRedirect is set, and returns it.
+// It sends no Range, since a hub then signs a target for only that range.
+func (b *blob) resolveTarget(ctx context.Context) (*url.URL, error) {
+	b.resolveMutex.Lock()
+	defer b.resolveMutex.Unlock()
+	if b.redirectTarget.Load() == nil && b.expectsRedirect.Load() {
+		response, err := b.sendGet(ctx, b.url, "")
+		if err != nil {
+			return nil, err
+		}
+		response.Body.Close()
+		if b.expectsRedirect.Store(response.Request.Response != nil); response.Request.Response != nil {
+			b.redirectTarget.Store(response.Request.URL)
+		}
+	}
+	return b.redirectTarget.Load(), nil
+}
+
+// sendGet is httpClient.sendGet with a limit on the wait for the response, which doubles after each expiry.
+func (b *blob) sendGet(ctx context.Context, target *url.URL, byteRange string) (*http.Response, error) {
+	timeout := headerTimeout + time.Duration(b.headerWait.Load())
+	stall := &temporaryError{cause: fmt.Errorf("%s sent no response within %s", target.Host, timeout), isStall: true}
+	ctx, cancel := context.WithCancelCause(ctx) // The caller's context ends it with the response.
+	timer := time.AfterFunc(maxHeaderTimeout, func() { cancel(stall) })
+	var isFinished atomic.Bool
+	defer timer.Stop()
+	defer isFinished.Store(true)
+	trace := &httptrace.ClientTrace{WroteHeaders: func() { // A failure to connect is no stall.
+		if !isFinished.Load() {
+			timer.Reset(timeout)
+		}
+	}}
+	response, err := b.client.sendGet(httptrace.WithClientTrace(ctx, trace), target, byteRange)
+	if err != nil && errors.Is(context.Cause(ctx), stall) {
+		b.headerWait.Store(int64(min(2*timeout, maxHeaderTimeout) - headerTimeout))
+		return nil, stall
+	}
+	if err == nil {
+		b.headerWait.Store(0)
+	}
+	return response, err
+}
+
+// selectRange returns the body of response from offset, or closes it. A server may send only the start of a range.
+func (b *blob) selectRange(response *http.Response, offset int64, size int) (_ io.ReadCloser, err error) {
+	host, actualRange := response.Request.URL.Host, response.Header.Get("Content-Range")
+	switch first, last, totalSize := parseContentRange(actualRange); {
+	case first == offset && last >= first && (totalSize == b.size || totalSize < 0):
+		return struct {
+			io.Reader
+			io.Closer
+		}{io.LimitReader(response.Body, last-first+1), response.Body}, nil
 	case response.StatusCode != http.StatusOK:
-		err = fmt.Errorf("%s answered with Content-Range %q, expected %q", response.Request.URL.Host, actual, expected)
+		err = fmt.Errorf("%s answered with Content-Range %q, expected \"bytes %s/%d\"", host, actualRange, formatRange(offset, size), b.size)
+	case response.ContentLength >= 0 && response.ContentLength != b.size:
+		err = fmt.Errorf("%s answered with %d bytes, expected a file of %d", host, response.ContentLength, b.size)
 	case offset > maxIgnoredRangeOffset:
-		err = fmt.Errorf("%s ignores the Range header for a file of %d bytes", response.Request.URL.Host, b.size)
+		err = errRangeIgnored
 	default:
 		return &offsetBody{response.Body, offset}, nil
 	}
 	response.Body.Close()
 	return nil, err
+}
+
+// parseContentRange returns -1 for each value that text lacks.
+func parseContentRange(text string) (first, last, totalSize int64) {
+	values := []int64{-1, -1, -1, -1}
+	for index, group := range contentRange.FindStringSubmatch(text) {
+		if value, err := strconv.ParseInt(group, 10, 64); err == nil {
+			values[index] = value
+		}
+	}
+	return values[1], values[2], values[3]
 }
 
 // offsetBody discards the first remainingOffset bytes of a response.

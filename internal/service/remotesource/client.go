@@ -1,6 +1,7 @@
 package remotesource
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,7 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -24,12 +25,21 @@ var (
 
 // httpClient sends the credentials of a source to its origin only.
 type httpClient struct {
+	retrier
+
 	origin    *url.URL
 	anonymous *http.Client
 	// sendAuthorized sends a request for origin.
 	sendAuthorized func(*http.Request) (*http.Response, error)
 	// credentialsHint is appended to the statuses 401 and 403.
 	credentialsHint string
+	// rateLimit is the last refusal with a delay of a request for origin, or nil. No other is sent before it ends.
+	rateLimit atomic.Pointer[rateLimit]
+}
+
+type rateLimit struct {
+	cause   error
+	endTime time.Time
 }
 
 func newHTTPClient(origin *url.URL) *httpClient {
@@ -39,15 +49,27 @@ func newHTTPClient(origin *url.URL) *httpClient {
 	transport.Protocols.SetHTTP1(true)
 	configureTransport(transport)
 	anonymous := &http.Client{Transport: &classifyingTransport{base: transport}, CheckRedirect: checkRedirect}
-	return &httpClient{origin: origin, anonymous: anonymous, sendAuthorized: anonymous.Do}
+	return &httpClient{origin: origin, anonymous: anonymous, sendAuthorized: func(request *http.Request) (*http.Response, error) {
+		if origin.User != nil { // Package http would omit it after an absolute redirect.
+			password, _ := origin.User.Password()
+			request.SetBasicAuth(origin.User.Username(), password)
+		}
+		return anonymous.Do(request)
+	}}
 }
 
 func configureTransport(transport *http.Transport) {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
-	transport.ResponseHeaderTimeout = headerTimeout
 }
 
-func isSameOrigin(a, b *url.URL) bool { return a.Scheme == b.Scheme && a.Host == b.Host }
+// isSameOrigin reports whether target may receive the credentials for origin. It may upgrade HTTP to HTTPS on their default ports.
+func isSameOrigin(target, origin *url.URL) bool {
+	getEndpoint := func(parsed *url.URL) string {
+		return parsed.Scheme + ":" + cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
+	}
+	targetEndpoint, originEndpoint := getEndpoint(target), getEndpoint(origin)
+	return strings.EqualFold(target.Hostname(), origin.Hostname()) && (targetEndpoint == originEndpoint || originEndpoint == "http:80" && targetEndpoint == "https:443")
+}
 
 // checkRedirect is stricter than package http, which passes credentials to subdomains and other ports, and the query in Referer.
 func checkRedirect(request *http.Request, earlierRequests []*http.Request) error {
@@ -91,13 +113,23 @@ func isPlainHTTPResponse(err error) bool {
 
 // Do makes one attempt, and returns an error unless the status is 2xx. It implements the Client of package remote.
 func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
-	sendRequest := c.anonymous.Do
-	if isSameOrigin(request.URL, c.origin) {
-		sendRequest = c.sendAuthorized
+	if !isSameOrigin(request.URL, c.origin) {
+		return c.sendRequest(request, c.anonymous.Do)
 	}
+	if limit := c.rateLimit.Load(); limit != nil && time.Now().Before(limit.endTime) {
+		return nil, &temporaryError{cause: limit.cause, retryDelay: time.Until(limit.endTime)}
+	}
+	response, err := c.sendRequest(request, c.sendAuthorized)
+	if temporary := findTemporaryError(err); temporary != nil && temporary.retryDelay > 0 {
+		c.rateLimit.Store(&rateLimit{temporary.cause, time.Now().Add(temporary.retryDelay)})
+	}
+	return response, err
+}
+
+func (c *httpClient) sendRequest(request *http.Request, send func(*http.Request) (*http.Response, error)) (*http.Response, error) {
 	request.Header.Set("User-Agent", "rackswarm")
 	request.Header.Set("Accept-Encoding", "identity")
-	response, err := sendRequest(request)
+	response, err := send(request)
 	if err != nil {
 		return nil, redactedError{err}
 	}
@@ -116,11 +148,14 @@ func (c *httpClient) newStatusError(host string, statusCode int, header http.Hea
 	switch {
 	case statusCode == http.StatusUnauthorized, statusCode == http.StatusForbidden:
 		return fmt.Errorf("%w%s", err, c.credentialsHint)
-	case statusCode == http.StatusRequestTimeout, statusCode == http.StatusTooManyRequests, statusCode/100 == 5 && statusCode != http.StatusNotImplemented:
-		delaySeconds, _ := strconv.ParseUint(header.Get("Retry-After"), 10, 32) // A date gets the usual delay.
-		return &temporaryError{cause: err, retryDelay: time.Duration(delaySeconds) * time.Second}
+	case isTemporaryStatus(statusCode):
+		return &temporaryError{cause: err, retryDelay: parseRetryDelay(header)}
 	}
 	return err
+}
+
+func isTemporaryStatus(statusCode int) bool {
+	return statusCode == http.StatusRequestTimeout || statusCode == http.StatusTooManyRequests || statusCode/100 == 5 && statusCode != http.StatusNotImplemented
 }
 
 // sendGet is Do for target. byteRange is the value of the Range header, or empty.

@@ -3,14 +3,9 @@ package remotesource
 import (
 	"context"
 	"crypto"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"net/http"
-	"net/url"
 	"path"
-	"time"
 
 	"rackswarm/internal/format/chunking"
 )
@@ -31,9 +26,14 @@ func openDownload(ctx context.Context, source, hexDigest string) (*snapshot, err
 		return nil, fmt.Errorf("source %q names no file, expected a URL such as https://HOST/model.gguf", files)
 	}
 	files.strippedDirectory = path.Dir(target.Path)
-	file, err := callDuringOutage(ctx, func() (snapshotFile, error) { return probeDownload(ctx, client, target) })
+	content := &blob{client: client, url: target, size: -1}
+	var maxCopiedBytes int64
+	err = client.callDuringOutage(ctx, func() error { return content.probeSize(ctx, &maxCopiedBytes) })
+	if err == nil && content.size < 0 {
+		err = content.waitForCopy(ctx)
+	}
 	if err == nil {
-		err = files.addFile(chunking.Object{Key: name, Size: file.Size, Digest: digest}, file.readRange)
+		err = files.addFile(chunking.Object{Key: name, Size: content.size, Digest: digest}, content.readRange)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open source %q: %w", files, err)
@@ -41,53 +41,20 @@ func openDownload(ctx context.Context, source, hexDigest string) (*snapshot, err
 	return files, nil
 }
 
-// probeDownload returns the size and the reader of target. It sends no HEAD, since a presigned URL is valid for one method.
-func probeDownload(ctx context.Context, client *httpClient, target *url.URL) (file snapshotFile, _ error) {
+// probeSize sets size, unless the server states none. It sends no HEAD, since a presigned URL is valid
+// for one method. If the server ignores Range, it calls copyResponse with maxCopiedBytes.
+func (b *blob) probeSize(ctx context.Context, maxCopiedBytes *int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	response, err := client.sendGet(ctx, target, "bytes=0-0")
+	response, err := b.sendGet(ctx, b.url, "bytes=0-0")
 	if err != nil {
-		return file, err
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusPartialContent {
-		timeout := time.AfterFunc(headerTimeout, func() { cancel(fmt.Errorf("no data within %s", headerTimeout)) })
-		defer timeout.Stop()
-		return copyToTemporaryFile(timeoutReader{response.Body, timeout})
+		return b.copyResponse(response, cancel, maxCopiedBytes)
 	}
-	contentRange := response.Header.Get("Content-Range")
-	if _, err := fmt.Sscanf(contentRange, "bytes 0-0/%d", &file.Size); err != nil {
-		return file, fmt.Errorf("the server answered with Content-Range %q, expected the first byte and a size", contentRange)
-	}
-	file.readRange = (&blob{client: client, url: target, size: file.Size}).readRange
-	return file, nil
-}
-
-// copyToTemporaryFile stores the response of a server that ignores Range.
-func copyToTemporaryFile(body io.Reader) (snapshotFile, error) {
-	file, readRange, err := createTemporaryFile()
-	if err != nil {
-		return snapshotFile{}, err
-	}
-	size, err := io.Copy(file, body)
-	if err == nil {
-		return snapshotFile{chunking.Object{Size: size}, readRange}, nil
-	}
-	file.Close()
-	if _, isLocal := errors.AsType[*fs.PathError](err); !isLocal {
-		err = &temporaryError{cause: err}
-	}
-	return snapshotFile{}, fmt.Errorf("copy it to TMPDIR, since the server ignores the Range header: %w", err)
-}
-
-// timeoutReader restarts timeout with headerTimeout before each read of body.
-type timeoutReader struct {
-	body    io.Reader
-	timeout *time.Timer
-}
-
-func (r timeoutReader) Read(data []byte) (int, error) {
-	r.timeout.Reset(headerTimeout)
-	defer r.timeout.Stop()
-	return r.body.Read(data)
+	_, _, b.size = parseContentRange(response.Header.Get("Content-Range"))
+	b.expectsRedirect.Store(response.Request.Response != nil)
+	return nil
 }

@@ -101,9 +101,9 @@ func TestErrorsOfADownloadHoldNoCredential(t *testing.T) {
 func TestRetriesFollowRetryAfterAndEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		errBusy, callCount := errors.New("busy"), 0
-		_, err := callDuringOutage(context.Background(), func() (int, error) {
+		err := new(retrier).callDuringOutage(context.Background(), func() error {
 			callCount++
-			return 0, &temporaryError{cause: errBusy, retryDelay: 25 * time.Second}
+			return &temporaryError{cause: errBusy, retryDelay: 25 * time.Second}
 		})
 		require.ErrorIs(t, err, errBusy)
 		require.Equal(t, 4, callCount)

@@ -24,7 +24,7 @@ const defaultHubEndpoint = "https://huggingface.co"
 
 var (
 	// hubReference has the groups repository, revision and path. As in huggingface_hub, any other slash in a revision is written %2F.
-	hubReference = regexp.MustCompile(`^(\w[\w.-]*/\w[\w.-]*)(?:@(refs/(?:pr|convert)/\w+|[^/?]+))?(?:/([^?]*?))?/?$`)
+	hubReference = regexp.MustCompile(`^(\w[\w.-]*/\w[\w.-]*)(?:@(refs/(?:pr|convert)/[\w.-]+|[^/?]+))?(?:/([^?]*?))?/?$`)
 	commitID     = regexp.MustCompile(`^[0-9a-f]{40}$`)
 	nextPageLink = regexp.MustCompile(`<([^>]*)>[^,]*;\s*rel="?next\b`)
 )
@@ -106,6 +106,7 @@ func (r hubRepository) listRevision(ctx context.Context, revision, selectedPath 
 			return fmt.Errorf("file %q: %w%s", entry.Path, err, r.client.credentialsHint)
 		}
 		content := &blob{client: r.client, size: entry.Size, url: r.client.origin.JoinPath(r.name, "resolve", commit.SHA, (&url.URL{Path: entry.Path}).EscapedPath())}
+		content.expectsRedirect.Store(entry.LFS != nil)
 		return files.addFile(chunking.Object{Key: key, Size: entry.Size, Digest: digest}, content.readRange)
 	})
 	if err == nil && len(files.files) == 0 {
@@ -153,7 +154,7 @@ func (r hubRepository) visitTree(ctx context.Context, commit string, visit func(
 }
 
 func (r hubRepository) fetchJSON(ctx context.Context, target *url.URL, result any) (header http.Header, err error) {
-	err = fetchDocument(ctx, func(ctx context.Context) error {
+	err = r.client.fetchDocument(ctx, func(ctx context.Context) error {
 		response, err := r.client.sendGet(ctx, target, "")
 		if err != nil {
 			return err

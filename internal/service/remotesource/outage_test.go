@@ -25,7 +25,7 @@ func TestTimeoutNamesTheLastRetriedError(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				bucket := newSnapshot("hf://mock")
 				require.NoError(t, bucket.addFile(chunking.Object{Key: "weights", Size: size}, func(ctx context.Context, offset int64, data []byte) error {
-					return readWithRetries(ctx, offset, data, func(context.Context, int64, int) (io.ReadCloser, error) { return sendRequest() })
+					return new(retrier).readWithRetries(ctx, offset, data, func(context.Context, int64, int) (io.ReadCloser, error) { return sendRequest() })
 				}))
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 				defer cancel()

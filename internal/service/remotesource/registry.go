@@ -65,7 +65,16 @@ func newRegistryRepository(reference string, usesPlainHTTP bool) (*registryRepos
 		client.origin.Scheme = "http"
 	}
 	client.credentialsHint = "; check the name, and run oras login or docker login for a private repository"
-	authorized := &auth.Client{Client: client.anonymous, Cache: auth.NewSingleContextCache(), Credential: func(ctx context.Context, host string) (auth.Credential, error) {
+	// Package auth omits the headers from the error of a token request.
+	delayReporter := &http.Client{CheckRedirect: checkRedirect, Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := client.anonymous.Transport.RoundTrip(request)
+		if err != nil || !isTemporaryStatus(response.StatusCode) {
+			return response, err
+		}
+		response.Body.Close()
+		return nil, client.newStatusError(request.URL.Host, response.StatusCode, response.Header)
+	})}
+	authorized := &auth.Client{Client: delayReporter, Cache: auth.NewSingleContextCache(), Credential: func(ctx context.Context, host string) (auth.Credential, error) {
 		credential, err := credentials.Credential(store)(ctx, host)
 		if err != nil { // It may quote the stored value.
 			err = fmt.Errorf("the entry for %s in the Docker configuration is invalid, or its credential helper has failed", host)
@@ -84,6 +93,11 @@ func newRegistryRepository(reference string, usesPlainHTTP bool) (*registryRepos
 	repository.Client, repository.PlainHTTP = client, usesPlainHTTP
 	return &registryRepository{repository, client}, nil
 }
+
+// roundTripFunc implements http.RoundTripper.
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
 
 func (r *registryRepository) listArtifact(ctx context.Context) (*snapshot, error) {
 	pinned := r.Reference
@@ -113,7 +127,7 @@ func (r *registryRepository) listArtifact(ctx context.Context) (*snapshot, error
 
 // fetchManifest returns the manifest at a tag or a digest, and its verified digest.
 func (r *registryRepository) fetchManifest(ctx context.Context, reference string) (manifest artifactManifest, digest string, err error) {
-	err = fetchDocument(ctx, func(ctx context.Context) error {
+	err = r.client.fetchDocument(ctx, func(ctx context.Context) error {
 		descriptor, body, err := r.FetchReference(ctx, reference)
 		if err != nil {
 			return err

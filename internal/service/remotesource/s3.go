@@ -46,6 +46,8 @@ var (
 
 // s3Bucket implements chunking.Bucket.
 type s3Bucket struct {
+	retrier
+
 	client *s3.Client
 	name   string
 	prefix string // empty, or ends with a slash
@@ -64,7 +66,7 @@ func openS3Bucket(ctx context.Context, source string) (*s3Bucket, error) {
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
 		prefix += "/"
 	}
-	httpClient := awshttp.NewBuildableClient().WithTransportOptions(configureTransport)
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(configureTransport, func(transport *http.Transport) { transport.ResponseHeaderTimeout = headerTimeout })
 	loaded, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(httpClient), config.WithDefaultRegion(defaultRegion), config.WithLogger(logging.Nop{}),
 		// A store may send the checksum of the whole object with a range of it.
 		config.WithResponseChecksumValidation(aws.ResponseChecksumValidationWhenRequired))
@@ -133,7 +135,11 @@ func (b *s3Bucket) ListObjects(ctx context.Context, visit func(chunking.Object) 
 	// XML cannot carry every key, so keys are requested in URL encoding.
 	request := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, EncodingType: types.EncodingTypeUrl}
 	for isUsedToken := map[string]bool{}; ; {
-		page, err := callDuringOutage(ctx, func() (*s3.ListObjectsV2Output, error) { return b.listPage(ctx, request) })
+		var page *s3.ListObjectsV2Output
+		err := b.callDuringOutage(ctx, func() (err error) {
+			page, err = b.listPage(ctx, request)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -186,7 +192,7 @@ func formatVersion(entityTag *string, modifiedAt *time.Time) string {
 
 // ReadObject implements chunking.Bucket.
 func (b *s3Bucket) ReadObject(ctx context.Context, object chunking.Object, offset int64, data []byte) error {
-	return readWithRetries(ctx, offset, data, func(ctx context.Context, offset int64, size int) (io.ReadCloser, error) {
+	return b.readWithRetries(ctx, offset, data, func(ctx context.Context, offset int64, size int) (io.ReadCloser, error) {
 		return b.requestRange(ctx, object, offset, size)
 	})
 }
