@@ -306,6 +306,7 @@ func TestRollbackFindsAReleaseThatOnlyAServerRemembers(t *testing.T) {
 	fleet.Origins[0].Stop()
 	restartWithoutRecordsOfV1(t, fleet.Agents[0], fleet.Trackers[0])
 	fleet.WaitUntilServers("is active", func(server ServerStatus) bool { return server.State == "active" })
+	fleet.MustRun("pull", "v1", "--output-dir", t.TempDir())
 	fleet.MustRun("rollback", "v1", "--wait")
 	fleet.RequireActive(WriteRelease(t, 1, smallSize))
 }

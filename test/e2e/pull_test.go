@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,9 +58,7 @@ func TestPullResumesAfterAKill(t *testing.T) {
 	source, output := WriteRelease(t, 1, sizeBytes), t.TempDir()
 	fleet.MustRun("publish", source, "--name", "v1", "--piece-size", "64KiB", "--wait")
 	fleet.MustRun("limit", "--site-link", "100kbit")
-	process := fleet.StartCommand("pull", "v1", "--output-dir", output)
-	progressPattern := regexp.MustCompile(`(?m)^[1-9].* verified`)
-	WaitUntil(t, "a piece is durable", func() bool { return progressPattern.MatchString(process.ReadStderr()) })
+	process := startCappedPull(t, fleet, "v1", output)
 	fleet.Run("pull", "v1", "--output-dir", output).RequireFailure(t, 1, "in use by another process")
 	process.Kill()
 	require.NoFileExists(t, filepath.Join(output, "model.bin"))

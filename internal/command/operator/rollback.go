@@ -7,13 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"rackswarm/internal/core/fleetstatus"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
 )
 
-// maxAskedServerCount limits the servers that are asked for a release which no record names.
+// maxAskedServerCount limits the holders that a rollback asks to reread or to pin its release.
 const maxAskedServerCount = 4
 
 // RollBack makes the earlier release called name active again, and supersedes every
@@ -125,7 +124,11 @@ func (o *Operator) findRetainedRelease(ctx context.Context, name string) *record
 	if release := o.findReleaseOnOrigins(ctx, head.Origins, name, binding); release != nil {
 		return release
 	}
-	return o.findReleaseOnServers(ctx, name, binding)
+	snapshot, err := o.trackers.GetSnapshot(ctx)
+	if err != nil {
+		return nil
+	}
+	return replica.FindRetainedRelease(ctx, o.dialer, snapshot, o.channel, name)
 }
 
 func (o *Operator) findReleaseOnOrigins(ctx context.Context, origins []trackerclient.Origin, name string, binding record.NameBinding) *record.Release {
@@ -138,35 +141,6 @@ func (o *Operator) findReleaseOnOrigins(ctx context.Context, origins []trackercl
 		client.Close()
 		if release = release.JoinVariants(); isNamed(release, name) && binding.HasDigest(release.ManifestDigest) {
 			return release
-		}
-	}
-	return nil
-}
-
-// findReleaseOnServers asks the servers whose reports have the content of binding.
-func (o *Operator) findReleaseOnServers(ctx context.Context, name string, binding record.NameBinding) *record.Release {
-	snapshot, err := o.trackers.GetSnapshot(ctx)
-	if err != nil {
-		return nil
-	}
-	// Reports have the digests of variants, and the binding only their hash.
-	holdsContent := func(server *fleetstatus.NodeStatus) bool {
-		return slices.ContainsFunc(server.Report.HeldDigests, binding.HasDigest)
-	}
-	askedCount, isReported := 0, slices.ContainsFunc(snapshot.ListServers(o.channel), holdsContent)
-	for _, server := range snapshot.ListServers(o.channel) {
-		if !server.IsReachable || askedCount == maxAskedServerCount || !holdsContent(server) && (isReported || server.Labels == "") {
-			continue
-		}
-		askedCount++
-		callCtx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
-		holdings, _ := replica.FetchHoldings(callCtx, o.dialer, server.Address, o.channel) // Another server may answer.
-		cancel()
-		for _, holding := range holdings {
-			if holding.Release = *holding.JoinVariants(); !holding.IsDraft && binding.HasDigest(holding.ManifestDigest) {
-				holding.Name = name // The server may know the content by another.
-				return &holding.Release
-			}
 		}
 	}
 	return nil

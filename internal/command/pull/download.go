@@ -45,19 +45,22 @@ type download struct {
 	limiter  *rate.Limiter // in bytes; applies the fleet's caps
 	stop     func()
 
-	sources       atomic.Pointer[[]topology.Member]
-	isPaused      atomic.Bool
-	isStalled     atomic.Bool
-	isHashing     atomic.Bool           // the files of an earlier pull, which is no stall
-	lastError     atomic.Pointer[error] // of a call to a tracker or a holder
-	receivedBytes atomic.Int64
+	snapshot        atomic.Pointer[fleetstatus.Snapshot] // nil until the first
+	snapshotChanged wakeup.Signal
+	stallCount      atomic.Int64
+	sources         atomic.Pointer[[]topology.Member]
+	isPaused        atomic.Bool
+	isStalled       atomic.Bool
+	isHashing       atomic.Bool           // the files of an earlier pull, which is no stall
+	lastError       atomic.Pointer[error] // of a call to a tracker or a holder
+	receivedBytes   atomic.Int64
 }
 
 // startDownload follows the holders of release until the caller calls stop.
 func startDownload(ctx context.Context, config Config, dialer *transport.Dialer, trackers *trackerclient.Client, release *record.Release) *download {
 	self := topology.Member{Name: fmt.Sprintf("pull-%016x", rand.Uint64())} //nolint:gosec // The name is not a secret.
 	d := &download{
-		Config: config, release: release, dialer: dialer, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes),
+		Config: config, release: release, dialer: dialer, limiter: rate.NewLimiter(rate.Inf, limiterBurstBytes), snapshotChanged: wakeup.NewSignal(),
 		exchange: exchange.New(exchange.Config{Self: self, Dialer: dialer, Logger: config.Logger, IsDownloader: true}),
 	}
 	d.sources.Store(new([]topology.Member))
@@ -72,31 +75,53 @@ func startDownload(ctx context.Context, config Config, dialer *transport.Dialer,
 	}
 	goroutines.Go(func() { _ = d.exchange.Run(ctx) }) // It always returns nil.
 	goroutines.Go(func() { d.watchHolders(ctx, trackers) })
-	goroutines.Go(func() { d.requestRelease(ctx) })
+	goroutines.Go(func() { d.updateSources(ctx) })
+	for _, asksOrigins := range []bool{false, true} { // A firewall may admit this machine only to the origins.
+		goroutines.Go(func() { d.requestRelease(ctx, asksOrigins) })
+	}
 	return d
 }
 
-// watchHolders applies the trackers' snapshots. The last one stays in force while no tracker answers.
+// watchHolders stores the trackers' snapshots. The last one stays in force while no tracker answers.
 func (d *download) watchHolders(ctx context.Context, trackers *trackerclient.Client) {
-	stallCount, progressAt, progressBytes := 0, time.Now(), int64(0)
-	applySnapshot := func(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
-		d.isPaused.Store(snapshot.State.Limits.IsReleasePaused(d.release))
+	storeSnapshot := func(snapshot *fleetstatus.Snapshot) (isDone bool, err error) {
+		d.snapshot.Store(snapshot)
+		d.snapshotChanged.Notify()
+		return false, nil
+	}
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, retryInterval) {
+		d.recordError(ctx, trackers.WatchSnapshots(ctx, trackerclient.WatchOptions{}, storeSnapshot))
+	}
+}
+
+// updateSources selects the sources after each snapshot and each retryInterval, until ctx ends.
+func (d *download) updateSources(ctx context.Context) {
+	progressAt, progressBytes := time.Now(), int64(0)
+	for {
+		select {
+		case <-d.snapshotChanged:
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return
+		}
+		snapshot := d.snapshot.Load()
+		if snapshot == nil {
+			continue
+		}
+		d.isPaused.Store(snapshot.State.Limits.IsPaused) // Only the servers' rollback is exempt.
 		if receivedBytes := d.receivedBytes.Load(); receivedBytes > progressBytes || d.isPaused.Load() || d.isHashing.Load() {
 			progressAt, progressBytes = time.Now(), receivedBytes
 			d.isStalled.Store(false)
 			d.lastError.Store(nil)
 		} else if time.Since(progressAt) > stallTimeout {
-			stallCount, progressAt = stallCount+1, time.Now()
+			progressAt = time.Now()
+			d.stallCount.Add(1)
 			d.isStalled.Store(true)
 		}
-		sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, stallCount)
+		sources := selectSources(snapshot.Nodes, d.release.ManifestDigest, d.Location, int(d.stallCount.Load()))
 		d.limiter.SetLimit(cmp.Or(rate.Limit(findLowestCap(snapshot.State.Limits, sources, d.Location))/8, rate.Inf))
 		d.exchange.SetFleet(topology.NewFleet(sources, nil))
 		d.sources.Store(&sources)
-		return false, nil
-	}
-	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, retryInterval) {
-		d.recordError(ctx, trackers.WatchSnapshots(ctx, trackerclient.WatchOptions{}, applySnapshot))
 	}
 }
 
@@ -106,17 +131,25 @@ func (d *download) recordError(ctx context.Context, err error) {
 	}
 }
 
-// requestRelease asks random sources for the manifest, while it is missing or the download has stalled. The swarm does not
-// carry the manifest of a release that nodes only retain, and the request also makes the node offer its pieces.
-func (d *download) requestRelease(ctx context.Context) {
-	for wakeup.Sleep(ctx, retryInterval) {
-		if sources := *d.sources.Load(); len(sources) > 0 && (d.document.GetBytes() == nil || d.isStalled.Swap(false)) {
-			source := sources[rand.IntN(len(sources))] //nolint:gosec // Peer choice is not a secret.
-			// The timeout allows for 1 Mbit/s.
-			requestCtx, cancel := context.WithTimeout(ctx, manifestRequestTimeout+time.Duration(8*d.release.ManifestSize)*time.Microsecond)
-			encoded, err := replica.FetchManifest(requestCtx, d.dialer, source.Address, d.release.ManifestDigest)
-			cancel()
-			d.recordError(ctx, err)
+// requestRelease asks the origins or the servers among the sources for the manifest in turn, while it is missing or the download has stalled.
+// The swarm does not carry the manifest of a release that nodes only retain, and the request also makes the node offer its pieces.
+func (d *download) requestRelease(ctx context.Context, asksOrigins bool) {
+	requestCounts := map[string]int{} // by node name
+	for answeredStallCount := int64(0); wakeup.Sleep(ctx, retryInterval); {
+		stallCount := d.stallCount.Load()
+		if d.document.GetBytes() != nil && (!d.isStalled.Load() || stallCount == answeredStallCount) {
+			continue
+		}
+		source, isFound := selectNextSource(*d.sources.Load(), asksOrigins, requestCounts)
+		if !isFound {
+			continue
+		}
+		// The timeout allows for 1 Mbit/s.
+		requestCtx, cancel := context.WithTimeout(ctx, manifestRequestTimeout+time.Duration(8*d.release.ManifestSize)*time.Microsecond)
+		encoded, err := replica.FetchManifest(requestCtx, d.dialer, source.Address, d.release.ManifestDigest)
+		cancel()
+		if d.recordError(ctx, err); err == nil {
+			answeredStallCount = stallCount
 			d.document.Supply(encoded)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/core/storage"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/support/durable"
@@ -67,7 +68,10 @@ func (o *outputDirectory) verifyFiles(ctx context.Context, described *manifest.M
 			return fmt.Errorf("the directory is not empty, and differs from the release: %q %s", problem.Path, problem.Reason)
 		}
 	}
-	return os.RemoveAll(o.workPath)
+	if err := os.RemoveAll(o.workPath); !errors.Is(err, unix.EROFS) && !errors.Is(err, fs.ErrPermission) { // A read-only copy is complete too.
+		return err
+	}
+	return nil
 }
 
 // storeRelease resumes the release in the work directory, lets fetch seal it, and moves its files to the output directory.
@@ -78,9 +82,14 @@ func (o *outputDirectory) storeRelease(ctx context.Context, id manifest.Digest, 
 	if err != nil {
 		return err
 	}
+	// The files of an interrupted pull of another release then give way to this one.
+	store.SetPolicy(retention.Policy{Entries: []retention.Entry{{ID: id, Class: retention.ClassPinned}}})
 	release, err := store.OpenRelease(ctx, id, described, nil)
 	if err == nil {
 		err = fetch(ctx, release, described)
+	}
+	if err == nil {
+		err = release.RemoveUnlistedEntries()
 	}
 	if err := errors.Join(err, store.Close()); err != nil {
 		return err

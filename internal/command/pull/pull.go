@@ -14,6 +14,7 @@ import (
 	"rackswarm/internal/format/credentials"
 	"rackswarm/internal/format/record"
 	"rackswarm/internal/format/topology"
+	"rackswarm/internal/service/replica"
 	"rackswarm/internal/service/trackerclient"
 	"rackswarm/internal/service/transport"
 )
@@ -46,7 +47,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	dialer := transport.NewDialer(config.Credentials, transport.Options{})
 	defer dialer.Close()
 	trackers := trackerclient.NewClient(config.Trackers, dialer)
-	release, err := findRelease(ctx, trackers, config.Channel, config.ReleaseName)
+	release, err := findRelease(ctx, dialer, trackers, config.Channel, config.ReleaseName)
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +81,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}, nil
 }
 
-// findRelease returns the committed release called name, from the newest record or the trackers' history.
-func findRelease(ctx context.Context, trackers *trackerclient.Client, channel, name string) (*record.Release, error) {
+// findRelease returns the committed release called name, from the newest record, the trackers' history, or the nodes that retain it.
+func findRelease(ctx context.Context, dialer *transport.Dialer, trackers *trackerclient.Client, channel, name string) (*record.Release, error) {
 	head, err := trackers.GetHead(ctx)
 	if err != nil {
 		return nil, err
@@ -98,6 +99,13 @@ func findRelease(ctx context.Context, trackers *trackerclient.Client, channel, n
 		if release := stored.State.GetChannel(channel).FindCommittedRelease(name); release != nil {
 			return release, nil
 		}
+	}
+	snapshot, err := trackers.GetSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if release := replica.FindRetainedRelease(ctx, dialer, snapshot, channel, name); release != nil {
+		return release, nil
 	}
 	var names []string
 	for _, release := range newest.Recent {

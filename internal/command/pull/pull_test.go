@@ -55,3 +55,13 @@ func TestInterruptedMovesAreCompletedWithoutReplacingAFile(t *testing.T) {
 	require.Equal(t, "verified", string(actual))
 	require.NoDirExists(t, output.workPath)
 }
+
+func TestEverySourceIsAskedOnceBeforeAnyIsAskedAgain(t *testing.T) {
+	sources := []topology.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "origin", IsOrigin: true}}
+	requestCounts := map[string]int{}
+	for _, isOrigin := range []bool{true, false, false, false} {
+		_, isFound := selectNextSource(sources, isOrigin, requestCounts)
+		require.True(t, isFound)
+	}
+	require.Equal(t, map[string]int{"a": 1, "b": 1, "c": 1, "origin": 1}, requestCounts)
+}

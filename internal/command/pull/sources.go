@@ -1,6 +1,7 @@
 package pull
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"rackswarm/internal/core/fleetstatus"
@@ -36,6 +37,18 @@ func selectSources(nodes []fleetstatus.NodeStatus, digest manifest.Digest, locat
 	return slices.DeleteFunc(sources, func(source topology.Member) bool {
 		return slices.Index(distances, computeDistance(location, source)) > stallCount
 	})
+}
+
+// selectNextSource returns a random one of the origins, or of the servers, among sources with the lowest of requestCounts, which it increments.
+func selectNextSource(sources []topology.Member, isOrigin bool, requestCounts map[string]int) (source topology.Member, isFound bool) {
+	sources = slices.DeleteFunc(slices.Clone(sources), func(source topology.Member) bool { return source.IsOrigin != isOrigin })
+	if len(sources) == 0 {
+		return source, false
+	}
+	rand.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
+	source = slices.MinFunc(sources, func(a, b topology.Member) int { return requestCounts[a.Name] - requestCounts[b.Name] })
+	requestCounts[source.Name]++
+	return source, true
 }
 
 // findLowestCap returns the lowest cap, in bits per second, on a path from sources to location, or 0 if there is none.

@@ -70,6 +70,9 @@ func (l *layout) compareTree() (treeDifferences, error) {
 	return differences, cmp.Or(err, permissionErr)
 }
 
+// RemoveUnlistedEntries is the part of Store.Activate that leaves exactly the manifest's entries in the release's directory.
+func (r *Release) RemoveUnlistedEntries() error { return r.repairTree(false) }
+
 // repairTree durably removes the entries that the manifest does not list, creates its
 // empty directories, and restores the mode of every directory.
 func (r *Release) repairTree(isInService bool) error {

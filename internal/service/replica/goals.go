@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rackswarm/internal/core/retention"
 	"rackswarm/internal/format/manifest"
 	"rackswarm/internal/format/record"
 )
@@ -45,7 +46,7 @@ type decisionInputs struct {
 	basePinDuration time.Duration
 	// servesRetained is set if Config.FindRetained is.
 	servesRetained bool
-	// requestedIDs are the last releases whose manifests origins have fetched for a refill. They are served beyond the limit.
+	// requestedIDs are the last releases whose manifests were fetched for a refill or a pull. They are served beyond the limit.
 	requestedIDs []manifest.Digest
 }
 
@@ -95,10 +96,14 @@ func (d *decisionInputs) selectGoals() map[manifest.Digest]Goal {
 	return goals
 }
 
-// addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks.
+// addRetainedGoals adds the first maxServedRetainedCount rollback releases that goals lacks, and those of requestedIDs.
 func (d *decisionInputs) addRetainedGoals(goals map[manifest.Digest]Goal) {
 	maxGoalCount := len(goals) + maxServedRetainedCount
-	for _, entry := range d.listRollbacks() {
+	var requestedBases []retention.Entry
+	if len(d.requestedIDs) > 0 {
+		requestedBases = slices.DeleteFunc(d.listBases(), func(entry retention.Entry) bool { return !slices.Contains(d.requestedIDs, entry.ID) })
+	}
+	for _, entry := range slices.Concat(d.listRollbacks(), requestedBases) {
 		if _, isNeeded := goals[entry.ID]; !isNeeded && (len(goals) < maxGoalCount || slices.Contains(d.requestedIDs, entry.ID)) {
 			goals[entry.ID] = Goal{Release: d.findRelease(entry.ID), isRetained: true}
 		}

@@ -65,6 +65,9 @@ func FetchManifest(ctx context.Context, dialer *transport.Dialer, address string
 	if err := dialer.Call(ctx, address, holdingsPath, &replicapb.HoldingsRequest{ManifestDigest: digest[:]}, &response, maxHoldingsResponseSize); err != nil {
 		return nil, err
 	}
+	if len(response.GetManifest()) == 0 {
+		return nil, fmt.Errorf("the node at %s does not have manifest %.12s", address, digest)
+	}
 	if manifest.ComputeDigest(response.GetManifest()) != digest {
 		return nil, fmt.Errorf("manifest %.12s from %s: %w", digest, address, manifest.ErrHashMismatch)
 	}
@@ -91,16 +94,27 @@ func (s *Set) RegisterHoldings(routes *http.ServeMux, listComplete func() []mani
 	routes.Handle("POST "+storedPiecesPath, transport.NewHandler(maxHoldingsRequestSize, s.handleStoredPiecesRequest))
 }
 
-// serveRequestedRelease adds the retained releases with manifestDigest, which may be empty, to requestedIDs.
+// serveRequestedRelease adds the results of listKept to requestedIDs.
 func (s *Set) serveRequestedRelease(plan *Plan, manifestDigest []byte) {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	for _, holding := range plan.ListRetained() {
-		if slices.Equal(manifestDigest, holding.ManifestDigest[:]) && !slices.Contains(s.requestedIDs, holding.GetID()) {
-			s.requestedIDs = append([]manifest.Digest{holding.GetID()}, s.requestedIDs[:min(len(s.requestedIDs), maxRequestedCount-1)]...)
+	for _, release := range plan.listKept(manifestDigest) {
+		if !slices.Contains(s.requestedIDs, release.GetID()) {
+			s.requestedIDs = append([]manifest.Digest{release.GetID()}, s.requestedIDs[:min(len(s.requestedIDs), maxRequestedCount-1)]...)
 			s.Wake()
 		}
 	}
+}
+
+// listKept returns the committed releases with manifestDigest, which may be empty, if the node may report them as held.
+// Unlike ListRetained, it includes a delta base.
+func (p *Plan) listKept(manifestDigest []byte) (releases []*record.Release) {
+	for index := range p.list {
+		if entry := &p.list[index]; slices.Equal(manifestDigest, entry.ManifestDigest[:]) && !entry.isUpload && !p.isUnretained[entry.ManifestDigest] {
+			releases = append(releases, &entry.Release)
+		}
+	}
+	return releases
 }
 
 func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, completeDigests []manifest.Digest) *replicapb.HoldingsResponse {
@@ -117,8 +131,10 @@ func (p *Plan) describeHoldings(request *replicapb.HoldingsRequest, completeDige
 			Channel: holding.Channel, Release: record.EncodeRelease(&holding.Release), IsOnlyStaged: holding.isOnlyStaged,
 			IsComplete: isComplete[holding.ManifestDigest], IsLasting: holding.IsLasting,
 		})
-		if hasDigest && response.Manifest == nil {
-			response.Manifest = p.config.Engine.LoadDocument(&holding.Release)
+	}
+	for _, release := range p.listKept(request.GetManifestDigest()) {
+		if response.Manifest == nil {
+			response.Manifest = p.config.Engine.LoadDocument(release)
 		}
 	}
 	return response

@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+var pullProgressPattern = regexp.MustCompile(`(?m)^[1-9].* verified`)
+
+// startCappedPull returns once a piece is durable. The caller has set a cap under which the pull lasts longer.
+func startCappedPull(t *testing.T, fleet *Fleet, name, outputDirectory string, args ...string) *Process {
+	t.Helper()
+	process := fleet.StartCommand(append([]string{"pull", name, "--output-dir", outputDirectory}, args...)...)
+	WaitUntil(t, "a piece is durable", func() bool { return !process.IsRunning() || pullProgressPattern.MatchString(process.ReadStderr()) })
+	return process
+}
+
+func mountForTest(t *testing.T, source, directory, kind string, flags uintptr, options string) {
+	t.Helper()
+	if err := unix.Mount(source, directory, kind, flags, options); err != nil {
+		t.Skipf("mounting a file system needs root: %v", err)
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+}
+
+func TestPullWithoutTrackersTurnsToTheOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	source, output := WriteRelease(t, 1, 3<<20), t.TempDir()
+	fleet.MustRun("publish", source, "--name", "v1", "--piece-size", "64KiB", "--wait")
+	fleet.MustRun("limit", "--rack-ingress", "1Mbit")
+	process := startCappedPull(t, fleet, "v1", output, "--site", "ams", "--rack", "other")
+	fleet.Trackers[0].Kill()
+	fleet.Agents[0].Kill()
+	process.Wait().RequireSuccess(t)
+	requireSameTree(t, source, output)
+}
+
+func TestPullOfARolledBackChannelObeysThePause(t *testing.T) {
+	t.Parallel()
+	fleet := StartFleet(t, 1)
+	publishSequence(t, fleet, 1, 2, smallSize, "--wait")
+	fleet.MustRun("rollback", "v1", "--wait")
+	fleet.MustRun("pause")
+	process := fleet.StartCommand("pull", "v1", "--output-dir", t.TempDir())
+	process.WaitForStderr("the fleet is paused")
+	fleet.MustRun("resume")
+	process.Wait().RequireSuccess(t)
+}
+
+func TestPullAcceptsAReadOnlyCopy(t *testing.T) {
+	t.Parallel()
+	fleet, output := StartFleet(t, 0), t.TempDir()
+	mountForTest(t, "tmpfs", output, "tmpfs", 0, "")
+	publishSequence(t, fleet, 1, 1, smallSize)
+	fleet.MustRun("pull", "v1", "--output-dir", output)
+	require.NoError(t, unix.Mount("", output, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	fleet.MustRun("pull", "v1", "--output-dir", output)
+}
+
+func TestPullGetsADeltaBaseFromTheServers(t *testing.T) {
+	f := startDeltaFleet(t, "r1")
+	f.stageCheckpoint(0)
+	f.MustRun("publish", writeCheckpoint(t, 1), "--name", "v2", "--wait")
+	f.Origins[0].Stop()
+	output := t.TempDir()
+	f.MustRun("pull", "checkpoint-0", "--output-dir", output)
+	requireSameTree(t, writeCheckpoint(t, 0), output)
+}
+
+func TestPullDiscardsWhatAnInterruptedOneHasLeft(t *testing.T) {
+	t.Parallel()
+	const sizeBytes = 16 << 20
+	for _, resumedSeed := range []byte{1, 2} {
+		name := fmt.Sprint("v", resumedSeed)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet, output := StartFleet(t, 0), t.TempDir()
+			mountForTest(t, "tmpfs", output, "tmpfs", 0, fmt.Sprintf("size=%d", sizeBytes*3/2))
+			publishSequence(t, fleet, 1, 2, sizeBytes, "--piece-size", "64KiB")
+			fleet.MustRun("limit", "--site-link", "100kbit")
+			startCappedPull(t, fleet, "v1", output).Kill()
+			directories, err := filepath.Glob(filepath.Join(output, ".rackswarm-pull/releases/*"))
+			require.NoError(t, err)
+			require.Len(t, directories, 1)
+			require.NoError(t, os.WriteFile(filepath.Join(directories[0], "unlisted"), nil, 0o600))
+			model, err := os.OpenFile(filepath.Join(directories[0], "model.bin"), os.O_WRONLY, 0)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(unix.Fallocate(int(model.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, sizeBytes), model.Close())) // as on a disk
+
+			fleet.MustRun("limit", "--site-link", "unlimited")
+			fleet.MustRun("pull", name, "--output-dir", output)
+			requireSameTree(t, WriteRelease(t, resumedSeed, sizeBytes), output)
+		})
+	}
+}
